@@ -1,0 +1,100 @@
+// Package fleet is the vocabulary that every part of Ferry shares: hosts, VMs,
+// their policies and their moves.
+//
+// The types are plain values, and are what the ledger stores. The package does
+// no I/O and imports nothing else of Ferry's.
+package fleet
+
+import (
+	"net/netip"
+	"time"
+)
+
+// Every node has an address of its own and listens on these ports.
+const (
+	ControllerPort = 7400
+	AgentPort      = 7401
+	CopyPort       = 7402
+	StorePort      = 7403
+	StorePeerPort  = 7404
+	ReflectorPort  = 7405 // its API; BGP is on 179
+	MetricsPort    = 7409
+)
+
+// A Host is a tunnel endpoint. One with Memory runs an agent and can take VMs.
+type Host struct {
+	Name   string     `json:"name"`
+	Rack   string     `json:"rack"`
+	Addr   netip.Addr `json:"addr"`
+	Memory Bytes      `json:"memory,omitzero"` // what VMs may take
+	Link   Rate       `json:"link,omitzero"`   // wire rate, each way
+	Uplink Rate       `json:"uplink,omitzero"` // of its rack; zero if never the bottleneck
+
+	// The operator sets these. An agent that registers again leaves them alone.
+	Cordoned bool `json:"cordoned,omitzero"` // takes no more VMs
+	Down     bool `json:"down,omitzero"`     // declared powered off: nobody waits for it
+}
+
+// A VM is the ledger's record of who may run one machine.
+type VM struct {
+	Spec
+
+	// Host owns the VM. While Move is Committed and not yet Settled, that does
+	// not say where the VM runs: the source may still take it back.
+	Host string `json:"host"`
+
+	// Sequence is the ownership epoch, and the mobility sequence of the VM's
+	// route. It starts at 1 or above, and rises whenever Host changes.
+	Sequence uint32 `json:"sequence"`
+
+	// Incarnation is the store's, as it was when the record was last known to
+	// be true. Under any other, the record may be old: the store was restored.
+	Incarnation string `json:"incarnation"`
+
+	// Move is the move under way, or else the last one.
+	Move Move `json:"move,omitzero"`
+}
+
+// A Move is one attempt to take a VM to another host. A retry is a new Move.
+type Move struct {
+	ID    string    `json:"id"` // random, never reused
+	From  string    `json:"from"`
+	To    string    `json:"to"`
+	State MoveState `json:"state"`
+}
+
+// MoveState is how far the ledger knows a move to have come.
+type MoveState string
+
+// A move goes from Open through Committed to Settled, or ends Aborted.
+const (
+	Open      MoveState = "open"      // copying; the source owns the VM
+	Committed MoveState = "committed" // the destination may resume it
+	Settled   MoveState = "settled"   // it has; the source may delete its copy
+	Aborted   MoveState = "aborted"   // the source keeps it
+)
+
+// UnderWay reports whether the move has begun and not yet ended.
+func (m Move) UnderWay() bool { return m.State == Open || m.State == Committed }
+
+// A Gate says whether one copy of a VM may run. Only Running lets it.
+type Gate string
+
+// A source's copy goes from Running through Paused to Released, and a
+// destination's from Staged to Running.
+const (
+	Running  Gate = "running"
+	Paused   Gate = "paused"   // runs again by itself unless released in time
+	Released Gate = "released" // runs again only on proof that no other copy can
+	Staged   Gate = "staged"   // being filled; has never run
+)
+
+// A Policy bounds what a move may do to a VM.
+type Policy struct {
+	MaxSilence  time.Duration `json:"max_silence"`
+	MaxSlowdown float64       `json:"max_slowdown"`    // share of write speed; 0 forbids throttling
+	Spread      bool          `json:"spread,omitzero"` // no move may join two VMs of the group on a host
+}
+
+// DefaultPolicy is the policy of a VM that states none.
+var DefaultPolicy = Policy{MaxSilence: 50 * time.Millisecond, MaxSlowdown: 0.9}

@@ -1,0 +1,115 @@
+package fleet
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+)
+
+// A Spec is what a VM is, wherever it runs.
+type Spec struct {
+	Name   string `json:"name"`
+	Group  string `json:"group,omitzero"`
+	Tenant string `json:"tenant"`
+	NIC
+	Memory     Bytes      `json:"memory,omitzero"`
+	Policy     Policy     `json:"policy,omitzero"`
+	Hypervisor Hypervisor `json:"hypervisor"`
+
+	Workload  Workload `json:"workload,omitzero"`  // for Standin
+	Guest     Guest    `json:"guest,omitzero"`     // for QEMU
+	Interface string   `json:"interface,omitzero"` // for External: its name on the host
+}
+
+// A Hypervisor names what runs a VM.
+type Hypervisor string
+
+const (
+	Standin Hypervisor = "standin"
+	QEMU    Hypervisor = "qemu"
+
+	// External is something that Ferry does not run, such as a container or a
+	// gateway. Ferry connects its interface to the tenant, and never moves it.
+	External Hypervisor = "external"
+)
+
+// A NIC is a VM's place on its tenant's network.
+type NIC struct {
+	VNI uint32     `json:"vni"`
+	MAC MAC        `json:"mac"`
+	IP  netip.Addr `json:"ip"`
+}
+
+// TenantPrefix is the address range of every tenant. Their networks are
+// isolated, so they can all use the same one.
+var TenantPrefix = netip.MustParsePrefix("100.64.0.0/10")
+
+// A MAC is an Ethernet address that can be a map key.
+type MAC [6]byte
+
+func (m MAC) String() string { return net.HardwareAddr(m[:]).String() }
+
+// MarshalText writes the address with colons.
+func (m MAC) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
+
+// UnmarshalText reads what MarshalText writes.
+func (m *MAC) UnmarshalText(text []byte) error {
+	addr, err := net.ParseMAC(string(text))
+	if err != nil || len(addr) != len(m) {
+		return fmt.Errorf("%q is not a MAC address; write it like 02:00:00:12:34:56", text)
+	}
+	copy(m[:], addr)
+	return nil
+}
+
+// A Workload is what a stand-in VM does with its memory. Only the stand-in
+// reads it: the mover learns how a VM writes by watching.
+type Workload struct {
+	Seed  uint64 `json:"seed,omitzero"`
+	Fill  Fill   `json:"fill,omitzero"`
+	Dirty Dirty  `json:"dirty,omitzero"`
+}
+
+// Fill gives the shares of pages that start as zeros and as text. The rest are
+// random bytes.
+type Fill struct {
+	Zero float64 `json:"zero,omitzero"`
+	Text float64 `json:"text,omitzero"`
+}
+
+// Dirty describes a stand-in's writes.
+type Dirty struct {
+	Rate         Rate          `json:"rate,omitzero"` // page writes a second, times PageSize
+	Pattern      Pattern       `json:"pattern,omitzero"`
+	WorkingSet   float64       `json:"working_set,omitzero"`    // share of memory ever written; zero means all
+	BytesPerPage int           `json:"bytes_per_page,omitzero"` // zero means PageSize
+	Drift        time.Duration `json:"drift,omitzero"`          // how often the working set jumps elsewhere
+	Burst        Burst         `json:"burst,omitzero"`
+}
+
+// A Pattern is the order in which a stand-in picks pages of its working set.
+type Pattern string
+
+const (
+	Uniform    Pattern = "uniform"
+	Zipf       Pattern = "zipf"
+	Sequential Pattern = "sequential"
+)
+
+// A Burst replaces the write rate for a while, again and again.
+type Burst struct {
+	Rate  Rate          `json:"rate"`
+	Every time.Duration `json:"every"`
+	For   time.Duration `json:"for"`
+}
+
+// A Guest is what QEMU boots. Its files must be at the same paths on every
+// host that is to run it.
+type Guest struct {
+	CPUs    int    `json:"cpus,omitzero"`
+	Kernel  string `json:"kernel,omitzero"`
+	Initrd  string `json:"initrd,omitzero"`
+	Cmdline string `json:"cmdline,omitzero"`
+	Disk    string `json:"disk,omitzero"`
+}
