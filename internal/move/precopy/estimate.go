@@ -1,0 +1,126 @@
+package precopy
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// Goodput is the share of a link's wire rate that carries pages. The rest is
+// Ethernet, IP, TCP and TLS framing on jumbo frames.
+const Goodput = 0.985
+
+const (
+	// handoverCost is the part of a pause that does not depend on memory:
+	// stopping, the ledger's commit, resuming.
+	handoverCost = 4 * time.Millisecond
+
+	// scanCostPerGiB is what finding the last dirty pages adds to it.
+	scanCostPerGiB = 100 * time.Microsecond
+
+	// roundCost is what a pass costs beyond its bytes.
+	roundCost = 300 * time.Microsecond
+
+	// maxRounds is where a forecast gives up. Each pass of a VM that writes at
+	// 95% of the rate is about a tenth shorter than the one before.
+	maxRounds = 60
+
+	// throttleTo is the share of the copy rate that a throttled VM is left to
+	// write at: passes then shrink by half each.
+	throttleTo = 0.7
+
+	// slowdownUse is how much of a policy's max_slowdown a throttle may aim for.
+	// The rest is left for the cost of tracking, and for error.
+	slowdownUse = 0.9
+)
+
+// A Forecast is what a move is expected to cost, given a rate of its own.
+type Forecast struct {
+	// Fits reports whether the move can keep the VM's policy. If not, Pause is
+	// the best that it could do, and the other fields mean little.
+	Fits bool
+
+	Cold     fleet.Bytes   // sent by the first pass, which any rate can carry
+	Hot      fleet.Bytes   // sent after that, at a rate that must outrun the VM
+	Time     time.Duration // for both
+	Pause    time.Duration
+	Slowdown float64 // imposed during the hot passes; zero unless nothing else works
+}
+
+// Estimate forecasts a move of the VM at the given rate of page bytes.
+func Estimate(p Profile, policy fleet.Policy, rate fleet.Rate) Forecast {
+	f := simulate(p, policy, rate, 0)
+	if f.Fits || policy.MaxSlowdown == 0 {
+		return f
+	}
+	return simulate(p, policy, rate, slowdownFor(p.WriteRate(), policy, rate))
+}
+
+// slowdownFor is the share of its write speed that a VM has to give up for a
+// copy at the given rate to gain on it, as far as its policy allows.
+func slowdownFor(writes fleet.Rate, policy fleet.Policy, rate fleet.Rate) float64 {
+	needed := 1 - throttleTo*float64(rate/max(writes, 1))
+	return min(max(needed, 0), slowdownUse*policy.MaxSlowdown)
+}
+
+// pauseLimit is the longest pause that a move may plan for. The other half of
+// max_silence is for finding out that a handover has failed, and undoing it.
+func pauseLimit(policy fleet.Policy) time.Duration { return policy.MaxSilence / 2 }
+
+// pauseFor predicts a pause that begins with so much memory dirty.
+func pauseFor(dirty, memory fleet.Bytes, rate fleet.Rate) time.Duration {
+	scan := time.Duration(float64(scanCostPerGiB) * float64(memory) / float64(fleet.GiB))
+	return handoverCost + scan + rate.Time(dirty)
+}
+
+// simulate plays the copy engine's sweep over memory cut into a few parts. A
+// part is dirty with whatever was written since the sweep last came by.
+func simulate(p Profile, policy fleet.Policy, rate fleet.Rate, slowdown float64) Forecast {
+	const parts = 16
+	var (
+		f       = Forecast{Slowdown: slowdown}
+		ran     time.Duration // on the VM's clock, which a throttle slows
+		visited [parts]time.Duration
+	)
+	// The first pass leaves out pages written since tracking began, and so
+	// leaves them dirty.
+	for range parts {
+		cold := float64(p.NonZero) / parts * (1 - float64(p.Written(ran))/float64(max(p.Memory, 1)))
+		f.Cold += fleet.Bytes(cold)
+		ran += rate.Time(fleet.Bytes(cold))
+	}
+	f.Time = ran
+
+	pass := func(d time.Duration) {
+		f.Time += d
+		ran += time.Duration(float64(d) * (1 - slowdown))
+	}
+	for range maxRounds {
+		for i := range visited {
+			dirty := p.Written(ran-visited[i]) / parts
+			visited[i] = ran
+			f.Hot += dirty
+			pass(rate.Time(dirty))
+		}
+		pass(roundCost)
+
+		var left fleet.Bytes
+		for _, at := range visited {
+			left += p.Written(ran-at) / parts
+		}
+		last := f.Pause
+		f.Pause = pauseFor(left, p.Memory, rate)
+		if f.Fits = f.Pause <= pauseLimit(policy); f.Fits && !worthAnotherRound(last, f.Pause) {
+			f.Hot += left
+			f.Time += f.Pause
+			break
+		}
+	}
+	return f
+}
+
+// worthAnotherRound reports whether the predicted pause is still falling fast
+// enough to pay for the link time of one more pass.
+func worthAnotherRound(before, now time.Duration) bool {
+	return before == 0 || now < before*95/100
+}

@@ -1,0 +1,75 @@
+// Package precopy decides how a running VM's memory is copied: what a move
+// will cost, when to throttle, and when to pause.
+//
+// It does no I/O and reads no clock. The planner and the copy engine use the
+// same model, so what one promises is what the other enforces.
+package precopy
+
+import (
+	"math"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A Profile is how a VM uses its memory, as measured from outside.
+type Profile struct {
+	Memory  fleet.Bytes
+	NonZero fleet.Bytes
+
+	// Curve is the working-set curve, by rising Within. One rate would not do:
+	// 300MB/s into a few hot pages costs a move nothing, and 300MB/s spread
+	// evenly costs it a third of the link.
+	Curve []Point
+}
+
+// A Point says how much distinct memory a VM writes within some time.
+type Point struct {
+	Within  time.Duration
+	Written fleet.Bytes
+}
+
+// WriteRate is how fast the VM dirties memory that is all clean.
+func (p Profile) WriteRate() fleet.Rate {
+	// Shorter spans hold too few sampled writes to be trusted.
+	const span = 64 * time.Millisecond
+	return fleet.Rate(p.writes(span) / span.Seconds())
+}
+
+// Written is how much distinct memory the VM writes within d.
+func (p Profile) Written(d time.Duration) fleet.Bytes {
+	if p.Memory <= 0 {
+		return 0
+	}
+	memory := float64(p.Memory)
+	return fleet.Bytes(-memory * math.Expm1(-p.writes(d)/memory))
+}
+
+// writes is the amount of evenly spread writing that would dirty as much as the
+// VM does within d. On that scale an even writer's curve is a straight line and
+// a skewed one's is close to a power law, so a quarter of a second of
+// measurement can be extended to a pass of many seconds.
+func (p Profile) writes(d time.Duration) float64 {
+	if len(p.Curve) == 0 || p.Memory <= 0 || d <= 0 {
+		return 0
+	}
+	var before Point
+	for _, after := range p.Curve {
+		if d <= after.Within {
+			along := float64(d-before.Within) / float64(after.Within-before.Within)
+			return p.spread(before) + along*(p.spread(after)-p.spread(before))
+		}
+		before = after
+	}
+	last, earlier := before, p.Curve[max(0, len(p.Curve)-3)]
+	exponent := 1.0
+	if earlier.Written > 0 && earlier.Within < last.Within {
+		exponent = math.Log(p.spread(last)/p.spread(earlier)) / math.Log(float64(last.Within)/float64(earlier.Within))
+	}
+	return p.spread(last) * math.Pow(float64(d)/float64(last.Within), min(max(exponent, 0), 1))
+}
+
+func (p Profile) spread(at Point) float64 {
+	share := min(float64(at.Written)/float64(p.Memory), 0.999)
+	return -float64(p.Memory) * math.Log1p(-share)
+}

@@ -1,0 +1,92 @@
+// Package trace describes a move to those who watch it: its phases as they
+// pass, and a report when it has ended.
+package trace
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A Phase is a point that a move passes. Both sides use the same names.
+type Phase string
+
+// The phases, in order. The source reports Copying, Paused and Ended, and the
+// destination the others.
+const (
+	Copying     Phase = "copying"     // early in the first pass
+	Paused      Phase = "paused"      // the VM has stopped; its last pages are not yet sent
+	Transferred Phase = "transferred" // the destination holds every byte
+	Committed   Phase = "committed"   // it owns the VM, and has not yet resumed it
+	Resumed     Phase = "resumed"
+	Advertised  Phase = "advertised"
+	Ended       Phase = "ended" // settled or aborted, and the source knows which
+)
+
+// An Event is one move passing one phase. Paused can repeat: a pause that runs
+// late is called off, and tried again.
+type Event struct {
+	At       time.Time  `json:"at"`
+	Host     string     `json:"host"` // who says so
+	VM       string     `json:"vm"`
+	Move     fleet.Move `json:"move"`
+	Phase    Phase      `json:"phase"`
+	Sequence uint32     `json:"sequence"`        // the copy's, at this phase
+	Digest   uint64     `json:"digest,omitzero"` // at Transferred: of the pages as they landed
+	Report   *Report    `json:"report,omitzero"` // at Ended
+
+	// Held means that the agent goes no further until the observer has written
+	// one byte back, or hung up.
+	Held bool `json:"held,omitzero"`
+}
+
+// An Outcome is how a move ended.
+type Outcome string
+
+const (
+	Moved   Outcome = "committed"
+	Aborted Outcome = "aborted"  // the VM runs on its source
+	Refused Outcome = "refused"  // the destination would not take it; nothing was copied
+	InDoubt Outcome = "in-doubt" // the destination vanished after the commit; the source's copy is whole
+	Lost    Outcome = "lost"     // the VM died on its source
+)
+
+// A Report is the source's account of one move.
+type Report struct {
+	Outcome  Outcome `json:"outcome"`
+	Reason   string  `json:"reason,omitzero"` // unless Moved
+	Sequence uint32  `json:"sequence"`
+
+	// DestinationFailed means that another destination might do better.
+	DestinationFailed bool `json:"destination_failed,omitzero"`
+
+	Started  time.Time     `json:"started"`
+	Took     time.Duration `json:"took"`
+	Waited   time.Duration `json:"waited,omitzero"` // of Took, for its turn on the links
+	Sent     fleet.Bytes   `json:"sent"`
+	Rounds   []Round       `json:"rounds,omitzero"`
+	Pause    Pause         `json:"pause,omitzero"`    // the last one
+	Pauses   int           `json:"pauses,omitzero"`   // more than one if some were called off
+	Throttle float64       `json:"throttle,omitzero"` // the largest share of time that the VM was stalled
+
+	// Digest is of the pages as they were sent, and zero if the source's agent
+	// restarted before it had noted one. Frozen is of the source's whole
+	// memory, read again after the commit. If they differ, a write was missed.
+	Digest uint64 `json:"digest,omitzero"`
+	Frozen uint64 `json:"frozen,omitzero"`
+}
+
+// A Round is one pass over a VM's memory while it runs.
+type Round struct {
+	Sent fleet.Bytes   `json:"sent"`
+	Took time.Duration `json:"took"`
+}
+
+// A Pause is the time for which a VM was stopped, split into its parts.
+type Pause struct {
+	Stop   time.Duration `json:"stop"`   // until the VM stood still
+	Pages  time.Duration `json:"pages"`  // finding and sending the last pages and device state
+	Commit time.Duration `json:"commit"` // the ledger's swap, as the destination timed it
+	Total  time.Duration `json:"total"`  // until the source heard that the VM ran again
+	Sent   fleet.Bytes   `json:"sent"`
+}
