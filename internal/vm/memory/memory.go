@@ -1,0 +1,106 @@
+// Package memory reads, writes and watches a VM's memory from outside the VM.
+//
+// The memory is a memfd that the hypervisor has mapped shared. The kernel finds
+// the written pages (asynchronous userfaultfd write-protection and PAGEMAP_SCAN,
+// Linux 6.7), so the guest neither helps nor can lie. What to copy, and when,
+// is left to others.
+package memory
+
+import (
+	"fmt"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A Region is one VM's memory, and where its hypervisor has mapped it.
+type Region struct {
+	File   *os.File // the memfd
+	Faults *os.File // a userfaultfd that the hypervisor's process opened
+	Pid    int
+	Base   uintptr
+	Size   fleet.Bytes
+}
+
+// Pages is the size of the region in pages.
+func (r Region) Pages() int { return int(r.Size / fleet.PageSize) }
+
+func (r Region) address(page int) uint64 { return uint64(r.Base) + uint64(page)*fleet.PageSize }
+
+// From linux/userfaultfd.h.
+const (
+	uffdAPI            = 0xAA
+	uffdUserModeOnly   = 1
+	uffdFeatureWPShmem = 1 << 12
+	uffdFeatureWPAsync = 1 << 15
+	uffdRegisterModeWP = 1 << 1
+	ioctlUffdAPI       = 0xc018aa3f
+	ioctlUffdRegister  = 0xc020aa00
+	ioctlUffdCopy      = 0xc028aa03
+)
+
+// FaultsFlags are the flags to open Region.Faults with. They need no privilege,
+// and writes made by the kernel are still tracked, since no fault is delivered.
+const FaultsFlags = unix.O_CLOEXEC | unix.O_NONBLOCK | uffdUserModeOnly
+
+// OpenFaults opens a userfaultfd for the calling process's memory.
+func OpenFaults() (*os.File, error) {
+	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, FaultsFlags, 0, 0)
+	if errno != 0 {
+		return nil, fmt.Errorf("open a userfaultfd: %w (the kernel needs CONFIG_USERFAULTFD)", errno)
+	}
+	return os.NewFile(fd, "userfaultfd"), nil
+}
+
+// Register prepares the region for tracking, once. It lasts for as long as
+// some process keeps Faults open, and costs the VM nothing until pages are
+// protected.
+func Register(r Region) error {
+	if err := negotiate(r.Faults); err != nil {
+		return err
+	}
+	register := struct{ start, length, mode, ioctls uint64 }{uint64(r.Base), uint64(r.Size), uffdRegisterModeWP, 0}
+	if _, err := ioctl(r.Faults, ioctlUffdRegister, unsafe.Pointer(&register)); err != nil {
+		return fmt.Errorf("register %v at %#x of process %d for tracking: %w (it must be one shared mapping of the memfd)", r.Size, r.Base, r.Pid, err)
+	}
+	return nil
+}
+
+// Supported says what this kernel lacks to track memory, or nil.
+func Supported() error {
+	faults, err := OpenFaults()
+	if err != nil {
+		return err
+	}
+	defer faults.Close()
+	return negotiate(faults)
+}
+
+func negotiate(faults *os.File) error {
+	api := struct{ api, features, ioctls uint64 }{uffdAPI, uffdFeatureWPShmem | uffdFeatureWPAsync, 0}
+	if _, err := ioctl(faults, ioctlUffdAPI, unsafe.Pointer(&api)); err != nil {
+		return fmt.Errorf("enable asynchronous write tracking: %w (it needs Linux 6.7 or later)", err)
+	}
+	return nil
+}
+
+// ioctl holds f open for the call, so that a VM destroyed meanwhile gives an
+// error and its descriptor's number cannot come to mean another VM.
+func ioctl(f *os.File, request uintptr, arg unsafe.Pointer) (n int, err error) {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	if closed := raw.Control(func(fd uintptr) {
+		r, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, request, uintptr(arg))
+		if n = int(r); errno != 0 {
+			err = errno
+		}
+	}); closed != nil {
+		return 0, closed
+	}
+	return n, err
+}
