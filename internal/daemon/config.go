@@ -1,0 +1,103 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"strings"
+
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+)
+
+// Config holds the settings that every daemon has.
+type Config struct {
+	Name     string
+	Addr     netip.Addr
+	Data     string
+	Certs    string
+	Store    []netip.Addr
+	LogLevel slog.Level
+}
+
+// AddFlags binds the settings to flags.
+func (c *Config) AddFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.Name, "name", "", "this node's name (default: the one in its certificate)")
+	flags.TextVar(&c.Addr, "addr", netip.Addr{}, "this node's IPv4 `address`")
+	flags.StringVar(&c.Data, "data", "", "the `directory` for this node's data")
+	flags.StringVar(&c.Certs, "certs", "", "the `directory` with this node's certificates")
+	flags.Var((*Addrs)(&c.Store), "store", "the addresses of all the store's members")
+	flags.TextVar(&c.LogLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+}
+
+func (c *Config) check() error {
+	if !c.Addr.Is4() || c.Data == "" || c.Certs == "" || len(c.Store) == 0 {
+		return errors.New("a daemon needs --addr (IPv4), --data, --certs and --store, as flags or in its --config file")
+	}
+	return nil
+}
+
+// Addrs is a flag that takes addresses, with commas between them.
+type Addrs []netip.Addr
+
+// Set adds the addresses in s.
+func (a *Addrs) Set(s string) error {
+	for field := range strings.SplitSeq(s, ",") {
+		addr, err := netip.ParseAddr(strings.TrimSpace(field))
+		if err != nil {
+			return fmt.Errorf("%q is not an address; write it like 10.0.0.1, with no port", field)
+		}
+		*a = append(*a, addr)
+	}
+	return nil
+}
+
+func (a Addrs) String() string {
+	fields := make([]string, len(a))
+	for i, addr := range a {
+		fields[i] = addr.String()
+	}
+	return strings.Join(fields, ",")
+}
+
+// Type names the flag's value in help.
+func (a Addrs) Type() string { return "addresses" }
+
+// ApplyFile sets flags from a configuration file: YAML whose keys are the names
+// of flags. A flag that was given on the command line keeps its value.
+func ApplyFile(flags *pflag.FlagSet, file []byte) error {
+	var settings map[string]yaml.Node
+	if err := yaml.Unmarshal(file, &settings); err != nil {
+		return err
+	}
+	for key, value := range settings {
+		flag := flags.Lookup(key)
+		if flag == nil || key == "config" {
+			return fmt.Errorf("line %d: %q is not a setting; the keys are the flags that --help lists", value.Line, key)
+		}
+		if flag.Changed {
+			continue
+		}
+		if err := apply(flags, key, &value); err != nil {
+			return fmt.Errorf("line %d: %w", value.Line, err)
+		}
+	}
+	return nil
+}
+
+func apply(flags *pflag.FlagSet, key string, value *yaml.Node) error {
+	items := []*yaml.Node{value}
+	if value.Kind == yaml.SequenceNode {
+		items = value.Content
+	}
+	for _, item := range items {
+		if item.Kind != yaml.ScalarNode {
+			return fmt.Errorf("%s takes a value, or a list of values", key)
+		}
+		if err := flags.Set(key, item.Value); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+// Package daemon is what the store, the controller, the reflector and the agent
+// have in common: their settings, logs, metrics and health, and the way they
+// call each other.
+//
+// Every call is HTTP/2 over mutual TLS, between peers that speak the same
+// protocol version, and its handler can ask who made it. What the caller may do
+// is the handler's to decide.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// A Node is one running daemon.
+type Node struct {
+	Config
+	Identity *pki.Identity
+	Log      *slog.Logger
+	Metrics  *prometheus.Registry // served at /metrics on fleet.MetricsPort
+
+	health struct {
+		sync.Mutex
+		checks []func() error
+	}
+}
+
+// Start loads the node's identity, makes its data directory, and serves its
+// metrics and health until ctx ends.
+func Start(ctx context.Context, role pki.Role, config Config) (*Node, error) {
+	if err := config.check(); err != nil {
+		return nil, err
+	}
+	id, err := pki.Load(config.Certs)
+	if err != nil {
+		return nil, err
+	}
+	if config.Name == "" {
+		config.Name = id.Name
+	}
+	if want := (pki.Peer{Role: role, Name: config.Name}); id.Peer != want {
+		return nil, fmt.Errorf("the certificate in %s is for %s, not for %s; check --certs and --name", config.Certs, id.Peer, want)
+	}
+	if err := os.MkdirAll(config.Data, 0o700); err != nil {
+		return nil, fmt.Errorf("make the data directory: %w", err)
+	}
+	n := &Node{Config: config, Identity: id, Metrics: prometheus.NewRegistry()}
+	n.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", n.Name)
+	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return n, n.serveMetrics(ctx)
+}
+
+// Check adds a condition for /healthz. The error says what is wrong.
+func (n *Node) Check(check func() error) {
+	n.health.Lock()
+	defer n.health.Unlock()
+	n.health.checks = append(n.health.checks, check)
+}
+
+// Listen opens one of the node's ports.
+func (n *Node) Listen(port uint16) (net.Listener, error) {
+	listener, err := net.Listen("tcp", netip.AddrPortFrom(n.Addr, port).String())
+	if err != nil {
+		return nil, fmt.Errorf("%w (--addr must be an address of this machine that no other daemon of Ferry's uses)", err)
+	}
+	return listener, nil
+}
+
+// Serve answers calls on one of the node's ports until ctx ends.
+func (n *Node) Serve(ctx context.Context, port uint16, handler http.Handler) error {
+	listener, err := n.Listen(port)
+	if err != nil {
+		return err
+	}
+	return Serve(ctx, listener, n.Identity, handler)
+}
+
+func (n *Node) serveMetrics(ctx context.Context) error {
+	listener, err := n.Listen(fleet.MetricsPort)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", n.serveHealth)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: handshakeTimeout}
+	context.AfterFunc(ctx, func() { server.Close() })
+	go server.Serve(listener)
+	return nil
+}
+
+func (n *Node) serveHealth(w http.ResponseWriter, _ *http.Request) {
+	n.health.Lock()
+	checks := n.health.checks
+	n.health.Unlock()
+
+	var err error
+	for _, check := range checks {
+		err = errors.Join(err, check())
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ok")
+}

@@ -1,0 +1,132 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// Protocol is the version of all that Ferry's nodes say to each other. It rises
+// only when a change would make an older node misunderstand a newer one.
+const Protocol = "1"
+
+const protocolHeader = "Ferry-Protocol"
+
+const (
+	// A connection that has been quiet for pingAfter is pinged, and closed if
+	// it stays quiet for pingTimeout. TCP alone would take minutes to notice a
+	// power loss, and after a long cut would wait as long again to resend.
+	pingAfter   = 2 * time.Second
+	pingTimeout = 3 * time.Second
+
+	dialTimeout      = 2 * time.Second
+	handshakeTimeout = 10 * time.Second
+
+	// maxStreams lets one connection carry a call for each VM of a rack (1,200).
+	maxStreams = 4096
+)
+
+type callerKey struct{}
+
+// Caller says who made the call that a handler is answering.
+func Caller(ctx context.Context) pki.Peer {
+	peer, _ := ctx.Value(callerKey{}).(pki.Peer)
+	return peer
+}
+
+// Require returns a Connect error unless the caller has one of the roles.
+func Require(ctx context.Context, roles ...pki.Role) error {
+	if caller := Caller(ctx); !slices.Contains(roles, caller.Role) {
+		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s may not do this; it takes a certificate with a role among %v", caller, roles))
+	}
+	return nil
+}
+
+// Only turns away callers that have none of the roles.
+func Only(handler http.Handler, roles ...pki.Role) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := Require(r.Context(), roles...); err != nil {
+			connect.NewErrorWriter().Write(w, r, err)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// Serve answers calls from the cluster's certificate holders until ctx ends,
+// and then returns nil.
+func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler http.Handler) error {
+	server := &http.Server{
+		Handler:           admit(handler),
+		TLSConfig:         id.ServerTLS(),
+		ReadHeaderTimeout: handshakeTimeout,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: 2 * pingAfter, PingTimeout: pingTimeout},
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.ServeTLS(listener, "", ""); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// admit notes who is calling, and refuses another protocol version. A caller
+// that states none, such as curl, is taken to know what it is doing.
+func admit(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if theirs := r.Header.Get(protocolHeader); theirs != "" && theirs != Protocol {
+			err := fmt.Errorf("the caller speaks protocol %s and this node speaks %s; compare `ferry version` on both, and upgrade the older", theirs, Protocol)
+			connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeFailedPrecondition, err))
+			return
+		}
+		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, pki.PeerOf(*r.TLS))))
+	})
+}
+
+// URL is the base URL of the server at a node's port.
+func URL(addr netip.Addr, port uint16) string {
+	return "https://" + netip.AddrPortFrom(addr, port).String()
+}
+
+// A Dial opens a TCP connection, as net.Dialer.DialContext does.
+type Dial func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Client calls servers of that role and, unless it is empty, name.
+func Client(id *pki.Identity, role pki.Role, name string) *http.Client {
+	return ClientVia(nil, id, role, name)
+}
+
+// ClientVia is Client with its own way to connect, such as from another network
+// namespace. A nil dial is the ordinary way.
+func ClientVia(dial Dial, id *pki.Identity, role pki.Role, name string) *http.Client {
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	}
+	return &http.Client{Transport: versioned{&http.Transport{
+		DialContext:         dial,
+		TLSClientConfig:     id.ClientTLS(role, name),
+		TLSHandshakeTimeout: handshakeTimeout,
+		ForceAttemptHTTP2:   true,
+		DisableCompression:  true,
+		MaxConnsPerHost:     1, // or a burst of first calls would each shake hands
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+	}}}
+}
+
+// versioned states the protocol version on every call.
+type versioned struct{ *http.Transport }
+
+func (v versioned) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set(protocolHeader, Protocol)
+	return v.Transport.RoundTrip(r)
+}

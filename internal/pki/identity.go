@@ -1,0 +1,135 @@
+// Package pki says who is at the other end of a connection.
+//
+// A cluster has one authority. Each node and each person holds a certificate
+// from it that states a role and a name, and both ends of every connection
+// prove theirs. An address proves nothing. What a role may do is left to the
+// server that is asked.
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+)
+
+// The files of an identity's directory. The certificate shares a file with its
+// key, so that one rename replaces both.
+const (
+	AuthorityFile = "ca.pem"
+	IdentityFile  = "identity.pem"
+)
+
+// A Role is a kind of node or of person.
+type Role string
+
+const (
+	Viewer     Role = "viewer"
+	Operator   Role = "operator"
+	Host       Role = "host"
+	Controller Role = "controller"
+	Reflector  Role = "reflector"
+	Store      Role = "store"
+)
+
+// Roles lists every role.
+var Roles = []Role{Viewer, Operator, Host, Controller, Reflector, Store}
+
+// DNSName is a name in every certificate of the role, for programs that can
+// check nothing else.
+func (r Role) DNSName() string { return string(r) + ".ferry" }
+
+// A Peer is what a certificate says of its holder.
+type Peer struct {
+	Role Role
+	Name string
+}
+
+func (p Peer) String() string { return string(p.Role) + " " + p.Name }
+
+// PeerOf names the other end of a connection that was made with ServerTLS or
+// ClientTLS. It is the zero Peer if that end showed no certificate.
+func PeerOf(state tls.ConnectionState) Peer {
+	if len(state.PeerCertificates) == 0 {
+		return Peer{}
+	}
+	return holder(state.PeerCertificates[0])
+}
+
+func holder(cert *x509.Certificate) Peer {
+	if len(cert.Subject.OrganizationalUnit) != 1 {
+		return Peer{}
+	}
+	return Peer{Role(cert.Subject.OrganizationalUnit[0]), cert.Subject.CommonName}
+}
+
+// An Identity is one holder's certificate and key, and the authority it trusts.
+type Identity struct {
+	Peer
+	roots *x509.CertPool
+	cert  atomic.Pointer[tls.Certificate]
+}
+
+// Load reads the identity in dir.
+func Load(dir string) (*Identity, error) {
+	authority, errAuthority := os.ReadFile(filepath.Join(dir, AuthorityFile))
+	pair, errPair := os.ReadFile(filepath.Join(dir, IdentityFile))
+	if err := errors.Join(errAuthority, errPair); err != nil {
+		return nil, fmt.Errorf("load certificates: %w (--certs names the directory that `ferry init` or `ferry join` made)", err)
+	}
+	id, err := parseIdentity(authority, pair)
+	if err != nil {
+		return nil, fmt.Errorf("load certificates from %s: %w", dir, err)
+	}
+	return id, nil
+}
+
+func parseIdentity(authority, pair []byte) (*Identity, error) {
+	id := &Identity{roots: x509.NewCertPool()}
+	if !id.roots.AppendCertsFromPEM(authority) {
+		return nil, errors.New(AuthorityFile + " holds no certificate")
+	}
+	cert, err := tls.X509KeyPair(pair, pair)
+	if err != nil {
+		return nil, err
+	}
+	id.Peer = holder(cert.Leaf)
+	if !slices.Contains(Roles, id.Role) {
+		return nil, fmt.Errorf("the certificate of %q states no role", cert.Leaf.Subject)
+	}
+	id.cert.Store(&cert)
+	return id, nil
+}
+
+// ServerTLS accepts any holder of a certificate from the cluster's authority.
+// PeerOf then says which.
+func (id *Identity) ServerTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.cert.Load(), nil },
+		ClientAuth:     tls.RequireAndVerifyClientCert,
+		ClientCAs:      id.roots,
+
+		SessionTicketsDisabled: true,
+	}
+}
+
+// ClientTLS accepts only a server of that role and, unless it is empty, name.
+func (id *Identity) ClientTLS(role Role, name string) *tls.Config {
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return id.cert.Load(), nil },
+		RootCAs:              id.roots,
+		ServerName:           role.DNSName(),
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if got := PeerOf(state); got.Role != role || name != "" && got.Name != name {
+				return fmt.Errorf("wanted %s, but %s answered", Peer{role, name}, got)
+			}
+			return nil
+		},
+	}
+}
