@@ -1,0 +1,203 @@
+package ferryv1
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"regexp"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// HostOf describes h. How full it is, and whether it answers, the caller adds.
+func HostOf(h fleet.Host) *Host {
+	return &Host{
+		Name: h.Name, Rack: h.Rack, Addr: h.Addr.String(),
+		Memory: int64(h.Memory), Link: float64(h.Link), Uplink: float64(h.Uplink),
+		Cordoned: h.Cordoned, Down: h.Down,
+	}
+}
+
+// VMOf describes vm, in the given state.
+func VMOf(vm fleet.VM, state string) *VM {
+	return &VM{Spec: SpecOf(vm.Spec), Host: vm.Host, Sequence: vm.Sequence, State: state}
+}
+
+// SpecOf describes s. What s leaves zero is left out.
+func SpecOf(s fleet.Spec) *Spec {
+	out := &Spec{Name: s.Name, Group: s.Group, Tenant: s.Tenant, Vni: s.VNI, Memory: int64(s.Memory)}
+	if s.MAC != (fleet.MAC{}) {
+		out.Mac = s.MAC.String()
+	}
+	if s.IP.IsValid() {
+		out.Ip = s.IP.String()
+	}
+	if p := s.Policy; p != (fleet.Policy{}) {
+		out.Policy = &Policy{MaxSilence: span(p.MaxSilence), MaxSlowdown: &p.MaxSlowdown, Spread: &p.Spread}
+	}
+	switch s.Hypervisor {
+	case fleet.QEMU:
+		g := s.Guest
+		out.Hypervisor = &Spec_Qemu{&Qemu{Cpus: int32(g.CPUs), Kernel: g.Kernel, Initrd: g.Initrd, Cmdline: g.Cmdline, Disk: g.Disk}}
+	case fleet.External:
+		out.Hypervisor = &Spec_External{&External{Interface: s.Interface}}
+	default:
+		w, d := s.Workload, s.Workload.Dirty
+		out.Hypervisor = &Spec_Standin{&Standin{
+			Seed: w.Seed, FillZero: w.Fill.Zero, FillText: w.Fill.Text,
+			DirtyRate: float64(d.Rate), Pattern: string(d.Pattern), WorkingSet: d.WorkingSet,
+			BytesPerPage: int32(d.BytesPerPage), Drift: span(d.Drift),
+			BurstRate: float64(d.Burst.Rate), BurstEvery: span(d.Burst.Every), BurstFor: span(d.Burst.For),
+		}}
+	}
+	return out
+}
+
+// Names end up in the ledger's keys and in the paths of sockets.
+var validName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
+
+// Fleet checks s and fills in its defaults. Parts of the NIC that s leaves out
+// stay zero, for the controller to assign.
+func (s *Spec) Fleet() (fleet.Spec, error) {
+	out := fleet.Spec{
+		Name: s.GetName(), Group: s.GetGroup(), Tenant: cmp.Or(s.GetTenant(), DefaultTenant),
+		Memory: fleet.Bytes(s.GetMemory()),
+	}
+	for _, name := range []string{out.Name, out.Tenant, cmp.Or(out.Group, out.Name)} {
+		if !validName.MatchString(name) {
+			return out, fmt.Errorf("%q is not a name; use up to 63 letters, digits, dots, dashes and underscores", name)
+		}
+	}
+	var nicErr, policyErr error
+	out.NIC, nicErr = s.nic()
+	out.Policy, policyErr = s.GetPolicy().Apply(fleet.DefaultPolicy)
+	if err := cmp.Or(nicErr, policyErr, s.hypervisor(&out)); err != nil {
+		return out, fmt.Errorf("%s: %w", out.Name, err)
+	}
+	return out, nil
+}
+
+func (s *Spec) nic() (nic fleet.NIC, err error) {
+	if nic.VNI = s.Vni; nic.VNI >= 1<<24 {
+		return nic, fmt.Errorf("vni %d does not fit in 24 bits", nic.VNI)
+	}
+	if s.Mac != "" {
+		if err := nic.MAC.UnmarshalText([]byte(s.Mac)); err != nil {
+			return nic, err
+		}
+		if nic.MAC[0]&1 != 0 {
+			return nic, fmt.Errorf("%s is a multicast address; start it with 02", s.Mac)
+		}
+	}
+	if s.Ip != "" {
+		if nic.IP, err = netip.ParseAddr(s.Ip); err != nil || !fleet.TenantPrefix.Contains(nic.IP) {
+			return nic, fmt.Errorf("%q is not an address in %s", s.Ip, fleet.TenantPrefix)
+		}
+	}
+	return nic, nil
+}
+
+func (s *Spec) hypervisor(out *fleet.Spec) (err error) {
+	if e := s.GetExternal(); e != nil {
+		out.Hypervisor, out.Interface = fleet.External, e.Interface
+		if e.Interface == "" || out.Memory != 0 {
+			return errors.New("an external VM needs an interface, and takes no memory")
+		}
+		return nil
+	}
+	if out.Memory < fleet.MiB || out.Memory%fleet.PageSize != 0 {
+		return fmt.Errorf("memory is %d bytes; give it 1MiB or more, in whole pages of 4KiB", out.Memory)
+	}
+	if q := s.GetQemu(); q != nil {
+		out.Hypervisor = fleet.QEMU
+		out.Guest = fleet.Guest{CPUs: int(q.Cpus), Kernel: q.Kernel, Initrd: q.Initrd, Cmdline: q.Cmdline, Disk: q.Disk}
+		if q.Kernel == "" && q.Disk == "" || q.Cpus < 0 {
+			return errors.New("a QEMU guest needs CPUs, and a kernel or a disk to boot")
+		}
+		return nil
+	}
+	out.Hypervisor = fleet.Standin
+	out.Workload, err = cmp.Or(s.GetStandin(), &Standin{}).workload()
+	return err
+}
+
+func (s *Standin) workload() (fleet.Workload, error) {
+	d := fleet.Dirty{
+		Rate: fleet.Rate(s.DirtyRate), Pattern: fleet.Pattern(s.Pattern), WorkingSet: s.WorkingSet,
+		BytesPerPage: int(s.BytesPerPage), Drift: s.Drift.AsDuration(),
+		Burst: fleet.Burst{Rate: fleet.Rate(s.BurstRate), Every: s.BurstEvery.AsDuration(), For: s.BurstFor.AsDuration()},
+	}
+	w := fleet.Workload{Seed: s.Seed, Fill: fleet.Fill{Zero: s.FillZero, Text: s.FillText}, Dirty: d}
+	const fastest = 1e12 // bytes a second; keeps out infinity, which the ledger cannot store
+	switch {
+	case !within(s.FillZero, 1) || !within(s.FillText, 1) || s.FillZero+s.FillText > 1+1e-9 || !within(s.WorkingSet, 1):
+		return w, errors.New("fill and working_set are shares of memory, from 0 to 1")
+	case d.Pattern != "" && d.Pattern != fleet.Uniform && d.Pattern != fleet.Zipf && d.Pattern != fleet.Sequential:
+		return w, fmt.Errorf("%q is not a pattern; use uniform, zipf or sequential", d.Pattern)
+	case d.BytesPerPage < 0 || d.BytesPerPage > fleet.PageSize:
+		return w, fmt.Errorf("bytes_per_page is %d, and a page holds %d", d.BytesPerPage, fleet.PageSize)
+	case !within(s.DirtyRate, fastest) || !within(s.BurstRate, fastest) || min(d.Drift, d.Burst.Every, d.Burst.For) < 0:
+		return w, errors.New("a stand-in's rates and times must be finite, and not negative")
+	}
+	return w, nil
+}
+
+// Apply returns base, changed by what p states.
+func (p *Policy) Apply(base fleet.Policy) (fleet.Policy, error) {
+	if p == nil {
+		return base, nil
+	}
+	if p.MaxSilence != nil {
+		base.MaxSilence = p.MaxSilence.AsDuration()
+	}
+	if p.MaxSlowdown != nil {
+		base.MaxSlowdown = *p.MaxSlowdown
+	}
+	if p.Spread != nil {
+		base.Spread = *p.Spread
+	}
+	if base.MaxSilence <= 0 {
+		return base, fmt.Errorf("max_silence is %v; no move is that quiet, so give it a time such as 50ms", base.MaxSilence)
+	}
+	if !within(base.MaxSlowdown, 1) {
+		return base, fmt.Errorf("max_slowdown is %v; it is a share of write speed, from 0 to 1", base.MaxSlowdown)
+	}
+	return base, nil
+}
+
+// AttemptOf describes move m, of which its source gave report r.
+func AttemptOf(m fleet.Move, r trace.Report) *Attempt {
+	a := &Attempt{
+		Id: m.ID, From: m.From, To: m.To,
+		Outcome: string(r.Outcome), Reason: r.Reason, Sequence: r.Sequence,
+		Took: span(r.Took), Waited: span(r.Waited), Sent: int64(r.Sent),
+		Pauses: int32(r.Pauses), Throttle: r.Throttle, Digest: r.Digest, Frozen: r.Frozen,
+	}
+	if !r.Started.IsZero() {
+		a.Started = timestamppb.New(r.Started)
+	}
+	for _, round := range r.Rounds {
+		a.Rounds = append(a.Rounds, &Round{Sent: int64(round.Sent), Took: span(round.Took)})
+	}
+	if p := r.Pause; p != (trace.Pause{}) {
+		a.Pause = &Pause{Stop: span(p.Stop), Pages: span(p.Pages), Commit: span(p.Commit), Total: span(p.Total), Sent: int64(p.Sent)}
+	}
+	return a
+}
+
+// span leaves a zero time out.
+func span(d time.Duration) *durationpb.Duration {
+	if d == 0 {
+		return nil
+	}
+	return durationpb.New(d)
+}
+
+// within is false for NaN.
+func within(x, most float64) bool { return x >= 0 && x <= most }
