@@ -1,0 +1,153 @@
+// Package record is what a run of the lab leaves behind: a folder for each
+// machine, holding enough to judge the run again later.
+//
+//	log.jsonl       what the lab set up, did and saw, one Entry a line
+//	clients/NAME    every request of one client, and every reply
+//	installs/NAME   every route that some endpoints put in their tables
+//	witness/HOST/   when each VM process on that host really ran
+//
+// Every time in a folder is on its own machine's wall clock. Load puts them all
+// on one. The package draws no conclusions; package judge does.
+package record
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// An Entry is one line of the log. Exactly one of its fields is set.
+type Entry struct {
+	Setup  *Setup       `json:"setup,omitzero"`
+	Clock  *Clock       `json:"clock,omitzero"`
+	Span   *Span        `json:"span,omitzero"`
+	Step   *Step        `json:"step,omitzero"`
+	Fault  *Fault       `json:"fault,omitzero"`
+	Trace  *trace.Event `json:"trace,omitzero"`
+	Ledger *Change      `json:"ledger,omitzero"`
+	Links  []Link       `json:"links,omitzero"`
+	Status *Status      `json:"status,omitzero"`
+}
+
+// Setup is the fleet as it stood when the scenario began. One machine logs it.
+type Setup struct {
+	Scenario string  `json:"scenario"` // the file's text
+	Seed     uint64  `json:"seed"`
+	Scale    float64 `json:"scale"`
+
+	// Hosts are all the tunnel endpoints, those that run no VMs too.
+	Hosts      []fleet.Host `json:"hosts"`
+	Reflectors []string     `json:"reflectors"`
+	Stores     []string     `json:"stores"`
+	Routes     int          `json:"routes"` // in the fabric, as counted
+
+	// VMs are the scenario's, and the control.
+	VMs     []fleet.VM `json:"vms"`
+	Control string     `json:"control"` // the VM that never moves
+}
+
+// A Clock relates this machine's clock to that of the machine that logs the
+// Setup, which needs none. A machine may measure it more than once.
+type Clock struct {
+	Ahead time.Duration `json:"ahead"`
+	Error time.Duration `json:"error"` // Ahead is off by no more than this
+}
+
+// A Span is the time that is judged. The clients run from before its Start
+// until after its End, which is at least a second after the last move's.
+type Span struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+}
+
+// A Step is how one step of the scenario went.
+type Step struct {
+	Index    int           `json:"index"`
+	Start    time.Time     `json:"start"` // the request
+	End      time.Time     `json:"end"`   // its answer
+	Outcome  string        `json:"outcome"`
+	Reason   string        `json:"reason,omitzero"`
+	Estimate time.Duration `json:"estimate,omitzero"` // the service's, up front
+
+	// Results has the final outcome of each VM of a move, and of each single
+	// move of a bounce.
+	Results []Result `json:"results,omitzero"`
+}
+
+// The outcomes of a step, besides those that a scenario can expect.
+const (
+	Done   = "done"   // of a wait, recover, power_off or undrain
+	Failed = "failed" // of any step: no answer, or one that means none of the others
+)
+
+// A Result is the service's answer about one VM.
+type Result struct {
+	VM      string `json:"vm"`
+	Outcome string `json:"outcome"`
+	Reason  string `json:"reason,omitzero"`
+}
+
+// A Fault is one firing of a scenario's fault. It is logged when it strikes,
+// and again, with the same Index and Start, once it has been undone.
+type Fault struct {
+	Index int `json:"index"`
+
+	// Nodes are the names that the target resolved to: a rack is its hosts. From
+	// is the same for the other side of a cut, and empty if that is everybody.
+	Nodes []string `json:"nodes"`
+	From  []string `json:"from,omitzero"`
+
+	Move string `json:"move,omitzero"` // the id of the move that set it off
+
+	Start time.Time `json:"start"`        // just before it struck
+	End   time.Time `json:"end,omitzero"` // undone, and a restarted target serves again
+}
+
+// A Change is a VM's record as the ledger came to have it. The last one of
+// each VM is the ledger's final state.
+type Change struct {
+	At      time.Time `json:"at"`
+	VM      fleet.VM  `json:"vm"`
+	Deleted bool      `json:"deleted,omitzero"`
+}
+
+// A Link is one reading of the counter of one direction of a link. Every link
+// is read when a step starts and ends, and a few times a second.
+type Link struct {
+	Name   string      `json:"name"` // of a host, or of a rack for its uplink
+	Out    bool        `json:"out"`  // away from that host or rack
+	Rate   fleet.Rate  `json:"rate"`
+	Burst  fleet.Bytes `json:"burst"` // what its shaper may pass at once
+	Bytes  fleet.Bytes `json:"bytes"`
+	Before time.Time   `json:"before"` // the counter was read between these two
+	After  time.Time   `json:"after"`
+}
+
+// A Status is what a host's agent says that it holds. Every agent that answers
+// is asked before its host loses power, and after the Span.
+type Status struct {
+	At      time.Time         `json:"at"`
+	Host    string            `json:"host"`
+	Copies  []Copy            `json:"copies,omitzero"`
+	Packets map[string]uint64 `json:"packets,omitzero"` // the forwarder's counters
+}
+
+// A Copy is one copy of a VM on a host.
+type Copy struct {
+	VM      string     `json:"vm"`
+	Gate    fleet.Gate `json:"gate"`
+	InDoubt bool       `json:"in_doubt,omitzero"`
+}
+
+// An Install is one endpoint's table coming to hold a route. Only the routes of
+// the Setup's VMs are recorded, the first ones too.
+type Install struct {
+	At       int64      // Unix nanoseconds
+	Endpoint netip.Addr // whose table
+	VNI      uint32
+	MAC      fleet.MAC
+	Host     netip.Addr // where the route leads; the zero Addr if it was removed
+	Sequence uint32
+}

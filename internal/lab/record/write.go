@@ -1,0 +1,144 @@
+package record
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+const (
+	logFile     = "log.jsonl"
+	clientsDir  = "clients"
+	installsDir = "installs"
+	witnessDir  = "witness"
+)
+
+// WitnessDir is where the VM processes of a host say when they ran.
+func WitnessDir(dir, host string) string { return filepath.Join(dir, witnessDir, host) }
+
+// A Log is the log of a record being written. It is safe for concurrent use.
+type Log struct {
+	out *spool
+}
+
+// Create starts a record in dir, in place of any that is there.
+func Create(dir string) (*Log, error) {
+	for _, sub := range []string{clientsDir, installsDir, witnessDir} {
+		if err := os.RemoveAll(filepath.Join(dir, sub)); err != nil {
+			return nil, fmt.Errorf("clear the old record: %w", err)
+		}
+	}
+	out, err := createSpool(filepath.Join(dir, logFile))
+	if err != nil {
+		return nil, err
+	}
+	return &Log{out}, nil
+}
+
+// Add logs an entry. It does not wait for the disk; Close reports any error.
+func (l *Log) Add(e Entry) {
+	line, err := json.Marshal(e)
+	if err != nil {
+		l.out.fail(err)
+		return
+	}
+	l.out.write(append(line, '\n'))
+}
+
+// Close ends the log.
+func (l *Log) Close() error { return l.out.close() }
+
+// maxSpooled is how far the disk may fall behind: minutes of the busiest
+// client, or two million installs. Past it the record is given up as incomplete.
+const maxSpooled = 64 << 20
+
+// gather is how long a spool lets bytes collect, so that it writes seldom.
+const gather = 50 * time.Millisecond
+
+// A spool appends to a file without making its caller wait for the disk, which
+// would put the disk's stalls into what is being measured.
+type spool struct {
+	file *os.File
+	wake chan struct{} // closed to stop the goroutine that writes
+	done chan struct{}
+
+	mu      sync.Mutex
+	pending []byte
+	closed  bool
+	err     error
+}
+
+func createSpool(path string) (*spool, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, fmt.Errorf("start the record: %w", err)
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, fmt.Errorf("start the record: %w", err)
+	}
+	s := &spool{file: file, wake: make(chan struct{}, 1), done: make(chan struct{})}
+	go s.drain()
+	return s, nil
+}
+
+func (s *spool) write(b []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.closed || s.err != nil:
+	case len(s.pending) > maxSpooled:
+		s.err = errors.New("the disk is too slow to keep up")
+	default:
+		if len(s.pending) == 0 {
+			select {
+			case s.wake <- struct{}{}:
+			default:
+			}
+		}
+		s.pending = append(s.pending, b...)
+	}
+}
+
+func (s *spool) drain() {
+	defer close(s.done)
+	var batch []byte
+	for range s.wake {
+		time.Sleep(gather)
+		s.mu.Lock()
+		batch, s.pending = s.pending, batch[:0]
+		s.mu.Unlock()
+		if _, err := s.file.Write(batch); err != nil {
+			s.fail(err)
+		}
+	}
+}
+
+func (s *spool) fail(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err == nil {
+		s.err = err
+	}
+}
+
+func (s *spool) close() error {
+	s.mu.Lock()
+	if !s.closed {
+		s.closed = true
+		close(s.wake)
+	}
+	s.mu.Unlock()
+	<-s.done
+	s.fail(s.file.Close())
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err != nil && !errors.Is(s.err, os.ErrClosed) {
+		return fmt.Errorf("write %s: %w", s.file.Name(), s.err)
+	}
+	return nil
+}
