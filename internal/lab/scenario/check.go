@@ -1,0 +1,170 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// complete checks what the parts of a file say about each other, and fills in
+// the defaults that depend on other keys.
+func (s *Scenario) complete(fleetLine int) error {
+	vms := 0
+	for i, g := range s.Groups {
+		if vms += g.Count; vms > maxVMs {
+			return errorAt(g.Line, "a scenario can have %d VMs at most", maxVMs)
+		}
+		if err := s.checkGroup(i); err != nil {
+			return errorAt(g.Line, "%v", err)
+		}
+	}
+	if err := s.checkRoom(); err != nil {
+		return err
+	}
+	if err := s.Fleet.complete(vms); err != nil {
+		return errorAt(fleetLine, "%v", err)
+	}
+	for i := range s.Traffic {
+		t := &s.Traffic[i]
+		if len(t.From) == 0 {
+			t.From = s.Fleet.RackNames()
+		}
+		if err := cmp.Or(s.checkMembers(t.To), s.checkPlaces(t.From...)); err != nil {
+			return errorAt(t.Line, "%v", err)
+		}
+	}
+	for _, step := range s.Steps {
+		if err := s.checkStep(step); err != nil {
+			return errorAt(step.Line, "%v", err)
+		}
+	}
+	for _, f := range s.Faults {
+		if err := s.checkFault(f); err != nil {
+			return errorAt(f.Line, "%v", err)
+		}
+	}
+	return nil
+}
+
+func (f *Fleet) complete(vms int) error {
+	hosts := f.Racks * f.HostsPerRack
+	f.RackUplink = cmp.Or(f.RackUplink, f.HostLink*fleet.Rate(f.HostsPerRack))
+	f.Endpoints, f.Routes = cmp.Or(f.Endpoints, hosts), cmp.Or(f.Routes, vms)
+	switch {
+	case f.Endpoints < hosts:
+		return fmt.Errorf("endpoints counts the racks' %d hosts too, so it cannot be %d", hosts, f.Endpoints)
+	case f.Routes < vms:
+		return fmt.Errorf("routes counts the %d VMs too, so it cannot be %d", vms, f.Routes)
+	case f.Routes > vms && f.Endpoints == hosts:
+		return fmt.Errorf("routes beyond the %d VMs belong to endpoints beyond the %d hosts; raise endpoints", vms, hosts)
+	}
+	return nil
+}
+
+// A name ends up in paths and in the ledger's keys.
+var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}$`)
+
+func (s *Scenario) checkGroup(i int) error {
+	g := s.Groups[i]
+	for _, name := range []string{g.Name, g.Tenant} {
+		if !plainName.MatchString(name) {
+			return fmt.Errorf("%q cannot be a name; use up to 40 letters, digits and dashes", name)
+		}
+	}
+	for _, other := range s.Groups[:i] {
+		if other.Name == g.Name || other.has(g.Name) || g.has(other.Name) {
+			return fmt.Errorf("group %s clashes with group %s on line %d", g.Name, other.Name, other.Line)
+		}
+	}
+	switch {
+	case len(g.At) == 0:
+		return fmt.Errorf("group %s is at no rack or host", g.Name)
+	case g.Memory%fleet.PageSize != 0:
+		return fmt.Errorf("the memory of group %s is not a whole number of %d-byte pages", g.Name, fleet.PageSize)
+	case g.Fill.Zero+g.Fill.Text > 1+1e-9:
+		return fmt.Errorf("the shares in group %s's fill add up to more than 1", g.Name)
+	case g.Dirty.Burst.For > g.Dirty.Burst.Every:
+		return fmt.Errorf("a burst cannot last %v and come every %v", g.Dirty.Burst.For, g.Dirty.Burst.Every)
+	}
+	return s.checkPlaces(g.At...)
+}
+
+func (s *Scenario) checkRoom() error {
+	taken := map[string]fleet.Bytes{}
+	for _, vm := range s.VMs() {
+		if free := s.Fleet.HostMemory - taken[vm.Host]; vm.Group.Memory > free {
+			return errorAt(vm.Group.Line, "%s needs %v, and %s has %v left of its host_memory", vm.Name, vm.Group.Memory, vm.Host, free)
+		}
+		taken[vm.Host] += vm.Group.Memory
+	}
+	return nil
+}
+
+func (s *Scenario) checkStep(step Step) error {
+	if len(step.Expect) == 0 {
+		return fmt.Errorf("expect lists nothing; try %v", outcomes[step.Verb])
+	}
+	switch step.Verb {
+	case Drain, PowerOff, Undrain:
+		return s.checkPlaces(step.Subject)
+	case Move:
+		if step.To != "" {
+			return cmp.Or(s.checkMembers(step.Subject), s.checkPlaces(step.To))
+		}
+		return s.checkMembers(step.Subject)
+	case Bounce:
+		if len(step.Via) == 0 {
+			return fmt.Errorf("via names no host for %s to go to", step.Subject)
+		}
+		return cmp.Or(s.checkMembers(step.Subject), s.checkPlaces(step.Via...))
+	case Recover:
+		return s.checkMembers(step.Subject)
+	}
+	return nil
+}
+
+func (s *Scenario) checkFault(f Fault) error {
+	if f.When.Phase != "" && f.When.VM != AnyVM {
+		if err := s.checkMembers(f.When.VM); err != nil {
+			return err
+		}
+	}
+	if f.Do == Lag && f.Target != Reflector && f.Target != Reflectors {
+		return fmt.Errorf("only %s or %s can lag, not %s", Reflector, Reflectors, f.Target)
+	}
+	if f.From != "" {
+		return cmp.Or(s.checkTarget(f.Target, f.When), s.checkTarget(f.From, f.When))
+	}
+	return s.checkTarget(f.Target, f.When)
+}
+
+func (s *Scenario) checkTarget(t Target, when When) error {
+	words := []Target{Source, Destination, AnyHost, Reflector, Reflectors, Controller, Controllers, StoreLeader, StoreMember, Store}
+	switch {
+	case (t == Source || t == Destination) && when.Phase == "":
+		return fmt.Errorf("only a fault on a phase has a %s; write when: {vm: any, phase: paused}, or name a host", t)
+	case !slices.Contains(words, t) && s.checkPlaces(string(t)) != nil:
+		return fmt.Errorf("%q is no rack or host of this fleet, nor one of %v", t, words)
+	}
+	return nil
+}
+
+func (s *Scenario) checkPlaces(places ...string) error {
+	for _, place := range places {
+		if len(s.Fleet.Hosts(place)) == 0 {
+			return fmt.Errorf("%q is no rack or host of this fleet, which runs from r0h0 to %s",
+				place, HostName(s.Fleet.Racks-1, s.Fleet.HostsPerRack-1))
+		}
+	}
+	return nil
+}
+
+func (s *Scenario) checkMembers(name string) error {
+	if !slices.ContainsFunc(s.Groups, func(g Group) bool { return g.Name == name || g.has(name) }) {
+		return fmt.Errorf("%q is no group or VM of this scenario", name)
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package scenario
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// RackName is the name of rack r.
+func RackName(r int) string { return fmt.Sprintf("r%d", r) }
+
+// HostName is the name of host h of rack r.
+func HostName(r, h int) string { return fmt.Sprintf("r%dh%d", r, h) }
+
+// RackOf is the rack of a host, or the rack itself.
+func RackOf(place string) string {
+	rack, _, _ := strings.Cut(place, "h")
+	return rack
+}
+
+// IsRack reports whether place, a rack or a host, is a rack.
+func IsRack(place string) bool { return RackOf(place) == place }
+
+// RackNames lists the racks.
+func (f Fleet) RackNames() []string {
+	names := make([]string, f.Racks)
+	for r := range names {
+		names[r] = RackName(r)
+	}
+	return names
+}
+
+// Hosts lists the hosts of the given racks and hosts, in order. A name that is
+// neither adds nothing.
+func (f Fleet) Hosts(places ...string) []string {
+	var hosts []string
+	for _, place := range places {
+		rack := RackOf(place)
+		r, ok := numbered(rack, "r", f.Racks)
+		if !ok {
+			continue
+		}
+		if place == rack {
+			for h := range f.HostsPerRack {
+				hosts = append(hosts, HostName(r, h))
+			}
+		} else if _, ok := numbered(place, rack+"h", f.HostsPerRack); ok {
+			hosts = append(hosts, place)
+		}
+	}
+	return hosts
+}
+
+// AllHosts lists the hosts of every rack.
+func (f Fleet) AllHosts() []string { return f.Hosts(f.RackNames()...) }
+
+// numbered reads a name that is prefix followed by a number below limit.
+func numbered(name, prefix string, limit int) (int, bool) {
+	digits, ok := strings.CutPrefix(name, prefix)
+	n, err := strconv.Atoi(digits)
+	return n, ok && err == nil && n >= 0 && n < limit && strconv.Itoa(n) == digits
+}
+
+// A VM is one of a group, and the host on which it starts.
+type VM struct {
+	Name  string
+	Host  string
+	Group *Group
+}
+
+// VMs deals each group over its hosts.
+func (s *Scenario) VMs() []VM {
+	var vms []VM
+	for i := range s.Groups {
+		g := &s.Groups[i]
+		hosts := s.Fleet.Hosts(g.At...)
+		for n := range g.Count {
+			vms = append(vms, VM{g.vmName(n), hosts[n%len(hosts)], g})
+		}
+	}
+	return vms
+}
+
+// Members lists the VMs of a group, or else the one VM of that name.
+func (s *Scenario) Members(name string) []string {
+	var members []string
+	for _, g := range s.Groups {
+		if g.has(name) {
+			return []string{name}
+		}
+		if g.Name == name {
+			for n := range g.Count {
+				members = append(members, g.vmName(n))
+			}
+		}
+	}
+	return members
+}
+
+func (g Group) vmName(n int) string { return g.Name + "-" + strconv.Itoa(n) }
+
+func (g Group) has(vm string) bool {
+	_, ok := numbered(vm, g.Name+"-", g.Count)
+	return ok
+}

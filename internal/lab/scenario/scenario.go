@@ -1,0 +1,237 @@
+// Package scenario reads the files that describe a fleet, its tenants, what the
+// operator does and what goes wrong (docs/scenarios.md).
+//
+// A Scenario that Parse returns is whole: every default is filled in, and every
+// name in it refers to something. Whether a machine can hold it, and what
+// becomes of it, is for the lab to find out.
+package scenario
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// A Scenario is one file.
+type Scenario struct {
+	Name    string    `json:"name"`
+	Seed    uint64    `json:"seed"`
+	Seeded  bool      `json:"seeded"` // if not, each run draws its own Seed
+	Fleet   Fleet     `json:"fleet"`
+	Groups  []Group   `json:"vms"`
+	Traffic []Traffic `json:"traffic,omitzero"`
+	Steps   []Step    `json:"steps,omitzero"`
+	Limits  Limits    `json:"limits,omitzero"`
+	Faults  []Fault   `json:"faults,omitzero"`
+}
+
+// A Fleet is the racks, and the services that run outside them.
+type Fleet struct {
+	Racks        int         `json:"racks"`
+	HostsPerRack int         `json:"hosts_per_rack"`
+	HostMemory   fleet.Bytes `json:"host_memory"`
+	HostLink     fleet.Rate  `json:"host_link"`
+	RackUplink   fleet.Rate  `json:"rack_uplink"`
+	Endpoints    int         `json:"endpoints"` // in all, the racks' hosts included
+	Routes       int         `json:"routes"`    // in all, the groups' VMs included
+	Reflectors   int         `json:"reflectors"`
+	Controllers  int         `json:"controllers"`
+	StoreMembers int         `json:"store_members"`
+}
+
+// A Group is a number of like VMs.
+type Group struct {
+	Name       string           `json:"group"`
+	Count      int              `json:"count"`
+	At         []string         `json:"at"` // racks or hosts
+	Memory     fleet.Bytes      `json:"memory"`
+	Tenant     string           `json:"tenant"`
+	Hypervisor fleet.Hypervisor `json:"hypervisor"`
+	Fill       fleet.Fill       `json:"fill,omitzero"`
+	Dirty      fleet.Dirty      `json:"dirty,omitzero"`
+	Policy     fleet.Policy     `json:"policy"`
+	Line       int              `json:"line"`
+}
+
+// Traffic is tenants' requests to a group or a VM.
+type Traffic struct {
+	To   string   `json:"to"`
+	From []string `json:"from"` // racks or hosts
+	Rate float64  `json:"rate"` // requests a second, over the group
+	Skew float64  `json:"skew,omitzero"`
+	Size int      `json:"size"`
+	Line int      `json:"line"`
+}
+
+// A Verb is what a step does.
+type Verb string
+
+const (
+	Drain    Verb = "drain"
+	Move     Verb = "move"
+	Bounce   Verb = "bounce"
+	Wait     Verb = "wait"
+	Recover  Verb = "recover"
+	PowerOff Verb = "power_off"
+	Undrain  Verb = "undrain"
+)
+
+// An Outcome is how a step ended.
+type Outcome string
+
+const (
+	Drained   Outcome = "drained"
+	Partial   Outcome = "partial"
+	Committed Outcome = "committed"
+	Aborted   Outcome = "aborted"
+	Refused   Outcome = "refused"
+	Done      Outcome = "done"   // of a wait, a recover, a power_off or an undrain
+	Failed    Outcome = "failed" // none of the above: an error, or a VM lost or in doubt
+
+	Any Outcome = "any" // only ever expected
+)
+
+// A Step is one act of the operator's.
+type Step struct {
+	Verb    Verb   `json:"verb"`
+	Subject string `json:"subject,omitzero"` // the rack, host, group or VM
+
+	// A step that is not Timed starts when the one before it has ended.
+	Timed bool          `json:"timed,omitzero"`
+	At    time.Duration `json:"at,omitzero"`
+
+	To       string        `json:"to,omitzero"`
+	Via      []string      `json:"via,omitzero"`
+	Moves    int           `json:"moves,omitzero"`
+	Wait     time.Duration `json:"wait,omitzero"`
+	Deadline time.Duration `json:"deadline,omitzero"` // from the step's start
+	Partial  bool          `json:"partial,omitzero"`
+	Expect   []Outcome     `json:"expect"`
+	Line     int           `json:"line"`
+}
+
+// Expects reports whether the file allows the step to end so.
+func (s Step) Expects(o Outcome) bool {
+	return slices.Contains(s.Expect, o) || slices.Contains(s.Expect, Any)
+}
+
+func (s Step) String() string {
+	switch {
+	case s.Verb == Wait:
+		return "wait " + s.Wait.String()
+	case s.To != "":
+		return "move " + s.Subject + " to " + s.To
+	}
+	return string(s.Verb) + " " + s.Subject
+}
+
+// Limits are pass marks beyond the promises. Zero means no limit.
+type Limits struct {
+	SilenceP99     time.Duration `json:"silence_p99,omitzero"`
+	WireRatio      float64       `json:"wire_ratio,omitzero"`
+	ConvergenceMax time.Duration `json:"convergence_max,omitzero"`
+}
+
+// A Harm is what a fault does to its target.
+type Harm string
+
+const (
+	Kill      Harm = "kill"
+	Crash     Harm = "crash"
+	Wipe      Harm = "wipe"
+	Rewind    Harm = "rewind"
+	Freeze    Harm = "freeze"
+	FreezeAll Harm = "freeze-all"
+	Cut       Harm = "cut"
+	Slow      Harm = "slow"
+	Lag       Harm = "lag"
+)
+
+// CutsPower reports whether every process and VM of the target dies.
+func (h Harm) CutsPower() bool { return h == Crash || h == Wipe || h == Rewind }
+
+// A Target is one of the words below, or the name of a rack or a host.
+type Target string
+
+const (
+	Source      Target = "source"
+	Destination Target = "destination"
+	AnyHost     Target = "any-host"
+	Reflector   Target = "reflector"
+	Reflectors  Target = "reflectors"
+	Controller  Target = "controller"
+	Controllers Target = "controllers"
+	StoreLeader Target = "store-leader"
+	StoreMember Target = "store-member"
+	Store       Target = "store"
+)
+
+// AnyVM, in a When, matches every VM.
+const AnyVM = "any"
+
+// When says what sets a fault off: a Phase if there is one, else Every if it
+// is not zero, else At.
+type When struct {
+	At    time.Duration `json:"at,omitzero"`
+	Every time.Duration `json:"every,omitzero"`
+	Phase trace.Phase   `json:"phase,omitzero"`
+	VM    string        `json:"vm,omitzero"`
+	Nth   int           `json:"nth,omitzero"` // from 1
+}
+
+// A Fault is one thing that goes wrong.
+type Fault struct {
+	When   When          `json:"when"`
+	Do     Harm          `json:"do"`
+	Target Target        `json:"target"`
+	For    time.Duration `json:"for,omitzero"` // zero means for good
+
+	From   Target        `json:"from,omitzero"`    // of a Cut
+	OneWay bool          `json:"one_way,omitzero"` // of a Cut
+	Rate   fleet.Rate    `json:"rate,omitzero"`    // of a Slow
+	By     time.Duration `json:"by,omitzero"`      // of a Lag
+	Jitter time.Duration `json:"jitter,omitzero"`  // of a Lag
+	Line   int           `json:"line"`
+}
+
+func (f Fault) String() string {
+	s := string(f.Do) + " " + string(f.Target)
+	if f.From != "" {
+		s += " from " + string(f.From)
+	}
+	if f.OneWay {
+		s += " one way"
+	}
+	if f.When.Phase != "" {
+		s += " at " + string(f.When.Phase)
+	}
+	return s
+}
+
+// Scale multiplies link rates and dirty rates by f, and divides deadlines and
+// the times of steps and faults by it: the same story, on slower machines.
+func (s *Scenario) Scale(f float64) {
+	rates := []*fleet.Rate{&s.Fleet.HostLink, &s.Fleet.RackUplink}
+	var times []*time.Duration
+	for i := range s.Groups {
+		dirty := &s.Groups[i].Dirty
+		rates = append(rates, &dirty.Rate, &dirty.Burst.Rate)
+	}
+	for i := range s.Steps {
+		step := &s.Steps[i]
+		times = append(times, &step.At, &step.Wait, &step.Deadline)
+	}
+	for i := range s.Faults {
+		fault := &s.Faults[i]
+		rates = append(rates, &fault.Rate)
+		times = append(times, &fault.When.At, &fault.When.Every, &fault.For)
+	}
+	for _, r := range rates {
+		*r *= fleet.Rate(f)
+	}
+	for _, t := range times {
+		*t = time.Duration(min(float64(*t)/f, float64(fleet.Forever)))
+	}
+}
