@@ -6,4 +6,4 @@
 // client.
 package ferryv1
 
-//go:generate sh -c "cd ../../.. && protoc --plugin=$(go tool -n protoc-gen-go) --plugin=$(go tool -n protoc-gen-connect-go) --go_out=paths=source_relative:. --connect-go_out=paths=source_relative,package_suffix:. api/ferry/v1/*.proto"
+//go:generate sh -c "cd ../../.. && protoc --plugin=$(go tool -n protoc-gen-go) --plugin=$(go tool -n protoc-gen-connect-go) --go_out=paths=source_relative:. --connect-go_out=paths=source_relative,package_suffix,simple:. api/ferry/v1/*.proto"

@@ -62,33 +62,33 @@ const (
 // FerryServiceClient is a client for the ferry.v1.FerryService service.
 type FerryServiceClient interface {
 	// GetLeader says whether this controller leads. It answers at once.
-	GetLeader(context.Context, *connect.Request[GetLeaderRequest]) (*connect.Response[GetLeaderResponse], error)
+	GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error)
 	// CreateVMs boots VMs and returns when they run. A VM that already exists
 	// with the same spec is left as it is; with another it is `already_exists`.
-	CreateVMs(context.Context, *connect.Request[CreateVMsRequest]) (*connect.Response[CreateVMsResponse], error)
+	CreateVMs(context.Context, *CreateVMsRequest) (*CreateVMsResponse, error)
 	// ListVMs lists VMs by name.
-	ListVMs(context.Context, *connect.Request[ListVMsRequest]) (*connect.Response[ListVMsResponse], error)
+	ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error)
 	// DeleteVMs destroys VMs for good. One that is already gone is no error.
-	DeleteVMs(context.Context, *connect.Request[DeleteVMsRequest]) (*connect.Response[DeleteVMsResponse], error)
+	DeleteVMs(context.Context, *DeleteVMsRequest) (*DeleteVMsResponse, error)
 	// RecoverVM resumes an in-doubt VM from its source's copy. It is
 	// `failed_precondition` while the destination could still be running the VM.
-	RecoverVM(context.Context, *connect.Request[RecoverVMRequest]) (*connect.Response[RecoverVMResponse], error)
+	RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error)
 	// ListHosts lists hosts by rack and name.
-	ListHosts(context.Context, *connect.Request[ListHostsRequest]) (*connect.Response[ListHostsResponse], error)
+	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	// MarkHosts cordons hosts or declares them down, or takes either back.
-	MarkHosts(context.Context, *connect.Request[MarkHostsRequest]) (*connect.Response[MarkHostsResponse], error)
+	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
 	// CheckPowerOff says whether tenants would notice a rack or host going dark.
-	CheckPowerOff(context.Context, *connect.Request[CheckPowerOffRequest]) (*connect.Response[CheckPowerOffResponse], error)
+	CheckPowerOff(context.Context, *CheckPowerOffRequest) (*CheckPowerOffResponse, error)
 	// SubmitJob starts a drain or a move, which then outlives the caller and the
 	// controller. If the id is known, it returns that job and starts nothing.
-	SubmitJob(context.Context, *connect.Request[SubmitJobRequest]) (*connect.Response[SubmitJobResponse], error)
+	SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error)
 	// WatchJob follows a job to its end. The first message is the whole job. In
 	// later ones `moves` holds only those that have changed.
-	WatchJob(context.Context, *connect.Request[WatchJobRequest]) (*connect.ServerStreamForClient[WatchJobResponse], error)
+	WatchJob(context.Context, *WatchJobRequest) (*connect.ServerStreamForClient[WatchJobResponse], error)
 	// GetJob returns a job as it is now.
-	GetJob(context.Context, *connect.Request[GetJobRequest]) (*connect.Response[GetJobResponse], error)
+	GetJob(context.Context, *GetJobRequest) (*GetJobResponse, error)
 	// ListJobs lists jobs, newest first, without their moves.
-	ListJobs(context.Context, *connect.Request[ListJobsRequest]) (*connect.Response[ListJobsResponse], error)
+	ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error)
 }
 
 // NewFerryServiceClient constructs a client for the ferry.v1.FerryService service. By default, it
@@ -200,95 +200,139 @@ type ferryServiceClient struct {
 }
 
 // GetLeader calls ferry.v1.FerryService.GetLeader.
-func (c *ferryServiceClient) GetLeader(ctx context.Context, req *connect.Request[GetLeaderRequest]) (*connect.Response[GetLeaderResponse], error) {
-	return c.getLeader.CallUnary(ctx, req)
+func (c *ferryServiceClient) GetLeader(ctx context.Context, req *GetLeaderRequest) (*GetLeaderResponse, error) {
+	response, err := c.getLeader.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // CreateVMs calls ferry.v1.FerryService.CreateVMs.
-func (c *ferryServiceClient) CreateVMs(ctx context.Context, req *connect.Request[CreateVMsRequest]) (*connect.Response[CreateVMsResponse], error) {
-	return c.createVMs.CallUnary(ctx, req)
+func (c *ferryServiceClient) CreateVMs(ctx context.Context, req *CreateVMsRequest) (*CreateVMsResponse, error) {
+	response, err := c.createVMs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListVMs calls ferry.v1.FerryService.ListVMs.
-func (c *ferryServiceClient) ListVMs(ctx context.Context, req *connect.Request[ListVMsRequest]) (*connect.Response[ListVMsResponse], error) {
-	return c.listVMs.CallUnary(ctx, req)
+func (c *ferryServiceClient) ListVMs(ctx context.Context, req *ListVMsRequest) (*ListVMsResponse, error) {
+	response, err := c.listVMs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // DeleteVMs calls ferry.v1.FerryService.DeleteVMs.
-func (c *ferryServiceClient) DeleteVMs(ctx context.Context, req *connect.Request[DeleteVMsRequest]) (*connect.Response[DeleteVMsResponse], error) {
-	return c.deleteVMs.CallUnary(ctx, req)
+func (c *ferryServiceClient) DeleteVMs(ctx context.Context, req *DeleteVMsRequest) (*DeleteVMsResponse, error) {
+	response, err := c.deleteVMs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // RecoverVM calls ferry.v1.FerryService.RecoverVM.
-func (c *ferryServiceClient) RecoverVM(ctx context.Context, req *connect.Request[RecoverVMRequest]) (*connect.Response[RecoverVMResponse], error) {
-	return c.recoverVM.CallUnary(ctx, req)
+func (c *ferryServiceClient) RecoverVM(ctx context.Context, req *RecoverVMRequest) (*RecoverVMResponse, error) {
+	response, err := c.recoverVM.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListHosts calls ferry.v1.FerryService.ListHosts.
-func (c *ferryServiceClient) ListHosts(ctx context.Context, req *connect.Request[ListHostsRequest]) (*connect.Response[ListHostsResponse], error) {
-	return c.listHosts.CallUnary(ctx, req)
+func (c *ferryServiceClient) ListHosts(ctx context.Context, req *ListHostsRequest) (*ListHostsResponse, error) {
+	response, err := c.listHosts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // MarkHosts calls ferry.v1.FerryService.MarkHosts.
-func (c *ferryServiceClient) MarkHosts(ctx context.Context, req *connect.Request[MarkHostsRequest]) (*connect.Response[MarkHostsResponse], error) {
-	return c.markHosts.CallUnary(ctx, req)
+func (c *ferryServiceClient) MarkHosts(ctx context.Context, req *MarkHostsRequest) (*MarkHostsResponse, error) {
+	response, err := c.markHosts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // CheckPowerOff calls ferry.v1.FerryService.CheckPowerOff.
-func (c *ferryServiceClient) CheckPowerOff(ctx context.Context, req *connect.Request[CheckPowerOffRequest]) (*connect.Response[CheckPowerOffResponse], error) {
-	return c.checkPowerOff.CallUnary(ctx, req)
+func (c *ferryServiceClient) CheckPowerOff(ctx context.Context, req *CheckPowerOffRequest) (*CheckPowerOffResponse, error) {
+	response, err := c.checkPowerOff.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // SubmitJob calls ferry.v1.FerryService.SubmitJob.
-func (c *ferryServiceClient) SubmitJob(ctx context.Context, req *connect.Request[SubmitJobRequest]) (*connect.Response[SubmitJobResponse], error) {
-	return c.submitJob.CallUnary(ctx, req)
+func (c *ferryServiceClient) SubmitJob(ctx context.Context, req *SubmitJobRequest) (*SubmitJobResponse, error) {
+	response, err := c.submitJob.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // WatchJob calls ferry.v1.FerryService.WatchJob.
-func (c *ferryServiceClient) WatchJob(ctx context.Context, req *connect.Request[WatchJobRequest]) (*connect.ServerStreamForClient[WatchJobResponse], error) {
-	return c.watchJob.CallServerStream(ctx, req)
+func (c *ferryServiceClient) WatchJob(ctx context.Context, req *WatchJobRequest) (*connect.ServerStreamForClient[WatchJobResponse], error) {
+	return c.watchJob.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // GetJob calls ferry.v1.FerryService.GetJob.
-func (c *ferryServiceClient) GetJob(ctx context.Context, req *connect.Request[GetJobRequest]) (*connect.Response[GetJobResponse], error) {
-	return c.getJob.CallUnary(ctx, req)
+func (c *ferryServiceClient) GetJob(ctx context.Context, req *GetJobRequest) (*GetJobResponse, error) {
+	response, err := c.getJob.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListJobs calls ferry.v1.FerryService.ListJobs.
-func (c *ferryServiceClient) ListJobs(ctx context.Context, req *connect.Request[ListJobsRequest]) (*connect.Response[ListJobsResponse], error) {
-	return c.listJobs.CallUnary(ctx, req)
+func (c *ferryServiceClient) ListJobs(ctx context.Context, req *ListJobsRequest) (*ListJobsResponse, error) {
+	response, err := c.listJobs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // FerryServiceHandler is an implementation of the ferry.v1.FerryService service.
 type FerryServiceHandler interface {
 	// GetLeader says whether this controller leads. It answers at once.
-	GetLeader(context.Context, *connect.Request[GetLeaderRequest]) (*connect.Response[GetLeaderResponse], error)
+	GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error)
 	// CreateVMs boots VMs and returns when they run. A VM that already exists
 	// with the same spec is left as it is; with another it is `already_exists`.
-	CreateVMs(context.Context, *connect.Request[CreateVMsRequest]) (*connect.Response[CreateVMsResponse], error)
+	CreateVMs(context.Context, *CreateVMsRequest) (*CreateVMsResponse, error)
 	// ListVMs lists VMs by name.
-	ListVMs(context.Context, *connect.Request[ListVMsRequest]) (*connect.Response[ListVMsResponse], error)
+	ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error)
 	// DeleteVMs destroys VMs for good. One that is already gone is no error.
-	DeleteVMs(context.Context, *connect.Request[DeleteVMsRequest]) (*connect.Response[DeleteVMsResponse], error)
+	DeleteVMs(context.Context, *DeleteVMsRequest) (*DeleteVMsResponse, error)
 	// RecoverVM resumes an in-doubt VM from its source's copy. It is
 	// `failed_precondition` while the destination could still be running the VM.
-	RecoverVM(context.Context, *connect.Request[RecoverVMRequest]) (*connect.Response[RecoverVMResponse], error)
+	RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error)
 	// ListHosts lists hosts by rack and name.
-	ListHosts(context.Context, *connect.Request[ListHostsRequest]) (*connect.Response[ListHostsResponse], error)
+	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	// MarkHosts cordons hosts or declares them down, or takes either back.
-	MarkHosts(context.Context, *connect.Request[MarkHostsRequest]) (*connect.Response[MarkHostsResponse], error)
+	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
 	// CheckPowerOff says whether tenants would notice a rack or host going dark.
-	CheckPowerOff(context.Context, *connect.Request[CheckPowerOffRequest]) (*connect.Response[CheckPowerOffResponse], error)
+	CheckPowerOff(context.Context, *CheckPowerOffRequest) (*CheckPowerOffResponse, error)
 	// SubmitJob starts a drain or a move, which then outlives the caller and the
 	// controller. If the id is known, it returns that job and starts nothing.
-	SubmitJob(context.Context, *connect.Request[SubmitJobRequest]) (*connect.Response[SubmitJobResponse], error)
+	SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error)
 	// WatchJob follows a job to its end. The first message is the whole job. In
 	// later ones `moves` holds only those that have changed.
-	WatchJob(context.Context, *connect.Request[WatchJobRequest], *connect.ServerStream[WatchJobResponse]) error
+	WatchJob(context.Context, *WatchJobRequest, *connect.ServerStream[WatchJobResponse]) error
 	// GetJob returns a job as it is now.
-	GetJob(context.Context, *connect.Request[GetJobRequest]) (*connect.Response[GetJobResponse], error)
+	GetJob(context.Context, *GetJobRequest) (*GetJobResponse, error)
 	// ListJobs lists jobs, newest first, without their moves.
-	ListJobs(context.Context, *connect.Request[ListJobsRequest]) (*connect.Response[ListJobsResponse], error)
+	ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error)
 }
 
 // NewFerryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -298,78 +342,78 @@ type FerryServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	ferryServiceMethods := File_api_ferry_v1_service_proto.Services().ByName("FerryService").Methods()
-	ferryServiceGetLeaderHandler := connect.NewUnaryHandler(
+	ferryServiceGetLeaderHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceGetLeaderProcedure,
 		svc.GetLeader,
 		connect.WithSchema(ferryServiceMethods.ByName("GetLeader")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
-	ferryServiceCreateVMsHandler := connect.NewUnaryHandler(
+	ferryServiceCreateVMsHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceCreateVMsProcedure,
 		svc.CreateVMs,
 		connect.WithSchema(ferryServiceMethods.ByName("CreateVMs")),
 		connect.WithHandlerOptions(opts...),
 	)
-	ferryServiceListVMsHandler := connect.NewUnaryHandler(
+	ferryServiceListVMsHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceListVMsProcedure,
 		svc.ListVMs,
 		connect.WithSchema(ferryServiceMethods.ByName("ListVMs")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
-	ferryServiceDeleteVMsHandler := connect.NewUnaryHandler(
+	ferryServiceDeleteVMsHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceDeleteVMsProcedure,
 		svc.DeleteVMs,
 		connect.WithSchema(ferryServiceMethods.ByName("DeleteVMs")),
 		connect.WithHandlerOptions(opts...),
 	)
-	ferryServiceRecoverVMHandler := connect.NewUnaryHandler(
+	ferryServiceRecoverVMHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceRecoverVMProcedure,
 		svc.RecoverVM,
 		connect.WithSchema(ferryServiceMethods.ByName("RecoverVM")),
 		connect.WithHandlerOptions(opts...),
 	)
-	ferryServiceListHostsHandler := connect.NewUnaryHandler(
+	ferryServiceListHostsHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceListHostsProcedure,
 		svc.ListHosts,
 		connect.WithSchema(ferryServiceMethods.ByName("ListHosts")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
-	ferryServiceMarkHostsHandler := connect.NewUnaryHandler(
+	ferryServiceMarkHostsHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceMarkHostsProcedure,
 		svc.MarkHosts,
 		connect.WithSchema(ferryServiceMethods.ByName("MarkHosts")),
 		connect.WithHandlerOptions(opts...),
 	)
-	ferryServiceCheckPowerOffHandler := connect.NewUnaryHandler(
+	ferryServiceCheckPowerOffHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceCheckPowerOffProcedure,
 		svc.CheckPowerOff,
 		connect.WithSchema(ferryServiceMethods.ByName("CheckPowerOff")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
-	ferryServiceSubmitJobHandler := connect.NewUnaryHandler(
+	ferryServiceSubmitJobHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceSubmitJobProcedure,
 		svc.SubmitJob,
 		connect.WithSchema(ferryServiceMethods.ByName("SubmitJob")),
 		connect.WithHandlerOptions(opts...),
 	)
-	ferryServiceWatchJobHandler := connect.NewServerStreamHandler(
+	ferryServiceWatchJobHandler := connect.NewServerStreamHandlerSimple(
 		FerryServiceWatchJobProcedure,
 		svc.WatchJob,
 		connect.WithSchema(ferryServiceMethods.ByName("WatchJob")),
 		connect.WithHandlerOptions(opts...),
 	)
-	ferryServiceGetJobHandler := connect.NewUnaryHandler(
+	ferryServiceGetJobHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceGetJobProcedure,
 		svc.GetJob,
 		connect.WithSchema(ferryServiceMethods.ByName("GetJob")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
-	ferryServiceListJobsHandler := connect.NewUnaryHandler(
+	ferryServiceListJobsHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceListJobsProcedure,
 		svc.ListJobs,
 		connect.WithSchema(ferryServiceMethods.ByName("ListJobs")),
@@ -411,50 +455,50 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 // UnimplementedFerryServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedFerryServiceHandler struct{}
 
-func (UnimplementedFerryServiceHandler) GetLeader(context.Context, *connect.Request[GetLeaderRequest]) (*connect.Response[GetLeaderResponse], error) {
+func (UnimplementedFerryServiceHandler) GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.GetLeader is not implemented"))
 }
 
-func (UnimplementedFerryServiceHandler) CreateVMs(context.Context, *connect.Request[CreateVMsRequest]) (*connect.Response[CreateVMsResponse], error) {
+func (UnimplementedFerryServiceHandler) CreateVMs(context.Context, *CreateVMsRequest) (*CreateVMsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.CreateVMs is not implemented"))
 }
 
-func (UnimplementedFerryServiceHandler) ListVMs(context.Context, *connect.Request[ListVMsRequest]) (*connect.Response[ListVMsResponse], error) {
+func (UnimplementedFerryServiceHandler) ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListVMs is not implemented"))
 }
 
-func (UnimplementedFerryServiceHandler) DeleteVMs(context.Context, *connect.Request[DeleteVMsRequest]) (*connect.Response[DeleteVMsResponse], error) {
+func (UnimplementedFerryServiceHandler) DeleteVMs(context.Context, *DeleteVMsRequest) (*DeleteVMsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.DeleteVMs is not implemented"))
 }
 
-func (UnimplementedFerryServiceHandler) RecoverVM(context.Context, *connect.Request[RecoverVMRequest]) (*connect.Response[RecoverVMResponse], error) {
+func (UnimplementedFerryServiceHandler) RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.RecoverVM is not implemented"))
 }
 
-func (UnimplementedFerryServiceHandler) ListHosts(context.Context, *connect.Request[ListHostsRequest]) (*connect.Response[ListHostsResponse], error) {
+func (UnimplementedFerryServiceHandler) ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListHosts is not implemented"))
 }
 
-func (UnimplementedFerryServiceHandler) MarkHosts(context.Context, *connect.Request[MarkHostsRequest]) (*connect.Response[MarkHostsResponse], error) {
+func (UnimplementedFerryServiceHandler) MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.MarkHosts is not implemented"))
 }
 
-func (UnimplementedFerryServiceHandler) CheckPowerOff(context.Context, *connect.Request[CheckPowerOffRequest]) (*connect.Response[CheckPowerOffResponse], error) {
+func (UnimplementedFerryServiceHandler) CheckPowerOff(context.Context, *CheckPowerOffRequest) (*CheckPowerOffResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.CheckPowerOff is not implemented"))
 }
 
-func (UnimplementedFerryServiceHandler) SubmitJob(context.Context, *connect.Request[SubmitJobRequest]) (*connect.Response[SubmitJobResponse], error) {
+func (UnimplementedFerryServiceHandler) SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.SubmitJob is not implemented"))
 }
 
-func (UnimplementedFerryServiceHandler) WatchJob(context.Context, *connect.Request[WatchJobRequest], *connect.ServerStream[WatchJobResponse]) error {
+func (UnimplementedFerryServiceHandler) WatchJob(context.Context, *WatchJobRequest, *connect.ServerStream[WatchJobResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.WatchJob is not implemented"))
 }
 
-func (UnimplementedFerryServiceHandler) GetJob(context.Context, *connect.Request[GetJobRequest]) (*connect.Response[GetJobResponse], error) {
+func (UnimplementedFerryServiceHandler) GetJob(context.Context, *GetJobRequest) (*GetJobResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.GetJob is not implemented"))
 }
 
-func (UnimplementedFerryServiceHandler) ListJobs(context.Context, *connect.Request[ListJobsRequest]) (*connect.Response[ListJobsResponse], error) {
+func (UnimplementedFerryServiceHandler) ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListJobs is not implemented"))
 }

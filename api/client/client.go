@@ -1,0 +1,198 @@
+// Package client calls Ferry's API at whichever controller leads.
+//
+// A call that meets a dead, frozen or deposed controller is made again at the
+// next leader. That is safe because the API promises that every call may be
+// repeated; keeping the promise is the controller's job.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+const (
+	// askEvery is how often each controller is asked whether it leads. An
+	// election takes a second or more, so this adds little to one.
+	askEvery = 100 * time.Millisecond
+
+	// askTimeout frees the asking from a connection that has gone dead.
+	askTimeout = 2 * time.Second
+)
+
+// A Client has every call of the API as a method. Of these only WatchJob does
+// not follow the leader: use Run or Attach.
+type Client struct {
+	ferryv1.FerryServiceClient
+
+	config Config
+	http   *http.Client
+	direct ferryv1.FerryServiceClient // calls the controller that the context names
+	leader atomic.Pointer[netip.Addr] // the last one known, or nil
+}
+
+// New makes a client. It connects at the first call.
+func New(config Config) (*Client, error) {
+	if len(config.Controllers) == 0 {
+		return nil, errors.New("no controllers are named; list their addresses under `controllers`")
+	}
+	id, err := pki.Load(config.Certs)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{config: config, http: daemon.ClientVia(config.dialer(), id, pki.Controller, "")}
+	base := daemon.URL(config.Controllers[0], fleet.ControllerPort)
+	c.direct = ferryv1.NewFerryServiceClient(steered{c.http}, base)
+	c.FerryServiceClient = ferryv1.NewFerryServiceClient(steered{c.http}, base,
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.intercept)))
+	return c, nil
+}
+
+// Close drops the client's connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+func (c *Client) intercept(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
+		err = c.atLeader(ctx, func(ctx context.Context, _ func()) (err error) {
+			response, err = next(ctx, request)
+			return err
+		})
+		return response, err
+	}
+}
+
+// atLeader repeats call until a controller has answered it, or none has for the
+// client's patience. A long call reports with heard that it is being answered.
+func (c *Client) atLeader(ctx context.Context, call func(ctx context.Context, heard func()) error) error {
+	var failingSince time.Time
+	for {
+		leader, err := c.Leader(ctx)
+		if err != nil {
+			return err
+		}
+		err = c.whileLeading(ctx, leader, func(ctx context.Context) error {
+			return call(ctx, func() { failingSince = time.Time{} })
+		})
+		if answered(err) || ctx.Err() != nil {
+			return err
+		}
+		c.leader.Store(nil)
+		if failingSince.IsZero() {
+			failingSince = time.Now()
+		} else if c.config.Patience > 0 && time.Since(failingSince) > c.config.Patience {
+			return err
+		}
+		sleep(ctx, askEvery)
+	}
+}
+
+// answered reports whether err is the last word of a leading controller.
+func answered(err error) bool {
+	code := connect.CodeOf(err)
+	return err == nil || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeCanceled
+}
+
+// whileLeading makes call at the leader, and gives it up if another controller
+// takes over. A timeout would not do: a frozen leader and a slow call look alike.
+func (c *Client) whileLeading(ctx context.Context, leader netip.Addr, call func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, rival := range c.config.Controllers {
+		if rival != leader {
+			go func() {
+				if sleep(ctx, askEvery) && c.awaitLead(ctx, rival) == nil {
+					cancel()
+				}
+			}()
+		}
+	}
+	return call(context.WithValue(ctx, controllerKey{}, leader))
+}
+
+// Leader finds the leading controller, waiting out an election.
+func (c *Client) Leader(ctx context.Context) (netip.Addr, error) {
+	if known := c.leader.Load(); known != nil {
+		return *known, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if c.config.Patience > 0 {
+		defer time.AfterFunc(c.config.Patience, cancel).Stop()
+	}
+	type answer struct {
+		from netip.Addr
+		err  error
+	}
+	answers := make(chan answer, len(c.config.Controllers))
+	for _, addr := range c.config.Controllers {
+		go func() { answers <- answer{addr, c.awaitLead(ctx, addr)} }()
+	}
+	var excuses string
+	for range c.config.Controllers {
+		a := <-answers
+		if a.err == nil {
+			c.leader.Store(&a.from)
+			return a.from, nil
+		}
+		excuses += fmt.Sprintf("\n  %s: %v", a.from, a.err)
+	}
+	return netip.Addr{}, connect.NewError(connect.CodeUnavailable,
+		fmt.Errorf("no controller leads%s\n  try: check that a controller is running, and a majority of the store", excuses))
+}
+
+// awaitLead returns nil when the controller leads, or its last excuse when ctx ends.
+func (c *Client) awaitLead(ctx context.Context, controller netip.Addr) error {
+	excuse := errors.New("no answer")
+	for {
+		asking, cancel := context.WithTimeout(context.WithValue(ctx, controllerKey{}, controller), askTimeout)
+		answer, err := c.direct.GetLeader(asking, &ferryv1.GetLeaderRequest{})
+		switch {
+		case answer.GetLeading():
+			cancel()
+			return nil
+		case err == nil:
+			excuse = errors.New("standing by")
+		case asking.Err() == nil:
+			excuse = err
+		}
+		cancel()
+		if !sleep(ctx, askEvery) {
+			return excuse
+		}
+	}
+}
+
+type controllerKey struct{}
+
+// steered sends each request to the controller that its context names.
+type steered struct{ *http.Client }
+
+func (s steered) Do(r *http.Request) (*http.Response, error) {
+	if addr, ok := r.Context().Value(controllerKey{}).(netip.Addr); ok {
+		r = r.Clone(r.Context())
+		r.Host = netip.AddrPortFrom(addr, fleet.ControllerPort).String()
+		r.URL.Host = r.Host
+	}
+	return s.Client.Do(r)
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,128 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/vishvananda/netns"
+	"go.yaml.in/yaml/v3"
+)
+
+// ConfigFile is the name of the file that holds a Config.
+const ConfigFile = "operator.yaml"
+
+// A Config says how to reach a cluster, and as whom.
+type Config struct {
+	Controllers []netip.Addr `yaml:"controllers"`
+
+	// Certs is the directory of an operator's or a viewer's certificates. In a
+	// file it may be relative to that file.
+	Certs string `yaml:"certs"`
+
+	// Netns is the path of the network namespace to connect from, if the
+	// controllers cannot be reached from this one.
+	Netns string `yaml:"netns,omitempty"`
+
+	// Dial opens connections, if set. It overrides Netns.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error) `yaml:"-"`
+
+	// Patience is how long a call waits for a controller to lead. Zero means
+	// for as long as its context lasts.
+	Patience time.Duration `yaml:"-"`
+}
+
+// LabDir is where a lab keeps its files, and while it is up a ConfigFile.
+func LabDir() string { return cmp.Or(os.Getenv("FERRY_LAB"), "/var/tmp/ferry-lab") }
+
+// Find reads the file that $FERRY_CONFIG names, or else the first that exists
+// of the lab's, the user's and the machine's. The lab's comes first so that a
+// command meant as a rehearsal never reaches production.
+func Find() (Config, error) {
+	if path := os.Getenv("FERRY_CONFIG"); path != "" {
+		return ReadConfig(path)
+	}
+	dirs := []string{LabDir()}
+	if home, err := os.UserConfigDir(); err == nil {
+		dirs = append(dirs, filepath.Join(home, "ferry"))
+	}
+	dirs = append(dirs, "/etc/ferry")
+	for _, dir := range dirs {
+		if config, err := ReadConfig(filepath.Join(dir, ConfigFile)); !errors.Is(err, fs.ErrNotExist) {
+			return config, err
+		}
+	}
+	return Config{}, fmt.Errorf("found no cluster: there is no %s in %s\n  try: start a lab with `ferry lab up FILE`, or name a cluster's file with --config",
+		ConfigFile, strings.Join(dirs, " or "))
+}
+
+// ReadConfig reads the file at path.
+func ReadConfig(path string) (Config, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, fmt.Errorf("find the cluster: %w", err)
+	}
+	config, err := parseConfig(file)
+	if err != nil {
+		return Config{}, fmt.Errorf("read %s: %w", path, err)
+	}
+	if !filepath.IsAbs(config.Certs) {
+		config.Certs = filepath.Join(filepath.Dir(path), config.Certs)
+	}
+	return config, nil
+}
+
+func parseConfig(file []byte) (config Config, err error) {
+	decoder := yaml.NewDecoder(bytes.NewReader(file))
+	decoder.KnownFields(true)
+	err = decoder.Decode(&config)
+	return config, err
+}
+
+// Write saves c as the ConfigFile of dir.
+func (c Config) Write(dir string) error {
+	file, err := yaml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, ConfigFile), file, 0o644)
+}
+
+func (c Config) dialer() func(ctx context.Context, network, address string) (net.Conn, error) {
+	if c.Dial == nil && c.Netns != "" {
+		return c.dialInNetns
+	}
+	return c.Dial
+}
+
+func (c Config) dialInNetns(ctx context.Context, network, address string) (conn net.Conn, err error) {
+	ns, err := netns.GetFromPath(c.Netns)
+	if err != nil {
+		return nil, fmt.Errorf("open network namespace %s: %w (if it was a lab's, `ferry lab down` clears what is left)", c.Netns, err)
+	}
+	defer ns.Close()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		// Never unlocked, so the thread ends with this goroutine and nothing
+		// else runs in the namespace. The socket stays where it was made.
+		runtime.LockOSThread()
+		if err = netns.Set(ns); err != nil {
+			err = fmt.Errorf("enter network namespace %s: %w (that takes root)", c.Netns, err)
+			return
+		}
+		conn, err = (&net.Dialer{Timeout: askTimeout}).DialContext(ctx, network, address)
+	}()
+	<-done
+	return conn, err
+}
