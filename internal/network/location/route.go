@@ -1,0 +1,67 @@
+// Package location decides which host a VM's packets go to.
+//
+// The route with the highest mobility sequence wins, in whatever order routes
+// arrive (RFC 7432, section 15). Unlike plain EVPN, a table never forgets: a
+// route stays until a newer one replaces it, and a deleted VM leaves a
+// tombstone. The package does no I/O and reads no clock. Whether a route is
+// true is for the reflectors to check.
+package location
+
+import (
+	"fmt"
+	"net/netip"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A Key names a VM's interface. One MAC may exist in many tenants.
+type Key struct {
+	VNI uint32    `json:"vni"` // 24 bits
+	MAC fleet.MAC `json:"mac"`
+}
+
+// KeyOf is the key of the routes to nic.
+func KeyOf(nic fleet.NIC) Key { return Key{nic.VNI, nic.MAC} }
+
+func (k Key) String() string { return fmt.Sprintf("%d/%s", k.VNI, k.MAC) }
+
+// A Route says where a VM is. Its addresses are IPv4.
+type Route struct {
+	Key
+	IP       netip.Addr `json:"ip,omitzero"`   // the VM's own, for ARP
+	Host     netip.Addr `json:"host,omitzero"` // its tunnel endpoint; zero in a tombstone
+	Sequence uint32     `json:"sequence"`
+}
+
+// At is the route that puts nic on host.
+func At(nic fleet.NIC, host netip.Addr, sequence uint32) Route {
+	return Route{KeyOf(nic), nic.IP, host, sequence}
+}
+
+// Tombstone is the route that ends all of nic's up to and including sequence.
+func Tombstone(nic fleet.NIC, sequence uint32) Route { return At(nic, netip.Addr{}, sequence) }
+
+// Deleted reports whether r is a tombstone.
+func (r Route) Deleted() bool { return !r.Host.IsValid() }
+
+// Beats reports whether r replaces old, a route of the same key.
+//
+// The ledger gives a sequence to one host only, so the one tie that should
+// occur is with a tombstone. The others are broken as RFC 7432 has it, so that
+// every table ends the same whatever it is told.
+func (r Route) Beats(old Route) bool {
+	switch {
+	case r.Sequence != old.Sequence:
+		return r.Sequence > old.Sequence
+	case r.Host != old.Host:
+		return r.Host.Less(old.Host) // the zero Host of a tombstone is lowest
+	}
+	return r.IP.Less(old.IP)
+}
+
+func (r Route) String() string {
+	if r.Deleted() {
+		return fmt.Sprintf("%s deleted@%d", r.Key, r.Sequence)
+	}
+	return fmt.Sprintf("%s %s@%d", r.Key, r.Host, r.Sequence)
+}
