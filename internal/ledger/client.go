@@ -1,0 +1,156 @@
+// Package ledger is the client of the store: who owns each VM, which hosts
+// there are, and what the controller must remember.
+//
+// Every read is linearizable, and every write is a durable compare-and-swap. An
+// error from a write means that its outcome is unknown: it may yet take effect.
+// One member that is dead, frozen or cut off costs a few milliseconds, unless it
+// was the leader. What a record should change to is the caller's to decide.
+//
+// The store's incarnation is a random string. It changes whenever the store
+// cannot prove that it has lost no write, and no write that was decided under
+// one incarnation takes effect under another.
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// How long a call waits for one member before it also asks the next.
+const (
+	hedgeUrgent   = 4 * time.Millisecond // just past what a healthy swap takes
+	hedgeOrdinary = 50 * time.Millisecond
+	hedgeBulk     = time.Second
+)
+
+const (
+	// patience ends a call whose context would let it go on for longer.
+	patience = 15 * time.Second
+
+	// retryAfter is the rest between two tries of one member.
+	retryAfter = 25 * time.Millisecond
+)
+
+// ErrUnavailable is in the error of a call that no member answered.
+var ErrUnavailable = errors.New("the store did not answer")
+
+// A Client talks to all the store's members. It is safe for concurrent use.
+type Client struct {
+	id        *pki.Identity
+	http      *http.Client
+	members   []ledgerv1.LedgerClient
+	preferred atomic.Int32 // the member that last said it leads
+	stop      context.CancelFunc
+
+	hints struct {
+		sync.Mutex
+		changed chan struct{} // closed when a member names another incarnation than it did
+	}
+}
+
+// Open starts connecting to the members, and keeps the connections warm until
+// Close. The store need not be up yet.
+func Open(id *pki.Identity, members []netip.Addr) *Client { return OpenVia(nil, id, members) }
+
+// OpenVia is Open with its own way to connect, as daemon.ClientVia has.
+func OpenVia(dial daemon.Dial, id *pki.Identity, members []netip.Addr) *Client {
+	ctx, stop := context.WithCancel(context.Background())
+	c := &Client{id: id, http: daemon.ClientVia(dial, id, pki.Store, ""), stop: stop}
+	c.hints.changed = make(chan struct{})
+	for _, addr := range members {
+		c.members = append(c.members, ledgerv1.NewLedgerClient(c.http, daemon.URL(addr, fleet.StorePort)))
+	}
+	for i := range c.members {
+		go c.followStatus(ctx, i)
+	}
+	return c
+}
+
+// Close lets go of the members.
+func (c *Client) Close() {
+	c.stop()
+	c.http.CloseIdleConnections()
+}
+
+// ask puts one question to the preferred member, and to one more each time
+// that hedge passes or a member fails, until one of them answers.
+func ask[Req, Resp any](ctx context.Context, c *Client, hedge time.Duration,
+	method func(ledgerv1.LedgerClient, context.Context, *connect.Request[Req]) (*connect.Response[Resp], error), req *Req,
+) (*Resp, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+
+	type answer struct {
+		resp *connect.Response[Resp]
+		err  error
+	}
+	answers := make(chan answer)
+	keepAsking := func(member ledgerv1.LedgerClient) {
+		for {
+			resp, err := method(member, ctx, connect.NewRequest(req))
+			select {
+			case answers <- answer{resp, err}:
+			case <-ctx.Done():
+			}
+			if !sleep(ctx, retryAfter) {
+				return
+			}
+		}
+	}
+
+	first := int(c.preferred.Load())
+	timer := time.NewTimer(hedge)
+	defer timer.Stop()
+	last := errors.New("no member replied")
+	for asked := 0; ; asked++ {
+		if asked < len(c.members) {
+			go keepAsking(c.members[(first+asked)%len(c.members)])
+			timer.Reset(hedge)
+		}
+		select {
+		case a := <-answers:
+			if a.err == nil {
+				return a.resp.Msg, nil
+			}
+			if final(a.err) {
+				return nil, a.err
+			}
+			last = a.err
+		case <-timer.C:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w (%v; a majority of its members must be up and within reach)", ErrUnavailable, ctx.Err(), last)
+		}
+	}
+}
+
+// final reports whether every member would give the same error.
+func final(err error) bool {
+	switch connect.CodeOf(err) {
+	case connect.CodePermissionDenied, connect.CodeInvalidArgument, connect.CodeFailedPrecondition, connect.CodeResourceExhausted:
+		return connect.IsWireError(err)
+	}
+	return false
+}
+
+// sleep reports whether all of d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

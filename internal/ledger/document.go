@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+)
+
+// A Document is bytes that the ledger keeps for the controller, such as a job.
+// It should be small: a large write delays the swaps that queue behind it.
+type Document struct {
+	Key   string
+	Value []byte
+}
+
+// Document reads the document at key, and gives nil if there is none.
+func (c *Client) Document(ctx context.Context, key string) ([]byte, error) {
+	found, err := c.read(ctx, hedgeOrdinary, ledgerv1.DocumentPrefix+key)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", key, err)
+	}
+	return found.Records[0].Value, nil
+}
+
+// Documents reads all the documents whose keys have the prefix, in key order.
+func (c *Client) Documents(ctx context.Context, prefix string) ([]Document, error) {
+	records, err := c.list(ctx, ledgerv1.DocumentPrefix+prefix)
+	if err != nil {
+		return nil, fmt.Errorf("list %s: %w", prefix, err)
+	}
+	documents := make([]Document, len(records))
+	for i, record := range records {
+		documents[i] = Document{strings.TrimPrefix(record.Key, ledgerv1.DocumentPrefix), record.Value}
+	}
+	return documents, nil
+}
+
+// PutDocument writes a document, whatever was there. An empty value deletes it.
+func (c *Client) PutDocument(ctx context.Context, key string, value []byte) error {
+	return c.set(ctx, ledgerv1.DocumentPrefix+key, value)
+}
+
+// UpdateDocument replaces a document by what edit makes of it, atomically. Edit
+// may be called again, even with its own result. Nil stands for no document.
+func (c *Client) UpdateDocument(ctx context.Context, key string, edit func(old []byte) ([]byte, error)) error {
+	return c.update(ctx, []string{ledgerv1.DocumentPrefix + key}, func(_ int, old []byte) ([]byte, error) { return edit(old) })
+}
+
+func (c *Client) set(ctx context.Context, key string, value []byte) error {
+	if err := c.update(ctx, []string{key}, func(int, []byte) ([]byte, error) { return value, nil }); err != nil {
+		return fmt.Errorf("write %s: %w", key, err)
+	}
+	return nil
+}

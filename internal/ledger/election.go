@@ -1,0 +1,118 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+)
+
+// The leader writes a heartbeat. A rival takes over once it has seen none for a
+// lease, and by then the leader has given up by itself. Each measures only
+// durations, on its own clock, and a write needs no clock to be fenced.
+const (
+	heartbeatEvery = 250 * time.Millisecond
+	lease          = 1500 * time.Millisecond
+	pollEvery      = 50 * time.Millisecond
+)
+
+// ErrDeposed is in the error of a write whose author no longer leads.
+var ErrDeposed = errors.New("another controller leads now")
+
+// A Leader is a controller that leads, or wants to.
+type Leader struct {
+	Name string     `json:"name"`
+	Addr netip.Addr `json:"addr"`
+}
+
+type term struct {
+	Leader
+	ID string `json:"id"`
+}
+
+type termKey struct{}
+
+// termOf returns the condition that fences the writes made under ctx, if any.
+func termOf(ctx context.Context) *ledgerv1.Record {
+	record, _ := ctx.Value(termKey{}).(*ledgerv1.Record)
+	return record
+}
+
+// Leader returns whoever was last elected, or the zero Leader. It may be dead.
+func (c *Client) Leader(ctx context.Context) (Leader, error) {
+	found, err := c.read(ctx, hedgeOrdinary, ledgerv1.LeaderKey)
+	if err != nil {
+		return Leader{}, fmt.Errorf("look up the leading controller: %w", err)
+	}
+	return decode[Leader](ledgerv1.LeaderKey, found.Records[0].Value)
+}
+
+// Lead stands for election until ctx ends, and calls lead for each term that it
+// wins. The context of lead ends with the term, and with the store's
+// incarnation; a write made under it takes no effect once a rival is elected.
+func (c *Client) Lead(ctx context.Context, self Leader, lead func(context.Context)) {
+	for ctx.Err() == nil {
+		record := &ledgerv1.Record{Key: ledgerv1.LeaderKey, Value: encode(term{self, rand.Text()})}
+		incarnation, won := c.campaign(ctx, self, record.Value)
+		if !won {
+			return
+		}
+		during, end := context.WithCancel(context.WithValue(ctx, termKey{}, record))
+		go func() {
+			defer end()
+			c.holdOffice(during, incarnation)
+		}()
+		lead(during)
+		end()
+		sleep(ctx, pollEvery)
+	}
+}
+
+func (c *Client) campaign(ctx context.Context, self Leader, term []byte) (incarnation string, won bool) {
+	var heartbeat []byte
+	heard := time.Now()
+	for ok := true; ok; ok = sleep(ctx, pollEvery) {
+		found, err := c.read(ctx, hedgeOrdinary, ledgerv1.LeaderKey, ledgerv1.HeartbeatKey)
+		if err != nil {
+			continue
+		}
+		office, beat := found.Records[0], found.Records[1]
+		if !bytes.Equal(beat.Value, heartbeat) {
+			heartbeat, heard = beat.Value, time.Now()
+		}
+		holder, _ := decode[Leader](office.Key, office.Value) // a damaged record names nobody
+		if holder != (Leader{}) && holder != self && time.Since(heard) < lease {
+			continue
+		}
+		lost, err := c.write(ctx, hedgeOrdinary, found.Incarnation, change(office, term), change(beat, encode(rand.Text())))
+		if lost == nil && err == nil {
+			return found.Incarnation, true
+		}
+	}
+	return "", false
+}
+
+// holdOffice writes heartbeats, and returns when the term is over.
+func (c *Client) holdOffice(ctx context.Context, incarnation string) {
+	beat := &ledgerv1.Record{Key: ledgerv1.HeartbeatKey}
+	for expiry := time.Now().Add(lease); ; {
+		sent, next := time.Now(), encode(rand.Text())
+		inTime, cancel := context.WithDeadline(ctx, expiry)
+		found, err := c.write(inTime, hedgeOrdinary, incarnation, change(beat, next))
+		cancel()
+		switch {
+		case err != nil, found != nil && found.Incarnation != incarnation:
+			return
+		case found != nil:
+			beat = found.Records[0] // the one that the election wrote
+		default:
+			beat, expiry = &ledgerv1.Record{Key: beat.Key, Value: next}, sent.Add(lease)
+			sleep(ctx, heartbeatEvery)
+		}
+	}
+}

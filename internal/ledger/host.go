@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+)
+
+// ErrNoHost is in the error of a call that named an unknown host.
+var ErrNoHost = errors.New("no host of that name has registered")
+
+// Host reads a host's record.
+func (c *Client) Host(ctx context.Context, name string) (fleet.Host, error) {
+	found, err := c.read(ctx, hedgeOrdinary, ledgerv1.HostPrefix+name)
+	if err == nil && len(found.Records[0].Value) == 0 {
+		err = ErrNoHost
+	}
+	if err != nil {
+		return fleet.Host{}, fmt.Errorf("look up %s: %w", name, err)
+	}
+	return decode[fleet.Host](name, found.Records[0].Value)
+}
+
+// RegisterHost records hosts as they describe themselves, and keeps what the
+// operator has set on them.
+func (c *Client) RegisterHost(ctx context.Context, hosts ...fleet.Host) error {
+	for hosts := range slices.Chunk(hosts, batch) {
+		keys := make([]string, len(hosts))
+		for i, host := range hosts {
+			keys[i] = ledgerv1.HostPrefix + host.Name
+		}
+		err := c.update(ctx, keys, func(i int, value []byte) ([]byte, error) {
+			old, err := decode[fleet.Host](keys[i], value)
+			host := hosts[i]
+			host.Cordoned, host.Down = old.Cordoned, old.Down
+			return encode(host), err
+		})
+		if err != nil {
+			return fmt.Errorf("register %s: %w", hosts[0].Name, err)
+		}
+	}
+	return nil
+}
+
+// UpdateHosts applies edit to the named hosts, perhaps more than once. Up to
+// 500 change all or none.
+func (c *Client) UpdateHosts(ctx context.Context, names []string, edit func(*fleet.Host)) error {
+	for names := range slices.Chunk(names, batch) {
+		keys := make([]string, len(names))
+		for i, name := range names {
+			keys[i] = ledgerv1.HostPrefix + name
+		}
+		err := c.update(ctx, keys, func(i int, value []byte) ([]byte, error) {
+			if len(value) == 0 {
+				return nil, fmt.Errorf("%s: %w", names[i], ErrNoHost)
+			}
+			host, err := decode[fleet.Host](keys[i], value)
+			edit(&host)
+			return encode(host), err
+		})
+		if err != nil {
+			return fmt.Errorf("update hosts: %w", err)
+		}
+	}
+	return nil
+}
+
+// RemoveHost forgets a host.
+func (c *Client) RemoveHost(ctx context.Context, name string) error {
+	return c.set(ctx, ledgerv1.HostPrefix+name, nil)
+}

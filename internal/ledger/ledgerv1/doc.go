@@ -1,0 +1,32 @@
+// Package ledgerv1 is the protocol between the store and its clients, generated
+// from ledger.proto, and the keys that both sides give a meaning to.
+package ledgerv1
+
+import (
+	"fmt"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+//go:generate sh -c "protoc -I ../../.. --plugin=$(go tool -n protoc-gen-go) --plugin=$(go tool -n protoc-gen-connect-go) --go_out=paths=source_relative:../../.. --connect-go_out=paths=source_relative,package_suffix:../../.. internal/ledger/ledgerv1/ledger.proto"
+
+// The ledger's keys. All values but the incarnation and documents are JSON.
+const (
+	VMPrefix        = "vm/"
+	HostPrefix      = "host/"
+	TombstonePrefix = "tombstone/"
+	DocumentPrefix  = "document/"
+
+	IncarnationKey = "incarnation" // only the store writes it
+	RevokedKey     = "revoked"
+	LeaderKey      = "leader/term"
+	HeartbeatKey   = "leader/heartbeat"
+)
+
+// MaxChanges is the most that one Write may change, or one Read may ask for.
+const MaxChanges = 512
+
+// TombstoneKey is the key of the tombstone of a route.
+func TombstoneKey(nic fleet.NIC) string {
+	return fmt.Sprintf("%s%d/%s", TombstonePrefix, nic.VNI, nic.MAC)
+}

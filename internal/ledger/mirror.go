@@ -1,0 +1,128 @@
+package ledger
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"sync"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+)
+
+// An Update is how the fleet's records changed, each named at most once.
+type Update struct {
+	// Reset says that this is all there is: forget whatever came before. The
+	// first update is one, and so is the first under each new incarnation.
+	Reset       bool
+	Incarnation string
+
+	VMs          []fleet.VM
+	DeletedVMs   []string
+	Tombstones   []Tombstone
+	Hosts        []fleet.Host
+	RemovedHosts []string
+}
+
+// A Mirror hands on every change to VMs, tombstones and hosts, in order, to a
+// reader that keeps them in whatever form suits it.
+type Mirror struct {
+	client *Client
+	apply  func(Update)
+
+	mu          sync.Mutex
+	incarnation string
+	revision    int64
+	advanced    chan struct{} // closed when they change
+}
+
+// Mirror returns a mirror whose Run calls apply, one update at a time.
+func (c *Client) Mirror(apply func(Update)) *Mirror {
+	return &Mirror{client: c, apply: apply, advanced: make(chan struct{})}
+}
+
+// Run follows the ledger, through any outage, until ctx ends.
+func (m *Mirror) Run(ctx context.Context) {
+	prefixes := []string{ledgerv1.HostPrefix, ledgerv1.TombstonePrefix, ledgerv1.VMPrefix}
+	for {
+		err := m.client.watch(ctx, prefixes, m.receive)
+		if ctx.Err() != nil {
+			return
+		}
+		slog.Error("the store refuses to be mirrored", "error", err)
+		sleep(ctx, snapshotLimit)
+	}
+}
+
+func (m *Mirror) receive(resp *ledgerv1.WatchResponse) {
+	if resp.Snapshot || len(resp.Records) > 0 {
+		m.apply(updateOf(resp))
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.incarnation, m.revision = resp.Incarnation, resp.Revision
+	close(m.advanced)
+	m.advanced = make(chan struct{})
+}
+
+// Sync waits until apply has seen every write that was made before the call.
+func (m *Mirror) Sync(ctx context.Context) error {
+	var goal *ledgerv1.ReadResponse
+	for {
+		m.mu.Lock()
+		incarnation, revision, advanced := m.incarnation, m.revision, m.advanced
+		m.mu.Unlock()
+
+		if goal == nil || goal.Incarnation != incarnation {
+			var err error
+			if goal, err = m.client.read(ctx, hedgeOrdinary); err != nil {
+				return err
+			}
+		}
+		if goal.Incarnation == incarnation && goal.Revision <= revision {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func updateOf(resp *ledgerv1.WatchResponse) Update {
+	u := Update{Reset: resp.Snapshot, Incarnation: resp.Incarnation}
+	latest := make(map[string]*ledgerv1.Record, len(resp.Records))
+	for _, record := range resp.Records {
+		latest[record.Key] = record
+	}
+	for _, record := range resp.Records {
+		if latest[record.Key] != record {
+			continue
+		}
+		table, name, _ := strings.Cut(record.Key, "/")
+		switch gone := len(record.Value) == 0; {
+		case table+"/" == ledgerv1.VMPrefix && gone:
+			u.DeletedVMs = append(u.DeletedVMs, name)
+		case table+"/" == ledgerv1.VMPrefix:
+			u.VMs = appendDecoded(u.VMs, record)
+		case table+"/" == ledgerv1.HostPrefix && gone:
+			u.RemovedHosts = append(u.RemovedHosts, name)
+		case table+"/" == ledgerv1.HostPrefix:
+			u.Hosts = appendDecoded(u.Hosts, record)
+		case !gone:
+			u.Tombstones = appendDecoded(u.Tombstones, record)
+		}
+	}
+	return u
+}
+
+// appendDecoded passes over a damaged record, which must not hide the others.
+func appendDecoded[T any](list []T, record *ledgerv1.Record) []T {
+	t, err := decode[T](record.Key, record.Value)
+	if err != nil {
+		slog.Error("ignoring a record", "error", err)
+		return list
+	}
+	return append(list, t)
+}

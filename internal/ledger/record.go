@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+)
+
+func (c *Client) read(ctx context.Context, hedge time.Duration, keys ...string) (*ledgerv1.ReadResponse, error) {
+	found, err := ask(ctx, c, hedge, ledgerv1.LedgerClient.Read, &ledgerv1.ReadRequest{Keys: keys})
+	if err == nil && len(found.Records) != len(keys) {
+		return nil, fmt.Errorf("the store sent %d records for %d keys", len(found.Records), len(keys))
+	}
+	return found, err
+}
+
+// write makes the changes, or else returns the records that stand in their way.
+func (c *Client) write(ctx context.Context, hedge time.Duration, incarnation string, changes ...*ledgerv1.Change) (found *ledgerv1.ReadResponse, err error) {
+	req := &ledgerv1.WriteRequest{Incarnation: incarnation, Changes: changes}
+	term := termOf(ctx)
+	if term != nil {
+		req.Changes = append(req.Changes, &ledgerv1.Change{Old: term})
+	}
+	resp, err := ask(ctx, c, hedge, ledgerv1.LedgerClient.Write, req)
+	if found = resp.GetFound(); found == nil {
+		return nil, err
+	}
+	if len(found.Records) != len(req.Changes) {
+		return nil, fmt.Errorf("the store sent %d records for %d changes", len(found.Records), len(req.Changes))
+	}
+	if term != nil && !bytes.Equal(found.Records[len(changes)].Value, term.Value) {
+		return nil, ErrDeposed
+	}
+	found.Records = found.Records[:len(changes)]
+	if found.Incarnation == incarnation && made(changes, found.Records) {
+		return nil, nil // our own request got there first, through another member
+	}
+	return found, nil
+}
+
+func made(changes []*ledgerv1.Change, found []*ledgerv1.Record) bool {
+	for i, change := range changes {
+		if !bytes.Equal(found[i].Value, change.Value) {
+			return false
+		}
+	}
+	return true
+}
+
+// update replaces the value at each key by what edit makes of it; nil stands
+// for absence. If another writer gets in between, it calls edit again.
+//
+// It compares revisions as well as values. A host that is cordoned and then
+// uncordoned has its first value again, and a late duplicate must not match.
+func (c *Client) update(ctx context.Context, keys []string, edit func(i int, old []byte) ([]byte, error)) error {
+	hedge := hedgeFor(len(keys))
+	found, err := c.read(ctx, hedge, keys...)
+	for found != nil {
+		changes := make([]*ledgerv1.Change, len(keys))
+		for i, old := range found.Records {
+			value, err := edit(i, old.Value)
+			if err != nil {
+				return err
+			}
+			changes[i] = change(old, value)
+		}
+		if made(changes, found.Records) {
+			return nil
+		}
+		found, err = c.write(ctx, hedge, found.Incarnation, changes...)
+	}
+	return err
+}
+
+func change(old *ledgerv1.Record, value []byte) *ledgerv1.Change {
+	if value == nil {
+		value = []byte{} // nil would leave the record alone
+	}
+	return &ledgerv1.Change{Old: old, Value: value}
+}
+
+// batch is how many records go in one write. The spare place is for the term.
+const batch = ledgerv1.MaxChanges - 1
+
+func hedgeFor(records int) time.Duration {
+	if records > 16 {
+		return hedgeBulk
+	}
+	return hedgeOrdinary
+}
+
+// decode reads a record's value, and gives the zero T for an absent one.
+func decode[T any](key string, value []byte) (t T, err error) {
+	if len(value) == 0 {
+		return t, nil
+	}
+	if err := json.Unmarshal(value, &t); err != nil {
+		return t, fmt.Errorf("the ledger's record %s is damaged: %w", key, err)
+	}
+	return t, nil
+}
+
+// encode gives equal values equal bytes, which is what a swap compares.
+func encode(v any) []byte {
+	value, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // a NaN, which nothing that reads a rate or a share lets through
+	}
+	return value
+}

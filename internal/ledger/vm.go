@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+)
+
+// An Entry is what the ledger held under one VM's name at one instant.
+type Entry struct {
+	VM          fleet.VM
+	Exists      bool
+	Incarnation string // the store's
+}
+
+// Stale reports whether the record may be older than the truth: its host has
+// not vouched for it under this incarnation.
+func (e Entry) Stale() bool { return e.Exists && e.VM.Incarnation != e.Incarnation }
+
+// A Tombstone marks a deleted VM's route. The store refuses a new VM with the
+// same VNI and MAC unless its sequence is higher.
+type Tombstone struct {
+	Name string `json:"name"`
+	fleet.NIC
+	Sequence uint32 `json:"sequence"` // one above the VM's last
+}
+
+// ErrExists is in the error of a Create that found a name taken.
+var ErrExists = errors.New("there is already a VM of that name")
+
+// VM reads a VM's entry.
+func (c *Client) VM(ctx context.Context, name string) (Entry, error) {
+	found, err := c.read(ctx, hedgeUrgent, ledgerv1.VMPrefix+name)
+	if err != nil {
+		return Entry{}, fmt.Errorf("look up %s: %w", name, err)
+	}
+	return entryOf(found)
+}
+
+// Swap writes next if the record, or its absence, and the store's incarnation
+// are still as in old. Either way it returns the entry as it now is, after one
+// round trip. Finding next already there counts as having swapped.
+func (c *Client) Swap(ctx context.Context, old Entry, next fleet.VM) (now Entry, swapped bool, err error) {
+	found, err := c.write(ctx, hedgeUrgent, old.Incarnation, change(old.record(next.Name), encode(next)))
+	if err != nil {
+		return Entry{}, false, fmt.Errorf("swap the record of %s: %w", next.Name, err)
+	}
+	if found == nil {
+		return Entry{VM: next, Exists: true, Incarnation: old.Incarnation}, true, nil
+	}
+	now, err = entryOf(found)
+	return now, false, err
+}
+
+// Create adds VMs whose names are free. Their Incarnation must be the store's.
+// Up to 500 are added all or none; more than that go in several such batches.
+// Repeating a call is harmless.
+func (c *Client) Create(ctx context.Context, vms ...fleet.VM) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(4) // enough to overlap encoding, syncing and applying
+	for vms := range slices.Chunk(vms, batch) {
+		group.Go(func() error { return c.create(ctx, vms) })
+	}
+	return group.Wait()
+}
+
+func (c *Client) create(ctx context.Context, vms []fleet.VM) error {
+	changes := make([]*ledgerv1.Change, len(vms))
+	for i, vm := range vms {
+		changes[i] = change(Entry{}.record(vm.Name), encode(vm))
+	}
+	found, err := c.write(ctx, hedgeFor(len(vms)), vms[0].Incarnation, changes...)
+	if err != nil {
+		return fmt.Errorf("create %s: %w", vms[0].Name, err)
+	}
+	for i, record := range found.GetRecords() {
+		if len(record.Value) > 0 {
+			return fmt.Errorf("create %s: %w", vms[i].Name, ErrExists)
+		}
+	}
+	if found != nil {
+		return fmt.Errorf("create %s: the ledger changed meanwhile; try again", vms[0].Name)
+	}
+	return nil
+}
+
+// Delete replaces a VM's record by a tombstone, if it is still as in old.
+func (c *Client) Delete(ctx context.Context, old Entry) (now Entry, deleted bool, err error) {
+	vm := old.VM
+	found, err := c.read(ctx, hedgeOrdinary, ledgerv1.TombstoneKey(vm.NIC))
+	if err == nil {
+		found, err = c.write(ctx, hedgeOrdinary, old.Incarnation,
+			change(old.record(vm.Name), nil),
+			change(found.Records[0], encode(Tombstone{vm.Name, vm.NIC, vm.Sequence + 1})))
+	}
+	if err != nil {
+		return Entry{}, false, fmt.Errorf("delete the record of %s: %w", vm.Name, err)
+	}
+	if found == nil {
+		return Entry{Incarnation: old.Incarnation}, true, nil
+	}
+	now, err = entryOf(found)
+	return now, false, err
+}
+
+// Tombstone reads the tombstone of a route. Its Sequence is 0 if there is none.
+func (c *Client) Tombstone(ctx context.Context, nic fleet.NIC) (Tombstone, error) {
+	key := ledgerv1.TombstoneKey(nic)
+	found, err := c.read(ctx, hedgeOrdinary, key)
+	if err != nil {
+		return Tombstone{}, fmt.Errorf("look up %s: %w", key, err)
+	}
+	return decode[Tombstone](key, found.Records[0].Value)
+}
+
+func (e Entry) record(name string) *ledgerv1.Record {
+	record := &ledgerv1.Record{Key: ledgerv1.VMPrefix + name}
+	if e.Exists {
+		record.Value = encode(e.VM)
+	}
+	return record
+}
+
+func entryOf(found *ledgerv1.ReadResponse) (Entry, error) {
+	record := found.Records[0]
+	vm, err := decode[fleet.VM](record.Key, record.Value)
+	return Entry{VM: vm, Exists: len(record.Value) > 0, Incarnation: found.Incarnation}, err
+}
