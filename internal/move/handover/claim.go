@@ -1,0 +1,85 @@
+package handover
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// restoreJump lifts a sequence clear of any that a restored store has
+// forgotten. Those are at most a few above the running copy's own: a commit that
+// never resumed, and the reclaim after it.
+const restoreJump = 1000
+
+// ErrDeleted means that an operator deleted the VM while its host could not be
+// reached. It keeps running, but has no place on the network.
+var ErrDeleted = errors.New("the ledger says that it was deleted")
+
+// Claim returns the record as it must be, given that a copy with this label
+// runs on host and is in no move. The agent swaps until the two agree, and only
+// then takes the record's sequence for its own.
+//
+// A running copy is the truth and the ledger follows it. That one rule settles
+// a move, aborts one, takes a VM back from a commit that landed late, and
+// repairs a restored store. An error means that the ledger cannot follow; the
+// VM is never killed for that.
+func Claim(r Record, spec fleet.Spec, label Label, host string) (fleet.VM, error) {
+	vm := r.VM
+	switch {
+	case !r.Exists && r.Incarnation == label.Incarnation:
+		return vm, ErrDeleted
+	case !r.stale() && vm.NIC != spec.NIC:
+		return vm, fmt.Errorf("the ledger has another VM of that name, on %s", vm.Host)
+	case r.stale():
+		if !r.Exists || vm.NIC != spec.NIC || vm.Sequence < label.Sequence {
+			r.VM.Spec = spec
+		}
+		return takeOver(r, label, host), nil
+	case vm.Host == host:
+		if vm.Move.UnderWay() {
+			vm.Move = ended(vm.Move, host)
+		}
+		return vm, nil
+	case label.stateIn(r) == fleet.Committed:
+		return takeOver(r, label, host), nil
+	}
+	return vm, fmt.Errorf("the ledger gives it to %s at sequence %d; was this host declared fenced while it ran?", vm.Host, vm.Sequence)
+}
+
+// Agree returns the label of a running copy once Claim has nothing to change in
+// the record.
+func (l Label) Agree(r Record) Label {
+	l.Sequence, l.Incarnation = r.VM.Sequence, r.Incarnation
+	return l
+}
+
+// Open returns the record with a move opened, for the owner to swap in. The
+// record must be one in which Claim has nothing to change.
+func Open(r Record, id, to string) fleet.VM {
+	vm := r.VM
+	vm.Move = fleet.Move{ID: id, From: vm.Host, To: to, State: fleet.Open}
+	return vm
+}
+
+// takeOver gives the VM to host, at a sequence that no other host can have used.
+func takeOver(r Record, label Label, host string) fleet.VM {
+	vm := r.VM
+	vm.Sequence = max(vm.Sequence, label.Sequence) + 1
+	if r.stale() {
+		vm.Sequence += restoreJump
+	}
+	vm.Host, vm.Incarnation, vm.Move = host, r.Incarnation, ended(label.Move, host)
+	return vm
+}
+
+// ended is the move as it has turned out, given that the VM runs on host.
+func ended(m fleet.Move, host string) fleet.Move {
+	switch host {
+	case m.To:
+		m.State = fleet.Settled
+	case m.From:
+		m.State = fleet.Aborted
+	}
+	return m
+}

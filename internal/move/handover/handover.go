@@ -1,0 +1,169 @@
+// Package handover decides which copy of a VM may run.
+//
+// It promises that at most one copy runs at any instant, that a VM is never
+// lost or put back in time unless its host is, and that sequences only rise.
+// No clock, lease or host disk takes part in that. The exchange, when all goes
+// well:
+//
+//	source                      destination                 ledger
+//	pause, last pages ────────►                             open
+//	let go (gate: released)
+//	Release ──────────────────► check the digest
+//	                            swap ─────────────────────► committed, sequence + 1
+//	redirect packets ◄── Owned  resume, advertise
+//	                            Claim ────────────────────► settled
+//	delete its copy ◄── Settled
+//
+// [Source] and [Destination] take events and return actions. [Claim] is the one
+// rule for a copy that runs. None of them does I/O, so a test can lose, delay
+// and repeat every message, and kill an agent between any two actions.
+package handover
+
+import "github.com/tallowmere/ferry/internal/fleet"
+
+// A Label is what a copy's keeper remembers about it. It changes together with
+// the gate, and is all that an agent knows of the copy after a restart.
+type Label struct {
+	// Sequence is the copy's epoch: for a staged copy, the one that it would
+	// run under.
+	Sequence uint32 `json:"sequence"`
+
+	// Incarnation is the store's, when the ledger last agreed with the copy.
+	Incarnation string `json:"incarnation"`
+
+	// Move is the last move that the copy took part in. Its State is unset: only
+	// the ledger knows that.
+	Move fleet.Move `json:"move,omitzero"`
+}
+
+// A Record is what the ledger said about the VM at some time.
+type Record struct {
+	VM          fleet.VM
+	Exists      bool
+	Incarnation string // the store's
+}
+
+// stale reports whether the record may be older than what has happened. What a
+// stale record says did happen. It may only leave out what came after.
+func (r Record) stale() bool { return !r.Exists || r.VM.Incarnation != r.Incarnation }
+
+// A Word is a message between the two hosts of a move.
+type Word string
+
+// What a source says.
+const (
+	Release Word = "release" // I have let go
+	Recall  Word = "recall"  // destroy your copy unless it has run, and say which
+	Yours   Word = "yours"   // the ledger has your commit
+)
+
+// What a destination says.
+const (
+	Owned     Word = "owned"     // I have committed, and am about to resume
+	Resumed   Word = "resumed"   // my copy has run
+	Settled   Word = "settled"   // and the ledger knows
+	Destroyed Word = "destroyed" // my copy never ran, and is gone
+	Unknown   Word = "unknown"   // I hold no copy, and cannot say whether one ran
+)
+
+// An Event is something that happened to a move.
+type Event interface{ event() }
+
+type (
+	// Sent: the source has sent the last pages of a paused VM.
+	Sent struct{}
+
+	// LetGone: the outcome of LetGo. The keeper's watchdog may have been first.
+	LetGone struct{ Won bool }
+
+	// Heard: a word from the other host.
+	Heard struct{ Word Word }
+
+	// Saw: the ledger's answer to a Swap or a Read. Answers may be lost or late.
+	Saw struct{ Record Record }
+
+	// Overdue: time has passed, or the connection has broken. It may come at any
+	// moment, and comes again for as long as the move is undecided.
+	Overdue struct{}
+
+	// Checked: the destination's answer to Check.
+	Checked struct{ Whole bool }
+)
+
+func (Sent) event()    {}
+func (LetGone) event() {}
+func (Heard) event()   {}
+func (Saw) event()     {}
+func (Overdue) event() {}
+func (Checked) event() {}
+
+// An Action is something for the agent to do. It does them in order, and takes
+// the next event only after the last.
+type Action interface{ action() }
+
+type (
+	// Tell sends a word to the other host, without waiting.
+	Tell struct{ Word Word }
+
+	// Swap replaces the record if it is still Old, without waiting.
+	Swap struct {
+		Old Record
+		New fleet.VM
+	}
+
+	// Read fetches the record, without waiting.
+	Read struct{}
+
+	// LetGo turns the gate from paused to released, if it is still paused.
+	LetGo struct{ Label Label }
+
+	// Redirect sends the VM's waiting packets, and all later ones, to a host.
+	Redirect struct {
+		Host     string
+		Sequence uint32
+	}
+
+	// Check waits for the last pages, compares digests and loads device state.
+	Check struct{}
+
+	// Resume delivers the VM's packets here, and opens the gate.
+	Resume struct{ Label Label }
+
+	// Advertise tells the fabric that the VM is here.
+	Advertise struct{ Sequence uint32 }
+
+	// Destroy ends the copy. It is done once the copy can never run.
+	Destroy struct{}
+)
+
+func (Tell) action()      {}
+func (Swap) action()      {}
+func (Read) action()      {}
+func (LetGo) action()     {}
+func (Redirect) action()  {}
+func (Check) action()     {}
+func (Resume) action()    {}
+func (Advertise) action() {}
+func (Destroy) action()   {}
+
+// labelOf is the label of a source's copy under the given open record.
+func labelOf(opened Record) Label {
+	move := opened.VM.Move
+	move.State = ""
+	return Label{Sequence: opened.VM.Sequence, Incarnation: opened.Incarnation, Move: move}
+}
+
+// stateIn is how far the record says that the label's move has come, or nothing
+// if the record is of another move.
+func (l Label) stateIn(r Record) fleet.MoveState {
+	if !r.Exists || r.VM.Move.ID != l.Move.ID {
+		return ""
+	}
+	return r.VM.Move.State
+}
+
+// openIn reports whether the ledger can still decide the label's move. After a
+// restore it cannot: "open" might be hiding a commit or an abort.
+func (l Label) openIn(r Record) bool {
+	return l.stateIn(r) == fleet.Open && r.Incarnation == l.Incarnation
+}

@@ -1,0 +1,103 @@
+package precopy
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+const (
+	// shortEnough is a pass that no further one could usefully beat.
+	shortEnough = 700 * time.Microsecond
+
+	// patience is how long passes may fail to shrink before the VM is throttled
+	// and, as long again after that, before the move is given up. It outlasts a
+	// short burst of writes, which is better waited out.
+	patience = 1500 * time.Millisecond
+
+	// maxCalledOff is how many pauses may run late before the move is given up.
+	maxCalledOff = 5
+)
+
+// Watchdog is how long a VM may stay paused before its source has let go.
+func Watchdog(policy fleet.Policy) time.Duration { return pauseLimit(policy) }
+
+// Overdue is how long after the pause began a source that has let go starts to
+// take the VM back. What is left of max_silence is for one swap and a resume.
+func Overdue(policy fleet.Policy) time.Duration { return policy.MaxSilence * 6 / 10 }
+
+// A Verdict is what to do after a pass.
+type Verdict int
+
+const (
+	Again Verdict = iota
+	Pause
+	Throttle // and go again
+	GiveUp
+)
+
+// A StopRule decides when the hot passes of one move end.
+//
+// Each pass is timed until the destination has stored its last page, so it is a
+// rehearsal of the pause: the same scan, sockets and queues, with at least as
+// many pages. The rule needs no model of any of them.
+type StopRule struct {
+	policy    fleet.Policy
+	throttled bool
+	calledOff int
+
+	best      time.Duration // the shortest pass so far
+	sinceBest time.Duration // spent on passes that came no closer
+	stale     int           // how many of them
+}
+
+// NewStopRule returns the rule for a VM with the given policy.
+func NewStopRule(policy fleet.Policy) *StopRule {
+	return &StopRule{policy: policy, best: fleet.Forever}
+}
+
+// After takes the time of one more pass.
+func (r *StopRule) After(took time.Duration) Verdict {
+	if took < r.best*9/10 {
+		r.best, r.sinceBest, r.stale = took, 0, 0
+	} else {
+		r.sinceBest += took
+		r.stale++
+	}
+
+	// A slow pass leaves more pages dirty, so it is the worst moment to pause.
+	// Wait for one near the best, and be less choosy the longer that takes.
+	nearBest := took <= r.best+r.best*time.Duration(r.stale)/8
+	fits := handoverCost+took <= pauseLimit(r.policy)
+	switch {
+	case r.calledOff >= maxCalledOff:
+		return GiveUp
+	case fits && (took <= shortEnough || r.stale >= 2 && nearBest):
+		return Pause
+	case r.stale < 3 || r.sinceBest < patience:
+		return Again
+	case r.throttled || r.policy.MaxSlowdown == 0:
+		return GiveUp
+	}
+	r.Throttled()
+	return Throttle
+}
+
+// Throttled notes that the VM is throttled from now on.
+func (r *StopRule) Throttled() { r.throttled, r.sinceBest, r.stale = true, 0, 0 }
+
+// CalledOff notes a pause that ran late, so that the VM was resumed.
+func (r *StopRule) CalledOff() {
+	r.calledOff++
+	r.best, r.sinceBest, r.stale = fleet.Forever, 0, 0
+}
+
+// Reason says why the rule gave up.
+func (r *StopRule) Reason() error {
+	if r.calledOff >= maxCalledOff {
+		return fmt.Errorf("%d pauses in a row could not send the last pages within %v, and were called off", r.calledOff, Watchdog(r.policy))
+	}
+	return fmt.Errorf("it writes as fast as the path carries: its pause would have taken %v, and its max_silence of %v allows %v",
+		(handoverCost + r.best).Round(time.Millisecond), r.policy.MaxSilence, pauseLimit(r.policy))
+}

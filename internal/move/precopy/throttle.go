@@ -1,0 +1,46 @@
+package precopy
+
+import "github.com/tallowmere/ferry/internal/fleet"
+
+// leastRun is the share of time that even the most throttled VM runs for.
+const leastRun = 0.04
+
+// A Governor decides what share of its time a VM is stalled for, so that a copy
+// can gain on it.
+//
+// Stalling a VM for a share of its time costs it at most that share of its
+// writes, and often nothing: it catches up between stalls. So the governor
+// steers by the rate at which the VM dirties clean pages. That is never more
+// than its rate of writing, so while it stays above the policy's floor, a stall
+// share beyond max_slowdown is safe too.
+type Governor struct {
+	policy  fleet.Policy
+	natural fleet.Rate // the fastest that the VM was seen to write
+	run     float64    // share of time
+}
+
+// NewGovernor returns the governor of a VM that is not yet stalled.
+func NewGovernor(p Profile, policy fleet.Policy) *Governor {
+	return &Governor{policy: policy, natural: p.WriteRate(), run: 1}
+}
+
+// Steer takes the latest rates of dirtying and of copying, and returns the share
+// of time to stall the VM for.
+func (g *Governor) Steer(dirtying, copying fleet.Rate) float64 {
+	g.natural = max(g.natural, dirtying)
+	allowed := slowdownUse * g.policy.MaxSlowdown
+	floor := g.natural * fleet.Rate(1-allowed)
+	wanted := throttleTo * copying
+
+	// Small steps, since each reading is noisy; larger ones towards safety.
+	towards := func(target fleet.Rate) float64 {
+		return g.run * min(max(float64(target/max(dirtying, 1)), 0.85), 1.25)
+	}
+	safeAnyway := max(towards(wanted), 1-allowed)
+	safeByRate := max(towards(max(wanted, floor)), leastRun)
+	g.run = min(safeAnyway, safeByRate, 1)
+	if allowed == 0 {
+		g.run = 1
+	}
+	return 1 - g.run
+}

@@ -1,0 +1,65 @@
+package memory
+
+import (
+	"errors"
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// Read fills buf from the given page on. It goes through the file and not a
+// mapping, so holes read as zeros and stay holes.
+func (r Region) Read(page int, buf []byte) error {
+	if _, err := r.File.ReadAt(buf, int64(page)*fleet.PageSize); err != nil {
+		return fmt.Errorf("read the VM's memory at page %d: %w", page, err)
+	}
+	return nil
+}
+
+// Write replaces whole pages from the given one on.
+func (r Region) Write(page int, data []byte) error {
+	if _, err := r.File.WriteAt(data, int64(page)*fleet.PageSize); err != nil {
+		return fmt.Errorf("write the VM's memory at page %d: %w", page, err)
+	}
+	return nil
+}
+
+// Fill is Write for pages that are still holes. In one step it allocates them,
+// copies into them without zeroing first, and maps them in the hypervisor, so
+// that the VM takes no faults when it resumes.
+func (r Region) Fill(page int, data []byte) error {
+	arg := struct {
+		to           uint64
+		from         *byte
+		length, mode uint64
+		copied       int64
+	}{to: r.address(page), from: &data[0], length: uint64(len(data))}
+	_, err := ioctl(r.Faults, ioctlUffdCopy, unsafe.Pointer(&arg))
+	if errors.Is(err, unix.EEXIST) || errors.Is(err, unix.EAGAIN) {
+		return r.Write(page, data) // the hypervisor had touched one of them
+	}
+	if err != nil {
+		return fmt.Errorf("fill the VM's memory at page %d: %w", page, err)
+	}
+	return nil
+}
+
+// Clear turns the whole region into holes.
+func (r Region) Clear() error {
+	if err := unix.Fallocate(int(r.File.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(r.Size)); err != nil {
+		return fmt.Errorf("clear the VM's memory: %w", err)
+	}
+	return nil
+}
+
+// Allocated is how much of the region is not holes.
+func (r Region) Allocated() (fleet.Bytes, error) {
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(r.File.Fd()), &stat); err != nil {
+		return 0, fmt.Errorf("measure the VM's memory: %w", err)
+	}
+	return min(fleet.Bytes(stat.Blocks)*512, r.Size), nil
+}

@@ -1,0 +1,121 @@
+package memory
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"unsafe"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A Span is the pages from First up to, and without, End.
+type Span struct{ First, End int }
+
+// Len is the number of pages in the span.
+func (s Span) Len() int { return s.End - s.First }
+
+// A Tracker finds the pages of a region that were written since they were last
+// protected. A page that never was counts as written.
+//
+// Protection belongs to the VM's page tables and not to the Tracker, so a VM
+// must have only one user of it at a time: protecting a page erases the news
+// that it was written. Its methods may be called concurrently.
+type Tracker struct {
+	region  Region
+	pagemap *os.File
+	stat    *os.File
+}
+
+// Track returns a tracker for a registered region.
+func Track(r Region) (*Tracker, error) {
+	pagemap, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", r.Pid))
+	if err != nil {
+		return nil, fmt.Errorf("track the VM's writes: %w", err)
+	}
+	stat, err := os.Open(fmt.Sprintf("/proc/%d/stat", r.Pid))
+	if err != nil {
+		pagemap.Close()
+		return nil, fmt.Errorf("track the VM's writes: %w", err)
+	}
+	return &Tracker{r, pagemap, stat}, nil
+}
+
+// Close leaves pages protected: each costs the VM one more fault at most.
+func (t *Tracker) Close() {
+	t.pagemap.Close()
+	t.stat.Close()
+}
+
+// From linux/fs.h.
+const (
+	ioctlPagemapScan = 0xc0606610
+	scanProtect      = 1 << 0 // PM_SCAN_WP_MATCHING
+	scanCheckAsync   = 1 << 1 // PM_SCAN_CHECK_WPASYNC: fail if the range is not tracked
+	pageIsWritten    = 1 << 1
+)
+
+type scanArg struct {
+	size, flags, start, end, walkEnd uint64
+	found                            *scanned
+	room, maxPages                   uint64
+	inverted, mask, anyOf, report    uint64
+}
+
+type scanned struct{ start, end, categories uint64 }
+
+// Protect marks the span clean.
+func (t *Tracker) Protect(s Span) error {
+	_, err := t.scan(s, scanProtect, nil)
+	return err
+}
+
+// Written appends the span's written pages to runs, and leaves them written.
+func (t *Tracker) Written(s Span, runs []Span) ([]Span, error) { return t.scan(s, 0, runs) }
+
+// Harvest appends the span's written pages to runs, and protects them in the
+// same step. Whoever reads such a page afterwards either sees a write or will
+// find the page written again, so no write is missed.
+func (t *Tracker) Harvest(s Span, runs []Span) ([]Span, error) { return t.scan(s, scanProtect, runs) }
+
+func (t *Tracker) scan(s Span, flags uint64, runs []Span) ([]Span, error) {
+	var found [256]scanned
+	page := func(address uint64) int { return int((address - uint64(t.region.Base)) / fleet.PageSize) }
+	for start, end := t.region.address(s.First), t.region.address(s.End); start < end; {
+		arg := scanArg{
+			flags: flags | scanCheckAsync, start: start, end: end,
+			found: &found[0], room: uint64(len(found)),
+			mask: pageIsWritten, report: pageIsWritten,
+		}
+		arg.size = uint64(unsafe.Sizeof(arg))
+		n, err := ioctl(t.pagemap, ioctlPagemapScan, unsafe.Pointer(&arg))
+		if err != nil {
+			return runs, fmt.Errorf("scan process %d for written pages: %w", t.region.Pid, err)
+		}
+		if arg.walkEnd <= start {
+			return runs, fmt.Errorf("scan process %d for written pages: it has exited", t.region.Pid)
+		}
+		for _, f := range found[:n] {
+			runs = append(runs, Span{page(f.start), page(f.end)})
+		}
+		start = arg.walkEnd
+	}
+	return runs, nil
+}
+
+// Dirtied is a running count of the memory that the VM has turned from
+// protected to written, taken from the page faults of its process. It is far
+// cheaper than a scan, and counts a little too much if the hypervisor itself is
+// growing.
+func (t *Tracker) Dirtied() (fleet.Bytes, error) {
+	var buf [1024]byte
+	n, _ := t.stat.ReadAt(buf[:], 0) // a short read ends in EOF; a failed one leaves no fields
+	const minorFaults = 7            // proc_pid_stat(5), counting from the field after the name
+	fields := bytes.Fields(buf[bytes.LastIndexByte(buf[:n], ')')+1 : n])
+	if len(fields) <= minorFaults {
+		return 0, fmt.Errorf("count the page faults of process %d: it has exited", t.region.Pid)
+	}
+	faults, err := strconv.ParseInt(string(fields[minorFaults]), 10, 64)
+	return fleet.Bytes(faults) * fleet.PageSize, err
+}
