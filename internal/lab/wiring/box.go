@@ -1,0 +1,127 @@
+package wiring
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os/exec"
+	"syscall"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A box is a node or a switch, with its link to the switch above it.
+type box struct {
+	name     string
+	node     *Node          // nil for a switch
+	above    *box           // nil for the spine
+	portName string         // of above's port for it
+	prefixes []netip.Prefix // its addresses, or those of the nodes in its rack
+
+	planned, rate fleet.Rate  // of its link; they differ while it is slowed
+	out, in       fleet.Bytes // carried before it was last powered off
+
+	// These are nil while it is off.
+	ns      *Namespace
+	cable   *cable
+	process *exec.Cmd // a switch's
+	power   io.Closer // that process's standard input
+}
+
+// startSwitch makes b a router, owned by a process of its own.
+func (b *box) startSwitch(process *exec.Cmd) (err error) {
+	if b.ns, err = NewNamespace(); err != nil {
+		return err
+	}
+	// A one-way cut must not fail the check of the way back.
+	err = b.ns.set("ipv4/conf/all/rp_filter=0", "ipv4/conf/default/rp_filter=0", "ipv4/ip_forward=1")
+	if err != nil {
+		return err
+	}
+	// Packets for what is powered off vanish, and no ICMP error gives it away.
+	const lastResort = 100
+	for _, prefix := range append([]netip.Prefix{everywhere}, b.prefixes...) {
+		if err := b.ns.netlink.RouteAdd(&netlink.Route{Dst: ipNet(prefix), Type: unix.RTN_BLACKHOLE, Priority: lastResort}); err != nil {
+			return fmt.Errorf("add a route to nowhere for %s: %w", prefix, err)
+		}
+	}
+	power, err := process.StdinPipe()
+	if err != nil {
+		return err
+	}
+	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C is for the lab, which then stops it
+	if err := b.ns.Start(process); err != nil {
+		return err
+	}
+	b.process, b.power = process, power
+	return nil
+}
+
+// plugIn joins b to the switch above it.
+func (b *box) plugIn() error {
+	c, err := connect(b.ns, b.above.ns, b.portName)
+	if err != nil {
+		return err
+	}
+	b.cable = c
+	if b.node != nil {
+		if err := c.below.assign(*b.node); err != nil {
+			return err
+		}
+	}
+	return errors.Join(c.setRate(0, b.rate), c.below.route(everywhere), c.above.route(b.prefixes...))
+}
+
+// assign gives p the node's addresses. A block of thousands is a single route.
+func (p port) assign(node Node) error {
+	err := p.ns.netlink.AddrAdd(p.link, &netlink.Addr{IPNet: ipNet(netip.PrefixFrom(node.Addr, 32))})
+	if err == nil && node.Block.IsValid() {
+		err = p.ns.netlink.RouteAdd(&netlink.Route{
+			Dst: ipNet(node.Block), LinkIndex: loopback.Index, Type: unix.RTN_LOCAL, Table: unix.RT_TABLE_LOCAL, Scope: unix.RT_SCOPE_HOST,
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("assign %v: %w", node.prefixes(), err)
+	}
+	return nil
+}
+
+// unplug takes b's link away and remembers what it carried.
+func (b *box) unplug() error {
+	if b.cable == nil {
+		return nil
+	}
+	out, in, err := b.carried()
+	if err == nil {
+		b.out, b.in = out, in
+	}
+	err = errors.Join(err, b.cable.unplug())
+	b.cable = nil
+	return err
+}
+
+// stop ends a switch's process and lets go of b's namespace.
+func (b *box) stop() (err error) {
+	if b.process != nil {
+		b.power.Close()
+		b.process.Wait() // how it ended no longer matters
+	}
+	if b.ns != nil {
+		err = b.ns.Close()
+	}
+	b.ns, b.cable, b.process, b.power = nil, nil, nil, nil
+	return err
+}
+
+func (b *box) carried() (out, in fleet.Bytes, err error) {
+	if b.cable == nil {
+		return b.out, b.in, nil
+	}
+	out, errOut := b.cable.below.sent()
+	in, errIn := b.cable.above.sent()
+	return b.out + out, b.in + in, errors.Join(errOut, errIn)
+}

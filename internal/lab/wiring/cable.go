@@ -1,0 +1,167 @@
+package wiring
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"strings"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+const (
+	// underlayMTU leaves room for VXLAN around tenantMTU.
+	underlayMTU = 9000
+	tenantMTU   = 1500
+
+	// nicName is what a node, or a rack's switch, calls its one way out.
+	nicName = "eth0"
+)
+
+// A cable has two ends, so nobody needs ARP to find the other. Every end has
+// the same hardware address and every route the same next hop. That costs one
+// entry an end in the kernel's neighbour table, which all namespaces share and
+// which holds only 1,024 by default.
+var (
+	cableMAC = net.HardwareAddr{0x02, 0, 0, 0, 0, 1}
+	farEnd   = net.IPv4(169, 254, 0, 1)
+)
+
+var everywhere = netip.MustParsePrefix("0.0.0.0/0")
+
+// A port is one end of a cable.
+type port struct {
+	ns   *Namespace
+	link netlink.Link
+}
+
+// A cable joins a node or a rack's switch, below, to the switch above it.
+type cable struct {
+	below, above port
+}
+
+// connect lays an unshaped cable from below's NIC to a new port of above.
+func connect(below, above *Namespace, portName string) (*cable, error) {
+	// Whichever CPU runs a port's queue would also deliver its packets, which
+	// reorders flows and makes a tenant's one write carry everybody's bulk.
+	// Receive packet steering gives each flow a CPU, as a real NIC does.
+	steering := "core/rps_default_mask=" + cpuMask()
+	if err := errors.Join(below.set(steering), above.set(steering)); err != nil {
+		return nil, fmt.Errorf("turn on receive packet steering: %w", err)
+	}
+	veth := &netlink.Veth{
+		LinkAttrs: netlink.LinkAttrs{Name: portName, MTU: underlayMTU, HardwareAddr: cableMAC, TxQLen: queuePackets, NumTxQueues: 1, NumRxQueues: 1},
+		PeerName:  nicName, PeerHardwareAddr: cableMAC, PeerTxQLen: queuePackets, PeerNamespace: netlink.NsFd(below.file.Fd()),
+	}
+	if err := above.netlink.LinkAdd(veth); err != nil {
+		return nil, fmt.Errorf("make a veth pair: %w", err)
+	}
+	// A host's TAPs and tunnel are not the lab's to tune.
+	if err := below.set("core/rps_default_mask=0"); err != nil {
+		return nil, err
+	}
+	var c cable
+	var errBelow, errAbove error
+	c.below, errBelow = openPort(below, nicName)
+	c.above, errAbove = openPort(above, portName)
+	return &c, errors.Join(errBelow, errAbove)
+}
+
+func openPort(ns *Namespace, name string) (port, error) {
+	link, err := ns.netlink.LinkByName(name)
+	if err != nil {
+		return port{}, fmt.Errorf("find port %s: %w", name, err)
+	}
+	if err := ns.netlink.LinkSetARPOff(link); err != nil {
+		return port{}, fmt.Errorf("turn off ARP on %s: %w", name, err)
+	}
+	return port{ns, link}, ns.bringUp(link)
+}
+
+// bringUp starts link without IPv6, whose chatter would count as traffic.
+func (ns *Namespace) bringUp(link netlink.Link) error {
+	const noAddresses = 1 // IN6_ADDR_GEN_MODE_NONE
+	err := ns.netlink.LinkSetIP6AddrGenMode(link, noAddresses)
+	if err == nil || errors.Is(err, unix.EAFNOSUPPORT) {
+		err = ns.netlink.LinkSetUp(link)
+	}
+	if err != nil {
+		return fmt.Errorf("bring up %s: %w", link.Attrs().Name, err)
+	}
+	return nil
+}
+
+// route sends packets for the prefixes out of p.
+func (p port) route(prefixes ...netip.Prefix) error {
+	for _, prefix := range prefixes {
+		route := &netlink.Route{Dst: ipNet(prefix), LinkIndex: p.link.Attrs().Index, Gw: farEnd, Flags: unix.RTNH_F_ONLINK}
+		if err := p.ns.netlink.RouteAdd(route); err != nil {
+			return fmt.Errorf("route %s to %s: %w", prefix, p.link.Attrs().Name, err)
+		}
+	}
+	return nil
+}
+
+// unplug removes both ends, and their routes with them.
+func (c *cable) unplug() error { return c.above.ns.netlink.LinkDel(c.above.link) }
+
+// Plug makes a namespace for a tenant's program at host. Its interface has
+// nic's addresses, and is joined to a new one on the host, called name, which
+// the caller has the host's agent attach to the tenant. Both go when the
+// namespace does.
+func Plug(host *Namespace, name string, nic fleet.NIC) (*Namespace, error) {
+	guest, err := NewNamespace()
+	if err != nil {
+		return nil, err
+	}
+	if err := plug(guest, host, name, nic); err != nil {
+		guest.Close()
+		return nil, fmt.Errorf("plug %s into its host: %w", name, err)
+	}
+	return guest, nil
+}
+
+func plug(guest, host *Namespace, name string, nic fleet.NIC) error {
+	outside := &netlink.Veth{
+		LinkAttrs: netlink.LinkAttrs{Name: name, MTU: tenantMTU, NumTxQueues: 1, NumRxQueues: 1},
+		PeerName:  nicName, PeerHardwareAddr: nic.MAC[:], PeerNamespace: netlink.NsFd(guest.file.Fd()),
+	}
+	if err := host.netlink.LinkAdd(outside); err != nil {
+		return err
+	}
+	inside, err := guest.netlink.LinkByName(nicName)
+	if err != nil {
+		return err
+	}
+	addr := &netlink.Addr{IPNet: ipNet(netip.PrefixFrom(nic.IP, fleet.TenantPrefix.Bits()))}
+	return errors.Join(guest.netlink.AddrAdd(inside, addr), host.bringUp(outside), guest.bringUp(inside))
+}
+
+func ipNet(p netip.Prefix) *net.IPNet {
+	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), 32)}
+}
+
+// cpuMask writes the CPUs that the lab may use as the kernel reads them: words
+// of 32 bits in hexadecimal, the highest first.
+func cpuMask() string {
+	var cpus unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &cpus); err != nil {
+		return "0" // more CPUs than a CPUSet holds: do without steering
+	}
+	var words []string
+	for first, left := 0, cpus.Count(); left > 0; first += 32 {
+		var word uint32
+		for bit := range 32 {
+			if cpus.IsSet(first + bit) {
+				word |= 1 << bit
+				left--
+			}
+		}
+		words = append([]string{fmt.Sprintf("%x", word)}, words...)
+	}
+	return strings.Join(words, ",")
+}

@@ -1,0 +1,154 @@
+package wiring
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
+)
+
+// A Namespace is one network stack. It has no name in any file system: it
+// lasts until it is closed and the last process and socket in it are gone.
+type Namespace struct {
+	file    *os.File
+	netlink *netlink.Handle
+}
+
+var loopback = &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1}}
+
+// NewNamespace makes a namespace that has only a loopback interface.
+func NewNamespace() (*Namespace, error) {
+	var ns *Namespace
+	err := onThread(func() (err error) {
+		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+			return fmt.Errorf("make a network namespace: %w (the lab needs root)", err)
+		}
+		ns, err = OpenNamespace(threadNamespace)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := ns.netlink.LinkSetUp(loopback); err != nil {
+		ns.Close()
+		return nil, fmt.Errorf("bring up loopback: %w", err)
+	}
+	return ns, nil
+}
+
+// OpenNamespace opens the namespace whose Path another process has given.
+func OpenNamespace(path string) (*Namespace, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("open network namespace: %w", err)
+	}
+	ns := &Namespace{file: file}
+	err = ns.Do(func() (err error) {
+		ns.netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE)
+		return err
+	})
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return ns, nil
+}
+
+// Path names ns to other processes, for as long as this one keeps it open.
+func (ns *Namespace) Path() string {
+	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), ns.file.Fd())
+}
+
+// Do calls f inside ns. Sockets and processes that f makes stay in ns, but
+// goroutines that it starts are not in it.
+func (ns *Namespace) Do(f func() error) error {
+	return onThread(func() error {
+		if err := unix.Setns(int(ns.file.Fd()), unix.CLONE_NEWNET); err != nil {
+			return fmt.Errorf("enter network namespace: %w (the lab needs root, and the node must be on)", err)
+		}
+		return f()
+	})
+}
+
+// Start starts cmd inside ns.
+func (ns *Namespace) Start(cmd *exec.Cmd) error { return ns.Do(cmd.Start) }
+
+// DialContext connects from inside ns to a numeric address.
+func (ns *Namespace) DialContext(ctx context.Context, network, address string) (conn net.Conn, err error) {
+	err = ns.Do(func() error {
+		conn, err = new(net.Dialer).DialContext(ctx, network, address)
+		return err
+	})
+	return conn, err
+}
+
+// Pids lists the other processes that run in ns, whoever started them.
+func (ns *Namespace) Pids() ([]int, error) {
+	self, err := ns.file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir("/proc")
+	if err != nil {
+		return nil, err
+	}
+	var pids []int
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil || pid == os.Getpid() {
+			continue
+		}
+		if its, err := os.Stat("/proc/" + entry.Name() + "/ns/net"); err == nil && os.SameFile(self, its) {
+			pids = append(pids, pid)
+		}
+	}
+	return pids, nil
+}
+
+// Close lets go of ns.
+func (ns *Namespace) Close() error {
+	ns.netlink.Close()
+	return ns.file.Close()
+}
+
+// set changes settings under /proc/sys/net, each given as path=value. They are
+// ns's own: the kernel shows a namespace none of the machine's.
+func (ns *Namespace) set(settings ...string) error {
+	return ns.Do(func() (err error) {
+		for _, setting := range settings {
+			path, value, _ := strings.Cut(setting, "=")
+			err = errors.Join(err, os.WriteFile("/proc/sys/net/"+path, []byte(value), 0))
+		}
+		return err
+	})
+}
+
+const threadNamespace = "/proc/thread-self/ns/net"
+
+// onThread lets f change its thread's namespace, and changes it back. The
+// thread lives on, because a child's parent-death signal is tied to it.
+func onThread(f func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	home, err := netns.GetFromPath(threadNamespace)
+	if err != nil {
+		return fmt.Errorf("find this thread's network namespace: %w", err)
+	}
+	defer home.Close()
+	defer func() {
+		// Without the right to enter namespaces, f cannot have left home.
+		if err := netns.Set(home); err != nil && !errors.Is(err, unix.EPERM) {
+			panic(fmt.Sprintf("wiring: thread stranded in a lab's namespace: %v", err))
+		}
+	}()
+	return f()
+}

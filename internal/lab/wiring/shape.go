@@ -1,0 +1,115 @@
+package wiring
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// queuePackets bounds each priority's queue at a port. A reflector may have a
+// few packets waiting for each of 4,000 sessions; bulk is bounded sooner, by
+// TCP's window. A full queue drops what arrives.
+const queuePackets = 30000
+
+// priorities lists a port's queues by the TOS byte that selects them. A queue
+// is served only while those before it are empty. The first also takes all
+// that the others do not.
+var priorities = []uint32{
+	0x00, // tenants, control, BGP and a move's last pages
+	0x28, // AF11: hot pages
+	0x20, // CS1: bulk pages
+}
+
+var (
+	shaper    = netlink.MakeHandle(1, 0)
+	wholeLink = netlink.MakeHandle(1, 1)
+)
+
+const firstQueue = 10 // the minor number of priorities[0]'s class
+
+func queue(priority int) uint32 { return netlink.MakeHandle(1, uint16(firstQueue+priority)) }
+
+// packetBytes is the most that the kernel passes to a port in one piece.
+const packetBytes = 64 * fleet.KiB
+
+// Burst is how far a link may get ahead of its rate. A port is woken by a
+// timer, and with less in hand than this it could not make up for a late one.
+func Burst(rate fleet.Rate) fleet.Bytes { return credit(rate) + packetBytes }
+
+func credit(rate fleet.Rate) fleet.Bytes { return max(rate.In(time.Millisecond), packetBytes) }
+
+// setRate shapes both directions. The rate was old; zero means unshaped.
+func (c *cable) setRate(old, rate fleet.Rate) error {
+	if err := errors.Join(c.below.setRate(old, rate), c.above.setRate(old, rate)); err != nil {
+		return fmt.Errorf("shape link to %s: %w (the kernel needs sch_htb and cls_u32)", rate.Bits(), err)
+	}
+	return nil
+}
+
+func (p port) setRate(old, rate fleet.Rate) error {
+	root := netlink.NewHtb(netlink.QdiscAttrs{LinkIndex: p.link.Attrs().Index, Handle: shaper, Parent: netlink.HANDLE_ROOT})
+	root.Defcls = firstQueue
+	switch {
+	case rate == old:
+		return nil
+	case rate == 0:
+		return p.ns.netlink.QdiscDel(root)
+	case old == 0:
+		return errors.Join(p.ns.netlink.QdiscAdd(root), p.setClasses(rate), p.classify())
+	}
+	return p.setClasses(rate)
+}
+
+// setClasses gives the queues next to nothing of their own. They borrow it all
+// from the whole link, which lends in order of priority.
+func (p port) setClasses(rate fleet.Rate) error {
+	const nextToNothing = fleet.Rate(1000)
+	class := func(handle, parent uint32, own fleet.Rate, ownCredit fleet.Bytes, priority int) error {
+		return p.ns.netlink.ClassReplace(netlink.NewHtbClass(
+			netlink.ClassAttrs{LinkIndex: p.link.Attrs().Index, Handle: handle, Parent: parent},
+			netlink.HtbClassAttrs{
+				Rate: uint64(own * 8), Buffer: uint32(ownCredit),
+				Ceil: uint64(rate * 8), Cbuffer: uint32(credit(rate)),
+				Prio: uint32(priority), Quantum: uint32(packetBytes),
+			}))
+	}
+	err := class(wholeLink, shaper, rate, credit(rate), 0)
+	for priority := range priorities {
+		err = errors.Join(err, class(queue(priority), wholeLink, nextToNothing, 1, priority))
+	}
+	return err
+}
+
+func (p port) classify() (err error) {
+	const dscpBits = 0xfc
+	for priority := 1; priority < len(priorities); priority++ {
+		// TOS is the second byte of the IP header's first word.
+		key := netlink.TcU32Key{Mask: dscpBits << 16, Val: priorities[priority] << 16}
+		err = errors.Join(err, p.ns.netlink.FilterAdd(&netlink.U32{
+			FilterAttrs: netlink.FilterAttrs{LinkIndex: p.link.Attrs().Index, Parent: shaper, Priority: 1, Protocol: unix.ETH_P_IP},
+			ClassId:     queue(priority),
+			Sel:         &netlink.TcU32Sel{Flags: netlink.TC_U32_TERMINAL, Keys: []netlink.TcU32Key{key}},
+		}))
+	}
+	return err
+}
+
+// sent is what the shaper has let out of p, with the headers of every frame.
+// The interface's own counter sees a 64 KiB piece as one frame.
+func (p port) sent() (fleet.Bytes, error) {
+	qdiscs, err := p.ns.netlink.QdiscList(p.link)
+	if err != nil {
+		return 0, fmt.Errorf("read the counters of %s: %w", p.link.Attrs().Name, err)
+	}
+	for _, qdisc := range qdiscs {
+		if attrs := qdisc.Attrs(); attrs.Handle == shaper {
+			return fleet.Bytes(attrs.Statistics.Basic.Bytes), nil
+		}
+	}
+	return 0, nil
+}
