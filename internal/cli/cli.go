@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -41,21 +42,45 @@ var verbs []func() *cobra.Command
 func Main(args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	return execute(ctx, rootCommand(), args)
+}
 
-	parsed := false
+func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "ferry",
 		Short:         "Move running VMs between hosts, and their network location with them",
 		SilenceErrors: true,
 		SilenceUsage:  true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-			err := cmd.ValidateRequiredFlags()
-			parsed = err == nil
-			return err
-		},
 	}
 	for _, verb := range verbs {
-		root.AddCommand(verb())
+		cmd := verb()
+		if cmd.HasSubCommands() && !cmd.Runnable() {
+			// Left alone, cobra answers a mistyped subcommand with help and exit code 0.
+			cmd.Args = noSuchSubcommand
+			cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+		}
+		root.AddCommand(cmd)
+	}
+	return root
+}
+
+func noSuchSubcommand(cmd *cobra.Command, args []string) error {
+	if len(args) == 0 {
+		return nil
+	}
+	cmd.SuggestionsMinimumDistance = 2
+	if nearest := cmd.SuggestionsFor(args[0]); len(nearest) > 0 {
+		return fmt.Errorf("%s has no command %q; did you mean %s?", cmd.CommandPath(), args[0], strings.Join(nearest, " or "))
+	}
+	return fmt.Errorf("%s has no command %q", cmd.CommandPath(), args[0])
+}
+
+func execute(ctx context.Context, root *cobra.Command, args []string) int {
+	parsed := false
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		parsed = err == nil
+		return err
 	}
 	root.SetArgs(args)
 
@@ -65,11 +90,11 @@ func Main(args []string) int {
 	}
 	exit := exitError{exitFailed, err}
 	if !parsed {
-		exit = exitError{exitBadInput, fmt.Errorf("%w\n  try: %s --help", err, cmd.CommandPath())}
+		exit = exitError{exitBadInput, fmt.Errorf("%s\n  try: %s --help", strings.TrimSpace(err.Error()), cmd.CommandPath())}
 	}
 	errors.As(err, &exit)
 	if exit.err != nil {
-		fmt.Fprintln(os.Stderr, "ferry:", exit.err)
+		fmt.Fprintln(root.ErrOrStderr(), "ferry:", exit.err)
 	}
 	return exit.code
 }

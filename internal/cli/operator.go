@@ -1,0 +1,191 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/ferry/api/client"
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/cli/show"
+)
+
+// patience is how long a verb waits for some controller to lead. It covers an
+// election in the store followed by one among the controllers.
+const patience = 15 * time.Second
+
+// A console is one run of an operator's verb: the cluster, and where to print.
+type console struct {
+	*client.Client
+	out, status io.Writer
+	json        bool
+}
+
+// asOperator gives cmd the flags that all of the operator's verbs share, and
+// has it call run. Its arguments are names of the given kinds.
+func asOperator(cmd *cobra.Command, kinds nameKinds, run func(ctx context.Context, c *console, args []string) error) *cobra.Command {
+	cmd.Flags().String("config", "", "the `file` that says how to reach the cluster (default: a running lab's, or ~/.config/ferry/operator.yaml, or /etc/ferry/operator.yaml)")
+	asJSON := cmd.Flags().Bool("json", false, "print the result as JSON, and no progress")
+	cmd.ValidArgsFunction = kinds.complete
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if slices.Contains(args, "") {
+			// The API takes an empty name for "all", and an unset shell variable must not.
+			return badInput(errors.New("a name is empty"))
+		}
+		api, err := reach(cmd, patience)
+		if err != nil {
+			return badInput(err)
+		}
+		defer api.Close()
+		c := &console{Client: api, out: cmd.OutOrStdout(), status: cmd.ErrOrStderr(), json: *asJSON}
+		if c.json {
+			c.status = io.Discard
+		}
+		err = run(cmd.Context(), c, args)
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			return badInput(fmt.Errorf("%w%s", plain(err), suggest(cmd, api, kinds, args)))
+		}
+		return withExitCode(err)
+	}
+	return cmd
+}
+
+func reach(cmd *cobra.Command, patience time.Duration) (*client.Client, error) {
+	find := client.Find
+	if path := cmd.Flag("config").Value.String(); path != "" {
+		find = func() (client.Config, error) { return client.ReadConfig(path) }
+	}
+	config, err := find()
+	if err != nil {
+		return nil, err
+	}
+	config.Patience = patience
+	return client.New(config)
+}
+
+// withExitCode tells a mistake and a refusal from a failure.
+func withExitCode(err error) error {
+	switch connect.CodeOf(err) {
+	case connect.CodeInvalidArgument, connect.CodeAlreadyExists:
+		return badInput(plain(err))
+	case connect.CodeFailedPrecondition, connect.CodeResourceExhausted, connect.CodePermissionDenied:
+		return exitError{exitRefused, fmt.Errorf("refused: %w", plain(err))}
+	}
+	return plain(err)
+}
+
+// plain drops the API's code from an error: the message says it better.
+func plain(err error) error {
+	if api, ok := err.(*connect.Error); ok && api.Message() != "" {
+		return errors.New(api.Message())
+	}
+	return err
+}
+
+// print writes result as JSON if that was asked for, and otherwise calls text.
+func (c *console) print(result any, text func(w io.Writer)) error {
+	if !c.json {
+		text(c.out)
+		return nil
+	}
+	encoder := json.NewEncoder(c.out)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(result)
+}
+
+// apiJSON encodes a message of the API with the field names of its reference.
+type apiJSON struct{ proto.Message }
+
+func (m apiJSON) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m.Message)
+}
+
+func listJSON[M proto.Message](messages []M) []apiJSON {
+	list := make([]apiJSON, len(messages))
+	for i, m := range messages {
+		list[i] = apiJSON{m}
+	}
+	return list
+}
+
+// nameKinds says what an argument or a flag may name.
+type nameKinds int
+
+const (
+	noNames    nameKinds = 0
+	placeNames nameKinds = 1 << iota // hosts and racks
+	vmNames                          // and groups
+	jobNames
+)
+
+// list asks the cluster for every such name. It serves only to help with
+// typing, so an error just makes the list shorter.
+func (kinds nameKinds) list(ctx context.Context, api *client.Client) (names []string) {
+	if kinds&placeNames != 0 {
+		hosts, _ := api.ListHosts(ctx, &ferryv1.ListHostsRequest{})
+		for _, h := range hosts.GetHosts() {
+			names = append(names, h.Name, h.Rack)
+		}
+	}
+	if kinds&vmNames != 0 {
+		vms, _ := api.ListVMs(ctx, &ferryv1.ListVMsRequest{})
+		for _, vm := range vms.GetVms() {
+			names = append(names, vm.Spec.GetName(), vm.Spec.GetGroup())
+		}
+	}
+	if kinds&jobNames != 0 {
+		jobs, _ := api.ListJobs(ctx, &ferryv1.ListJobsRequest{})
+		for _, job := range jobs.GetJobs() {
+			names = append(names, job.Order.GetId())
+		}
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == "" })
+}
+
+// complete is the shell's completion of such a name.
+func (kinds nameKinds) complete(cmd *cobra.Command, _ []string, typed string) ([]string, cobra.ShellCompDirective) {
+	api, err := reach(cmd, time.Second)
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveNoFileComp
+	}
+	defer api.Close()
+	names := kinds.list(cmd.Context(), api)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, typed) }), cobra.ShellCompDirectiveNoFileComp
+}
+
+// placeFlag adds a flag that names a host or a rack.
+func placeFlag(cmd *cobra.Command, value *string, name, usage string) {
+	cmd.Flags().StringVar(value, name, "", usage)
+	cmd.RegisterFlagCompletionFunc(name, placeNames.complete)
+}
+
+// suggest offers what the operator may have meant by each name that nothing has.
+func suggest(cmd *cobra.Command, api *client.Client, kinds nameKinds, args []string) (hints string) {
+	hint := func(kinds nameKinds, typed ...string) {
+		names := kinds.list(cmd.Context(), api)
+		for _, name := range typed {
+			if nearest := show.Nearest(name, names); len(nearest) > 0 {
+				hints += fmt.Sprintf("\n  by %s, did you mean %s?", name, strings.Join(nearest, " or "))
+			}
+		}
+	}
+	hint(kinds, args...)
+	for _, name := range []string{"to", "at"} {
+		if cmd.Flags().Changed(name) {
+			hint(placeNames, cmd.Flag(name).Value.String())
+		}
+	}
+	return hints
+}

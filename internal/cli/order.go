@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/cli/show"
+)
+
+// confirmWait is how long a drain waits for every endpoint to confirm its
+// routes before it names those that have not. They need well under a second.
+const confirmWait = 5 * time.Second
+
+// orderFlags adds the flags of every verb that starts a job, and returns the
+// order that they fill in.
+func orderFlags(cmd *cobra.Command) *ferryv1.Order {
+	order, flags := &ferryv1.Order{}, cmd.Flags()
+	deadline := flags.Duration("deadline", ferryv1.DefaultDeadline, "refuse or abort what would take longer")
+	flags.BoolVar(&order.DryRun, "dry-run", false, "print the plan and every blocker, and change nothing")
+	flags.BoolVar(&order.Partial, "partial", false, "move what can be moved, though some VMs cannot")
+	flags.StringVar(&order.Id, "id", "", "a `name` for the job: the same command again then follows that job, and starts no other")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if *deadline <= 0 {
+			return badInput(errors.New("--deadline must be a time to come, such as 20m"))
+		}
+		order.Deadline = durationpb.New(*deadline)
+		return nil
+	}
+	return order
+}
+
+// run submits an order, and sees its job through.
+func (c *console) run(ctx context.Context, order *ferryv1.Order) error {
+	return c.follow(ctx, func(progress func(*ferryv1.Job)) (*ferryv1.Job, error) { return c.Run(ctx, order, progress) })
+}
+
+// follow shows a job's progress and then its outcome, and turns that into an
+// exit code.
+func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.Job)) (*ferryv1.Job, error)) error {
+	meter := show.NewMeter(c.status)
+	job, err := watch(meter.Update)
+	meter.Clear()
+	if err != nil && job != nil {
+		if ctx.Err() != nil {
+			err = errors.New("interrupted")
+		}
+		return fmt.Errorf("%v\n  job %s goes on\n  try: ferry attach %[2]s, or ferry cancel %[2]s", plain(err), job.Order.GetId())
+	} else if err != nil {
+		return err
+	}
+
+	if !c.json {
+		show.Outcome(c.out, job)
+	}
+	result := jobResult{job: job}
+	if job.Outcome == ferryv1.Drained {
+		if result.powerOff, err = c.checkPowerOff(ctx, job.Order.Drain, confirmWait); err != nil {
+			return fmt.Errorf("%s is drained, but may not be safe to power off: %v\n  try: ferry host check %[1]s", job.Order.Drain, plain(err))
+		}
+	}
+	if err := c.print(result, result.showPowerOff); err != nil {
+		return err
+	}
+	switch job.Outcome {
+	case ferryv1.Drained, ferryv1.Committed, ferryv1.Planned:
+		return nil
+	case ferryv1.Refused:
+		return exitError{code: exitRefused}
+	}
+	return exitError{code: exitFailed}
+}
+
+// A jobResult is a job that has ended and, after a drain, the answer to what
+// the operator will ask next.
+type jobResult struct {
+	job      *ferryv1.Job
+	powerOff *ferryv1.CheckPowerOffResponse
+}
+
+func (r jobResult) showPowerOff(w io.Writer) {
+	if r.powerOff != nil {
+		show.PowerOff(w, r.job.Order.Drain, r.powerOff)
+	}
+}
+
+// MarshalJSON writes the job's own fields, and beside them power_off.
+func (r jobResult) MarshalJSON() ([]byte, error) {
+	job, err := apiJSON{r.job}.MarshalJSON()
+	if err != nil || r.powerOff == nil {
+		return job, err
+	}
+	var fields map[string]any
+	if err := json.Unmarshal(job, &fields); err != nil {
+		return nil, err
+	}
+	fields["power_off"] = apiJSON{r.powerOff}
+	return json.Marshal(fields)
+}

@@ -1,0 +1,49 @@
+package show
+
+import (
+	"cmp"
+	"io"
+	"strings"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// VMs lists VMs in a table.
+func VMs(w io.Writer, vms []*ferryv1.VM) {
+	t := newTable(w, "NAME", "HOST", "STATE", "MEMORY", "TENANT", "IP", "MAC", "SEQUENCE")
+	for _, vm := range vms {
+		s := vm.Spec
+		t.row(s.Name, vm.Host, vm.State, sizeOrDash(s.Memory), s.Tenant, s.Ip, s.Mac, vm.Sequence)
+	}
+	t.Flush()
+}
+
+// Hosts lists hosts in a table.
+func Hosts(w io.Writer, hosts []*ferryv1.Host) {
+	t := newTable(w, "NAME", "RACK", "STATE", "VMS", "USED", "MEMORY", "LINK", "ADDRESS")
+	for _, h := range hosts {
+		t.row(h.Name, cmp.Or(h.Rack, "-"), hostState(h), h.Vms, sizeOrDash(h.MemoryUsed), sizeOrDash(h.Memory), fleet.Rate(h.Link).Bits(), h.Addr)
+	}
+	t.Flush()
+}
+
+func hostState(h *ferryv1.Host) string {
+	var states []string
+	if h.Down {
+		states = append(states, "down")
+	} else if h.Unreachable {
+		states = append(states, "unreachable")
+	}
+	if h.Cordoned {
+		states = append(states, "cordoned")
+	}
+	return cmp.Or(strings.Join(states, ","), "ready")
+}
+
+func sizeOrDash(bytes int64) string {
+	if bytes == 0 {
+		return "-"
+	}
+	return size(bytes)
+}

@@ -1,0 +1,107 @@
+package show
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/term"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+)
+
+const (
+	barWidth     = 24
+	slowestShown = 3
+
+	// logEvery is how often progress is written where it cannot be redrawn.
+	logEvery = 2 * time.Second
+)
+
+// A Meter shows a job's progress: redrawn in place on a terminal, and anywhere
+// else as a line now and then.
+type Meter struct {
+	w       io.Writer
+	columns func() int // zero unless w is a terminal
+
+	planned bool      // the plan has been announced
+	done    float64   // the most yet shown: a new controller may count differently
+	drawn   int       // lines to erase
+	logged  time.Time // when the last line was written
+}
+
+// NewMeter makes a meter for one job.
+func NewMeter(w io.Writer) *Meter {
+	return &Meter{w: w, columns: func() (columns int) {
+		if file, ok := w.(*os.File); ok && os.Getenv("TERM") != "dumb" {
+			columns, _, _ = term.GetSize(int(file.Fd()))
+		}
+		return columns
+	}}
+}
+
+// Update shows the job as it is now.
+func (m *Meter) Update(job *ferryv1.Job) {
+	if job.Over() || job.Plan == nil {
+		return
+	}
+	now := time.Now()
+	if !m.planned {
+		m.planned, m.logged = true, now
+		fmt.Fprintf(m.w, "%s (job %s)\n", planLine(job), job.Order.GetId())
+	}
+	m.done = min(max(m.done, job.Progress.GetDone()), 1)
+	if columns := m.columns(); columns > 0 {
+		m.draw(append([]string{bar(m.done) + " " + status(job, m.done, now)}, slowest(job)...), columns)
+	} else if now.Sub(m.logged) >= logEvery {
+		m.logged = now
+		fmt.Fprintln(m.w, " ", status(job, m.done, now))
+	}
+}
+
+// Clear erases the meter, to make way for the outcome.
+func (m *Meter) Clear() { m.draw(nil, 0) }
+
+// draw replaces what was drawn, in one write so that it does not flicker.
+func (m *Meter) draw(lines []string, columns int) {
+	var frame strings.Builder
+	if m.drawn > 0 {
+		fmt.Fprintf(&frame, "\r\x1b[%dA\x1b[J", m.drawn)
+	}
+	for _, line := range lines {
+		// A line that wrapped would spoil the count of lines to erase.
+		fmt.Fprintf(&frame, "%.*s\n", columns-1, line)
+	}
+	m.drawn = len(lines)
+	io.WriteString(m.w, frame.String())
+}
+
+func bar(done float64) string {
+	full := int(done * barWidth)
+	return strings.Repeat("█", full) + strings.Repeat("░", barWidth-full)
+}
+
+func status(job *ferryv1.Job, done float64, now time.Time) string {
+	p := job.Progress
+	left := p.GetLeft().AsDuration()
+	return fmt.Sprintf("%3d%%  %d/%d moved  %s  %s left, done at %s", int(100*done), p.GetMoved(), p.GetVms(),
+		speed(p.GetRate()), Time(left.Round(time.Second)), now.Add(left).Format(time.TimeOnly))
+}
+
+// slowest describes the moves that have been copying longest.
+func slowest(job *ferryv1.Job) []string {
+	copying := inState(job, ferryv1.Copying)
+	slices.SortStableFunc(copying, func(a, b *ferryv1.Move) int { return a.Started.AsTime().Compare(b.Started.AsTime()) })
+	copying = copying[:min(len(copying), slowestShown)]
+	width := 0
+	for _, m := range copying {
+		width = max(width, len(m.Vm))
+	}
+	return each(copying, func(m *ferryv1.Move) string {
+		return fmt.Sprintf("  %-*s  %s → %s  round %d, %s to go at %s", width, m.Vm, m.From, m.To, cmp.Or(m.Round, 1), size(m.Left), speed(m.Rate))
+	})
+}

@@ -1,0 +1,251 @@
+package show
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// spelledOut is how many blockers of one kind are given in full. The rest are
+// named, and --json has them all.
+const spelledOut = 3
+
+// Outcome says how a job ended, and where that leaves its VMs.
+func Outcome(w io.Writer, job *ferryv1.Job) {
+	switch job.Outcome {
+	case ferryv1.Refused:
+		refusal(w, job)
+	case ferryv1.Planned:
+		dryRun(w, job)
+	default:
+		fmt.Fprintf(w, "%s: %s\n", job.Outcome, headline(job))
+		costs(w, job)
+		leftBehind(w, job)
+	}
+}
+
+// Subject is what a job is about: "drain r0", "move db-0 to r1h0".
+func Subject(order *ferryv1.Order) string {
+	if order.GetDrain() != "" {
+		return "drain " + order.Drain
+	}
+	if order.GetTo() != "" {
+		return "move " + Names(order.Move) + " to " + order.To
+	}
+	return "move " + Names(order.GetMove())
+}
+
+func took(job *ferryv1.Job) time.Duration { return job.Ended.AsTime().Sub(job.Started.AsTime()) }
+
+func inState(job *ferryv1.Job, state string) []*ferryv1.Move {
+	return slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Move) bool { return m.State != state })
+}
+
+func headline(job *ferryv1.Job) string {
+	moved, all := inState(job, ferryv1.Committed), Count(len(job.Moves), "VM")
+	switch drain := job.Order.GetDrain(); {
+	case len(moved) < len(job.Moves):
+		return fmt.Sprintf("%d of %s moved in %s", len(moved), all, Time(took(job)))
+	case drain != "" && len(moved) == 0:
+		return drain + " has no VMs to move, and is cordoned"
+	case drain != "":
+		return fmt.Sprintf("%s is empty and cordoned; %s moved in %s", drain, all, Time(took(job)))
+	case len(moved) == 1 && moved[0].From == moved[0].To:
+		return fmt.Sprintf("%s already runs on %s", moved[0].Vm, moved[0].To)
+	case len(moved) == 1:
+		return fmt.Sprintf("%s moved from %s to %s in %s", moved[0].Vm, moved[0].From, moved[0].To, Time(took(job)))
+	}
+	return fmt.Sprintf("%s moved in %s", all, Time(took(job)))
+}
+
+// costs says what the job took of the tenants and of the links.
+func costs(w io.Writer, job *ferryv1.Job) {
+	pause := func(m *ferryv1.Move) time.Duration { return m.LastAttempt().GetPause().GetTotal().AsDuration() }
+	paused := slices.DeleteFunc(inState(job, ferryv1.Committed), func(m *ferryv1.Move) bool { return pause(m) == 0 })
+	if len(paused) == 0 {
+		return
+	}
+	slices.SortStableFunc(paused, func(a, b *ferryv1.Move) int { return cmp.Compare(pause(a), pause(b)) })
+	if longest := paused[len(paused)-1]; len(paused) == 1 {
+		fmt.Fprintf(w, "  %s was silent for %s (%s)\n", longest.Vm, Time(pause(longest)), pauseParts(longest.LastAttempt().Pause))
+	} else {
+		fmt.Fprintf(w, "  the median VM was silent for %s, and the worst, %s, for %s\n", Time(pause(paused[(len(paused)-1)/2])), longest.Vm, Time(pause(longest)))
+	}
+
+	var throttled []string
+	for _, m := range paused {
+		if m.LastAttempt().Throttle > 0 {
+			throttled = append(throttled, m.Vm)
+		}
+	}
+	if len(throttled) > 0 {
+		fmt.Fprintf(w, "  slowed down for a while, within policy: %s\n", Names(throttled))
+	}
+	fmt.Fprintf(w, "  sent %s; the estimate was %s, and the wire bound %s\n",
+		size(job.Progress.GetSent()), span(job.Plan.GetEstimate()), span(job.Plan.GetWireBound()))
+}
+
+func pauseParts(p *ferryv1.Pause) string {
+	rest := p.Total.AsDuration() - p.Stop.AsDuration() - p.Pages.AsDuration() - p.Commit.AsDuration()
+	return fmt.Sprintf("stop %s, last pages %s, commit %s, resume %s", span(p.Stop), span(p.Pages), span(p.Commit), Time(max(rest, 0)))
+}
+
+// leftBehind accounts for every VM that did not move, the gravest first.
+func leftBehind(w io.Writer, job *ferryv1.Job) {
+	for _, m := range inState(job, ferryv1.Lost) {
+		fmt.Fprintf(w, "  %s is no longer running: %s\n", m.Vm, m.Reason)
+	}
+	for _, m := range inState(job, ferryv1.InDoubt) {
+		fmt.Fprintf(w, "  %s is in doubt: %s vanished as it took over; a whole copy is paused on %s\n", m.Vm, m.To, m.From)
+		fmt.Fprintf(w, "  try: ferry recover %s, once %s has rebooted or is powered off\n", m.Vm, m.To)
+	}
+	stayed := slices.Concat(inState(job, ferryv1.Aborted), inState(job, ferryv1.Refused))
+	for _, same := range groupBy(stayed, (*ferryv1.Move).GetReason, spelledOut) {
+		fmt.Fprintf(w, "  %s: %s\n", stillRunning(same.items), cmp.Or(same.key, "`ferry explain` says why"))
+	}
+	if len(stayed) > 0 {
+		cures(w, job.Plan.GetBlockers())
+	}
+}
+
+func stillRunning(moves []*ferryv1.Move) string {
+	if len(moves) == 1 {
+		return fmt.Sprintf("%s is still running on %s", moves[0].Vm, moves[0].From)
+	}
+	return Names(each(moves, (*ferryv1.Move).GetVm)) + " are still running where they were"
+}
+
+func refusal(w io.Writer, job *ferryv1.Job) {
+	blockers := job.Plan.GetBlockers()
+	if len(blockers) == 1 {
+		fmt.Fprintf(w, "refused: %s\n", blockers[0].Reason)
+		indented(w, "  ", blockers[0].Detail)
+	} else {
+		fmt.Fprintf(w, "refused: cannot %s\n", Subject(job.Order))
+		reasons(w, blockers)
+	}
+	if len(job.Moves) > 0 {
+		fmt.Fprintf(w, "  %s; nothing was changed\n", stillRunning(job.Moves))
+	} else {
+		fmt.Fprintln(w, "  nothing was changed")
+	}
+	cures(w, blockers)
+}
+
+// reasons groups blockers by kind, so that a hundred VMs with one trouble do
+// not hide the one VM with another.
+func reasons(w io.Writer, blockers []*ferryv1.Blocker) {
+	for _, kind := range groupBy(blockers, (*ferryv1.Blocker).GetKind, len(blockers)) {
+		full := min(len(kind.items), spelledOut)
+		for _, b := range kind.items[:full] {
+			indented(w, "  ", b.Reason)
+			indented(w, "    ", b.Detail)
+		}
+		if rest := kind.items[full:]; len(rest) > 0 {
+			fmt.Fprintf(w, "  likewise %s\n", Names(each(rest, (*ferryv1.Blocker).GetSubject)))
+		}
+	}
+}
+
+// cures names the ways past the blockers that reasons spells out.
+func cures(w io.Writer, blockers []*ferryv1.Blocker) {
+	said := map[string]bool{"": true}
+	for _, kind := range groupBy(blockers, (*ferryv1.Blocker).GetKind, len(blockers)) {
+		for _, b := range kind.items[:min(len(kind.items), spelledOut)] {
+			if !said[b.Cure] {
+				said[b.Cure] = true
+				fmt.Fprintf(w, "  try: %s\n", b.Cure)
+			}
+		}
+	}
+}
+
+func dryRun(w io.Writer, job *ferryv1.Job) {
+	fmt.Fprintf(w, "planned: %s\n", planLine(job))
+	if len(job.Moves) > 0 {
+		t := newTable(w, "  VM", "MEMORY", "WRITES", "FROM", "TO", "SENDS", "SILENCE", "SLOWDOWN")
+		for _, m := range job.Moves {
+			if f := m.Forecast; m.State != ferryv1.Refused && f != nil {
+				t.row("  "+m.Vm, size(m.Memory), speed(f.WriteRate), m.From, m.To, size(f.Bytes), span(f.Pause), share(f.Slowdown))
+			}
+		}
+		t.Flush()
+	}
+	reasons(w, job.Plan.GetBlockers())
+	fmt.Fprintln(w, "  this was a dry run; nothing was changed")
+	cures(w, job.Plan.GetBlockers())
+}
+
+func planLine(job *ferryv1.Job) string {
+	p := job.Plan
+	line := fmt.Sprintf("%s: %s, %s in about %s", Subject(job.Order),
+		Count(len(job.Moves)-len(inState(job, ferryv1.Refused)), "VM"), size(p.GetBytes()), span(p.GetEstimate()))
+	if p.GetBottleneck() != "" {
+		line += fmt.Sprintf(", limited by %s at %s", p.Bottleneck, fleet.Rate(p.BottleneckRate).Bits())
+	}
+	return line
+}
+
+// PowerOff says whether target may go dark.
+func PowerOff(w io.Writer, target string, check *ferryv1.CheckPowerOffResponse) {
+	if check.Safe {
+		fmt.Fprintf(w, "%s is safe to power off\n", target)
+		return
+	}
+	fmt.Fprintf(w, "%s is NOT safe to power off\n", target)
+	reasons(w, check.Blockers)
+	cures(w, check.Blockers)
+}
+
+func share(x float64) string {
+	if x == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%.0f%%", 100*x)
+}
+
+func indented(w io.Writer, indent, text string) {
+	for line := range strings.Lines(text) {
+		fmt.Fprintln(w, indent+strings.TrimSpace(line))
+	}
+}
+
+func each[T any](items []T, name func(T) string) []string {
+	names := make([]string, len(items))
+	for i, item := range items {
+		names[i] = name(item)
+	}
+	return names
+}
+
+type group[T any] struct {
+	key   string
+	items []T
+}
+
+// groupBy keeps the order in which keys first appear. Items beyond the first
+// limit groups share a last one, whose key is empty.
+func groupBy[T any](items []T, key func(T) string, limit int) []group[T] {
+	var groups []group[T]
+	var rest []T
+	for _, item := range items {
+		switch i := slices.IndexFunc(groups, func(g group[T]) bool { return g.key == key(item) }); {
+		case i >= 0:
+			groups[i].items = append(groups[i].items, item)
+		case len(groups) < limit:
+			groups = append(groups, group[T]{key(item), []T{item}})
+		default:
+			rest = append(rest, item)
+		}
+	}
+	if len(rest) > 0 {
+		groups = append(groups, group[T]{"", rest})
+	}
+	return groups
+}

@@ -1,0 +1,77 @@
+// Package show puts what the API says into words for an operator.
+//
+// A refusal says why, what is true now and what to try. Nothing here decides
+// anything, and every number comes from the controller.
+package show
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// Time rounds d to two or three figures.
+func Time(d time.Duration) string {
+	switch {
+	case d >= time.Minute:
+		d = d.Round(time.Second)
+	case d >= time.Second:
+		d = d.Round(100 * time.Millisecond)
+	case d >= 100*time.Millisecond:
+		d = d.Round(time.Millisecond)
+	case d > 0:
+		return strings.TrimSuffix(fmt.Sprintf("%.1f", d.Seconds()*1000), ".0") + "ms"
+	}
+	if s := d.String(); strings.HasSuffix(s, "m0s") {
+		return strings.TrimSuffix(s, "0s")
+	}
+	return d.String()
+}
+
+func span(d *durationpb.Duration) string { return Time(d.AsDuration()) }
+func size(bytes int64) string            { return fleet.Bytes(bytes).String() }
+func speed(rate float64) string          { return fleet.Rate(rate).String() }
+
+// Count writes a number with its noun: "1 VM", "2 VMs".
+func Count(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}
+
+// Names lists the first few names, and counts the rest.
+func Names(names []string) string {
+	const few = 4
+	switch n := len(names); {
+	case n <= 1:
+		return strings.Join(names, "")
+	case n <= few+1:
+		return strings.Join(names[:n-1], ", ") + " and " + names[n-1]
+	default:
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), n-few)
+	}
+}
+
+// A table aligns rows into columns.
+type table struct{ *tabwriter.Writer }
+
+func newTable(w io.Writer, heading ...any) table {
+	t := table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
+	t.row(heading...)
+	return t
+}
+
+func (t table) row(cells ...any) {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = fmt.Sprint(cell)
+	}
+	fmt.Fprintln(t, strings.TrimRight(strings.Join(texts, "\t"), "\t"))
+}
