@@ -17,7 +17,8 @@ const (
 	CopyPort       = 7402
 	StorePort      = 7403
 	StorePeerPort  = 7404
-	ReflectorPort  = 7405 // its API; BGP is on 179
+	ReflectorPort  = 7405 // its API
+	RoutePort      = 7406 // BGP inside TLS; third parties use 179
 	MetricsPort    = 7409
 )
 

@@ -56,7 +56,7 @@ func (r Route) Beats(old Route) bool {
 	case r.Host != old.Host:
 		return r.Host.Less(old.Host) // the zero Host of a tombstone is lowest
 	}
-	return r.IP.Less(old.IP)
+	return old.IP.Less(r.IP) // a route with an address beats one without
 }
 
 func (r Route) String() string {

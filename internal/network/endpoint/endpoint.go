@@ -1,0 +1,164 @@
+// Package endpoint is a host's side of the fabric: it learns where every VM is,
+// and says which ones are here.
+//
+// It has a session to each of its reflectors, and the first copy of a route to
+// arrive wins. No route is ever replaced by an older one, or dropped because a
+// session ended: an endpoint that hears nothing keeps forwarding as it was, and
+// catches up when it can. Moving packets is left to the Installer.
+package endpoint
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync"
+
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// An Installer puts routes into effect. Its methods are called one at a time.
+type Installer interface {
+	// Install is given only routes that beat all before them, or the same one
+	// again. A tombstone removes the route of its key.
+	Install(location.Route) error
+
+	// Routes reads back what is installed, by an earlier process too.
+	Routes() ([]location.Route, error)
+}
+
+// Config says who an endpoint is and whom it talks to.
+type Config struct {
+	Addr       netip.Addr
+	Reflectors []netip.Addr
+
+	// Identity is the host's. Without one the endpoint speaks plain BGP on port
+	// 179, for reflectors that are not Ferry's.
+	Identity *pki.Identity
+
+	Log *slog.Logger
+}
+
+// An Endpoint is safe for concurrent use.
+type Endpoint struct {
+	config Config
+	links  []*link
+
+	synced     chan struct{}
+	markSynced func()
+	download   chan struct{} // held by the one session that fills an empty table
+
+	mu        sync.Mutex
+	installer Installer
+	table     location.Table
+	own       map[location.Key]location.Route // what this host advertises
+}
+
+// New makes an endpoint whose table starts as what installer already has.
+func New(config Config, installer Installer) (*Endpoint, error) {
+	if config.Log == nil {
+		config.Log = slog.Default()
+	}
+	e := &Endpoint{
+		config:    config,
+		installer: installer,
+		own:       make(map[location.Key]location.Route),
+		synced:    make(chan struct{}),
+		download:  make(chan struct{}, 1),
+	}
+	e.markSynced = sync.OnceFunc(func() { close(e.synced) })
+	installed, err := installer.Routes()
+	if err != nil {
+		return nil, fmt.Errorf("read back the installed routes: %w", err)
+	}
+	for _, r := range installed {
+		e.table.Apply(r)
+	}
+	// Neighbours count on different reflectors, so each reflector of a pair has
+	// only half of their endpoints to hurry for.
+	for i, reflector := range config.Reflectors {
+		standby := i != int(config.Addr.As4()[3])%len(config.Reflectors)
+		e.links = append(e.links, newLink(e, reflector, standby))
+	}
+	return e, nil
+}
+
+// Run keeps the sessions up until ctx ends.
+func (e *Endpoint) Run(ctx context.Context) {
+	var links sync.WaitGroup
+	for _, l := range e.links {
+		links.Go(func() { l.run(ctx) })
+	}
+	<-ctx.Done()
+	links.Wait()
+}
+
+// Advertise installs a route to this host and tells the reflectors, now and in
+// every later session. It never waits for the network. The route is advertised
+// even if installing it fails.
+func (e *Endpoint) Advertise(r location.Route) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if old, ok := e.own[r.Key]; !ok || r.Beats(old) {
+		e.own[r.Key] = r
+		e.tellLinks(r)
+	}
+	return e.learn(r)
+}
+
+// Withdraw stops advertising a VM. Tables keep its route until a newer one comes.
+func (e *Endpoint) Withdraw(key location.Key) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if r, ok := e.own[key]; ok {
+		delete(e.own, key)
+		e.tellLinks(r)
+	}
+}
+
+// Learn installs a route that is known to be true, unless there is a newer one.
+func (e *Endpoint) Learn(r location.Route) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.learn(r)
+}
+
+// learn changes the table last, so that it never claims what is not in effect.
+func (e *Endpoint) learn(r location.Route) error {
+	if !e.table.Wants(r) {
+		return nil
+	}
+	if err := e.installer.Install(r); err != nil {
+		return fmt.Errorf("install %s: %w", r, err)
+	}
+	e.table.Apply(r)
+	return nil
+}
+
+// Highest returns the newest route heard for key, which may be a tombstone.
+func (e *Endpoint) Highest(key location.Key) (location.Route, bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.table.Get(key)
+}
+
+// Len counts the routes in the table, with tombstones.
+func (e *Endpoint) Len() int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.table.Len()
+}
+
+// Synced is closed once the endpoint has had a whole table from some reflector.
+func (e *Endpoint) Synced() <-chan struct{} { return e.synced }
+
+// Sessions counts the reflectors that the endpoint is up to date with now.
+func (e *Endpoint) Sessions() (n int) {
+	for _, l := range e.links {
+		if l.current.Load() {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,173 @@
+package endpoint
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/session"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// The wait before connecting again doubles from one of these to the other. Half
+// of it is left to chance, since thousands lose a reflector at the same moment.
+const (
+	firstRetry = 50 * time.Millisecond
+	lastRetry  = 400 * time.Millisecond
+)
+
+// A link is an endpoint's connection to one reflector, over session after session.
+type link struct {
+	*Endpoint
+	reflector netip.Addr
+	standby   bool
+	current   atomic.Bool // a session is up, and has caught up
+
+	// untold has the last route of each VM that was advertised or withdrawn since
+	// the reflector was told. It is nil between sessions. Endpoint.mu guards it.
+	untold map[location.Key]location.Route
+	wake   chan struct{}
+}
+
+func newLink(e *Endpoint, reflector netip.Addr, standby bool) *link {
+	return &link{Endpoint: e, reflector: reflector, standby: standby, wake: make(chan struct{}, 1)}
+}
+
+func (l *link) run(ctx context.Context) {
+	retry := firstRetry
+	for logged := false; ; retry = min(2*retry, lastRetry) {
+		s, err := l.dial(ctx)
+		if err == nil {
+			err = l.serve(s)
+		}
+		if l.current.Swap(false) {
+			retry, logged = firstRetry, false
+		}
+		if !logged && ctx.Err() == nil {
+			l.config.Log.Warn("no session; forwarding goes on as it was", "reflector", l.reflector, "error", err)
+			logged = true
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(retry/2 + rand.N(retry/2)):
+		}
+	}
+}
+
+func (l *link) dial(ctx context.Context) (*session.Session, error) {
+	local := evpn.Speaker{ID: l.config.Addr, Ferry: true, Standby: l.standby}
+	if l.config.Identity == nil {
+		return session.Dial(ctx, local, netip.AddrPortFrom(l.reflector, evpn.Port), nil)
+	}
+	return session.Dial(ctx, local, netip.AddrPortFrom(l.reflector, fleet.RoutePort), l.config.Identity.ClientTLS(pki.Reflector, ""))
+}
+
+// serve returns, with the reason, once the session has ended and is quiet.
+func (l *link) serve(s *session.Session) error {
+	l.mu.Lock()
+	l.untold = maps.Clone(l.own)
+	l.mu.Unlock()
+
+	told := make(chan struct{})
+	go func() {
+		defer close(told)
+		l.tell(s)
+	}()
+	err := s.Receive(func(m evpn.Message) error { return l.hear(s, m) })
+	<-told
+
+	l.mu.Lock()
+	l.untold = nil
+	l.mu.Unlock()
+	return err
+}
+
+// tell keeps the reflector told of this host's VMs, and asks it once for the
+// routes that this table lacks.
+//
+// Until the table has been filled, only one session at a time may ask. The next
+// then finds little that differs, which halves the bytes of a cold start.
+func (l *link) tell(s *session.Session) {
+	synced, download := l.synced, l.download
+	if !s.Speaker.Ferry {
+		synced, download = nil, nil // it sends its table unasked
+	}
+	for messages := evpn.AppendEndOfRIB(l.appendUntold(nil)); s.Send(messages) == nil; {
+		select {
+		case <-s.Done():
+			return
+		case <-l.wake:
+			messages = l.appendUntold(nil)
+			continue
+		case download <- struct{}{}:
+			defer func() { <-l.download }()
+		case <-synced:
+		}
+		synced, download = nil, nil
+		messages = l.catchup()
+	}
+}
+
+func (e *Endpoint) tellLinks(r location.Route) {
+	for _, l := range e.links {
+		if l.untold != nil {
+			l.untold[r.Key] = r
+			select {
+			case l.wake <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+func (l *link) appendUntold(b []byte) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var advertised []location.Route
+	for key, r := range l.untold {
+		if _, here := l.own[key]; here {
+			advertised = append(advertised, r)
+		} else {
+			b = evpn.AppendWithdrawal(b, r)
+		}
+	}
+	clear(l.untold)
+	return evpn.AppendRoutes(b, advertised, netip.Addr{})
+}
+
+func (e *Endpoint) catchup() []byte {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	digest := e.table.Digest()
+	return evpn.AppendDigest(nil, evpn.Catchup, &digest)
+}
+
+// hear installs each route before it reads on. That is what makes an answer to
+// Confirm true: a route that could not be installed has ended the session.
+func (l *link) hear(s *session.Session, m evpn.Message) error {
+	switch m.Type {
+	case evpn.Update:
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		whole, err := evpn.DecodeUpdate(m.Body, l.learn)
+		if whole {
+			l.current.Store(true)
+			l.markSynced()
+		}
+		return err
+	case evpn.Confirm:
+		mark, err := evpn.DecodeMark(m.Body)
+		if err != nil {
+			return err
+		}
+		return s.Send(evpn.AppendMark(nil, evpn.Confirmed, mark))
+	}
+	return nil
+}

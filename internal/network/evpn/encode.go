@@ -1,0 +1,135 @@
+package evpn
+
+import (
+	"cmp"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// Path attributes, and their flags.
+const (
+	attrOrigin       = 1
+	attrASPath       = 2
+	attrLocalPref    = 5
+	attrOriginatorID = 9
+	attrClusterList  = 10
+	attrReach        = 14
+	attrUnreach      = 15
+	attrCommunities  = 16 // extended ones
+
+	flagOptional   = 0x80
+	flagTransitive = 0x40
+	flagLong       = 0x10 // its length takes two bytes
+)
+
+const (
+	family       = "\x00\x19\x46" // AFI 25 (L2VPN), SAFI 70 (EVPN)
+	routeTypeMAC = 2
+
+	communityTarget   = "\x00\x02"                         // then a two-byte AS and a number
+	communityVXLAN    = "\x03\x0c\x00\x00\x00\x00\x00\x08" // encapsulation
+	communityMobility = "\x06\x00"                         // then flags, a zero, and the sequence
+
+	// Where the fields of a type-2 route lie (RFC 7432, section 7.2).
+	atTag, atMACBits, atMAC, atIPBits, atIP = 18, 22, 23, 29, 30
+
+	labelSize = 3
+
+	// perUpdate routes of 39 bytes leave room for the attributes.
+	perUpdate = 100
+)
+
+// AppendRoutes appends UPDATEs for routes, which it sorts so that those with one
+// host, tenant and sequence can share a message. A reflector gives its cluster
+// id; a host that advertises its own routes gives the zero Addr.
+//
+// A tombstone goes as a withdrawal that carries the MAC Mobility community.
+// Other speakers see only a withdrawal.
+func AppendRoutes(b []byte, routes []location.Route, cluster netip.Addr) []byte {
+	slices.SortFunc(routes, compareAttributes)
+	for len(routes) > 0 {
+		n := 1
+		for n < min(len(routes), perUpdate) && compareAttributes(routes[0], routes[n]) == 0 {
+			n++
+		}
+		b = appendUpdate(b, func(b []byte) []byte { return appendAttributes(b, routes[:n], cluster) })
+		routes = routes[n:]
+	}
+	return b
+}
+
+func compareAttributes(a, b location.Route) int {
+	return cmp.Or(a.Host.Compare(b.Host), cmp.Compare(a.VNI, b.VNI), cmp.Compare(a.Sequence, b.Sequence))
+}
+
+// AppendWithdrawal appends an ordinary withdrawal, by which a host says that it
+// no longer has those VMs.
+func AppendWithdrawal(b []byte, routes ...location.Route) []byte {
+	return appendUpdate(b, func(b []byte) []byte { return appendRouteList(b, attrUnreach, nil, routes) })
+}
+
+// AppendEndOfRIB appends the mark that follows a whole table (RFC 4724).
+func AppendEndOfRIB(b []byte) []byte { return AppendWithdrawal(b) }
+
+func appendUpdate(b []byte, attributes func([]byte) []byte) []byte {
+	start := len(b)
+	b = append(appendHeader(b, Update, 0), 0, 0, 0, 0) // no IPv4 withdrawals; the attributes' length
+	first := len(b)
+	b = attributes(b)
+	binary.BigEndian.PutUint16(b[start+len(marker):], uint16(len(b)-start))
+	binary.BigEndian.PutUint16(b[first-2:], uint16(len(b)-first))
+	return b
+}
+
+func appendAttributes(b []byte, routes []location.Route, cluster netip.Addr) []byte {
+	shared := routes[0]
+	b = append(b, flagTransitive, attrOrigin, 1, 0)
+	b = append(b, flagTransitive, attrASPath, 0)
+	b = append(b, flagTransitive, attrLocalPref, 4, 0, 0, 0, 100)
+	if shared.Deleted() {
+		b = appendRouteList(b, attrUnreach, nil, routes)
+	} else {
+		host := shared.Host.As4()
+		if cluster.IsValid() {
+			b = append(append(b, flagOptional, attrOriginatorID, 4), host[:]...)
+			b = append(append(b, flagOptional, attrClusterList, 4), cluster.AsSlice()...)
+		}
+		b = appendRouteList(b, attrReach, []byte{4, host[0], host[1], host[2], host[3], 0}, routes)
+	}
+	b = append(b, flagOptional|flagTransitive, attrCommunities, 3*8)
+	b = appendTenant(append(b, communityTarget...), shared.VNI)
+	b = append(b, communityVXLAN...)
+	return binary.BigEndian.AppendUint32(append(b, communityMobility+"\x00\x00"...), shared.Sequence)
+}
+
+func appendRouteList(b []byte, attribute byte, nextHop []byte, routes []location.Route) []byte {
+	b = append(b, flagOptional|flagLong, attribute, 0, 0)
+	first := len(b)
+	b = append(append(b, family...), nextHop...)
+	for _, r := range routes {
+		b = appendRoute(b, r)
+	}
+	binary.BigEndian.PutUint16(b[first-2:], uint16(len(b)-first))
+	return b
+}
+
+// appendRoute gives every host the same route distinguisher, where others give
+// each its own. The new location then replaces the old in one message, and no
+// speaker is left holding an old route that it could fall back on.
+func appendRoute(b []byte, r location.Route) []byte {
+	ip := r.IP.AsSlice()
+	b = append(b, routeTypeMAC, byte(atIP+len(ip)+labelSize))
+	b = appendTenant(append(b, 0, 0), r.VNI)
+	b = append(b, make([]byte, 10+4)...) // no Ethernet segment, and no tag
+	b = append(append(b, 48), r.MAC[:]...)
+	b = append(append(b, byte(8*len(ip))), ip...)
+	return append(b, byte(r.VNI>>16), byte(r.VNI>>8), byte(r.VNI))
+}
+
+// appendTenant appends AS:VNI, which is both route target and distinguisher.
+func appendTenant(b []byte, vni uint32) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(b, AS), vni)
+}

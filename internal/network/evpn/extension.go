@@ -1,0 +1,92 @@
+package evpn
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// Ferry's own messages pass only between two Speakers that both say Ferry.
+//
+//	endpoint                      reflector
+//	Catchup(digest)           →
+//	                          ←   UPDATEs for the buckets that differ, End-of-RIB
+//
+//	                          ←   Confirm(mark)
+//	Confirmed(mark)           →   all that came before it is installed
+//
+//	                          ←   Audit(digest)
+//	Holding(bucket, routes)…  →   for the buckets that differ
+//	Audited                   →
+const (
+	Catchup Type = 240 + iota
+	Confirm
+	Confirmed
+	Audit
+	Holding
+	Audited
+)
+
+// AppendDigest appends a Catchup or an Audit.
+func AppendDigest(b []byte, t Type, d *location.Digest) []byte {
+	b = appendHeader(b, t, 4*len(d))
+	for _, sum := range d {
+		b = binary.BigEndian.AppendUint32(b, sum)
+	}
+	return b
+}
+
+// DecodeDigest reads a Catchup or an Audit.
+func DecodeDigest(body []byte) (*location.Digest, error) {
+	d := new(location.Digest)
+	if len(body) != 4*len(d) {
+		return nil, malformed("digest")
+	}
+	for i := range d {
+		d[i] = binary.BigEndian.Uint32(body[4*i:])
+	}
+	return d, nil
+}
+
+// AppendMark appends a Confirm or a Confirmed, or an Audited, whose mark is the
+// number of buckets that differ.
+func AppendMark(b []byte, t Type, mark uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendHeader(b, t, 8), mark)
+}
+
+// DecodeMark reads what AppendMark wrote.
+func DecodeMark(body []byte) (uint64, error) {
+	if len(body) != 8 {
+		return 0, malformed("mark")
+	}
+	return binary.BigEndian.Uint64(body), nil
+}
+
+// AppendHolding appends the Holding messages that list one bucket of a table:
+// at least one, even if the bucket is empty. The body of each is the bucket's
+// number, and then that of an UPDATE.
+func AppendHolding(b []byte, bucket int, routes []location.Route) []byte {
+	updates := AppendRoutes(nil, routes, netip.Addr{})
+	if len(routes) == 0 {
+		updates = AppendEndOfRIB(nil)
+	}
+	for len(updates) > 0 {
+		m, size, _ := Next(updates)
+		b = binary.BigEndian.AppendUint16(appendHeader(b, Holding, 2+len(m.Body)), uint16(bucket))
+		b, updates = append(b, m.Body...), updates[size:]
+	}
+	return b
+}
+
+// DecodeHolding reads a Holding.
+func DecodeHolding(body []byte) (bucket int, routes []location.Route, err error) {
+	if len(body) < 2 || binary.BigEndian.Uint16(body) >= location.Buckets {
+		return 0, nil, malformed("holding")
+	}
+	_, err = DecodeUpdate(body[2:], func(r location.Route) error {
+		routes = append(routes, r)
+		return nil
+	})
+	return int(binary.BigEndian.Uint16(body)), routes, err
+}

@@ -1,0 +1,297 @@
+// Package session keeps one BGP session: it opens it, keeps it alive, and ends
+// it when the peer falls silent or stops reading.
+//
+// A sender can Offer messages without ever waiting for the peer, so one
+// goroutine can serve thousands of sessions. Ferry's own nodes speak inside
+// mutual TLS; third parties speak plain BGP. What the messages mean, and whether
+// to connect again, is left to the caller.
+package session
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+const (
+	// Hold is how long a peer may be silent, or refuse to read. Forwarding does not
+	// depend on sessions, so this decides only how soon one is replaced.
+	Hold = 9 * time.Second
+
+	// beats is the number of keepalives in a hold time (RFC 4271, section 10).
+	beats = 3
+
+	// connectTimeout is short because a SYN that met a cut is repeated ever more
+	// slowly, and a new attempt is not.
+	connectTimeout = time.Second
+
+	farewellTimeout = 100 * time.Millisecond
+)
+
+// A Session is an established BGP session.
+type Session struct {
+	Addr    netip.Addr   // the peer's
+	Peer    pki.Peer     // what its certificate says; zero without TLS
+	Speaker evpn.Speaker // what its OPEN says
+
+	wire *wire
+	conn net.Conn // the wire, or TLS over it
+	hold time.Duration
+
+	ctx context.Context
+	end context.CancelCauseFunc
+
+	sending sync.Mutex // held until the kernel has taken the last byte
+	heard   atomic.Bool
+
+	// Only the receiving goroutine uses these. unread is a part of buffer.
+	buffer, unread []byte
+}
+
+// Dial opens a session from local.ID, inside TLS unless secure is nil. It ends
+// with ctx at the latest.
+func Dial(ctx context.Context, local evpn.Speaker, to netip.AddrPort, secure *tls.Config) (*Session, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	dialer.SetMultipathTCP(false)
+	tcp, err := dialer.DialTCP(ctx, "tcp4", netip.AddrPortFrom(local.ID, 0), to)
+	if err != nil {
+		return nil, err
+	}
+	s, err := newSession(ctx, tcp)
+	if err != nil {
+		return nil, err
+	}
+	if secure != nil {
+		s.conn = tls.Client(s.wire, tuned(secure))
+	}
+	return s.establish(local, func(*Session) error { return nil })
+}
+
+// Accept opens a session on a connection that a peer made, inside TLS unless
+// secure is nil. Before any BGP is spoken, admit may turn the peer away.
+func Accept(ctx context.Context, local evpn.Speaker, tcp *net.TCPConn, secure *tls.Config, admit func(*Session) error) (*Session, error) {
+	s, err := newSession(ctx, tcp)
+	if err != nil {
+		return nil, err
+	}
+	if secure != nil {
+		s.conn = tls.Server(s.wire, tuned(secure))
+	}
+	return s.establish(local, admit)
+}
+
+// tuned keeps TLS from cutting the first writes of a session into small records.
+func tuned(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.DynamicRecordSizingDisabled = true
+	return config
+}
+
+func newSession(ctx context.Context, tcp *net.TCPConn) (*Session, error) {
+	w, err := newWire(tcp)
+	if err != nil {
+		return nil, errors.Join(err, tcp.Close())
+	}
+	s := &Session{wire: w, conn: w, hold: Hold, buffer: make([]byte, evpn.MaxSize)}
+	s.Addr = tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	s.ctx, s.end = context.WithCancelCause(ctx)
+	context.AfterFunc(s.ctx, s.hangUp)
+	return s, nil
+}
+
+func (s *Session) establish(local evpn.Speaker, admit func(*Session) error) (*Session, error) {
+	late := time.AfterFunc(Hold, func() { s.End(evpn.ErrSilent) })
+	defer late.Stop()
+	err := s.handshake()
+	if err == nil {
+		err = admit(s)
+	}
+	if err == nil {
+		err = s.greet(local)
+	}
+	if err != nil {
+		return nil, s.End(err)
+	}
+	s.beat(0)
+	return s, nil
+}
+
+func (s *Session) handshake() error {
+	if secure, ok := s.conn.(*tls.Conn); ok {
+		if err := secure.Handshake(); err != nil {
+			return err
+		}
+		s.Peer = pki.PeerOf(secure.ConnectionState())
+	}
+	s.wire.gather()
+	return nil
+}
+
+// greet goes through the states OpenSent and OpenConfirm.
+func (s *Session) greet(local evpn.Speaker) error {
+	local.Hold = Hold
+	open, err := evpn.AppendOpen(nil, local)
+	if err != nil {
+		return err
+	}
+	body, err := s.exchange(open, evpn.Open)
+	if err != nil {
+		return err
+	}
+	if s.Speaker, err = evpn.DecodeOpen(body); err != nil {
+		return err
+	}
+	s.hold = min(Hold, s.Speaker.Hold)
+	_, err = s.exchange(evpn.AppendKeepalive(nil), evpn.Keepalive)
+	return err
+}
+
+func (s *Session) exchange(message []byte, answer evpn.Type) ([]byte, error) {
+	if err := s.Send(message); err != nil {
+		return nil, err
+	}
+	m, err := s.next()
+	if err == nil && m.Type != answer {
+		err = evpn.ErrOutOfTurn
+	}
+	return m.Body, err
+}
+
+// beat sends a keepalive and sets up the next. It counts silent beats instead
+// of reading a clock, so a process that was itself frozen blames no peer.
+func (s *Session) beat(silent int) {
+	time.AfterFunc(s.hold/beats, func() {
+		if silent++; s.heard.Swap(false) {
+			silent = 0
+		}
+		if silent == beats {
+			s.End(evpn.ErrSilent)
+		}
+		if s.ctx.Err() == nil {
+			s.Offer(evpn.AppendKeepalive(nil))
+			s.beat(silent)
+		}
+	})
+}
+
+// Receive gives handle every message until the session ends, and returns why it
+// did. An error from handle ends it. A message's body is valid only during the call.
+func (s *Session) Receive(handle func(evpn.Message) error) error {
+	for {
+		m, err := s.next()
+		if err == nil && m.Type != evpn.Keepalive {
+			err = handle(m)
+		}
+		if err != nil {
+			return s.End(err)
+		}
+	}
+}
+
+func (s *Session) next() (evpn.Message, error) {
+	for {
+		m, size, err := evpn.Next(s.unread)
+		switch {
+		case err != nil:
+			return m, err
+		case m.Type == evpn.Notification:
+			return m, evpn.DecodeNotification(m.Body)
+		case size > 0:
+			s.unread = s.unread[size:]
+			return m, nil
+		}
+		kept := copy(s.buffer, s.unread)
+		n, err := s.conn.Read(s.buffer[kept:])
+		if n == 0 && err != nil {
+			return m, err
+		}
+		s.unread = s.buffer[:kept+n]
+		s.heard.Store(true)
+	}
+}
+
+// Send sends whole messages, waiting for the peer to make room. If that takes
+// the hold time, it ends the session (RFC 9687).
+func (s *Session) Send(messages []byte) error {
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	if s.start(messages) {
+		return s.Err()
+	}
+	return s.finish()
+}
+
+// Offer sends whole messages without waiting, or reports false if earlier ones
+// are still waiting for room. It keeps a copy of what the kernel will not take yet.
+func (s *Session) Offer(messages []byte) bool {
+	if !s.sending.TryLock() {
+		return false
+	}
+	if s.start(messages) {
+		s.sending.Unlock()
+		return true
+	}
+	go func() {
+		defer s.sending.Unlock()
+		s.finish()
+	}()
+	return true
+}
+
+// start reports whether there is nothing left for finish to do.
+func (s *Session) start(messages []byte) bool {
+	if _, err := s.conn.Write(messages); err != nil {
+		s.End(err)
+		return true
+	}
+	return s.wire.tryFlush()
+}
+
+func (s *Session) finish() error {
+	if err := s.wire.flush(s.hold); err != nil {
+		return s.End(fmt.Errorf("the peer does not read: %w", err))
+	}
+	return nil
+}
+
+// Delivered reports whether the peer's kernel has acknowledged all that was sent.
+func (s *Session) Delivered() bool {
+	if !s.sending.TryLock() {
+		return false
+	}
+	defer s.sending.Unlock()
+	return s.wire.delivered() && s.Err() == nil
+}
+
+// End ends the session, if it has not ended, and returns why it did. It does not wait.
+func (s *Session) End(cause error) error {
+	s.end(cause)
+	return s.Err()
+}
+
+// Done is closed when the session ends.
+func (s *Session) Done() <-chan struct{} { return s.ctx.Done() }
+
+// Err says why the session ended, or is nil.
+func (s *Session) Err() error { return context.Cause(s.ctx) }
+
+// hangUp tells the peer why, if that can be done at once, and closes the connection.
+func (s *Session) hangUp() {
+	closing := time.AfterFunc(farewellTimeout, func() { s.wire.Close() })
+	defer closing.Stop()
+	defer s.wire.Close()
+	if s.wire.gathering() {
+		s.sending.Lock()
+		defer s.sending.Unlock()
+		s.start(evpn.AppendNotification(nil, s.Err()))
+	}
+}

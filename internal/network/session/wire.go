@@ -1,0 +1,158 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// sendBuffer is what the kernel holds for one peer, give or take its doubling.
+// A fresh route waits behind no more of a table download than this, and a peer
+// that stops reading pins no more. It still fills 1 Gb/s at a round trip of 1 ms.
+const sendBuffer = 128 << 10
+
+// Socket options of Linux 6.15, which package unix does not name yet.
+const (
+	tcpRTOMaxMillis = 44
+	tcpRTOMinMicros = 45
+)
+
+// A wire is a TCP connection whose writes, once gather is called, only collect
+// in memory until they are flushed. TLS cannot resume a write that stopped half
+// way, so this is what lets it be used without waiting.
+type wire struct {
+	*net.TCPConn
+	raw syscall.RawConn
+
+	mu      sync.Mutex
+	gathers bool
+	pending *[]byte // from the pool; nil when there is nothing
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func newWire(tcp *net.TCPConn) (*wire, error) {
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	// One lost packet would otherwise hold a route up for 200 ms, and a cut for as
+	// long again after it healed. An older kernel refuses these, and does just that.
+	raw.Control(func(fd uintptr) {
+		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMinMicros, 50_000)
+		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMaxMillis, 1000)
+		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+	})
+	return &wire{TCPConn: tcp, raw: raw}, tcp.SetWriteBuffer(sendBuffer)
+}
+
+func (w *wire) gather() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.gathers = true
+}
+
+func (w *wire) gathering() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.gathers
+}
+
+func (w *wire) Write(b []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.gathers {
+		return w.TCPConn.Write(b)
+	}
+	if w.pending == nil {
+		w.pending = buffers.Get().(*[]byte)
+	}
+	*w.pending = append(*w.pending, b...)
+	return len(b), nil
+}
+
+// tryFlush hands the kernel what it will take now, and reports whether that was
+// everything. If the connection is broken it was not, and flush will say so.
+func (w *wire) tryFlush() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.pending == nil {
+		return true
+	}
+	w.raw.Write(func(fd uintptr) bool {
+		if n, err := unix.Write(int(fd), *w.pending); err == nil {
+			*w.pending = (*w.pending)[:copy(*w.pending, (*w.pending)[n:])]
+		}
+		return true
+	})
+	if len(*w.pending) > 0 {
+		return false
+	}
+	buffers.Put(w.pending)
+	w.pending = nil
+	return true
+}
+
+func (w *wire) flush(timeout time.Duration) error {
+	w.mu.Lock()
+	pending := w.pending
+	w.pending = nil
+	w.mu.Unlock()
+
+	w.SetWriteDeadline(time.Now().Add(timeout))
+	defer w.SetWriteDeadline(time.Time{})
+	_, err := w.TCPConn.Write(*pending)
+	*pending = (*pending)[:0]
+	buffers.Put(pending)
+	return err
+}
+
+func (w *wire) delivered() (all bool) {
+	w.raw.Control(func(fd uintptr) {
+		unacknowledged, err := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+		all = err == nil && unacknowledged == 0
+	})
+	return all
+}
+
+// Listen opens a port for sessions. The kernel takes segments from an address in
+// keys only if they are signed with its key (TCP-MD5, RFC 2385). It takes those
+// of any other address unsigned, so the caller must turn them away.
+func Listen(ctx context.Context, addr netip.AddrPort, keys map[netip.Addr]string) (*net.TCPListener, error) {
+	config := net.ListenConfig{KeepAlive: -1}
+	config.SetMultipathTCP(false)
+	config.Control = func(_, _ string, raw syscall.RawConn) (err error) {
+		return errors.Join(raw.Control(func(fd uintptr) {
+			for peer, key := range keys {
+				err = errors.Join(err, Sign(int(fd), peer, key))
+			}
+		}), err)
+	}
+	listener, err := config.Listen(ctx, "tcp4", addr.String())
+	if err != nil {
+		return nil, fmt.Errorf("listen for BGP: %w", err)
+	}
+	return listener.(*net.TCPListener), nil
+}
+
+// Sign makes a socket use TCP-MD5 with one peer.
+func Sign(fd int, peer netip.Addr, key string) error {
+	if !peer.Is4() || key == "" || len(key) > unix.TCP_MD5SIG_MAXKEYLEN {
+		return fmt.Errorf("peer %s needs an IPv4 address, and a key of 1 to %d bytes", peer, unix.TCP_MD5SIG_MAXKEYLEN)
+	}
+	signature := unix.TCPMD5Sig{Keylen: uint16(len(key))}
+	signature.Addr.Family = unix.AF_INET
+	copy(signature.Addr.Data[2:], peer.AsSlice()) // after the port
+	copy(signature.Key[:], key)
+	if err := unix.SetsockoptTCPMD5Sig(fd, unix.IPPROTO_TCP, unix.TCP_MD5SIG, &signature); err != nil {
+		return fmt.Errorf("set the TCP-MD5 key of %s: %w (the kernel needs CONFIG_TCP_MD5SIG)", peer, err)
+	}
+	return nil
+}
