@@ -44,8 +44,10 @@ type Reply struct {
 	At    int64  // Unix nanoseconds, by the kernel's stamp on the packet
 	Value uint64 // the counter, after any write
 
-	// The VM's own totals of page writes. Only probers record them.
+	// The VM's own totals of page writes, and of time lost to throttling. Only
+	// probers record them.
 	Done, Due uint64
+	Stalled   time.Duration
 }
 
 // After a line of JSON that is the Client, a history is a series of frames: one
@@ -53,7 +55,7 @@ type Reply struct {
 const (
 	readFrame  = 'r' // time, VM
 	writeFrame = 'w' // time, VM
-	replyFrame = 'a' // time, requests sent since its own, value, done, due
+	replyFrame = 'a' // time, requests sent since its own, value, done, due, stalled
 	endFrame   = '.'
 )
 
@@ -93,7 +95,7 @@ func (w *HistoryWriter) Sent(at int64, vm int, write bool) (id uint64) {
 // Heard records a reply, unless no request had that id.
 func (w *HistoryWriter) Heard(id uint64, r Reply) {
 	if id < w.sent {
-		w.frame(replyFrame, r.At, w.sent-1-id, r.Value, r.Done, r.Due)
+		w.frame(replyFrame, r.At, w.sent-1-id, r.Value, r.Done, r.Due, uint64(r.Stalled))
 	}
 }
 
@@ -152,7 +154,7 @@ func (h *History) decodeFrame(kind byte, at int64, frames *varints) error {
 		h.Requests = append(h.Requests, Request{VM: uint32(vm), Write: kind == writeFrame, Sent: at})
 	case replyFrame:
 		back := frames.next()
-		reply := Reply{At: at, Value: frames.next(), Done: frames.next(), Due: frames.next()}
+		reply := Reply{At: at, Value: frames.next(), Done: frames.next(), Due: frames.next(), Stalled: time.Duration(frames.next())}
 		if frames.short {
 			return nil
 		}

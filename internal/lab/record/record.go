@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -33,9 +34,7 @@ type Entry struct {
 
 // Setup is the fleet as it stood when the scenario began. One machine logs it.
 type Setup struct {
-	Scenario string  `json:"scenario"` // the file's text
-	Seed     uint64  `json:"seed"`
-	Scale    float64 `json:"scale"`
+	Scenario *scenario.Scenario `json:"scenario"` // as played: scaled, and with this run's Seed
 
 	// Hosts are all the tunnel endpoints, those that run no VMs too.
 	Hosts      []fleet.Host `json:"hosts"`
@@ -64,29 +63,23 @@ type Span struct {
 
 // A Step is how one step of the scenario went.
 type Step struct {
-	Index    int           `json:"index"`
-	Start    time.Time     `json:"start"` // the request
-	End      time.Time     `json:"end"`   // its answer
-	Outcome  string        `json:"outcome"`
-	Reason   string        `json:"reason,omitzero"`
-	Estimate time.Duration `json:"estimate,omitzero"` // the service's, up front
+	Index    int              `json:"index"`
+	Start    time.Time        `json:"start"` // the request
+	End      time.Time        `json:"end"`   // its answer
+	Outcome  scenario.Outcome `json:"outcome"`
+	Reason   string           `json:"reason,omitzero"`
+	Estimate time.Duration    `json:"estimate,omitzero"` // the service's, up front
 
 	// Results has the final outcome of each VM of a move, and of each single
 	// move of a bounce.
 	Results []Result `json:"results,omitzero"`
 }
 
-// The outcomes of a step, besides those that a scenario can expect.
-const (
-	Done   = "done"   // of a wait, recover, power_off or undrain
-	Failed = "failed" // of any step: no answer, or one that means none of the others
-)
-
 // A Result is the service's answer about one VM.
 type Result struct {
-	VM      string `json:"vm"`
-	Outcome string `json:"outcome"`
-	Reason  string `json:"reason,omitzero"`
+	VM      string           `json:"vm"`
+	Outcome scenario.Outcome `json:"outcome"`
+	Reason  string           `json:"reason,omitzero"`
 }
 
 // A Fault is one firing of a scenario's fault. It is logged when it strikes,

@@ -1,0 +1,231 @@
+package record
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/vm/witness"
+)
+
+// A Run is the records of all the machines, on one clock. What the logs held is
+// in order of time.
+type Run struct {
+	Setup
+	Span     Span
+	Steps    []Step
+	Faults   []Fault
+	Trace    []trace.Event
+	Ledger   []Change
+	Links    []Link
+	Statuses []Status
+
+	Clients   []History
+	Installs  []Install
+	Witnesses []Witness
+
+	// ClockError is the most by which times from two machines can disagree.
+	ClockError time.Duration
+}
+
+// A Witness says when one copy of a VM ran.
+type Witness struct {
+	Host string
+	witness.Copy
+	ClockError time.Duration // of its machine
+}
+
+// Load reads the folders that the machines of one run wrote.
+func Load(dirs ...string) (*Run, error) {
+	run := new(Run)
+	for _, dir := range dirs {
+		if err := run.load(dir); err != nil {
+			return nil, fmt.Errorf("read the record in %s: %w", dir, err)
+		}
+	}
+	if err := run.check(); err != nil {
+		return nil, fmt.Errorf("read the record: %w", err)
+	}
+	slices.SortStableFunc(run.Faults, func(a, b Fault) int { return a.Start.Compare(b.Start) })
+	slices.SortStableFunc(run.Trace, func(a, b trace.Event) int { return a.At.Compare(b.At) })
+	slices.SortStableFunc(run.Ledger, func(a, b Change) int { return a.At.Compare(b.At) })
+	slices.SortStableFunc(run.Links, func(a, b Link) int { return a.Before.Compare(b.Before) })
+	slices.SortStableFunc(run.Statuses, func(a, b Status) int { return a.At.Compare(b.At) })
+	return run, nil
+}
+
+func (r *Run) check() error {
+	switch {
+	case r.Scenario == nil:
+		return errors.New("it has no setup (name the folders of all the machines)")
+	case !r.Span.Start.Before(r.Span.End):
+		return errors.New("the run did not reach its end")
+	case slices.ContainsFunc(r.Steps, func(s Step) bool { return s.Index < 0 || s.Index >= len(r.Scenario.Steps) }):
+		return errors.New("it has a step that its scenario lacks")
+	case slices.ContainsFunc(r.Faults, func(f Fault) bool { return f.Index < 0 || f.Index >= len(r.Scenario.Faults) }):
+		return errors.New("it has a fault that its scenario lacks")
+	}
+	return nil
+}
+
+func (r *Run) load(dir string) error {
+	log, err := os.ReadFile(filepath.Join(dir, logFile))
+	if err != nil {
+		return err
+	}
+	entries, err := decodeLog(log)
+	if err != nil {
+		return err
+	}
+	clock, err := clockOf(entries)
+	if err != nil {
+		return err
+	}
+	r.ClockError = max(r.ClockError, 2*clock.Error)
+	for _, e := range entries {
+		r.add(e, clock)
+	}
+	return errors.Join(
+		eachIn(filepath.Join(dir, clientsDir), func(path string) error { return r.loadHistory(path, clock) }),
+		eachIn(filepath.Join(dir, installsDir), func(path string) error { return r.loadInstalls(path, clock) }),
+		eachIn(filepath.Join(dir, witnessDir), func(path string) error { return r.loadWitnesses(path, clock) }),
+	)
+}
+
+// decodeLog ignores a last entry that was cut short.
+func decodeLog(log []byte) ([]Entry, error) {
+	var entries []Entry
+	for lines := json.NewDecoder(bytes.NewReader(log)); ; {
+		var e Entry
+		switch err := lines.Decode(&e); {
+		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+			return entries, nil
+		case err != nil:
+			return nil, fmt.Errorf("%s, line %d: %w", logFile, len(entries)+1, err)
+		}
+		entries = append(entries, e)
+	}
+}
+
+// clockOf gives one offset for a whole folder, with an error wide enough to
+// cover every measurement, and so any drift between them.
+func clockOf(entries []Entry) (Clock, error) {
+	var bounds []time.Duration
+	for _, e := range entries {
+		if e.Setup != nil {
+			return Clock{}, nil
+		}
+		if e.Clock != nil {
+			bounds = append(bounds, e.Clock.Ahead-e.Clock.Error, e.Clock.Ahead+e.Clock.Error)
+		}
+	}
+	if bounds == nil {
+		return Clock{}, errors.New("it has neither the setup nor a measurement of its clock")
+	}
+	least, most := slices.Min(bounds), slices.Max(bounds)
+	return Clock{Ahead: (least + most) / 2, Error: (most - least) / 2}, nil
+}
+
+func (c Clock) correct(times ...*time.Time) {
+	for _, t := range times {
+		if !t.IsZero() {
+			*t = t.Add(-c.Ahead)
+		}
+	}
+}
+
+func (r *Run) add(e Entry, clock Clock) {
+	switch {
+	case e.Setup != nil:
+		r.Setup = *e.Setup
+	case e.Span != nil:
+		clock.correct(&e.Span.Start, &e.Span.End)
+		r.Span = *e.Span
+	case e.Step != nil:
+		clock.correct(&e.Step.Start, &e.Step.End)
+		r.Steps = append(r.Steps, *e.Step)
+	case e.Fault != nil:
+		clock.correct(&e.Fault.Start, &e.Fault.End)
+		r.Faults = slices.DeleteFunc(r.Faults, func(f Fault) bool { return f.Index == e.Fault.Index && f.Start.Equal(e.Fault.Start) })
+		r.Faults = append(r.Faults, *e.Fault)
+	case e.Trace != nil:
+		clock.correct(&e.Trace.At)
+		r.Trace = append(r.Trace, *e.Trace)
+	case e.Ledger != nil:
+		clock.correct(&e.Ledger.At)
+		r.Ledger = append(r.Ledger, *e.Ledger)
+	case e.Status != nil:
+		clock.correct(&e.Status.At)
+		r.Statuses = append(r.Statuses, *e.Status)
+	}
+	for _, link := range e.Links {
+		clock.correct(&link.Before, &link.After)
+		r.Links = append(r.Links, link)
+	}
+}
+
+func (r *Run) loadHistory(path string, clock Clock) error {
+	b, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	h, err := decodeHistory(b)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	h.ClockError = clock.Error
+	for _, requests := range [][]Request{h.Requests, h.Repeats} {
+		for i := range requests {
+			requests[i].Sent -= int64(clock.Ahead)
+			if requests[i].At != 0 {
+				requests[i].At -= int64(clock.Ahead)
+			}
+		}
+	}
+	r.Clients = append(r.Clients, h)
+	return nil
+}
+
+func (r *Run) loadInstalls(path string, clock Clock) error {
+	b, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	installs := decodeInstalls(b)
+	for i := range installs {
+		installs[i].At -= int64(clock.Ahead)
+	}
+	r.Installs = append(r.Installs, installs...)
+	return nil
+}
+
+func (r *Run) loadWitnesses(dir string, clock Clock) error {
+	copies, err := witness.ReadDir(dir)
+	for _, c := range copies {
+		for i := range c.Runs {
+			clock.correct(&c.Runs[i].From, &c.Runs[i].To)
+		}
+		r.Witnesses = append(r.Witnesses, Witness{filepath.Base(dir), c, clock.Error})
+	}
+	return err
+}
+
+// eachIn visits what is in dir, which a machine with no such part never made.
+func eachIn(dir string, visit func(path string) error) error {
+	files, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, file := range files {
+		err = errors.Join(err, visit(filepath.Join(dir, file.Name())))
+	}
+	return err
+}

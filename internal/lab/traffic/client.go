@@ -1,0 +1,172 @@
+package traffic
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/vm/standin/service"
+)
+
+const (
+	// greetingLimit is how long a client waits for all its VMs to answer once.
+	greetingLimit = 30 * time.Second
+
+	// linger is how long a client that has stopped sending still listens.
+	linger = 250 * time.Millisecond
+
+	// maxNotices is room for every VM of a rack to begin and end within a tick.
+	// Past it, the lab waits.
+	maxNotices = 4096
+)
+
+// Serve is a client's process. It reads a Config from in, writes one byte to
+// ready once every target has answered, and then follows the notices on in until
+// that ends.
+func Serve(in io.Reader, ready io.Writer) error {
+	var config Config
+	lines := json.NewDecoder(in)
+	if err := lines.Decode(&config); err != nil {
+		return fmt.Errorf("read the client's configuration: %w", err)
+	}
+	if err := pinNeighbours(config.Targets); err != nil {
+		return err
+	}
+	socket, err := openSocket(config.Targets)
+	if err != nil {
+		return err
+	}
+	defer socket.close()
+	if err := greet(socket, config.Targets); err != nil {
+		return err
+	}
+	history, err := record.CreateHistory(config.Record, config.client())
+	if err != nil {
+		return err
+	}
+
+	notices := make(chan notice, maxNotices)
+	go func() {
+		defer close(notices)
+		for n := (notice{}); lines.Decode(&n) == nil; {
+			notices <- n
+		}
+	}()
+	c := client{socket, history, newSchedule(config), config.Prober}
+	c.run(notices, ready)
+	return history.Close()
+}
+
+func (c Config) client() record.Client {
+	client := record.Client{Name: c.Name, Host: c.Host, Prober: c.Prober}
+	for _, t := range c.Targets {
+		client.VMs = append(client.VMs, t.Name)
+	}
+	return client
+}
+
+// greet reads from each target until it answers. Its ids count down from the
+// top, so that a late answer is taken for none of the history's.
+func greet(s *socket, targets []Target) error {
+	answered := map[uint64]bool{}
+	for start := time.Now(); ; {
+		silent := ""
+		for i, t := range targets {
+			if id := ^uint64(i); !answered[id] {
+				silent = t.Name
+				s.queue(i, service.Size, service.Request{ID: id, Op: service.Read})
+			}
+		}
+		if silent == "" {
+			return nil
+		}
+		if time.Since(start) > greetingLimit {
+			return fmt.Errorf("%s has not answered in %s", silent, greetingLimit)
+		}
+		s.flush()
+		time.Sleep(10 * time.Millisecond)
+		s.receive(func(_ int64, reply service.Reply) { answered[reply.ID] = true })
+	}
+}
+
+type client struct {
+	socket   *socket
+	history  *record.HistoryWriter
+	schedule *schedule
+	prober   bool
+}
+
+func (c *client) run(notices <-chan notice, ready io.Writer) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	hasten()
+
+	start := time.Now()
+	ready.Write([]byte{'\n'}) // if the lab has gone, notices ends too
+	for {
+		now := time.Since(start).Truncate(tick)
+		if !c.follow(now, notices) {
+			break
+		}
+		sent := time.Now().UnixNano()
+		c.schedule.due(now, func(target, size int, write bool) { c.send(sent, target, size, write) })
+		c.socket.flush()
+		c.socket.receive(c.heard)
+		sleepUntil(start.Add(now + tick))
+	}
+	time.Sleep(linger)
+	c.socket.receive(c.heard)
+}
+
+// follow takes the notices that are waiting, and reports whether more can come.
+func (c *client) follow(now time.Duration, notices <-chan notice) bool {
+	for {
+		select {
+		case n, ok := <-notices:
+			if !ok {
+				return false
+			}
+			c.schedule.note(now, n)
+		default:
+			return true
+		}
+	}
+}
+
+func (c *client) send(at int64, target, size int, write bool) {
+	request := service.Request{ID: c.history.Sent(at, target, write), Op: service.Read}
+	if write {
+		request.Op, request.Value = service.Add, 1
+	}
+	c.socket.queue(target, size, request)
+}
+
+func (c *client) heard(at int64, reply service.Reply) {
+	kept := record.Reply{At: at, Value: reply.Value}
+	if c.prober {
+		kept.Done, kept.Due, kept.Stalled = reply.Done, reply.Due, reply.Stalled
+	}
+	c.history.Heard(reply.ID, kept)
+}
+
+// hasten asks that this thread run as soon as it wakes. A real client has a
+// machine to itself, and one that waits for a core here reports a silence that
+// no VM kept. If the kernel declines, the control probe shows the cost.
+func hasten() {
+	const slice = 200 * time.Microsecond
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: -20, Runtime: uint64(slice)}, 0)
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
+}
+
+// sleepUntil stays on its thread. Go's own timers are a millisecond coarse.
+func sleepUntil(t time.Time) {
+	for left := time.Until(t); left > 0; left = time.Until(t) {
+		span := unix.NsecToTimespec(int64(left))
+		_ = unix.Nanosleep(&span, nil) // a signal ends it early
+	}
+}
