@@ -92,7 +92,7 @@ func parseConfig(file []byte) (config Config, err error) {
 // Write saves c as the ConfigFile of dir.
 func (c Config) Write(dir string) error {
 	file, err := yaml.Marshal(c)
-	if err != nil {
+	if err := cmp.Or(err, os.MkdirAll(dir, 0o755)); err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(dir, ConfigFile), file, 0o644)

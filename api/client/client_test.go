@@ -1,0 +1,176 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// A scripted controller plays one job of two VMs: it reports the first as
+// moved, and the second when finish is closed.
+type scripted struct {
+	ferryv1.UnimplementedFerryServiceHandler
+	leading, frozen atomic.Bool
+	finish, deposed chan struct{}
+	die             context.CancelFunc
+
+	mu     sync.Mutex
+	orders []*ferryv1.Order
+}
+
+func (s *scripted) GetLeader(ctx context.Context, _ *ferryv1.GetLeaderRequest) (*ferryv1.GetLeaderResponse, error) {
+	if s.frozen.Load() {
+		<-ctx.Done()
+	}
+	return &ferryv1.GetLeaderResponse{Leading: s.leading.Load()}, nil
+}
+
+func (s *scripted) SubmitJob(_ context.Context, r *ferryv1.SubmitJobRequest) (*ferryv1.SubmitJobResponse, error) {
+	if !s.leading.Load() {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("standing by"))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.orders = append(s.orders, r.Order)
+	if r.Order.Drain != "r0" {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("no such rack"))
+	}
+	return &ferryv1.SubmitJobResponse{Job: &ferryv1.Job{Order: r.Order}}, nil
+}
+
+func (s *scripted) WatchJob(ctx context.Context, _ *ferryv1.WatchJobRequest, stream *connect.ServerStream[ferryv1.WatchJobResponse]) error {
+	stream.Send(&ferryv1.WatchJobResponse{Job: &ferryv1.Job{Moves: []*ferryv1.Move{{Vm: "a", State: ferryv1.Committed}, {Vm: "b", State: ferryv1.Copying}}}})
+	select {
+	case <-s.finish:
+		return stream.Send(&ferryv1.WatchJobResponse{Job: &ferryv1.Job{Outcome: ferryv1.Drained, Moves: []*ferryv1.Move{{Vm: "b", State: ferryv1.Committed}}}})
+	case <-s.deposed:
+		return connect.NewError(connect.CodeUnavailable, errors.New("deposed"))
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *scripted) heard() []*ferryv1.Order {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.orders)
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func twoControllers(t *testing.T, patience time.Duration) (c *Client, first, second *scripted) {
+	authority := must(pki.NewAuthority())
+	config := Config{Certs: t.TempDir(), Patience: patience}
+	if err := authority.Issue(config.Certs, pki.Operator, "ann"); err != nil {
+		t.Fatal(err)
+	}
+	listening := map[string]string{}
+	start := func(addr string) *scripted {
+		ctx, die := context.WithCancel(t.Context())
+		s := &scripted{finish: make(chan struct{}), deposed: make(chan struct{}), die: die}
+		mux := http.NewServeMux()
+		mux.Handle(ferryv1.NewFerryServiceHandler(s))
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		go daemon.Serve(ctx, listener, must(authority.Identity(pki.Controller, addr)), mux)
+		listening[addr+":7400"] = listener.Addr().String()
+		config.Controllers = append(config.Controllers, netip.MustParseAddr(addr))
+		return s
+	}
+	first, second = start("192.0.2.1"), start("192.0.2.2")
+	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, listening[address])
+	}
+	c = must(New(config))
+	t.Cleanup(c.Close)
+	return c, first, second
+}
+
+func TestRunFollowsTheJobToTheNextLeader(t *testing.T) {
+	stories := map[string]func(*scripted){
+		"the leader dies":       func(s *scripted) { s.die() },
+		"the leader freezes":    func(s *scripted) { s.frozen.Store(true) },
+		"the leader is deposed": func(s *scripted) { s.leading.Store(false); close(s.deposed) },
+	}
+	for name, mishap := range stories {
+		t.Run(name, func(t *testing.T) {
+			c, first, second := twoControllers(t, 0)
+			first.leading.Store(true)
+			close(second.finish)
+			strike := sync.OnceFunc(func() { mishap(first); second.leading.Store(true) })
+
+			job, err := c.Run(t.Context(), &ferryv1.Order{Drain: "r0"}, func(job *ferryv1.Job) {
+				if len(job.Moves) > 0 {
+					strike()
+				}
+			})
+			if err != nil || job.Outcome != ferryv1.Drained || len(job.Moves) != 2 || job.Moves[1].State != ferryv1.Committed {
+				t.Fatalf("got %v, %v; want the whole job, drained", job, err)
+			}
+			asked, again := first.heard()[0], second.heard()[0]
+			if asked.Id == "" || again.Id != asked.Id {
+				t.Errorf("asked for job %q, and then for job %q", asked.Id, again.Id)
+			}
+			if left := again.Deadline.AsDuration(); left <= 0 || left >= ferryv1.DefaultDeadline {
+				t.Errorf("the second order has %v, which is not what was left of the first", left)
+			}
+		})
+	}
+}
+
+func TestTheLeadersErrorIsFinal(t *testing.T) {
+	c, _, second := twoControllers(t, 0)
+	second.leading.Store(true)
+	_, err := c.SubmitJob(t.Context(), &ferryv1.SubmitJobRequest{Order: &ferryv1.Order{Drain: "r9"}})
+	if connect.CodeOf(err) != connect.CodeNotFound || len(second.heard()) != 1 {
+		t.Errorf("got %v after %d calls; want not_found after one", err, len(second.heard()))
+	}
+}
+
+func TestWithNoLeaderTheErrorNamesEachController(t *testing.T) {
+	c, first, _ := twoControllers(t, time.Second)
+	first.die()
+	_, err := c.ListVMs(t.Context(), &ferryv1.ListVMsRequest{})
+	if connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "192.0.2.1: ") || !strings.Contains(err.Error(), "192.0.2.2: ") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestFindPrefersARunningLab(t *testing.T) {
+	lab, home := t.TempDir(), t.TempDir()
+	t.Setenv("FERRY_CONFIG", "")
+	t.Setenv("FERRY_LAB", lab)
+	t.Setenv("XDG_CONFIG_HOME", home)
+	for _, dir := range []string{filepath.Join(home, "ferry"), lab} {
+		if err := (Config{Certs: "certs"}).Write(dir); err != nil {
+			t.Fatal(err)
+		}
+		if config, err := Find(); err != nil || config.Certs != filepath.Join(dir, "certs") {
+			t.Errorf("found %+v, %v; want the file in %s", config, err, dir)
+		}
+	}
+}
+
+func FuzzParseConfig(f *testing.F) {
+	f.Add([]byte("controllers: [10.0.0.1, 10.0.0.2]\ncerts: ann\n"))
+	f.Fuzz(func(_ *testing.T, file []byte) { parseConfig(file) })
+}
