@@ -1,0 +1,130 @@
+// Package pages is the copy engine: it carries a VM's memory from one host to
+// another while the VM runs, in passes.
+//
+// After a pass during which the VM stood still, both copies are identical and
+// both ends have the same digest. When to pass, pause or give up is left to
+// package precopy.
+//
+// Memory is cut into stripes that are dealt to a few lanes, each with its own
+// connection and goroutine at either end. A page always travels on the same
+// lane, so its versions arrive in order and the lanes share no state. A lane
+// carries batches, and answers each empty one, which ends a pass, with one byte:
+//
+//	count   uint32
+//	index   count × uint32, rising
+//	pages   count × 4096 bytes
+package pages
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"iter"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+const (
+	// MaxLanes is enough for 10Gb/s into memory that the destination's kernel has
+	// never touched, which one thread fills at 0.5GB/s.
+	MaxLanes = 4
+
+	// maxBatch is 256KiB: 0.2ms of a 10Gb/s link, and it stays in a core's cache
+	// from the read through the hash to the cipher.
+	maxBatch = 64
+
+	page = fleet.PageSize
+)
+
+// Lanes is how many lanes this machine can keep busy.
+func Lanes() int { return min(runtime.NumCPU(), MaxLanes) }
+
+// A Conn is one lane's connection.
+type Conn interface {
+	io.ReadWriter
+	Flush() error
+}
+
+// stripes yields the part of a memory of so many pages that belongs to one lane.
+// A stripe is whole page tables, and a large memory has about a thousand: each
+// costs a system call in the pause.
+func stripes(pages, lane, lanes int) iter.Seq[memory.Span] {
+	const pageTable = 512
+	size := pageTable * max(1, pages/pageTable/1024)
+	return func(yield func(memory.Span) bool) {
+		for first := lane * size; first < pages; first += lanes * size {
+			if !yield(memory.Span{First: first, End: min(first+size, pages)}) {
+				return
+			}
+		}
+	}
+}
+
+// A digest sums a hash of every page of a memory, and follows pages as they are
+// replaced, so that the pause pays only for its own. It guards against mistakes;
+// TLS guards against enemies.
+type digest struct {
+	hashes []uint64 // by page; zero for a page of zeros
+	sum    atomic.Uint64
+}
+
+func newDigest(pages int) *digest { return &digest{hashes: make([]uint64, pages)} }
+
+// set records the hashes of some pages. No two callers may set the same page.
+func (d *digest) set(index []uint32, hashes []uint64) {
+	var change uint64
+	for i, at := range index {
+		change += hashes[i] - d.hashes[at]
+		d.hashes[at] = hashes[i]
+	}
+	d.sum.Add(change)
+}
+
+// value is never zero, which a report uses for "not known".
+func (d *digest) value() uint64 { return max(d.sum.Load(), 1) }
+
+var zeros [page]byte
+
+// hashPage depends on where the page is, so that swapped pages show.
+func hashPage(index uint32, data []byte) uint64 {
+	if bytes.Equal(data, zeros[:]) {
+		return 0
+	}
+	h := xxh3.Hash(data) + uint64(index)
+	h = (h ^ h>>32) * 0x9e3779b97f4a7c15
+	return max(h^h>>29, 1)
+}
+
+// Digest reads all of a stopped VM's memory. Unlike the digest of the pages
+// that were sent, it does not depend on tracking, so it shows a missed write.
+func Digest(ctx context.Context, region memory.Region) (uint64, error) {
+	var whole digest
+	group, ctx := errgroup.WithContext(ctx)
+	for lane := range Lanes() {
+		group.Go(func() error {
+			buf := make([]byte, maxBatch*page)
+			for stripe := range stripes(region.Pages(), lane, Lanes()) {
+				for first := stripe.First; first < stripe.End && ctx.Err() == nil; first += maxBatch {
+					n := min(maxBatch, stripe.End-first)
+					if err := region.Read(first, buf[:n*page]); err != nil {
+						return err
+					}
+					var sum uint64
+					for i := range n {
+						sum += hashPage(uint32(first+i), buf[i*page:][:page])
+					}
+					whole.sum.Add(sum)
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	err := group.Wait()
+	return whole.value(), err
+}

@@ -1,0 +1,67 @@
+package pages
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// Profile measures how a running VM writes, in a quarter of a second. It
+// protects a sample of the memory once and watches it turn dirty, so each
+// sampled page costs the VM one fault at most, and nothing stalls.
+func Profile(region memory.Region, tracker *memory.Tracker) (precopy.Profile, error) {
+	nonZero, err := region.Allocated()
+	if err != nil {
+		return precopy.Profile{}, err
+	}
+	profile := precopy.Profile{Memory: region.Size, NonZero: nonZero}
+
+	windows, sampled := sample(region.Pages())
+	start, err := timed(windows, tracker.Protect)
+	if err != nil {
+		return profile, err
+	}
+	for within := 16 * time.Millisecond; within <= 256*time.Millisecond; within *= 2 {
+		time.Sleep(max(time.Until(start.Add(within)), time.Millisecond))
+		var runs []memory.Span
+		at, err := timed(windows, func(window memory.Span) (err error) {
+			runs, err = tracker.Written(window, runs)
+			return err
+		})
+		if err != nil {
+			return profile, err
+		}
+		written := 0
+		for _, run := range runs {
+			written += run.Len()
+		}
+		share := float64(written) / float64(sampled)
+		profile.Curve = append(profile.Curve, precopy.Point{Within: at.Sub(start), Written: fleet.Bytes(share * float64(region.Size))})
+	}
+	return profile, nil
+}
+
+// sample spreads windows evenly over a sixteenth of the memory, or over 64MiB
+// if that is more. They are many, so that a sequential writer crosses several.
+func sample(pages int) (windows []memory.Span, sampled int) {
+	const count = 512
+	stride := max(pages/count, 1)
+	size := min(max(stride/16, 32), stride)
+	for first := 0; first+size <= pages; first += stride {
+		windows = append(windows, memory.Span{First: first, End: first + size})
+	}
+	return windows, len(windows) * size
+}
+
+// timed visits every window, and returns the middle of the time that took.
+func timed(windows []memory.Span, visit func(memory.Span) error) (time.Time, error) {
+	began := time.Now()
+	for _, window := range windows {
+		if err := visit(window); err != nil {
+			return began, err
+		}
+	}
+	return began.Add(time.Since(began) / 2), nil
+}

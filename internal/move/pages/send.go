@@ -1,0 +1,225 @@
+package pages
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// A Sender sends one VM's memory. Its passes must not overlap, and after an
+// error it is of no more use. Closing the connections interrupts a pass.
+type Sender struct {
+	region  memory.Region
+	tracker *memory.Tracker
+	lanes   []*sendLane
+	digest  *digest
+	pace    *rate.Limiter
+
+	sent    atomic.Int64
+	passes  int
+	drained int // passes that the destination has answered
+}
+
+// NewSender returns a sender that is not yet limited to any rate.
+func NewSender(region memory.Region, tracker *memory.Tracker, conns []Conn) *Sender {
+	s := &Sender{region: region, tracker: tracker, digest: newDigest(region.Pages()), pace: rate.NewLimiter(rate.Inf, 0)}
+	for i, conn := range conns {
+		s.lanes = append(s.lanes, &sendLane{Sender: s, number: i, conn: conn, data: make([]byte, maxBatch*page)})
+	}
+	return s
+}
+
+// Limit caps the rate of every pass but the last. It may be called at any time.
+func (s *Sender) Limit(r fleet.Rate) {
+	// Timers fire up to a millisecond late; the burst makes up for that.
+	s.pace.SetBurst(max(int(r.In(2*time.Millisecond)), maxBatch*page))
+	s.pace.SetLimit(rate.Limit(r))
+}
+
+// Sent counts the bytes of pages sent so far. It may be called at any time.
+func (s *Sender) Sent() fleet.Bytes { return fleet.Bytes(s.sent.Load()) }
+
+// Passes counts the passes sent so far.
+func (s *Sender) Passes() int { return s.passes }
+
+// Digest is the digest of the memory as it has been sent.
+func (s *Sender) Digest() uint64 { return s.digest.value() }
+
+// Cold is the first pass. It starts tracking, and leaves out each page that the
+// VM writes before its turn: that one is likely to be written again, and stays
+// dirty for a later pass. It calls begun once, when it is under way.
+func (s *Sender) Cold(ctx context.Context, begun func()) error {
+	if err := s.eachLane(func(l *sendLane) error { return l.eachStripe(s.tracker.Protect) }); err != nil {
+		return err
+	}
+	return s.pass(ctx, true, func(l *sendLane, stripe memory.Span) (err error) {
+		if l.runs, err = s.tracker.Written(stripe, l.runs[:0]); err != nil {
+			return err
+		}
+		clean := stripe.First
+		for _, written := range append(l.runs, memory.Span{First: stripe.End}) {
+			if err := l.add(memory.Span{First: clean, End: written.First}); err != nil {
+				return err
+			}
+			clean = written.End
+		}
+		if stripe.First == 0 {
+			begun()
+		}
+		return nil
+	})
+}
+
+// Hot sends the pages written since they were last sent. Each stripe is scanned
+// only when its turn comes, so a write made before then costs nothing.
+func (s *Sender) Hot(ctx context.Context) error { return s.pass(ctx, true, (*sendLane).addWritten) }
+
+// Last is Hot at full speed, for a paused VM.
+func (s *Sender) Last(ctx context.Context) error { return s.pass(ctx, false, (*sendLane).addWritten) }
+
+// Drain waits until the destination has stored every page that was sent.
+func (s *Sender) Drain() error {
+	answers := make([]byte, s.passes-s.drained)
+	for _, l := range s.lanes {
+		if _, err := io.ReadFull(l.conn, answers); err != nil {
+			return &PeerError{err}
+		}
+	}
+	s.drained = s.passes
+	return nil
+}
+
+// A PeerError is a failure of the connection or of the other host, and not of
+// this one.
+type PeerError struct{ Err error }
+
+func (e *PeerError) Error() string { return fmt.Sprintf("carry pages: %v", e.Err) }
+func (e *PeerError) Unwrap() error { return e.Err }
+
+func (s *Sender) pass(ctx context.Context, paced bool, choose func(*sendLane, memory.Span) error) error {
+	s.passes++
+	return s.eachLane(func(l *sendLane) error {
+		l.wait = func(n int) error {
+			if !paced {
+				return nil
+			}
+			return s.pace.WaitN(ctx, n)
+		}
+		if err := l.eachStripe(func(stripe memory.Span) error { return choose(l, stripe) }); err != nil {
+			return err
+		}
+		return l.send(true)
+	})
+}
+
+func (s *Sender) eachLane(do func(*sendLane) error) error {
+	var group errgroup.Group
+	for _, l := range s.lanes {
+		group.Go(func() error { return do(l) })
+	}
+	return group.Wait()
+}
+
+// A sendLane gathers pages into a batch, and sends it when it is full.
+type sendLane struct {
+	*Sender
+	number int
+	conn   Conn
+	wait   func(bytes int) error // for this pass's pace
+	runs   []memory.Span         // scratch
+
+	index  []uint32
+	hashes []uint64
+	data   []byte
+	header []byte
+}
+
+func (l *sendLane) eachStripe(do func(memory.Span) error) error {
+	for stripe := range stripes(l.region.Pages(), l.number, len(l.lanes)) {
+		if err := do(stripe); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *sendLane) addWritten(stripe memory.Span) (err error) {
+	if l.runs, err = l.tracker.Harvest(stripe, l.runs[:0]); err != nil {
+		return err
+	}
+	for _, run := range l.runs {
+		if err := l.add(run); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// add copies pages into the batch, and only then hashes them: the VM may be
+// writing to the originals.
+func (l *sendLane) add(run memory.Span) error {
+	for run.Len() > 0 {
+		n := min(run.Len(), maxBatch-len(l.index))
+		read := l.data[len(l.index)*page:][:n*page]
+		if err := l.region.Read(run.First, read); err != nil {
+			return err
+		}
+		for i := range n {
+			l.keep(uint32(run.First+i), read[i*page:][:page])
+		}
+		run.First += n
+		if len(l.index) == maxBatch {
+			if err := l.send(false); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// keep leaves out a page of zeros that the destination has as zeros too.
+func (l *sendLane) keep(index uint32, data []byte) {
+	hash := hashPage(index, data)
+	if hash == 0 && l.digest.hashes[index] == 0 {
+		return
+	}
+	if slot := l.data[len(l.index)*page:]; &slot[0] != &data[0] {
+		copy(slot, data)
+	}
+	l.index, l.hashes = append(l.index, index), append(l.hashes, hash)
+}
+
+// send sends the batch, and after it an empty one if the pass has ended.
+func (l *sendLane) send(ended bool) error {
+	size := len(l.index) * page
+	if err := l.wait(size); err != nil {
+		return err
+	}
+	if size > 0 {
+		l.header = binary.BigEndian.AppendUint32(l.header[:0], uint32(len(l.index)))
+		for _, index := range l.index {
+			l.header = binary.BigEndian.AppendUint32(l.header, index)
+		}
+		l.conn.Write(l.header) // buffered: an error shows in Flush
+		l.conn.Write(l.data[:size])
+	}
+	if ended {
+		l.conn.Write(zeros[:4])
+	}
+	if err := l.conn.Flush(); err != nil {
+		return &PeerError{err}
+	}
+	l.digest.set(l.index, l.hashes)
+	l.sent.Add(int64(size))
+	l.index, l.hashes = l.index[:0], l.hashes[:0]
+	return nil
+}

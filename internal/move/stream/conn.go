@@ -1,0 +1,146 @@
+// Package stream connects the two hosts of a move, over mutual TLS.
+//
+// A move has one [Link] for words and a few lanes for pages, so that a word
+// never queues behind memory. Each is a [Conn] that opens with a [Hello]:
+//
+//	source                                 destination
+//	link:  Hello{Offer} ─────────────────►
+//	                    ◄───────────────── Message{Ready}, or {Reason}
+//	lanes: Hello{Lane}, pages ... ───────► (package pages)
+//	link:  Message{Word} ◄───────────────► Message{Word} (package handover)
+//
+// A link that has broken is replaced by one that opens with Hello{Ask}.
+package stream
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// A Hello says what a connection is for.
+type Hello struct {
+	Protocol string  `json:"protocol"`
+	Purpose  Purpose `json:"purpose"`
+	VM       string  `json:"vm"`
+	Move     string  `json:"move"`
+	Lanes    int     `json:"lanes,omitzero"` // in an Offer: how many will follow
+}
+
+// A Purpose is a kind of connection.
+type Purpose string
+
+const (
+	Offer Purpose = "offer"
+	Lane  Purpose = "lane"
+	Ask   Purpose = "ask"
+)
+
+// helloTimeout bounds connecting, the TLS handshake and the Hello together.
+const helloTimeout = 2 * time.Second
+
+// A Conn is one connection between two hosts. What is written stays in its
+// buffer until Flush.
+type Conn struct {
+	tls    *tls.Conn
+	socket *buffered
+}
+
+// Dial connects to the host and says hello.
+func Dial(ctx context.Context, id *pki.Identity, to fleet.Host, hello Hello) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", netip.AddrPortFrom(to.Addr, fleet.CopyPort).String())
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", to.Name, err)
+	}
+	c := newConn(socket, tls.Client, id.ClientTLS(pki.Host, to.Name))
+	hello.Protocol = daemon.Protocol
+	if err = c.tls.HandshakeContext(ctx); err == nil {
+		err = c.send(hello, nil)
+	}
+	if err != nil {
+		c.Close()
+		return nil, fmt.Errorf("greet %s: %w", to.Name, err)
+	}
+	return c, nil
+}
+
+// Accept reads the hello of a connection from another host, and names that host.
+func Accept(socket net.Conn, id *pki.Identity) (c *Conn, from string, hello Hello, err error) {
+	c = newConn(socket, tls.Server, id.ServerTLS())
+	socket.SetDeadline(time.Now().Add(helloTimeout))
+	_, err = readFrame(c, &hello)
+	peer := pki.PeerOf(c.tls.ConnectionState())
+	switch {
+	case err != nil:
+	case peer.Role != pki.Host:
+		err = fmt.Errorf("%v is not a host", peer)
+	case hello.Protocol != daemon.Protocol:
+		err = fmt.Errorf("%s speaks protocol %q and %s speaks %q; upgrade the older one", peer.Name, hello.Protocol, id.Name, daemon.Protocol)
+		c.send(Message{Reason: err.Error()}, nil)
+	}
+	if err != nil {
+		c.Close()
+		return nil, "", hello, fmt.Errorf("turn away %v: %w", socket.RemoteAddr(), err)
+	}
+	socket.SetDeadline(time.Time{})
+	return c, peer.Name, hello, nil
+}
+
+func newConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *Conn {
+	config = config.Clone()
+	config.DynamicRecordSizingDisabled = true
+	b := &buffered{Conn: socket, in: bufio.NewReaderSize(socket, 128<<10)}
+	return &Conn{side(b, config), b}
+}
+
+func (c *Conn) Read(p []byte) (int, error) { return c.tls.Read(p) }
+
+func (c *Conn) Write(p []byte) (int, error) {
+	c.socket.corked = true
+	return c.tls.Write(p)
+}
+
+// Flush sends what was written.
+func (c *Conn) Flush() error {
+	_, err := c.socket.Conn.Write(c.socket.out)
+	c.socket.out = c.socket.out[:0]
+	return err
+}
+
+// Close ends the connection at once, without TLS's farewell, which could block.
+// Every frame states its length, so a cut cannot pass for an end.
+func (c *Conn) Close() error { return c.socket.Close() }
+
+// Peer is the address of the other host.
+func (c *Conn) Peer() netip.Addr {
+	return c.socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+}
+
+// buffered lies under TLS, which would otherwise make a system call for every
+// record of 16 KiB. It passes the handshake's writes straight through.
+type buffered struct {
+	net.Conn
+	in     *bufio.Reader
+	out    []byte
+	corked bool
+}
+
+func (b *buffered) Read(p []byte) (int, error) { return b.in.Read(p) }
+
+func (b *buffered) Write(p []byte) (int, error) {
+	if !b.corked {
+		return b.Conn.Write(p)
+	}
+	b.out = append(b.out, p...)
+	return len(p), nil
+}

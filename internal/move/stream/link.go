@@ -1,0 +1,167 @@
+package stream
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/move/handover"
+)
+
+// A Message is what one host of a move says to the other. An empty one is a
+// heartbeat.
+type Message struct {
+	Ready  bool          `json:"ready,omitzero"` // the copy is staged
+	Word   handover.Word `json:"word,omitzero"`
+	Reason string        `json:"reason,omitzero"` // for a refusal, or for Destroyed
+
+	// With Release:
+	Passes  int    `json:"passes,omitzero"` // how many the lanes have carried
+	Digest  uint64 `json:"digest,omitzero"`
+	Devices []byte `json:"-"`
+
+	// With Owned: how long the ledger's swap took.
+	Commit time.Duration `json:"commit,omitzero"`
+}
+
+const (
+	heartbeat = 200 * time.Millisecond
+
+	// silenceLimit is when a peer is taken for dead or frozen. Nothing that is
+	// safety depends on it, and a paused VM does not wait for it.
+	silenceLimit = 1500 * time.Millisecond
+
+	// queued is more than a whole handover says. Words are repeated until they
+	// are answered, so one that finds the queue full can be dropped.
+	queued = 16
+)
+
+// A Link carries messages both ways, and notices when the other host is gone.
+type Link struct {
+	// In delivers what is heard, and is closed after the link has broken.
+	In <-chan Message
+
+	out    chan Message
+	broken context.Context
+	fail   context.CancelCauseFunc
+}
+
+// NewLink returns at once, with a link over whatever connect returns.
+func NewLink(ctx context.Context, connect func(context.Context) (*Conn, error)) *Link {
+	in := make(chan Message, queued)
+	l := &Link{In: in, out: make(chan Message, queued)}
+	l.broken, l.fail = context.WithCancelCause(ctx)
+	go func() {
+		defer close(in)
+		c, err := connect(l.broken)
+		if err != nil {
+			l.fail(err)
+			return
+		}
+		context.AfterFunc(l.broken, func() { c.Close() })
+		go l.write(c)
+		l.fail(l.read(c, in))
+	}()
+	return l
+}
+
+// Send queues a message, and never blocks.
+func (l *Link) Send(m Message) {
+	select {
+	case l.out <- m:
+	default:
+	}
+}
+
+// Broken is done once the link is, and its cause says why.
+func (l *Link) Broken() context.Context { return l.broken }
+
+// Close hangs up. Messages that are still queued are lost.
+func (l *Link) Close() { l.fail(errors.New("hung up")) }
+
+func (l *Link) write(c *Conn) {
+	beat := time.NewTicker(heartbeat)
+	defer beat.Stop()
+	for {
+		var m Message
+		select {
+		case m = <-l.out:
+		case <-beat.C:
+		case <-l.broken.Done():
+			return
+		}
+		if c.send(m, m.Devices) != nil {
+			return // read sees it too, after whatever the peer said last
+		}
+	}
+}
+
+func (l *Link) read(c *Conn, in chan<- Message) error {
+	for {
+		c.socket.SetReadDeadline(time.Now().Add(silenceLimit))
+		var m Message
+		devices, err := readFrame(c, &m)
+		switch {
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			return fmt.Errorf("it said nothing for %v", silenceLimit)
+		case errors.Is(err, io.EOF):
+			return errors.New("it hung up")
+		case err != nil:
+			return err
+		case !m.Ready && m.Word == "" && m.Reason == "":
+			continue
+		}
+		m.Devices = devices
+		select {
+		case in <- m:
+		case <-l.broken.Done():
+			return nil
+		}
+	}
+}
+
+// A frame is two 32-bit lengths, that much JSON, and that many raw bytes.
+const (
+	maxJSON = 16 << 10
+	maxRaw  = 64 << 20 // QEMU's device state is a few hundred kB
+)
+
+func (c *Conn) send(v any, raw []byte) error {
+	if err := writeFrame(c, v, raw); err != nil {
+		return err
+	}
+	return c.Flush()
+}
+
+func writeFrame(w io.Writer, v any, raw []byte) error {
+	text, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	frame := make([]byte, 0, 8+len(text)+len(raw))
+	frame = binary.BigEndian.AppendUint32(frame, uint32(len(text)))
+	frame = binary.BigEndian.AppendUint32(frame, uint32(len(raw)))
+	_, err = w.Write(append(append(frame, text...), raw...))
+	return err
+}
+
+func readFrame(r io.Reader, v any) (raw []byte, err error) {
+	var lengths [8]byte
+	if _, err := io.ReadFull(r, lengths[:]); err != nil {
+		return nil, err
+	}
+	textLen, rawLen := binary.BigEndian.Uint32(lengths[:]), binary.BigEndian.Uint32(lengths[4:])
+	if textLen > maxJSON || rawLen > maxRaw {
+		return nil, fmt.Errorf("a frame of %d and %d bytes is too long", textLen, rawLen)
+	}
+	frame := make([]byte, textLen+rawLen)
+	if _, err := io.ReadFull(r, frame); err != nil {
+		return nil, err
+	}
+	return frame[textLen:], json.Unmarshal(frame[:textLen], v)
+}
