@@ -1,0 +1,192 @@
+// Package channel carries messages, and open files with them, between two
+// processes on one host.
+//
+// A message arrives whole or not at all, and sending never waits for the peer,
+// so a frozen process cannot hold up the other. Calls go straight to the kernel
+// and not through Go's poller, because they are inside a VM's pause.
+package channel
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	socketType = unix.SOCK_SEQPACKET | unix.SOCK_CLOEXEC
+	maxMessage = 32 << 10 // a VM's spec and label, with room to spare
+	maxFiles   = 4
+)
+
+// A Conn is one end of a channel. Only Shutdown may be called concurrently.
+type Conn struct {
+	file    *os.File
+	message []byte
+	rights  []byte
+}
+
+// New makes a Conn of a connected socket, and takes ownership of it.
+func New(socket *os.File) *Conn {
+	return &Conn{socket, make([]byte, maxMessage), make([]byte, unix.CmsgSpace(4*maxFiles))}
+}
+
+// Pair returns both ends of a new channel: one to keep, and one to give a child.
+func Pair() (*Conn, *os.File, error) {
+	fds, err := unix.Socketpair(unix.AF_UNIX, socketType, 0)
+	if err != nil {
+		return nil, nil, os.NewSyscallError("socketpair", err)
+	}
+	return New(os.NewFile(uintptr(fds[0]), "channel")), os.NewFile(uintptr(fds[1]), "channel"), nil
+}
+
+// Listen returns a socket at path that Accept can be called on.
+func Listen(path string) (*os.File, error) {
+	return socketAt("listen on", path, func(fd int, addr unix.Sockaddr) error {
+		if err := unix.Bind(fd, addr); err != nil {
+			return err
+		}
+		return unix.Listen(fd, 16)
+	})
+}
+
+// Accept waits for the next connection to listener.
+func Accept(listener *os.File) (*Conn, error) {
+	fd, _, err := unix.Accept4(int(listener.Fd()), unix.SOCK_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("accept", err)
+	}
+	return New(os.NewFile(uintptr(fd), "channel")), nil
+}
+
+// Dial connects to the listener at path.
+func Dial(path string) (*Conn, error) {
+	socket, err := socketAt("connect to", path, unix.Connect)
+	if err != nil {
+		return nil, err
+	}
+	return New(socket), nil
+}
+
+func socketAt(op, path string, attach func(int, unix.Sockaddr) error) (*os.File, error) {
+	fd, err := unix.Socket(unix.AF_UNIX, socketType, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socket", err)
+	}
+	if err := attach(fd, &unix.SockaddrUnix{Name: path}); err != nil {
+		unix.Close(fd)
+		return nil, &os.PathError{Op: op, Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(fd), path), nil
+}
+
+// Send passes message, as JSON, and copies of files to the peer. It fails if
+// the peer has gone or has long stopped reading.
+func (c *Conn) Send(message any, files ...*os.File) error {
+	data, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	if len(data) > maxMessage {
+		return fmt.Errorf("a message of %d bytes is over the limit of %d", len(data), maxMessage)
+	}
+	var rights []byte
+	if len(files) > 0 {
+		fds := make([]int, len(files))
+		for i, file := range files {
+			fds[i] = Descriptor(file)
+		}
+		rights = unix.UnixRights(fds...)
+	}
+	return os.NewSyscallError("sendmsg", unix.Sendmsg(c.Fd(), data, rights, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL))
+}
+
+// Receive waits for a message and returns the files that came with it. The
+// error is io.EOF once the peer has gone.
+func (c *Conn) Receive(message any) ([]*os.File, error) {
+	n, rights, _, _, err := unix.Recvmsg(c.Fd(), c.message, c.rights, unix.MSG_CMSG_CLOEXEC)
+	switch {
+	case errors.Is(err, unix.EINTR):
+		return c.Receive(message)
+	case errors.Is(err, unix.ECONNRESET), err == nil && n == 0:
+		return nil, io.EOF
+	case err != nil:
+		return nil, os.NewSyscallError("recvmsg", err)
+	}
+	files := filesIn(c.rights[:rights])
+	if err := json.Unmarshal(c.message[:n], message); err != nil {
+		CloseAll(files)
+		return nil, err
+	}
+	return files, nil
+}
+
+func filesIn(control []byte) (files []*os.File) {
+	messages, _ := unix.ParseSocketControlMessage(control) // the kernel wrote them
+	for _, message := range messages {
+		fds, _ := unix.ParseUnixRights(&message)
+		for _, fd := range fds {
+			files = append(files, os.NewFile(uintptr(fd), "passed file"))
+		}
+	}
+	return files
+}
+
+// Fd is for Poll. It is valid until Close.
+func (c *Conn) Fd() int { return int(c.file.Fd()) }
+
+// Shutdown ends the conversation, and any Receive that is waiting.
+func (c *Conn) Shutdown() {
+	if raw, err := c.file.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) { unix.Shutdown(int(fd), unix.SHUT_RDWR) })
+	}
+}
+
+// Close frees the socket.
+func (c *Conn) Close() error { return c.file.Close() }
+
+// CloseAll closes files that were received.
+func CloseAll(files []*os.File) {
+	for _, file := range files {
+		file.Close()
+	}
+}
+
+// Descriptor is file's number, or -1 if it is closed. Unlike File.Fd it never
+// clears O_NONBLOCK, which every process that holds the file would feel.
+func Descriptor(file *os.File) int {
+	number := -1
+	if raw, err := file.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) { number = int(fd) })
+	}
+	return number
+}
+
+// Poll waits until one of fds is ready or timeout has passed, to the
+// microsecond; Go's timers are only good to the millisecond. A signal may end
+// it early, with nothing ready.
+func Poll(fds []unix.PollFd, timeout time.Duration) {
+	limit := unix.NsecToTimespec(int64(max(timeout, 0)))
+	if _, err := unix.Ppoll(fds, &limit, nil); err != nil {
+		for i := range fds {
+			fds[i].Revents = 0
+		}
+	}
+}
+
+// Readable is an entry for Poll that waits for input on fd, unless fd is negative.
+func Readable(fd int) unix.PollFd { return unix.PollFd{Fd: int32(fd), Events: unix.POLLIN} }
+
+// Await waits for input on fd, and reports whether it came before the deadline.
+func Await(fd int, deadline time.Time) bool {
+	for fds := []unix.PollFd{Readable(fd)}; ; {
+		left := time.Until(deadline)
+		if Poll(fds, left); fds[0].Revents != 0 || left <= 0 {
+			return fds[0].Revents != 0
+		}
+	}
+}

@@ -1,0 +1,49 @@
+// Package hypervisor is what a keeper asks of whatever runs a VM, and what the
+// drivers share.
+//
+// A driver only starts, pauses, resumes and carries device state. Copying
+// memory, throttling and deciding who may run are all done from outside.
+package hypervisor
+
+import (
+	"os"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A Machine is what a driver is given to start one copy of a VM.
+type Machine struct {
+	Spec    fleet.Spec
+	Staged  bool   // leave Memory untouched: it is about to be copied in
+	Witness string // the directory that records when the guest ran, if any
+
+	Memory *os.File `json:"-"` // a memfd of Spec.Memory bytes, all holes
+	TAP    *os.File `json:"-"`
+}
+
+// A Driver controls one hypervisor, which starts with its guest stopped. Its
+// methods are called one at a time, and each gives up after Patience.
+type Driver interface {
+	Process() *Process
+
+	// Pause returns once no byte of guest memory will change and the TAP will
+	// not be read. Nothing but Resume undoes that: no signal, and no failure.
+	Pause() error
+	Resume() error
+
+	// SaveDevices writes all that a paused guest has besides its memory.
+	SaveDevices(to *os.File) error
+
+	// LoadDevices reads that into a staged copy whose memory is complete.
+	LoadDevices(from *os.File) error
+
+	// Steal is told of each stall just before it ends, as KVM is of steal time.
+	Steal(time.Duration)
+}
+
+// Patience is how long a driver waits for its hypervisor to answer.
+const Patience = 2 * time.Second
+
+// MemoryName is what Machine.Memory is called in /proc.
+const MemoryName = "guest-memory"

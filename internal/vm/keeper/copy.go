@@ -1,0 +1,175 @@
+// Package keeper holds each copy of a VM behind its gate.
+//
+// A keeper is a small process, one for each copy, that outlives the agent. It
+// is the hypervisor's parent and holds the VM's memory and TAP. It promises
+// that the copy runs only while its gate says so, and that an agent which dies
+// or freezes leaves no VM paused or throttled, unless it had let go of it.
+//
+// When a gate may be opened is the handover's business. This file is the
+// agent's end; keeper.go is the process.
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+var (
+	// ErrNotPaused means that the VM runs: the watchdog resumed it first.
+	ErrNotPaused = errors.New("the VM is not paused")
+
+	// ErrGone means that the keeper no longer listens to this Copy: the copy
+	// has ended, or was closed, or another agent has adopted it.
+	ErrGone = errors.New("the copy is gone")
+)
+
+// A Copy is an agent's hold on one copy of a VM. It is safe for concurrent use.
+// A call waits for as long as the keeper is frozen, so that its outcome is known.
+type Copy struct {
+	spec   fleet.Spec
+	memory memory.Region
+	tap    *os.File
+	keeper *os.File // a pidfd
+	gone   chan struct{}
+
+	mu   sync.Mutex // one call at a time
+	conn *channel.Conn
+}
+
+// Spec is what the copy was launched with.
+func (c *Copy) Spec() fleet.Spec { return c.spec }
+
+// Memory is the VM's memory, registered for tracking. It is valid until Close.
+func (c *Copy) Memory() memory.Region { return c.memory }
+
+// TAP is the Copy's own descriptor of the VM's TAP. It is valid until Close.
+func (c *Copy) TAP() *os.File { return c.tap }
+
+// State returns the gate, and the label that was set with it.
+func (c *Copy) State() (gate fleet.Gate, label []byte, err error) {
+	r, _, err := c.call(request{Op: opState})
+	return r.Gate, r.Label, err
+}
+
+// Pause stops a running VM. Once it returns, no byte of memory changes and the
+// TAP is not read. The VM runs again by itself, unless it has been released,
+// when watchdog has passed or this Copy is closed. On an error it still runs.
+func (c *Copy) Pause(watchdog time.Duration) error {
+	return c.do(request{Op: opPause, For: watchdog})
+}
+
+// Release lets go of a paused VM: from now on only Resume can make it run. If
+// the watchdog came first the error is ErrNotPaused, and the label is unchanged.
+func (c *Copy) Release(label []byte) error { return c.do(request{Op: opRelease, Label: label}) }
+
+// Resume opens the gate, whatever it was. The caller must know that no other
+// copy can run.
+func (c *Copy) Resume(label []byte) error { return c.do(request{Op: opResume, Label: label}) }
+
+// Relabel replaces the label and leaves the gate alone.
+func (c *Copy) Relabel(label []byte) error { return c.do(request{Op: opRelabel, Label: label}) }
+
+// Throttle stalls a running VM for a share of the time, about a millisecond at
+// once, until the lease runs out, the VM is paused or this Copy is closed.
+// Call it again to renew or change that; a share of 0 ends it.
+func (c *Copy) Throttle(share float64, lease time.Duration) error {
+	return c.do(request{Op: opThrottle, Share: share, For: lease})
+}
+
+// SaveDevices returns all that a paused VM has besides its memory. It changes
+// no memory, so it may overlap the last pages.
+func (c *Copy) SaveDevices() ([]byte, error) {
+	_, files, err := c.call(request{Op: opSave})
+	if err != nil || len(files) == 0 {
+		return nil, err
+	}
+	defer channel.CloseAll(files)
+	return io.ReadAll(files[0])
+}
+
+// LoadDevices gives a staged copy what SaveDevices returned. Call it once,
+// after the last page has landed: devices read memory as they load.
+func (c *Copy) LoadDevices(state []byte) error {
+	file, err := scratchFile()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := file.WriteAt(state, 0); err != nil {
+		return fmt.Errorf("load %s: %w", c.spec.Name, err)
+	}
+	return c.do(request{Op: opLoad}, file)
+}
+
+// Destroy returns once the copy can never run, which is no error if it had
+// ended already. Its memory is freed afterwards, and reads as zeros: see Gone.
+func (c *Copy) Destroy() error {
+	err := c.do(request{Op: opDestroy})
+	if errors.Is(err, ErrGone) {
+		select {
+		case <-c.gone:
+			return nil
+		case <-time.After(exitPatience):
+		}
+	}
+	return err
+}
+
+// exitPatience is how long a keeper that has hung up may take to end.
+const exitPatience = 2 * time.Second
+
+// Gone is closed when the keeper has ended, by Destroy or because the VM died,
+// if that is before Close. After Destroy, the memory is free by then.
+func (c *Copy) Gone() <-chan struct{} { return c.gone }
+
+// Close lets go of the copy and leaves it be. Every Copy must be closed, even
+// one that is gone, since it holds the TAP and the memory open. Closing the
+// last descriptor of a TAP takes tens of milliseconds.
+func (c *Copy) Close() error {
+	c.conn.Shutdown()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	channel.CloseAll([]*os.File{c.keeper, c.memory.File, c.memory.Faults, c.tap})
+	return c.conn.Close()
+}
+
+func (c *Copy) do(q request, files ...*os.File) error {
+	_, _, err := c.call(q, files...)
+	return err
+}
+
+func (c *Copy) call(q request, files ...*os.File) (r reply, passed []*os.File, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err = c.conn.Send(q, files...); err == nil {
+		passed, err = c.conn.Receive(&r)
+	}
+	switch {
+	case errors.Is(err, io.EOF), errors.Is(err, unix.EPIPE), errors.Is(err, unix.ECONNRESET), errors.Is(err, unix.EBADF):
+		err = ErrGone
+	case err == nil:
+		err = r.err()
+	}
+	if err != nil {
+		return r, nil, fmt.Errorf("%s %s: %w", q.Op, c.spec.Name, err)
+	}
+	return r, passed, nil
+}
+
+func scratchFile() (*os.File, error) {
+	fd, err := unix.MemfdCreate("devices", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("make room for device state: %w", err)
+	}
+	return os.NewFile(uintptr(fd), "devices"), nil
+}

@@ -1,0 +1,28 @@
+package keeper
+
+import (
+	"fmt"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/standin"
+)
+
+// Admit says why this host cannot run a VM, or returns nil. It starts nothing.
+func Admit(spec fleet.Spec) error {
+	if spec.Memory <= 0 || spec.Memory%fleet.PageSize != 0 {
+		return fmt.Errorf("%s has %d bytes of memory, which is not a whole number of pages", spec.Name, spec.Memory)
+	}
+	switch spec.Hypervisor {
+	case fleet.Standin:
+		return standin.Admit(spec)
+	}
+	return fmt.Errorf("%s needs the hypervisor %q, which this agent does not have", spec.Name, spec.Hypervisor)
+}
+
+func startHypervisor(m hypervisor.Machine) (hypervisor.Driver, error) {
+	if err := Admit(m.Spec); err != nil {
+		return nil, err
+	}
+	return standin.Start(m)
+}

@@ -1,0 +1,209 @@
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+)
+
+// A keeper is the process. One goroutine does everything in turn, which is what
+// makes each change of the gate atomic.
+type keeper struct {
+	machine  hypervisor.Machine
+	driver   hypervisor.Driver
+	self     *os.File // a pidfd, for agents to watch
+	listener *os.File
+	agent    *channel.Conn // nil while there is none
+
+	gate      gate
+	throttle  throttle
+	destroyed bool
+}
+
+// serve returns when the copy has been destroyed or its hypervisor has died.
+func (k *keeper) serve() {
+	for !k.destroyed {
+		k.keepTime()
+		fds := []unix.PollFd{
+			channel.Readable(k.driver.Process().Handle),
+			channel.Readable(int(k.listener.Fd())),
+			channel.Readable(-1),
+		}
+		if k.agent != nil {
+			fds[2] = channel.Readable(k.agent.Fd())
+		}
+		now := time.Now()
+		channel.Poll(fds, min(k.gate.wait(now), k.throttle.wait(now)))
+
+		// A new agent goes before the old one's requests, so that what it is
+		// told of the gate stays true.
+		switch {
+		case fds[0].Revents != 0:
+			return
+		case fds[1].Revents != 0:
+			k.welcome()
+		case fds[2].Revents != 0:
+			k.answer()
+		}
+	}
+}
+
+// keepTime does what falls due without being asked: the watchdog and stalls.
+func (k *keeper) keepTime() {
+	now := time.Now()
+	if k.gate.overdue(now) {
+		k.resume(k.gate.label) // a hypervisor that is slow to answer resumes later
+	}
+	if k.throttle.wait(now) > 0 {
+		return
+	}
+	k.throttle.flip(now)
+	if k.throttle.stalled {
+		k.driver.Process().Signal(unix.SIGSTOP)
+	} else {
+		k.driver.Steal(k.throttle.stall)
+		k.driver.Process().Signal(unix.SIGCONT)
+	}
+}
+
+func (k *keeper) welcome() {
+	agent, err := channel.Accept(k.listener)
+	if err != nil {
+		return
+	}
+	k.dismiss()
+	k.agent = agent
+	p := k.driver.Process()
+	hello := greeting{Spec: k.machine.Spec, Pid: p.Pid, Base: p.Base}
+	if agent.Send(hello, k.machine.Memory, p.Faults, k.machine.TAP, k.self) != nil {
+		k.dismiss()
+	}
+}
+
+// dismiss drops the agent, and with it any pause or throttle that it had imposed.
+func (k *keeper) dismiss() {
+	if k.agent != nil {
+		k.agent.Close()
+		k.agent = nil
+	}
+	k.gate.abandon()
+	k.throttle.end()
+}
+
+func (k *keeper) answer() {
+	var q request
+	given, err := k.agent.Receive(&q)
+	if err != nil {
+		k.dismiss()
+		return
+	}
+	defer channel.CloseAll(given)
+	result, err := k.do(q, given)
+	defer channel.CloseAll(result)
+
+	r := reply{Gate: k.gate.state}
+	if q.Op == opState {
+		r.Label = k.gate.label
+	}
+	if err != nil {
+		r.Error = err.Error()
+	}
+	if k.agent.Send(r, result...) != nil {
+		k.dismiss()
+	}
+}
+
+func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) {
+	switch q.Op {
+	case opState:
+	case opThrottle:
+		if k.gate.state == fleet.Running {
+			k.throttle.set(q.Share, time.Now().Add(q.For))
+		}
+	case opPause:
+		err = k.pause(q.For)
+	case opSave:
+		return k.save()
+	case opRelease:
+		if !k.gate.release(time.Now(), q.Label) {
+			err = ErrNotPaused
+		}
+	case opLoad:
+		err = k.load(given)
+	case opResume:
+		err = k.resume(q.Label)
+	case opRelabel:
+		k.gate.label = q.Label
+	case opDestroy:
+		k.destroy()
+	default:
+		err = errors.New("its keeper is older than the agent and cannot; move the VM to renew it")
+	}
+	return result, err
+}
+
+func (k *keeper) pause(watchdog time.Duration) error {
+	if k.gate.state != fleet.Running {
+		return fmt.Errorf("it is already %s", k.gate.state)
+	}
+	k.throttle.end()
+	k.keepTime()
+	if err := k.driver.Pause(); err != nil {
+		// The hypervisor may yet obey, and then it must find the opposite order next.
+		k.driver.Resume()
+		return err
+	}
+	k.gate.pause(time.Now().Add(watchdog))
+	return nil
+}
+
+func (k *keeper) save() ([]*os.File, error) {
+	if k.gate.state != fleet.Paused && k.gate.state != fleet.Released {
+		return nil, ErrNotPaused
+	}
+	file, err := scratchFile()
+	if err != nil {
+		return nil, err
+	}
+	if err = k.driver.SaveDevices(file); err == nil {
+		_, err = file.Seek(0, 0)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return []*os.File{file}, nil
+}
+
+func (k *keeper) load(given []*os.File) error {
+	if k.gate.state != fleet.Staged || len(given) != 1 {
+		return fmt.Errorf("it is %s, and only a staged copy takes device state", k.gate.state)
+	}
+	return k.driver.LoadDevices(given[0])
+}
+
+// resume opens the gate first: if the hypervisor's answer is lost, the VM may
+// be running, and the gate must never say less than that.
+func (k *keeper) resume(label []byte) error {
+	if !k.gate.resume(label) {
+		return nil
+	}
+	return k.driver.Resume()
+}
+
+// destroy returns once the guest can never run. Behind a shut gate that is at
+// once, long before the kernel has taken a large process apart.
+func (k *keeper) destroy() {
+	k.destroyed = true
+	k.driver.Process().Signal(unix.SIGKILL)
+	if k.gate.state == fleet.Running {
+		k.driver.Process().Wait()
+	}
+}

@@ -1,0 +1,183 @@
+package keeper
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+const socketSuffix = ".keeper"
+
+// Config is how a host keeps its VMs.
+type Config struct {
+	Dir     string // holds the keepers' sockets; only the agent may enter it
+	Witness string // if set, hypervisors record here when their guests ran
+}
+
+// Launch starts a keeper and its hypervisor. A staged copy has untouched holes
+// for memory; any other has booted and is running. The caller still owns tap.
+// If ctx ends first, the copy is killed.
+func Launch(ctx context.Context, config Config, spec fleet.Spec, label []byte, tap *os.File, staged bool) (*Copy, error) {
+	c, err := launch(ctx, tap, order{
+		Machine: hypervisor.Machine{Spec: spec, Staged: staged, Witness: config.Witness},
+		Label:   label,
+		Socket:  filepath.Join(config.Dir, rand.Text()[:10]+socketSuffix),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("launch %s: %w", spec.Name, err)
+	}
+	return c, nil
+}
+
+func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
+	// The socket comes first, so that no keeper ever exists which the next
+	// agent would not find.
+	if err := os.MkdirAll(filepath.Dir(o.Socket), 0o700); err != nil {
+		return nil, err
+	}
+	listener, err := channel.Listen(o.Socket)
+	if err != nil {
+		return nil, fmt.Errorf("%w (the path of a socket must be under 108 bytes)", err)
+	}
+	conn, err := channel.Dial(o.Socket)
+	if err != nil {
+		listener.Close()
+		return nil, errors.Join(err, os.Remove(o.Socket))
+	}
+	keeper, err := spawn(o, tap, listener)
+	listener.Close()
+	if err != nil {
+		conn.Close()
+		return nil, errors.Join(err, os.Remove(o.Socket))
+	}
+
+	spare := context.AfterFunc(ctx, func() { keeper.Kill() })
+	c, err := greet(conn)
+	if !spare() {
+		if err == nil {
+			c.Close()
+		}
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		keeper.Kill()
+		keeper.Wait()
+		os.Remove(o.Socket)
+		return nil, err
+	}
+	go reap(keeper)
+	return c, nil
+}
+
+func spawn(o order, tap, listener *os.File) (*os.Process, error) {
+	orders, theirs, err := channel.Pair()
+	if err != nil {
+		return nil, err
+	}
+	defer orders.Close()
+	defer theirs.Close()
+	if err := orders.Send(o, tap, listener); err != nil {
+		return nil, err
+	}
+	cmd := hypervisor.Self(processName, o.Machine.Spec.Name)
+	cmd.Stdin = theirs
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true}
+	err = cmd.Start()
+	return cmd.Process, err
+}
+
+// reap collects a keeper when it ends, without holding a thread until then.
+func reap(keeper *os.Process) {
+	if fd, err := unix.PidfdOpen(keeper.Pid, unix.PIDFD_NONBLOCK); err == nil {
+		handle := os.NewFile(uintptr(fd), "keeper")
+		awaitExit(handle)
+		handle.Close()
+	}
+	keeper.Wait()
+}
+
+// Adopt takes hold of every copy kept in dir. Whoever held one before is cut
+// off, and what it had asked and the keeper had not yet read is never done.
+func Adopt(dir string) ([]*Copy, error) {
+	sockets, err := filepath.Glob(filepath.Join(dir, "*"+socketSuffix))
+	if err != nil {
+		return nil, fmt.Errorf("look for keepers in %s: %w", dir, err)
+	}
+	var copies []*Copy
+	for _, socket := range sockets {
+		c, err := adopt(socket)
+		switch {
+		case err == nil:
+			copies = append(copies, c)
+		case errors.Is(err, unix.ECONNREFUSED), errors.Is(err, os.ErrNotExist), errors.Is(err, ErrGone):
+			os.Remove(socket) // its keeper has ended, and the VM with it
+		default:
+			for _, c := range copies {
+				c.Close()
+			}
+			return nil, fmt.Errorf("adopt the copy at %s: %w", socket, err)
+		}
+	}
+	return copies, nil
+}
+
+func adopt(socket string) (*Copy, error) {
+	conn, err := channel.Dial(socket)
+	if err != nil {
+		return nil, err
+	}
+	return greet(conn)
+}
+
+// greet waits for the keeper to present its copy. It closes conn if it fails.
+func greet(conn *channel.Conn) (*Copy, error) {
+	var g greeting
+	files, err := conn.Receive(&g)
+	switch {
+	case errors.Is(err, io.EOF):
+		err = ErrGone
+	case err == nil && g.Error != "":
+		err = fmt.Errorf("%s; %w", g.Error, ErrGone)
+	case err == nil && len(files) != 4:
+		err = fmt.Errorf("the keeper passed %d files of 4 (raise the agent's limit on open files)", len(files))
+	}
+	if err != nil {
+		channel.CloseAll(files)
+		conn.Close()
+		return nil, err
+	}
+	c := &Copy{
+		spec:   g.Spec,
+		memory: memory.Region{File: files[0], Faults: files[1], Pid: g.Pid, Base: g.Base, Size: g.Spec.Memory},
+		tap:    files[2],
+		keeper: files[3],
+		gone:   make(chan struct{}),
+		conn:   conn,
+	}
+	go func() {
+		if awaitExit(c.keeper) {
+			close(c.gone)
+		}
+	}()
+	return c, nil
+}
+
+// awaitExit waits for the process of a non-blocking pidfd to end. It returns
+// false if the pidfd is closed first.
+func awaitExit(handle *os.File) bool {
+	raw, err := handle.SyscallConn()
+	return err == nil && raw.Read(func(fd uintptr) bool { return channel.Await(int(fd), time.Now()) }) == nil
+}

@@ -1,0 +1,70 @@
+package keeper
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+)
+
+// A keeper starts with an order. It answers each connection with a greeting,
+// and then each request with a reply:
+//
+//	order, with the TAP and the listening socket  →
+//	                                              ←  greeting, with memfd, userfaultfd, TAP and its own pidfd
+//	request                                       →
+//	                                              ←  reply
+//
+// A keeper may be older than the agent that adopts it, so fields may be added
+// to these messages but never changed.
+
+type order struct {
+	Machine hypervisor.Machine
+	Label   []byte
+	Socket  string // the path to remove at the end
+}
+
+type greeting struct {
+	Spec  fleet.Spec
+	Pid   int
+	Base  uintptr
+	Error string // why the launch failed; no files come with it
+}
+
+type op string
+
+const (
+	opState    op = "inspect"
+	opPause    op = "pause"
+	opRelease  op = "release"
+	opResume   op = "resume"
+	opRelabel  op = "relabel"
+	opThrottle op = "throttle"
+	opSave     op = "save"
+	opLoad     op = "load"
+	opDestroy  op = "destroy"
+)
+
+type request struct {
+	Op    op
+	Label []byte        `json:",omitempty"`
+	For   time.Duration `json:",omitempty"` // the watchdog, or the lease
+	Share float64       `json:",omitempty"`
+}
+
+type reply struct {
+	Gate  fleet.Gate
+	Label []byte `json:",omitempty"`
+	Error string `json:",omitempty"`
+}
+
+func (r reply) err() error {
+	switch r.Error {
+	case "":
+		return nil
+	case ErrNotPaused.Error():
+		return ErrNotPaused
+	}
+	return errors.New(r.Error)
+}

@@ -1,0 +1,182 @@
+package keeper
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/standin/service"
+)
+
+const (
+	patience = 20 * time.Second       // for what must happen
+	aWhile   = 100 * time.Millisecond // for what must not
+)
+
+// A rig is one real keeper and stand-in, with a datagram socket for a TAP.
+type rig struct {
+	testing.TB
+	*Copy
+	config Config
+	wire   int
+	asked  uint64
+}
+
+func writer(memory fleet.Bytes, rate fleet.Rate) fleet.Spec {
+	return fleet.Spec{
+		Name:       "db-0",
+		NIC:        fleet.NIC{MAC: fleet.MAC{2, 0, 0, 0, 0, 1}, IP: netip.MustParseAddr("100.64.0.1")},
+		Memory:     memory,
+		Hypervisor: fleet.Standin,
+		Workload:   fleet.Workload{Dirty: fleet.Dirty{Rate: rate}},
+	}
+}
+
+var small = writer(8*fleet.MiB, 50*fleet.MBps)
+
+func start(t testing.TB, spec fleet.Spec, staged bool) *rig {
+	t.Helper()
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	must(t, err)
+	tap := os.NewFile(uintptr(ends[1]), "tap")
+	defer tap.Close()
+	dir, err := os.MkdirTemp("", "keeper") // a test's name would not fit in a socket's path
+	must(t, err)
+
+	r := &rig{TB: t, config: Config{Dir: dir, Witness: dir}, wire: ends[0]}
+	t.Cleanup(func() {
+		left, _ := Adopt(dir)
+		for _, c := range left {
+			c.Destroy()
+			<-c.Gone()
+			c.Close()
+		}
+		unix.Close(r.wire)
+		os.RemoveAll(dir)
+	})
+	r.Copy, err = Launch(t.Context(), r.config, spec, []byte("launched"), tap, staged)
+	must(t, err)
+	t.Cleanup(func() { r.Close() })
+	return r
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// restartAgent adopts the copy, as the next agent would.
+func (r *rig) restartAgent() {
+	r.Helper()
+	copies, err := Adopt(r.config.Dir)
+	if err != nil || len(copies) != 1 {
+		r.Fatalf("adopted %d copies, %v; want 1", len(copies), err)
+	}
+	r.Copy = copies[0]
+}
+
+// send asks the guest to add n to a register.
+func (r *rig) send(n uint64) {
+	r.asked++
+	frame := make([]byte, 42+service.Size)
+	copy(frame, r.spec.MAC[:])
+	copy(frame[12:], []byte{8, 0, 0x45, 0, 0, 28 + service.Size, 0, 0, 0, 0, 64, unix.IPPROTO_UDP})
+	copy(frame[30:], r.spec.IP.AsSlice())
+	binary.BigEndian.PutUint16(frame[36:], service.Port)
+	service.Request{ID: r.asked, Op: service.Add, Value: n}.Put(frame[42:])
+	_, err := unix.Write(r.wire, frame)
+	must(r, err)
+}
+
+// await returns the reply to the last request, if it comes in time.
+func (r *rig) await(limit time.Duration) (service.Reply, bool) {
+	var frame [128]byte
+	for deadline := time.Now().Add(limit); channel.Await(r.wire, deadline); {
+		n, err := unix.Read(r.wire, frame[:])
+		must(r, err)
+		if reply, _ := service.ParseReply(frame[42:n]); reply.ID == r.asked {
+			return reply, true
+		}
+	}
+	return service.Reply{}, false
+}
+
+func (r *rig) add(n uint64) service.Reply {
+	r.Helper()
+	r.send(n)
+	reply, ok := r.await(patience)
+	if !ok {
+		r.Fatal("the VM does not answer")
+	}
+	return reply
+}
+
+func (r *rig) dump() []byte {
+	all := make([]byte, r.spec.Memory)
+	must(r, r.memory.Read(0, all))
+	return all
+}
+
+// wantStill checks that the VM neither answers nor writes.
+func (r *rig) wantStill() {
+	r.Helper()
+	before := r.dump()
+	r.send(0)
+	if _, answered := r.await(aWhile); answered {
+		r.Error("the VM answered from behind its gate")
+	}
+	if string(before) != string(r.dump()) {
+		r.Error("memory changed behind the gate")
+	}
+}
+
+// wantRunning checks that the VM answers and writes.
+func (r *rig) wantRunning() {
+	r.Helper()
+	first := r.add(0)
+	r.eventually("the VM writes", func() bool { return r.add(0).Done > first.Done })
+}
+
+func (r *rig) wantGate(want fleet.Gate, wantLabel string) {
+	r.Helper()
+	if gate, label, err := r.State(); gate != want || string(label) != wantLabel {
+		r.Fatalf("the gate is %s with label %q, %v; want %s with %q", gate, label, err, want, wantLabel)
+	}
+}
+
+func (r *rig) wantGone() {
+	r.Helper()
+	select {
+	case <-r.Gone():
+	case <-time.After(patience):
+		r.Fatal("the keeper is still there")
+	}
+}
+
+func (r *rig) eventually(what string, holds func() bool) {
+	r.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.Fatalf("waited in vain until %s", what)
+		}
+	}
+}
+
+func (r *rig) signalKeeper(signal unix.Signal) {
+	must(r, unix.PidfdSendSignal(channel.Descriptor(r.keeper), signal, nil, 0))
+}
+
+func (r *rig) socket() string {
+	paths, _ := filepath.Glob(filepath.Join(r.config.Dir, "*"+socketSuffix))
+	return strings.Join(paths, " ")
+}

@@ -1,0 +1,55 @@
+package keeper
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+const (
+	// stallLength is short enough to hide among a client's round trips.
+	stallLength = time.Millisecond
+
+	// maxShare leaves the guest 50 µs between stalls, to answer its clients in.
+	maxShare = 0.95
+)
+
+// A throttle decides when a running VM is stalled. It does no I/O and reads no
+// clock. Each stall is paid for by a run in proportion to how long the stall
+// really was, so a late wake-up never takes the VM past its share.
+type throttle struct {
+	share   float64
+	expires time.Time // the end of the lease
+	stalled bool
+	since   time.Time     // when stalled last changed
+	stall   time.Duration // the length of the last stall
+}
+
+func (t *throttle) set(share float64, expires time.Time) {
+	t.share, t.expires = min(share, maxShare), expires
+}
+
+func (t *throttle) end() { t.share = 0 }
+
+// wait is how long from now the VM should stay as it is, stalled or not.
+func (t *throttle) wait(now time.Time) time.Duration {
+	leased := t.share > 0 && now.Before(t.expires)
+	switch {
+	case t.stalled && leased:
+		return t.since.Add(stallLength).Sub(now)
+	case t.stalled:
+		return 0
+	case leased:
+		run := min(float64(t.stall)*(1-t.share)/t.share, float64(fleet.Forever))
+		return t.since.Add(time.Duration(run)).Sub(now)
+	}
+	return fleet.Forever
+}
+
+// flip notes that a stall has begun or ended.
+func (t *throttle) flip(now time.Time) {
+	if t.stalled {
+		t.stall = now.Sub(t.since)
+	}
+	t.stalled, t.since = !t.stalled, now
+}

@@ -1,0 +1,141 @@
+// Package standin is a hypervisor whose guest is not an operating system but a
+// workload: real memory, really written, on a real TAP.
+//
+// It answers ARP, ping and the service protocol, and tells the mover nothing.
+// It has no devices: a copy of its memory is all there is to it. This file is
+// the keeper's end; process.go is the VM.
+package standin
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/standin/guest"
+)
+
+// The keeper sends a boot message, with the memory, the TAP and the steal page.
+// The stand-in answers booted, with its userfaultfd. From then on it repeats
+// each command when it has carried it out.
+type (
+	boot struct {
+		Machine hypervisor.Machine
+		User    int
+	}
+	booted struct {
+		Base  uintptr
+		Error string
+	}
+	command struct {
+		Number int // tells a late answer from the one that is awaited
+		Run    bool
+	}
+)
+
+// Admit says what is wrong with a stand-in's spec, or returns nil.
+func Admit(spec fleet.Spec) error {
+	if !spec.IP.Is4() {
+		return fmt.Errorf("%s cannot run: a stand-in needs an IPv4 address", spec.Name)
+	}
+	if err := guest.Check(spec.Workload, spec.Memory); err != nil {
+		return fmt.Errorf("%s cannot run: %w", spec.Name, err)
+	}
+	return nil
+}
+
+type driver struct {
+	process *hypervisor.Process
+	conn    *channel.Conn
+	sent    int
+	stolen  *atomic.Int64
+}
+
+// Start returns once the stand-in has filled its memory, unless it is staged.
+func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
+	page, stolen, err := newStealPage()
+	if err != nil {
+		return nil, fmt.Errorf("make the steal page: %w", err)
+	}
+	defer page.Close()
+	conn, theirs, err := channel.Pair()
+	if err != nil {
+		return nil, err
+	}
+	cmd := hypervisor.Self(processName, m.Spec.Name)
+	cmd.Stdin = theirs
+	process, err := hypervisor.Spawn(cmd)
+	theirs.Close()
+	if err != nil {
+		return nil, err
+	}
+
+	if err := conn.Send(boot{m, hypervisor.GuestID()}, m.Memory, m.TAP, page); err != nil {
+		return nil, err
+	}
+	var answer booted
+	files, err := conn.Receive(&answer)
+	if err != nil {
+		return nil, fmt.Errorf("the stand-in died while booting: %w (the host may be out of memory)", err)
+	}
+	if len(files) != 1 {
+		return nil, fmt.Errorf("boot the stand-in: %s", answer.Error)
+	}
+	process.Faults, process.Base = files[0], answer.Base
+	return &driver{process: process, conn: conn, stolen: stolen}, nil
+}
+
+func (d *driver) Process() *hypervisor.Process { return d.process }
+func (d *driver) Pause() error                 { return d.order(false) }
+func (d *driver) Resume() error                { return d.order(true) }
+func (d *driver) SaveDevices(*os.File) error   { return nil }
+func (d *driver) LoadDevices(*os.File) error   { return nil }
+func (d *driver) Steal(stall time.Duration)    { d.stolen.Add(int64(stall)) }
+
+func (d *driver) order(run bool) error {
+	d.sent++
+	want := command{d.sent, run}
+	if err := d.conn.Send(want); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(hypervisor.Patience); channel.Await(d.conn.Fd(), deadline); {
+		var done command
+		if _, err := d.conn.Receive(&done); err != nil {
+			return fmt.Errorf("the stand-in has died: %w", err)
+		}
+		if done == want {
+			return nil
+		}
+	}
+	return errors.New("the stand-in does not answer; see whether something has stopped its process")
+}
+
+// The steal page is how the guest learns of time that it was stalled for. It
+// holds one counter, which the keeper raises while the stand-in is stopped.
+func newStealPage() (*os.File, *atomic.Int64, error) {
+	fd, err := unix.MemfdCreate("steal", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, nil, err
+	}
+	page := os.NewFile(uintptr(fd), "steal")
+	if err := page.Truncate(fleet.PageSize); err != nil {
+		return nil, nil, err
+	}
+	stolen, err := mapStealPage(page, unix.PROT_READ|unix.PROT_WRITE)
+	return page, stolen, err
+}
+
+func mapStealPage(page *os.File, protection int) (*atomic.Int64, error) {
+	mapped, err := unix.Mmap(int(page.Fd()), 0, fleet.PageSize, protection, unix.MAP_SHARED|unix.MAP_POPULATE)
+	if err != nil {
+		return nil, err
+	}
+	return (*atomic.Int64)(unsafe.Pointer(&mapped[0])), nil
+}

@@ -1,0 +1,71 @@
+package guest
+
+import (
+	"math"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+const (
+	// ratePerWriter is what one thread is asked for: a fraction of what it can
+	// do when every write takes a fault, so that it can also catch up.
+	ratePerWriter = 1000 * fleet.MBps
+	maxWriters    = 32
+
+	// A writer sleeps for a tick and then makes the writes that fell due. Slow
+	// writers take long ticks, because waking costs more than their writes do.
+	minTick      = time.Millisecond
+	maxTick      = 5 * time.Millisecond
+	pagesPerTick = 64
+)
+
+// A schedule says when writes fall due, by the guest's clock.
+type schedule struct {
+	dirty   fleet.Dirty
+	writers int
+	tick    time.Duration
+
+	// How far into a period the guest boots, so that no two are in step.
+	burstPhase, driftPhase time.Duration
+}
+
+func newSchedule(d fleet.Dirty, seed uint64) schedule {
+	peak := d.Rate
+	if d.Burst.For > 0 {
+		peak = max(peak, d.Burst.Rate)
+	}
+	bursts, drift := random(mix(seed, forBursts)), random(mix(seed, forDrift))
+	return schedule{
+		dirty:      d,
+		writers:    int(min(math.Ceil(float64(peak/ratePerWriter)), maxWriters)),
+		tick:       min(max(peak.Time(pagesPerTick*fleet.PageSize), minTick), maxTick),
+		burstPhase: time.Duration(bursts.below(int(d.Burst.Every))),
+		driftPhase: time.Duration(drift.below(int(d.Drift))),
+	}
+}
+
+// due is how many page writes have fallen due by t.
+func (s schedule) due(t time.Duration) float64 {
+	t = max(t, 0)
+	bursting := s.bursting(s.burstPhase+t) - s.bursting(s.burstPhase)
+	bytes := float64(s.dirty.Rate)*(t-bursting).Seconds() + float64(s.dirty.Burst.Rate)*bursting.Seconds()
+	return bytes / fleet.PageSize
+}
+
+// bursting is how much of t is spent in bursts, if the first begins at zero.
+func (s schedule) bursting(t time.Duration) time.Duration {
+	b := s.dirty.Burst
+	if b.For == 0 {
+		return 0
+	}
+	return t/b.Every*b.For + min(t%b.Every, b.For)
+}
+
+// jumps is how often the working set has drifted by t.
+func (s schedule) jumps(t time.Duration) int {
+	if s.dirty.Drift == 0 {
+		return 0
+	}
+	return int((s.driftPhase + t) / s.dirty.Drift)
+}

@@ -1,0 +1,100 @@
+package standin
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+	"github.com/tallowmere/ferry/internal/vm/standin/guest"
+	"github.com/tallowmere/ferry/internal/vm/witness"
+)
+
+const processName = "ferry-standin"
+
+// Any program that can start a stand-in can be one: see hypervisor.Self.
+func init() {
+	if os.Args[0] != processName {
+		return
+	}
+	keeper := channel.New(os.Stdin)
+	m, err := powerOn(keeper)
+	if err != nil {
+		keeper.Send(booted{Error: err.Error()})
+		os.Exit(1)
+	}
+	// During init this goroutine is tied to its thread, and would pay for each
+	// preemption with two thread switches. Another goroutine is not.
+	go func() {
+		m.run(keeper)
+		os.Exit(0)
+	}()
+	select {}
+}
+
+// powerOn builds the machine, with its guest stopped, and reports to the keeper.
+func powerOn(keeper *channel.Conn) (*machine, error) {
+	var b boot
+	files, err := keeper.Receive(&b)
+	if err != nil || len(files) != 3 {
+		return nil, fmt.Errorf("received %d files of 3: %w", len(files), err)
+	}
+	memfd, tap, stealPage := files[0], files[1], files[2]
+	defer memfd.Close()
+	defer stealPage.Close()
+	spec := b.Machine.Spec
+
+	ram, err := unix.Mmap(int(memfd.Fd()), 0, int(spec.Memory), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map %v of memory: %w", spec.Memory, err)
+	}
+	unix.Madvise(ram, unix.MADV_NOHUGEPAGE) // or dirt would be reported 2 MiB at a time
+	m := &machine{guest: guest.New(ram, spec.Name, spec.Workload), nic: spec.NIC, tap: tap}
+	if m.stolen, err = mapStealPage(stealPage, unix.PROT_READ); err != nil {
+		return nil, fmt.Errorf("map the steal page: %w", err)
+	}
+	if m.witness, err = witness.Create(b.Machine.Witness, spec.Name); err != nil {
+		return nil, err
+	}
+	faults, err := memory.OpenFaults()
+	if err != nil {
+		return nil, err
+	}
+	defer faults.Close()
+
+	if !b.Machine.Staged {
+		runtime.GOMAXPROCS(runtime.NumCPU())
+		m.guest.Boot(func(pages []byte) { unix.Madvise(pages, unix.MADV_POPULATE_WRITE) })
+	}
+	hypervisor.Hurry()
+	if err := become(b.User); err != nil {
+		return nil, fmt.Errorf("become user %d: %w", b.User, err)
+	}
+	m.startWriters()
+	return m, keeper.Send(booted{Base: uintptr(unsafe.Pointer(&ram[0]))}, faults)
+}
+
+// become gives up root for good.
+func become(id int) error {
+	if id == 0 {
+		return nil
+	}
+	if err := syscall.Setgroups(nil); err != nil {
+		return err
+	}
+	if err := syscall.Setgid(id); err != nil {
+		return err
+	}
+	if err := syscall.Setuid(id); err != nil {
+		return err
+	}
+	// A change of user clears this. Had the keeper died meanwhile, our next
+	// message to it would fail.
+	return unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0)
+}
