@@ -23,7 +23,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// An Order is what an operator asks for. Set one of `drain` and `move`.
+// An Order is what an operator asks for. Set one of `drain`, `move` and
+// `return_to`.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller, so that asking twice is harmless. Empty: the
@@ -41,7 +42,15 @@ type Order struct {
 	// Plan, and change nothing.
 	DryRun bool `protobuf:"varint,6,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Move what can be moved, though some VMs are known not to fit.
-	Partial       bool `protobuf:"varint,7,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,7,opt,name=partial,proto3" json:"partial,omitempty"`
+	// A cap on all its moves together. Zero: none.
+	Bandwidth float64 `protobuf:"fixed64,8,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"`
+	// A rack or a host. Each VM that its last drain took away goes back to the
+	// host that it came from.
+	ReturnTo string `protobuf:"bytes,9,opt,name=return_to,json=returnTo,proto3" json:"return_to,omitempty"`
+	// A job's id. This one waits for it and is refused unless it succeeded; its
+	// own plan and deadline date from then.
+	After         string `protobuf:"bytes,10,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +134,27 @@ func (x *Order) GetPartial() bool {
 	return false
 }
 
+func (x *Order) GetBandwidth() float64 {
+	if x != nil {
+		return x.Bandwidth
+	}
+	return 0
+}
+
+func (x *Order) GetReturnTo() string {
+	if x != nil {
+		return x.ReturnTo
+	}
+	return ""
+}
+
+func (x *Order) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
 // A Job is an order, and what has come of it.
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -141,7 +171,13 @@ type Job struct {
 	Plan     *Plan     `protobuf:"bytes,6,opt,name=plan,proto3" json:"plan,omitempty"`
 	Progress *Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
 	// One for each VM.
-	Moves         []*Move `protobuf:"bytes,8,rep,name=moves,proto3" json:"moves,omitempty"`
+	Moves []*Move `protobuf:"bytes,8,rep,name=moves,proto3" json:"moves,omitempty"`
+	// It begins no more moves until it is resumed. Its deadline stands still.
+	Paused bool `protobuf:"varint,9,opt,name=paused,proto3" json:"paused,omitempty"`
+	// What operators have done to it since it was ordered.
+	Interventions []*Intervention `protobuf:"bytes,10,rep,name=interventions,proto3" json:"interventions,omitempty"`
+	// Its use of the links over time, in a few hundred samples at most.
+	Samples       []*Sample `protobuf:"bytes,11,rep,name=samples,proto3" json:"samples,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +268,144 @@ func (x *Job) GetMoves() []*Move {
 	return nil
 }
 
+func (x *Job) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *Job) GetInterventions() []*Intervention {
+	if x != nil {
+		return x.Interventions
+	}
+	return nil
+}
+
+func (x *Job) GetSamples() []*Sample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
+// An Intervention is an operator's change to a job under way.
+type Intervention struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	User  string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	// "paused", "resumed", "cancelled", "capped at 5Gbit"
+	What          string `protobuf:"bytes,3,opt,name=what,proto3" json:"what,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Intervention) Reset() {
+	*x = Intervention{}
+	mi := &file_api_ferry_v1_job_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Intervention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Intervention) ProtoMessage() {}
+
+func (x *Intervention) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_job_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Intervention.ProtoReflect.Descriptor instead.
+func (*Intervention) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Intervention) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Intervention) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Intervention) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
+// A Sample is how much a job had sent at some time.
+type Sample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the job's start.
+	At *durationpb.Duration `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	// Bytes so far over its plan's bottleneck.
+	Carried       int64 `protobuf:"varint,2,opt,name=carried,proto3" json:"carried,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sample) Reset() {
+	*x = Sample{}
+	mi := &file_api_ferry_v1_job_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sample) ProtoMessage() {}
+
+func (x *Sample) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_job_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sample.ProtoReflect.Descriptor instead.
+func (*Sample) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Sample) GetAt() *durationpb.Duration {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Sample) GetCarried() int64 {
+	if x != nil {
+		return x.Carried
+	}
+	return 0
+}
+
 // A Plan is what a job is expected to cost, and what stands in its way.
 type Plan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -251,7 +425,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[2]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +437,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[2]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +450,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{2}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Plan) GetEstimate() *durationpb.Duration {
@@ -342,7 +516,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[3]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +528,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[3]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +541,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{3}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Blocker) GetKind() string {
@@ -425,7 +599,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[4]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +611,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[4]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +624,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{4}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetVms() int32 {
@@ -525,14 +699,16 @@ type Move struct {
 	// Those that have ended, in order. An aborted attempt may be followed by another.
 	Attempts []*Attempt `protobuf:"bytes,12,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	// When the attempt under way began.
-	Started       *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started,proto3" json:"started,omitempty"`
+	Started *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started,proto3" json:"started,omitempty"`
+	// The VM's, when the move was planned.
+	Policy        *Policy `protobuf:"bytes,14,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[5]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +720,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[5]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +733,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{5}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Move) GetVm() string {
@@ -651,6 +827,13 @@ func (x *Move) GetStarted() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Move) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 // A Forecast is what a move was expected to cost, and why.
 type Forecast struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -668,7 +851,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[6]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +863,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[6]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +876,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{6}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Forecast) GetWriteRate() float64 {
@@ -769,7 +952,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[7]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +964,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[7]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +977,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{7}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attempt) GetId() string {
@@ -920,7 +1103,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[8]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1115,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[8]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1128,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{8}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Round) GetSent() int64 {
@@ -980,7 +1163,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1175,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1188,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{9}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pause) GetStop() *durationpb.Duration {
@@ -1047,7 +1230,7 @@ var File_api_ferry_v1_job_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbb\x01\n" +
+	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8c\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x12\n" +
@@ -1055,7 +1238,11 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x125\n" +
 	"\bdeadline\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x17\n" +
 	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x12\x18\n" +
-	"\apartial\x18\a \x01(\bR\apartial\"\xbc\x02\n" +
+	"\apartial\x18\a \x01(\bR\apartial\x12\x1c\n" +
+	"\tbandwidth\x18\b \x01(\x01R\tbandwidth\x12\x1b\n" +
+	"\treturn_to\x18\t \x01(\tR\breturnTo\x12\x14\n" +
+	"\x05after\x18\n" +
+	" \x01(\tR\x05after\"\xbe\x03\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -1064,7 +1251,18 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\aoutcome\x18\x05 \x01(\tR\aoutcome\x12\"\n" +
 	"\x04plan\x18\x06 \x01(\v2\x0e.ferry.v1.PlanR\x04plan\x12.\n" +
 	"\bprogress\x18\a \x01(\v2\x12.ferry.v1.ProgressR\bprogress\x12$\n" +
-	"\x05moves\x18\b \x03(\v2\x0e.ferry.v1.MoveR\x05moves\"\x85\x02\n" +
+	"\x05moves\x18\b \x03(\v2\x0e.ferry.v1.MoveR\x05moves\x12\x16\n" +
+	"\x06paused\x18\t \x01(\bR\x06paused\x12<\n" +
+	"\rinterventions\x18\n" +
+	" \x03(\v2\x16.ferry.v1.InterventionR\rinterventions\x12*\n" +
+	"\asamples\x18\v \x03(\v2\x10.ferry.v1.SampleR\asamples\"b\n" +
+	"\fIntervention\x12*\n" +
+	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
+	"\x04what\x18\x03 \x01(\tR\x04what\"M\n" +
+	"\x06Sample\x12)\n" +
+	"\x02at\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x02at\x12\x18\n" +
+	"\acarried\x18\x02 \x01(\x03R\acarried\"\x85\x02\n" +
 	"\x04Plan\x125\n" +
 	"\bestimate\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bestimate\x128\n" +
 	"\n" +
@@ -1088,7 +1286,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04rate\x18\x05 \x01(\x01R\x04rate\x12\x12\n" +
 	"\x04done\x18\x06 \x01(\x01R\x04done\x12-\n" +
-	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\xe7\x02\n" +
+	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\x91\x03\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1103,7 +1301,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	" \x01(\x05R\x05round\x12\x12\n" +
 	"\x04rate\x18\v \x01(\x01R\x04rate\x12-\n" +
 	"\battempts\x18\f \x03(\v2\x11.ferry.v1.AttemptR\battempts\x124\n" +
-	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xd8\x01\n" +
+	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12(\n" +
+	"\x06policy\x18\x0e \x01(\v2\x10.ferry.v1.PolicyR\x06policy\"\xd8\x01\n" +
 	"\bForecast\x12\x1d\n" +
 	"\n" +
 	"write_rate\x18\x01 \x01(\x01R\twriteRate\x12\x1b\n" +
@@ -1152,53 +1351,61 @@ func file_api_ferry_v1_job_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_job_proto_rawDescData
 }
 
-var file_api_ferry_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_ferry_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_ferry_v1_job_proto_goTypes = []any{
 	(*Order)(nil),                 // 0: ferry.v1.Order
 	(*Job)(nil),                   // 1: ferry.v1.Job
-	(*Plan)(nil),                  // 2: ferry.v1.Plan
-	(*Blocker)(nil),               // 3: ferry.v1.Blocker
-	(*Progress)(nil),              // 4: ferry.v1.Progress
-	(*Move)(nil),                  // 5: ferry.v1.Move
-	(*Forecast)(nil),              // 6: ferry.v1.Forecast
-	(*Attempt)(nil),               // 7: ferry.v1.Attempt
-	(*Round)(nil),                 // 8: ferry.v1.Round
-	(*Pause)(nil),                 // 9: ferry.v1.Pause
-	(*durationpb.Duration)(nil),   // 10: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(*Intervention)(nil),          // 2: ferry.v1.Intervention
+	(*Sample)(nil),                // 3: ferry.v1.Sample
+	(*Plan)(nil),                  // 4: ferry.v1.Plan
+	(*Blocker)(nil),               // 5: ferry.v1.Blocker
+	(*Progress)(nil),              // 6: ferry.v1.Progress
+	(*Move)(nil),                  // 7: ferry.v1.Move
+	(*Forecast)(nil),              // 8: ferry.v1.Forecast
+	(*Attempt)(nil),               // 9: ferry.v1.Attempt
+	(*Round)(nil),                 // 10: ferry.v1.Round
+	(*Pause)(nil),                 // 11: ferry.v1.Pause
+	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*Policy)(nil),                // 14: ferry.v1.Policy
 }
 var file_api_ferry_v1_job_proto_depIdxs = []int32{
-	10, // 0: ferry.v1.Order.deadline:type_name -> google.protobuf.Duration
+	12, // 0: ferry.v1.Order.deadline:type_name -> google.protobuf.Duration
 	0,  // 1: ferry.v1.Job.order:type_name -> ferry.v1.Order
-	11, // 2: ferry.v1.Job.started:type_name -> google.protobuf.Timestamp
-	11, // 3: ferry.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	2,  // 4: ferry.v1.Job.plan:type_name -> ferry.v1.Plan
-	4,  // 5: ferry.v1.Job.progress:type_name -> ferry.v1.Progress
-	5,  // 6: ferry.v1.Job.moves:type_name -> ferry.v1.Move
-	10, // 7: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
-	10, // 8: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
-	3,  // 9: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
-	10, // 10: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
-	6,  // 11: ferry.v1.Move.forecast:type_name -> ferry.v1.Forecast
-	7,  // 12: ferry.v1.Move.attempts:type_name -> ferry.v1.Attempt
-	11, // 13: ferry.v1.Move.started:type_name -> google.protobuf.Timestamp
-	10, // 14: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
-	10, // 15: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
-	11, // 16: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
-	10, // 17: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
-	10, // 18: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
-	8,  // 19: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
-	9,  // 20: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	10, // 21: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	10, // 22: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	10, // 23: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	10, // 24: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	10, // 25: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 2: ferry.v1.Job.started:type_name -> google.protobuf.Timestamp
+	13, // 3: ferry.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	4,  // 4: ferry.v1.Job.plan:type_name -> ferry.v1.Plan
+	6,  // 5: ferry.v1.Job.progress:type_name -> ferry.v1.Progress
+	7,  // 6: ferry.v1.Job.moves:type_name -> ferry.v1.Move
+	2,  // 7: ferry.v1.Job.interventions:type_name -> ferry.v1.Intervention
+	3,  // 8: ferry.v1.Job.samples:type_name -> ferry.v1.Sample
+	13, // 9: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
+	12, // 10: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
+	12, // 11: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
+	12, // 12: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
+	5,  // 13: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
+	12, // 14: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
+	8,  // 15: ferry.v1.Move.forecast:type_name -> ferry.v1.Forecast
+	9,  // 16: ferry.v1.Move.attempts:type_name -> ferry.v1.Attempt
+	13, // 17: ferry.v1.Move.started:type_name -> google.protobuf.Timestamp
+	14, // 18: ferry.v1.Move.policy:type_name -> ferry.v1.Policy
+	12, // 19: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
+	12, // 20: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
+	13, // 21: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
+	12, // 22: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
+	12, // 23: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
+	10, // 24: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
+	11, // 25: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
+	12, // 26: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	12, // 27: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	12, // 28: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	12, // 29: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	12, // 30: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }
@@ -1206,13 +1413,14 @@ func file_api_ferry_v1_job_proto_init() {
 	if File_api_ferry_v1_job_proto != nil {
 		return
 	}
+	file_api_ferry_v1_fleet_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_job_proto_rawDesc), len(file_api_ferry_v1_job_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

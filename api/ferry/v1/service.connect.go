@@ -40,6 +40,8 @@ const (
 	FerryServiceListVMsProcedure = "/ferry.v1.FerryService/ListVMs"
 	// FerryServiceDeleteVMsProcedure is the fully-qualified name of the FerryService's DeleteVMs RPC.
 	FerryServiceDeleteVMsProcedure = "/ferry.v1.FerryService/DeleteVMs"
+	// FerryServiceSetPolicyProcedure is the fully-qualified name of the FerryService's SetPolicy RPC.
+	FerryServiceSetPolicyProcedure = "/ferry.v1.FerryService/SetPolicy"
 	// FerryServiceRecoverVMProcedure is the fully-qualified name of the FerryService's RecoverVM RPC.
 	FerryServiceRecoverVMProcedure = "/ferry.v1.FerryService/RecoverVM"
 	// FerryServiceListHostsProcedure is the fully-qualified name of the FerryService's ListHosts RPC.
@@ -49,10 +51,15 @@ const (
 	// FerryServiceCheckPowerOffProcedure is the fully-qualified name of the FerryService's
 	// CheckPowerOff RPC.
 	FerryServiceCheckPowerOffProcedure = "/ferry.v1.FerryService/CheckPowerOff"
+	// FerryServiceListLaggingProcedure is the fully-qualified name of the FerryService's ListLagging
+	// RPC.
+	FerryServiceListLaggingProcedure = "/ferry.v1.FerryService/ListLagging"
 	// FerryServiceSubmitJobProcedure is the fully-qualified name of the FerryService's SubmitJob RPC.
 	FerryServiceSubmitJobProcedure = "/ferry.v1.FerryService/SubmitJob"
 	// FerryServiceWatchJobProcedure is the fully-qualified name of the FerryService's WatchJob RPC.
 	FerryServiceWatchJobProcedure = "/ferry.v1.FerryService/WatchJob"
+	// FerryServiceSteerJobProcedure is the fully-qualified name of the FerryService's SteerJob RPC.
+	FerryServiceSteerJobProcedure = "/ferry.v1.FerryService/SteerJob"
 	// FerryServiceGetJobProcedure is the fully-qualified name of the FerryService's GetJob RPC.
 	FerryServiceGetJobProcedure = "/ferry.v1.FerryService/GetJob"
 	// FerryServiceListJobsProcedure is the fully-qualified name of the FerryService's ListJobs RPC.
@@ -70,6 +77,8 @@ type FerryServiceClient interface {
 	ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error)
 	// DeleteVMs destroys VMs for good. One that is already gone is no error.
 	DeleteVMs(context.Context, *DeleteVMsRequest) (*DeleteVMsResponse, error)
+	// SetPolicy changes what later moves may do to VMs.
+	SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error)
 	// RecoverVM resumes an in-doubt VM from its source's copy. It is
 	// `failed_precondition` while the destination could still be running the VM.
 	RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error)
@@ -79,12 +88,17 @@ type FerryServiceClient interface {
 	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
 	// CheckPowerOff says whether tenants would notice a rack or host going dark.
 	CheckPowerOff(context.Context, *CheckPowerOffRequest) (*CheckPowerOffResponse, error)
+	// ListLagging names the endpoints that have not confirmed the latest routes.
+	ListLagging(context.Context, *ListLaggingRequest) (*ListLaggingResponse, error)
 	// SubmitJob starts a drain or a move, which then outlives the caller and the
 	// controller. If the id is known, it returns that job and starts nothing.
 	SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error)
 	// WatchJob follows a job to its end. The first message is the whole job. In
 	// later ones `moves` holds only those that have changed.
 	WatchJob(context.Context, *WatchJobRequest) (*connect.ServerStreamForClient[WatchJobResponse], error)
+	// SteerJob pauses, resumes, cancels or caps a job. One that has ended is left
+	// as it is.
+	SteerJob(context.Context, *SteerJobRequest) (*SteerJobResponse, error)
 	// GetJob returns a job as it is now.
 	GetJob(context.Context, *GetJobRequest) (*GetJobResponse, error)
 	// ListJobs lists jobs, newest first, without their moves.
@@ -128,6 +142,12 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(ferryServiceMethods.ByName("DeleteVMs")),
 			connect.WithClientOptions(opts...),
 		),
+		setPolicy: connect.NewClient[SetPolicyRequest, SetPolicyResponse](
+			httpClient,
+			baseURL+FerryServiceSetPolicyProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("SetPolicy")),
+			connect.WithClientOptions(opts...),
+		),
 		recoverVM: connect.NewClient[RecoverVMRequest, RecoverVMResponse](
 			httpClient,
 			baseURL+FerryServiceRecoverVMProcedure,
@@ -154,6 +174,13 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		listLagging: connect.NewClient[ListLaggingRequest, ListLaggingResponse](
+			httpClient,
+			baseURL+FerryServiceListLaggingProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("ListLagging")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		submitJob: connect.NewClient[SubmitJobRequest, SubmitJobResponse](
 			httpClient,
 			baseURL+FerryServiceSubmitJobProcedure,
@@ -164,6 +191,12 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+FerryServiceWatchJobProcedure,
 			connect.WithSchema(ferryServiceMethods.ByName("WatchJob")),
+			connect.WithClientOptions(opts...),
+		),
+		steerJob: connect.NewClient[SteerJobRequest, SteerJobResponse](
+			httpClient,
+			baseURL+FerryServiceSteerJobProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("SteerJob")),
 			connect.WithClientOptions(opts...),
 		),
 		getJob: connect.NewClient[GetJobRequest, GetJobResponse](
@@ -189,12 +222,15 @@ type ferryServiceClient struct {
 	createVMs     *connect.Client[CreateVMsRequest, CreateVMsResponse]
 	listVMs       *connect.Client[ListVMsRequest, ListVMsResponse]
 	deleteVMs     *connect.Client[DeleteVMsRequest, DeleteVMsResponse]
+	setPolicy     *connect.Client[SetPolicyRequest, SetPolicyResponse]
 	recoverVM     *connect.Client[RecoverVMRequest, RecoverVMResponse]
 	listHosts     *connect.Client[ListHostsRequest, ListHostsResponse]
 	markHosts     *connect.Client[MarkHostsRequest, MarkHostsResponse]
 	checkPowerOff *connect.Client[CheckPowerOffRequest, CheckPowerOffResponse]
+	listLagging   *connect.Client[ListLaggingRequest, ListLaggingResponse]
 	submitJob     *connect.Client[SubmitJobRequest, SubmitJobResponse]
 	watchJob      *connect.Client[WatchJobRequest, WatchJobResponse]
+	steerJob      *connect.Client[SteerJobRequest, SteerJobResponse]
 	getJob        *connect.Client[GetJobRequest, GetJobResponse]
 	listJobs      *connect.Client[ListJobsRequest, ListJobsResponse]
 }
@@ -229,6 +265,15 @@ func (c *ferryServiceClient) ListVMs(ctx context.Context, req *ListVMsRequest) (
 // DeleteVMs calls ferry.v1.FerryService.DeleteVMs.
 func (c *ferryServiceClient) DeleteVMs(ctx context.Context, req *DeleteVMsRequest) (*DeleteVMsResponse, error) {
 	response, err := c.deleteVMs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetPolicy calls ferry.v1.FerryService.SetPolicy.
+func (c *ferryServiceClient) SetPolicy(ctx context.Context, req *SetPolicyRequest) (*SetPolicyResponse, error) {
+	response, err := c.setPolicy.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -271,6 +316,15 @@ func (c *ferryServiceClient) CheckPowerOff(ctx context.Context, req *CheckPowerO
 	return nil, err
 }
 
+// ListLagging calls ferry.v1.FerryService.ListLagging.
+func (c *ferryServiceClient) ListLagging(ctx context.Context, req *ListLaggingRequest) (*ListLaggingResponse, error) {
+	response, err := c.listLagging.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SubmitJob calls ferry.v1.FerryService.SubmitJob.
 func (c *ferryServiceClient) SubmitJob(ctx context.Context, req *SubmitJobRequest) (*SubmitJobResponse, error) {
 	response, err := c.submitJob.CallUnary(ctx, connect.NewRequest(req))
@@ -283,6 +337,15 @@ func (c *ferryServiceClient) SubmitJob(ctx context.Context, req *SubmitJobReques
 // WatchJob calls ferry.v1.FerryService.WatchJob.
 func (c *ferryServiceClient) WatchJob(ctx context.Context, req *WatchJobRequest) (*connect.ServerStreamForClient[WatchJobResponse], error) {
 	return c.watchJob.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// SteerJob calls ferry.v1.FerryService.SteerJob.
+func (c *ferryServiceClient) SteerJob(ctx context.Context, req *SteerJobRequest) (*SteerJobResponse, error) {
+	response, err := c.steerJob.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetJob calls ferry.v1.FerryService.GetJob.
@@ -314,6 +377,8 @@ type FerryServiceHandler interface {
 	ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error)
 	// DeleteVMs destroys VMs for good. One that is already gone is no error.
 	DeleteVMs(context.Context, *DeleteVMsRequest) (*DeleteVMsResponse, error)
+	// SetPolicy changes what later moves may do to VMs.
+	SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error)
 	// RecoverVM resumes an in-doubt VM from its source's copy. It is
 	// `failed_precondition` while the destination could still be running the VM.
 	RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error)
@@ -323,12 +388,17 @@ type FerryServiceHandler interface {
 	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
 	// CheckPowerOff says whether tenants would notice a rack or host going dark.
 	CheckPowerOff(context.Context, *CheckPowerOffRequest) (*CheckPowerOffResponse, error)
+	// ListLagging names the endpoints that have not confirmed the latest routes.
+	ListLagging(context.Context, *ListLaggingRequest) (*ListLaggingResponse, error)
 	// SubmitJob starts a drain or a move, which then outlives the caller and the
 	// controller. If the id is known, it returns that job and starts nothing.
 	SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error)
 	// WatchJob follows a job to its end. The first message is the whole job. In
 	// later ones `moves` holds only those that have changed.
 	WatchJob(context.Context, *WatchJobRequest, *connect.ServerStream[WatchJobResponse]) error
+	// SteerJob pauses, resumes, cancels or caps a job. One that has ended is left
+	// as it is.
+	SteerJob(context.Context, *SteerJobRequest) (*SteerJobResponse, error)
 	// GetJob returns a job as it is now.
 	GetJob(context.Context, *GetJobRequest) (*GetJobResponse, error)
 	// ListJobs lists jobs, newest first, without their moves.
@@ -368,6 +438,12 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(ferryServiceMethods.ByName("DeleteVMs")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ferryServiceSetPolicyHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceSetPolicyProcedure,
+		svc.SetPolicy,
+		connect.WithSchema(ferryServiceMethods.ByName("SetPolicy")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ferryServiceRecoverVMHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceRecoverVMProcedure,
 		svc.RecoverVM,
@@ -394,6 +470,13 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ferryServiceListLaggingHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceListLaggingProcedure,
+		svc.ListLagging,
+		connect.WithSchema(ferryServiceMethods.ByName("ListLagging")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	ferryServiceSubmitJobHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceSubmitJobProcedure,
 		svc.SubmitJob,
@@ -404,6 +487,12 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		FerryServiceWatchJobProcedure,
 		svc.WatchJob,
 		connect.WithSchema(ferryServiceMethods.ByName("WatchJob")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceSteerJobHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceSteerJobProcedure,
+		svc.SteerJob,
+		connect.WithSchema(ferryServiceMethods.ByName("SteerJob")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ferryServiceGetJobHandler := connect.NewUnaryHandlerSimple(
@@ -430,6 +519,8 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceListVMsHandler.ServeHTTP(w, r)
 		case FerryServiceDeleteVMsProcedure:
 			ferryServiceDeleteVMsHandler.ServeHTTP(w, r)
+		case FerryServiceSetPolicyProcedure:
+			ferryServiceSetPolicyHandler.ServeHTTP(w, r)
 		case FerryServiceRecoverVMProcedure:
 			ferryServiceRecoverVMHandler.ServeHTTP(w, r)
 		case FerryServiceListHostsProcedure:
@@ -438,10 +529,14 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceMarkHostsHandler.ServeHTTP(w, r)
 		case FerryServiceCheckPowerOffProcedure:
 			ferryServiceCheckPowerOffHandler.ServeHTTP(w, r)
+		case FerryServiceListLaggingProcedure:
+			ferryServiceListLaggingHandler.ServeHTTP(w, r)
 		case FerryServiceSubmitJobProcedure:
 			ferryServiceSubmitJobHandler.ServeHTTP(w, r)
 		case FerryServiceWatchJobProcedure:
 			ferryServiceWatchJobHandler.ServeHTTP(w, r)
+		case FerryServiceSteerJobProcedure:
+			ferryServiceSteerJobHandler.ServeHTTP(w, r)
 		case FerryServiceGetJobProcedure:
 			ferryServiceGetJobHandler.ServeHTTP(w, r)
 		case FerryServiceListJobsProcedure:
@@ -471,6 +566,10 @@ func (UnimplementedFerryServiceHandler) DeleteVMs(context.Context, *DeleteVMsReq
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.DeleteVMs is not implemented"))
 }
 
+func (UnimplementedFerryServiceHandler) SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.SetPolicy is not implemented"))
+}
+
 func (UnimplementedFerryServiceHandler) RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.RecoverVM is not implemented"))
 }
@@ -487,12 +586,20 @@ func (UnimplementedFerryServiceHandler) CheckPowerOff(context.Context, *CheckPow
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.CheckPowerOff is not implemented"))
 }
 
+func (UnimplementedFerryServiceHandler) ListLagging(context.Context, *ListLaggingRequest) (*ListLaggingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListLagging is not implemented"))
+}
+
 func (UnimplementedFerryServiceHandler) SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.SubmitJob is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) WatchJob(context.Context, *WatchJobRequest, *connect.ServerStream[WatchJobResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.WatchJob is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) SteerJob(context.Context, *SteerJobRequest) (*SteerJobResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.SteerJob is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) GetJob(context.Context, *GetJobRequest) (*GetJobResponse, error) {

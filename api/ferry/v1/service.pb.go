@@ -442,6 +442,104 @@ func (*DeleteVMsResponse) Descriptor() ([]byte, []int) {
 	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{8}
 }
 
+type SetPolicyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// VMs or groups.
+	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// What is left out stays as it is.
+	Policy        *Policy `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPolicyRequest) Reset() {
+	*x = SetPolicyRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPolicyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPolicyRequest) ProtoMessage() {}
+
+func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
+func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SetPolicyRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *SetPolicyRequest) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+type SetPolicyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vms           []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPolicyResponse) Reset() {
+	*x = SetPolicyResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPolicyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPolicyResponse) ProtoMessage() {}
+
+func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPolicyResponse.ProtoReflect.Descriptor instead.
+func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SetPolicyResponse) GetVms() []*VM {
+	if x != nil {
+		return x.Vms
+	}
+	return nil
+}
+
 type RecoverVMRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -453,7 +551,7 @@ type RecoverVMRequest struct {
 
 func (x *RecoverVMRequest) Reset() {
 	*x = RecoverVMRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +563,7 @@ func (x *RecoverVMRequest) String() string {
 func (*RecoverVMRequest) ProtoMessage() {}
 
 func (x *RecoverVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +576,7 @@ func (x *RecoverVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVMRequest.ProtoReflect.Descriptor instead.
 func (*RecoverVMRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{9}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoverVMRequest) GetName() string {
@@ -504,7 +602,7 @@ type RecoverVMResponse struct {
 
 func (x *RecoverVMResponse) Reset() {
 	*x = RecoverVMResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +614,7 @@ func (x *RecoverVMResponse) String() string {
 func (*RecoverVMResponse) ProtoMessage() {}
 
 func (x *RecoverVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +627,7 @@ func (x *RecoverVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVMResponse.ProtoReflect.Descriptor instead.
 func (*RecoverVMResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{10}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoverVMResponse) GetVm() *VM {
@@ -549,7 +647,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +659,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +672,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{11}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListHostsRequest) GetAt() string {
@@ -593,7 +691,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +703,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +716,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{12}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -641,7 +739,7 @@ type MarkHostsRequest struct {
 
 func (x *MarkHostsRequest) Reset() {
 	*x = MarkHostsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +751,7 @@ func (x *MarkHostsRequest) String() string {
 func (*MarkHostsRequest) ProtoMessage() {}
 
 func (x *MarkHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +764,7 @@ func (x *MarkHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkHostsRequest.ProtoReflect.Descriptor instead.
 func (*MarkHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{13}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MarkHostsRequest) GetTargets() []string {
@@ -699,7 +797,7 @@ type MarkHostsResponse struct {
 
 func (x *MarkHostsResponse) Reset() {
 	*x = MarkHostsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +809,7 @@ func (x *MarkHostsResponse) String() string {
 func (*MarkHostsResponse) ProtoMessage() {}
 
 func (x *MarkHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +822,7 @@ func (x *MarkHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkHostsResponse.ProtoReflect.Descriptor instead.
 func (*MarkHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{14}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MarkHostsResponse) GetHosts() []*Host {
@@ -746,7 +844,7 @@ type CheckPowerOffRequest struct {
 
 func (x *CheckPowerOffRequest) Reset() {
 	*x = CheckPowerOffRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +856,7 @@ func (x *CheckPowerOffRequest) String() string {
 func (*CheckPowerOffRequest) ProtoMessage() {}
 
 func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +869,7 @@ func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffRequest.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{15}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckPowerOffRequest) GetTarget() string {
@@ -800,7 +898,7 @@ type CheckPowerOffResponse struct {
 
 func (x *CheckPowerOffResponse) Reset() {
 	*x = CheckPowerOffResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +910,7 @@ func (x *CheckPowerOffResponse) String() string {
 func (*CheckPowerOffResponse) ProtoMessage() {}
 
 func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +923,7 @@ func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffResponse.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{16}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckPowerOffResponse) GetSafe() bool {
@@ -842,6 +940,148 @@ func (x *CheckPowerOffResponse) GetBlockers() []*Blocker {
 	return nil
 }
 
+type ListLaggingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLaggingRequest) Reset() {
+	*x = ListLaggingRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLaggingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLaggingRequest) ProtoMessage() {}
+
+func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLaggingRequest.ProtoReflect.Descriptor instead.
+func (*ListLaggingRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{19}
+}
+
+type ListLaggingResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many were asked: all that are not declared down.
+	Endpoints     int32      `protobuf:"varint,1,opt,name=endpoints,proto3" json:"endpoints,omitempty"`
+	Lagging       []*Laggard `protobuf:"bytes,2,rep,name=lagging,proto3" json:"lagging,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLaggingResponse) Reset() {
+	*x = ListLaggingResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLaggingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLaggingResponse) ProtoMessage() {}
+
+func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLaggingResponse.ProtoReflect.Descriptor instead.
+func (*ListLaggingResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListLaggingResponse) GetEndpoints() int32 {
+	if x != nil {
+		return x.Endpoints
+	}
+	return 0
+}
+
+func (x *ListLaggingResponse) GetLagging() []*Laggard {
+	if x != nil {
+		return x.Lagging
+	}
+	return nil
+}
+
+// A Laggard is an endpoint that may be forwarding by old routes.
+type Laggard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Laggard) Reset() {
+	*x = Laggard{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Laggard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Laggard) ProtoMessage() {}
+
+func (x *Laggard) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Laggard.ProtoReflect.Descriptor instead.
+func (*Laggard) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Laggard) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Laggard) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type SubmitJobRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Order         *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
@@ -851,7 +1091,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +1103,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1116,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{17}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SubmitJobRequest) GetOrder() *Order {
@@ -897,7 +1137,7 @@ type SubmitJobResponse struct {
 
 func (x *SubmitJobResponse) Reset() {
 	*x = SubmitJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +1149,7 @@ func (x *SubmitJobResponse) String() string {
 func (*SubmitJobResponse) ProtoMessage() {}
 
 func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1162,7 @@ func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobResponse.ProtoReflect.Descriptor instead.
 func (*SubmitJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{18}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SubmitJobResponse) GetJob() *Job {
@@ -941,7 +1181,7 @@ type WatchJobRequest struct {
 
 func (x *WatchJobRequest) Reset() {
 	*x = WatchJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1193,7 @@ func (x *WatchJobRequest) String() string {
 func (*WatchJobRequest) ProtoMessage() {}
 
 func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1206,7 @@ func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{19}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchJobRequest) GetId() string {
@@ -985,7 +1225,7 @@ type WatchJobResponse struct {
 
 func (x *WatchJobResponse) Reset() {
 	*x = WatchJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1237,7 @@ func (x *WatchJobResponse) String() string {
 func (*WatchJobResponse) ProtoMessage() {}
 
 func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,10 +1250,128 @@ func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{20}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchJobResponse) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+// What is left out stays as it is.
+type SteerJobRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Moves that are copying finish, and no more begin.
+	Paused *bool `protobuf:"varint,2,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
+	// Moves that are copying are aborted, and the job ends. VMs that have moved
+	// stay where they are, and a drain's cordon stays.
+	Cancel bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// A new cap. Zero: none.
+	Bandwidth     *float64 `protobuf:"fixed64,4,opt,name=bandwidth,proto3,oneof" json:"bandwidth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SteerJobRequest) Reset() {
+	*x = SteerJobRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SteerJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SteerJobRequest) ProtoMessage() {}
+
+func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SteerJobRequest.ProtoReflect.Descriptor instead.
+func (*SteerJobRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *SteerJobRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SteerJobRequest) GetPaused() bool {
+	if x != nil && x.Paused != nil {
+		return *x.Paused
+	}
+	return false
+}
+
+func (x *SteerJobRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+func (x *SteerJobRequest) GetBandwidth() float64 {
+	if x != nil && x.Bandwidth != nil {
+		return *x.Bandwidth
+	}
+	return 0
+}
+
+// The job, without its moves.
+type SteerJobResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SteerJobResponse) Reset() {
+	*x = SteerJobResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SteerJobResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SteerJobResponse) ProtoMessage() {}
+
+func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SteerJobResponse.ProtoReflect.Descriptor instead.
+func (*SteerJobResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SteerJobResponse) GetJob() *Job {
 	if x != nil {
 		return x.Job
 	}
@@ -1029,7 +1387,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1399,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1412,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{21}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -1073,7 +1431,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1443,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1456,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{22}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -1120,7 +1478,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1490,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1503,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListJobsRequest) GetVm() string {
@@ -1171,7 +1529,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1541,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1554,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -1230,7 +1588,12 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"(\n" +
 	"\x10DeleteVMsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\x13\n" +
-	"\x11DeleteVMsResponse\">\n" +
+	"\x11DeleteVMsResponse\"R\n" +
+	"\x10SetPolicyRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12(\n" +
+	"\x06policy\x18\x02 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\"3\n" +
+	"\x11SetPolicyResponse\x12\x1e\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\">\n" +
 	"\x10RecoverVMRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"1\n" +
@@ -1253,7 +1616,14 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"Z\n" +
 	"\x15CheckPowerOffResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12-\n" +
-	"\bblockers\x18\x02 \x03(\v2\x11.ferry.v1.BlockerR\bblockers\"9\n" +
+	"\bblockers\x18\x02 \x03(\v2\x11.ferry.v1.BlockerR\bblockers\"\x14\n" +
+	"\x12ListLaggingRequest\"`\n" +
+	"\x13ListLaggingResponse\x12\x1c\n" +
+	"\tendpoints\x18\x01 \x01(\x05R\tendpoints\x12+\n" +
+	"\alagging\x18\x02 \x03(\v2\x11.ferry.v1.LaggardR\alagging\"5\n" +
+	"\aLaggard\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"9\n" +
 	"\x10SubmitJobRequest\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\"4\n" +
 	"\x11SubmitJobResponse\x12\x1f\n" +
@@ -1261,6 +1631,16 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x0fWatchJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"3\n" +
 	"\x10WatchJobResponse\x12\x1f\n" +
+	"\x03job\x18\x01 \x01(\v2\r.ferry.v1.JobR\x03job\"\x92\x01\n" +
+	"\x0fSteerJobRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
+	"\x06paused\x18\x02 \x01(\bH\x00R\x06paused\x88\x01\x01\x12\x16\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12!\n" +
+	"\tbandwidth\x18\x04 \x01(\x01H\x01R\tbandwidth\x88\x01\x01B\t\n" +
+	"\a_pausedB\f\n" +
+	"\n" +
+	"_bandwidth\"3\n" +
+	"\x10SteerJobResponse\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.ferry.v1.JobR\x03job\"\x1f\n" +
 	"\rGetJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"1\n" +
@@ -1270,18 +1650,21 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xed\x06\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xc7\b\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\tCreateVMs\x12\x1a.ferry.v1.CreateVMsRequest\x1a\x1b.ferry.v1.CreateVMsResponse\x12C\n" +
 	"\aListVMs\x12\x18.ferry.v1.ListVMsRequest\x1a\x19.ferry.v1.ListVMsResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\tDeleteVMs\x12\x1a.ferry.v1.DeleteVMsRequest\x1a\x1b.ferry.v1.DeleteVMsResponse\x12D\n" +
+	"\tSetPolicy\x12\x1a.ferry.v1.SetPolicyRequest\x1a\x1b.ferry.v1.SetPolicyResponse\x12D\n" +
 	"\tRecoverVM\x12\x1a.ferry.v1.RecoverVMRequest\x1a\x1b.ferry.v1.RecoverVMResponse\x12I\n" +
 	"\tListHosts\x12\x1a.ferry.v1.ListHostsRequest\x1a\x1b.ferry.v1.ListHostsResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\tMarkHosts\x12\x1a.ferry.v1.MarkHostsRequest\x1a\x1b.ferry.v1.MarkHostsResponse\x12U\n" +
-	"\rCheckPowerOff\x12\x1e.ferry.v1.CheckPowerOffRequest\x1a\x1f.ferry.v1.CheckPowerOffResponse\"\x03\x90\x02\x01\x12D\n" +
+	"\rCheckPowerOff\x12\x1e.ferry.v1.CheckPowerOffRequest\x1a\x1f.ferry.v1.CheckPowerOffResponse\"\x03\x90\x02\x01\x12O\n" +
+	"\vListLagging\x12\x1c.ferry.v1.ListLaggingRequest\x1a\x1d.ferry.v1.ListLaggingResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\tSubmitJob\x12\x1a.ferry.v1.SubmitJobRequest\x1a\x1b.ferry.v1.SubmitJobResponse\x12C\n" +
-	"\bWatchJob\x12\x19.ferry.v1.WatchJobRequest\x1a\x1a.ferry.v1.WatchJobResponse0\x01\x12@\n" +
+	"\bWatchJob\x12\x19.ferry.v1.WatchJobRequest\x1a\x1a.ferry.v1.WatchJobResponse0\x01\x12A\n" +
+	"\bSteerJob\x12\x19.ferry.v1.SteerJobRequest\x1a\x1a.ferry.v1.SteerJobResponse\x12@\n" +
 	"\x06GetJob\x12\x17.ferry.v1.GetJobRequest\x1a\x18.ferry.v1.GetJobResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\bListJobs\x12\x19.ferry.v1.ListJobsRequest\x1a\x1a.ferry.v1.ListJobsResponse\"\x03\x90\x02\x01B2Z0github.com/tallowmere/ferry/api/ferry/v1;ferryv1b\x06proto3"
 
@@ -1297,7 +1680,7 @@ func file_api_ferry_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_service_proto_rawDescData
 }
 
-var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),      // 0: ferry.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),     // 1: ferry.v1.GetLeaderResponse
@@ -1308,74 +1691,92 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*ListVMsResponse)(nil),       // 6: ferry.v1.ListVMsResponse
 	(*DeleteVMsRequest)(nil),      // 7: ferry.v1.DeleteVMsRequest
 	(*DeleteVMsResponse)(nil),     // 8: ferry.v1.DeleteVMsResponse
-	(*RecoverVMRequest)(nil),      // 9: ferry.v1.RecoverVMRequest
-	(*RecoverVMResponse)(nil),     // 10: ferry.v1.RecoverVMResponse
-	(*ListHostsRequest)(nil),      // 11: ferry.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),     // 12: ferry.v1.ListHostsResponse
-	(*MarkHostsRequest)(nil),      // 13: ferry.v1.MarkHostsRequest
-	(*MarkHostsResponse)(nil),     // 14: ferry.v1.MarkHostsResponse
-	(*CheckPowerOffRequest)(nil),  // 15: ferry.v1.CheckPowerOffRequest
-	(*CheckPowerOffResponse)(nil), // 16: ferry.v1.CheckPowerOffResponse
-	(*SubmitJobRequest)(nil),      // 17: ferry.v1.SubmitJobRequest
-	(*SubmitJobResponse)(nil),     // 18: ferry.v1.SubmitJobResponse
-	(*WatchJobRequest)(nil),       // 19: ferry.v1.WatchJobRequest
-	(*WatchJobResponse)(nil),      // 20: ferry.v1.WatchJobResponse
-	(*GetJobRequest)(nil),         // 21: ferry.v1.GetJobRequest
-	(*GetJobResponse)(nil),        // 22: ferry.v1.GetJobResponse
-	(*ListJobsRequest)(nil),       // 23: ferry.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 24: ferry.v1.ListJobsResponse
-	(*Spec)(nil),                  // 25: ferry.v1.Spec
-	(*VM)(nil),                    // 26: ferry.v1.VM
-	(*Host)(nil),                  // 27: ferry.v1.Host
-	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
-	(*Blocker)(nil),               // 29: ferry.v1.Blocker
-	(*Order)(nil),                 // 30: ferry.v1.Order
-	(*Job)(nil),                   // 31: ferry.v1.Job
+	(*SetPolicyRequest)(nil),      // 9: ferry.v1.SetPolicyRequest
+	(*SetPolicyResponse)(nil),     // 10: ferry.v1.SetPolicyResponse
+	(*RecoverVMRequest)(nil),      // 11: ferry.v1.RecoverVMRequest
+	(*RecoverVMResponse)(nil),     // 12: ferry.v1.RecoverVMResponse
+	(*ListHostsRequest)(nil),      // 13: ferry.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),     // 14: ferry.v1.ListHostsResponse
+	(*MarkHostsRequest)(nil),      // 15: ferry.v1.MarkHostsRequest
+	(*MarkHostsResponse)(nil),     // 16: ferry.v1.MarkHostsResponse
+	(*CheckPowerOffRequest)(nil),  // 17: ferry.v1.CheckPowerOffRequest
+	(*CheckPowerOffResponse)(nil), // 18: ferry.v1.CheckPowerOffResponse
+	(*ListLaggingRequest)(nil),    // 19: ferry.v1.ListLaggingRequest
+	(*ListLaggingResponse)(nil),   // 20: ferry.v1.ListLaggingResponse
+	(*Laggard)(nil),               // 21: ferry.v1.Laggard
+	(*SubmitJobRequest)(nil),      // 22: ferry.v1.SubmitJobRequest
+	(*SubmitJobResponse)(nil),     // 23: ferry.v1.SubmitJobResponse
+	(*WatchJobRequest)(nil),       // 24: ferry.v1.WatchJobRequest
+	(*WatchJobResponse)(nil),      // 25: ferry.v1.WatchJobResponse
+	(*SteerJobRequest)(nil),       // 26: ferry.v1.SteerJobRequest
+	(*SteerJobResponse)(nil),      // 27: ferry.v1.SteerJobResponse
+	(*GetJobRequest)(nil),         // 28: ferry.v1.GetJobRequest
+	(*GetJobResponse)(nil),        // 29: ferry.v1.GetJobResponse
+	(*ListJobsRequest)(nil),       // 30: ferry.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 31: ferry.v1.ListJobsResponse
+	(*Spec)(nil),                  // 32: ferry.v1.Spec
+	(*VM)(nil),                    // 33: ferry.v1.VM
+	(*Policy)(nil),                // 34: ferry.v1.Policy
+	(*Host)(nil),                  // 35: ferry.v1.Host
+	(*durationpb.Duration)(nil),   // 36: google.protobuf.Duration
+	(*Blocker)(nil),               // 37: ferry.v1.Blocker
+	(*Order)(nil),                 // 38: ferry.v1.Order
+	(*Job)(nil),                   // 39: ferry.v1.Job
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	3,  // 0: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
-	25, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
-	26, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
-	26, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
-	26, // 4: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
-	27, // 5: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
-	27, // 6: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
-	28, // 7: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
-	29, // 8: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
-	30, // 9: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	31, // 10: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	31, // 11: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	31, // 12: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	31, // 13: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,  // 14: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	2,  // 15: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	5,  // 16: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	7,  // 17: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	9,  // 18: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	11, // 19: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	13, // 20: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	15, // 21: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	17, // 22: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	19, // 23: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	21, // 24: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	23, // 25: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 26: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	4,  // 27: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	6,  // 28: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	8,  // 29: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	10, // 30: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	12, // 31: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	14, // 32: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	16, // 33: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	18, // 34: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	20, // 35: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	22, // 36: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	24, // 37: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	26, // [26:38] is the sub-list for method output_type
-	14, // [14:26] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	32, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
+	33, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
+	33, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
+	34, // 4: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
+	33, // 5: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
+	33, // 6: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
+	35, // 7: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
+	35, // 8: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
+	36, // 9: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
+	37, // 10: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
+	21, // 11: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
+	38, // 12: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	39, // 13: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	39, // 14: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	39, // 15: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	39, // 16: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	39, // 17: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,  // 18: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	2,  // 19: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	5,  // 20: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	7,  // 21: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	9,  // 22: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	11, // 23: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	13, // 24: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	15, // 25: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	17, // 26: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	19, // 27: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	22, // 28: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	24, // 29: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	26, // 30: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	28, // 31: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	30, // 32: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	1,  // 33: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	4,  // 34: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	6,  // 35: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	8,  // 36: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	10, // 37: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	12, // 38: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	14, // 39: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	16, // 40: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	18, // 41: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	20, // 42: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	23, // 43: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	25, // 44: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	27, // 45: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	29, // 46: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	31, // 47: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	33, // [33:48] is the sub-list for method output_type
+	18, // [18:33] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }
@@ -1385,14 +1786,15 @@ func file_api_ferry_v1_service_proto_init() {
 	}
 	file_api_ferry_v1_fleet_proto_init()
 	file_api_ferry_v1_job_proto_init()
-	file_api_ferry_v1_service_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_service_proto_rawDesc), len(file_api_ferry_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
