@@ -1,0 +1,145 @@
+// One job: its figures, its link use and its moves, on one axis of time.
+
+const gutter = 64; // pixels left of a chart, for its labels
+
+const pauseOf = (move) => seconds(move.attempts?.at(-1).pause?.total);
+const paused = (job) => (job.moves ?? []).filter((m) => m.state === 'committed' && pauseOf(m) > 0).sort((a, b) => pauseOf(a) - pauseOf(b));
+
+function stateOf(job) {
+  if (job.outcome) return job.outcome;
+  if (job.paused) return 'paused';
+  if (job.plan) return 'running';
+  return job.order.after ? 'waiting' : 'planning';
+}
+
+function subject({drain, move, to, returnTo}) {
+  if (drain) return `drain ${drain}`;
+  if (returnTo) return `return to ${returnTo}`;
+  return `move ${move.slice(0, 3).join(', ')}${move.length > 3 ? ', …' : ''}${to ? ` to ${to}` : ''}`;
+}
+
+function drawJob(job, chosen) {
+  if (!job) return replace('job', heading('No jobs yet'), quiet('A drain or a move shows here as it happens. Try: ferry drain RACK'));
+  const state = stateOf(job);
+  replace('job',
+    heading(subject(job.order), pill(state), quiet(`job ${job.order.id}, asked by ${job.user} at ${clock(instant(job.started))}`)),
+    meter([[state, number(job.progress?.done)]]),
+    job.plan && state !== 'refused' && [jobFigures(job), charts(job, chosen)],
+    (job.plan?.blockers ?? []).slice(0, 6).map((b) => html('div', {class: 'blocker'}, b.reason, quiet(b.detail), b.cure && quiet(`try: ${b.cure}`))));
+}
+
+// The controller's clock, not the browser's: they may differ by minutes.
+const elapsed = (job) => (job.ended ? instant(job.ended) - instant(job.started) : seconds(job.samples?.at(-1).at));
+
+function jobFigures(job) {
+  const {plan, progress = {}} = job;
+  const moves = paused(job);
+  const left = seconds(progress.left);
+  return html('div', {class: 'figures'},
+    figure(`${digits(progress.moved)} / ${digits(progress.vms)}`, job.ended ? 'VMs moved' : `VMs moved, ${digits(progress.moving)} moving`),
+    job.ended
+      ? figure(time(elapsed(job)), `taken; estimated ${time(seconds(plan.estimate))}`)
+      : figure(time(Math.round(left)), job.paused ? 'left, once resumed' : `left; done at ${clock(instant(job.started) + elapsed(job) + left)}`),
+    figure(size(progress.sent), `sent; wire bound ${time(seconds(plan.wireBound))}`),
+    moves.length > 0 && [
+      figure(time(pauseOf(moves[(moves.length - 1) >> 1])), 'median pause'),
+      figure(time(pauseOf(moves.at(-1))), `longest pause, ${moves.at(-1).vm}`)]);
+}
+
+function charts(job, chosen) {
+  const width = byId('job').clientWidth - 40;
+  const end = Math.max(elapsed(job) + (job.ended ? 0 : seconds(job.progress?.left)), 0.1);
+  const step = [0.02, 0.1, 0.2, 0.5, 1, 2, 5, 10, 30, 60, 120, 300, 600, 1800].find((s) => end / s < width / 80) ?? end / 4;
+  const axis = {
+    width,
+    x: (at) => gutter + (width - gutter) * Math.min(Math.max(at / end, 0), 1),
+    ticks: Array.from({length: Math.floor(end / step) + 1}, (_, i) => i * step),
+  };
+  return [
+    html('h3', {}, `Link use: ${job.plan.bottleneck ?? 'the bottleneck'}`), linkUse(job, axis),
+    html('h3', {}, 'Moves, by source host'), timeline(job, axis, chosen),
+    legend({sent: 'copied', copying: 'copying', throttled: 'copied with a throttle', aborted: 'aborted', ink: 'pause and handover'})];
+}
+
+const chart = (axis, height, ...marks) => svg('svg', {class: 'chart', width: axis.width, height, role: 'img'}, marks);
+const grid = (axis, height) => axis.ticks.map((at) => svg('line', {x1: axis.x(at), x2: axis.x(at), y1: 0, y2: height}));
+const label = (y, text) => svg('text', {x: gutter - 8, y: y + 4, 'text-anchor': 'end'}, text);
+
+function linkUse(job, axis) {
+  const height = 84;
+  const samples = [{}, ...(job.samples ?? [])];
+  const rates = samples.slice(1).map((now, i) => {
+    const [from, to] = [seconds(samples[i].at), seconds(now.at)];
+    return {from, to, rate: Math.max(number(now.carried) - number(samples[i].carried), 0) / Math.max(to - from, 1e-3)};
+  });
+  const limit = number(job.plan.bottleneckRate);
+  const top = 1.1 * Math.max(limit, 1, ...rates.map((r) => r.rate));
+  const y = (rate) => height * (1 - rate / top);
+  const outline = rates.map((r) => `L${axis.x((r.from + r.to) / 2)},${y(r.rate)}`).join('');
+  return chart(axis, height,
+    grid(axis, height),
+    rates.length > 0 && svg('path', {class: 'area', d: `M${gutter},${height}${outline}H${axis.x(rates.at(-1).to)}V${height}Z`}),
+    svg('line', {class: 'limit', x1: gutter, x2: axis.width, y1: y(limit), y2: y(limit)}),
+    label(y(limit), bits(limit)), label(height, '0'));
+}
+
+// bars gives one for each attempt at a move, the one under way included.
+function bars(job) {
+  const since = (timestamp) => instant(timestamp) - instant(job.started);
+  return (job.moves ?? []).flatMap((move) => {
+    const all = (move.attempts ?? []).filter((a) => a.started).map((a) => ({
+      move, start: since(a.started), end: since(a.started) + seconds(a.took), handed: a.outcome === 'committed',
+      state: a.outcome !== 'committed' ? 'aborted' : a.throttle ? 'throttled' : 'sent',
+      tip: `${move.vm}: ${a.from} → ${a.to}\n${size(a.sent)} in ${time(seconds(a.took))}\n${a.reason ?? `paused for ${time(seconds(a.pause?.total))}`}`,
+    }));
+    if (move.state === 'copying' && move.started) {
+      all.push({move, start: since(move.started), end: elapsed(job), state: 'copying', tip: `${move.vm}: ${move.from} → ${move.to}\n${size(move.left)} to go`});
+    }
+    return all;
+  });
+}
+
+// lanes packs bars into as few rows as will hold them.
+function lanes(all) {
+  const rows = [];
+  for (const bar of all.sort((a, b) => a.start - b.start)) {
+    const free = rows.find((row) => row.at(-1).end <= bar.start);
+    if (free) free.push(bar);
+    else rows.push([bar]);
+  }
+  return rows;
+}
+
+function timeline(job, axis, chosen) {
+  const hosts = grouped(bars(job), (bar) => bar.move.from).map(([name, all]) => ({name, rows: lanes(all)}));
+  const lane = Math.min(Math.max(300 / sum(hosts, (h) => h.rows.length), 3), 20);
+  const gap = hosts.length > 12 ? 2 : 8;
+  const marks = [];
+  let y = 0;
+  for (const {name, rows} of hosts) {
+    const height = Math.max(rows.length * lane, 10);
+    marks.push(label(y + height / 2, name), rows.map((row, i) => row.map((bar) => drawBar(job, bar, axis, y + i * lane, lane - 1, chosen))));
+    y += height + gap;
+  }
+  return chart(axis, y + 26, grid(axis, y), marks, axis.ticks.map((at) => svg('text', {x: axis.x(at), y: y + 14, 'text-anchor': 'middle'}, time(at))));
+}
+
+function drawBar(job, bar, axis, y, height, chosen) {
+  const {vm} = bar.move;
+  const x = axis.x(bar.start);
+  const width = Math.max(axis.x(bar.end) - x - 1, 1.5);
+  return svg('a', {href: link(job.order.id, vm), class: bar.move === chosen ? 'chosen' : '', 'data-tip': bar.tip, 'aria-label': vm},
+    svg('rect', {class: `bar ${bar.state}`, x, y, width, height, rx: 1}),
+    bar.handed && svg('rect', {class: 'ink', x: x + width - 1.5, y, width: 1.5, height}),
+    height >= 11 && width > 6.5 * vm.length + 8 && bar.state === 'sent' && svg('text', {x: x + 4, y: y + height / 2 + 3.5}, vm));
+}
+
+function drawJobs(jobs, chosen) {
+  const scrolled = byId('jobs').querySelector('.scroll')?.scrollTop ?? 0;
+  const list = html('div', {class: 'scroll'}, jobs.map((job) =>
+    html('a', {href: link(job.order.id), class: job.order.id === chosen?.order.id ? 'job chosen' : 'job'},
+      subject(job.order), pill(stateOf(job)),
+      quiet(`${clock(instant(job.started))}, ${job.user}, ${digits(job.progress?.moved)} of ${count(number(job.progress?.vms), 'VM')}`))));
+  replace('jobs', heading('History'), jobs.length > 0 ? list : quiet('Nothing has been moved.'));
+  list.scrollTop = scrolled;
+}

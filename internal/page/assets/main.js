@@ -1,0 +1,74 @@
+// Asks the API once a second, or reads the answers saved in this file, and
+// redraws what has changed. The address holds what is chosen: #job=ID&vm=NAME.
+
+const saved = JSON.parse(byId('saved').textContent);
+const link = (job, vm) => `#${new URLSearchParams(vm ? {job, vm} : {job})}`;
+const wanted = (key) => new URLSearchParams(location.hash.slice(1)).get(key);
+
+async function ask(method, request = {}) {
+  if (saved) return saved.answers[request.id ? `${method} ${request.id}` : method] ?? {};
+  const query = new URLSearchParams({connect: 'v1', encoding: 'json', message: JSON.stringify(request)});
+  const response = await fetch(`ferry.v1.FerryService/${method}?${query}`, {cache: 'no-store', signal: AbortSignal.timeout(10000)});
+  const answer = await response.json();
+  if (!response.ok) throw new Error(answer.message);
+  return answer;
+}
+
+// Redrawing 4,000 hosts for nothing would make hovering flicker.
+const drawn = new Map();
+function redraw(draw, ...data) {
+  const key = JSON.stringify([innerWidth, data]);
+  if (drawn.get(draw) !== key) draw(...data);
+  drawn.set(draw, key);
+}
+
+let latest = {hosts: [], jobs: []};
+
+function draw() {
+  const {hosts, jobs, job, lag} = latest;
+  const moves = job?.moves ?? [];
+  const move = moves.find((m) => m.vm === wanted('vm')) ?? (job && paused(job).at(-1)) ?? moves[0];
+  redraw(drawJob, job, move);
+  redraw(drawMove, move);
+  redraw(drawFleet, hosts, job && {order: job.order});
+  redraw(drawJobs, jobs, job && {order: job.order});
+  if (lag) redraw(drawEndpoints, lag);
+}
+
+async function refresh() {
+  try {
+    const [{hosts = []}, {jobs = []}, lag] = await Promise.all([ask('ListHosts'), ask('ListJobs', {limit: 100}), ask('ListLagging')]);
+    const id = wanted('job') ?? (jobs.findLast((j) => !j.outcome) ?? jobs[0])?.order.id;
+    latest = {hosts, jobs, lag, job: undefined};
+    if (id) latest.job = (await ask('GetJob', {id})).job;
+    byId('connection').className = '';
+    replace('connection', saved ? `saved ${new Date(saved.at).toLocaleString('en-GB')}` : 'live');
+  } catch (error) {
+    byId('connection').className = 'broken';
+    replace('connection', `not up to date: ${error.message}`);
+  }
+  draw();
+}
+
+addEventListener('hashchange', () => (wanted('job') === latest.job?.order.id ? draw() : refresh()));
+addEventListener('resize', draw);
+
+byId('find').addEventListener('input', ({target: {value}}) => {
+  const moves = latest.job?.moves ?? [];
+  const move = moves.find((m) => m.vm === value) ?? moves.find((m) => m.vm.includes(value));
+  if (move) location.replace(link(latest.job.order.id, move.vm));
+});
+
+addEventListener('pointermove', ({target, clientX, clientY}) => {
+  const tip = byId('tip');
+  tip.textContent = target.closest?.('[data-tip]')?.dataset.tip ?? '';
+  tip.hidden = !tip.textContent;
+  tip.style.left = `${Math.min(clientX + 14, innerWidth - tip.offsetWidth - 8)}px`;
+  tip.style.top = `${Math.min(clientY + 14, innerHeight - tip.offsetHeight - 8)}px`;
+});
+
+await refresh();
+while (!saved) {
+  await new Promise((wake) => setTimeout(wake, 1000));
+  if (!document.hidden) await refresh();
+}

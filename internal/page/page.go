@@ -1,0 +1,108 @@
+// Package page is Ferry's web page: the fleet by rack, a job as a timeline with
+// its link use, one move's rounds and pause, and the endpoints that lag.
+//
+// It is one HTML file that loads nothing from elsewhere. Served, it polls the
+// public API, and only reads. Saved, it carries the API's answers inside it.
+// Who may see it is the server's to decide.
+package page
+
+import (
+	"context"
+	"crypto/sha256"
+	"embed"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"html/template"
+	"io"
+	"net/http"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+)
+
+// jobsSaved matches how many the served page lists.
+const jobsSaved = 100
+
+//go:embed assets
+var assets embed.FS
+
+// Handler serves the page. The API must be served beside it.
+func Handler() http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		w.Header().Set("Content-Security-Policy", fmt.Sprintf(
+			"default-src 'none'; connect-src 'self'; img-src data:; frame-ancestors 'none'; script-src %s; style-src %s", hash(script()), hash(style())))
+		write(w, nil)
+	})
+}
+
+// saved is what a saved page reads in place of the API.
+type saved struct {
+	At      time.Time                  `json:"at"`
+	Answers map[string]json.RawMessage `json:"answers"` // by method, and for GetJob its id
+}
+
+// Save writes the page as it is now, as a file that needs no server.
+func Save(ctx context.Context, api ferryv1.FerryServiceClient, w io.Writer) error {
+	hosts, err := api.ListHosts(ctx, &ferryv1.ListHostsRequest{})
+	if err != nil {
+		return err
+	}
+	lagging, err := api.ListLagging(ctx, &ferryv1.ListLaggingRequest{})
+	if err != nil {
+		return err
+	}
+	jobs, err := api.ListJobs(ctx, &ferryv1.ListJobsRequest{Limit: jobsSaved})
+	if err != nil {
+		return err
+	}
+	answers := map[string]proto.Message{"ListHosts": hosts, "ListLagging": lagging, "ListJobs": jobs}
+	for _, job := range jobs.Jobs {
+		id := job.Order.GetId()
+		if answers["GetJob "+id], err = api.GetJob(ctx, &ferryv1.GetJobRequest{Id: id}); err != nil {
+			return err
+		}
+	}
+
+	s := &saved{At: time.Now(), Answers: map[string]json.RawMessage{}}
+	for question, answer := range answers {
+		if s.Answers[question], err = protojson.Marshal(answer); err != nil {
+			return err
+		}
+	}
+	return write(w, s)
+}
+
+func write(w io.Writer, s *saved) error {
+	return template.Must(template.ParseFS(assets, "assets/index.html")).Execute(w, struct {
+		Style  template.CSS
+		Script template.JS
+		Saved  *saved
+	}{template.CSS(style()), template.JS(script()), s})
+}
+
+func style() string { return join("page.css") }
+
+// script is the files end to end, as one module. Each uses only those before it
+// until main.js runs.
+func script() string { return join("draw.js", "job.js", "move.js", "fleet.js", "main.js") }
+
+func join(names ...string) (text string) {
+	for _, name := range names {
+		file, err := assets.ReadFile("assets/" + name)
+		if err != nil {
+			panic(err) // embedded
+		}
+		text += string(file)
+	}
+	return text
+}
+
+func hash(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return "'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
+}

@@ -1,0 +1,200 @@
+package page
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+)
+
+var screenshots = flag.String("screenshots", "", "a directory to leave pictures of the page in")
+
+// markup would run a script if the page took a reason for HTML.
+const markup = `</script><img src=x onerror="document.title='broken into'">`
+
+// fullSize answers for a made-up fleet of 4,000 hosts, in the midst of draining
+// 1,200 VMs or at the end of it.
+type fullSize struct {
+	ferryv1.UnimplementedFerryServiceHandler
+	perHost atomic.Int32 // how many VMs each host of r0 has sent, of 30
+}
+
+func (*fullSize) ListHosts(context.Context, *ferryv1.ListHostsRequest) (*ferryv1.ListHostsResponse, error) {
+	list, random := &ferryv1.ListHostsResponse{}, rand.New(rand.NewPCG(1, 1))
+	for i := range 4000 {
+		list.Hosts = append(list.Hosts, &ferryv1.Host{
+			Name: fmt.Sprintf("r%dh%d", i/40, i%40), Rack: fmt.Sprint("r", i/40), Vms: 30,
+			Memory: 1 << 40, MemoryUsed: random.Int64N(1 << 40), Cordoned: i < 40, Unreachable: i == 1234,
+		})
+	}
+	return list, nil
+}
+
+func (*fullSize) ListLagging(context.Context, *ferryv1.ListLaggingRequest) (*ferryv1.ListLaggingResponse, error) {
+	return &ferryv1.ListLaggingResponse{Endpoints: 4000, Lagging: []*ferryv1.Laggard{{Name: "r30h34", Reason: markup}}}, nil
+}
+
+func (f *fullSize) ListJobs(context.Context, *ferryv1.ListJobsRequest) (*ferryv1.ListJobsResponse, error) {
+	job := f.drain()
+	job.Moves = nil
+	return &ferryv1.ListJobsResponse{Jobs: []*ferryv1.Job{job}}, nil
+}
+
+func (f *fullSize) GetJob(context.Context, *ferryv1.GetJobRequest) (*ferryv1.GetJobResponse, error) {
+	return &ferryv1.GetJobResponse{Job: f.drain()}, nil
+}
+
+func (f *fullSize) drain() *ferryv1.Job {
+	const each = 30 * time.Second
+	start, sent, span := time.Unix(1.8e9, 0), f.perHost.Load(), durationpb.New
+	job := &ferryv1.Job{
+		Order: &ferryv1.Order{Id: "weekly", Drain: "r0"}, User: "ann", Started: timestamppb.New(start),
+		Plan:     &ferryv1.Plan{Estimate: span(30 * each), WireBound: span(28 * each), Bottleneck: "r0's uplink", BottleneckRate: 50e9},
+		Progress: &ferryv1.Progress{Vms: 1200, Moved: 40 * sent, Done: float64(sent) / 30, Sent: int64(sent) * 1.4e12, Left: span(time.Duration(30-sent) * each)},
+	}
+	if sent == 30 {
+		job.Outcome, job.Ended = ferryv1.Drained, timestamppb.New(start.Add(30*each))
+	}
+	for turn := range int64(sent) {
+		job.Samples = append(job.Samples, &ferryv1.Sample{At: span(time.Duration(turn+1) * each), Carried: (turn + 1) * 1.4e12})
+	}
+	for i := range int32(1200) {
+		m := &ferryv1.Move{Vm: fmt.Sprint("vm-", i), From: fmt.Sprint("r0h", i%40), To: fmt.Sprint("r1h", i%40), Memory: 32 << 30, State: ferryv1.Queued}
+		if i/40 < sent {
+			m.State, m.Attempts = ferryv1.Committed, []*ferryv1.Attempt{{
+				From: m.From, To: m.To, Outcome: ferryv1.Committed, Sent: 35e9,
+				Started: timestamppb.New(start.Add(time.Duration(i/40) * each)), Took: span(each - time.Second),
+				Rounds: []*ferryv1.Round{{Sent: 32 << 30}, {Sent: 600 << 20}, {Sent: 12 << 20}},
+				Pause:  &ferryv1.Pause{Total: span(5*time.Millisecond + time.Duration(i)*time.Microsecond), Commit: span(2 * time.Millisecond), Sent: 1 << 20},
+			}}
+		}
+		job.Moves = append(job.Moves, m)
+	}
+	return job
+}
+
+func serve(t *testing.T, api ferryv1.FerryServiceHandler) *httptest.Server {
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", Handler())
+	mux.Handle(ferryv1.NewFerryServiceHandler(api))
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return server
+}
+
+// A tab is a page open in Chromium.
+type tab struct {
+	*testing.T
+	ctx context.Context
+}
+
+func open(t *testing.T, url string) tab {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.WSURLReadTimeout(time.Minute),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	ctx, quit := chromedp.NewExecAllocator(ctx, options...)
+	t.Cleanup(quit)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	p := tab{t, ctx}
+	p.do(chromedp.EmulateViewport(1440, 900), chromedp.Navigate(url))
+	return p
+}
+
+func (p tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	p.Helper()
+	if err := chromedp.Do(p.ctx, steps...); err != nil {
+		p.Fatal(err)
+	}
+}
+
+func (p tab) await(condition string) {
+	p.Helper()
+	for {
+		met, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool](condition))
+		if err != nil {
+			p.Fatalf("waiting for %s: %v", condition, err)
+		} else if met {
+			return
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func (p tab) awaitText(id, text string) {
+	p.Helper()
+	p.await(fmt.Sprintf("document.getElementById(%q).textContent.includes(%q)", id, text))
+}
+
+func (p tab) photograph() {
+	if *screenshots == "" {
+		return
+	}
+	picture, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
+	if err == nil {
+		err = os.WriteFile(filepath.Join(*screenshots, p.Name()+".png"), picture, 0o644)
+	}
+	if err != nil {
+		p.Error(err)
+	}
+}
+
+func TestTheServedPageFollowsADrain(t *testing.T) {
+	api := &fullSize{}
+	api.perHost.Store(18)
+	server := serve(t, api)
+	p := open(t, server.URL)
+	p.awaitText("job", "720 / 1,200")
+	p.await(`document.querySelectorAll('.host').length == 4000 && document.querySelectorAll('.host.cordoned').length == 40`)
+	p.awaitText("move", "vm-719") // the longest pause, until another is chosen
+	p.photograph()
+
+	p.do(chromedp.Click(`a[aria-label="vm-41"] .bar`))
+	p.awaitText("move", "vm-41")
+
+	api.perHost.Store(30)
+	p.awaitText("job", "drained")
+	p.await(`document.querySelectorAll('.bar').length == 1200`)
+	p.awaitText("move", "vm-41")
+
+	server.Close()
+	p.awaitText("connection", "not up to date")
+	p.awaitText("job", "drained")
+}
+
+func TestTheSavedPageNeedsNoServer(t *testing.T) {
+	api := &fullSize{}
+	api.perHost.Store(30)
+	server := serve(t, api)
+	file, err := os.Create(filepath.Join(t.TempDir(), "page.html"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if err := Save(t.Context(), ferryv1.NewFerryServiceClient(server.Client(), server.URL), file); err != nil {
+		t.Fatal(err)
+	}
+	server.Close()
+
+	p := open(t, "file://"+file.Name())
+	p.awaitText("job", "1,200 / 1,200")
+	p.do(chromedp.SendKeys("#find", "vm-777"))
+	p.awaitText("move", "vm-777")
+	p.awaitText("endpoints", markup)
+	p.await(`document.title == 'Ferry' && document.images.length == 0`)
+	p.photograph()
+}
