@@ -9,6 +9,7 @@ package endpoint
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -24,7 +25,8 @@ type Installer interface {
 	// again. A tombstone removes the route of its key.
 	Install(location.Route) error
 
-	// Routes reads back what is installed, by an earlier process too.
+	// Routes reads back what is installed, by an earlier process too. An
+	// installer that keeps nothing returns errors.ErrUnsupported.
 	Routes() ([]location.Route, error)
 }
 
@@ -69,7 +71,7 @@ func New(config Config, installer Installer) (*Endpoint, error) {
 	}
 	e.markSynced = sync.OnceFunc(func() { close(e.synced) })
 	installed, err := installer.Routes()
-	if err != nil {
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return nil, fmt.Errorf("read back the installed routes: %w", err)
 	}
 	for _, r := range installed {

@@ -168,6 +168,16 @@ func (l *link) hear(s *session.Session, m evpn.Message) error {
 			return err
 		}
 		return s.Send(evpn.AppendMark(nil, evpn.Confirmed, mark))
+	case evpn.Audit:
+		want, err := evpn.DecodeDigest(m.Body)
+		if err != nil {
+			return err
+		}
+		answer, err := l.answerAudit(want)
+		if err != nil {
+			return err
+		}
+		return s.Send(answer)
 	}
 	return nil
 }

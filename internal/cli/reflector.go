@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"os"
+
+	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/network/reflector"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+func init() { verbs = append(verbs, reflectorCommand) }
+
+func reflectorCommand() *cobra.Command {
+	var config reflector.Config
+	cmd := &cobra.Command{
+		Use:   "reflector",
+		Short: "Run a route reflector, which tells every host where each VM is",
+	}
+	cmd.Flags().Var((*daemon.Addrs)(&config.Mesh), "mesh", "all the reflectors; needed when there is more than one pair")
+	keys := cmd.Flags().String("peer-keys", "", "a YAML `file` of address: key, for EVPN speakers that peer on port 179 with TCP-MD5")
+	cmd.Flags().StringVar(&config.LagSocket, "lag-socket", "", "for rehearsals: a local `socket` through which updates can be made late")
+
+	return asDaemon(cmd, pki.Reflector, func(ctx context.Context, node *daemon.Node) (err error) {
+		if config.Keys, err = readPeerKeys(*keys); err != nil {
+			return badInput(err)
+		}
+		config.Addr, config.Identity, config.Log, config.Metrics = node.Addr, node.Identity, node.Log, node.Metrics
+		config.Ledger = ledger.Open(node.Identity, node.Store)
+		defer config.Ledger.Close()
+		r := reflector.New(config)
+		node.Check(r.Ready)
+
+		g, ctx := errgroup.WithContext(ctx)
+		g.Go(func() error { return r.Run(ctx) })
+		g.Go(func() error { return node.Serve(ctx, fleet.ReflectorPort, r.Handler()) })
+		return g.Wait()
+	})
+}
+
+func readPeerKeys(path string) (keys map[netip.Addr]string, err error) {
+	if path == "" {
+		return nil, nil
+	}
+	file, err := os.ReadFile(path)
+	if err == nil {
+		err = yaml.Unmarshal(file, &keys)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read --peer-keys: %w (each line is like `10.0.3.7: secret`)", err)
+	}
+	return keys, nil
+}

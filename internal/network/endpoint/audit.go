@@ -1,0 +1,80 @@
+package endpoint
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// maxListed bounds an answer to an audit at about 150 kB. An endpoint that
+// differs in more buckets than this is repaired in all of them alike.
+const maxListed = 32
+
+// answerAudit lists the buckets in which the routes in effect differ from want.
+func (e *Endpoint) answerAudit(want *location.Digest) ([]byte, error) {
+	inEffect, err := e.inEffect()
+	if err != nil {
+		return nil, err
+	}
+	var has location.Digest
+	for r := range inEffect {
+		has.Toggle(r)
+	}
+	differing := has.Differs(want)
+	listed := make(map[int][]location.Route)
+	for _, bucket := range differing[:min(len(differing), maxListed)] {
+		listed[bucket] = nil
+	}
+	if len(listed) > 0 {
+		for r := range inEffect {
+			if routes, ok := listed[r.Bucket()]; ok {
+				listed[r.Bucket()] = append(routes, r)
+			}
+		}
+	}
+	var answer []byte
+	for bucket, routes := range listed {
+		answer = evpn.AppendHolding(answer, bucket, routes)
+	}
+	return evpn.AppendMark(answer, evpn.Audited, uint64(len(differing))), nil
+}
+
+// inEffect returns what the installer held, which is what packets obey, with
+// the table's tombstones. It then mends the installer where that differed from
+// the table, as only a fault or somebody's hand could have made it.
+func (e *Endpoint) inEffect() (iter.Seq[location.Route], error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	installed, err := e.installer.Routes()
+	if errors.Is(err, errors.ErrUnsupported) {
+		return e.lockedTable, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read back the installed routes: %w", err)
+	}
+	held := make(map[location.Key]location.Route, len(installed))
+	for _, r := range installed {
+		held[r.Key] = r
+	}
+	for r := range e.table.All() {
+		has, ok := held[r.Key]
+		if !ok && r.Deleted() {
+			held[r.Key] = r
+		} else if has != r {
+			if err := e.installer.Install(r); err != nil {
+				return nil, fmt.Errorf("install %s: %w", r, err)
+			}
+		}
+	}
+	return maps.Values(held), nil
+}
+
+func (e *Endpoint) lockedTable(yield func(location.Route) bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.table.All()(yield)
+}

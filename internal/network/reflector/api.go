@@ -1,0 +1,103 @@
+package reflector
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"net/http"
+	"net/netip"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/reflector/reflectorv1"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// confirmTick is how often Confirm looks for news.
+const confirmTick = 10 * time.Millisecond
+
+// Handler serves the API that Client calls.
+func (r *Reflector) Handler() http.Handler {
+	_, handler := reflectorv1.NewReflectorServiceHandler(api{r})
+	return daemon.Only(handler, pki.Controller, pki.Operator)
+}
+
+type api struct{ *Reflector }
+
+// Confirm turns the question about routes into one about a place in the log:
+// once the table has them, so has any peer that has installed the log that far.
+func (r api) Confirm(ctx context.Context, req *reflectorv1.ConfirmRequest, stream *connect.ServerStream[reflectorv1.ConfirmResponse]) error {
+	place := r.askToConfirm(req.Routes)
+	for ; place == 0; place = r.askToConfirm(req.Routes) {
+		if !sleep(ctx, confirmTick) {
+			return nil
+		}
+	}
+	named := make(map[netip.Addr]bool)
+	for sleep(ctx, confirmTick) {
+		var news reflectorv1.ConfirmResponse
+		for _, p := range r.allPeers() {
+			if !named[p.Addr] && p.confirms(place) {
+				named[p.Addr] = true
+				news.Endpoints = append(news.Endpoints, numberOf(p.Addr))
+			}
+		}
+		if len(news.Endpoints) > 0 {
+			if err := stream.Send(&news); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// askToConfirm returns the place that it asked about, or 0 if the reflector
+// itself still lacks one of the routes.
+func (r *Reflector) askToConfirm(routes []*reflectorv1.Route) uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, route := range routes {
+		if r.routes.table.Wants(routeOf(route)) {
+			return 0
+		}
+	}
+	place := r.log.Load().end()
+	r.wanted.Store(place)
+	r.wakeLanes()
+	return place
+}
+
+func (r *Reflector) allPeers() []*peer {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Collect(maps.Values(r.peers))
+}
+
+func messageOf(r location.Route) *reflectorv1.Route {
+	return &reflectorv1.Route{Vni: r.VNI, Mac: r.MAC[:], Ip: numberOf(r.IP), Host: numberOf(r.Host), Sequence: r.Sequence}
+}
+
+func routeOf(m *reflectorv1.Route) location.Route {
+	r := location.Route{IP: addrOf(m.GetIp()), Host: addrOf(m.GetHost()), Sequence: m.GetSequence()}
+	r.VNI = m.GetVni()
+	copy(r.MAC[:], m.GetMac())
+	return r
+}
+
+func numberOf(addr netip.Addr) uint32 {
+	if !addr.Is4() {
+		return 0
+	}
+	return binary.BigEndian.Uint32(addr.AsSlice())
+}
+
+func addrOf(number uint32) netip.Addr {
+	if number == 0 {
+		return netip.Addr{}
+	}
+	return netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, number)))
+}

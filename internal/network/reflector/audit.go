@@ -1,0 +1,220 @@
+package reflector
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/netip"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/reflector/reflectorv1"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+const (
+	// auditTimeout is how long the endpoints have to answer.
+	auditTimeout = 5 * time.Second
+
+	// maxDifferences is more than anybody will read. The next audit finds the rest.
+	maxDifferences = 1000
+)
+
+var errAudited = errors.New("an audit found the peer's table behind the ledger")
+
+// An audit is the ledger's routes at one moment, and how endpoints differ from them.
+type audit struct {
+	digest  location.Digest
+	buckets [location.Buckets][]location.Route
+	want    map[location.Key]location.Route
+
+	mu       sync.Mutex
+	answered []netip.Addr
+	found    map[difference][]netip.Addr
+}
+
+// A difference has the zero Route for what is missing.
+type difference struct {
+	key location.Key
+	has location.Route
+}
+
+// An interview is one peer's part in an audit. The peer lists the buckets that
+// differ, one after the other.
+type interview struct {
+	*audit
+	done   chan struct{}
+	bucket int
+	unseen map[location.Key]bool // of that bucket
+	found  map[location.Key]location.Route
+}
+
+func (r api) Audit(ctx context.Context, _ *reflectorv1.AuditRequest) (*reflectorv1.AuditResponse, error) {
+	r.auditing.Lock()
+	defer r.auditing.Unlock()
+	if err := errors.Join(r.Ready(), r.mirror.Sync(ctx)); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	a := r.newAudit()
+	question := evpn.AppendDigest(nil, evpn.Audit, &a.digest)
+	patience, cancel := context.WithTimeout(ctx, auditTimeout)
+	defer cancel()
+	var interviews sync.WaitGroup
+	for _, p := range r.allPeers() {
+		if p.Speaker.Ferry && p.Peer.Role != pki.Reflector && p.caughtUp.Load() {
+			interviews.Go(func() { p.interview(patience, a, question) })
+		}
+	}
+	interviews.Wait()
+
+	// An endpoint may be ahead only because a VM has moved meanwhile.
+	if err := r.mirror.Sync(ctx); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	return r.conclude(a), nil
+}
+
+func (r *Reflector) newAudit() *audit {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a := &audit{want: make(map[location.Key]location.Route, len(r.registry.vms)), found: make(map[difference][]netip.Addr)}
+	for key, rec := range r.registry.vms {
+		route, firm := r.registry.fact(rec)
+		if !firm {
+			// It will not be judged. This is the best guess at keeping its bucket quiet.
+			if route, firm = r.routes.table.Get(key); !firm {
+				continue
+			}
+		}
+		a.want[key] = route
+		a.digest.Toggle(route)
+		a.buckets[route.Bucket()] = append(a.buckets[route.Bucket()], route)
+	}
+	return a
+}
+
+// interview asks behind the log so far, so that the peer has heard all that the
+// audit expects of it. A peer that has yet to answer an earlier audit is not asked.
+func (p *peer) interview(ctx context.Context, a *audit, question []byte) {
+	in := &interview{audit: a, done: make(chan struct{}), bucket: -1, found: make(map[location.Key]location.Route)}
+	if !p.audit.CompareAndSwap(nil, in) {
+		return
+	}
+	go func() {
+		p.sending.Lock()
+		defer p.sending.Unlock()
+		p.sendLog(math.MaxUint64, p.send)
+		p.send(question)
+	}()
+	select {
+	case <-in.done:
+	case <-p.Done():
+	case <-ctx.Done():
+	}
+}
+
+func (p *peer) hearAudit(m evpn.Message) error {
+	in := p.audit.Load()
+	if in == nil {
+		return evpn.ErrOutOfTurn
+	}
+	if m.Type == evpn.Audited {
+		p.audit.Store(nil)
+		in.finish(p.Addr)
+		return nil
+	}
+	bucket, routes, err := evpn.DecodeHolding(m.Body)
+	if err == nil {
+		in.hear(bucket, routes)
+	}
+	return err
+}
+
+func (in *interview) hear(bucket int, routes []location.Route) {
+	if bucket != in.bucket {
+		in.finishBucket()
+		in.bucket, in.unseen = bucket, make(map[location.Key]bool)
+		for _, want := range in.buckets[bucket] {
+			in.unseen[want.Key] = true
+		}
+	}
+	for _, has := range routes {
+		delete(in.unseen, has.Key)
+		// A tombstone that the ledger has forgotten does no harm.
+		if want, known := in.want[has.Key]; has != want && (known || !has.Deleted()) {
+			in.note(has.Key, has)
+		}
+	}
+}
+
+func (in *interview) finishBucket() {
+	for key := range in.unseen {
+		if _, elsewhere := in.found[key]; !elsewhere {
+			in.note(key, location.Route{})
+		}
+	}
+}
+
+func (in *interview) note(key location.Key, has location.Route) {
+	if _, known := in.found[key]; known || len(in.found) < maxDifferences {
+		in.found[key] = has
+	}
+}
+
+func (in *interview) finish(endpoint netip.Addr) {
+	defer close(in.done)
+	in.finishBucket()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.answered = append(in.answered, endpoint)
+	for key, has := range in.found {
+		d := difference{key, has}
+		if endpoints, known := in.audit.found[d]; known || len(in.audit.found) < maxDifferences {
+			in.audit.found[d] = append(endpoints, endpoint)
+		}
+	}
+}
+
+// conclude reports the differences that no move explains. It ends the session of
+// an endpoint that is behind, which then catches up in the ordinary way.
+func (r *Reflector) conclude(a *audit) *reflectorv1.AuditResponse {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+
+	resp := &reflectorv1.AuditResponse{Endpoints: numbersOf(a.answered)}
+	for d, endpoints := range a.found {
+		rec, known := r.registry.vms[d.key]
+		want, firm := r.registry.fact(rec)
+		if known && (!firm || want != a.want[d.key]) {
+			continue
+		}
+		found := &reflectorv1.Difference{Vm: rec.name, Endpoints: numbersOf(endpoints)}
+		if known {
+			found.Want = messageOf(want)
+		}
+		if d.has.Key == d.key {
+			found.Has = messageOf(d.has)
+		}
+		resp.Differences = append(resp.Differences, found)
+		for _, addr := range endpoints {
+			if p := r.peers[addr]; p != nil && known && want.Beats(d.has) {
+				p.End(errAudited)
+			}
+		}
+	}
+	return resp
+}
+
+func numbersOf(addrs []netip.Addr) []uint32 {
+	numbers := make([]uint32, len(addrs))
+	for i, addr := range addrs {
+		numbers[i] = numberOf(addr)
+	}
+	return numbers
+}

@@ -1,0 +1,100 @@
+package reflector
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+const (
+	// maxDownloads fill a link, and between them queue about 2 ms on it. Without a
+	// limit, thousands of them would overflow the queue that fresh routes share.
+	maxDownloads = 12
+
+	// fewBuckets are about one write, and need not wait their turn.
+	fewBuckets = 10
+
+	// patience is how long a download may stall before another gets its turn.
+	patience = 200 * time.Millisecond
+)
+
+// catchUp starts sending the buckets in which the peer's digest differs from the
+// table, or all of them if it has given none. Any later change is in the log,
+// which the peer has been following since it joined.
+func (p *peer) catchUp(has *location.Digest) error {
+	if p.catchingUp {
+		return evpn.ErrOutOfTurn
+	}
+	p.catchingUp = true
+	if has == nil {
+		has = new(location.Digest)
+	}
+	p.r.mu.Lock()
+	digest := p.r.routes.table.Digest()
+	p.r.mu.Unlock()
+	go p.download(digest.Differs(has))
+	return nil
+}
+
+func (p *peer) download(buckets []int) {
+	if lag := p.r.lag.Load(); lag != nil {
+		time.Sleep(lag.of(p.luck))
+	}
+	for len(buckets) > fewBuckets && p.Err() == nil {
+		select {
+		case p.r.downloads <- struct{}{}:
+			buckets = p.takeTurn(buckets)
+		case <-p.Done():
+		}
+	}
+	for len(buckets) > 0 && p.Err() == nil {
+		_, buckets = p.sendBuckets(nil, buckets)
+	}
+	// A route may have left a bucket before that was sent, so the table is whole
+	// only with the log so far.
+	p.sending.Lock()
+	p.sendLog(p.r.log.Load().end(), p.send)
+	p.caughtUp.Store(p.send(evpn.AppendEndOfRIB(nil)))
+	p.sending.Unlock()
+	signal(p.nudge)
+}
+
+// takeTurn sends buckets until the peer stalls, and returns those that are left.
+// It gives back the caller's token.
+func (p *peer) takeTurn(buckets []int) []int {
+	giveBack := sync.OnceFunc(func() { <-p.r.downloads })
+	defer giveBack()
+	stalled := time.AfterFunc(patience, giveBack)
+	defer stalled.Stop()
+
+	var buffer []byte
+	for len(buckets) > 0 && p.Err() == nil {
+		buffer, buckets = p.sendBuckets(buffer[:0], buckets)
+		if !stalled.Reset(patience) {
+			break
+		}
+	}
+	return buckets
+}
+
+// sendBuckets sends about one write's worth, by way of buffer, and returns the
+// buckets that are left. The log goes first, so a fresh move overtakes the
+// download, and nothing in it can later undo a newer route in these buckets.
+func (p *peer) sendBuckets(buffer []byte, buckets []int) ([]byte, []int) {
+	p.sending.Lock()
+	defer p.sending.Unlock()
+
+	p.r.mu.Lock()
+	for ; len(buckets) > 0 && len(buffer) < maxWrite; buckets = buckets[1:] {
+		buffer = append(buffer, p.r.routes.encoded(buckets[0])...)
+	}
+	now := p.r.log.Load().end()
+	p.r.mu.Unlock()
+
+	if p.sendLog(now, p.send) {
+		p.send(buffer)
+	}
+	return buffer, buckets
+}

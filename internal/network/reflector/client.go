@@ -1,0 +1,172 @@
+package reflector
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/reflector/reflectorv1"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// A Client asks all the reflectors about their endpoints, and takes the word of
+// any. It is safe for concurrent use.
+type Client struct {
+	reflectors []reflectorv1.ReflectorServiceClient
+}
+
+// NewClient needs the identity of a controller or an operator.
+func NewClient(id *pki.Identity, reflectors []netip.Addr) *Client {
+	c := new(Client)
+	http := daemon.Client(id, pki.Reflector, "")
+	for _, addr := range reflectors {
+		c.reflectors = append(c.reflectors, reflectorv1.NewReflectorServiceClient(http, daemon.URL(addr, fleet.ReflectorPort)))
+	}
+	return c
+}
+
+// Unconfirmed waits until every host that is not declared down has installed the
+// routes, or newer ones. If ctx ends first, it names those that have not said so.
+func (c *Client) Unconfirmed(ctx context.Context, routes []location.Route, hosts []fleet.Host) []string {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	req := new(reflectorv1.ConfirmRequest)
+	for _, r := range routes {
+		req.Routes = append(req.Routes, messageOf(r))
+	}
+	confirmed := make(chan []uint32)
+	for _, reflector := range c.reflectors {
+		go listen(ctx, reflector, req, confirmed)
+	}
+	waiting := awaited(hosts)
+	for len(waiting) > 0 && ctx.Err() == nil {
+		select {
+		case endpoints := <-confirmed:
+			waiting.cross(endpoints)
+		case <-ctx.Done():
+		}
+	}
+	return waiting.names()
+}
+
+// listen passes on what one reflector says, through any outage, until ctx ends.
+func listen(ctx context.Context, reflector reflectorv1.ReflectorServiceClient, req *reflectorv1.ConfirmRequest, confirmed chan<- []uint32) {
+	for again := true; again; again = sleep(ctx, 100*time.Millisecond) {
+		stream, err := reflector.Confirm(ctx, req)
+		if err != nil {
+			continue
+		}
+		for stream.Receive() {
+			select {
+			case confirmed <- stream.Msg().Endpoints:
+			case <-ctx.Done():
+			}
+		}
+		stream.Close()
+	}
+}
+
+// Findings is what an audit found.
+type Findings struct {
+	Audited     int
+	Unanswered  []string // hosts that are not declared down; third parties never answer
+	Differences []Difference
+}
+
+// A Difference is one way in which some hosts' tables disagree with the ledger.
+type Difference struct {
+	VM        string          // empty if the ledger has no such VM
+	Want, Has *location.Route // nil for no route
+	Hosts     []string
+}
+
+// Ahead reports whether the hosts would refuse the ledger's route as old. Those
+// that would not have been sent it again.
+func (d Difference) Ahead() bool { return d.Want != nil && d.Has != nil && d.Has.Beats(*d.Want) }
+
+// Audit compares the hosts' tables with the ledger. It fails only if no
+// reflector answers.
+func (c *Client) Audit(ctx context.Context, hosts []fleet.Host) (Findings, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*auditTimeout)
+	defer cancel()
+	answers := make([]*reflectorv1.AuditResponse, len(c.reflectors))
+	errs := make([]error, len(c.reflectors))
+	var calls sync.WaitGroup
+	for i, reflector := range c.reflectors {
+		calls.Go(func() { answers[i], errs[i] = reflector.Audit(ctx, new(reflectorv1.AuditRequest)) })
+	}
+	calls.Wait()
+	if !slices.Contains(errs, nil) {
+		return Findings{}, fmt.Errorf("no reflector could audit its endpoints: %w", errors.Join(errs...))
+	}
+	return merge(answers, hosts), nil
+}
+
+// merge counts once what both of an endpoint's reflectors found.
+func merge(answers []*reflectorv1.AuditResponse, hosts []fleet.Host) Findings {
+	names := make(map[uint32]string, len(hosts))
+	for _, host := range hosts {
+		names[numberOf(host.Addr)] = host.Name
+	}
+	var f Findings
+	waiting := awaited(hosts)
+	f.Audited = len(waiting)
+	index := make(map[[2]location.Route]int)
+	for _, answer := range answers {
+		waiting.cross(answer.GetEndpoints())
+		for _, found := range answer.GetDifferences() {
+			key := [2]location.Route{routeOf(found.Want), routeOf(found.Has)}
+			if _, seen := index[key]; !seen {
+				index[key] = len(f.Differences)
+				f.Differences = append(f.Differences, Difference{VM: found.Vm, Want: optional(found.Want), Has: optional(found.Has)})
+			}
+			d := &f.Differences[index[key]]
+			for _, endpoint := range found.Endpoints {
+				d.Hosts = append(d.Hosts, cmp.Or(names[endpoint], addrOf(endpoint).String()))
+			}
+			slices.Sort(d.Hosts)
+			d.Hosts = slices.Compact(d.Hosts)
+		}
+	}
+	f.Audited -= len(waiting)
+	f.Unanswered = waiting.names()
+	slices.SortFunc(f.Differences, func(a, b Difference) int { return cmp.Compare(a.VM, b.VM) })
+	return f
+}
+
+func optional(m *reflectorv1.Route) *location.Route {
+	if m == nil {
+		return nil
+	}
+	return new(routeOf(m))
+}
+
+// A roll has the names of the hosts that are still to be heard from, by address.
+type roll map[uint32]string
+
+func awaited(hosts []fleet.Host) roll {
+	waiting := make(roll, len(hosts))
+	for _, host := range hosts {
+		if !host.Down {
+			waiting[numberOf(host.Addr)] = host.Name
+		}
+	}
+	return waiting
+}
+
+func (r roll) cross(endpoints []uint32) {
+	for _, endpoint := range endpoints {
+		delete(r, endpoint)
+	}
+}
+
+func (r roll) names() []string { return slices.Sorted(maps.Values(r)) }

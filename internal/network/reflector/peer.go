@@ -1,0 +1,192 @@
+package reflector
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/session"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// maxWrite is the most that a peer is sent at once, and so the most of the
+// reflector's memory that it pins by not reading.
+const maxWrite = 48 << 10
+
+var (
+	errReplaced = errors.New("the peer has opened a newer session")
+	errBehind   = errors.New("the peer is too far behind, and must catch up from the table")
+)
+
+// A peer is one session, and a place in the log.
+//
+// While it keeps up, its lane serves it. When it cannot take what is offered, the
+// waiting is done by a goroutine of its own, attend.
+type peer struct {
+	*session.Session
+	r     *Reflector
+	nudge chan struct{} // wakes attend
+	luck  float64       // its share of a lag's jitter
+
+	sending sync.Mutex    // keeps what is sent in order; held to change sent and asked
+	sent    atomic.Uint64 // the place that it has been sent up to
+	asked   uint64        // the last place that it was asked to confirm
+
+	caughtUp  atomic.Bool // it has been sent all that came before its session
+	confirmed atomic.Uint64
+	audit     atomic.Pointer[interview] // that it has yet to finish answering
+
+	// Only the receiving goroutine uses these.
+	catchingUp bool
+	claims     []location.Route
+}
+
+// serve returns when the session has ended.
+func (r *Reflector) serve(s *session.Session) {
+	p := &peer{Session: s, r: r, nudge: make(chan struct{}, 1), luck: rand.Float64()}
+	lane := r.join(p)
+	defer r.leave(p, lane)
+
+	go p.attend()
+	if !s.Speaker.Ferry {
+		p.catchUp(nil)
+	}
+	err := s.Receive(p.hear)
+	r.metrics.ended.Inc()
+	r.config.Log.Debug("a session ended", "peer", s.Addr, "error", err)
+}
+
+func (r *Reflector) join(p *peer) *lane {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if old := r.peers[p.Addr]; old != nil {
+		old.End(errReplaced)
+	}
+	r.peers[p.Addr] = p
+	p.sent.Store(r.log.Load().end())
+	r.joined++
+	lane := r.lanes[r.joined%len(r.lanes)]
+	lane.add(p)
+	return lane
+}
+
+func (r *Reflector) leave(p *peer, lane *lane) {
+	lane.remove(p)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.peers[p.Addr] == p {
+		delete(r.peers, p.Addr)
+	}
+}
+
+// rank puts first the reflectors, each of which has thousands waiting on it.
+func (p *peer) rank() int {
+	switch {
+	case p.Peer.Role == pki.Reflector:
+		return 0
+	case p.Speaker.Standby:
+		return 2
+	}
+	return 1
+}
+
+func (p *peer) hear(m evpn.Message) error {
+	switch m.Type {
+	case evpn.Update:
+		p.claims = p.claims[:0]
+		_, err := evpn.DecodeUpdate(m.Body, func(r location.Route) error {
+			p.claims = append(p.claims, r)
+			return nil
+		})
+		p.r.hear(p.Addr, p.claims)
+		return err
+	case evpn.Catchup:
+		digest, err := evpn.DecodeDigest(m.Body)
+		if err != nil {
+			return err
+		}
+		return p.catchUp(digest)
+	case evpn.Confirmed:
+		place, err := evpn.DecodeMark(m.Body)
+		p.confirmed.Store(min(place, p.r.log.Load().end()))
+		return err
+	case evpn.Holding, evpn.Audited:
+		return p.hearAudit(m)
+	}
+	return nil
+}
+
+// offer sends what the peer lacks of the log, as far as that takes no waiting.
+func (p *peer) offer() {
+	if !p.sending.TryLock() {
+		signal(p.nudge)
+		return
+	}
+	defer p.sending.Unlock()
+	if !p.sendLog(math.MaxUint64, p.Offer) || p.mustAsk() {
+		signal(p.nudge)
+	}
+}
+
+// attend does all that may have to wait for the peer, until the session ends.
+func (p *peer) attend() {
+	for {
+		select {
+		case <-p.Done():
+			return
+		case <-p.nudge:
+		}
+		p.sending.Lock()
+		p.sendLog(math.MaxUint64, p.send)
+		if p.mustAsk() {
+			p.asked = p.sent.Load()
+			p.send(evpn.AppendMark(nil, evpn.Confirm, p.asked))
+		}
+		p.sending.Unlock()
+	}
+}
+
+func (p *peer) send(messages []byte) bool { return p.Send(messages) == nil }
+
+// sendLog sends the log up to a place, and reports whether send took all of it.
+// The caller holds sending.
+func (p *peer) sendLog(to uint64, send func([]byte) bool) bool {
+	log := p.r.log.Load()
+	if lag := p.r.lag.Load(); lag != nil {
+		to = min(to, lag.due(time.Now(), p.luck))
+	}
+	updates, ok := log.between(p.sent.Load(), to)
+	if !ok {
+		p.End(errBehind)
+		return false
+	}
+	for len(updates) > 0 {
+		some := evpn.Cut(updates, maxWrite)
+		if !send(some) {
+			return false
+		}
+		p.sent.Add(uint64(len(some)))
+		updates = updates[len(some):]
+	}
+	return true
+}
+
+// mustAsk reports whether it is time for a Confirm. The caller holds sending.
+func (p *peer) mustAsk() bool {
+	wanted := p.r.wanted.Load()
+	return p.asked < wanted && wanted <= p.sent.Load() && p.caughtUp.Load() && p.Speaker.Ferry
+}
+
+// confirms reports whether the peer has installed the log up to a place. Of a
+// third party, the most that can be known is that its kernel has the bytes.
+func (p *peer) confirms(place uint64) bool {
+	if p.Speaker.Ferry {
+		return p.confirmed.Load() >= place
+	}
+	return p.caughtUp.Load() && p.sent.Load() >= place && p.Delivered()
+}

@@ -1,0 +1,272 @@
+// Package reflector spreads each VM's location to every endpoint.
+//
+// A route is passed on only if the ledger bears it out, and only if it is newer
+// than every route before it. It is encoded once, into a log that all peers
+// share, and no peer can delay another. The ledger is mirrored, never asked, so
+// a store that is slow or down holds up no route. A reflector keeps nothing on
+// disk: it takes from the ledger every location that is settled, and serves
+// nobody until it has.
+//
+//	host's UPDATE → registry (is it true?) → routes (is it new?) → log → lanes → peers
+//	ledger ───────↗                                 buckets → a peer that catches up
+package reflector
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/network/endpoint"
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/session"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// Config says who a reflector is and whom it talks to.
+type Config struct {
+	Addr     netip.Addr
+	Identity *pki.Identity
+	Ledger   *ledger.Client
+
+	// Mesh lists the other reflectors, and may list this one. It is needed when
+	// some hosts have no session here.
+	Mesh []netip.Addr
+
+	// Keys has the TCP-MD5 key of each third party that may peer without TLS.
+	Keys map[netip.Addr]string
+
+	// LagSocket is where a rehearsal may ask for updates to leave late: see Lag.
+	LagSocket string
+
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Reflector is safe for concurrent use.
+type Reflector struct {
+	config  Config
+	mirror  *ledger.Mirror
+	metrics *metrics
+	serving atomic.Bool
+
+	mu       sync.Mutex
+	registry registry
+	routes   routes
+	peers    map[netip.Addr]*peer
+	joined   int // sessions so far
+
+	// What the lanes and the peers read without the lock.
+	log    atomic.Pointer[updateLog]
+	lag    atomic.Pointer[lag]
+	wanted atomic.Uint64 // the place in the log that peers are to confirm
+
+	lanes     []*lane
+	downloads chan struct{} // a token for each that is under way
+	auditing  sync.Mutex
+}
+
+// New makes a reflector that knows nothing yet.
+func New(config Config) *Reflector {
+	r := &Reflector{
+		config:    config,
+		registry:  newRegistry(),
+		routes:    routes{cluster: config.Addr},
+		peers:     make(map[netip.Addr]*peer),
+		lanes:     newLanes(),
+		downloads: make(chan struct{}, maxDownloads),
+	}
+	r.log.Store(newLog())
+	r.mirror = config.Ledger.Mirror(r.follow)
+	r.metrics = newMetrics(r)
+	return r
+}
+
+// Ready says why the reflector does not serve yet, or is nil.
+func (r *Reflector) Ready() error {
+	if !r.serving.Load() {
+		return errors.New("the reflector is waiting for the ledger; check that the store is up")
+	}
+	return nil
+}
+
+// Run serves until ctx ends.
+func (r *Reflector) Run(ctx context.Context) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { r.mirror.Run(ctx); return nil })
+	g.Go(func() error { return r.serveLag(ctx) })
+	for _, l := range r.lanes {
+		g.Go(func() error { l.run(ctx); return nil })
+	}
+	g.Go(func() error {
+		for r.mirror.Sync(ctx) != nil {
+			if !sleep(ctx, 100*time.Millisecond) {
+				return nil
+			}
+		}
+		return r.open(ctx, g)
+	})
+	return g.Wait()
+}
+
+func (r *Reflector) open(ctx context.Context, g *errgroup.Group) error {
+	listen := func(port uint16, secure *tls.Config, keys map[netip.Addr]string) error {
+		listener, err := session.Listen(ctx, netip.AddrPortFrom(r.config.Addr, port), keys)
+		if err == nil {
+			g.Go(func() error { r.accept(ctx, listener, secure); return nil })
+		}
+		return err
+	}
+	if len(r.config.Keys) > 0 {
+		if err := listen(evpn.Port, nil, r.config.Keys); err != nil {
+			return err
+		}
+	}
+	if err := listen(fleet.RoutePort, r.config.Identity.ServerTLS(), nil); err != nil {
+		return err
+	}
+	r.serving.Store(true)
+	r.config.Log.Info("caught up with the ledger; serving")
+	return r.joinMesh(ctx)
+}
+
+func (r *Reflector) accept(ctx context.Context, listener *net.TCPListener, secure *tls.Config) {
+	context.AfterFunc(ctx, func() { listener.Close() })
+	var peers sync.WaitGroup
+	defer peers.Wait()
+	for ctx.Err() == nil {
+		conn, err := listener.AcceptTCP()
+		if err != nil {
+			if sleep(ctx, 100*time.Millisecond) {
+				r.config.Log.Error("cannot accept a session; a reflector needs an open file for each endpoint", "error", err)
+			}
+			continue
+		}
+		peers.Go(func() {
+			s, err := session.Accept(ctx, evpn.Speaker{ID: r.config.Addr, Ferry: true}, conn, secure, r.admit)
+			if err != nil {
+				r.metrics.refused.Inc()
+				r.config.Log.Debug("no session", "from", conn.RemoteAddr(), "error", err)
+				return
+			}
+			r.serve(s)
+		})
+	}
+}
+
+// admit lets in reflectors, and registered hosts that have proved who they are.
+func (r *Reflector) admit(s *session.Session) error {
+	if s.Peer.Role == pki.Reflector {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case s.Peer.Role == pki.Host && r.registry.hosts[s.Peer.Name] == s.Addr:
+		return nil
+	case s.Peer != pki.Peer{}:
+		return evpn.Rejected("%s is not a host that is registered at %s", s.Peer, s.Addr)
+	case r.config.Keys[s.Addr] == "":
+		return evpn.Rejected("%s has no key in the reflector's --peer-keys", s.Addr)
+	case !r.registry.registered(s.Addr):
+		return evpn.Rejected("%s is not registered; run: ferry host add NAME --addr %[1]s", s.Addr)
+	}
+	return nil
+}
+
+// follow takes in a change to the ledger.
+func (r *Reflector) follow(u ledger.Update) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	facts, removed := r.registry.update(u)
+	r.publish(facts)
+	for _, addr := range removed {
+		if p := r.peers[addr]; p != nil {
+			p.End(evpn.Rejected("%s is no longer registered", addr))
+		}
+	}
+}
+
+// hear takes in what a host advertises. A plain withdrawal never gets this far:
+// it has no sequence, so it may be older than the route that it would remove.
+func (r *Reflector) hear(from netip.Addr, claims []location.Route) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var facts []location.Route
+	for _, claim := range claims {
+		if !r.routes.table.Wants(claim) {
+			continue
+		}
+		verdict := r.registry.hear(from, claim)
+		r.metrics.claims.WithLabelValues(string(verdict)).Inc()
+		if verdict == accepted {
+			facts = append(facts, claim)
+		}
+	}
+	r.publish(facts)
+}
+
+// publish sends every peer those facts that are new. The caller holds mu.
+func (r *Reflector) publish(facts []location.Route) {
+	updates := r.routes.apply(facts)
+	if len(updates) == 0 {
+		return
+	}
+	log := r.log.Load().append(updates)
+	if lag := r.lag.Load(); lag != nil {
+		lag.note(time.Now(), log.end())
+	}
+	r.log.Store(log)
+	r.wakeLanes()
+}
+
+// joinMesh listens to the other reflectors as an endpoint would. They have
+// checked their routes already. None can go round in a circle, since a route is
+// passed on only when it is new.
+func (r *Reflector) joinMesh(ctx context.Context) error {
+	config := endpoint.Config{Addr: r.config.Addr, Identity: r.config.Identity, Log: r.config.Log}
+	for _, other := range r.config.Mesh {
+		if other != r.config.Addr {
+			config.Reflectors = append(config.Reflectors, other)
+		}
+	}
+	e, err := endpoint.New(config, meshInstaller{r})
+	if err == nil {
+		e.Run(ctx)
+	}
+	return err
+}
+
+type meshInstaller struct{ r *Reflector }
+
+func (m meshInstaller) Install(route location.Route) error {
+	m.r.mu.Lock()
+	defer m.r.mu.Unlock()
+	if m.r.routes.table.Wants(route) {
+		m.r.publish([]location.Route{route})
+	}
+	return nil
+}
+
+func (meshInstaller) Routes() ([]location.Route, error) { return nil, errors.ErrUnsupported }
+
+// sleep reports whether all of d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,194 @@
+package reflector
+
+import (
+	"net/netip"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// maxParked is how many routes one host may have waiting for the mirror: many
+// times the VMs that a host runs. A route past it is not lost if it is true,
+// only late, for the ledger will come to say the same.
+const maxParked = 1024
+
+// A registry is what a reflector knows of the ledger, and decides by it which
+// routes are true. It does no I/O and reads no clock.
+type registry struct {
+	incarnation string
+	hosts       map[string]netip.Addr
+	vms         map[location.Key]record
+
+	// parked has the claims that the mirror may be too far behind to bear out,
+	// by the host that made them. parkedBy counts them.
+	parked   map[location.Key]map[netip.Addr]location.Route
+	parkedBy map[netip.Addr]int
+}
+
+// A record is the part of a VM's ledger entry, or of its tombstone, that bears
+// on its route.
+type record struct {
+	name     string
+	nic      fleet.NIC
+	host     string // empty in a tombstone
+	sequence uint32
+	next     string // the destination of an open move
+
+	// firm means that the VM is at host. It is not while a commit may yet be
+	// taken back, or if the record is from before the store lost writes.
+	firm bool
+}
+
+type verdict string
+
+const (
+	accepted verdict = "accepted"
+	parked   verdict = "parked"
+	rejected verdict = "rejected"
+)
+
+func newRegistry() registry {
+	return registry{
+		hosts:    make(map[string]netip.Addr),
+		vms:      make(map[location.Key]record),
+		parked:   make(map[location.Key]map[netip.Addr]location.Route),
+		parkedBy: make(map[netip.Addr]int),
+	}
+}
+
+// update returns the routes that u shows to be true, and the addresses that it
+// shows to be hosts no more.
+func (g *registry) update(u ledger.Update) (facts []location.Route, removed []netip.Addr) {
+	removed = g.updateHosts(u)
+	if u.Reset {
+		clear(g.vms)
+	}
+	g.incarnation = u.Incarnation
+
+	note := func(rec record) {
+		key := location.KeyOf(rec.nic)
+		if old, ok := g.vms[key]; !ok || rec.sequence >= old.sequence {
+			g.vms[key] = rec
+		}
+		if route, ok := g.fact(rec); ok {
+			facts = append(facts, route)
+		}
+	}
+	for _, t := range u.Tombstones {
+		note(record{name: t.Name, nic: t.NIC, sequence: t.Sequence, firm: true})
+	}
+	for _, vm := range u.VMs {
+		rec := record{name: vm.Name, nic: vm.NIC, host: vm.Host, sequence: vm.Sequence}
+		rec.firm = vm.Move.State != fleet.Committed && vm.Incarnation == u.Incarnation
+		if vm.Move.State == fleet.Open {
+			rec.next = vm.Move.To
+		}
+		if vm.Host != "" {
+			note(rec)
+		}
+	}
+	return append(facts, g.unpark()...), removed
+}
+
+// updateHosts keeps hosts that a new incarnation lacks. The store may only have
+// forgotten them, and they need routes while they register again.
+func (g *registry) updateHosts(u ledger.Update) (removed []netip.Addr) {
+	gone := make(map[string]bool)
+	for _, name := range u.RemovedHosts {
+		gone[name] = true
+	}
+	if u.Reset && u.Incarnation == g.incarnation {
+		for name := range g.hosts {
+			gone[name] = true
+		}
+	}
+	for _, host := range u.Hosts {
+		if old, ok := g.hosts[host.Name]; ok && old != host.Addr {
+			removed = append(removed, old)
+		}
+		g.hosts[host.Name] = host.Addr
+		delete(gone, host.Name)
+	}
+	for name := range gone {
+		removed = append(removed, g.hosts[name])
+		delete(g.hosts, name)
+	}
+	return removed
+}
+
+func (g *registry) registered(addr netip.Addr) bool {
+	for _, registered := range g.hosts {
+		if registered == addr {
+			return true
+		}
+	}
+	return false
+}
+
+// fact returns the route that rec states, if that needs no host to vouch for it.
+func (g *registry) fact(rec record) (location.Route, bool) {
+	host := g.hosts[rec.host]
+	return location.At(rec.nic, host, rec.sequence), rec.firm && (rec.host == "" || host.Is4())
+}
+
+// hear judges a route that the host at from has advertised.
+func (g *registry) hear(from netip.Addr, claim location.Route) verdict {
+	if claim.Host != from {
+		return rejected
+	}
+	v := g.judge(claim)
+	if v != parked {
+		return v
+	}
+	if _, again := g.parked[claim.Key][from]; !again {
+		if g.parkedBy[from] == maxParked {
+			return rejected
+		}
+		g.parkedBy[from]++
+	}
+	if g.parked[claim.Key] == nil {
+		g.parked[claim.Key] = make(map[netip.Addr]location.Route)
+	}
+	g.parked[claim.Key][from] = claim
+	return parked
+}
+
+// judge takes the word of a move's destination for the commit. The move was
+// opened a whole copy earlier, so the mirror has it, and the route need not
+// wait for the store. The worst that a lying destination can do is to be one
+// sequence ahead, for a VM that it was being given anyway; an audit repairs that.
+func (g *registry) judge(claim location.Route) verdict {
+	rec, known := g.vms[claim.Key]
+	switch {
+	case !known:
+		return parked
+	case rec.host != "" && claim == location.At(rec.nic, g.hosts[rec.host], rec.sequence):
+		return accepted
+	case rec.next != "" && claim == location.At(rec.nic, g.hosts[rec.next], rec.sequence+1):
+		return accepted
+	case claim.Sequence < rec.sequence:
+		return rejected
+	}
+	return parked
+}
+
+// unpark judges every parked claim again, and returns those that were true.
+func (g *registry) unpark() (facts []location.Route) {
+	for key, claims := range g.parked {
+		for from, claim := range claims {
+			v := g.judge(claim)
+			if v == accepted {
+				facts = append(facts, claim)
+			}
+			if v != parked {
+				delete(claims, from)
+				g.parkedBy[from]--
+			}
+		}
+		if len(claims) == 0 {
+			delete(g.parked, key)
+		}
+	}
+	return facts
+}
