@@ -1,0 +1,58 @@
+package forwarder
+
+import "fmt"
+
+// The counters that a caller may act on. All those whose names begin with
+// Dropped count frames that were dropped, by reason.
+const (
+	BytesIn    = "bytes_in"   // of tenants' frames from other hosts
+	BytesOut   = "bytes_out"  // and to them
+	Redirected = "redirected" // frames sent on after a VM that has left
+	Dropped    = "dropped_"
+)
+
+var counterNames = [kernelCounterCOUNTERS]string{
+	kernelCounterBYTES_IN:     BytesIn,
+	kernelCounterBYTES_OUT:    BytesOut,
+	kernelCounterDELIVERED:    "delivered",
+	kernelCounterREDIRECTED:   Redirected,
+	kernelCounterHANDED_OVER:  "handed_over", // those redirected that had waited through the pause
+	kernelCounterARP_ANSWERED: "arp_answered",
+
+	kernelCounterDROP_MALFORMED:    Dropped + "malformed",
+	kernelCounterDROP_UNKNOWN_HOST: Dropped + "unknown_host", // VXLAN from a host that was not admitted
+	kernelCounterDROP_UNKNOWN_PORT: Dropped + "unknown_port", // from a port that is closed
+	kernelCounterDROP_FORGED_MAC:   Dropped + "forged_mac",
+	kernelCounterDROP_FORGED_IP:    Dropped + "forged_ip",
+	kernelCounterDROP_PROTOCOL:     Dropped + "protocol", // neither IPv4 nor ARP
+	kernelCounterDROP_BROADCAST:    Dropped + "broadcast",
+	kernelCounterDROP_UNKNOWN_IP:   Dropped + "unknown_ip", // ARP for an address that no route has
+	kernelCounterDROP_NO_ROUTE:     Dropped + "no_route",
+	kernelCounterDROP_NOT_HERE:     Dropped + "not_here", // the route names this host, which lacks the VM
+	kernelCounterDROP_HOP_LIMIT:    Dropped + "hop_limit",
+	kernelCounterDROP_PORT_FULL:    Dropped + "port_full",
+	kernelCounterDROP_PORT_GONE:    Dropped + "port_gone",
+	kernelCounterDROP_TUNNEL:       Dropped + "tunnel", // by the VXLAN device, as when the underlay has no route
+}
+
+// Counters returns what the host has forwarded and dropped since it booted. It
+// may wait for the lock on network devices, so it has no place in a pause.
+func (f *Forwarder) Counters() (map[string]uint64, error) {
+	counters := make(map[string]uint64, len(counterNames))
+	var perCPU []uint64
+	for i, name := range counterNames {
+		if err := f.kernel.Counters.Lookup(uint32(i), &perCPU); err != nil {
+			return nil, fmt.Errorf("read counter %s: %w", name, err)
+		}
+		for _, n := range perCPU {
+			counters[name] += n
+		}
+	}
+	tunnel, err := f.links.LinkByIndex(f.tunnel.Attrs().Index)
+	if err != nil {
+		return nil, fmt.Errorf("read the counters of %s: %w", tunnelName, err)
+	}
+	stats := tunnel.Attrs().Statistics
+	counters[counterNames[kernelCounterDROP_TUNNEL]] += stats.RxErrors + stats.RxDropped + stats.TxErrors + stats.TxDropped
+	return counters, nil
+}

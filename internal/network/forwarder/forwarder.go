@@ -1,0 +1,144 @@
+// Package forwarder carries tenants' frames between VMs, in the kernel.
+//
+//	VM ── port ── from_vm ──┬── another port here
+//	                        └── VXLAN ══► from_tunnel ──┬── port ── VM
+//	                                                    └── VXLAN ══► (redirect)
+//
+// A frame goes to the local Port that delivers for its address if there is one,
+// and otherwise to the host that its route names. So a host that a VM has left
+// redirects, up to a hop limit. Tenants are isolated, a VM can send only as
+// itself, ARP is answered from the routes, and every drop has a counter.
+//
+// The programs and their tables belong to the tunnel device, not to a process:
+// forwarding carries on without the agent, and Open takes it over as it is.
+// Which route is true, and when a port is to deliver, is for the caller to say.
+package forwarder
+
+//go:generate go tool bpf2go -target bpfel -output-stem forward -type counter -type mac kernel forward.c -- -Wall -Werror -I/usr/include/x86_64-linux-gnu
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+
+	"github.com/cilium/ebpf"
+	"github.com/vishvananda/netlink"
+)
+
+const (
+	tunnelName = "ferry0"
+	vxlanPort  = 4789 // RFC 7348
+	tenantMTU  = 1500
+)
+
+// A Forwarder controls the forwarding of one host. It is safe for concurrent use.
+type Forwarder struct {
+	Table
+	self   netip.Addr
+	kernel kernelObjects
+	links  *netlink.Handle
+	tunnel netlink.Link
+
+	routing sync.Mutex // makes a route and its address change together
+	porting sync.Mutex // keeps two copies of one VM from racing for its entry
+}
+
+// Open starts forwarding for the host with that address, or takes over from an
+// earlier agent without losing a frame.
+func Open(addr netip.Addr) (*Forwarder, error) {
+	f := &Forwarder{self: addr}
+	if err := f.open(); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("start forwarding at %s: %w (the agent needs root, and a kernel with VXLAN and cls_bpf)", addr, err)
+	}
+	return f, nil
+}
+
+func (f *Forwarder) open() (err error) {
+	if !f.self.Is4() {
+		return errors.New("the address is not IPv4")
+	}
+	if f.links, err = openLinks(); err != nil {
+		return err
+	}
+	if f.tunnel, err = openTunnel(f.links); err != nil {
+		return err
+	}
+	if err := f.load(); err != nil {
+		return err
+	}
+	f.Table = Table{f.kernel.Routes}
+	if err := attach(f.links, f.tunnel, f.kernel.FromTunnel); err != nil {
+		return err
+	}
+	return f.forgetVanishedPorts()
+}
+
+// load loads this version's programs around the tables already in use, if any.
+func (f *Forwarder) load() error {
+	tables, err := tablesOf(f.links, f.tunnel)
+	if err != nil {
+		return err
+	}
+	defer tables.close()
+	spec, err := loadKernel()
+	if err != nil {
+		return err
+	}
+	err = errors.Join(spec.Variables["self"].Set(hostNumber(f.self)), spec.Variables["tunnel"].Set(uint32(f.tunnel.Attrs().Index)))
+	if err != nil {
+		return err
+	}
+	if err := spec.LoadAndAssign(&f.kernel, &ebpf.CollectionOptions{MapReplacements: tables}); err != nil {
+		return err
+	}
+	// The next agent finds the tables through this program, which has no use
+	// for this one.
+	return f.kernel.FromTunnel.BindMap(f.kernel.Guests)
+}
+
+// Close lets go of the forwarding, which carries on.
+func (f *Forwarder) Close() error {
+	if f.links != nil {
+		f.links.Close()
+	}
+	return f.kernel.Close()
+}
+
+// Admit accepts VXLAN from host. All else is dropped and counted. The host of
+// an installed route, and the source that a port expects, are admitted too.
+func (f *Forwarder) Admit(host netip.Addr) error {
+	if !host.Is4() {
+		return fmt.Errorf("admit host %s: its address is not IPv4", host)
+	}
+	if err := f.kernel.Hosts.Update(hostNumber(host), uint8(1), ebpf.UpdateNoExist); err != nil && !errors.Is(err, ebpf.ErrKeyExist) {
+		return fmt.Errorf("admit host %s: %w", host, err)
+	}
+	return nil
+}
+
+// Expel undoes Admit.
+func (f *Forwarder) Expel(host netip.Addr) error {
+	if !host.Is4() {
+		return nil
+	}
+	return remove(f.kernel.Hosts, hostNumber(host))
+}
+
+func hostNumber(host netip.Addr) uint32 { return binary.BigEndian.Uint32(host.AsSlice()) }
+
+func hostAddr(number uint32) netip.Addr {
+	var addr [4]byte
+	binary.BigEndian.PutUint32(addr[:], number)
+	return netip.AddrFrom4(addr)
+}
+
+// remove deletes an entry that may be gone already.
+func remove(table *ebpf.Map, key any) error {
+	if err := table.Delete(key); !errors.Is(err, ebpf.ErrKeyNotExist) {
+		return err
+	}
+	return nil
+}

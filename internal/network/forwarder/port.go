@@ -1,0 +1,214 @@
+package forwarder
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"sync"
+
+	"github.com/cilium/ebpf"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// A Port connects one copy of a VM to its tenant. A new one is given no frames.
+// In a move, the destination's goes through Expect to Deliver, and the source's
+// from Deliver through Redirect to Close. Those take microseconds, and wait for
+// nothing else on the host.
+type Port struct {
+	f       *Forwarder
+	nic     fleet.NIC
+	ifindex uint32
+
+	mu       sync.Mutex
+	tap      int           // the port's own descriptor, or noTAP
+	sweeping chan struct{} // closed to stop the sweeper; nil if there is none
+}
+
+const noTAP = -1
+
+// NewTAP makes a TAP for nic, and its port. The file reads and writes one bare
+// Ethernet frame at a time. The TAP lasts until the port and every copy of the
+// file are closed.
+func (f *Forwarder) NewTAP(nic fleet.NIC) (*Port, *os.File, error) {
+	tap, link, err := newTAP(f.links)
+	if err != nil {
+		return nil, nil, fmt.Errorf("make a TAP for %s: %w (the agent needs root)", nic.MAC, err)
+	}
+	port, err := f.connect(nic, link, tap)
+	if err != nil {
+		tap.Close()
+		return nil, nil, err
+	}
+	return port, tap, nil
+}
+
+// Adopt returns the port of a TAP that an earlier agent made. It goes on
+// getting the frames that it was getting. The caller keeps tap.
+func (f *Forwarder) Adopt(nic fleet.NIC, tap *os.File) (*Port, error) {
+	var link netlink.Link
+	err := withFD(tap, func(fd int) (err error) {
+		link, err = linkOf(f.links, fd)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("find the TAP of %s: %w", nic.MAC, err)
+	}
+	return f.connect(nic, link, tap)
+}
+
+// Attach makes, or adopts, the port of an interface that is not Ferry's, such as
+// a container's veth. The host's own network stack no longer hears it.
+func (f *Forwarder) Attach(ifname string, nic fleet.NIC) (*Port, error) {
+	link, err := f.links.LinkByName(ifname)
+	if err != nil {
+		return nil, fmt.Errorf("find interface %s: %w (make it on the host first)", ifname, err)
+	}
+	if err := f.mayAttach(link, nic); err != nil {
+		return nil, fmt.Errorf("attach interface %s: %w", ifname, err)
+	}
+	return f.connect(nic, link, nil)
+}
+
+// mayAttach keeps a mistyped name from cutting off the host or another VM.
+func (f *Forwarder) mayAttach(link netlink.Link, nic fleet.NIC) error {
+	addrs, err := f.links.AddrList(link, netlink.FAMILY_V4)
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return err
+	}
+	if len(addrs) > 0 || link.Attrs().Name == tunnelName {
+		return errors.New("the host itself uses it; name one that has no address")
+	}
+	var guest kernelGuest
+	if f.kernel.Guests.Lookup(uint32(link.Attrs().Index), &guest) == nil && guest.Key != keyOf(location.KeyOf(nic)) {
+		return fmt.Errorf("it belongs to the VM with MAC %s", fleet.MAC(guest.Key.Mac.Bytes))
+	}
+	return nil
+}
+
+func (f *Forwarder) connect(nic fleet.NIC, link netlink.Link, tap *os.File) (*Port, error) {
+	if !nic.IP.Is4() {
+		return nil, fmt.Errorf("connect %s: its address %s is not IPv4", nic.MAC, nic.IP)
+	}
+	p := &Port{f: f, nic: nic, ifindex: uint32(link.Attrs().Index), tap: noTAP}
+	err := errors.Join(p.setGuest(false), attach(f.links, link, f.kernel.FromVm))
+	if err == nil && tap != nil {
+		err = withFD(tap, func(fd int) (err error) {
+			p.tap, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+			return err
+		})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("connect %s: %w", nic.MAC, err)
+	}
+	return p, nil
+}
+
+// withFD lends out file's descriptor. Unlike Fd, it never makes it blocking,
+// which would change it for the hypervisor too.
+func withFD(file *os.File, f func(fd int) error) error {
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) { err = f(int(fd)) })
+	return errors.Join(closed, err)
+}
+
+// Expect queues for a staged copy the frames that source redirects here, which
+// it does only once the VM has left it. All others follow the route.
+func (p *Port) Expect(source netip.Addr) error {
+	if err := p.f.Admit(source); err != nil {
+		return err
+	}
+	return p.receive(hostNumber(source))
+}
+
+// Deliver gives the port every frame for its VM that reaches this host, whatever
+// the route says.
+func (p *Port) Deliver() error { return p.receive(0) }
+
+func (p *Port) receive(onlyFrom uint32) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.stopSweeping()
+	if err := errors.Join(p.setGuest(false), p.claim(onlyFrom)); err != nil {
+		return fmt.Errorf("open the port of %s: %w", p.nic.MAC, err)
+	}
+	return nil
+}
+
+// Close disconnects the port. It does not wait for the kernel to remove a TAP,
+// which takes tens of milliseconds.
+func (p *Port) Close() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	err := p.release()
+	if p.sweeping != nil {
+		err = errors.Join(err, p.handOver())
+		p.stopSweeping()
+	}
+	if p.tap != noTAP {
+		go unix.Close(p.tap)
+		p.tap = noTAP
+	}
+	if err = errors.Join(err, remove(p.f.kernel.Guests, p.ifindex)); err != nil {
+		return fmt.Errorf("close the port of %s: %w", p.nic.MAC, err)
+	}
+	return nil
+}
+
+func (p *Port) key() kernelKey { return keyOf(location.KeyOf(p.nic)) }
+
+// setGuest tells the kernel who may send from the port.
+func (p *Port) setGuest(handingOver bool) error {
+	guest := kernelGuest{Key: p.key(), Ip: p.nic.IP.As4()}
+	if handingOver {
+		guest.HandingOver = 1
+	}
+	return p.f.kernel.Guests.Put(p.ifindex, guest)
+}
+
+// claim points the VM's entry at p. A VM that comes back soon has two ports
+// here, and the entry is that of the last to claim it.
+func (p *Port) claim(onlyFrom uint32) error {
+	p.f.porting.Lock()
+	defer p.f.porting.Unlock()
+	return p.f.kernel.Ports.Put(p.key(), kernelPort{Ifindex: p.ifindex, OnlyFrom: onlyFrom})
+}
+
+// release removes the VM's entry, unless another port has claimed it.
+func (p *Port) release() error {
+	p.f.porting.Lock()
+	defer p.f.porting.Unlock()
+	var entry kernelPort
+	err := p.f.kernel.Ports.Lookup(p.key(), &entry)
+	if errors.Is(err, ebpf.ErrKeyNotExist) || err == nil && entry.Ifindex != p.ifindex {
+		return nil
+	}
+	return errors.Join(err, remove(p.f.kernel.Ports, p.key()))
+}
+
+// forgetVanishedPorts removes the entries of interfaces that went while no agent
+// ran. One that still delivered would hide its VM's route for ever.
+func (f *Forwarder) forgetVanishedPorts() error {
+	var vanished []*Port
+	var ifindex uint32
+	var guest kernelGuest
+	guests := f.kernel.Guests.Iterate()
+	for guests.Next(&ifindex, &guest) {
+		if _, err := f.links.LinkByIndex(int(ifindex)); errors.As(err, new(netlink.LinkNotFoundError)) {
+			nic := fleet.NIC{VNI: guest.Key.Vni, MAC: guest.Key.Mac.Bytes}
+			vanished = append(vanished, &Port{f: f, nic: nic, ifindex: ifindex, tap: noTAP})
+		}
+	}
+	err := guests.Err()
+	for _, port := range vanished {
+		err = errors.Join(err, port.Close())
+	}
+	return err
+}

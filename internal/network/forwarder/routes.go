@@ -1,0 +1,142 @@
+package forwarder
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"github.com/cilium/ebpf"
+
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// A Table reads the routes that the kernel forwards by.
+type Table struct {
+	routes *ebpf.Map
+}
+
+// OpenTable opens the routes of this network namespace's host, whether or not
+// its agent is running.
+func OpenTable() (*Table, error) {
+	links, err := openLinks()
+	if err != nil {
+		return nil, err
+	}
+	defer links.Close()
+	tunnel, err := links.LinkByName(tunnelName)
+	if err != nil {
+		return nil, fmt.Errorf("find the tunnel %s: %w (has an agent run here?)", tunnelName, err)
+	}
+	all, err := tablesOf(links, tunnel)
+	if err != nil {
+		return nil, err
+	}
+	defer all.close()
+	if all["routes"] == nil {
+		return nil, fmt.Errorf("%s has no routes yet (the agent is still starting)", tunnelName)
+	}
+	routes, err := all["routes"].Clone()
+	return &Table{routes}, err
+}
+
+// Close lets go of the table.
+func (t *Table) Close() error { return t.routes.Close() }
+
+// Lookup returns the route installed for key, if there is one.
+func (t *Table) Lookup(key location.Key) (location.Route, bool, error) {
+	var route kernelRoute
+	err := t.routes.Lookup(keyOf(key), &route)
+	if errors.Is(err, ebpf.ErrKeyNotExist) {
+		return location.Route{}, false, nil
+	}
+	if err != nil {
+		return location.Route{}, false, fmt.Errorf("look up the route of %s: %w", key, err)
+	}
+	return routeOf(keyOf(key), route), true, nil
+}
+
+// Routes returns every installed route.
+func (t *Table) Routes() ([]location.Route, error) {
+	const batch = 4096
+	keys, values := make([]kernelKey, batch), make([]kernelRoute, batch)
+	var routes []location.Route
+	for cursor := new(ebpf.MapBatchCursor); ; {
+		n, err := t.routes.BatchLookup(cursor, keys, values, nil)
+		for i := range n {
+			routes = append(routes, routeOf(keys[i], values[i]))
+		}
+		if errors.Is(err, ebpf.ErrKeyNotExist) {
+			return routes, nil
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read the installed routes: %w", err)
+		}
+	}
+}
+
+// Install makes the kernel forward by route, in one step, in place of whatever
+// route its key had. A tombstone removes that one.
+func (f *Forwarder) Install(route location.Route) error {
+	f.routing.Lock()
+	defer f.routing.Unlock()
+	if err := f.install(route); err != nil {
+		return fmt.Errorf("install route %s: %w", route, err)
+	}
+	return nil
+}
+
+func (f *Forwarder) install(route location.Route) error {
+	old, _, err := f.Lookup(route.Key)
+	if err != nil {
+		return err
+	}
+	if old.IP.IsValid() && (route.Deleted() || route.IP != old.IP) {
+		if err := f.unbind(old); err != nil {
+			return err
+		}
+	}
+	if route.Deleted() {
+		return remove(f.routes, keyOf(route.Key))
+	}
+	if err := f.Admit(route.Host); err != nil {
+		return err
+	}
+	value := kernelRoute{Host: hostNumber(route.Host), Sequence: route.Sequence}
+	if route.IP.Is4() {
+		value.Ip = route.IP.As4()
+		if err := f.kernel.Addresses.Put(addressOf(route), kernelMac{Bytes: route.MAC}); err != nil {
+			return err
+		}
+	}
+	return f.routes.Put(keyOf(route.Key), value)
+}
+
+// unbind stops answering ARP with route's MAC. Its IP may already have passed
+// to another VM, whose route overtook this one's end.
+func (f *Forwarder) unbind(route location.Route) error {
+	var owner kernelMac
+	err := f.kernel.Addresses.Lookup(addressOf(route), &owner)
+	if err == nil && owner.Bytes == route.MAC {
+		return remove(f.kernel.Addresses, addressOf(route))
+	}
+	if errors.Is(err, ebpf.ErrKeyNotExist) {
+		return nil
+	}
+	return err
+}
+
+func keyOf(key location.Key) kernelKey {
+	return kernelKey{Vni: key.VNI, Mac: kernelMac{Bytes: key.MAC}}
+}
+
+func addressOf(route location.Route) kernelAddress {
+	return kernelAddress{Vni: route.VNI, Ip: route.IP.As4()}
+}
+
+func routeOf(key kernelKey, value kernelRoute) location.Route {
+	route := location.Route{Key: location.Key{VNI: key.Vni, MAC: key.Mac.Bytes}, Host: hostAddr(value.Host), Sequence: value.Sequence}
+	if ip := netip.AddrFrom4(value.Ip); !ip.IsUnspecified() {
+		route.IP = ip
+	}
+	return route
+}
