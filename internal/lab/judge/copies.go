@@ -1,0 +1,198 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// checkOneCopy asks the witnesses whether two copies of a VM ever ran at once,
+// or an old one ran again after a newer one had.
+func (t *trial) checkOneCopy() {
+	for _, v := range t.vms {
+		if len(v.runs) == 0 {
+			t.cannotCheck(OneCopy, "no witness saw %s run", v.Name)
+			continue
+		}
+		t.checkRuns(v)
+		for _, m := range v.moves {
+			if _, resumed := m.phases[trace.Resumed]; resumed && m.resumed == never && t.powerLoss(m.To, m.window()) == nil {
+				t.cannotCheck(OneCopy, "no witness saw %s run on %s after its move", v.Name, m.To)
+			}
+		}
+	}
+}
+
+func (t *trial) checkRuns(v *vm) {
+	seen := map[*record.Witness]bool{v.runs[0].copy: true}
+	previous, longest := v.runs[0], v.runs[0]
+	for _, r := range v.runs[1:] {
+		overlap := r.within(longest.span).length()
+		switch {
+		case r.copy != longest.copy && r.from < longest.to-int64(r.copy.ClockError+longest.copy.ClockError):
+			t.fail(OneCopy, "%s ran on both %s and %s for %s, from %s", v.Name, longest.copy.Host, r.copy.Host, millis(overlap), t.clock(r.from))
+		case r.copy != previous.copy && seen[r.copy] && !t.recovering(v, r.from):
+			t.fail(OneCopy, "the old copy of %s on %s ran again at %s, after the one on %s had", v.Name, r.copy.Host, t.clock(r.from), previous.copy.Host)
+		}
+		seen[r.copy], previous = true, r
+		if r.to > longest.to {
+			longest = r
+		}
+	}
+}
+
+// recovering reports whether the operator was asking for the source's copy to run
+// again. Even then, checkCounters lets no confirmed write be undone.
+func (t *trial) recovering(v *vm, at int64) bool {
+	return slices.ContainsFunc(t.Steps, func(s record.Step) bool {
+		planned := t.Scenario.Steps[s.Index]
+		return planned.Verb == scenario.Recover && slices.Contains(t.Scenario.Members(planned.Subject), v.Name) && between(s.Start, s.End).holds(at)
+	})
+}
+
+// heartbeatSlack is how old the last sign of life of a running VM may be.
+const heartbeatSlack = second / 4
+
+// runningAt reports whether a copy of the VM ran at about an instant, or later.
+func (v *vm) runningAt(at int64) bool {
+	return len(v.runs) > 0 && (v.lastRan() >= at || !v.runs[len(v.runs)-1].paused && v.lastRan() >= at-heartbeatSlack)
+}
+
+// checkNeverLost asks of each VM that it run at the end, or be held whole.
+func (t *trial) checkNeverLost() {
+	for _, v := range t.vms {
+		switch {
+		case len(v.runs) == 0:
+			t.cannotCheck(NeverLost, "no witness saw %s run", v.Name)
+		case v.runningAt(t.judged.to):
+			t.checkLedgerKnows(v)
+		default:
+			t.checkStopped(v)
+		}
+	}
+}
+
+// settleTime is how long after the last fault the ledger may still be behind.
+const settleTime = 3 * second
+
+func (t *trial) checkLedgerKnows(v *vm) {
+	lately := span{t.judged.to - settleTime, never}
+	if slices.ContainsFunc(t.faults, func(f *fault) bool { return !f.planned && f.overlaps(lately) }) {
+		return
+	}
+	last := record.Change{VM: v.VM}
+	for _, c := range v.ledger {
+		if c.At.UnixNano() <= t.judged.to {
+			last = c
+		}
+	}
+	if host := v.hostAt(t.judged.to); last.Deleted {
+		t.fail(NeverLost, "%s runs on %s, and the ledger has no record of it", v.Name, host)
+	} else if last.VM.Host != host && !last.VM.Move.UnderWay() {
+		t.fail(NeverLost, "%s runs on %s, and the ledger has it on %s", v.Name, host, last.VM.Host)
+	}
+}
+
+// checkStopped judges a VM that does not run at the end.
+func (t *trial) checkStopped(v *vm) {
+	last := v.runs[len(v.runs)-1]
+	host := last.copy.Host
+	if m := t.unsettled(v, last); m != nil {
+		t.checkSourceHolds(m)
+		return
+	}
+	frozen := t.atEnd().find(func(f *fault) bool { return f.Do == scenario.FreezeAll && f.strikes(host) })
+	switch died := t.powerLoss(host, span{last.from, never}); {
+	case died != nil && died.planned:
+		t.fail(NeverLost, "%s was on %s when that was powered off, at %s", v.Name, host, t.clock(died.from))
+	case died != nil && (last.paused || last.to >= died.from-heartbeatSlack || t.wasFrozen(host, last.to)):
+		t.excuse(NeverLost, v, never, excuse{fault: died, because: "its host lost power while it owned the VM"})
+	case frozen != nil && died == nil && (last.paused || t.wasFrozen(host, last.to)):
+	default:
+		t.fail(NeverLost, "%s last ran on %s at %s, and no fault accounts for it", v.Name, host, t.clock(last.to))
+	}
+}
+
+// wasFrozen reports whether a host was frozen with its VMs at about an instant.
+func (t *trial) wasFrozen(host string, at int64) bool {
+	return slices.ContainsFunc(t.faults, func(f *fault) bool {
+		return f.Do == scenario.FreezeAll && f.strikes(host) && f.overlaps(span{at, at + heartbeatSlack})
+	})
+}
+
+// unsettled is the move in the midst of whose handover a VM stopped, or nil.
+func (t *trial) unsettled(v *vm, last run) *move {
+	for _, m := range slices.Backward(v.moves) {
+		if m.resumed == never {
+			if last.paused && m.From == last.copy.Host && m.copied() && m.from < last.to {
+				return m
+			}
+			continue
+		}
+		// The destination ran it. A fault on a phase of the move came before the
+		// move could settle, whatever the ledger was told afterwards.
+		died := t.powerLoss(m.To, span{m.resumed, never})
+		if died != nil && !died.planned && (m.State != fleet.Settled && m.to > died.from || died.move == m.ID) {
+			return m
+		}
+		return nil
+	}
+	return nil
+}
+
+// checkSourceHolds asks that the source of an unsettled move still have the VM.
+func (t *trial) checkSourceHolds(m *move) {
+	v := m.vm
+	sourceDied, destinationDied := t.powerLoss(m.From, span{m.from, never}), t.powerLoss(m.To, span{m.from, never})
+	held, asked := t.copyAtEnd(m.From, v)
+	staged, _ := t.copyAtEnd(m.To, v)
+	inDoubt := m.granted && destinationDied != nil
+	stuck := t.atEnd().find(func(f *fault) bool {
+		return f.strikes(m.From) || f.strikes(m.To) || f.separates(m.From, m.To) || t.cannotReachStore(t.atEnd(), m.To) != nil
+	})
+	switch {
+	case sourceDied != nil && !sourceDied.planned && (!m.granted || destinationDied != nil):
+		t.excuse(NeverLost, v, never, excuse{fault: sourceDied, because: "its host lost power while it owned the VM"})
+	case sourceDied != nil && stuck != nil && destinationDied == nil && (staged != nil || t.atEnd().serviceStopped(m.To) != nil):
+		// The destination owns it, and will resume it when the fault is undone.
+	case sourceDied != nil:
+		t.fail(NeverLost, "%s lost power during the move of %s, and no copy has run since %s", m.From, m, t.clock(v.lastRan()))
+	case !asked && t.atEnd().serviceStopped(m.From) != nil:
+		// A service that is dead or frozen cannot be asked, and deletes nothing.
+	case !asked:
+		t.cannotCheck(NeverLost, "%s does not run, and %s did not say whether it holds it", v.Name, m.From)
+	case held == nil:
+		t.fail(NeverLost, "the move of %s never settled, and the source's copy is gone; none has run since %s", m, t.clock(v.lastRan()))
+	case inDoubt && !held.InDoubt && stuck == nil:
+		t.fail(NeverLost, "%s lost power before the move of %s had settled, and the source does not call it in-doubt", m.To, m)
+	case !inDoubt && stuck == nil:
+		t.fail(NeverLost, "%s has been paused on %s since %s, with no fault in the way", v.Name, m.From, t.clock(v.lastRan()))
+	}
+}
+
+// copyAtEnd is the copy of a VM that a host had at the end, if the host answered.
+func (t *trial) copyAtEnd(host string, v *vm) (held *record.Copy, answered bool) {
+	for _, s := range slices.Backward(t.Statuses) {
+		if s.Host == host && s.At.UnixNano() >= t.judged.to-int64(t.ClockError) {
+			if i := slices.IndexFunc(s.Copies, func(c record.Copy) bool { return c.VM == v.Name }); i >= 0 {
+				held = &s.Copies[i]
+			}
+			return held, true
+		}
+	}
+	return nil, false
+}
+
+func (t *trial) countLeftovers() {
+	for _, s := range t.Statuses {
+		for _, c := range s.Copies {
+			if c.Gate != fleet.Running && s.At.Sub(t.Span.End) >= -t.ClockError {
+				t.report.Leftovers = append(t.report.Leftovers, fmt.Sprintf("%s on %s: %s", c.VM, s.Host, c.Gate))
+			}
+		}
+	}
+}

@@ -1,0 +1,236 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// This file is the table "What a fault excuses" of docs/scenarios.md, a function
+// for each of its clauses. The row for "never lost" is in copies.go.
+
+// An excuse is a time for which a promise yields to a fault. Once it is over,
+// the promise has its whole limit again, and no more.
+type excuse struct {
+	span
+	fault   *fault
+	because string
+}
+
+// while makes an excuse of every era in which ask finds a fault.
+func (t *trial) while(during span, because string, ask func(era) *fault) []excuse {
+	var excuses []excuse
+	first, _ := slices.BinarySearchFunc(t.eras, during.from, func(e era, at int64) int { return cmp.Compare(e.to, at) })
+	for _, e := range t.eras[first:] {
+		if e.from >= during.to {
+			break
+		}
+		if f := ask(e); f != nil {
+			excuses = append(excuses, excuse{e.within(during), f, because})
+		}
+	}
+	return excuses
+}
+
+// clientExcuses are those for silence, loss and slowdown, as one client sees them.
+func (t *trial) clientExcuses(v *vm, k talk) []excuse {
+	if len(t.faults) == 0 {
+		return nil
+	}
+	excuses := slices.Concat(t.ownHostIsOut(v, k), t.clientHostIsOut(k), t.sourceIsStranded(v, k))
+	for _, m := range v.moves {
+		excuses = append(excuses, t.handoverIsStruck(m, k)...)
+	}
+	return excuses
+}
+
+func (t *trial) ownHostIsOut(v *vm, k talk) []excuse {
+	var excuses []excuse
+	for _, r := range v.runs {
+		host, stay := r.copy.Host, span{r.from, v.runsAgain(r.from)}
+		excuses = append(excuses, t.while(stay, "its host was down, frozen or cut off", func(e era) *fault {
+			return e.find(func(f *fault) bool {
+				return !f.planned && f.stopsVMsOf(host) || f.separates(host, k.client.Host)
+			})
+		})...)
+		// The host comes back, and the VMs that died with it do not.
+		if f := t.powerLoss(host, stay); f != nil && !f.planned {
+			excuses = append(excuses, excuse{span{f.from, stay.to}, f, "its host was down, frozen or cut off"})
+		}
+	}
+	return excuses
+}
+
+// rejoinLimit is how long a host that has booted may take to learn its routes
+// and plug its client back in. Until it has, it is still down for that client.
+const rejoinLimit = 5 * second
+
+func (t *trial) clientHostIsOut(k talk) []excuse {
+	var excuses []excuse
+	for _, f := range t.faults {
+		if host := k.client.Host; f.stopsVMsOf(host) || f.isolates(host) {
+			out := f.span
+			if f.Do.CutsPower() {
+				out.to = min(k.heardAfter(f.to), f.to+rejoinLimit)
+			}
+			excuses = append(excuses, excuse{out, f, "the client's host was down, frozen or cut off"})
+		}
+	}
+	return excuses
+}
+
+func (t *trial) sourceIsStranded(v *vm, k talk) []excuse {
+	var excuses []excuse
+	for _, pause := range v.pauses() {
+		m := v.moveAt(pause.from)
+		if m == nil {
+			continue
+		}
+		stranded := t.while(pause, "its paused source could reach neither the store nor the destination", func(e era) *fault {
+			store, destination := t.cannotReachStore(e, m.From), e.cannotReach(m.From, m.To)
+			if store == nil || destination == nil {
+				return nil
+			}
+			return later(store, destination)
+		})
+		if len(stranded) > 0 {
+			stranded[0].to = k.heardAfter(pause.to)
+			excuses = append(excuses, stranded[0])
+		}
+	}
+	return excuses
+}
+
+// handoverIsStruck excuses a VM from the fault until it runs and answers again.
+func (t *trial) handoverIsStruck(m *move, k talk) []excuse {
+	transferred, ok := m.phases[trace.Transferred]
+	if !ok {
+		return nil
+	}
+	pause := span{m.phases[trace.Paused], m.vm.runsAgain(transferred)}
+	var excuses []excuse
+	for _, f := range t.faults {
+		because := ""
+		switch {
+		case f.planned || !m.window().holds(f.from):
+		case f.strikes(m.To) && m.struckWhileCommitted(f, span{transferred, pause.to}):
+			because = "the destination was struck between the commit and the resume"
+		case m.struckAfterLettingGo(f, pause.from):
+			because = "the source's service was struck after it had let go"
+		}
+		if because != "" {
+			excuses = append(excuses, excuse{span{f.from, k.heardAfter(max(f.from, pause.to))}, f, because})
+		}
+	}
+	return excuses
+}
+
+// struckWhileCommitted goes by the phase on which a fault landed. For any other
+// fault, nobody saw the instant of the commit: it lies between the last page and
+// the resume.
+func (m *move) struckWhileCommitted(f *fault, handover span) bool {
+	if f.move == m.ID {
+		return f.When.Phase == trace.Committed
+	}
+	return m.granted && handover.holds(f.from)
+}
+
+// struckAfterLettingGo takes the source to have let go once it has sent the last
+// page, and asks that the fault keep its service from seeing the move through.
+func (m *move) struckAfterLettingGo(f *fault, paused int64) bool {
+	if !f.stopsServiceOf(m.From) && !(f.strikes(m.From) && f.separates(m.From, m.To)) {
+		return false
+	}
+	if f.move == m.ID {
+		return f.When.Phase != trace.Copying && f.When.Phase != trace.Paused
+	}
+	return f.from > paused
+}
+
+// endpointExcuses are those for convergence at one endpoint.
+func (t *trial) endpointExcuses(endpoint string, during span) []excuse {
+	return t.while(during, "an endpoint was down or cut off, or its service dead or frozen", func(e era) *fault {
+		if f := e.serviceStopped(endpoint); f != nil {
+			return f
+		}
+		cutOff := func(r string) *fault { return e.find(func(f *fault) bool { return f.separates(endpoint, r) }) }
+		if f := t.cannotReachReflector(e, endpoint); f != nil {
+			// If it is only that the reflectors are out, fabricExcuses says so.
+			return atLeast(1, t.Reflectors, cutOff)
+		}
+		return nil
+	})
+}
+
+// fabricExcuses are those for convergence at every endpoint.
+func (t *trial) fabricExcuses(m *move, during span) []excuse {
+	excuses := slices.Concat(
+		t.while(during, "every reflector was down, cut off or lagging", func(e era) *fault {
+			return atLeast(len(t.Reflectors), t.Reflectors, func(r string) *fault {
+				return e.find(func(f *fault) bool {
+					return f.stopsServiceOf(r) || f.isolates(r) || f.Do == scenario.Lag && f.strikes(r)
+				})
+			})
+		}),
+		t.while(during, "the new host's service was dead or frozen, or could reach no reflector", func(e era) *fault {
+			return cmp.Or(e.serviceStopped(m.To), t.cannotReachReflector(e, m.To))
+		}),
+	)
+	// A host that comes back without the VM has nothing to advertise.
+	if f := t.powerLoss(m.To, span{m.resumed, m.vm.runsAgain(m.resumed)}); f != nil && !f.planned {
+		excuses = append(excuses, excuse{span{f.from, m.vm.runsAgain(f.from)}, f, "the new host's service was dead or frozen, or could reach no reflector"})
+	}
+	return excuses
+}
+
+// unexcused returns the longest part of s that no excuse covers, and the excuses
+// that cover the rest.
+func unexcused(s span, excuses []excuse) (longest time.Duration, used []excuse) {
+	for _, e := range excuses {
+		if e.overlaps(s) {
+			used = append(used, e)
+		}
+	}
+	slices.SortStableFunc(used, func(a, b excuse) int { return cmp.Compare(a.from, b.from) })
+	from := s.from
+	for _, e := range used {
+		longest = max(longest, span{from, e.from}.length())
+		from = max(from, e.to)
+	}
+	return max(longest, span{from, s.to}.length()), used
+}
+
+type excuseKey struct {
+	promise Check
+	fault   *fault
+	because string
+}
+
+// excuse records that a promise to a VM yielded, and when it was kept again.
+func (t *trial) excuse(promise Check, v *vm, recovered int64, excuses ...excuse) {
+	t.report.lower(promise, Excused)
+	for _, e := range excuses {
+		t.listExcuse(promise, v, recovered, e)
+	}
+}
+
+func (t *trial) listExcuse(promise Check, v *vm, recovered int64, e excuse) {
+	key := excuseKey{promise, e.fault, e.because}
+	listed := t.excused[key]
+	if listed == nil {
+		listed = &Excuse{Promise: promise, Fault: e.fault.String(), At: time.Duration(e.fault.from - t.judged.from).Seconds(), Because: e.because, Recovery: new(Millis)}
+		t.excused[key] = listed
+		t.report.Excuses = append(t.report.Excuses, listed)
+	}
+	if !slices.Contains(listed.VMs, v.Name) {
+		listed.VMs = append(listed.VMs, v.Name)
+	}
+	if recovered == never || e.fault.to == never {
+		listed.Recovery = nil
+	} else if listed.Recovery != nil {
+		*listed.Recovery = max(*listed.Recovery, millis(span{e.fault.to, recovered}.length()))
+	}
+}

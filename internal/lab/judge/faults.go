@@ -1,0 +1,190 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+)
+
+// A fault is one firing of one of the scenario's, or the darkness that follows
+// a power_off step.
+type fault struct {
+	scenario.Fault
+	span
+	nodes, others []string // others is the far side of a cut; empty for everybody
+	move          string   // the id of the move on whose phase it landed
+
+	// A planned outage takes endpoints and clients away like any other. It
+	// excuses nothing for a VM: none should have been there.
+	planned bool
+}
+
+func (f *fault) String() string {
+	if f.planned {
+		return "power_off " + string(f.Target)
+	}
+	if names := strings.Join(f.nodes, ", "); names != string(f.Target) && len(f.nodes) <= 3 {
+		return f.Fault.String() + ": " + names
+	}
+	return f.Fault.String()
+}
+
+func (f *fault) strikes(node string) bool { return slices.Contains(f.nodes, node) }
+
+func (f *fault) cutsPowerOf(node string) bool { return f.Do.CutsPower() && f.strikes(node) }
+
+func (f *fault) stopsVMsOf(node string) bool {
+	return (f.Do.CutsPower() || f.Do == scenario.FreezeAll) && f.strikes(node)
+}
+
+func (f *fault) stopsServiceOf(node string) bool {
+	return f.stopsVMsOf(node) || (f.Do == scenario.Kill || f.Do == scenario.Freeze) && f.strikes(node)
+}
+
+// separates reports whether two nodes cannot talk. A cut in one direction is
+// enough for that, since every exchange needs both.
+func (f *fault) separates(a, b string) bool {
+	cuts := func(near, far string) bool {
+		return f.strikes(near) && (len(f.others) == 0 || slices.Contains(f.others, far))
+	}
+	return f.Do == scenario.Cut && a != b && (cuts(a, b) || cuts(b, a))
+}
+
+// isolates reports whether a node can talk to nobody.
+func (f *fault) isolates(node string) bool {
+	return f.Do == scenario.Cut && len(f.others) == 0 && f.strikes(node)
+}
+
+func (t *trial) gatherFaults() {
+	for _, fired := range t.Faults {
+		f := &fault{Fault: t.Scenario.Faults[fired.Index], span: between(fired.Start, fired.End), nodes: fired.Nodes, others: fired.From, move: fired.Move}
+		// A reflector lags until the last update that it held back has left.
+		if f.Do == scenario.Lag && f.to != never {
+			f.to += int64(f.By + f.Jitter)
+		}
+		t.faults = append(t.faults, f)
+	}
+	for _, step := range t.Steps {
+		if planned := t.Scenario.Steps[step.Index]; planned.Verb == scenario.PowerOff && step.Outcome == scenario.Done {
+			t.gatherDarkness(planned.Subject, step.Start.UnixNano())
+		}
+	}
+	slices.SortStableFunc(t.faults, func(a, b *fault) int { return cmp.Compare(a.from, b.from) })
+	t.gatherEras()
+}
+
+// gatherDarkness adds the outage of a rack or a host, which for each host lasts
+// until a step has undrained it.
+func (t *trial) gatherDarkness(place string, from int64) {
+	byEnd := map[int64]*fault{}
+	for _, host := range t.Scenario.Fleet.Hosts(place) {
+		to := never
+		for _, step := range t.Steps {
+			planned := t.Scenario.Steps[step.Index]
+			if planned.Verb == scenario.Undrain && step.Start.UnixNano() > from && slices.Contains(t.Scenario.Fleet.Hosts(planned.Subject), host) {
+				to = min(to, step.End.UnixNano())
+			}
+		}
+		if byEnd[to] == nil {
+			byEnd[to] = &fault{Fault: scenario.Fault{Do: scenario.Crash, Target: scenario.Target(place)}, span: span{from, to}, planned: true}
+			t.faults = append(t.faults, byEnd[to])
+		}
+		byEnd[to].nodes = append(byEnd[to].nodes, host)
+	}
+}
+
+// An era is a time during which the same faults, one or more, are in force.
+type era struct {
+	span
+	faults []*fault // the latest to strike first
+}
+
+func (t *trial) gatherEras() {
+	var edges []int64
+	for _, f := range t.faults {
+		edges = append(edges, f.from, f.to)
+	}
+	slices.Sort(edges)
+	edges = slices.Compact(edges)
+	for i := 1; i < len(edges); i++ {
+		e := era{span: span{edges[i-1], edges[i]}}
+		for _, f := range slices.Backward(t.faults) {
+			if f.holds(e.from) {
+				e.faults = append(e.faults, f)
+			}
+		}
+		if e.faults != nil {
+			t.eras = append(t.eras, e)
+		}
+	}
+}
+
+// The questions below are answered with the fault that makes it so, or nil.
+
+func (e era) find(is func(*fault) bool) *fault {
+	if i := slices.IndexFunc(e.faults, is); i >= 0 {
+		return e.faults[i]
+	}
+	return nil
+}
+
+func (e era) serviceStopped(node string) *fault {
+	return e.find(func(f *fault) bool { return f.stopsServiceOf(node) })
+}
+
+func (e era) cannotReach(from, service string) *fault {
+	return e.find(func(f *fault) bool { return f.stopsServiceOf(service) || f.separates(from, service) })
+}
+
+// atLeast asks a question of each node, and needs so many of them to be so.
+func atLeast(n int, nodes []string, ask func(node string) *fault) *fault {
+	var latest *fault
+	for _, node := range nodes {
+		if f := ask(node); f != nil {
+			n--
+			latest = later(latest, f)
+		}
+	}
+	if n > 0 {
+		return nil
+	}
+	return latest
+}
+
+func later(a, b *fault) *fault {
+	if a == nil || b.from > a.from {
+		return b
+	}
+	return a
+}
+
+func (t *trial) cannotReachReflector(e era, host string) *fault {
+	return atLeast(len(t.Reflectors), t.Reflectors, func(r string) *fault { return e.cannotReach(host, r) })
+}
+
+// cannotReachStore asks whether the members within a host's reach are no majority.
+func (t *trial) cannotReachStore(e era, host string) *fault {
+	return atLeast((len(t.Stores)+1)/2, t.Stores, func(member string) *fault { return e.cannotReach(host, member) })
+}
+
+// powerLoss is the first fault to cut a host's power during a span, or nil.
+func (t *trial) powerLoss(host string, during span) *fault {
+	for _, f := range t.faults {
+		if f.cutsPowerOf(host) && during.holds(f.from) {
+			return f
+		}
+	}
+	return nil
+}
+
+// atEnd is the faults that were never undone.
+func (t *trial) atEnd() era {
+	for _, e := range t.eras {
+		if e.holds(t.judged.to) {
+			return e
+		}
+	}
+	return era{}
+}

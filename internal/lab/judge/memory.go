@@ -1,0 +1,132 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// checkDigests compares, for every copy that ran, what landed at its destination
+// with the whole of the source's frozen memory.
+func (t *trial) checkDigests() {
+	for _, m := range t.moves {
+		if m.resumed == never {
+			continue
+		}
+		var report trace.Report
+		if m.report != nil {
+			report = *m.report
+		}
+		switch {
+		case m.landed == 0:
+			t.cannotCheck(IdenticalMemory, "the destination gave no digest in the move of %s", m)
+		case report.Digest != 0 && report.Digest != m.landed:
+			t.fail(IdenticalMemory, "in the move of %s, the pages sent hash to %016x and those that landed to %016x", m, report.Digest, m.landed)
+		case report.Frozen != 0 && report.Frozen != m.landed:
+			t.fail(IdenticalMemory, "in the move of %s, the source's whole memory hashes to %016x and what landed to %016x: a write was missed", m, report.Frozen, m.landed)
+		case report.Frozen == 0:
+			t.acceptCommitDigest(m)
+		}
+	}
+}
+
+// acceptCommitDigest lets the digest at the commit stand in for the whole-memory
+// check, if a fault took a copy away before that. The promise does not yield.
+func (t *trial) acceptCommitDigest(m *move) {
+	before := span{m.from, m.to}
+	if m.report == nil {
+		before.to = never
+	}
+	f := cmp.Or(t.powerLoss(m.From, before), t.powerLoss(m.To, before))
+	if f == nil && m.report == nil {
+		f = t.atEnd().find(func(f *fault) bool { return f.stopsServiceOf(m.From) || f.isolates(m.From) })
+	}
+	if f == nil || f.planned || !m.granted {
+		t.cannotCheck(IdenticalMemory, "the source's whole memory was not hashed after the move of %s", m)
+		return
+	}
+	t.listExcuse(IdenticalMemory, m.vm, never, excuse{fault: f, because: "the digest at the commit is the evidence, for want of the whole-memory check"})
+}
+
+// checkCounters asks whether what the clients heard from each VM could have come
+// from a single counter. Memory that went back in time, or forked, could not.
+func (t *trial) checkCounters() {
+	for _, c := range t.Clients {
+		if !c.Whole {
+			t.cannotCheck(IdenticalMemory, "the history of %s on %s is cut short", c.Name, c.Host)
+			return
+		}
+	}
+	for _, v := range t.vms {
+		var ops []op
+		for _, k := range v.talks {
+			doubt := int64(k.client.ClockError)
+			for _, r := range k.requests {
+				o := op{span{r.Sent - doubt, r.At + doubt}, r.Value, r.Write}
+				if r.At == 0 {
+					o.to = never
+				}
+				ops = append(ops, o)
+			}
+		}
+		if wrong, why := linearize(ops); why != "" {
+			t.fail(IdenticalMemory, "%s answered %d at %s, %s", v.Name, wrong.value, t.clock(wrong.to), why)
+		}
+	}
+}
+
+// An op reads a counter that starts at zero, or adds one to it, at some instant
+// of its span. One that was never answered has no value, and may never happen.
+type op struct {
+	span
+	value uint64
+	write bool
+}
+
+// linearize finds an op that fits no order of them all, and says why.
+//
+// For a register in general this is a search. Here each answer gives the op's
+// place in the order, so it is enough to walk up the values, doing everything as
+// early as can be, with the earliest unanswered write wherever one is skipped.
+func linearize(ops []op) (wrong op, why string) {
+	var unanswered []int64
+	ops = slices.DeleteFunc(ops, func(o op) bool {
+		if o.to == never && o.write {
+			unanswered = append(unanswered, o.from)
+		}
+		return o.to == never
+	})
+	slices.Sort(unanswered)
+	place := func(o op) uint64 { // a write comes before the reads of its value
+		if o.write {
+			return 2 * o.value
+		}
+		return 2*o.value + 1
+	}
+	slices.SortFunc(ops, func(a, b op) int { return cmp.Or(cmp.Compare(place(a), place(b)), cmp.Compare(a.to, b.to)) })
+
+	var counter uint64
+	var reached, latest int64 // when the counter can first have had its value, and last have been seen to
+	for _, o := range ops {
+		if o.write && o.value <= counter {
+			return o, "to a second write: one that it had confirmed was undone"
+		}
+		for ; counter < o.value; counter++ {
+			if o.write && counter+1 == o.value {
+				latest = max(latest, o.from)
+			} else if len(unanswered) > 0 {
+				latest, unanswered = max(latest, unanswered[0]), unanswered[1:]
+			} else {
+				return o, "more than the writes sent: one was repeated"
+			}
+			reached = latest
+		}
+		if o.to < reached {
+			return o, fmt.Sprintf("and less than that %s or more later: a write was undone", millis(span{o.to, reached}.length()))
+		}
+		latest = max(latest, o.from)
+	}
+	return op{}, ""
+}

@@ -1,0 +1,55 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// checkPlacement asks that no move have overfilled its destination, or joined two
+// VMs that are to be spread.
+func (t *trial) checkPlacement() {
+	for _, m := range t.moves {
+		if !m.copied() {
+			continue
+		}
+		if taken, room := t.memoryTaken(m.To, m.from), t.Scenario.Fleet.HostMemory; taken > room {
+			t.fail(Placement, "the move of %s brought the VMs there to %s, and host_memory is %s", m, taken, room)
+		}
+		if m.resumed == never || !m.vm.Policy.Spread {
+			continue
+		}
+		for _, other := range t.vms {
+			if other != m.vm && other.Group == m.vm.Group && other.hostAt(m.resumed) == m.To && other.runningAt(m.resumed) {
+				t.fail(Placement, "the move of %s put it beside %s, and their group is to be spread", m, other.Name)
+			}
+		}
+	}
+}
+
+// memoryTaken counts the VMs on a host at an instant, and those on their way there.
+func (t *trial) memoryTaken(host string, at int64) (taken fleet.Bytes) {
+	for _, v := range t.vms {
+		arriving := slices.ContainsFunc(v.moves, func(m *move) bool { return m.To == host && m.copied() && m.staged().holds(at) })
+		if arriving || v.hostAt(at) == host && v.runningAt(at) {
+			taken += v.Memory
+		}
+	}
+	return taken
+}
+
+// staged is the time for which the destination is known to have held memory for a
+// copy that did not run. It may give up on a move long before the source does.
+func (m *move) staged() span {
+	if m.resumed != never {
+		return span{m.from, m.resumed}
+	}
+	last := m.from
+	for phase, at := range m.phases {
+		if phase != trace.Ended {
+			last = max(last, at)
+		}
+	}
+	return span{m.from, last + 1}
+}

@@ -1,0 +1,178 @@
+package judge
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// convergenceLimit is the promise: from the resume to the last endpoint.
+const convergenceLimit = 500 * time.Millisecond
+
+func (t *trial) gatherTables() {
+	type key struct {
+		vni uint32
+		mac fleet.MAC
+	}
+	vms := map[key]*vm{}
+	for _, v := range t.vms {
+		vms[key{v.VNI, v.MAC}] = v
+		v.tables = make([][]record.Install, len(t.Hosts))
+	}
+	endpoints := map[netip.Addr]int{}
+	for i, h := range t.Hosts {
+		endpoints[h.Addr] = i
+	}
+	for _, in := range t.Installs {
+		if i, ok := endpoints[in.Endpoint]; ok {
+			if v := vms[key{in.VNI, in.MAC}]; v != nil {
+				v.tables[i] = append(v.tables[i], in)
+			}
+		}
+	}
+}
+
+// checkSequences asks that each sequence of a VM name one host, and that no table
+// go back to an older one or hold one that was never issued.
+func (t *trial) checkSequences() {
+	names := map[netip.Addr]string{}
+	for _, h := range t.Hosts {
+		names[h.Addr] = h.Name
+	}
+	for _, v := range t.vms {
+		grants := t.grants(v)
+		for i, table := range v.tables {
+			if len(table) == 0 {
+				t.cannotCheck(SequenceOrder, "%s was never seen to have a route for %s", t.Hosts[i].Name, v.Name)
+				t.report.lower(Convergence, Unchecked)
+			}
+			t.checkTable(v, t.Hosts[i].Name, table, grants, names)
+		}
+	}
+}
+
+// A grant is the ledger's word that a host owns a VM at some sequence.
+type grant struct {
+	host      string
+	notBefore int64 // a move cannot commit until its destination has every byte
+}
+
+func (t *trial) grants(v *vm) map[uint32]grant {
+	grants := map[uint32]grant{v.Sequence: {host: v.Host}}
+	issue := func(sequence uint32, g grant) {
+		if old, ok := grants[sequence]; !ok {
+			grants[sequence] = g
+		} else if old.host != g.host {
+			t.fail(SequenceOrder, "sequence %d of %s was issued to both %s and %s", sequence, v.Name, old.host, g.host)
+		}
+	}
+	highest := v.Sequence
+	for _, m := range v.moves {
+		if m.granted {
+			issue(m.sequence, grant{m.To, m.phases[trace.Transferred]})
+			if m.sequence <= highest {
+				t.fail(SequenceOrder, "the move of %s was given sequence %d, after %d", m, m.sequence, highest)
+			}
+			highest = m.sequence
+		}
+	}
+	for _, c := range v.ledger {
+		if !c.Deleted {
+			issue(c.VM.Sequence, grant{host: c.VM.Host})
+		}
+	}
+	return grants
+}
+
+func (t *trial) checkTable(v *vm, endpoint string, table []record.Install, grants map[uint32]grant, names map[netip.Addr]string) {
+	var newest record.Install
+	for _, in := range table {
+		if !in.Host.IsValid() {
+			continue
+		}
+		host := names[in.Host]
+		g, issued := grants[in.Sequence]
+		switch {
+		// A host that has lost power has no newer route left to override.
+		case in.Sequence < newest.Sequence && !t.lostPowerBetween(endpoint, newest.At, in.At):
+			t.fail(SequenceOrder, "at %s, %s replaced its route for %s to %s, sequence %d, with one to %s, sequence %d",
+				t.clock(in.At), endpoint, v.Name, names[newest.Host], newest.Sequence, host, in.Sequence)
+		// The lab's view of the ledger can miss a claim while the store is down,
+		// so a route to where the VM really ran needs no grant to be seen.
+		case issued && g.host != host, !issued && v.hostAt(in.At) != host:
+			t.fail(SequenceOrder, "at %s, %s took a route for %s to %s, sequence %d, which the ledger never issued", t.clock(in.At), endpoint, v.Name, host, in.Sequence)
+		case in.At < g.notBefore-int64(t.ClockError):
+			t.fail(SequenceOrder, "at %s, %s took a route for %s to %s, sequence %d, before that move could have committed", t.clock(in.At), endpoint, v.Name, host, in.Sequence)
+		}
+		newest = in
+	}
+}
+
+func (t *trial) lostPowerBetween(host string, from, to int64) bool {
+	return slices.ContainsFunc(t.faults, func(f *fault) bool { return f.cutsPowerOf(host) && f.overlaps(span{from, to}) })
+}
+
+// checkConvergence times each resume to the last endpoint's table.
+func (t *trial) checkConvergence() {
+	for _, v := range t.vms {
+		// A VM's sequences rise from move to move, so each table is read once.
+		unread := slices.Clone(v.tables)
+		for _, m := range v.moves {
+			if m.resumed == never || !m.granted {
+				continue
+			}
+			for i, table := range unread {
+				for len(table) > 0 && (table[0].Sequence < m.sequence || !table[0].Host.IsValid()) {
+					table = table[1:]
+				}
+				unread[i] = table
+			}
+			t.checkConvergenceOf(m, unread)
+		}
+	}
+}
+
+// checkConvergenceOf is given each table from its first route that is new enough.
+func (t *trial) checkConvergenceOf(m *move, tables [][]record.Install) {
+	fabric := t.fabricExcuses(m, span{m.resumed, never})
+	var worst time.Duration
+	var slowest string
+	var missed []string
+	for i, table := range tables {
+		endpoint, installed := t.Hosts[i].Name, never
+		if len(table) > 0 {
+			installed = table[0].At
+		}
+		wait := span{m.resumed, min(installed, t.judged.to)}
+		away := t.endpointExcuses(endpoint, wait)
+		late, used := unexcused(wait, slices.Concat(away, fabric))
+
+		if len(away) == 0 && installed != never {
+			m.convergence, m.converged = max(m.convergence, span{m.resumed, installed}.length()), true
+		}
+		switch {
+		case late > convergenceLimit && installed == never && len(m.vm.tables[i]) > 0:
+			missed = append(missed, endpoint)
+		case late > worst && len(m.vm.tables[i]) > 0:
+			worst, slowest = late, endpoint
+		}
+		// An endpoint that the operator turned off is no longer one to reach.
+		used = slices.DeleteFunc(used, func(e excuse) bool { return e.fault.planned })
+		if len(used) > 0 && late <= convergenceLimit && (installed == never || wait.length() > convergenceLimit) {
+			t.excuse(Convergence, m.vm, installed, used...)
+		}
+	}
+	if len(missed) > 0 {
+		t.fail(Convergence, "the move of %s, sequence %d, never reached %s, such as %s", m, m.sequence, count(len(missed), "endpoint"), missed[0])
+	}
+	if worst > convergenceLimit {
+		t.tooSlow(Convergence, "the move of %s took %s to reach %s, limit %s", m, millis(worst), slowest, millis(convergenceLimit))
+	}
+	if limit := t.Scenario.Limits.ConvergenceMax; limit > 0 && worst > limit {
+		t.tooSlow(Limits, "the move of %s took %s to reach %s, convergence_max %s", m, millis(worst), slowest, millis(limit))
+	}
+}

@@ -1,0 +1,181 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// answerGrace is how long after its deadline a step may take to say that it has
+// given up. One that succeeds gets none.
+const answerGrace = 2 * time.Second
+
+// A step is one of the file's, with what came of it.
+type step struct {
+	scenario.Step
+	span
+	answer record.Step
+
+	vms   []*vm   // that it asks to move, and are not there already
+	moves []*move // of those VMs, begun during it
+}
+
+func (t *trial) checkSteps() {
+	for i, planned := range t.Scenario.Steps {
+		at := slices.IndexFunc(t.Steps, func(s record.Step) bool { return s.Index == i })
+		if at < 0 {
+			t.report.Steps = append(t.report.Steps, Step{Step: planned.String(), Outcome: scenario.Failed, Reason: "it was not played"})
+			t.fail(Expect, "%s (line %d) was not played", planned, planned.Line)
+			continue
+		}
+		s := t.gatherStep(planned, t.Steps[at])
+		t.checkExpectation(s)
+		t.checkAnswer(s)
+		t.checkDeadline(s)
+		t.report.Steps = append(t.report.Steps, t.measureStep(s))
+	}
+}
+
+func (t *trial) gatherStep(planned scenario.Step, answer record.Step) step {
+	s := step{Step: planned, span: between(answer.Start, answer.End), answer: answer}
+	members := t.Scenario.Members(s.Subject)
+	for _, v := range t.vms {
+		asked := false
+		switch s.Verb {
+		case scenario.Drain:
+			asked = inside(v.hostAt(s.from), s.Subject) && v.runningAt(s.from)
+		case scenario.Move:
+			asked = slices.Contains(members, v.Name) && !inside(v.hostAt(s.from), s.To)
+		case scenario.Bounce:
+			asked = slices.Contains(members, v.Name)
+		}
+		if !asked {
+			continue
+		}
+		s.vms = append(s.vms, v)
+		for _, m := range v.moves {
+			if m.copied() && s.holds(m.from) && (s.Verb != scenario.Drain || inside(m.From, s.Subject)) {
+				s.moves = append(s.moves, m)
+			}
+		}
+	}
+	return s
+}
+
+// inside reports whether a host is place, or is in the rack that place names.
+func inside(host, place string) bool { return host == place || scenario.RackOf(host) == place }
+
+func (s step) succeeded() bool {
+	return s.answer.Outcome == scenario.Drained || s.answer.Outcome == scenario.Committed
+}
+
+func (t *trial) checkExpectation(s step) {
+	if len(s.answer.Results) == 0 && !s.Expects(s.answer.Outcome) {
+		t.fail(Expect, "%s (line %d) ended %s%s, and the file expects %v", s.Step, s.Line, s.answer.Outcome, aside(s.answer.Reason), s.Expect)
+	}
+	for _, r := range s.answer.Results {
+		if !s.Expects(r.Outcome) {
+			t.fail(Expect, "%s (line %d) ended %s for %s%s, and the file expects %v", s.Step, s.Line, r.Outcome, r.VM, aside(r.Reason), s.Expect)
+		}
+	}
+}
+
+func aside(reason string) string {
+	if reason == "" {
+		return ""
+	}
+	return " (" + reason + ")"
+}
+
+// checkAnswer asks whether what the service said is what happened.
+func (t *trial) checkAnswer(s step) {
+	// Another step may have moved the same VMs meanwhile.
+	alone := !slices.ContainsFunc(t.Steps, func(other record.Step) bool {
+		return other.Index != s.answer.Index && t.Scenario.Steps[other.Index].Verb != scenario.Wait && between(other.Start, other.End).overlaps(s.span)
+	})
+	switch {
+	case s.answer.Outcome == scenario.Drained:
+		for _, v := range t.vms {
+			if host := v.hostAt(s.to); inside(host, s.Subject) && v.runningAt(s.to) {
+				t.fail(Expect, "%s was said to be drained, with %s still on %s", s.Subject, v.Name, host)
+			}
+		}
+	case s.answer.Outcome == scenario.Refused && s.Verb != scenario.Bounce && alone && len(s.moves) > 0:
+		t.fail(Expect, "%s was said to be refused, and the move of %s had begun", s.Step, s.moves[0])
+	case s.Verb == scenario.Bounce && s.succeeded() && s.granted() < s.Moves:
+		t.fail(Expect, "%s was said to be committed, after %d of its %d moves", s.Step, s.granted(), s.Moves)
+	case s.Verb == scenario.Move && alone:
+		for _, v := range s.vms {
+			t.checkMoveAnswer(s, v)
+		}
+	}
+}
+
+func (s step) granted() (n int) {
+	for _, m := range s.moves {
+		if m.granted {
+			n++
+		}
+	}
+	return n
+}
+
+func (t *trial) checkMoveAnswer(s step, v *vm) {
+	said := s.answer.Outcome
+	if i := slices.IndexFunc(s.answer.Results, func(r record.Result) bool { return r.VM == v.Name }); i >= 0 {
+		said = s.answer.Results[i].Outcome
+	}
+	moved := slices.ContainsFunc(s.moves, func(m *move) bool {
+		return m.vm == v && m.granted && m.outcome() != trace.Aborted && (s.To == "" || inside(m.To, s.To))
+	})
+	switch {
+	case said == scenario.Committed && !moved:
+		t.fail(Expect, "%s was said to be committed, and %s was never handed over", s.Step, v.Name)
+	case said == scenario.Aborted && v.hostAt(s.to) != v.hostAt(s.from):
+		t.fail(Expect, "%s was said to be aborted, and %s ran on %s", s.Step, v.Name, v.hostAt(s.to))
+	}
+}
+
+// checkDeadline asks that a step which cannot make its deadline be refused or
+// given up, and not run over.
+func (t *trial) checkDeadline(s step) {
+	if s.Verb != scenario.Drain && s.Verb != scenario.Move && s.Verb != scenario.Bounce {
+		return
+	}
+	limit := s.Deadline
+	if !s.succeeded() {
+		limit += answerGrace
+	}
+	if s.length() > limit {
+		t.tooSlow(Deadline, "%s ended %s after %s, deadline %s", s.Step, s.answer.Outcome, millis(s.length()), s.Deadline)
+		return
+	}
+	for _, m := range s.moves {
+		if late := m.phases[trace.Paused] - s.from; m.granted && late > int64(s.Deadline) {
+			t.tooSlow(Deadline, "%s handed over %s after %s, deadline %s", s.Step, m.vm.Name, millis(time.Duration(late)), s.Deadline)
+		}
+	}
+}
+
+func (t *trial) measureStep(s step) Step {
+	bound := t.wireBound(s)
+	measured := Step{
+		Step:      s.Step.String(),
+		Outcome:   s.answer.Outcome,
+		Reason:    s.answer.Reason,
+		Seconds:   s.length().Seconds(),
+		Estimate:  s.answer.Estimate.Seconds(),
+		WireBound: bound.Seconds(),
+		WireBytes: int64(t.wireBytes(s)),
+	}
+	if bound > 0 && (s.succeeded() || s.answer.Outcome == scenario.Partial) {
+		measured.WireRatio = measured.Seconds / measured.WireBound
+	}
+	if limit := t.Scenario.Limits.WireRatio; limit > 0 && measured.WireRatio > limit {
+		t.tooSlow(Limits, "%s took %s, %.2f times its wire bound of %s, wire_ratio %g", s.Step, seconds(measured.Seconds), measured.WireRatio, seconds(measured.WireBound), limit)
+	}
+	return measured
+}

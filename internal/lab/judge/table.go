@@ -1,0 +1,113 @@
+package judge
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// tableLines is how many failures of one check, or excuses, the table shows.
+const tableLines = 6
+
+// Table is the report for people to read. Its last line is the verdict.
+func (r *Report) Table() string {
+	var b strings.Builder
+	columns := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
+	for _, s := range r.Steps {
+		fmt.Fprintf(columns, "%s\t%s\t%s\n", s.Step, s.Outcome, s.figures())
+	}
+	columns.Flush()
+	b.WriteByte('\n')
+	for _, promise := range promises {
+		fmt.Fprintf(columns, "%s\t%s\t%s\n", strings.ReplaceAll(string(promise), "_", " "), r.Promises[promise], r.figures(promise))
+	}
+	columns.Flush()
+	b.WriteByte('\n')
+
+	r.writeExcuses(&b)
+	r.writeFailures(&b)
+	fmt.Fprintf(&b, "%s %s: %s, %d endpoints, %d routes; seed %d\n",
+		strings.ToUpper(r.Verdict), r.Scenario, count(len(r.Moves), "move"), r.Endpoints, r.Routes, r.Seed)
+
+	lines := strings.Split(b.String(), "\n")
+	for i := range lines {
+		lines[i] = strings.TrimRight(lines[i], " ")
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (s Step) figures() string {
+	text := seconds(s.Seconds)
+	if s.Estimate > 0 {
+		text += ", estimated " + seconds(s.Estimate)
+	}
+	if s.WireRatio > 0 {
+		text += fmt.Sprintf("; %.2f times the wire bound of %s; %s on the wire", s.WireRatio, seconds(s.WireBound), fleet.Bytes(s.WireBytes))
+	}
+	return text
+}
+
+func (r *Report) figures(promise Check) string {
+	switch p := r.Packets; promise {
+	case Convergence:
+		return r.Convergence.String()
+	case Loss:
+		return fmt.Sprintf("%d of %d requests lost; %d duplicated, %d reordered, %d redirected", p.Lost, p.Sent, p.Duplicated, p.Reordered, p.Redirected)
+	case Silence:
+		return fmt.Sprintf("%s (a VM that stayed: %s)", r.Silence, r.ControlSilence)
+	case Slowdown:
+		return fmt.Sprintf("worst %.2f", r.Slowdown)
+	}
+	return ""
+}
+
+func (r *Report) writeExcuses(b *strings.Builder) {
+	for i, e := range r.Excuses {
+		if i == tableLines {
+			fmt.Fprintf(b, "excused: %d more, in the JSON report\n", len(r.Excuses)-i)
+			break
+		}
+		vms, recovery := e.VMs[0], "no recovery"
+		if len(e.VMs) > 1 {
+			vms = count(len(e.VMs), "VM")
+		}
+		if e.Recovery != nil {
+			recovery = fmt.Sprintf("recovered %s after its end", e.Recovery)
+		}
+		fmt.Fprintf(b, "excused %s of %s: %s (%s, at %.3fs); %s\n", e.Promise, vms, e.Because, e.Fault, e.At, recovery)
+	}
+}
+
+func (r *Report) writeFailures(b *strings.Builder) {
+	shown := map[Check]int{}
+	for _, f := range r.Failures {
+		shown[f.Check]++
+		word := "FAIL"
+		if f.Waived {
+			word = "slow"
+		}
+		switch n := shown[f.Check]; {
+		case n <= tableLines:
+			fmt.Fprintf(b, "%s %s: %s; seed %d\n", word, f.Check, f.Text, r.Seed)
+		case n == tableLines+1:
+			fmt.Fprintf(b, "%s %s: and %d more\n", word, f.Check, r.failed[f.Check]-tableLines)
+		}
+	}
+}
+
+func seconds(s float64) string {
+	if s < 1 {
+		return millis(time.Duration(s * float64(time.Second)).Round(time.Millisecond)).String()
+	}
+	return fmt.Sprintf("%.1fs", s)
+}
+
+func count(n int, thing string) string {
+	if n == 1 {
+		return "1 " + thing
+	}
+	return fmt.Sprintf("%d %ss", n, thing)
+}

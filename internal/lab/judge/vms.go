@@ -1,0 +1,139 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/record"
+)
+
+// A vm is all the evidence about one VM.
+type vm struct {
+	fleet.VM // as it began
+
+	runs   []run           // of all its copies, in order of their start
+	moves  []*move         // in order of their start
+	ledger []record.Change // its record's history
+	talks  []talk
+	tables [][]record.Install // for each of the Hosts, in order
+}
+
+// A run is one stretch for which one copy really ran.
+type run struct {
+	span
+	copy   *record.Witness
+	paused bool // if not, the copy died in it, or outlived the record
+}
+
+// A talk is one client's requests to one VM, in the order sent.
+type talk struct {
+	client   *record.History
+	requests []*record.Request
+	replies  []*record.Request // those answered, in the order of the answers
+}
+
+func (t *trial) gatherVMs() {
+	t.byName = map[string]*vm{}
+	for _, initial := range t.VMs {
+		v := &vm{VM: initial}
+		t.byName[v.Name] = v
+		if v.Name == t.Control {
+			t.control = v
+		} else {
+			t.vms = append(t.vms, v)
+		}
+	}
+	for i := range t.Witnesses {
+		copy := &t.Witnesses[i]
+		if v := t.byName[copy.VM]; v != nil {
+			for _, r := range copy.Runs {
+				v.runs = append(v.runs, run{between(r.From, r.To), copy, r.Paused})
+			}
+		}
+	}
+	for _, v := range t.byName {
+		slices.SortStableFunc(v.runs, func(a, b run) int { return cmp.Compare(a.from, b.from) })
+	}
+	for _, change := range t.Ledger {
+		if v := t.byName[change.VM.Name]; v != nil {
+			v.ledger = append(v.ledger, change)
+		}
+	}
+	for i := range t.Clients {
+		t.gatherTalks(&t.Clients[i])
+	}
+}
+
+func (t *trial) gatherTalks(client *record.History) {
+	talks := make([]talk, len(client.VMs))
+	for i := range client.Requests {
+		request := &client.Requests[i]
+		talk := &talks[request.VM]
+		talk.requests = append(talk.requests, request)
+		if request.At != 0 {
+			talk.replies = append(talk.replies, request)
+		}
+	}
+	for i, talk := range talks {
+		if v := t.byName[client.VMs[i]]; v != nil {
+			talk.client = client
+			slices.SortStableFunc(talk.replies, func(a, b *record.Request) int { return cmp.Compare(a.At, b.At) })
+			v.talks = append(v.talks, talk)
+		}
+	}
+}
+
+// runAfter is the index of the first run to begin after an instant.
+func (v *vm) runAfter(at int64) int {
+	i, _ := slices.BinarySearchFunc(v.runs, at+1, func(r run, at int64) int { return cmp.Compare(r.from, at) })
+	return i
+}
+
+// runsAgain is when the VM next began to run after an instant, if ever.
+func (v *vm) runsAgain(after int64) int64 {
+	if i := v.runAfter(after); i < len(v.runs) {
+		return v.runs[i].from
+	}
+	return never
+}
+
+// hostAt is the VM's own host at an instant: the one where it last ran.
+func (v *vm) hostAt(at int64) string {
+	if i := v.runAfter(at); i > 0 {
+		return v.runs[i-1].copy.Host
+	}
+	return v.Host
+}
+
+// lastRan is when the VM last showed a sign of life.
+func (v *vm) lastRan() int64 {
+	last := always
+	for _, r := range v.runs {
+		last = max(last, r.to)
+	}
+	return last
+}
+
+// pauses are the times from each closing of the VM's gate until a copy ran again.
+func (v *vm) pauses() []span {
+	var pauses []span
+	for _, r := range v.runs {
+		if r.paused {
+			pauses = append(pauses, span{r.to, v.runsAgain(r.from)})
+		}
+	}
+	return pauses
+}
+
+// heardAfter is when the client first heard an answer to a request sent at or
+// after an instant, if ever.
+func (k talk) heardAfter(at int64) int64 {
+	i, _ := slices.BinarySearchFunc(k.replies, at, func(r *record.Request, at int64) int { return cmp.Compare(r.At, at) })
+	for _, r := range k.replies[i:] {
+		if r.Sent >= at {
+			return r.At
+		}
+	}
+	return never
+}

@@ -1,0 +1,154 @@
+package judge
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+)
+
+// A link is one direction of a host's link, or of a rack's uplink.
+type link struct {
+	name string
+	out  bool
+}
+
+func (l link) String() string {
+	if l.out {
+		return "the link out of " + l.name
+	}
+	return "the link into " + l.name
+}
+
+// wireBound is the least time in which the links could carry a step's VMs.
+func (t *trial) wireBound(s step) time.Duration {
+	if s.Verb == scenario.Bounce {
+		var sum time.Duration // its moves go one after another
+		for _, m := range s.moves {
+			if m.granted {
+				sum += t.busiest(load{}.add(m.vm, t.mustCross(m.From, m.To, "")))
+			}
+		}
+		return sum
+	}
+	loads := load{}
+	for _, v := range s.vms {
+		// A partial drain answers only for the VMs that it moved.
+		if s.answer.Outcome == scenario.Partial && v.hostAt(s.to) == v.hostAt(s.from) {
+			continue
+		}
+		leaving := ""
+		if s.Verb == scenario.Drain {
+			leaving = s.Subject
+		}
+		loads.add(v, t.mustCross(v.hostAt(s.from), s.To, leaving))
+	}
+	return t.busiest(loads)
+}
+
+// mustCross lists the links on every path from a host to a place. If that is not
+// named, any host will do that is outside the place being left.
+func (t *trial) mustCross(from, to, leaving string) []link {
+	choices := slices.DeleteFunc(t.Scenario.Fleet.AllHosts(), func(host string) bool {
+		return host == from || inside(host, leaving) || to != "" && !inside(host, to)
+	})
+	links, rack := []link{{from, true}}, scenario.RackOf(from)
+	if len(choices) == 0 {
+		return links
+	}
+	if len(choices) == 1 {
+		links = append(links, link{choices[0], false})
+	}
+	if !slices.ContainsFunc(choices, func(host string) bool { return inside(host, rack) }) {
+		links = append(links, link{rack, true})
+		if far := scenario.RackOf(choices[0]); inside(choices[len(choices)-1], far) {
+			links = append(links, link{far, false})
+		}
+	}
+	return links
+}
+
+// A load is the non-zero memory that each link has to carry.
+type load map[link]fleet.Bytes
+
+func (l load) add(v *vm, links []link) load {
+	for _, crossed := range links {
+		l[crossed] += fleet.Bytes(float64(v.Memory) * (1 - v.Workload.Fill.Zero))
+	}
+	return l
+}
+
+func (t *trial) busiest(loads load) (longest time.Duration) {
+	for l, bytes := range loads {
+		rate := t.Scenario.Fleet.HostLink
+		if scenario.IsRack(l.name) {
+			rate = t.Scenario.Fleet.RackUplink
+		}
+		longest = max(longest, rate.Time(bytes))
+	}
+	return longest
+}
+
+// wireBytes is what left the hosts of a step's VMs while it ran, as their links
+// counted it: pages, headers, retries and tenants' replies alike.
+func (t *trial) wireBytes(s step) (total fleet.Bytes) {
+	sources := map[string]bool{}
+	for _, v := range s.vms {
+		sources[v.hostAt(s.from)] = true
+	}
+	for _, m := range s.moves {
+		sources[m.From] = true
+	}
+	last := map[string]record.Link{}
+	for _, now := range t.Links {
+		if !now.Out || !sources[now.Name] {
+			continue
+		}
+		// A reading belongs to the step if most of the time since the last one does.
+		if before, ok := last[now.Name]; ok && s.holds(before.After.UnixNano()/2+now.Before.UnixNano()/2) {
+			total += max(now.Bytes-before.Bytes, 0)
+		}
+		last[now.Name] = now
+	}
+	return total
+}
+
+// checkLinks asks that no link have carried more than its rate, between any two
+// readings. If one did, the lab was too kind and its figures mean nothing.
+func (t *trial) checkLinks() {
+	readings := map[link][]record.Link{}
+	for _, r := range t.Links {
+		l := link{r.Name, r.Out}
+		readings[l] = append(readings[l], r)
+	}
+	for _, host := range t.Scenario.Fleet.AllHosts() {
+		if len(readings[link{host, true}]) == 0 {
+			t.cannotCheck(Links, "%s was never read", link{host, true})
+		}
+	}
+	for _, l := range slices.SortedFunc(maps.Keys(readings), func(a, b link) int { return strings.Compare(a.String(), b.String()) }) {
+		t.checkLink(l, readings[l])
+	}
+}
+
+// checkLink replays the link's token bucket, giving it the benefit of every doubt
+// about when a counter was read.
+func (t *trial) checkLink(l link, readings []record.Link) {
+	since := readings[0] // the last reading at which the bucket may have been full
+	fastest := since
+	for _, now := range readings[1:] {
+		fastest.Rate, fastest.Burst = max(fastest.Rate, now.Rate), max(fastest.Burst, now.Burst)
+		carried, took := now.Bytes-since.Bytes, now.After.Sub(since.Before)
+		if fastest.Rate > 0 && carried > fastest.Rate.In(took)+fastest.Burst {
+			t.fail(Links, "%s carried %s for %s from %s, and its rate is %s", l, carried.Per(took).Bits(), millis(took), t.clock(since.Before.UnixNano()), fastest.Rate.Bits())
+			return
+		}
+		if carried <= fastest.Rate.In(now.Before.Sub(since.Before)) {
+			since, fastest = now, now
+		}
+	}
+}
