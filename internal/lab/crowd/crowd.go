@@ -1,0 +1,162 @@
+package crowd
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os/exec"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// Verb is the hidden verb that must call Serve.
+const Verb = "lab-crowd"
+
+// perProcess keeps a process to about a thousand open files, and 2 GiB.
+const perProcess = 500
+
+// Config says what crowd to start. Its hosts and VMs must be in the ledger.
+type Config struct {
+	Hosts      []fleet.Host
+	VMs        []fleet.VM
+	Reflectors []netip.Addr
+
+	// Authority is the directory of one that pki.Authority.Save wrote. Without it
+	// the members speak plain BGP.
+	Authority string
+
+	// Record is the directory of the run's record, if there is one.
+	Record string
+}
+
+// A Crowd is the processes that hold the members.
+type Crowd struct {
+	processes []*process
+}
+
+type process struct {
+	cmd     *exec.Cmd
+	orders  io.WriteCloser
+	answers *json.Decoder
+	stderr  bytes.Buffer
+}
+
+// Start starts the members, and returns once each has a whole table and all its
+// sessions. The command must run Verb, and start must start it where Block is.
+func Start(ctx context.Context, config Config, command func() *exec.Cmd, start func(*exec.Cmd) error) (*Crowd, error) {
+	routes := routesByHost(config)
+	c := new(Crowd)
+	for hosts := range slices.Chunk(config.Hosts, perProcess) {
+		p, err := startProcess(command(), start)
+		if err != nil {
+			return nil, errors.Join(err, c.Stop())
+		}
+		c.processes = append(c.processes, p)
+		s := share{Hosts: hosts, Reflectors: config.Reflectors, Authority: config.Authority, Record: config.Record}
+		for _, host := range hosts {
+			s.Routes = append(s.Routes, routes[host.Name]...)
+		}
+		p.tell(s)
+	}
+	if _, err := c.Await(ctx, 0); err != nil {
+		return nil, errors.Join(err, c.Stop())
+	}
+	return c, nil
+}
+
+func routesByHost(config Config) map[string][]location.Route {
+	addrs := make(map[string]netip.Addr)
+	for _, host := range config.Hosts {
+		addrs[host.Name] = host.Addr
+	}
+	routes := make(map[string][]location.Route)
+	for _, vm := range config.VMs {
+		routes[vm.Host] = append(routes[vm.Host], location.At(vm.NIC, addrs[vm.Host], vm.Sequence))
+	}
+	return routes
+}
+
+func startProcess(cmd *exec.Cmd, start func(*exec.Cmd) error) (*process, error) {
+	p := &process{cmd: cmd}
+	cmd.Stderr = &p.stderr
+	orders, inErr := cmd.StdinPipe()
+	answers, outErr := cmd.StdoutPipe()
+	err := errors.Join(inErr, outErr)
+	if err == nil {
+		err = start(cmd)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("start the crowd: %w", err)
+	}
+	p.orders, p.answers = orders, json.NewDecoder(answers)
+	return p, nil
+}
+
+// tell leaves it to Await and Stop to report a process that has died.
+func (p *process) tell(message any) { _ = json.NewEncoder(p.orders).Encode(message) }
+
+// Await waits until every member has all its sessions, and at least so many
+// routes. It returns how many the smallest table has. If ctx ends first, the
+// crowd can only be stopped.
+func (c *Crowd) Await(ctx context.Context, routes int) (fewest int, err error) {
+	counts := make([]int, len(c.processes))
+	var g errgroup.Group
+	for i, p := range c.processes {
+		p.tell(order{Await: &routes})
+		g.Go(func() error {
+			defer context.AfterFunc(ctx, func() { p.orders.Close() })()
+			return p.answers.Decode(&counts[i])
+		})
+	}
+	if err := g.Wait(); err != nil {
+		return 0, fmt.Errorf("the crowd did not get its tables: %w", errors.Join(context.Cause(ctx), err))
+	}
+	if len(counts) == 0 {
+		return 0, nil
+	}
+	return slices.Min(counts), nil
+}
+
+// Move has the host of each route advertise it, and the VM's last host withdraw.
+func (c *Crowd) Move(routes ...location.Route) {
+	for _, p := range c.processes {
+		p.tell(order{Move: routes})
+	}
+}
+
+// Harm does something to the members at those addresses.
+func (c *Crowd) Harm(harm Harm, members []netip.Addr) {
+	for _, p := range c.processes {
+		p.tell(order{Harm: harm, Members: members})
+	}
+}
+
+// Pids lists the crowd's processes.
+func (c *Crowd) Pids() (pids []int) {
+	for _, p := range c.processes {
+		pids = append(pids, p.cmd.Process.Pid)
+	}
+	return pids
+}
+
+// Stop ends the members, and returns once their record is whole.
+func (c *Crowd) Stop() (err error) {
+	for _, p := range c.processes {
+		p.orders.Close()
+	}
+	for _, p := range c.processes {
+		if exit := p.cmd.Wait(); exit != nil {
+			err = errors.Join(err, fmt.Errorf("a process of the crowd: %w: %.2000s", exit, bytes.TrimSpace(p.stderr.Bytes())))
+		}
+	}
+	c.processes = nil
+	return err
+}
