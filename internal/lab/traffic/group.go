@@ -1,7 +1,6 @@
 package traffic
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,16 +21,14 @@ type Group struct {
 
 type process struct {
 	Config
-	cmd    *exec.Cmd
-	in     io.WriteCloser
-	stderr bytes.Buffer
+	cmd *exec.Cmd
+	in  io.WriteCloser
 }
 
 // Start runs a client, and returns once all its VMs have answered it. The
 // command must call Serve, and start must start it on the client's network.
 func (g *Group) Start(config Config, cmd *exec.Cmd, start func(*exec.Cmd) error) error {
 	p := &process{Config: config, cmd: cmd}
-	cmd.Stderr = &p.stderr
 	var inErr error
 	p.in, inErr = cmd.StdinPipe()
 	ready, outErr := cmd.StdoutPipe()
@@ -100,7 +97,7 @@ func (p *process) tell(message any) { _ = json.NewEncoder(p.in).Encode(message) 
 
 func (p *process) wait() error {
 	if err := p.cmd.Wait(); err != nil {
-		return fmt.Errorf("the client of %s on %s: %w: %s", p.Tenant, p.Host, err, bytes.TrimSpace(p.stderr.Bytes()))
+		return fmt.Errorf("the client of %s on %s: %w", p.Tenant, p.Host, err)
 	}
 	return nil
 }

@@ -1,11 +1,11 @@
 // Package wiring builds a lab's physical network out of namespaces: nodes, a
 // switch for each rack, a spine, and the links between them.
 //
-//	         spine ── reflectors, controllers, store, the crowd
-//	        ╱     ╲   uplinks
-//	      r0       r1
-//	     ╱  ╲     ╱  ╲   host links
-//	  r0h0 r0h1 r1h0 r1h1
+//	       spine ── reflectors, controllers, store, the crowd
+//	      ╱     ╲   uplinks
+//	    r0       r1
+//	   ╱  ╲     ╱  ╲   host links
+//	r0h0 r0h1 r1h0 r1h1
 //
 // A link carries no more than its rate in each direction, in three strict
 // priorities, and counts what it carries. Links can be cut and slowed, and
