@@ -51,6 +51,7 @@ var ErrUnavailable = errors.New("the store did not answer")
 type Client struct {
 	id        *pki.Identity
 	http      *http.Client
+	addrs     []netip.Addr
 	members   []ledgerv1.LedgerClient
 	preferred atomic.Int32 // the member that last said it leads
 	stop      context.CancelFunc
@@ -68,7 +69,7 @@ func Open(id *pki.Identity, members []netip.Addr) *Client { return OpenVia(nil, 
 // OpenVia is Open with its own way to connect, as daemon.ClientVia has.
 func OpenVia(dial daemon.Dial, id *pki.Identity, members []netip.Addr) *Client {
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Client{id: id, http: daemon.ClientVia(dial, id, pki.Store, ""), stop: stop}
+	c := &Client{id: id, addrs: members, http: daemon.ClientVia(dial, id, pki.Store, ""), stop: stop}
 	c.hints.changed = make(chan struct{})
 	for _, addr := range members {
 		c.members = append(c.members, ledgerv1.NewLedgerClient(c.http, daemon.URL(addr, fleet.StorePort)))
@@ -84,6 +85,9 @@ func (c *Client) Close() {
 	c.stop()
 	c.http.CloseIdleConnections()
 }
+
+// StoreLeader is the member that last said that it leads, or else the first.
+func (c *Client) StoreLeader() netip.Addr { return c.addrs[c.preferred.Load()] }
 
 // ask puts one question to the preferred member, and to one more each time
 // that hedge passes or a member fails, until one of them answers.

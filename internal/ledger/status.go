@@ -25,7 +25,7 @@ func (c *Client) followStatus(ctx context.Context, member int) {
 			if status.Leader {
 				c.preferred.Store(int32(member))
 			}
-			if status.Incarnation != incarnation {
+			if status.Incarnation != incarnation && status.Incarnation != "" {
 				incarnation = status.Incarnation
 				c.hint()
 			}

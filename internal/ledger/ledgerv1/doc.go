@@ -10,17 +10,16 @@ import (
 
 //go:generate sh -c "protoc -I ../../.. --plugin=$(go tool -n protoc-gen-go) --plugin=$(go tool -n protoc-gen-connect-go) --go_out=paths=source_relative:../../.. --connect-go_out=paths=source_relative,package_suffix:../../.. internal/ledger/ledgerv1/ledger.proto"
 
-// The ledger's keys. All values but the incarnation and documents are JSON.
+// The ledger's keys. All values but documents are JSON.
 const (
 	VMPrefix        = "vm/"
 	HostPrefix      = "host/"
 	TombstonePrefix = "tombstone/"
 	DocumentPrefix  = "document/"
 
-	IncarnationKey = "incarnation" // only the store writes it
-	RevokedKey     = "revoked"
-	LeaderKey      = "leader/term"
-	HeartbeatKey   = "leader/heartbeat"
+	RevokedKey   = "revoked"
+	LeaderKey    = "leader/term"
+	HeartbeatKey = "leader/heartbeat"
 )
 
 // MaxChanges is the most that one Write may change, or one Read may ask for.

@@ -1,0 +1,40 @@
+package store
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tallowmere/ferry/internal/store/roster"
+)
+
+type metrics struct {
+	writes prometheus.Histogram
+	denied prometheus.Counter
+}
+
+func (m *member) registerMetrics() {
+	factory := promauto.With(m.Metrics)
+	m.metrics.writes = factory.NewHistogram(prometheus.HistogramOpts{
+		Name:    "ferry_store_write_seconds",
+		Help:    "Time to make a write durable on a majority. One is inside each VM's pause.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),
+	})
+	m.metrics.denied = factory.NewCounter(prometheus.CounterOpts{
+		Name: "ferry_store_denied_total",
+		Help: "Writes refused because the caller's certificate does not entitle it to them.",
+	})
+	flag := func(name, help string, is func(roster.Report) bool) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			if is(m.report()) {
+				return 1
+			}
+			return 0
+		})
+	}
+	flag("ferry_store_serving", "1 while this member votes in a cluster that has a leader.", roster.Report.Serving)
+	flag("ferry_store_leader", "1 while this member leads.", func(r roster.Report) bool { return r.Leads && r.Serving() })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "ferry_store_incarnation_start_time_seconds",
+		Help: "When this member's incarnation was founded; 0 while it has none.",
+	}, func() float64 { return float64(m.report().Cluster.Epoch) / 1e3 })
+}

@@ -1,0 +1,155 @@
+package store_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/store"
+	"github.com/tallowmere/ferry/internal/store/roster"
+	"github.com/tallowmere/ferry/internal/store/storetest"
+)
+
+// TestMain makes the test binary a member of the store when it is asked to be.
+func TestMain(m *testing.M) {
+	if os.Args[0] != "member" {
+		os.Exit(m.Run())
+	}
+	var config daemon.Config
+	config.AddFlags(pflag.CommandLine)
+	pflag.Parse()
+	node, err := daemon.Start(context.Background(), pki.Store, config)
+	if err == nil {
+		err = store.Run(context.Background(), node)
+	}
+	fmt.Fprintln(os.Stderr, err)
+	os.Exit(1)
+}
+
+// A cluster is a store whose members are real processes.
+type cluster struct {
+	testing.TB
+	dir       string
+	addrs     []netip.Addr
+	processes []*exec.Cmd
+	authority *pki.Authority
+	http      *http.Client
+	ledger    *ledger.Client
+}
+
+func must[T any](t T, err error) T {
+	check(err)
+	return t
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func newCluster(t testing.TB, size int) *cluster {
+	c := &cluster{TB: t, dir: t.TempDir(), authority: must(pki.NewAuthority()), processes: make([]*exec.Cmd, size)}
+	for i := range size {
+		c.addrs = append(c.addrs, storetest.Loopback())
+		check(c.authority.Issue(c.path("certs", i), pki.Store, fmt.Sprint("store", i)))
+	}
+	id := must(c.authority.Identity(pki.Controller, "test"))
+	c.http, c.ledger = daemon.Client(id, pki.Store, ""), ledger.Open(id, c.addrs)
+	t.Cleanup(func() {
+		c.ledger.Close()
+		for i := range size {
+			c.kill(i)
+			if log, _ := os.ReadFile(c.path("log", i)); t.Failed() {
+				t.Logf("member %d at %s:\n%s", i, c.addrs[i], log)
+			}
+		}
+	})
+	return c
+}
+
+func startCluster(t testing.TB, size int) *cluster {
+	c := newCluster(t, size)
+	for i := range size {
+		c.start(i)
+	}
+	c.settle()
+	return c
+}
+
+func (c *cluster) path(what string, i int) string { return filepath.Join(c.dir, fmt.Sprint(what, i)) }
+
+func (c *cluster) start(i int) {
+	log := must(os.OpenFile(c.path("log", i), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
+	defer log.Close()
+	c.processes[i] = &exec.Cmd{
+		Path: must(os.Executable()),
+		Args: []string{"member", "--addr", c.addrs[i].String(), "--store", daemon.Addrs(c.addrs).String(),
+			"--data", c.path("data", i), "--certs", c.path("certs", i)},
+		Stderr:      log,
+		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
+	}
+	check(c.processes[i].Start())
+}
+
+func (c *cluster) signal(i int, signal os.Signal) { check(c.processes[i].Process.Signal(signal)) }
+
+func (c *cluster) kill(i int) {
+	if process := c.processes[i]; process != nil {
+		process.Process.Kill()
+		if process.Wait(); process.ProcessState.Exited() {
+			c.Errorf("member %d ended by itself", i)
+		}
+		c.processes[i] = nil
+	}
+}
+
+// settle waits until all the running members serve one incarnation, and returns
+// their numbers with the leader's first.
+func (c *cluster) settle() []int {
+	c.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if order := c.settled(); order != nil {
+			return order
+		}
+	}
+	c.Fatal("the store did not settle")
+	return nil
+}
+
+func (c *cluster) settled() (order []int) {
+	var leader roster.Report
+	clusters := map[roster.Cluster]bool{}
+	for i, addr := range c.addrs {
+		if c.processes[i] == nil {
+			continue
+		}
+		report, err := store.Ask(c.Context(), c.http, addr)
+		if err != nil || !report.Serving() {
+			return nil
+		}
+		clusters[report.Cluster] = true
+		if report.Leads {
+			leader, order = report, slices.Insert(order, 0, i)
+		} else {
+			order = append(order, i)
+		}
+	}
+	if len(clusters) > 1 || !leader.Leads {
+		return nil
+	}
+	return order
+}

@@ -1,0 +1,189 @@
+package store_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+)
+
+// Members are numbered as they stand at the start, with the leader as 0.
+func TestRecovery(t *testing.T) {
+	const (
+		same  = "the same incarnation"
+		kept  = "a new incarnation with every write"
+		whole = "every write"
+		lost  = "a new incarnation"
+	)
+	tests := []struct {
+		name   string
+		size   int
+		script string
+		want   string
+	}{
+		{"a follower restarts", 3, "kill 1, write, start 1", same},
+		{"the leader returns with an empty disk", 3, "wipe 0, write, start 0", same},
+		{"a rewound member catches up, and then is needed", 3, "rewind 1, write, start 1, settle, kill 0", same},
+		{"each in turn is wiped", 3, "wipe 0, start 0, settle, wipe 1, start 1, settle, wipe 2, start 2", same},
+		{"the leader freezes", 3, "freeze 0, write, thaw 0", same},
+		{"all freeze", 3, "freeze 0 1 2, pause, thaw 0 1 2", same},
+		{"a member dies again and again while it rejoins", 3, "kill 1, start 1, blink, kill 1, start 1, blink, blink, kill 1, start 1", same},
+		{"all crash", 3, "kill 0 1 2, start 0 1 2", kept},
+		{"all crash, and the leader stays away", 3, "kill 0 1 2, start 1 2", kept},
+		{"all crash again while they regroup", 3, "kill 0 1 2, start 0 1 2, blink, blink, kill 0 1 2, start 0 1 2", kept},
+		{"the followers are wiped", 3, "wipe 1 2, start 1 2", kept},
+		{"the followers are rewound while the leader is frozen", 3, "freeze 0, rewind 1 2, start 1 2, write, thaw 0", lost},
+		{"one restarts while another is frozen", 3, "freeze 1, kill 2, start 2, write, thaw 1", kept},
+		{"the leader dies while a member rejoins", 3, "kill 1, start 1, blink, kill 0", whole},
+		{"all are rewound", 3, "rewind 0 1 2, start 0 1 2", lost},
+		{"all are wiped", 3, "wipe 0 1 2, start 0 1 2", lost},
+		{"a lone member restarts", 1, "kill 0, start 0", kept},
+		{"two of five are wiped", 5, "wipe 0 1, write, start 0 1", same},
+		{"three of five regroup, and the others follow", 5, "kill 0 1 2 3 4, start 2 3 4, write, start 0 1", kept},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, test.size)
+			w := startWriter(c)
+			before := w.await()
+			order := c.settle()
+			for _, i := range order {
+				c.copyDisk(i)
+			}
+			w.await()
+			for step := range strings.SplitSeq(test.script, ", ") {
+				c.play(step, order, w)
+			}
+			c.settle()
+			after := w.await()
+			w.stop()
+
+			if changed := after != before; test.want != whole && changed == (test.want == same) {
+				t.Errorf("incarnation %s became %s; want %s", before, after, test.want)
+			}
+			if test.want != lost && w.undone > 0 {
+				t.Errorf("%d confirmed writes were undone; want %s", w.undone, test.want)
+			}
+		})
+	}
+}
+
+func (c *cluster) play(step string, order []int, w *writer) {
+	words := strings.Fields(step)
+	switch words[0] {
+	case "write":
+		w.await()
+	case "settle":
+		c.settle()
+	case "blink":
+		time.Sleep(250 * time.Millisecond)
+	case "pause":
+		time.Sleep(time.Second)
+	}
+	for _, word := range words[1:] {
+		switch i := order[must(strconv.Atoi(word))]; words[0] {
+		case "start":
+			c.start(i)
+		case "freeze":
+			c.signal(i, syscall.SIGSTOP)
+		case "thaw":
+			c.signal(i, syscall.SIGCONT)
+		case "kill":
+			c.kill(i)
+		case "wipe":
+			c.kill(i)
+			check(os.RemoveAll(c.path("data", i)))
+		case "rewind":
+			c.kill(i)
+			check(os.RemoveAll(c.path("data", i)))
+			check(os.Rename(c.path("copy", i), c.path("data", i)))
+		}
+	}
+}
+
+// copyDisk takes a member's disk as a power loss would leave it.
+func (c *cluster) copyDisk(i int) {
+	c.signal(i, syscall.SIGSTOP)
+	defer c.signal(i, syscall.SIGCONT)
+	var status syscall.WaitStatus
+	must(syscall.Wait4(c.processes[i].Process.Pid, &status, syscall.WUNTRACED, nil))
+	if out, err := exec.Command("cp", "-a", "--sparse=always", c.path("data", i), c.path("copy", i)).CombinedOutput(); err != nil {
+		c.Fatalf("%v: %s", err, out)
+	}
+}
+
+// A writer raises one VM's sequence without pause, and judges what it is told.
+type writer struct {
+	*cluster
+	confirmed chan string // the incarnation of a write, to whoever is waiting
+	stop      func()
+	undone    uint32 // writes that a new incarnation lacked
+}
+
+func startWriter(c *cluster) *writer {
+	ctx, cancel := context.WithCancel(c.Context())
+	var running sync.WaitGroup
+	w := &writer{cluster: c, confirmed: make(chan string), stop: func() { cancel(); running.Wait() }}
+	running.Go(func() { w.run(ctx) })
+	c.Cleanup(w.stop)
+	return w
+}
+
+func (w *writer) run(ctx context.Context) {
+	var known ledger.Entry
+	past := map[string]bool{}
+	for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+		next := fleet.VM{Spec: fleet.Spec{Name: "db-0"}, Sequence: known.VM.Sequence + 1}
+		now, swapped, err := w.ledger.Swap(ctx, known, next)
+		switch {
+		case err != nil:
+			continue
+		case past[now.Incarnation]:
+			w.Errorf("incarnation %s answered after %s had", now.Incarnation, known.Incarnation)
+		case now.Incarnation != known.Incarnation:
+			past[known.Incarnation] = true
+			w.undone += known.VM.Sequence - min(known.VM.Sequence, now.VM.Sequence)
+		case !swapped:
+			w.Errorf("sequence %d became %d within one incarnation", known.VM.Sequence, now.VM.Sequence)
+		default:
+			select {
+			case w.confirmed <- now.Incarnation:
+			default:
+			}
+		}
+		known = now
+	}
+}
+
+// await waits for a write that began after the call, and gives its incarnation.
+func (w *writer) await() (incarnation string) {
+	w.Helper()
+	for range 2 {
+		select {
+		case incarnation = <-w.confirmed:
+		case <-time.After(time.Minute):
+			w.Fatal("no write was confirmed")
+		}
+	}
+	return incarnation
+}
+
+func filler(i int, incarnation string) fleet.VM {
+	return fleet.VM{
+		Spec: fleet.Spec{
+			Name: fmt.Sprint("filler-", i), Group: "filler", Tenant: "acme", Memory: 8 * fleet.GiB, Policy: fleet.DefaultPolicy, Hypervisor: fleet.Standin,
+			NIC: fleet.NIC{VNI: 1, MAC: fleet.MAC{2, 0, 0, byte(i >> 16), byte(i >> 8), byte(i)}, IP: fleet.TenantPrefix.Addr()},
+		},
+		Host: "r0h0", Sequence: 1, Incarnation: incarnation,
+	}
+}

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+)
+
+// pageSize is how many records a scan reads at a time: a megabyte or two of VMs.
+const pageSize = 4096
+
+// Read is a linearizable read of the records at keys.
+func (r *Replica) Read(ctx context.Context, keys []string) (*ledgerv1.ReadResponse, error) {
+	if len(keys) == 0 {
+		err := r.LinearizableReadNotify(ctx)
+		return &ledgerv1.ReadResponse{Incarnation: r.Cluster.Incarnation, Revision: r.KV().Rev()}, err
+	}
+	resp, err := r.Txn(ctx, &pb.TxnRequest{Success: getOps(keys)})
+	if err != nil {
+		return nil, err
+	}
+	return r.found(keys, resp), nil
+}
+
+// Write makes the changes if all their conditions hold. If not, it returns the
+// records that they name. Either takes one entry in the log.
+func (r *Replica) Write(ctx context.Context, changes []*ledgerv1.Change) (*ledgerv1.ReadResponse, error) {
+	keys := Keys(changes)
+	txn := &pb.TxnRequest{Failure: getOps(keys)}
+	for _, change := range changes {
+		txn.Compare = append(txn.Compare, comparisons(change.Old)...)
+		if change.Value != nil {
+			txn.Success = append(txn.Success, putOp(change.Old.Key, change.Value))
+		}
+	}
+	resp, err := r.Txn(ctx, txn)
+	if err != nil || resp.Succeeded {
+		return nil, err
+	}
+	return r.found(keys, resp), nil
+}
+
+// Keys lists the keys that changes name.
+func Keys(changes []*ledgerv1.Change) []string {
+	keys := make([]string, len(changes))
+	for i, change := range changes {
+		keys[i] = change.Old.Key
+	}
+	return keys
+}
+
+func comparisons(old *ledgerv1.Record) []*pb.Compare {
+	key := []byte(old.Key)
+	revision := &pb.Compare{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: old.Revision}}
+	value := &pb.Compare{Key: key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: old.Value}}
+	switch {
+	case len(old.Value) == 0:
+		revision.TargetUnion = &pb.Compare_ModRevision{} // that of an absent key
+		return []*pb.Compare{revision}
+	case old.Revision == 0:
+		return []*pb.Compare{value}
+	}
+	return []*pb.Compare{value, revision}
+}
+
+func getOps(keys []string) []*pb.RequestOp {
+	ops := make([]*pb.RequestOp, len(keys))
+	for i, key := range keys {
+		ops[i] = &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(key)}}}
+	}
+	return ops
+}
+
+func putOp(key string, value []byte) *pb.RequestOp {
+	if len(value) == 0 {
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: []byte(key)}}}
+	}
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(key), Value: value}}}
+}
+
+func (r *Replica) found(keys []string, resp *pb.TxnResponse) *ledgerv1.ReadResponse {
+	found := &ledgerv1.ReadResponse{Incarnation: r.Cluster.Incarnation, Revision: resp.Header.Revision}
+	for i, op := range resp.Responses {
+		record := &ledgerv1.Record{Key: keys[i]}
+		if kvs := op.GetResponseRange().Kvs; len(kvs) > 0 {
+			record = RecordOf(kvs[0])
+		}
+		found.Records = append(found.Records, record)
+	}
+	return found
+}
+
+// RecordOf converts etcd's form of a record, or of its deletion.
+func RecordOf(kv *mvccpb.KeyValue) *ledgerv1.Record {
+	return &ledgerv1.Record{Key: string(kv.Key), Value: kv.Value, Revision: kv.ModRevision}
+}
+
+// Scan passes on the records under a prefix as they were at a revision, in key
+// order, a page at a time.
+func (r *Replica) Scan(ctx context.Context, prefix string, revision int64, each func([]*ledgerv1.Record) error) error {
+	// Keys are UTF-8, in which no byte is 0xff.
+	req := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(prefix + "\xff"), Revision: revision, Limit: pageSize, Serializable: true}
+	for {
+		resp, err := r.Range(ctx, req)
+		if err != nil {
+			return err
+		}
+		page := make([]*ledgerv1.Record, len(resp.Kvs))
+		for i, kv := range resp.Kvs {
+			page[i] = RecordOf(kv)
+		}
+		if err := each(page); err != nil || !resp.More {
+			return err
+		}
+		req.Key = []byte(page[len(page)-1].Key + "\x00")
+	}
+}

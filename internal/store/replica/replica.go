@@ -1,0 +1,239 @@
+// Package replica runs one member's etcd, and keeps its disk.
+//
+// A replica is one seat in one Raft cluster, in a directory of its own, and is
+// never restarted: what it leaves on disk is only ever read, to found a new
+// cluster. Its client port is not opened. When to start and stop one is left to
+// package roster.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/store/roster"
+)
+
+const (
+	// A dead leader is replaced in one to two election timeouts. A needless
+	// election costs little, since pre-vote keeps a lone slow member from one.
+	heartbeat       = 30 * time.Millisecond
+	electionTimeout = 300 * time.Millisecond
+
+	// flushEvery is how often the database catches up with the log, which alone
+	// makes a write durable. Writes wait while it does, so it is done seldom.
+	flushEvery = 5 * time.Second
+
+	// MaxWriteBytes bounds one write: a full batch of large VM records.
+	MaxWriteBytes = 4 << 20
+)
+
+// A Replica is a running etcd.
+type Replica struct {
+	*etcdserver.EtcdServer
+	Cluster roster.Cluster
+	etcd    *embed.Etcd
+}
+
+// Found starts a cluster of one seat that holds the records.
+func (d Disk) Found(ctx context.Context, cluster roster.Cluster, self roster.Seat, records []*ledgerv1.Record) (*Replica, error) {
+	config := d.config(cluster, self, []roster.Seat{self})
+	r, err := start(config, cluster)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.load(ctx, records); err != nil {
+		r.Stop()
+		return nil, fmt.Errorf("load %d records: %w", len(records), err)
+	}
+	return r, nil
+}
+
+// Join takes a seat, with an empty log. It fails unless seats are the cluster's.
+func (d Disk) Join(cluster roster.Cluster, self roster.Seat, seats []roster.Seat) (*Replica, error) {
+	config := d.config(cluster, self, seats)
+	config.ClusterState = embed.ClusterStateFlagExisting
+	return start(config, cluster)
+}
+
+func (d Disk) config(cluster roster.Cluster, self roster.Seat, seats []roster.Seat) *embed.Config {
+	config := isolated(filepath.Join(d.Dir, replicaPrefix+self.Ticket))
+	config.Name = self.Addr.String()
+	config.AdvertisePeerUrls = []url.URL{peerURL(self)}
+	config.InitialClusterToken = cluster.Incarnation
+	peers := make([]string, len(seats))
+	for i, seat := range seats {
+		peer := peerURL(seat)
+		peers[i] = seat.Addr.String() + "=" + peer.String()
+	}
+	config.InitialCluster = strings.Join(peers, ",")
+	if d.Certs == "" {
+		return config
+	}
+	config.ListenPeerUrls = config.AdvertisePeerUrls
+	config.TlsMinVersion = "TLS1.3"
+	config.PeerTLSInfo = transport.TLSInfo{
+		CertFile:            filepath.Join(d.Certs, pki.IdentityFile),
+		KeyFile:             filepath.Join(d.Certs, pki.IdentityFile),
+		TrustedCAFile:       filepath.Join(d.Certs, pki.AuthorityFile),
+		ClientCertAuth:      true,
+		ServerName:          pki.Store.DNSName(),
+		AllowedHostnames:    []string{pki.Store.DNSName()},
+		SkipClientSANVerify: true, // the role counts, not the address
+	}
+	return config
+}
+
+// isolated configures an etcd that listens nowhere, and that no peer would
+// listen to, since it has no certificate.
+func isolated(dir string) *embed.Config {
+	config := embed.NewConfig()
+	config.Dir = dir
+	config.ListenPeerUrls, config.ListenClientUrls, config.AdvertiseClientUrls = nil, nil, nil
+	config.TickMs, config.ElectionMs = uint(heartbeat.Milliseconds()), uint(electionTimeout.Milliseconds())
+	config.StrictReconfigCheck = false // roster has its own, which need not wait 5 s
+	config.MaxLearners = 4
+	config.MaxRequestBytes = 2 * MaxWriteBytes
+	config.QuotaBackendBytes = int64(8 * fleet.GiB)
+	config.BackendBatchInterval = flushEvery
+	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "1h"
+
+	// etcd warns of each failed try to reach a peer. Only its last words matter.
+	encoder := zap.NewProductionEncoderConfig()
+	encoder.TimeKey, encoder.EncodeTime, encoder.EncodeLevel = "time", zapcore.RFC3339NanoTimeEncoder, zapcore.CapitalLevelEncoder
+	core := zapcore.NewCore(zapcore.NewJSONEncoder(encoder), os.Stderr, zap.DPanicLevel)
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(core).Named("etcd"))
+	return config
+}
+
+// peerURL carries the seat's ticket. A joining etcd finds its id by its URL, so
+// it cannot be given the id of an earlier seat at the same address.
+func peerURL(seat roster.Seat) url.URL {
+	return url.URL{Scheme: "https", User: url.User(seat.Ticket), Host: netip.AddrPortFrom(seat.Addr, fleet.StorePeerPort).String()}
+}
+
+func seatOf(member *membership.Member) roster.Seat {
+	peer, err := url.Parse(member.PeerURLs[0])
+	if err != nil {
+		return roster.Seat{}
+	}
+	addr, _ := netip.ParseAddr(peer.Hostname())
+	return roster.Seat{Addr: addr, Ticket: peer.User.Username(), Voter: !member.IsLearner}
+}
+
+func start(config *embed.Config, cluster roster.Cluster) (*Replica, error) {
+	etcd, err := embed.StartEtcd(config)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd in %s: %w", config.Dir, err)
+	}
+	return &Replica{etcd.Server, cluster, etcd}, nil
+}
+
+// Stop returns once the replica can no longer vote or answer.
+func (r *Replica) Stop() {
+	r.HardStop()
+	r.etcd.Close()
+}
+
+// Close is Stop after handing over the lead, which spares an election.
+func (r *Replica) Close() { r.etcd.Close() }
+
+// CaughtUp reports whether the replica has applied all that was written before
+// it started.
+func (r *Replica) CaughtUp() bool { return closed(r.ReadyNotify()) }
+
+// Stopped reports whether etcd has ended, as it does when its seat is retired.
+func (r *Replica) Stopped() bool { return closed(r.StoppingNotify()) }
+
+// Leads reports whether the replica takes itself for the leader.
+func (r *Replica) Leads() bool { return r.Leader() == r.MemberID() }
+
+// HasLeader reports whether the replica has heard from a leader of late.
+func (r *Replica) HasLeader() bool { return r.Lead() != 0 }
+
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// Seats lists the cluster's seats, as far as this replica has applied the log.
+func (r *Replica) Seats() (seats []roster.Seat) {
+	for _, member := range r.EtcdServer.Cluster().Members() {
+		seats = append(seats, seatOf(member))
+	}
+	slices.SortFunc(seats, func(a, b roster.Seat) int { return cmp.Compare(a.Addr.String(), b.Addr.String()) })
+	return seats
+}
+
+// Reseat changes one seat of the cluster.
+func (r *Replica) Reseat(ctx context.Context, change roster.Change) (err error) {
+	if change.Edit == roster.Add {
+		member := membership.NewMember("", []url.URL{peerURL(change.Seat)}, r.Cluster.Incarnation, new(time.Now()))
+		member.IsLearner = !change.Seat.Voter
+		_, err = r.AddMember(ctx, *member)
+		return err
+	}
+	members := r.EtcdServer.Cluster().Members()
+	i := slices.IndexFunc(members, func(m *membership.Member) bool { return seatOf(m) == change.Seat })
+	switch {
+	case i < 0:
+		err = errors.New("the seat has changed meanwhile")
+	case change.Edit == roster.Promote:
+		_, err = r.PromoteMember(ctx, uint64(members[i].ID))
+	default:
+		_, err = r.RemoveMember(ctx, uint64(members[i].ID))
+	}
+	return err
+}
+
+func (r *Replica) await(ctx context.Context) error {
+	select {
+	case <-r.ReadyNotify():
+		return nil
+	case <-r.StoppingNotify():
+		return errors.New("etcd stopped")
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *Replica) load(ctx context.Context, records []*ledgerv1.Record) error {
+	if err := r.await(ctx); err != nil {
+		return err
+	}
+	txn, size := new(pb.TxnRequest), 0
+	for i, record := range records {
+		txn.Success = append(txn.Success, putOp(record.Key, record.Value))
+		if size += len(record.Key) + len(record.Value); size < MaxWriteBytes/4 && i < len(records)-1 {
+			continue
+		}
+		if _, err := r.Txn(ctx, txn); err != nil {
+			return err
+		}
+		txn, size = new(pb.TxnRequest), 0
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// An Action is what a member does about its own place.
+type Action string
+
+const (
+	Stay  Action = "stay"
+	Join  Action = "join"  // take the seat that Step.Leader holds for it
+	Found Action = "found" // make a new cluster from its disk
+	Leave Action = "leave" // stop its Raft node for good, and wait
+)
+
+// A Step is an action and the reason for it.
+type Step struct {
+	Action Action
+	Why    string
+	Leader Report
+
+	// Reluctant says to act only if this is still the step a few seconds later.
+	// It gives up on members that cannot be reached, and they may be back soon.
+	Reluctant bool
+}
+
+// Next says what self should do, given the reports of those others that it
+// could reach.
+func Next(self Report, others []Report) Step {
+	if self.Stage == Waiting {
+		return whileWaiting(self, others)
+	}
+	return whileSeated(self, others)
+}
+
+func whileWaiting(self Report, others []Report) Step {
+	leader, ok := find(others, func(r Report) bool { return r.Leads && r.Serving() })
+	if !ok {
+		leader, ok = find(others, func(r Report) bool { return r.Stage == Founding && keeps(r.Cluster, self.Disk) })
+	}
+	if ok {
+		if _, seated := SeatOf(leader.Seats, self); seated {
+			return Step{Action: Join, Why: fmt.Sprintf("%s has a seat for it", leader.Addr), Leader: leader}
+		}
+		return Step{Action: Stay, Why: fmt.Sprintf("waiting for %s to give it a seat", leader.Addr)}
+	}
+
+	waiting := append(slices.DeleteFunc(slices.Clone(others), func(r Report) bool { return r.Stage != Waiting }), self)
+	best := slices.MaxFunc(waiting, func(a, b Report) int { return cmp.Or(a.Disk.Compare(b.Disk), b.Addr.Compare(a.Addr)) })
+	all := len(waiting) == len(self.Members)
+	switch {
+	case len(waiting) < majority(len(self.Members)):
+		return Step{Action: Stay, Why: fmt.Sprintf("it reaches %d of the other members, and none leads", len(others))}
+	case best.Disk == Position{} && !all:
+		return Step{Action: Stay, Why: "every disk in reach is empty, and a missing member's may not be; start them all"}
+	case best.Addr != self.Addr:
+		return Step{Action: Stay, Why: fmt.Sprintf("waiting for %s, which has the best disk", best.Addr)}
+	}
+	return Step{Action: Found, Why: fmt.Sprintf("its disk is the best of the %d that wait", len(waiting)), Reluctant: !all}
+}
+
+// keeps reports whether a cluster holds all that a disk does.
+func keeps(c Cluster, disk Position) bool {
+	return disk.Epoch == c.Epoch || c.Origin.Compare(disk) >= 0
+}
+
+func whileSeated(self Report, others []Report) Step {
+	n := len(self.Members)
+	if self.Served && !Quorate(self.Seats, n) {
+		// Two leaders each retired a seat at once. Were this cluster to grow
+		// again, it could serve after a newer one had.
+		return Step{Action: Leave, Why: "its cluster has shrunk below a majority"}
+	}
+	if self.Stage == Founding {
+		if rival, ok := find(others, func(r Report) bool { return outranks(r, self) }); ok {
+			return Step{Action: Leave, Why: fmt.Sprintf("%s has newer records", rival.Addr)}
+		}
+	}
+	// A learner never stands for election, so it never notices its leader's death.
+	if self.HasLeader && (self.Stage == Voting || self.Stage == Founding) {
+		return Step{Action: Stay}
+	}
+
+	fellow := func(r Report) bool { return r.Cluster == self.Cluster }
+	if leader, ok := find(others, func(r Report) bool { return fellow(r) && r.Leads }); ok {
+		if _, seated := SeatOf(leader.Seats, self); !seated {
+			return Step{Action: Leave, Why: "its seat was retired"}
+		}
+		return Step{Action: Stay, Why: fmt.Sprintf("catching up with %s", leader.Addr)}
+	}
+	alive := count(append(others, self), func(r Report) bool { return fellow(r) && r.Stage == Voting })
+	unreached := n - 1 - len(others)
+	switch {
+	case alive >= majority(n):
+		return Step{Action: Stay, Why: "an election is under way"}
+	case alive+unreached < majority(n):
+		return Step{Action: Leave, Why: "its cluster has lost a majority for good"}
+	case 1+len(others) >= majority(n):
+		return Step{Action: Leave, Why: "a majority is in reach, but too few of them can vote", Reluctant: true}
+	}
+	return Step{Action: Stay, Why: "it cannot reach a majority"}
+}
+
+// outranks reports whether a founder should give way to another member.
+func outranks(other, founder Report) bool {
+	switch {
+	case other.Cluster == founder.Cluster:
+		return false
+	case other.Stage == Waiting:
+		return !keeps(founder.Cluster, other.Disk)
+	case other.Stage == Founding:
+		return cmp.Or(other.Cluster.Origin.Compare(founder.Cluster.Origin), founder.Addr.Compare(other.Addr)) > 0
+	}
+	return other.Serving()
+}

@@ -1,0 +1,113 @@
+// Package roster decides who is in the store, and when it must begin again.
+//
+// Raft is safe only if no voter forgets, and a member that starts cannot tell
+// the disk it left from an older copy of it. So no member ever votes again with
+// a disk that it finds. Each time it draws a fresh ticket, and either
+//
+//   - the others have a leader, which retires the member's old seat, seats the
+//     ticket as a learner, and promotes it once it has caught up; or
+//   - a majority are waiting, and the one with the best disk founds a new Raft
+//     cluster from its records, under a new incarnation. The rest join as above.
+//
+// Two incarnations never serve at once. A cluster serves only while its quorum
+// is a majority of all the members, and a member is in one cluster at a time
+// and never returns to a seat that it left. So once a new cluster has a
+// majority, the old one can never again commit anything, not even a new seat.
+// That holds whatever this package is told. Reports and timing decide only how
+// soon the store is back, and which disk it keeps.
+//
+// The package does no I/O and reads no clock.
+package roster
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+)
+
+// A Stage is how far a member is from serving.
+type Stage string
+
+const (
+	Waiting  Stage = "waiting"  // in no cluster; its disk is at rest
+	Founding Stage = "founding" // has made a cluster that lacks a majority so far
+	Learning Stage = "learning" // copying the log; cannot vote
+	CaughtUp Stage = "caught-up"
+	Voting   Stage = "voting"
+)
+
+// A Report is what a member says of itself.
+type Report struct {
+	Addr    netip.Addr   `json:"addr"`
+	Members []netip.Addr `json:"members"` // as it was configured, sorted
+	Ticket  string       `json:"ticket"`  // new each time it starts to wait
+	Stage   Stage        `json:"stage"`
+	Disk    Position     `json:"disk,omitzero"` // as it was when it last waited
+
+	Cluster   Cluster `json:"cluster,omitzero"`
+	Seats     []Seat  `json:"seats,omitzero"`
+	HasLeader bool    `json:"has_leader"`
+	Leads     bool    `json:"leads"`
+	Served    bool    `json:"served"` // it has seen its cluster with a majority
+}
+
+// A Cluster is one incarnation of the store.
+type Cluster struct {
+	Incarnation string   `json:"incarnation"`
+	Epoch       int64    `json:"epoch"`  // above its origin's
+	Origin      Position `json:"origin"` // of the disk that it was founded from
+}
+
+// A Position ranks disks. Within an epoch it is Raft's own rule, so the best of
+// any majority holds every confirmed write, unless one of them lost it.
+type Position struct {
+	Epoch int64  `json:"epoch"` // zero for an empty disk
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// Compare is positive if p is the better disk.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Epoch, q.Epoch), cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
+}
+
+// A Seat is a place in a Raft cluster. Only the holder of its ticket can take it.
+type Seat struct {
+	Addr   netip.Addr `json:"addr"`
+	Ticket string     `json:"ticket"`
+	Voter  bool       `json:"voter"`
+}
+
+// Quorate reports whether a quorum of the seats is a majority of the members.
+// A cluster may serve only then.
+func Quorate(seats []Seat, members int) bool { return majority(voters(seats)) >= majority(members) }
+
+func majority(n int) int { return n/2 + 1 }
+
+func voters(seats []Seat) int { return count(seats, func(s Seat) bool { return s.Voter }) }
+
+func count[T any](list []T, is func(T) bool) (n int) {
+	for _, t := range list {
+		if is(t) {
+			n++
+		}
+	}
+	return n
+}
+
+func find[T any](list []T, is func(T) bool) (t T, ok bool) {
+	if i := slices.IndexFunc(list, is); i >= 0 {
+		return list[i], true
+	}
+	return t, false
+}
+
+// SeatOf finds the seat that bears the member's ticket.
+func SeatOf(seats []Seat, member Report) (Seat, bool) {
+	return find(seats, func(s Seat) bool { return s.Addr == member.Addr && s.Ticket == member.Ticket })
+}
+
+// Serving reports whether the member can answer for the store.
+func (r Report) Serving() bool {
+	return r.Stage == Voting && r.HasLeader && Quorate(r.Seats, len(r.Members))
+}

@@ -1,0 +1,102 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/store/replica"
+	"github.com/tallowmere/ferry/internal/store/roster"
+)
+
+// attemptTimeout gives up on a proposal that was lost on its way to the leader.
+const attemptTimeout = 3 * time.Second
+
+// service is a member's side of ledgerv1.
+type service struct{ *member }
+
+func (s service) Read(ctx context.Context, req *connect.Request[ledgerv1.ReadRequest]) (*connect.Response[ledgerv1.ReadResponse], error) {
+	if n := len(req.Msg.Keys); n > ledgerv1.MaxChanges {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%d keys are too many for one read", n))
+	}
+	found, err := s.attempt(ctx, func(ctx context.Context, r *replica.Replica) (*ledgerv1.ReadResponse, error) {
+		return r.Read(ctx, req.Msg.Keys)
+	})
+	return connect.NewResponse(found), err
+}
+
+func (s service) Write(ctx context.Context, req *connect.Request[ledgerv1.WriteRequest]) (*connect.Response[ledgerv1.WriteResponse], error) {
+	began, changes := time.Now(), req.Msg.Changes
+	births, err := vet(daemon.Caller(ctx), req.Msg)
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		s.metrics.denied.Inc()
+		s.Log.Warn("denied a write", "error", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	found, err := s.attempt(ctx, func(ctx context.Context, r *replica.Replica) (*ledgerv1.ReadResponse, error) {
+		if req.Msg.Incarnation != r.Cluster.Incarnation {
+			return r.Read(ctx, replica.Keys(changes))
+		}
+		guards, err := aboveTombstones(ctx, r, births)
+		if err != nil {
+			return nil, err
+		}
+		found, err := r.Write(ctx, append(changes, guards...))
+		if found != nil {
+			found.Records = found.Records[:len(changes)]
+		}
+		return found, err
+	})
+	if err == nil {
+		s.metrics.writes.Observe(time.Since(began).Seconds())
+	}
+	return connect.NewResponse(&ledgerv1.WriteResponse{Found: found}), err
+}
+
+// serving returns the replica, if it may answer for the store.
+func (s service) serving() (*replica.Replica, error) {
+	self, r := s.state()
+	if !self.Serving() {
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("%s is %s, and has no leader with a majority", s.Name, self.Stage))
+	}
+	return r, nil
+}
+
+// attempt runs one operation on the replica. It gives up when the leader
+// changes, because what was sent to the old one is never answered.
+func (s service) attempt(ctx context.Context, op func(context.Context, *replica.Replica) (*ledgerv1.ReadResponse, error)) (*ledgerv1.ReadResponse, error) {
+	r, err := s.serving()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	changed := r.LeaderChangedNotify()
+	go func() {
+		select {
+		case <-changed:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+
+	found, err := op(ctx, r)
+	if err == nil && !roster.Quorate(r.Seats(), len(s.members)) {
+		err = errors.New("the cluster shrank below a majority meanwhile")
+	}
+	switch {
+	case err == nil, errors.As(err, new(*connect.Error)):
+		return found, err
+	case errors.Is(err, etcderrors.ErrNoSpace):
+		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("the store has reached its 8GiB; restart all its members, which rewrites it without its history"))
+	}
+	return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("%s: %w", s.Name, err))
+}

@@ -1,0 +1,105 @@
+// Package storetest runs a real store of one member inside a test, on a
+// loopback address of its own.
+package storetest
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/store"
+)
+
+// A Store runs until its test ends.
+type Store struct {
+	Addrs     []netip.Addr // of its one member
+	Authority *pki.Authority
+
+	t    testing.TB
+	dir  string
+	stop func()
+}
+
+// Loopback draws an address that no other test is likely to be using.
+func Loopback() netip.Addr {
+	return netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(254)), byte(rand.IntN(256)), byte(1 + rand.IntN(254))})
+}
+
+// Start returns once the store serves.
+func Start(t testing.TB) *Store {
+	t.Helper()
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &Store{Addrs: []netip.Addr{Loopback()}, Authority: authority, t: t, dir: t.TempDir(), stop: func() {}}
+	s.must(authority.Issue(filepath.Join(s.dir, "certs"), pki.Store, "store"))
+	t.Cleanup(s.Stop)
+	s.Restart()
+	return s
+}
+
+// Identity issues a certificate that the store accepts.
+func (s *Store) Identity(role pki.Role, name string) *pki.Identity {
+	id, err := s.Authority.Identity(role, name)
+	s.must(err)
+	return id
+}
+
+// Client returns a client that is closed when the test ends.
+func (s *Store) Client(role pki.Role, name string) *ledger.Client {
+	client := ledger.Open(s.Identity(role, name), s.Addrs)
+	s.t.Cleanup(client.Close)
+	return client
+}
+
+// Stop takes the store away.
+func (s *Store) Stop() { s.stop() }
+
+// Wipe restarts the store with an empty disk.
+func (s *Store) Wipe() {
+	s.Stop()
+	s.must(os.RemoveAll(filepath.Join(s.dir, "data")))
+	s.Restart()
+}
+
+// Restart brings the store back with its records, under a new incarnation.
+func (s *Store) Restart() {
+	s.Stop()
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	node, err := daemon.Start(ctx, pki.Store, daemon.Config{
+		Addr: s.Addrs[0], Store: s.Addrs, LogLevel: slog.LevelError,
+		Data: filepath.Join(s.dir, "data"), Certs: filepath.Join(s.dir, "certs"),
+	})
+	s.must(err)
+	s.stop = func() {
+		cancel()
+		<-done
+	}
+	go func() {
+		defer close(done)
+		if err := store.Run(ctx, node); err != nil && ctx.Err() == nil {
+			s.t.Errorf("the store failed: %v", err)
+		}
+	}()
+
+	client := ledger.Open(node.Identity, s.Addrs)
+	defer client.Close()
+	_, err = client.Incarnation(ctx)
+	s.must(err)
+}
+
+func (s *Store) must(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
