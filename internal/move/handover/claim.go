@@ -62,6 +62,24 @@ func Open(r Record, id, to string) fleet.VM {
 	return vm
 }
 
+// Opened reports whether the record has the move open, for this running copy.
+func (l Label) Opened(r Record, id string) bool {
+	return r.VM.Move.ID == id && r.VM.Move.State == fleet.Open && !r.stale() && l == l.Agree(r)
+}
+
+// Names reports whether the record has just this move open, so that its
+// destination may stage a copy.
+func Names(r Record, move fleet.Move) bool {
+	move.State = fleet.Open
+	return !r.stale() && r.VM.Move == move
+}
+
+// MayBoot reports whether host may start the VM afresh: it is the owner, and no
+// other host has ever had a copy.
+func MayBoot(r Record, spec fleet.Spec, host string) bool {
+	return !r.stale() && r.VM.Spec == spec && r.VM.Host == host && r.VM.Move.ID == ""
+}
+
 // takeOver gives the VM to host, at a sequence that no other host can have used.
 func takeOver(r Record, label Label, host string) fleet.VM {
 	vm := r.VM

@@ -1,6 +1,10 @@
 package precopy
 
-import "github.com/tallowmere/ferry/internal/fleet"
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
 
 // leastRun is the share of time that even the most throttled VM runs for.
 const leastRun = 0.04
@@ -17,6 +21,15 @@ type Governor struct {
 	policy  fleet.Policy
 	natural fleet.Rate // the fastest that the VM was seen to write
 	run     float64    // share of time
+
+	last              Sample
+	dirtying, copying fleet.Rate // smoothed over a few samples
+}
+
+// A Sample is two running counts, at some time since the move began.
+type Sample struct {
+	At            time.Duration
+	Dirtied, Sent fleet.Bytes
 }
 
 // NewGovernor returns the governor of a VM that is not yet stalled.
@@ -24,9 +37,17 @@ func NewGovernor(p Profile, policy fleet.Policy) *Governor {
 	return &Governor{policy: policy, natural: p.WriteRate(), run: 1}
 }
 
-// Steer takes the latest rates of dirtying and of copying, and returns the share
-// of time to stall the VM for.
-func (g *Governor) Steer(dirtying, copying fleet.Rate) float64 {
+// Steer takes a sample every 10ms or so, and returns the share of time to stall
+// the VM for.
+func (g *Governor) Steer(s Sample) float64 {
+	last := g.last
+	if g.last = s; last.At == 0 {
+		return 0
+	}
+	g.dirtying += ((s.Dirtied - last.Dirtied).Per(s.At-last.At) - g.dirtying) / 2
+	g.copying += ((s.Sent - last.Sent).Per(s.At-last.At) - g.copying) / 4
+	dirtying, copying := g.dirtying, g.copying
+
 	g.natural = max(g.natural, dirtying)
 	allowed := slowdownUse * g.policy.MaxSlowdown
 	floor := g.natural * fleet.Rate(1-allowed)

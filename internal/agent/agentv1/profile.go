@@ -1,0 +1,26 @@
+package agentv1
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+// ProfileOf is a profile as it travels.
+func ProfileOf(p precopy.Profile) *Profile {
+	msg := &Profile{Memory: int64(p.Memory), NonZero: int64(p.NonZero)}
+	for _, point := range p.Curve {
+		msg.Curve = append(msg.Curve, &Written{WithinNs: int64(point.Within), Bytes: int64(point.Written)})
+	}
+	return msg
+}
+
+// Precopy undoes ProfileOf.
+func (msg *Profile) Precopy() precopy.Profile {
+	p := precopy.Profile{Memory: fleet.Bytes(msg.GetMemory()), NonZero: fleet.Bytes(msg.GetNonZero())}
+	for _, point := range msg.GetCurve() {
+		p.Curve = append(p.Curve, precopy.Point{Within: time.Duration(point.WithinNs), Written: fleet.Bytes(point.Bytes)})
+	}
+	return p
+}

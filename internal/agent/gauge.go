@@ -1,0 +1,55 @@
+package agent
+
+import (
+	"sync"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// A gauge is where a move and the controller meet: the move shows how far it
+// has come, and the controller sets its share of the path.
+type gauge struct {
+	mu      sync.Mutex
+	now     reading
+	changed chan struct{} // closed and replaced by every set
+}
+
+type reading struct {
+	rate   fleet.Rate // granted
+	finish bool       // granted
+
+	stage    agentv1.Progress_Stage
+	round    int
+	sent     fleet.Bytes
+	left     fleet.Bytes
+	achieved fleet.Rate
+	report   *trace.Report // at the end
+}
+
+func (g *gauge) start() {
+	g.now.stage, g.changed = agentv1.Progress_STAGE_STAGING, make(chan struct{})
+}
+
+func (g *gauge) read() (reading, <-chan struct{}) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.now, g.changed
+}
+
+func (g *gauge) set(edit func(*reading)) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	edit(&g.now)
+	close(g.changed)
+	g.changed = make(chan struct{})
+}
+
+func (g *gauge) grant(share *agentv1.Share) {
+	g.set(func(r *reading) { r.rate, r.finish = fleet.Rate(share.GetRate()), share.GetFinish() })
+}
+
+func (g *gauge) enter(stage agentv1.Progress_Stage) {
+	g.set(func(r *reading) { r.stage = stage })
+}

@@ -1,0 +1,89 @@
+package agent
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/network/forwarder"
+)
+
+// metrics counts what the host does, for Prometheus and for the controller.
+type metrics struct {
+	moves      *prometheus.CounterVec
+	pauses     prometheus.Histogram
+	sent       prometheus.Counter
+	mismatches prometheus.Counter
+	packets    *prometheus.CounterVec
+
+	mu       sync.Mutex
+	counters map[string]uint64 // the forwarder's
+	in, out  fleet.Rate        // tenants'
+}
+
+func newMetrics(registry *prometheus.Registry, ro *roster) *metrics {
+	with := promauto.With(registry)
+	copies := func(name, help string, counts func(state) bool) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() (n float64) {
+			for _, r := range ro.all() {
+				if counts(r.state()) {
+					n++
+				}
+			}
+			return n
+		})
+	}
+	copies("ferry_agent_vms_running", "VMs that run on this host.", func(s state) bool { return s.gate == fleet.Running })
+	copies("ferry_agent_vms_in_doubt", "Paused copies here that wait for an operator.", func(s state) bool { return s.inDoubt })
+	return &metrics{
+		moves:      with.NewCounterVec(prometheus.CounterOpts{Name: "ferry_agent_moves_total", Help: "Moves from this host, by outcome."}, []string{"outcome"}),
+		pauses:     with.NewHistogram(prometheus.HistogramOpts{Name: "ferry_agent_pause_seconds", Help: "How long VMs stood still in moves from this host.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 11)}),
+		sent:       with.NewCounter(prometheus.CounterOpts{Name: "ferry_agent_sent_bytes_total", Help: "Memory sent by moves that have ended."}),
+		mismatches: with.NewCounter(prometheus.CounterOpts{Name: "ferry_agent_memory_mismatches_total", Help: "Moves that failed the whole-memory check."}),
+		packets:    with.NewCounterVec(prometheus.CounterOpts{Name: "ferry_agent_forwarded_total", Help: "The forwarder's counts: tenants' bytes, frames redirected, and frames dropped for each reason."}, []string{"count"}),
+	}
+}
+
+func (m *metrics) ended(report trace.Report) {
+	m.moves.WithLabelValues(string(report.Outcome)).Inc()
+	m.sent.Add(float64(report.Sent))
+	if report.Pause.Total > 0 {
+		m.pauses.Observe(report.Pause.Total.Seconds())
+	}
+	if report.Outcome == trace.Moved && report.Frozen != report.Digest {
+		m.mismatches.Inc()
+	}
+}
+
+// follow reads the forwarder's counts until ctx ends.
+func (m *metrics) follow(ctx context.Context, f *forwarder.Forwarder) {
+	const every = 500 * time.Millisecond
+	for ; ctx.Err() == nil; time.Sleep(every) {
+		counters, err := f.Counters()
+		if err != nil {
+			continue
+		}
+		m.mu.Lock()
+		gain := func(name string) uint64 { return max(counters[name], m.counters[name]) - m.counters[name] }
+		for name := range counters {
+			m.packets.WithLabelValues(name).Add(float64(gain(name)))
+		}
+		if m.counters != nil {
+			m.in, m.out = fleet.Bytes(gain(forwarder.BytesIn)).Per(every), fleet.Bytes(gain(forwarder.BytesOut)).Per(every)
+		}
+		m.counters = counters
+		m.mu.Unlock()
+	}
+}
+
+// traffic returns the rates of tenants' traffic into and out of the host.
+func (m *metrics) traffic() (in, out fleet.Rate) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.in, m.out
+}

@@ -1,0 +1,261 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+)
+
+const (
+	// A source that has let go asks again after firstRetry, and then half as
+	// often each time, down to lastRetry.
+	firstRetry = 4 * time.Millisecond
+	lastRetry  = 250 * time.Millisecond
+
+	// A VM is shown as in doubt when its destination has been silent for
+	// doubtAfter, and its move is reported so after reportAfter. The source goes
+	// on asking for ever.
+	doubtAfter  = 2 * time.Second
+	reportAfter = 10 * time.Second
+
+	// grace is how long the source's TAP is swept for stragglers. They have been
+	// seen 44µs after the redirect.
+	grace = 10 * time.Millisecond
+)
+
+// A ruling is an operator's word on a released copy: run it again, or delete it.
+type ruling struct {
+	delete, fenced bool
+	refused        chan error // takes one answer
+}
+
+// A releaser is the shell around handover.Source.
+type releaser struct {
+	*outgoing
+	source handover.Source
+	inbox  inbox
+	last   stream.Message // what goes with Release
+
+	paused     time.Time
+	heard      time.Time // from the destination, or when waiting began
+	redirected time.Time
+	why        string // the destination destroyed its copy
+}
+
+// carryOn finishes the handover of a copy that an earlier agent had released.
+func (o *outgoing) carryOn(l label) {
+	defer o.set(func(s *state) { s.moving = nil })
+	o.report.Digest = l.Digest
+	o.link = o.call(stream.Ask)
+	o.release(handover.AdoptSource(o.spec, l.Label), stream.Message{}, time.Time{})
+	o.link.Close()
+}
+
+// release runs the source's side of the handover, of a VM that was paused at the
+// given time, and ends the move unless the pause is called off.
+func (o *outgoing) release(source handover.Source, last stream.Message, paused time.Time) handover.SourceStage {
+	r := &releaser{outgoing: o, source: source, inbox: newInbox(), last: last, paused: paused, heard: time.Now()}
+	defer close(r.inbox.closed)
+
+	err := r.step(handover.Sent{})
+	if err == nil && r.source.Stage() == handover.Waiting {
+		o.gauge.enter(agentv1.Progress_STAGE_HANDED)
+		err = r.wait()
+	}
+	switch stage := r.source.Stage(); {
+	case o.ctx.Err() != nil:
+	case err != nil:
+		o.abandon(err)
+		o.end(trace.Lost, err)
+	case stage == handover.TakenBack:
+		o.reclaim()
+		o.end(trace.Aborted, r.takenBack())
+	case stage == handover.Gone:
+		o.end(trace.Moved, nil) // unless retire has
+	}
+	return r.source.Stage()
+}
+
+// wait feeds the source its events until it knows where the VM is.
+func (r *releaser) wait() (err error) {
+	overdue := time.NewTimer(time.Until(r.paused.Add(precopy.Overdue(r.spec.Policy))))
+	defer overdue.Stop()
+	var hungUp *stream.Link
+	for retry := firstRetry; err == nil && r.source.Stage() == handover.Waiting; {
+		in := r.link.In
+		if r.link == hungUp {
+			in = nil
+		}
+		select {
+		case m, ok := <-in:
+			if ok {
+				err = r.hear(m)
+			} else if hungUp = r.link; retry == firstRetry {
+				overdue.Reset(0)
+			}
+		case e := <-r.inbox.events:
+			err = r.step(e)
+		case <-overdue.C:
+			overdue.Reset(retry)
+			retry = min(2*retry, lastRetry)
+			err = r.step(handover.Overdue{})
+			r.doubt()
+		case ruling := <-r.rulings:
+			err = r.obey(ruling)
+		case <-r.ctx.Done():
+			err = r.ctx.Err()
+		}
+	}
+	return err
+}
+
+func (r *releaser) hear(m stream.Message) error {
+	r.heard, r.why = time.Now(), m.Reason
+	r.report.Pause.Commit = max(r.report.Pause.Commit, m.Commit)
+	if m.Word == handover.Resumed {
+		r.runsAgain()
+	}
+	return r.step(handover.Heard{Word: m.Word})
+}
+
+func (r *releaser) runsAgain() {
+	if r.report.Pause.Total == 0 && !r.paused.IsZero() {
+		r.report.Pause.Total = time.Since(r.paused)
+	}
+}
+
+func (r *releaser) step(e handover.Event) error { return r.do(r.source.Step(e)) }
+
+func (r *releaser) do(actions []handover.Action) (err error) {
+	for _, action := range actions {
+		switch action := action.(type) {
+		case handover.LetGo:
+			err = r.letGo(label{action.Label, r.last.Digest})
+		case handover.Tell:
+			r.tell(action.Word)
+		case handover.Redirect:
+			r.redirect(action)
+		case handover.Destroy:
+			err = r.retire()
+		case handover.Resume:
+			err = r.act(action, r.inbox)
+			r.report.Sequence = 0 // its own, after all
+			r.runsAgain()
+		default:
+			err = r.act(action, r.inbox)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *releaser) letGo(l label) error {
+	err := r.vm.Release(l.bytes())
+	if err != nil && !errors.Is(err, keeper.ErrNotPaused) {
+		return err
+	}
+	if err == nil {
+		r.set(func(s *state) { s.gate, s.label = fleet.Released, l })
+	}
+	return r.step(handover.LetGone{Won: err == nil})
+}
+
+func (r *releaser) tell(word handover.Word) {
+	m := stream.Message{Word: word}
+	if word == handover.Release {
+		m, m.Word = r.last, word
+	} else if r.link.Broken().Err() != nil {
+		r.link = r.call(stream.Ask)
+	}
+	r.link.Send(m)
+}
+
+// redirect only logs its failures: the VM's other copy runs either way, and the
+// reflectors will bring the same route.
+func (r *releaser) redirect(to handover.Redirect) {
+	r.redirected, r.report.Sequence = time.Now(), to.Sequence
+	host, err := r.to, error(nil)
+	if host.Name != to.Host {
+		host, err = r.findHost(r.ctx, to.Host)
+	}
+	if err == nil {
+		err = r.endpoint.Learn(location.At(r.spec.NIC, host.Addr, to.Sequence))
+	}
+	if err = errors.Join(err, r.port.Redirect()); err != nil {
+		r.log.Error("cannot redirect the VM's packets", "to", to.Host, "error", err)
+	}
+}
+
+// retire checks the whole frozen copy against what was sent, and deletes it.
+func (r *releaser) retire() (err error) {
+	var mismatch error
+	if r.report.Frozen, err = pages.Digest(r.ctx, r.vm.Memory()); err != nil {
+		mismatch = fmt.Errorf("its memory could not be checked: %w", err)
+	} else if r.report.Frozen != r.report.Digest {
+		mismatch = fmt.Errorf("the memory that %s resumed with is not what %s held: a write was missed", r.move.To, r.host.Name)
+	}
+	if mismatch != nil {
+		r.log.Error("the whole-memory check failed", "move", r.move.ID, "error", mismatch)
+	}
+	r.end(trace.Moved, mismatch)
+	time.Sleep(time.Until(r.redirected.Add(grace)))
+	return r.destroy()
+}
+
+// doubt tells the operator when only they can say where the VM is.
+func (r *releaser) doubt() {
+	silent := time.Since(r.heard)
+	inDoubt := r.source.Undecidable() && (r.source.Vanished() || silent > doubtAfter)
+	r.set(func(s *state) { s.inDoubt = inDoubt })
+	late := !r.plan.deadline.IsZero() && time.Now().After(r.plan.deadline) && silent > doubtAfter
+	if late || inDoubt && (r.source.Vanished() || silent > reportAfter) {
+		r.end(trace.InDoubt, destinationError{fmt.Errorf(
+			"%s may have resumed it, and does not say; its copy on %s is paused and whole; see ferry recover", r.move.To, r.host.Name)})
+	}
+}
+
+var errDeleted = errors.New("an operator deleted it")
+
+func (r *releaser) obey(ruling ruling) error {
+	if ruling.delete {
+		ruling.refused <- nil
+		return errDeleted
+	}
+	actions, err := r.source.Recover(ruling.fenced)
+	ruling.refused <- err
+	return r.do(actions)
+}
+
+// rule passes an operator's ruling to the handover of a released copy.
+func (o *outgoing) rule(ctx context.Context, r ruling) error {
+	r.refused = make(chan error, 1)
+	select {
+	case o.rulings <- r:
+		return <-r.refused
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *releaser) takenBack() error {
+	switch {
+	case r.why == recalled:
+		return fmt.Errorf("its commit took longer than %v, so it was taken back", precopy.Overdue(r.spec.Policy))
+	case r.why != "":
+		return fmt.Errorf("%s gave it up: %s", r.move.To, r.why)
+	}
+	return fmt.Errorf("%s did not commit within %v, so it was taken back", r.move.To, precopy.Overdue(r.spec.Policy))
+}

@@ -1,0 +1,227 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// An outgoing is one move, on its source. Its resident's goroutine runs it.
+type outgoing struct {
+	*resident
+	move   fleet.Move
+	plan   plan
+	to     fleet.Host
+	link   *stream.Link
+	report trace.Report // complete once the stage is ended
+
+	// copying ends when the move should be given up. That has no effect once the
+	// source has let go.
+	copying context.Context
+	giveUp  context.CancelCauseFunc
+
+	rulings      chan ruling // an operator's, for a released copy
+	gauge        gauge
+	begun, ended sync.Once
+}
+
+// A plan is what the controller asks of a move.
+type plan struct {
+	deadline time.Time
+	path     fleet.Rate
+	profile  precopy.Profile
+}
+
+// A refusal is a destination's reason not to take the VM.
+type refusal struct{ reason string }
+
+func (r refusal) Error() string { return r.reason }
+
+// A destinationError is a failure that another destination might not have.
+type destinationError struct{ error }
+
+func (e destinationError) Unwrap() error { return e.error }
+
+// newOutgoing returns the move of that id, which is new unless it was asked for
+// twice.
+func (r *resident) newOutgoing(move fleet.Move) *outgoing {
+	move.State = ""
+	o := &outgoing{resident: r, move: move, rulings: make(chan ruling)}
+	o.report.Started = time.Now()
+	o.copying, o.giveUp = context.WithCancelCause(r.ctx)
+	o.gauge.start()
+	return r.sent.keep(move.ID, o)
+}
+
+// send is a whole move, as its source sees it.
+func (o *outgoing) send() {
+	o.set(func(s *state) { s.moving = o })
+	defer o.set(func(s *state) { s.moving = nil })
+
+	err := o.openAndCopy()
+	if o.link != nil {
+		o.link.Close() // a destination that is still receiving discards its copy
+	}
+	if err == nil || o.ctx.Err() != nil {
+		return
+	}
+
+	outcome := trace.Aborted
+	select {
+	case <-o.vm.Gone():
+		outcome, err = trace.Lost, fmt.Errorf("%s died on %s", o.spec.Name, o.host.Name)
+	default:
+		o.reclaim()
+	}
+	if errors.As(err, new(refusal)) {
+		outcome = trace.Refused
+	}
+	o.end(outcome, err)
+}
+
+// reclaim ends the move in the ledger, for a VM that runs here. If the store is
+// away, live keeps trying.
+func (o *outgoing) reclaim() {
+	o.set(func(s *state) { s.claimed = false })
+	if o.state().gate == fleet.Running {
+		o.claim(o.ctx, 0)
+	}
+}
+
+// openAndCopy returns nil once the handover has ended the move, either way.
+func (o *outgoing) openAndCopy() error {
+	opened, err := o.open()
+	if err != nil {
+		return err
+	}
+	lanes, err := o.offer()
+	if err != nil {
+		return o.blame(destinationError{err})
+	}
+	return o.blame(o.copy(opened, lanes))
+}
+
+// open writes the move into the ledger, waiting out an election if need be.
+func (o *outgoing) open() (handover.Record, error) {
+	for {
+		opened, err := o.tryOpen()
+		if !errors.Is(err, errStore) || o.copying.Err() != nil {
+			return opened, o.blame(err)
+		}
+		time.Sleep(retryEvery)
+		if time.Since(o.report.Started) > 2*storeTimeout {
+			return opened, err
+		}
+	}
+}
+
+func (o *outgoing) tryOpen() (record handover.Record, err error) {
+	if o.to, err = o.findHost(o.copying, o.move.To); err != nil {
+		return record, fmt.Errorf("%w: %w", errStore, err)
+	}
+	if record, err = o.read(o.copying, o.spec.Name); err != nil {
+		return record, err
+	}
+	if !o.state().label.Opened(record, o.move.ID) { // by a swap whose answer was lost
+		if record, err = o.claim(o.copying, 0); err != nil {
+			return record, err
+		}
+		if record.VM.Move.ID == o.move.ID {
+			return record, errors.New("the move had already ended")
+		}
+		if record, err = o.swap(o.copying, record, handover.Open(record, o.move.ID, o.move.To)); err != nil {
+			return record, err
+		}
+	}
+	if !o.state().label.Opened(record, o.move.ID) {
+		return record, fmt.Errorf("%w: the record changed while the move was being opened", errStore)
+	}
+	return record, nil
+}
+
+// offer has the destination stage a copy, and connects the lanes.
+func (o *outgoing) offer() ([]*stream.Conn, error) {
+	o.link = o.call(stream.Offer)
+	broken := o.link.Broken()
+	context.AfterFunc(broken, func() {
+		o.giveUp(destinationError{fmt.Errorf("lost %s: %w", o.to.Name, context.Cause(broken))})
+	})
+	select {
+	case m, ok := <-o.link.In:
+		if !ok {
+			<-o.copying.Done()
+			return nil, context.Cause(o.copying)
+		}
+		if !m.Ready {
+			return nil, refusal{m.Reason}
+		}
+	case <-o.copying.Done():
+		return nil, context.Cause(o.copying)
+	}
+
+	var lanes []*stream.Conn
+	for range pages.Lanes() {
+		lane, err := stream.Dial(o.copying, o.id, o.to, stream.Hello{Purpose: stream.Lane, VM: o.spec.Name, Move: o.move.ID})
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(o.copying, func() { lane.Close() })
+		lane.Tune(o.plan.path / fleet.Rate(pages.Lanes()))
+		lanes = append(lanes, lane)
+	}
+	return lanes, nil
+}
+
+// call opens a link to the destination, without waiting for it.
+func (o *outgoing) call(purpose stream.Purpose) *stream.Link {
+	to := o.to
+	return stream.NewLink(o.ctx, func(ctx context.Context) (_ *stream.Conn, err error) {
+		if !to.Addr.IsValid() { // the move was adopted
+			if to, err = o.findHost(ctx, o.move.To); err != nil {
+				return nil, err
+			}
+		}
+		return stream.Dial(ctx, o.id, to, stream.Hello{Purpose: purpose, VM: o.spec.Name, Move: o.move.ID, Lanes: pages.Lanes()})
+	})
+}
+
+// blame replaces an error that is only a symptom by what caused it.
+func (o *outgoing) blame(err error) error {
+	switch {
+	case err == nil || errors.As(err, new(refusal)):
+		return err
+	case o.copying.Err() != nil:
+		return context.Cause(o.copying)
+	case errors.As(err, new(*pages.PeerError)):
+		return destinationError{fmt.Errorf("lost %s: %w", o.move.To, err)}
+	}
+	return err
+}
+
+// end reports the move's outcome, once.
+func (o *outgoing) end(outcome trace.Outcome, reason error) {
+	o.ended.Do(func() {
+		o.giveUp(errors.New("the move has ended"))
+		report := o.report
+		report.Outcome, report.Took = outcome, time.Since(report.Started)
+		report.Sequence = max(report.Sequence, o.state().label.Sequence)
+		if reason != nil {
+			report.Reason = reason.Error()
+			report.DestinationFailed = errors.As(reason, new(destinationError))
+		}
+		o.log.Info("move ended", "move", o.move.ID, "to", o.move.To, "outcome", outcome, "reason", report.Reason, "took", report.Took, "pause", report.Pause.Total)
+		o.metrics.ended(report)
+		o.passed(o.move, trace.Event{Phase: trace.Ended, Sequence: report.Sequence, Report: &report})
+		o.gauge.set(func(g *reading) { g.stage, g.report = agentv1.Progress_STAGE_ENDED, &report })
+	})
+}

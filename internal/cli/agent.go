@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/ferry/internal/agent"
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+func init() { verbs = append(verbs, agentCommand) }
+
+func agentCommand() *cobra.Command {
+	config := agent.Config{Link: 10 * fleet.Gbit}
+	cmd := &cobra.Command{
+		Use:   "agent",
+		Short: "Run a host's agent, which starts its VMs and carries out their moves",
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.Rack, "rack", "", "the `name` of the host's rack")
+	flags.Var(sizeValue(&config.Memory), "memory", "how much memory VMs may take")
+	flags.Var(rateValue(&config.Link), "link", "the rate of the host's link")
+	flags.Var(rateValue(&config.Uplink), "uplink", "the rate of the rack's uplink, if that can be the bottleneck")
+	flags.Var((*daemon.Addrs)(&config.Reflectors), "reflectors", "the pair of reflectors that serves this host")
+	flags.StringVar(&config.Run, "run", "/run/ferry", "a `directory` for what lasts only until the host reboots")
+	flags.StringVar(&config.Witness, "witness", "", "for rehearsals: a `directory` where hypervisors record when their VMs ran")
+	flags.StringVar(&config.Observer, "observer", "", "for rehearsals: a local `socket` that is told of every phase of every move")
+	hold := flags.StringSlice("hold", nil, "for rehearsals: the `phases` at which a move waits for the observer")
+
+	return asDaemon(cmd, pki.Host, func(ctx context.Context, node *daemon.Node) error {
+		switch {
+		case len(config.Reflectors) == 0:
+			return badInput(errors.New("no reflectors are named; pass --reflectors ADDR,ADDR"))
+		case config.Memory > 0 && config.Rack == "":
+			return badInput(errors.New("a host that takes VMs must be in a rack; pass --rack NAME"))
+		case config.Link <= 0:
+			return badInput(fmt.Errorf("--link is %v; give the host's real rate, such as 10Gbit", config.Link.Bits()))
+		}
+		for _, phase := range *hold {
+			config.Hold = append(config.Hold, trace.Phase(phase))
+		}
+		return agent.Run(ctx, node, config)
+	})
+}

@@ -1,0 +1,51 @@
+package precopy
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// Closing is the time to leave before a deadline for a pause that goes badly,
+// and for reading the whole memory once more.
+func Closing(memory fleet.Bytes, policy fleet.Policy) time.Duration {
+	const checkRate = 8000 * fleet.MBps
+	return policy.MaxSilence + checkRate.Time(memory)
+}
+
+// An Outlook says how much longer a move under way will take at the least, so
+// that a hopeless one gives the link back early. It errs towards hope: the
+// deadline itself stops a move that it has misjudged.
+type Outlook struct {
+	profile Profile
+	policy  fleet.Policy
+	path    fleet.Rate
+
+	// Since the move last got a fair part of what it was granted:
+	starved     time.Duration
+	starvedFrom fleet.Bytes
+	sent        fleet.Bytes
+}
+
+// NewOutlook returns the outlook of a move that has sent nothing yet.
+func NewOutlook(p Profile, policy fleet.Policy, path fleet.Rate) *Outlook {
+	return &Outlook{profile: p, policy: policy, path: path}
+}
+
+// Needs takes the time since the last call, all that has been sent, and the rate
+// that was granted meanwhile.
+func (o *Outlook) Needs(elapsed time.Duration, sent fleet.Bytes, granted fleet.Rate) time.Duration {
+	// Moves that share a link each get less than their grant, but not this much
+	// less for this long. That is a link gone slow.
+	const fairPart, tooLong = 6, 3 * time.Second
+
+	if o.starved += elapsed; (sent - o.sent).Per(elapsed) >= min(granted, o.path)/fairPart {
+		o.starved, o.starvedFrom = 0, sent
+	}
+	o.sent = sent
+	rate := o.path
+	if o.starved >= tooLong {
+		rate = (sent - o.starvedFrom).Per(o.starved)
+	}
+	return rate.Time(o.profile.NonZero-sent) + Closing(o.profile.Memory, o.policy)
+}
