@@ -27,6 +27,7 @@ type Run struct {
 	Ledger   []Change
 	Links    []Link
 	Statuses []Status
+	Leaks    []string
 
 	Clients   []History
 	Installs  []Install
@@ -166,6 +167,7 @@ func (r *Run) add(e Entry, clock Clock) {
 		clock.correct(&e.Status.At)
 		r.Statuses = append(r.Statuses, *e.Status)
 	}
+	r.Leaks = append(r.Leaks, e.Leaks...)
 	for _, link := range e.Links {
 		clock.correct(&link.Before, &link.After)
 		r.Links = append(r.Links, link)

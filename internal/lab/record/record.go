@@ -30,7 +30,14 @@ type Entry struct {
 	Ledger *Change      `json:"ledger,omitzero"`
 	Links  []Link       `json:"links,omitzero"`
 	Status *Status      `json:"status,omitzero"`
+
+	// Leaks are what the fleet still held of its moves, long after they ended.
+	Leaks []string `json:"leaks,omitzero"`
 }
+
+// OwnRack is the rack of the hosts that the lab adds for itself. They are
+// watched like any other, and are not counted among the scenario's endpoints.
+const OwnRack = "lab"
 
 // Setup is the fleet as it stood when the scenario began. One machine logs it.
 type Setup struct {

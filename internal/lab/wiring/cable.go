@@ -125,6 +125,18 @@ func Plug(host *Namespace, name string, nic fleet.NIC) (*Namespace, error) {
 	return guest, nil
 }
 
+// Replug joins a namespace that Plug made to its host again, after the host has
+// lost power. The programs in it keep their sockets.
+func Replug(guest, host *Namespace, name string, nic fleet.NIC) error {
+	if old, err := guest.netlink.LinkByName(nicName); err == nil {
+		guest.netlink.LinkDel(old) // unless the host's old namespace has just taken it along
+	}
+	if err := plug(guest, host, name, nic); err != nil {
+		return fmt.Errorf("plug %s back into its host: %w", name, err)
+	}
+	return nil
+}
+
 func plug(guest, host *Namespace, name string, nic fleet.NIC) error {
 	outside := &netlink.Veth{
 		LinkAttrs: netlink.LinkAttrs{Name: name, MTU: tenantMTU, NumTxQueues: 1, NumRxQueues: 1},

@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/lab"
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+)
+
+func init() { verbs = append(verbs, labCommand, labInsideCommand) }
+
+func labCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "lab",
+		Short: "Run a whole fleet on this machine",
+		Long: `Run a whole fleet on this machine: the real daemons, in network namespaces
+joined by shaped links. It needs root and Linux 6.7, and touches none of the
+machine's own network. Its files go under $FERRY_LAB; labs with different
+directories can run side by side.`,
+	}
+	cmd.AddCommand(labRunCommand(), labJudgeCommand(), labUpCommand(), labDownCommand(), labExecCommand())
+	return cmd
+}
+
+// labFlags are those of the verbs that start a lab.
+type labFlags struct {
+	cmd   *cobra.Command
+	seed  uint64
+	scale float64
+	json  bool
+}
+
+func addLabFlags(cmd *cobra.Command) *labFlags {
+	f := &labFlags{cmd: cmd}
+	cmd.Flags().Uint64Var(&f.seed, "seed", 0, "for all that is drawn at random (default: the file's, or a new one)")
+	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply link rates and dirty rates by `F`, and divide deadlines and step and fault times by it")
+	cmd.Flags().BoolVar(&f.json, "json", false, "print the result as JSON, and no progress")
+	return f
+}
+
+// config reads a scenario, and settles what the flags leave open.
+func (f *labFlags) config(path string) (lab.Config, error) {
+	s, err := scenario.Load(path)
+	if err != nil {
+		return lab.Config{}, badInput(err)
+	}
+	if !(f.scale >= 1e-4 && f.scale <= 100) {
+		return lab.Config{}, badInput(fmt.Errorf("--scale must be from 0.0001 to 100, not %v", f.scale))
+	}
+	s.Scale(f.scale)
+	if f.cmd.Flags().Changed("seed") || !s.Seeded {
+		s.Seed = f.seedOrNew()
+	}
+	dir, err := filepath.Abs(client.LabDir())
+	return lab.Config{Dir: dir, Scenario: s, Quiet: f.json}, err
+}
+
+func (f *labFlags) seedOrNew() uint64 {
+	if f.cmd.Flags().Changed("seed") {
+		return f.seed
+	}
+	return rand.Uint64N(math.MaxInt32) // short enough to type
+}
+
+// labExit gives a lab's error its exit code.
+func labExit(err error) error {
+	if code, ok := errors.AsType[sandbox.ExitError](err); ok {
+		return exitError{int(code), nil}
+	}
+	if _, ok := errors.AsType[lab.UnfitError](err); ok {
+		return badInput(err)
+	}
+	return err
+}
+
+func labUpCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "up FILE",
+		Short: "Start a scenario's fleet and VMs, without its steps, for the other commands to use",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags := addLabFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		config, err := flags.config(args[0])
+		if err != nil {
+			return err
+		}
+		if err := lab.Up(cmd.Context(), config); err != nil {
+			return labExit(err)
+		}
+		if flags.json {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{"up": true, "dir": config.Dir, "seed": config.Scenario.Seed})
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "the lab is up, with its logs in %s\n  try: ferry vm list, ferry drain r0, ferry lab down\n", lab.LogDir(config.Dir))
+		return err
+	}
+	return cmd
+}
+
+func labDownCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "down", Short: "Remove the lab, and all its files", Args: cobra.NoArgs}
+	asJSON := cmd.Flags().Bool("json", false, "print the result as JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		wasUp, err := lab.Down(client.LabDir())
+		switch {
+		case err != nil:
+			return err
+		case *asJSON:
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{"up": false, "was_up": wasUp})
+		case wasUp:
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), "the lab is gone")
+		default:
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), "no lab was up in", client.LabDir())
+		}
+		return err
+	}
+	return cmd
+}
+
+func labExecCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "exec --tenant T --host H -- CMD...",
+		Short:   "Run a program on a tenant's network, at one host of the lab",
+		Example: "  ferry lab exec --tenant shop --host r1h0 -- ping 100.64.0.1",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().SetInterspersed(false)
+	tenant := cmd.Flags().String("tenant", "default", "whose network")
+	host := cmd.Flags().String("host", "", "where to join it")
+	cmd.MarkFlagRequired("host")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		return badInput(lab.Exec(client.LabDir(), *tenant, *host, args))
+	}
+	return cmd
+}
+
+func labInsideCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    lab.InsideVerb + " DIR",
+		Short:  "Be the lab, within the namespaces that `ferry lab` has made",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE:   func(cmd *cobra.Command, args []string) error { return labExit(lab.Inside(cmd.Context(), args[0])) },
+	}
+}

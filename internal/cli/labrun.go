@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/ferry/internal/lab"
+	"github.com/tallowmere/ferry/internal/lab/judge"
+	"github.com/tallowmere/ferry/internal/lab/record"
+)
+
+func labRunCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "run FILE",
+		Short: "Play a scenario, and judge whether every promise held",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags, verdict := addLabFlags(cmd), addVerdictFlags(cmd)
+	keep := cmd.Flags().String("record", "", "the `directory` for the run's record (default $FERRY_LAB/record)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		config, err := flags.config(args[0])
+		if err = cmp.Or(err, verdict.check()); err != nil {
+			return err
+		}
+		if config.Record, err = filepath.Abs(cmp.Or(*keep, lab.RecordDir(config.Dir))); err != nil {
+			return err
+		}
+		if err := lab.Run(cmd.Context(), config); err != nil {
+			return labExit(err)
+		}
+		return verdict.give(cmd, flags.json, config.Record)
+	}
+	return cmd
+}
+
+func labJudgeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "judge DIR...",
+		Short: "Judge the saved records of a run, from one machine or many",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	verdict := addVerdictFlags(cmd)
+	asJSON := cmd.Flags().Bool("json", false, "print the report as JSON")
+	cmd.RunE = func(cmd *cobra.Command, dirs []string) error {
+		if err := verdict.check(); err != nil {
+			return err
+		}
+		return verdict.give(cmd, *asJSON, dirs...)
+	}
+	return cmd
+}
+
+// verdictFlags are those of the verbs that judge a record.
+type verdictFlags struct{ report, judge string }
+
+func addVerdictFlags(cmd *cobra.Command) *verdictFlags {
+	v := new(verdictFlags)
+	cmd.Flags().StringVar(&v.report, "report", "", "also write the report to this `file`, as JSON")
+	cmd.Flags().StringVar(&v.judge, "judge", "all", "all, or safety: report the milliseconds but do not fail on them")
+	return v
+}
+
+// check finds out before a run, and not after it, that a flag will not do.
+func (v *verdictFlags) check() error {
+	if v.judge != "all" && v.judge != "safety" {
+		return badInput(fmt.Errorf("--judge takes all or safety, not %q", v.judge))
+	}
+	if _, err := os.Stat(filepath.Dir(v.report)); err != nil {
+		return badInput(fmt.Errorf("there is nowhere to write the report: %w", err))
+	}
+	return nil
+}
+
+func (v *verdictFlags) give(cmd *cobra.Command, asJSON bool, dirs ...string) error {
+	run, err := record.Load(dirs...)
+	if err != nil {
+		return badInput(err)
+	}
+	report := judge.Judge(run, judge.Options{SafetyOnly: v.judge == "safety"})
+	text, err := json.MarshalIndent(report, "", "  ")
+	if err != nil {
+		return err
+	}
+	text = append(text, '\n')
+	if asJSON {
+		cmd.OutOrStdout().Write(text)
+	} else {
+		fmt.Fprint(cmd.OutOrStdout(), report.Table())
+	}
+	if v.report != "" {
+		if err := os.WriteFile(v.report, text, 0o644); err != nil {
+			return fmt.Errorf("write the report: %w", err)
+		}
+	}
+	if !report.Passed() {
+		return exitError{code: exitFailed}
+	}
+	return nil
+}

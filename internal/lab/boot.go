@@ -1,0 +1,188 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/cli/show"
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// bootPatience is how long each stage of starting may take. It is there to name
+// what is stuck, so it is generous even for a busy machine.
+const bootPatience = 3 * time.Minute
+
+// A lab is a fleet that is running.
+type lab struct {
+	Config
+	layout
+	progress *progress
+	fail     context.CancelCauseFunc // ends the lab, which cannot go on
+	recorder *recorder               // nil in a lab that only stays up
+
+	// These are set by boot.
+	net       *wiring.Network
+	authority *pki.Authority
+	machines  map[string]*machine
+	api       *client.Client
+	ledger    *ledger.Client
+	extras    extras
+	ports     ports
+}
+
+func newLab(c Config, fail context.CancelCauseFunc) (*lab, error) {
+	l := &lab{Config: c, layout: layOut(c.Scenario, c.Record != ""), progress: newProgress(c.Quiet), fail: fail}
+	return l, os.MkdirAll(LogDir(c.Dir), 0o755)
+}
+
+// boot starts everything in the order in which it is needed, and returns the
+// VMs once they run.
+func (l *lab) boot(ctx context.Context) ([]fleet.VM, error) {
+	f := l.Scenario.Fleet
+	l.progress.say("%s: starting %s in %s (seed %d)", cmp.Or(l.Scenario.Name, "lab"),
+		show.Count(f.Racks*f.HostsPerRack, "host"), show.Count(f.Racks, "rack"), l.Scenario.Seed)
+	if err := l.wire(); err != nil {
+		return nil, err
+	}
+	if err := l.certify(); err != nil {
+		return nil, err
+	}
+	if err := l.startServices(ctx, l.stores); err != nil {
+		return nil, err
+	}
+	if err := l.connect(); err != nil {
+		return nil, err
+	}
+	if err := l.registerCrowd(ctx); err != nil {
+		return nil, err
+	}
+	if err := l.startServices(ctx, slices.Concat(l.reflectors, l.controllers, l.hosts)); err != nil {
+		return nil, err
+	}
+	var vms []fleet.VM
+	both, starting := errgroup.WithContext(ctx)
+	both.Go(func() error { return l.startCrowd(starting) })
+	both.Go(func() (err error) {
+		vms, err = l.createVMs(starting)
+		return err
+	})
+	if err := both.Wait(); err != nil {
+		return nil, err
+	}
+	return vms, l.awaitRoutes(ctx, vms)
+}
+
+func (l *lab) wire() (err error) {
+	plan := wiring.Plan{
+		Nodes:  []wiring.Node{l.operator.Node, crowdNode},
+		Switch: func(name string) *exec.Cmd { return sandbox.Self("lab-switch", name) },
+	}
+	for _, rack := range l.Scenario.Fleet.RackNames() {
+		plan.Racks = append(plan.Racks, wiring.Rack{Name: rack, Uplink: l.Scenario.Fleet.RackUplink})
+	}
+	l.machines = map[string]*machine{}
+	for _, n := range l.daemons() {
+		plan.Nodes = append(plan.Nodes, n.Node)
+		l.machines[n.Name] = &machine{node: n, lab: l, args: l.commandLine(n), harms: map[scenario.Harm]int{}}
+	}
+	if l.net, err = wiring.Build(plan); err != nil {
+		return err
+	}
+	return netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}})
+}
+
+func (l *lab) certify() (err error) {
+	if l.authority, err = pki.NewAuthority(); err != nil {
+		return err
+	}
+	return each(append(l.daemons(), l.operator), func(n node) error {
+		return l.authority.Issue(n.certs(l.Dir), n.role, n.Name, n.Addr)
+	})
+}
+
+// commandLine is how an operator would start the node's daemon, and then the
+// hooks by which a run watches it and makes it lag.
+func (l *lab) commandLine(n node) []string {
+	list := func(nodes []node) string { return daemon.Addrs(addrs(nodes)).String() }
+	bits := func(r fleet.Rate) string { return fmt.Sprintf("%fMbit", r/fleet.Mbit) }
+	args := []string{string(n.role), "--name", n.Name, "--addr", n.Addr.String(),
+		"--data", n.disk(l.Dir), "--certs", n.certs(l.Dir), "--store", list(l.stores)}
+	switch n.role {
+	case pki.Reflector:
+		args = append(args, "--lag-socket", n.lagSocket())
+	case pki.Host:
+		args[0] = "agent"
+		args = append(args, "--rack", cmp.Or(n.Rack, record.OwnRack), "--memory", fmt.Sprintf("%dKiB", n.memory/fleet.KiB),
+			"--link", bits(cmp.Or(n.Link, l.Scenario.Fleet.HostLink)), "--reflectors", list(l.reflectors), "--run", n.run())
+		if n.Rack != "" {
+			args = append(args, "--uplink", bits(l.Scenario.Fleet.RackUplink))
+		}
+		if l.Record != "" {
+			args = append(args, "--witness", n.witness(), "--observer", observerSocket)
+			if held := heldPhases(l.Scenario); len(held) > 0 {
+				args = append(args, "--hold", strings.Join(held, ","))
+			}
+		}
+	}
+	return args
+}
+
+// run is where a node keeps what a power cut would lose.
+func (n node) run() string       { return filepath.Join(sandbox.RunDir, "run", n.Name) }
+func (n node) lagSocket() string { return filepath.Join(n.run(), "lag") }
+
+// witness is the lab's evidence and not the host's, so it outlasts a power cut.
+func (n node) witness() string { return filepath.Join(sandbox.RunDir, "witness", n.Name) }
+
+func (l *lab) startServices(ctx context.Context, nodes []node) error {
+	ctx, cancel := context.WithTimeout(ctx, bootPatience)
+	defer cancel()
+	return each(nodes, func(n node) error {
+		m := l.machines[n.Name]
+		if err := cmp.Or(os.MkdirAll(n.witness(), 0o755), m.flipSwitch(true)); err != nil {
+			return err
+		}
+		if err := m.awaitHealth(ctx); err != nil {
+			return fmt.Errorf("%s did not become ready: %w%s", n.Name, err, l.logTail(n.Name))
+		}
+		return nil
+	})
+}
+
+// connect makes the lab an operator of its own fleet.
+func (l *lab) connect() error {
+	id, err := pki.Load(l.operator.certs(l.Dir))
+	if err != nil {
+		return err
+	}
+	l.ledger = ledger.Open(id, addrs(l.stores))
+	l.api, err = client.New(l.operatorConfig(l.Dir))
+	return err
+}
+
+// pick lists the machines of those names.
+func (l *lab) pick(names ...string) []*machine {
+	machines := make([]*machine, len(names))
+	for i, name := range names {
+		machines[i] = l.machines[name]
+	}
+	return machines
+}

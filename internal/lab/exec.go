@@ -1,0 +1,150 @@
+package lab
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
+)
+
+// execSocket is where a lab that is up lends ports. A port lasts for as long as
+// the connection that asked for it.
+const execSocket = sandbox.RunDir + "/exec"
+
+type portRequest struct{ Tenant, Host string }
+
+type portReply struct {
+	Netns string // as the sandbox sees it
+	Error string
+}
+
+// stayUp boots the fleet, leaves it to the operator, and lends ports.
+func (l *lab) stayUp(ctx context.Context, box *sandbox.Inside) error {
+	if _, err := l.boot(ctx); err != nil {
+		return err
+	}
+	listener, err := net.Listen("unix", execSocket)
+	if err != nil {
+		return err
+	}
+	log, err := l.openLog("lab")
+	if err != nil {
+		return err
+	}
+	if err := box.Detach(log); err != nil {
+		return err
+	}
+	// From here a daemon that dies ends nothing: the operator may have killed it.
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		go l.lendPort(context.WithoutCancel(ctx), conn)
+	}
+}
+
+func (l *lab) lendPort(ctx context.Context, conn net.Conn) {
+	const patience = 30 * time.Second
+	defer conn.Close()
+	var request portRequest
+	if json.NewDecoder(conn).Decode(&request) != nil {
+		return
+	}
+	opening, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	p, err := l.openPort(opening, request.Tenant, request.Host)
+	if err != nil {
+		json.NewEncoder(conn).Encode(portReply{Error: err.Error()})
+		return
+	}
+	l.awaitReturnRoute(opening, p)
+	json.NewEncoder(conn).Encode(portReply{Netns: p.ns.Path()})
+
+	io.Copy(io.Discard, conn)
+	closing, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := l.closePort(closing, p); err != nil {
+		slog.Warn("a port was left open", "port", p.spec.Name, "error", err)
+	}
+}
+
+// awaitReturnRoute gives the hosts a moment to learn of a new port, so that the
+// answers to its very first packets find their way.
+func (l *lab) awaitReturnRoute(ctx context.Context, p *port) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if entry, err := l.ledger.VM(ctx, p.spec.Name); err == nil {
+		l.awaitHosts(ctx, []fleet.VM{entry.VM}) // one whose agent is dead never will
+	}
+}
+
+// Exec replaces this process by a program on the tenant's network at a host of
+// the lab in dir. It returns only if it fails.
+func Exec(dir, tenant, host string, argv []string) error {
+	program, err := exec.LookPath(argv[0])
+	if err != nil {
+		return err
+	}
+	box, err := sandbox.Find(dir)
+	if err != nil {
+		return err
+	} else if box == nil {
+		return fmt.Errorf("no lab is up in %s\n  try: ferry lab up FILE", dir)
+	}
+	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: box.Path(execSocket)})
+	if err != nil {
+		return fmt.Errorf("reach the lab in %s: %w (is it still starting, or playing a scenario?)", dir, err)
+	}
+	defer conn.Close()
+	netns, err := borrowPort(conn, portRequest{tenant, host})
+	if err != nil {
+		return err
+	}
+
+	// The program inherits the connection, so the port goes when it has ended.
+	held, err := conn.File()
+	if err != nil {
+		return err
+	}
+	defer held.Close()
+	if _, err := unix.FcntlInt(held.Fd(), unix.F_SETFD, 0); err != nil {
+		return err
+	}
+	ns, err := os.Open(box.Path(netns))
+	if err != nil {
+		return err
+	}
+	defer ns.Close()
+	runtime.LockOSThread()
+	if err := unix.Setns(int(ns.Fd()), unix.CLONE_NEWNET); err != nil {
+		return fmt.Errorf("enter the tenant's network: %w", err)
+	}
+	return fmt.Errorf("run %s: %w", program, unix.Exec(program, argv, os.Environ()))
+}
+
+func borrowPort(conn net.Conn, request portRequest) (netns string, err error) {
+	var reply portReply
+	if err = json.NewEncoder(conn).Encode(request); err == nil {
+		err = json.NewDecoder(conn).Decode(&reply)
+	}
+	if err != nil {
+		return "", fmt.Errorf("ask the lab for a port: %w", err)
+	}
+	if reply.Error != "" {
+		return "", errors.New(reply.Error)
+	}
+	return reply.Netns, nil
+}

@@ -1,0 +1,178 @@
+// Package lab runs a whole fleet on one machine, and plays a scenario on it.
+//
+// Every node is the real daemon, a process in a network namespace of its own,
+// and the lab drives them through the API that an operator uses. It records
+// what it does and sees, and leaves nothing running however it ends. Whether
+// the promises held is left to package judge, which sees only the record.
+//
+// A run reads in this order: lab.go and fit.go (outside the sandbox), then
+// layout.go, boot.go and tenants.go (the fleet), play.go, steps.go and
+// faults.go (the scenario), and leaks.go.
+package lab
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+)
+
+// InsideVerb is the hidden verb that must call Inside.
+const InsideVerb = "lab-inside"
+
+// A Config says which lab to start, and where.
+type Config struct {
+	Dir      string             // for its disks and logs; one lab at a time can use it
+	Scenario *scenario.Scenario // as it is to be played: scaled, and with its Seed
+	Record   string             // where a run writes its record; empty for a lab that only stays up
+	Quiet    bool               // show no progress
+}
+
+// What a lab keeps in its directory. A run leaves its logs and its record.
+const (
+	nodesDir  = "nodes"
+	logsDir   = "logs"
+	recordDir = "record"
+)
+
+// RecordDir is the place for a run's record, unless the user has another.
+func RecordDir(dir string) string { return filepath.Join(dir, recordDir) }
+
+// LogDir holds a log for each node.
+func LogDir(dir string) string { return filepath.Join(dir, logsDir) }
+
+// An UnfitError says why nothing was started.
+type UnfitError struct{ error }
+
+// Run starts the scenario's fleet, plays its steps and faults, and removes the
+// fleet again. It leaves the record in c.Record.
+func Run(ctx context.Context, c Config) error {
+	if err := prepare(c); err != nil {
+		return err
+	}
+	_, err := start(ctx, c)
+	return cmp.Or(err, remove(c.Dir, nodesDir))
+}
+
+// Up starts the scenario's fleet and VMs, and returns when they are ready. They
+// run until Down, and the operator's commands find them by themselves.
+func Up(ctx context.Context, c Config) error {
+	if err := prepare(c); err != nil {
+		return err
+	}
+	box, err := start(ctx, c)
+	if err != nil {
+		return errors.Join(err, remove(c.Dir, nodesDir))
+	}
+	operator := layOut(c.Scenario, false).operatorConfig(c.Dir)
+	operator.Netns = box.Netns()
+	return operator.Write(c.Dir)
+}
+
+// Down ends the lab in dir, if there is one, and removes its files.
+func Down(dir string) (wasUp bool, err error) {
+	box, err := sandbox.Find(dir)
+	if box != nil {
+		err = box.End()
+	}
+	if err != nil || !used(dir) {
+		return false, err
+	}
+	if err := remove(dir, client.ConfigFile, nodesDir, logsDir, recordDir, sandbox.LockFile); err != nil {
+		return false, err
+	}
+	os.Remove(dir) // unless the user keeps something else there
+	return box != nil, nil
+}
+
+// prepare refuses what cannot work, and clears what an earlier lab has left.
+func prepare(c Config) error {
+	err := checkKernel()
+	if err == nil {
+		err = checkDir(c.Dir)
+	}
+	if err == nil {
+		err = needsOf(c.Scenario, c.Record != "").check(ThisMachine())
+	}
+	if err != nil {
+		return UnfitError{err}
+	}
+	return remove(c.Dir, client.ConfigFile, nodesDir, logsDir, recordDir)
+}
+
+func checkDir(dir string) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return fmt.Errorf("make the lab's directory: %w (set FERRY_LAB to another)", err)
+	}
+	if !used(dir) {
+		for _, name := range []string{client.ConfigFile, nodesDir, logsDir, recordDir} {
+			if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+				return fmt.Errorf("%s in %s is no lab's, and would be overwritten; set FERRY_LAB to another directory", name, dir)
+			}
+		}
+	}
+	// A lab that was killed just now may still be freeing its memory.
+	box, err := sandbox.Find(dir)
+	if box != nil && !box.Ends(2*time.Second) {
+		return fmt.Errorf("a lab is running in %s\n  try: ferry lab down, or set FERRY_LAB to another directory", dir)
+	}
+	return err
+}
+
+// used reports whether a lab has ever run in dir, so that its files are a lab's.
+func used(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, sandbox.LockFile))
+	return err == nil
+}
+
+func remove(dir string, names ...string) error {
+	for _, name := range names {
+		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
+			return fmt.Errorf("clear the lab's directory: %w", err)
+		}
+	}
+	return nil
+}
+
+func start(ctx context.Context, c Config) (*sandbox.Sandbox, error) {
+	config, err := json.Marshal(c)
+	if err != nil {
+		return nil, err
+	}
+	return sandbox.Start(ctx, []string{InsideVerb, c.Dir}, bytes.NewReader(config))
+}
+
+// Inside is the lab itself, within the sandbox that Run or Up has made for dir.
+// It takes nothing down when it returns: the sandbox does.
+func Inside(ctx context.Context, dir string) error {
+	box, err := sandbox.Enter(dir)
+	if err != nil {
+		return UnfitError{err}
+	}
+	var c Config
+	if err := json.NewDecoder(os.Stdin).Decode(&c); err != nil {
+		return fmt.Errorf("read the lab's configuration: %w", err)
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	l, err := newLab(c, fail)
+	if err != nil {
+		return err
+	}
+	if c.Record != "" {
+		err = l.run(ctx)
+	} else {
+		err = l.stayUp(ctx, box)
+	}
+	l.progress.clear()
+	return cmp.Or(context.Cause(ctx), err)
+}

@@ -1,0 +1,128 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vishvananda/netlink"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// calmPatience is how long the fleet has to tidy up after the last step and the
+// last fault. What is there after that has leaked.
+const calmPatience = 20 * time.Second
+
+// A stocktaking is all that the fleet holds at the end of a run.
+type stocktaking struct {
+	records map[string]fleet.VM
+	hosts   map[string]holding // those that no lasting fault has hold of
+	harmed  []string           // the other nodes
+	jobs    []string           // that have not ended, and so book links and room
+
+	// settling is false if a lasting fault has hold of the store, so that there
+	// may be no way to learn how a move ended.
+	settling bool
+}
+
+// A holding is what is on one host.
+type holding struct {
+	copies []*agentv1.Copy
+	taps   int
+}
+
+// awaitCalm waits for the last moves to be cleared away, and lists what never is.
+func (l *lab) awaitCalm(ctx context.Context, harmed []string) (leaks []string) {
+	ctx, cancel := context.WithTimeout(ctx, calmPatience)
+	defer cancel()
+	err := await(ctx, func() error {
+		stock, err := l.takeStock(ctx, harmed)
+		if leaks := stock.leaks(); err == nil && len(leaks) > 0 {
+			err = errors.New(strings.Join(leaks, "\n"))
+		}
+		return err
+	})
+	if err != nil {
+		return strings.Split(err.Error(), "\n")
+	}
+	return nil
+}
+
+func (l *lab) takeStock(ctx context.Context, harmed []string) (stocktaking, error) {
+	sound := func(nodes []node) bool {
+		return !slices.ContainsFunc(nodes, func(n node) bool { return slices.Contains(harmed, n.Name) })
+	}
+	stock := stocktaking{records: l.recorder.latest(), hosts: map[string]holding{}, harmed: harmed, settling: sound(l.stores)}
+	for _, host := range l.pick(names(l.hosts)...) {
+		if host.namespace() == nil || slices.Contains(harmed, host.Name) {
+			continue
+		}
+		held, err := l.holdingOf(ctx, host)
+		if err != nil {
+			return stock, fmt.Errorf("%s cannot say what it holds: %w", host.Name, err)
+		}
+		stock.hosts[host.Name] = held
+	}
+	if !stock.settling || !sound(l.controllers) {
+		return stock, nil
+	}
+	jobs, err := l.api.ListJobs(ctx, &ferryv1.ListJobsRequest{})
+	if err != nil {
+		return stock, fmt.Errorf("no controller can list the jobs: %w", err)
+	}
+	for _, job := range jobs.Jobs {
+		if !job.Over() {
+			stock.jobs = append(stock.jobs, job.Order.GetId())
+		}
+	}
+	return stock, nil
+}
+
+func (l *lab) holdingOf(ctx context.Context, host *machine) (held holding, err error) {
+	status, err := l.recorder.status(ctx, host)
+	if err != nil {
+		return held, err
+	}
+	held.copies = slices.DeleteFunc(status.Copies, func(c *agentv1.Copy) bool { return c.Memory == 0 })
+	return held, host.namespace().Do(func() error {
+		links, err := netlink.LinkList()
+		held.taps = len(slices.DeleteFunc(links, func(link netlink.Link) bool { return link.Type() != "tuntap" }))
+		return err
+	})
+}
+
+// leaks lists what should have gone by now. A keeper holds its copy's memory
+// and its TAP, so a TAP too many is also memory that its agent has forgotten.
+func (s stocktaking) leaks() (leaks []string) {
+	doubted := map[string]bool{}
+	for _, host := range slices.Sorted(maps.Keys(s.hosts)) {
+		held := s.hosts[host]
+		if held.taps != len(held.copies) {
+			leaks = append(leaks, fmt.Sprintf("%s has %d TAPs for %d copies", host, held.taps, len(held.copies)))
+		}
+		for _, c := range held.copies {
+			doubted[c.Vm] = doubted[c.Vm] || c.InDoubt
+			if fleet.Gate(c.Gate) != fleet.Running && !c.InDoubt && s.settling {
+				leaks = append(leaks, fmt.Sprintf("%s still holds a %s copy of %s", host, c.Gate, c.Vm))
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.records)) {
+		move := s.records[name].Move
+		stuck := !s.settling || doubted[name] || slices.Contains(s.harmed, move.From) || slices.Contains(s.harmed, move.To)
+		if move.UnderWay() && !stuck {
+			leaks = append(leaks, fmt.Sprintf("the ledger still has %s's move to %s as %s", name, move.To, move.State))
+		}
+	}
+	for _, job := range s.jobs {
+		leaks = append(leaks, fmt.Sprintf("job %s has not ended, and keeps its bookings", job))
+	}
+	return leaks
+}

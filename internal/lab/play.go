@@ -1,0 +1,110 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
+	"github.com/tallowmere/ferry/internal/lab/traffic"
+)
+
+// afterMove is how long a VM is watched closely once its move has ended.
+const afterMove = time.Second
+
+// run boots the fleet, plays the scenario under its traffic, and completes the
+// record.
+func (l *lab) run(ctx context.Context) (err error) {
+	if l.recorder, err = newRecorder(l); err != nil {
+		return err
+	}
+	vms, err := l.boot(ctx)
+	if err != nil {
+		return err
+	}
+	setup, err := l.recorder.begin(ctx, vms)
+	if err != nil {
+		return err
+	}
+	faults := newFaults(l)
+	go l.recorder.observe(faults.onPhase)
+	if err := faults.prepare(ctx); err != nil {
+		return err
+	}
+	if err := l.startClients(ctx, setup); err != nil {
+		return err
+	}
+
+	l.progress.say("every VM answers its clients")
+	span := record.Span{Start: time.Now()}
+	l.play(ctx, span.Start, faults)
+	leaks := l.awaitCalm(ctx, faults.lasting())
+	if !sleep(ctx, time.Until(l.recorder.lastMoveEnded().Add(afterMove))) {
+		return context.Cause(ctx)
+	}
+	span.End = time.Now()
+	return l.recorder.end(ctx, span, leaks)
+}
+
+// play returns when every step has ended, and every fault that ends has too.
+func (l *lab) play(ctx context.Context, start time.Time, faults *faults) {
+	stepping, stepsEnded := context.WithCancel(ctx)
+	faults.schedule(ctx, stepping, start)
+
+	var steps sync.WaitGroup
+	previous := make(chan struct{})
+	close(previous)
+	for i, step := range l.Scenario.Steps {
+		before, ended := previous, make(chan struct{})
+		steps.Go(func() {
+			defer close(ended)
+			if step.Timed {
+				sleep(ctx, time.Until(start.Add(step.At)))
+			} else {
+				<-before
+			}
+			if ctx.Err() == nil {
+				l.playStep(ctx, i, step)
+			}
+		})
+		previous = ended
+	}
+	steps.Wait()
+	stepsEnded()
+	faults.wait()
+}
+
+func (l *lab) startClients(ctx context.Context, setup record.Setup) error {
+	ctx, cancel := context.WithTimeout(ctx, bootPatience)
+	defer cancel()
+	return each(traffic.Plan(setup, probeHost, l.Record), func(client traffic.Config) error {
+		p, err := l.openPort(ctx, client.Tenant, client.Host)
+		if err != nil {
+			return err
+		}
+		log, err := l.openLog("clients")
+		if err != nil {
+			return err
+		}
+		defer log.Close()
+		cmd := sandbox.Self("lab-client")
+		cmd.Stderr = log
+		if err := l.recorder.clients.Start(client, cmd, p.ns.Start); err != nil {
+			return fmt.Errorf("%w%s", err, l.logTail("clients"))
+		}
+		return nil
+	})
+}
+
+// describe is the ledger's record of a host, as its agent will register it.
+func (l *lab) describe(n node) fleet.Host {
+	h := fleet.Host{Name: n.Name, Rack: cmp.Or(n.Rack, record.OwnRack), Addr: n.Addr, Memory: n.memory, Link: n.Link}
+	if n.Rack != "" {
+		h.Uplink = l.Scenario.Fleet.RackUplink
+	}
+	return h
+}

@@ -1,0 +1,197 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/cli/show"
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+)
+
+const (
+	// overtime is how long past its deadline a step's answer is waited for. The
+	// judge will want to know that it was late, and what it was.
+	overtime = 30 * time.Second
+
+	// hesitation is how long an operator waits for a "not yet" to become a yes.
+	hesitation = 15 * time.Second
+)
+
+// playStep does what an operator would, and records what came of it.
+func (l *lab) playStep(ctx context.Context, index int, step scenario.Step) {
+	l.progress.say("%v", step)
+	ctx, cancel := context.WithTimeout(ctx, step.Wait+step.Deadline+overtime)
+	defer cancel()
+	l.recorder.readLinks()
+	played := record.Step{Index: index, Start: time.Now(), Outcome: scenario.Done}
+
+	var err error
+	switch step.Verb {
+	case scenario.Drain:
+		err = l.order(ctx, &played, step, &ferryv1.Order{Drain: step.Subject, Partial: step.Partial})
+	case scenario.Move:
+		err = l.order(ctx, &played, step, &ferryv1.Order{Move: l.Scenario.Members(step.Subject), To: step.To})
+	case scenario.Bounce:
+		err = l.bounce(ctx, &played, step)
+	case scenario.Wait:
+		sleep(ctx, step.Wait)
+	case scenario.Recover:
+		err = each(l.Scenario.Members(step.Subject), func(vm string) error { return l.recoverVM(ctx, vm, step) })
+	case scenario.PowerOff:
+		err = l.powerOff(ctx, step)
+	case scenario.Undrain:
+		err = l.undrain(ctx, step)
+	}
+	played.End = time.Now()
+	if err != nil {
+		played.Outcome, played.Reason = scenario.Failed, err.Error()
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			played.Outcome = scenario.Refused
+		}
+		l.progress.say("%v: %s: %v", step, played.Outcome, err)
+	}
+	l.recorder.readLinks()
+	l.recorder.Add(record.Entry{Step: &played})
+}
+
+func (l *lab) order(ctx context.Context, played *record.Step, step scenario.Step, order *ferryv1.Order) error {
+	order.Deadline = durationpb.New(step.Deadline)
+	job, err := l.api.Run(ctx, order, l.progress.meter())
+	if err != nil {
+		return err
+	}
+	var words strings.Builder
+	show.Outcome(&words, job)
+	l.progress.say("%s", words.String())
+
+	played.Outcome, played.Estimate, played.Results = scenario.Outcome(job.Outcome), job.Plan.GetEstimate().AsDuration(), resultsOf(job)
+	if step.Verb == scenario.Move && len(played.Results) > 0 {
+		played.Outcome = summary(played.Results)
+	}
+	if played.Outcome != scenario.Drained && played.Outcome != scenario.Committed {
+		played.Reason = strings.TrimSpace(words.String())
+	}
+	return nil
+}
+
+func resultsOf(job *ferryv1.Job) []record.Result {
+	var results []record.Result
+	for _, move := range job.Moves {
+		outcome := scenario.Outcome(move.State)
+		switch {
+		case job.Outcome == ferryv1.Refused:
+			outcome = scenario.Refused
+		case move.State == ferryv1.InDoubt:
+			outcome = scenario.Committed // ownership has passed, whatever became of the destination
+		case move.State == ferryv1.Lost:
+			outcome = scenario.Failed
+		}
+		results = append(results, record.Result{VM: move.Vm, Outcome: outcome, Reason: move.Reason})
+	}
+	return results
+}
+
+// summary is the outcome of many moves: committed only if they all were.
+func summary(results []record.Result) scenario.Outcome {
+	for _, outcome := range []scenario.Outcome{scenario.Failed, scenario.Aborted, scenario.Refused} {
+		if slices.ContainsFunc(results, func(r record.Result) bool { return r.Outcome == outcome }) {
+			return outcome
+		}
+	}
+	return scenario.Committed
+}
+
+// bounce stops at the first move that the step does not expect.
+func (l *lab) bounce(ctx context.Context, played *record.Step, step scenario.Step) error {
+	const sayEvery = 2 * time.Second
+	said, turn := time.Now(), 0
+	for n := 1; n <= step.Moves; n++ {
+		left := max(step.Deadline-time.Since(played.Start), time.Millisecond)
+		order := &ferryv1.Order{Move: l.Scenario.Members(step.Subject), To: step.Via[turn%len(step.Via)], Deadline: durationpb.New(left)}
+		job, err := l.api.Run(ctx, order, nil)
+		if err != nil {
+			return fmt.Errorf("move %d: %w", n, err)
+		}
+		results := resultsOf(job)
+		played.Results = append(played.Results, results...)
+		played.Estimate += job.Plan.GetEstimate().AsDuration()
+		outcome := summary(results)
+		if outcome == scenario.Committed {
+			turn++ // otherwise the next host may be the one that the VM is still on
+		} else {
+			var words strings.Builder
+			show.Outcome(&words, job)
+			played.Reason = fmt.Sprintf("move %d: %s", n, strings.TrimSpace(words.String()))
+			l.progress.say("%v: %s", step, played.Reason)
+		}
+		if !step.Expects(outcome) {
+			break
+		}
+		if n == step.Moves || time.Since(said) > sayEvery {
+			said = time.Now()
+			l.progress.say("%v: %d of %d moves made", step, n, step.Moves)
+		}
+	}
+	played.Outcome = summary(played.Results)
+	return nil
+}
+
+// recoverVM gives the operator's word that the destination is fenced only when
+// it is true.
+func (l *lab) recoverVM(ctx context.Context, vm string, step scenario.Step) error {
+	ctx, cancel := context.WithTimeout(ctx, min(step.Deadline, hesitation))
+	defer cancel()
+	return await(ctx, func() error {
+		destination := l.machines[l.recorder.latest()[vm].Move.To]
+		fenced := destination != nil && destination.namespace() == nil
+		_, err := l.api.RecoverVM(ctx, &ferryv1.RecoverVMRequest{Name: vm, Fenced: fenced})
+		return err
+	})
+}
+
+func (l *lab) powerOff(ctx context.Context, step scenario.Step) error {
+	check, err := l.api.CheckPowerOff(ctx, &ferryv1.CheckPowerOffRequest{Target: step.Subject, Wait: durationpb.New(min(step.Deadline, hesitation))})
+	if err != nil {
+		return err
+	}
+	if !check.Safe {
+		var words strings.Builder
+		show.PowerOff(&words, step.Subject, check)
+		return connect.NewError(connect.CodeFailedPrecondition, errors.New(strings.TrimSpace(words.String())))
+	}
+	hosts := l.pick(l.Scenario.Fleet.Hosts(step.Subject)...)
+	l.recorder.logStatus(ctx, hosts)
+	if err := each(hosts, func(m *machine) error { return m.flipSwitch(false) }); err != nil {
+		return err
+	}
+	if scenario.IsRack(step.Subject) {
+		if err := l.net.PowerOff(step.Subject); err != nil {
+			return err
+		}
+	}
+	_, err = l.api.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: []string{step.Subject}, Down: new(true)})
+	return err
+}
+
+func (l *lab) undrain(ctx context.Context, step scenario.Step) error {
+	err := each(l.pick(l.Scenario.Fleet.Hosts(step.Subject)...), func(m *machine) error {
+		if err := m.flipSwitch(true); err != nil || !m.serving() {
+			return err
+		}
+		return m.awaitHealth(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	_, err = l.api.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: []string{step.Subject}, Cordoned: new(false), Down: new(false)})
+	return err
+}

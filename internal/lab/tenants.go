@@ -1,0 +1,118 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/fnv"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/cli/show"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/lab/wiring"
+)
+
+// createVMs boots the scenario's VMs and the control, and returns their records.
+func (l *lab) createVMs(ctx context.Context) ([]fleet.VM, error) {
+	var request ferryv1.CreateVMsRequest
+	var memory fleet.Bytes
+	for _, vm := range l.Scenario.VMs() {
+		request.Vms = append(request.Vms, &ferryv1.NewVM{Spec: ferryv1.SpecOf(specOf(vm, l.Scenario.Seed)), At: vm.Host})
+		memory += vm.Group.Memory
+	}
+	l.progress.say("booting %s with %v of memory", show.Count(len(request.Vms), "VM"), memory)
+	if l.controlAt != "" {
+		control := fleet.Spec{Name: controlVM, Tenant: "lab", Memory: controlMemory, Policy: fleet.DefaultPolicy}
+		request.Vms = append(request.Vms, &ferryv1.NewVM{Spec: ferryv1.SpecOf(control), At: l.controlAt})
+	}
+	if len(request.Vms) == 0 {
+		return nil, nil
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, bootPatience)
+	defer cancel()
+	if _, err := l.api.CreateVMs(ctx, &request); err != nil {
+		return nil, fmt.Errorf("boot the VMs: %w", err)
+	}
+	vms := make([]fleet.VM, len(request.Vms))
+	for i, vm := range request.Vms {
+		entry, err := l.ledger.VM(ctx, vm.Spec.Name)
+		if err != nil {
+			return nil, err
+		}
+		vms[i] = entry.VM
+	}
+	return vms, nil
+}
+
+func specOf(vm scenario.VM, seed uint64) fleet.Spec {
+	own := fnv.New64a()
+	fmt.Fprint(own, seed, vm.Name)
+	g := vm.Group
+	return fleet.Spec{
+		Name: vm.Name, Group: g.Name, Tenant: g.Tenant, Memory: g.Memory, Policy: g.Policy, Hypervisor: g.Hypervisor,
+		Workload: fleet.Workload{Seed: own.Sum64(), Fill: g.Fill, Dirty: g.Dirty},
+	}
+}
+
+// A port is a namespace on a tenant's network at a host, for a client or for
+// any program. To Ferry it is an external VM.
+type port struct {
+	spec fleet.Spec
+	host *machine
+	ns   *wiring.Namespace
+}
+
+// ports numbers the ports, which take their addresses from the top of the
+// tenants' range.
+type ports struct{ opened atomic.Uint32 }
+
+func (p *ports) next(tenant string) fleet.Spec {
+	n := uint16(p.opened.Add(1))
+	high, low := byte(n>>8), byte(n)
+	return fleet.Spec{
+		Name: fmt.Sprint("lab-port-", n), Tenant: tenant, Hypervisor: fleet.External, Interface: fmt.Sprint("port", n),
+		NIC: fleet.NIC{MAC: fleet.MAC{0x02, 0x1a, 0xb0, 0, high, low}, IP: netip.AddrFrom4([4]byte{100, 126, high, low})},
+	}
+}
+
+func (l *lab) openPort(ctx context.Context, tenant, host string) (*port, error) {
+	p := &port{spec: l.ports.next(tenant), host: l.machines[host]}
+	if p.host == nil || !p.host.isHost() {
+		return nil, fmt.Errorf("this lab has no host %s; it has %s", host, show.Names(names(l.hosts)))
+	}
+	if err := p.host.plug(p); err != nil {
+		return nil, err
+	}
+	_, err := l.api.CreateVMs(ctx, &ferryv1.CreateVMsRequest{Vms: []*ferryv1.NewVM{{Spec: ferryv1.SpecOf(p.spec), At: host}}})
+	if err != nil {
+		p.host.unplug(p)
+		return nil, fmt.Errorf("join tenant %s at %s: %w", tenant, host, err)
+	}
+	return p, nil
+}
+
+func (l *lab) closePort(ctx context.Context, p *port) error {
+	_, err := l.api.DeleteVMs(ctx, &ferryv1.DeleteVMsRequest{Names: []string{p.spec.Name}})
+	return cmp.Or(err, p.host.unplug(p))
+}
+
+func (m *machine) plug(p *port) (err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p.ns, err = wiring.Plug(m.ns, p.spec.Interface, p.spec.NIC); err == nil {
+		m.ports = append(m.ports, p)
+	}
+	return err
+}
+
+func (m *machine) unplug(p *port) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.ports = slices.DeleteFunc(m.ports, func(other *port) bool { return other == p })
+	return p.ns.Close()
+}
