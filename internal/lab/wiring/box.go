@@ -17,10 +17,11 @@ import (
 // A box is a node or a switch, with its link to the switch above it.
 type box struct {
 	name     string
+	number   int            // from 1, and the same on every machine
 	node     *Node          // nil for a switch
 	above    *box           // nil for the spine
-	portName string         // of above's port for it
 	prefixes []netip.Prefix // its addresses, or those of the nodes in its rack
+	local    []netip.Prefix // those of them that are on this machine
 
 	planned, rate fleet.Rate  // of its link; they differ while it is slowed
 	out, in       fleet.Bytes // carried before it was last powered off
@@ -28,9 +29,13 @@ type box struct {
 	// These are nil while it is off.
 	ns      *Namespace
 	cable   *cable
-	process *exec.Cmd // a switch's
-	power   io.Closer // that process's standard input
+	trunk   netlink.Link // to a switch's pieces on other machines
+	process *exec.Cmd    // a switch's
+	power   io.Closer    // that process's standard input
 }
+
+// away reports whether b is only on other machines.
+func (b *box) away() bool { return b.above != nil && len(b.local) == 0 }
 
 // startSwitch makes b a router, owned by a process of its own.
 func (b *box) startSwitch(process *exec.Cmd) (err error) {
@@ -62,8 +67,8 @@ func (b *box) startSwitch(process *exec.Cmd) (err error) {
 }
 
 // plugIn joins b to the switch above it.
-func (b *box) plugIn() error {
-	c, err := connect(b.ns, b.above.ns, b.portName)
+func (b *box) plugIn(mtu int) error {
+	c, err := connect(b.ns, b.above.ns, fmt.Sprint("port", b.number), mtu)
 	if err != nil {
 		return err
 	}
@@ -73,7 +78,7 @@ func (b *box) plugIn() error {
 			return err
 		}
 	}
-	return errors.Join(c.setRate(0, b.rate), c.below.route(everywhere), c.above.route(b.prefixes...))
+	return errors.Join(c.setRate(0, b.rate), c.below.route(everywhere), c.above.route(b.local...))
 }
 
 // assign gives p the node's addresses. A block of thousands is a single route.
@@ -110,10 +115,13 @@ func (b *box) stop() (err error) {
 		b.power.Close()
 		b.process.Wait() // how it ended no longer matters
 	}
-	if b.ns != nil {
-		err = b.ns.Close()
+	if b.trunk != nil {
+		err = b.ns.netlink.LinkDel(b.trunk) // now, for its number may be wanted again at once
 	}
-	b.ns, b.cable, b.process, b.power = nil, nil, nil, nil
+	if b.ns != nil {
+		err = errors.Join(err, b.ns.Close())
+	}
+	b.ns, b.cable, b.trunk, b.process, b.power = nil, nil, nil, nil, nil
 	return err
 }
 

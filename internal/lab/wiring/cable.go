@@ -45,7 +45,7 @@ type cable struct {
 }
 
 // connect lays an unshaped cable from below's NIC to a new port of above.
-func connect(below, above *Namespace, portName string) (*cable, error) {
+func connect(below, above *Namespace, portName string, mtu int) (*cable, error) {
 	// Whichever CPU runs a port's queue would also deliver its packets, which
 	// reorders flows and makes a tenant's one write carry everybody's bulk.
 	// Receive packet steering gives each flow a CPU, as a real NIC does.
@@ -54,7 +54,7 @@ func connect(below, above *Namespace, portName string) (*cable, error) {
 		return nil, fmt.Errorf("turn on receive packet steering: %w", err)
 	}
 	veth := &netlink.Veth{
-		LinkAttrs: netlink.LinkAttrs{Name: portName, MTU: underlayMTU, HardwareAddr: cableMAC, TxQLen: queuePackets, NumTxQueues: 1, NumRxQueues: 1},
+		LinkAttrs: netlink.LinkAttrs{Name: portName, MTU: mtu, HardwareAddr: cableMAC, TxQLen: queuePackets, NumTxQueues: 1, NumRxQueues: 1},
 		PeerName:  nicName, PeerHardwareAddr: cableMAC, PeerTxQLen: queuePackets, PeerNamespace: netlink.NsFd(below.file.Fd()),
 	}
 	if err := above.netlink.LinkAdd(veth); err != nil {
@@ -96,9 +96,11 @@ func (ns *Namespace) bringUp(link netlink.Link) error {
 }
 
 // route sends packets for the prefixes out of p.
-func (p port) route(prefixes ...netip.Prefix) error {
+func (p port) route(prefixes ...netip.Prefix) error { return p.routeVia(farEnd, prefixes) }
+
+func (p port) routeVia(nextHop net.IP, prefixes []netip.Prefix) error {
 	for _, prefix := range prefixes {
-		route := &netlink.Route{Dst: ipNet(prefix), LinkIndex: p.link.Attrs().Index, Gw: farEnd, Flags: unix.RTNH_F_ONLINK}
+		route := &netlink.Route{Dst: ipNet(prefix), LinkIndex: p.link.Attrs().Index, Gw: nextHop, Flags: unix.RTNH_F_ONLINK}
 		if err := p.ns.netlink.RouteAdd(route); err != nil {
 			return fmt.Errorf("route %s to %s: %w", prefix, p.link.Attrs().Name, err)
 		}

@@ -66,12 +66,13 @@ func (n *Network) powerOn(b *box) error {
 
 // start powers on b, and the switch above it if that is off too.
 func (n *Network) start(b *box) (err error) {
-	if b.ns != nil {
+	if b.ns != nil || b.away() {
 		return nil
 	}
 	if b.node != nil {
 		b.ns, err = b.node.namespace()
 	} else if err = b.startSwitch(n.plan.Switch(b.name)); err == nil {
+		err = n.openTrunk(b)
 		for id, c := range n.cuts {
 			err = errors.Join(err, c.at(b, id, (*netlink.Handle).RuleAdd))
 		}
@@ -82,7 +83,7 @@ func (n *Network) start(b *box) (err error) {
 	if err := n.start(b.above); err != nil {
 		return err
 	}
-	return b.plugIn()
+	return b.plugIn(n.mtu)
 }
 
 // A cut is a set of rules at switches. Its id is their priority, which keeps

@@ -33,6 +33,7 @@ import (
 type Plan struct {
 	Racks []Rack
 	Nodes []Node
+	Parts Parts // zero for a network on one machine
 
 	// Switch gives the command for a switch's process, which has only to wait
 	// until its standard input ends.
@@ -52,6 +53,7 @@ type Node struct {
 	Addr  netip.Addr
 	Block netip.Prefix // if valid, the node has all these addresses too
 	Link  fleet.Rate   // each way; zero for unshaped
+	Part  int          // which of the Parts has it
 
 	// Here makes the caller's own namespace the node's. The caller must have
 	// left the machine's for an empty one.
@@ -76,6 +78,7 @@ func (n Node) prefixes() []netip.Prefix {
 // A Network is a Plan, built. It is safe for concurrent use.
 type Network struct {
 	plan Plan
+	mtu  int
 
 	mu      sync.Mutex
 	spine   *box
@@ -86,24 +89,31 @@ type Network struct {
 
 // Build makes the network, with everything powered on.
 func Build(plan Plan) (*Network, error) {
-	n := &Network{plan: plan, spine: &box{name: "spine"}, cuts: map[int]cut{}}
+	mtu, err := plan.Parts.mtu()
+	if err != nil {
+		return nil, err
+	}
+	n := &Network{plan: plan, mtu: mtu, spine: &box{name: "spine", number: 1}, cuts: map[int]cut{}}
 	for _, rack := range plan.Racks {
 		n.boxes = append(n.boxes, &box{name: rack.Name, above: n.spine, planned: rack.Uplink})
 	}
 	for _, node := range plan.Nodes {
 		b := &box{name: node.Name, node: &node, above: n.spine, planned: node.Link, prefixes: node.prefixes()}
+		if node.Part == plan.Parts.Self {
+			b.local = b.prefixes
+		}
 		if node.Rack != "" {
 			rack, err := n.find(node.Rack)
 			if err != nil {
 				return nil, err
 			}
 			b.above = rack
-			rack.prefixes = append(rack.prefixes, b.prefixes...)
+			rack.prefixes, rack.local = append(rack.prefixes, b.prefixes...), append(rack.local, b.local...)
 		}
 		n.boxes = append(n.boxes, b)
 	}
 	for i, b := range n.boxes {
-		b.portName, b.rate = fmt.Sprint("port", i), b.planned
+		b.number, b.rate = n.spine.number+1+i, b.planned
 	}
 	if err := n.powerOn(n.spine); err != nil {
 		return nil, errors.Join(err, n.Close())
@@ -131,7 +141,7 @@ func (n *Network) Namespace(node string) (*Namespace, error) {
 		return nil, err
 	}
 	if b.ns == nil {
-		return nil, fmt.Errorf("%s is powered off", node)
+		return nil, fmt.Errorf("%s is powered off, or on another machine", node)
 	}
 	return b.ns, nil
 }
@@ -150,7 +160,7 @@ func (n *Network) Read() ([]Reading, error) {
 	defer n.mu.Unlock()
 	var readings []Reading
 	for _, b := range n.boxes {
-		if b.planned == 0 {
+		if b.planned == 0 || b.away() {
 			continue
 		}
 		from := time.Now()

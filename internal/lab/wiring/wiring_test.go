@@ -19,8 +19,19 @@ import (
 // A testbed has racks r0 and r1, and a crowd on the spine.
 type testbed struct {
 	*Network
-	t     testing.TB
-	addrs map[string]netip.Addr
+	t      testing.TB
+	addrs  map[string]netip.Addr
+	others []*Network // the other parts, if it is spread
+}
+
+// Namespace finds a node on whichever part has it.
+func (bed *testbed) Namespace(node string) (*Namespace, error) {
+	for _, other := range bed.others {
+		if ns, err := other.Namespace(node); err == nil {
+			return ns, nil
+		}
+	}
+	return bed.Network.Namespace(node)
 }
 
 func testPlan(link, uplink fleet.Rate) Plan {
@@ -41,7 +52,7 @@ func newTestbed(t testing.TB, plan Plan) *testbed {
 	n, err := Build(plan)
 	check(t, err)
 	t.Cleanup(func() { check(t, n.Close()) })
-	bed := &testbed{n, t, map[string]netip.Addr{}}
+	bed := &testbed{Network: n, t: t, addrs: map[string]netip.Addr{}}
 	for _, node := range plan.Nodes {
 		bed.addrs[node.Name] = node.Addr
 	}

@@ -77,9 +77,8 @@ func linkOf(links *netlink.Handle, fd int) (netlink.Link, error) {
 // attach runs program on all that link receives, in place of any earlier one,
 // and brings link up.
 //
-// It uses a tc filter rather than a tcx link. A filter belongs to its device,
-// where a link must be pinned in a file system, and adding one does not wait
-// for an RCU grace period with the devices' lock held.
+// It uses a tc filter, which belongs to its device. A tcx link would end with
+// the agent unless it were pinned in a file system, and then outlast the device.
 func attach(links *netlink.Handle, link netlink.Link, program *ebpf.Program) error {
 	index, name := link.Attrs().Index, link.Attrs().Name
 	hook := &netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: index, Parent: netlink.HANDLE_CLSACT, Handle: netlink.MakeHandle(0xffff, 0)}}
