@@ -1,0 +1,50 @@
+# How the lab models switches
+
+**The problem.** Drain time is judged against the wire, so a link that carries more than its rate flatters Ferry, and
+one that carries less hides what it could do. Faults must be silent, as a pulled cable is. And the lab may use only
+what every kernel we run on has: `htb`, `tbf` and `pfifo`, but no `netem`, `fq` or `prio`.
+
+All figures: 32 vCPUs, Linux 7.3, other work on a few of them, one run of 3 s each, from
+`go test -run - -bench Bulk -benchtime 3s ./internal/lab/wiring`. A path between racks crosses four shaped ports.
+
+## Switches route; they do not bridge
+
+The starting design had a bridge in each switch. We did not build that one, for three reasons found on paper:
+
+- The kernel has one neighbour table for all namespaces, of 1,024 entries by default. On one Ethernet, 33 nodes that
+  all talk fill it, and 4,000 endpoints with two reflectors need 16,000. Raising it means changing the machine.
+  With a route for each node, and one next hop for each cable, the lab takes two entries a link, and the crowd's
+  thousands of addresses are one route.
+- A cut between two sets of nodes is then a `blackhole` rule. On a bridge it needs nftables or a program of our own.
+- Real EVPN underlays are routed.
+
+A switch is still a process that owns a namespace, and the kernel still forwards for it.
+
+## Links carry their rate
+
+Each end of a veth has an `htb` with a millisecond of credit. The three queues own next to nothing and borrow from the
+link in order of priority, which makes a strict priority out of `htb`.
+
+| Bulk | congestion control | carried, Gb/s | bulk's round trip | a tenant's, p50 / p99 |
+| --- | --- | --- | --- | --- |
+| 1 stream, 10 Gb/s link | BBR | 9.72 | 0.3 ms | 0.18 / 0.67 ms |
+| | CUBIC | 10.00 | 0.7 ms | 0.19 / 0.39 ms |
+| 2 streams, 13 Gb/s uplink | BBR | 12.78 | 0.4 ms | 0.29 / 1.5 ms |
+| | CUBIC | 12.97 | 3.7 ms | 0.34 / 1.6 ms |
+| 8 streams, 13 Gb/s uplink | BBR | 12.99 | 1.7 ms | 0.34 / 1.1 ms |
+| | CUBIC | 13.00 | 14 ms | 0.32 / 1.0 ms |
+| The same, bulk unmarked | CUBIC | 13.00 | 15 ms | **14 / 15 ms** |
+
+CUBIC fills a link that BBR leaves 2 to 3% short of, and pays with a queue that only bulk stands in. The last row is
+why bulk is marked, and why a move's last pages cannot share its connection.
+
+Without receive packet steering the rates were the same and a tenant's round trip was shorter (0.14 / 0.33 ms on the
+first path), but TCP sent 785 segments again on a link that had dropped none, against 0 with it. The link was
+reordering. A lab that counts reordered packets cannot make its own, so steering stays.
+
+## What is unlike real hardware
+
+- Queues hold 30,000 packets, so TCP's window bounds them and congestion delays but does not drop.
+- A frame is counted with its Ethernet header, without preamble, checksum and gap: 0.3% at an MTU of 9,000.
+- An idle link passes a millisecond's worth at once. The judge allows for that (`wiring.Burst`).
+- The counter is the shaper's. The interface's own counts the headers of a 64 KiB piece once, not for each frame.
