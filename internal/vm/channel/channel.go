@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,6 +22,7 @@ const (
 	socketType = unix.SOCK_SEQPACKET | unix.SOCK_CLOEXEC
 	maxMessage = 32 << 10 // a VM's spec and label, with room to spare
 	maxFiles   = 4
+	spin       = 400 * time.Microsecond
 )
 
 // A Conn is one end of a channel. Only Shutdown may be called concurrently.
@@ -123,6 +125,16 @@ func (c *Conn) Receive(message any) ([]*os.File, error) {
 		return nil, err
 	}
 	return files, nil
+}
+
+// Expect is for a message that is due at once. It spins for a moment first,
+// since going to sleep and waking again can take longer than the whole wait.
+func (c *Conn) Expect() {
+	fd := Readable(c.Fd())
+	var now unix.Timespec
+	for began := time.Now(); fd.Revents == 0 && time.Since(began) < spin; {
+		unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&fd)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0)
+	}
 }
 
 func filesIn(control []byte) (files []*os.File) {

@@ -89,6 +89,9 @@ func (c *Copy) Throttle(share float64, lease time.Duration) error {
 // SaveDevices returns all that a paused VM has besides its memory. It changes
 // no memory, so it may overlap the last pages.
 func (c *Copy) SaveDevices() ([]byte, error) {
+	if !hasDevices(c.spec) {
+		return nil, nil
+	}
 	_, files, err := c.call(request{Op: opSave})
 	if err != nil || len(files) == 0 {
 		return nil, err
@@ -100,6 +103,9 @@ func (c *Copy) SaveDevices() ([]byte, error) {
 // LoadDevices gives a staged copy what SaveDevices returned. Call it once,
 // after the last page has landed: devices read memory as they load.
 func (c *Copy) LoadDevices(state []byte) error {
+	if !hasDevices(c.spec) {
+		return nil
+	}
 	file, err := scratchFile()
 	if err != nil {
 		return err
@@ -152,6 +158,7 @@ func (c *Copy) call(q request, files ...*os.File) (r reply, passed []*os.File, e
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err = c.conn.Send(q, files...); err == nil {
+		c.conn.Expect()
 		passed, err = c.conn.Receive(&r)
 	}
 	switch {

@@ -20,6 +20,9 @@ func Admit(spec fleet.Spec) error {
 	return fmt.Errorf("%s needs the hypervisor %q, which this agent does not have", spec.Name, spec.Hypervisor)
 }
 
+// hasDevices spares a pause two calls that would carry nothing.
+func hasDevices(spec fleet.Spec) bool { return spec.Hypervisor != fleet.Standin }
+
 func startHypervisor(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if err := Admit(m.Spec); err != nil {
 		return nil, err

@@ -70,7 +70,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 		return nil, err
 	}
 	cmd := hypervisor.Self(processName, m.Spec.Name)
-	cmd.Stdin = theirs
+	cmd.Stdin, cmd.Env = theirs, runtimeSettings
 	process, err := hypervisor.Spawn(cmd)
 	theirs.Close()
 	if err != nil {
@@ -105,6 +105,7 @@ func (d *driver) order(run bool) error {
 	if err := d.conn.Send(want); err != nil {
 		return err
 	}
+	d.conn.Expect()
 	for deadline := time.Now().Add(hypervisor.Patience); channel.Await(d.conn.Fd(), deadline); {
 		var done command
 		if _, err := d.conn.Receive(&done); err != nil {

@@ -1,7 +1,6 @@
 package standin
 
 import (
-	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -20,7 +19,7 @@ const (
 	heartbeat = 20 * time.Millisecond
 
 	// writerPatience is how often a pause looks whether the writers have stopped.
-	writerPatience = 10 * time.Microsecond
+	writerPatience = 20 * time.Microsecond
 )
 
 // A machine runs the guest. One goroutine, ahead of all ordinary work, obeys
@@ -28,7 +27,7 @@ const (
 type machine struct {
 	guest   *guest.Guest
 	nic     fleet.NIC
-	tap     *os.File
+	tap     int
 	witness *witness.Writer
 	stolen  *atomic.Int64 // the steal page
 	frame   [16 << 10]byte
@@ -37,7 +36,6 @@ type machine struct {
 	// reads busy. So either the writer holds off, or the pause waits for it.
 	open atomic.Bool
 	busy atomic.Int32
-	wake []chan struct{} // one for each writer
 
 	// These change only while open is false and no writer is at work.
 	resumed time.Time
@@ -46,25 +44,35 @@ type machine struct {
 
 // run returns when the keeper has gone.
 func (m *machine) run(keeper *channel.Conn) {
-	tap := channel.Descriptor(m.tap)
-	for fds := make([]unix.PollFd, 2); ; {
-		fds[0], fds[1] = channel.Readable(keeper.Fd()), channel.Readable(-1)
-		wait := fleet.Forever
-		if m.open.Load() {
-			fds[1], wait = channel.Readable(tap), heartbeat
-			m.witness.Beat(time.Now())
-		}
-		channel.Poll(fds, wait)
-		if fds[1].Revents != 0 && !m.answer(tap) {
-			tap = -1 // its interface was deleted; run on without a network
-		}
-		if fds[0].Revents != 0 && m.obey(keeper, tap) != nil {
+	for {
+		m.serveUntilCalled(keeper.Fd())
+		if m.obey(keeper) != nil {
 			return
 		}
 	}
 }
 
-func (m *machine) obey(keeper *channel.Conn, tap int) error {
+func (m *machine) serveUntilCalled(keeper int) {
+	pin()
+	defer unpin()
+	for {
+		fds := [...]unix.PollFd{channel.Readable(keeper), channel.Readable(m.tap)}
+		if m.open.Load() {
+			m.witness.Beat(time.Now())
+			poll(fds[:], heartbeat)
+		} else {
+			poll(fds[:1], fleet.Forever)
+		}
+		if fds[1].Revents != 0 {
+			m.answer()
+		}
+		if fds[0].Revents != 0 {
+			return
+		}
+	}
+}
+
+func (m *machine) obey(keeper *channel.Conn) error {
 	var c command
 	if _, err := keeper.Receive(&c); err != nil {
 		return err
@@ -73,18 +81,17 @@ func (m *machine) obey(keeper *channel.Conn, tap int) error {
 	case c.Run && !running:
 		m.resume()
 	case !c.Run && running:
-		m.pause(tap)
+		m.pause()
 	}
 	return keeper.Send(c)
 }
 
-func (m *machine) pause(tap int) {
+func (m *machine) pause() {
 	m.open.Store(false)
 	// A writer may have lost its CPU in mid-page. Clients need not wait for it.
 	for m.busy.Load() > 0 {
-		if channel.Await(tap, time.Now().Add(writerPatience)) {
-			m.answer(tap)
-		}
+		poll([]unix.PollFd{channel.Readable(m.tap)}, writerPatience)
+		m.answer()
 	}
 	now := time.Now()
 	*m.guest.SavedClock() = m.clock(now)
@@ -97,12 +104,7 @@ func (m *machine) resume() {
 	m.offset = *m.guest.SavedClock()
 	m.offset.Stalled -= time.Duration(m.stolen.Load())
 	m.open.Store(true)
-	for _, wake := range m.wake {
-		select {
-		case wake <- struct{}{}:
-		default:
-		}
-	}
+	wakeAll(&m.open)
 }
 
 func (m *machine) clock(now time.Time) guest.Clock {
@@ -112,42 +114,45 @@ func (m *machine) clock(now time.Time) guest.Clock {
 	}
 }
 
-// answer takes one frame from the TAP, and reports whether the TAP still works.
-func (m *machine) answer(tap int) bool {
-	n, err := unix.Preadv2(tap, [][]byte{m.frame[:]}, -1, unix.RWF_NOWAIT)
-	if n <= 0 {
-		return err == unix.EAGAIN || err == unix.EINTR
+// answer takes one frame from the TAP, if one is there.
+func (m *machine) answer() {
+	n, errno := transfer(unix.SYS_PREADV2, m.tap, m.frame[:])
+	if errno == unix.EBADFD {
+		m.tap = -1 // its interface was deleted; run on without a network
+	}
+	if errno != 0 {
+		return
 	}
 	now := time.Now()
 	m.witness.Beat(now)
 	serve := func(message []byte) bool { return m.guest.Answer(message, m.clock(now)) }
 	if reply := respond(m.frame[:n], m.nic, serve); reply != nil {
-		unix.Write(tap, reply) // like any NIC, we do not hear of a loss
+		transfer(unix.SYS_PWRITEV2, m.tap, reply) // like any NIC, we do not hear of a loss
 	}
-	return true
 }
 
 func (m *machine) startWriters() {
-	// With a spare P, no thread that leaves a system call ever waits for one.
+	// A P for each pinned goroutine, and one to spare for the runtime.
 	runtime.GOMAXPROCS(m.guest.Writers() + 2)
 	for i := range m.guest.Writers() {
-		wake := make(chan struct{}, 1)
-		m.wake = append(m.wake, wake)
-		go m.write(i, wake)
+		go m.write(i)
 	}
 }
 
 // write runs until the process ends.
-func (m *machine) write(i int, wake <-chan struct{}) {
+func (m *machine) write(i int) {
 	runtime.LockOSThread()
 	hypervisor.Yield()
-	<-wake
+	pin()
+	for !m.open.Load() {
+		sleepWhileFalse(&m.open)
+	}
 	for w := m.guest.Writer(i); ; {
 		sleep, open := m.turn(w)
 		if !open {
-			<-wake
+			sleepWhileFalse(&m.open)
 		} else if sleep > 0 {
-			channel.Poll(nil, sleep)
+			poll(nil, sleep)
 		}
 	}
 }

@@ -46,8 +46,7 @@ func powerOn(keeper *channel.Conn) (*machine, error) {
 		return nil, fmt.Errorf("received %d files of 3: %w", len(files), err)
 	}
 	memfd, tap, stealPage := files[0], files[1], files[2]
-	defer memfd.Close()
-	defer stealPage.Close()
+	defer channel.CloseAll(files)
 	spec := b.Machine.Spec
 
 	ram, err := unix.Mmap(int(memfd.Fd()), 0, int(spec.Memory), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
@@ -55,7 +54,10 @@ func powerOn(keeper *channel.Conn) (*machine, error) {
 		return nil, fmt.Errorf("map %v of memory: %w", spec.Memory, err)
 	}
 	unix.Madvise(ram, unix.MADV_NOHUGEPAGE) // or dirt would be reported 2 MiB at a time
-	m := &machine{guest: guest.New(ram, spec.Name, spec.Workload), nic: spec.NIC, tap: tap}
+	m := &machine{guest: guest.New(ram, spec.Name, spec.Workload), nic: spec.NIC}
+	if m.tap, err = unix.Dup(channel.Descriptor(tap)); err != nil {
+		return nil, fmt.Errorf("take the TAP: %w", err)
+	}
 	if m.stolen, err = mapStealPage(stealPage, unix.PROT_READ); err != nil {
 		return nil, fmt.Errorf("map the steal page: %w", err)
 	}

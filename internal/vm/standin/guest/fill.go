@@ -93,12 +93,11 @@ var phrases = [...]string{
 func writeText(page []byte, r *random) {
 	const digits = "0123456789abcdefghijklmnopqrstuv"
 	for len(page) > 0 {
-		bits := r.Uint64()
-		page = page[copy(page, phrases[bits%uint64(len(phrases))]):]
-		line := [...]byte{7: '\n'}
-		for i := range len(line) - 1 {
-			bits /= uint64(len(digits))
-			line[i] = digits[bits%uint64(len(digits))]
+		page = page[copy(page, phrases[r.below(len(phrases))]):]
+		line := [...]byte{14: '\n'}
+		r.fill(line[:len(line)-1])
+		for i, b := range line[:len(line)-1] {
+			line[i] = digits[int(b)%len(digits)]
 		}
 		page = page[copy(page, line[:]):]
 	}

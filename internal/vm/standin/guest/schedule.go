@@ -10,13 +10,13 @@ import (
 const (
 	// ratePerWriter is what one thread is asked for: a fraction of what it can
 	// do when every write takes a fault, so that it can also catch up.
-	ratePerWriter = 1000 * fleet.MBps
+	ratePerWriter = 500 * fleet.MBps
 	maxWriters    = 32
 
 	// A writer sleeps for a tick and then makes the writes that fell due. Slow
 	// writers take long ticks, because waking costs more than their writes do.
 	minTick      = time.Millisecond
-	maxTick      = 5 * time.Millisecond
+	maxTick      = 10 * time.Millisecond
 	pagesPerTick = 64
 )
 

@@ -1,0 +1,35 @@
+package keeper
+
+import (
+	"os/exec"
+	"runtime"
+	"testing"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+func TestLinuxCanPingAStandinOnARealTAP(t *testing.T) {
+	runtime.LockOSThread() // and never unlock, so that the thread ends with the test
+	must(t, unix.Unshare(unix.CLONE_NEWNET))
+	tap := &netlink.Tuntap{
+		LinkAttrs:  netlink.LinkAttrs{Name: "tap0"},
+		Mode:       netlink.TUNTAP_MODE_TAP,
+		Flags:      netlink.TUNTAP_NO_PI,
+		NonPersist: true,
+		Queues:     1,
+	}
+	must(t, netlink.LinkAdd(tap))
+	defer tap.Fds[0].Close()
+	addr, _ := netlink.ParseAddr("100.64.0.2/10")
+	must(t, netlink.AddrAdd(tap, addr))
+	must(t, netlink.LinkSetUp(tap))
+
+	c, err := Launch(t.Context(), Config{Dir: t.TempDir()}, small, nil, tap.Fds[0], false)
+	must(t, err)
+	defer c.Close()
+	defer c.Destroy()
+	if out, err := exec.Command("ping", "-c3", "-i0.01", "-w20", "-s1001", small.IP.String()).CombinedOutput(); err != nil {
+		t.Errorf("ping: %v\n%s", err, out)
+	}
+}
