@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/ferry/internal/controller"
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/network/reflector"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+func init() { verbs = append(verbs, controllerCommand) }
+
+func controllerCommand() *cobra.Command {
+	var reflectors daemon.Addrs
+	cmd := &cobra.Command{
+		Use:   "controller",
+		Short: "Run a controller, which plans drains and serves the API",
+	}
+	cmd.Flags().Var(&reflectors, "reflectors", "all the reflectors, which say when endpoints have the new routes")
+
+	return asDaemon(cmd, pki.Controller, func(ctx context.Context, node *daemon.Node) error {
+		if len(reflectors) == 0 {
+			return badInput(errors.New("no reflectors are named; list their addresses with --reflectors"))
+		}
+		store := ledger.Open(node.Identity, node.Store)
+		defer store.Close()
+		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, store,
+			controller.Agents(node.Identity), reflector.NewClient(node.Identity, reflectors))
+		node.Check(c.Ready)
+
+		g, ctx := errgroup.WithContext(ctx)
+		g.Go(func() error { c.Run(ctx); return nil })
+		g.Go(func() error { return node.Serve(ctx, fleet.ControllerPort, c.Handler()) })
+		return g.Wait()
+	})
+}

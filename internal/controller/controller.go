@@ -1,0 +1,118 @@
+// Package controller serves the operator's API, and carries out what it is
+// asked while it leads.
+//
+// All that it must remember is in the ledger, so any controller can take over
+// from any other. It is never on the path of a pause, and no promise about a
+// VM rests on it: the worst that a wrong or deposed controller can do is ask
+// for a move, which the two hosts then make safely or not at all.
+//
+// This package checks requests and answers them. Package inventory knows the
+// fleet, package plan decides, and package jobs drives the moves.
+package controller
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/jobs"
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// A Controller is one of the cluster's controllers, leading or standing by.
+type Controller struct {
+	ferryv1.UnimplementedFerryServiceHandler
+
+	self   ledger.Leader
+	ledger *ledger.Client
+	fleet  *inventory.Inventory // a standby keeps it too, to take over at once
+	routes Routes
+
+	term atomic.Pointer[term] // nil unless it leads and is ready
+}
+
+// A term is one spell of leading.
+type term struct {
+	ctx  context.Context // ends with it, and fences writes to the ledger
+	jobs *jobs.Runner
+}
+
+// New returns a controller that does nothing until Run.
+func New(self ledger.Leader, store *ledger.Client, agents inventory.Dial, routes Routes) *Controller {
+	return &Controller{self: self, ledger: store, fleet: inventory.New(store, agents), routes: routes}
+}
+
+// Agents reaches each host's agent at its port, and checks that it is that host.
+func Agents(id *pki.Identity) inventory.Dial {
+	return func(h fleet.Host) agentv1.AgentServiceClient {
+		return agentv1.NewAgentServiceClient(daemon.Client(id, pki.Host, h.Name), daemon.URL(h.Addr, fleet.AgentPort))
+	}
+}
+
+// Run follows the ledger and stands for election, until ctx ends.
+func (c *Controller) Run(ctx context.Context) {
+	var mirror sync.WaitGroup
+	mirror.Go(func() { c.fleet.Run(ctx) })
+	c.ledger.Lead(ctx, c.self, c.lead)
+	mirror.Wait()
+}
+
+func (c *Controller) lead(ctx context.Context) {
+	ctx, resign := context.WithCancel(ctx)
+	var poll sync.WaitGroup
+	defer poll.Wait()
+	defer resign()
+	poll.Go(func() { c.fleet.Poll(ctx) })
+
+	runner, err := jobs.Resume(ctx, c.ledger, c.fleet)
+	if err != nil {
+		slog.Warn("was elected, but could not take over", "error", err)
+		return
+	}
+	slog.Info("leading")
+	defer slog.Info("no longer leading")
+	c.term.Store(&term{ctx, runner})
+	defer c.term.Store(nil)
+	runner.Run()
+}
+
+// Ready says why the controller could not lead, if it could not.
+func (c *Controller) Ready() error {
+	if c.fleet.Incarnation() == "" {
+		return errors.New("it has not yet read the ledger")
+	}
+	return nil
+}
+
+// Handler serves the API.
+func (c *Controller) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(ferryv1.NewFerryServiceHandler(c, connect.WithInterceptors(connect.UnaryInterceptorFunc(c.guard))))
+	return daemon.Only(mux, pki.Viewer, pki.Operator)
+}
+
+// GetLeader says whether this controller leads.
+func (c *Controller) GetLeader(context.Context, *ferryv1.GetLeaderRequest) (*ferryv1.GetLeaderResponse, error) {
+	_, err := c.leading()
+	return &ferryv1.GetLeaderResponse{Name: c.self.Name, Leading: err == nil}, nil
+}
+
+// leading returns the term under way, or the error that sends a client to
+// another controller.
+func (c *Controller) leading() (*term, error) {
+	if t := c.term.Load(); t != nil && t.ctx.Err() == nil {
+		return t, nil
+	}
+	return nil, connect.NewError(connect.CodeUnavailable, errors.New(c.self.Name+" does not lead; ask another controller"))
+}

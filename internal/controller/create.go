@@ -1,0 +1,202 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/address"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+)
+
+// atOnce bounds the VMs that one call boots or stops at a time.
+const atOnce = 32
+
+// CreateVMs writes the VMs' records, and then has their hosts boot them. In
+// that order a VM never runs without a record, and a repeated call finds the
+// records and only finishes the booting.
+func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsRequest) (*ferryv1.CreateVMsResponse, error) {
+	ctx, t, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var vms []newVM
+	err = t.jobs.WithRoom(func(room plan.Fleet) error {
+		if vms, err = c.draft(ctx, req.Vms, room); err != nil {
+			return err
+		}
+		return c.record(ctx, vms)
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	response := &ferryv1.CreateVMsResponse{}
+	var boots errgroup.Group
+	boots.SetLimit(atOnce)
+	for _, vm := range vms {
+		state := ferryv1.Running
+		if vm.Move == (fleet.Move{}) {
+			boots.Go(func() error { return c.boot(ctx, vm) })
+		} else {
+			state = c.fleet.State(vm.VM)
+		}
+		response.Vms = append(response.Vms, ferryv1.VMOf(vm.VM, state))
+	}
+	return response, boots.Wait()
+}
+
+// A newVM is the record that a request asks for.
+type newVM struct {
+	fleet.VM
+	existed bool
+}
+
+// draft gives each VM a host and addresses. If one cannot have them, none is made.
+func (c *Controller) draft(ctx context.Context, wanted []*ferryv1.NewVM, room plan.Fleet) ([]newVM, error) {
+	book, site := address.NewBook(), newSite(room)
+	c.fleet.VMs(func(vm fleet.VM) bool { book.Note(vm.Spec); return false })
+
+	vms, named := make([]newVM, len(wanted)), map[string]bool{}
+	for i, w := range wanted {
+		spec, err := w.Spec.Fleet()
+		if err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		if named[spec.Name] {
+			return nil, errorf(connect.CodeInvalidArgument, "%s is asked for twice; give each VM its own name", spec.Name)
+		}
+		named[spec.Name] = true
+		if vms[i].VM, vms[i].existed = c.fleet.VM(spec.Name); !vms[i].existed {
+			vms[i].VM, err = c.draftOne(ctx, spec, w.At, site, book)
+		} else if !satisfies(vms[i].Spec, spec) {
+			err = errorf(connect.CodeAlreadyExists, "there is already a different VM named %s, on %s; choose another name, or delete it", spec.Name, vms[i].Host)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return vms, nil
+}
+
+// satisfies reports whether have is what want asks for, with what it left out filled in.
+func satisfies(have, want fleet.Spec) bool {
+	want.NIC = fleet.NIC{VNI: cmp.Or(want.VNI, have.VNI), MAC: cmp.Or(want.MAC, have.MAC), IP: cmp.Or(want.IP, have.IP)}
+	return have == want
+}
+
+func (c *Controller) draftOne(ctx context.Context, spec fleet.Spec, at string, site *site, book *address.Book) (fleet.VM, error) {
+	vm := fleet.VM{Spec: spec, Host: at, Sequence: 1, Incarnation: c.fleet.Incarnation()}
+	var err error
+	if _, isHost := c.fleet.Host(at); spec.Hypervisor != fleet.External {
+		vm.Host, err = site.place(spec, at)
+	} else if !isHost {
+		err = errorf(connect.CodeNotFound, "no host is named %q; say which host has the interface %s", at, spec.Interface)
+	}
+	if err != nil {
+		return vm, err
+	}
+	if err := book.Assign(&vm.Spec); err != nil {
+		return vm, errorf(connect.CodeAlreadyExists, "%s: %w", vm.Name, err)
+	}
+	if spec.MAC == (fleet.MAC{}) {
+		return vm, nil
+	}
+	// A chosen MAC may be a deleted VM's, whose last route every endpoint remembers.
+	tombstone, err := c.ledger.Tombstone(ctx, vm.NIC)
+	vm.Sequence += tombstone.Sequence
+	return vm, err
+}
+
+func (c *Controller) record(ctx context.Context, vms []newVM) error {
+	var records []fleet.VM
+	for _, vm := range vms {
+		if !vm.existed {
+			records = append(records, vm.VM)
+		}
+	}
+	err := c.ledger.Create(ctx, records...)
+	if errors.Is(err, ledger.ErrExists) {
+		return connect.NewError(connect.CodeAlreadyExists, err)
+	}
+	return cmp.Or(err, c.fleet.Sync(ctx))
+}
+
+func (c *Controller) boot(ctx context.Context, vm newVM) error {
+	agent, err := c.fleet.Agent(vm.Host)
+	if err != nil {
+		return err
+	}
+	_, err = agent.Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vm.Name}))
+	if err == nil {
+		return nil
+	}
+	if connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable && !vm.existed {
+		// It will never boot, so free its name. If that fails too it is listed as lost.
+		c.delete(ctx, vm.Name)
+	}
+	return fromAgent("boot "+vm.Name, vm.Host, err)
+}
+
+// A site is the hosts that can run VMs, with what one request has put on them.
+type site struct{ hosts []plan.Host }
+
+func newSite(room plan.Fleet) *site {
+	s := &site{}
+	for _, name := range slices.Sorted(maps.Keys(room)) {
+		s.hosts = append(s.hosts, *room[name])
+	}
+	return s
+}
+
+// place puts a VM on the emptiest host of a place that will have it. Spread
+// binds only Ferry's own choices: an operator who names a host gets it.
+func (s *site) place(vm fleet.Spec, at string) (string, error) {
+	free := func(h *plan.Host) fleet.Bytes { return h.Memory - h.Used }
+	var best *plan.Host
+	there, open := 0, 0
+	for i := range s.hosts {
+		h := &s.hosts[i]
+		if !plan.In(h.Host, at) {
+			continue
+		}
+		if there++; h.Cordoned || h.Down || h.Silent && h.Name != at {
+			continue
+		}
+		if open++; vm.Policy.Spread && h.Groups[vm.Group] > 0 && h.Name != at {
+			continue
+		}
+		if best == nil || free(h) > free(best) {
+			best = h
+		}
+	}
+
+	switch where := cmp.Or(at, "the fleet"); {
+	case there == 0 && at != "":
+		return "", errorf(connect.CodeNotFound, "no host or rack that can run VMs is named %s; see `ferry host list`", at)
+	case open == 0:
+		return "", errorf(connect.CodeFailedPrecondition, "no host in %s takes VMs: none has joined, or each is cordoned, down or unreachable; see `ferry host list`", where)
+	case best == nil:
+		return "", errorf(connect.CodeResourceExhausted, "%s is to be spread, and every open host in %s has a VM of %s; name more hosts, or drop spread", vm.Name, where, vm.Group)
+	case free(best) < vm.Memory:
+		return "", errorf(connect.CodeResourceExhausted, "%s needs %v, and the most that is free in %s is %v, on %s; free some memory, or name other hosts",
+			vm.Name, vm.Memory, where, max(free(best), 0), best.Name)
+	}
+	best.Used += vm.Memory
+	if vm.Group != "" {
+		groups := map[string]int{} // the old map is the inventory's
+		maps.Copy(groups, best.Groups)
+		groups[vm.Group]++
+		best.Groups = groups
+	}
+	return best.Name, nil
+}

@@ -1,0 +1,71 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// guard stands before every call but the one stream, which only reads. It lets
+// viewers only read, and gives a call that was cut short by an election the
+// error that makes a client ask again.
+func (c *Controller) guard(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if !onlyReads(request) {
+			if err := daemon.Require(ctx, pki.Operator); err != nil {
+				return nil, err
+			}
+		}
+		t := c.term.Load()
+		response, err := next(ctx, request)
+		deposed := t != nil && t.ctx.Err() != nil || errors.Is(err, ledger.ErrDeposed)
+		if err != nil && (deposed || errors.Is(err, ledger.ErrUnavailable)) {
+			return nil, connect.NewError(connect.CodeUnavailable, err)
+		}
+		return response, err
+	}
+}
+
+// onlyReads goes by what the API declares, so a new call is closed to viewers
+// until it says that it has no side effects.
+func onlyReads(request connect.AnyRequest) bool {
+	submit, _ := request.Any().(*ferryv1.SubmitJobRequest)
+	return request.Spec().IdempotencyLevel == connect.IdempotencyNoSideEffects || submit.GetOrder().GetDryRun()
+}
+
+// begin starts the work of a call, with the inventory showing every write made
+// before it. The context that it returns ends with the call or with the term,
+// and fences writes to the ledger.
+func (c *Controller) begin(call context.Context) (context.Context, *term, error) {
+	t, err := c.leading()
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	context.AfterFunc(call, cancel)
+	return ctx, t, c.fleet.Sync(ctx)
+}
+
+func errorf(code connect.Code, format string, args ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, args...))
+}
+
+// fromAgent passes on an agent's error. Its code would mislead: the caller's
+// request was sound, and this controller is available.
+func fromAgent(doing, host string, err error) error {
+	var answer *connect.Error
+	switch {
+	case !connect.IsWireError(err) || !errors.As(err, &answer):
+		return errorf(connect.CodeAborted, "%s: the agent of %s does not answer: %v\n  try: start it and repeat this, or if the host is off, ferry host down %[2]s", doing, host, err)
+	case answer.Code() == connect.CodeFailedPrecondition || answer.Code() == connect.CodeUnavailable:
+		return errorf(answer.Code(), "%s on %s: %s", doing, host, answer.Message())
+	}
+	return errorf(connect.CodeAborted, "%s on %s: %s", doing, host, answer.Message())
+}

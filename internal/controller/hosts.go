@@ -1,0 +1,90 @@
+package controller
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// ListHosts lists hosts by rack and name.
+func (c *Controller) ListHosts(ctx context.Context, req *ferryv1.ListHostsRequest) (*ferryv1.ListHostsResponse, error) {
+	if _, _, err := c.begin(ctx); err != nil {
+		return nil, err
+	}
+	hosts, err := c.hostsOf(req.At)
+	return &ferryv1.ListHostsResponse{Hosts: describeHosts(hosts)}, err
+}
+
+// MarkHosts cordons hosts or declares them down, or takes either back.
+func (c *Controller) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsRequest) (*ferryv1.MarkHostsResponse, error) {
+	ctx, _, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(req.Targets) == 0 || slices.Contains(req.Targets, "") {
+		return nil, errorf(connect.CodeInvalidArgument, "name the hosts or racks to mark")
+	}
+	hosts, err := c.hostsOf(req.Targets...)
+	if err != nil {
+		return nil, err
+	}
+	mark := func(h *fleet.Host) {
+		if req.Cordoned != nil {
+			h.Cordoned = *req.Cordoned
+		}
+		if req.Down != nil {
+			h.Down = *req.Down
+		}
+	}
+	if err := c.ledger.UpdateHosts(ctx, hostNames(hosts), mark); err != nil {
+		return nil, err
+	}
+	if err := c.fleet.Sync(ctx); err != nil {
+		return nil, err
+	}
+	// A host that is back from its maintenance should count as soon as it answers.
+	c.fleet.Ask(ctx, hostNames(slices.DeleteFunc(hosts, func(h inventory.Host) bool { return !h.Report.Silent() || req.GetDown() }))...)
+	hosts, err = c.hostsOf(req.Targets...)
+	return &ferryv1.MarkHostsResponse{Hosts: describeHosts(hosts)}, err
+}
+
+// hostsOf returns the hosts of the places, each once. The empty place is the
+// whole fleet.
+func (c *Controller) hostsOf(places ...string) (hosts []inventory.Host, err error) {
+	seen := map[string]bool{}
+	for _, place := range places {
+		there := c.fleet.Hosts(place)
+		if len(there) == 0 && place != "" {
+			return nil, errorf(connect.CodeNotFound, "no host or rack is named %q; see `ferry host list`", place)
+		}
+		for _, h := range there {
+			if !seen[h.Name] {
+				seen[h.Name], hosts = true, append(hosts, h)
+			}
+		}
+	}
+	return hosts, nil
+}
+
+func hostNames(hosts []inventory.Host) []string {
+	names := make([]string, len(hosts))
+	for i, h := range hosts {
+		names[i] = h.Name
+	}
+	return names
+}
+
+func describeHosts(hosts []inventory.Host) []*ferryv1.Host {
+	described := make([]*ferryv1.Host, len(hosts))
+	for i, h := range hosts {
+		d := ferryv1.HostOf(h.Host)
+		d.MemoryUsed, d.Vms, d.Unreachable = int64(h.Used), int32(h.VMs), h.Report.Silent()
+		described[i] = d
+	}
+	return described
+}

@@ -1,0 +1,180 @@
+package inventory
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+const (
+	// answerWithin is how long an agent has to say how it is.
+	answerWithin = time.Second
+
+	// Each agent is asked every pollEvery, or as often as pollsPerSecond allows:
+	// every 8s at 4,000 hosts. One that is in trouble is asked at every pollTick.
+	pollEvery      = time.Second
+	pollsPerSecond = 500
+	pollTick       = 200 * time.Millisecond
+)
+
+// A Report is what a host's agent last said. It is zero if it was never asked.
+type Report struct {
+	Asked time.Time
+	Err   error // if it did not answer; the rest is then from when it last did
+
+	Copies              []*agentv1.Copy
+	Incarnation         string // under which the ledger agrees with them
+	TenantIn, TenantOut fleet.Rate
+}
+
+// Silent reports whether the agent failed to answer.
+func (r Report) Silent() bool { return r.Err != nil }
+
+// CopyOf is the host's copy of a VM, or nil.
+func (r Report) CopyOf(vm string) *agentv1.Copy {
+	if i := slices.IndexFunc(r.Copies, func(c *agentv1.Copy) bool { return c.Vm == vm }); i >= 0 {
+		return r.Copies[i]
+	}
+	return nil
+}
+
+// Agent returns the client of a host's agent.
+func (inv *Inventory) Agent(name string) (agentv1.AgentServiceClient, error) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	h := inv.hosts[name]
+	if h == nil || h.Name == "" {
+		return nil, fmt.Errorf("no host named %s has registered (is its agent running?)", name)
+	}
+	if h.agent == nil {
+		h.agent = inv.dial(h.Host)
+	}
+	return h.agent, nil
+}
+
+// Poll keeps the reports of the hosts that can run VMs fresh, until ctx ends.
+func (inv *Inventory) Poll(ctx context.Context) {
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	for tick := time.Tick(pollTick); ; {
+		for _, h := range inv.due() {
+			polls.Go(func() {
+				inv.ask(ctx, h)
+				inv.mu.Lock()
+				defer inv.mu.Unlock()
+				inv.host(h).asking = false
+			})
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// due picks the hosts to ask at this tick: those that have waited longest.
+func (inv *Inventory) due() (names []string) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	var troubled, others []*host
+	for _, h := range inv.hosts {
+		switch {
+		case h.Memory == 0 || h.asking:
+		case !h.Down && (h.report.Silent() || inv.unsure(h)):
+			troubled = append(troubled, h)
+		case time.Since(h.report.Asked) >= pollEvery:
+			others = append(others, h)
+		}
+	}
+	for _, hosts := range [][]*host{troubled, others} {
+		slices.SortFunc(hosts, func(a, b *host) int { return a.report.Asked.Compare(b.report.Asked) })
+		for _, h := range hosts[:min(len(hosts), int(pollsPerSecond*pollTick/time.Second))] {
+			h.asking, names = true, append(names, h.Name)
+		}
+	}
+	return names
+}
+
+// Ask brings the hosts' reports up to date, all at once.
+func (inv *Inventory) Ask(ctx context.Context, hosts ...string) {
+	var asks sync.WaitGroup
+	for _, name := range hosts {
+		asks.Go(func() { inv.ask(ctx, name) })
+	}
+	asks.Wait()
+}
+
+func (inv *Inventory) ask(ctx context.Context, name string) {
+	agent, err := inv.Agent(name)
+	if err != nil {
+		return
+	}
+	asked := time.Now()
+	patience, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	response, err := agent.Status(patience, connect.NewRequest(&agentv1.StatusRequest{}))
+	if ctx.Err() != nil {
+		return // the caller's impatience says nothing of the host
+	}
+
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	h := inv.host(name)
+	before := h.report
+	if before.Asked.After(asked) {
+		return
+	}
+	if h.report.Asked, h.report.Err = asked, err; err == nil {
+		status := response.Msg
+		h.report = Report{asked, nil, status.Copies, status.Incarnation, fleet.Rate(status.TenantIn), fleet.Rate(status.TenantOut)}
+	}
+	if before.Silent() != h.report.Silent() {
+		slog.Info("a host's agent has changed", "host", name, "answers", err == nil, "error", err)
+	}
+	if before.Silent() != h.report.Silent() || before.Incarnation != h.report.Incarnation {
+		inv.notify()
+	}
+}
+
+// unsure reports whether the host may run VMs that the ledger does not show.
+func (inv *Inventory) unsure(h *host) bool {
+	answered := !h.report.Asked.IsZero() && !h.report.Silent()
+	return h.forgotten || answered && h.report.Incarnation != inv.incarnation
+}
+
+// State says how a VM is, in the API's words.
+func (inv *Inventory) State(vm fleet.VM) string {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.state(vm)
+}
+
+func (inv *Inventory) state(vm fleet.VM) string {
+	h := inv.hosts[Home(vm)]
+	if h == nil {
+		return ferryv1.Unknown
+	}
+	// A report says nothing of a record that is newer than it.
+	current := h.report.Asked.After(h.vms[vm.Name]) && !h.report.Silent() && h.report.Incarnation == inv.incarnation
+	switch held := h.report.CopyOf(vm.Name); {
+	case held.GetInDoubt() && current:
+		return ferryv1.InDoubt
+	case vm.Move.UnderWay():
+		return ferryv1.Moving
+	case held == nil && current && vm.Hypervisor != fleet.External:
+		return ferryv1.Lost
+	case h.report.Silent() || vm.Incarnation != inv.incarnation:
+		return ferryv1.Unknown
+	}
+	return ferryv1.Running
+}

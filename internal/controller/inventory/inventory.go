@@ -1,0 +1,302 @@
+// Package inventory is what the controller knows of the fleet: a mirror of the
+// ledger, and what each host's agent last said.
+//
+// The ledger alone says who owns a VM. Agents add whether they answer, which
+// copies they hold and how busy their links are. The package changes nothing.
+package inventory
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+)
+
+// A Dial makes the client of a host's agent. It does not connect yet.
+type Dial func(fleet.Host) agentv1.AgentServiceClient
+
+// An Inventory is safe for concurrent use.
+type Inventory struct {
+	mirror  *ledger.Mirror
+	dial    Dial
+	changed chan struct{}
+
+	mu          sync.RWMutex
+	incarnation string
+	vms         map[string]fleet.VM
+	underWay    map[string]bool // VMs whose move is open or committed
+	hosts       map[string]*host
+}
+
+// A host may be known only as the place of some VMs, and then has no name.
+type host struct {
+	fleet.Host
+	vms    map[string]time.Time // those that count here, and when their record last changed
+	used   fleet.Bytes
+	groups map[string]int // replaced, never changed: snapshots share it
+
+	// forgotten means that the store has lost the host's record, and its agent
+	// has not yet registered again. Whatever it runs may be missing too.
+	forgotten bool
+	// wasCordoned means that the store has lost the host's cordon.
+	wasCordoned bool
+
+	agent  agentv1.AgentServiceClient
+	report Report
+	asking bool
+}
+
+// New returns an empty inventory, which Run fills.
+func New(store *ledger.Client, dial Dial) *Inventory {
+	inv := &Inventory{
+		dial: dial, changed: make(chan struct{}, 1),
+		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, hosts: map[string]*host{},
+	}
+	inv.mirror = store.Mirror(inv.apply)
+	return inv
+}
+
+// Run follows the ledger until ctx ends.
+func (inv *Inventory) Run(ctx context.Context) { inv.mirror.Run(ctx) }
+
+// Sync waits until the inventory shows every write made before the call.
+func (inv *Inventory) Sync(ctx context.Context) error { return inv.mirror.Sync(ctx) }
+
+// Changed wakes its one reader after a record has changed, or a host has fallen
+// silent or come back.
+func (inv *Inventory) Changed() <-chan struct{} { return inv.changed }
+
+func (inv *Inventory) notify() {
+	select {
+	case inv.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (inv *Inventory) apply(u ledger.Update) {
+	defer inv.notify()
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	if u.Reset {
+		inv.reset(u.Incarnation)
+	}
+	for _, record := range u.Hosts {
+		h := inv.host(record.Name)
+		if h.Addr != record.Addr {
+			h.agent = nil
+		}
+		h.Host, h.forgotten, h.wasCordoned = record, false, h.wasCordoned && !record.Cordoned
+	}
+	for _, name := range u.RemovedHosts {
+		inv.host(name).Host = fleet.Host{}
+	}
+	for _, name := range u.DeletedVMs {
+		inv.remove(name)
+	}
+	for _, vm := range u.VMs {
+		inv.remove(vm.Name)
+		inv.add(vm)
+	}
+}
+
+// reset forgets the records. If the store may have lost writes it remembers the
+// hosts that run VMs, so that a rack is not taken for empty or open meanwhile.
+func (inv *Inventory) reset(incarnation string) {
+	restored := inv.incarnation != incarnation
+	inv.incarnation = incarnation
+	clear(inv.vms)
+	clear(inv.underWay)
+	for name, h := range inv.hosts {
+		h.vms, h.used, h.groups = map[string]time.Time{}, 0, nil
+		if h.Memory == 0 || !restored && !h.forgotten {
+			delete(inv.hosts, name)
+		} else {
+			h.forgotten, h.wasCordoned = true, h.wasCordoned || h.Cordoned
+		}
+	}
+}
+
+func (inv *Inventory) host(name string) *host {
+	if inv.hosts[name] == nil {
+		inv.hosts[name] = &host{vms: map[string]time.Time{}}
+	}
+	return inv.hosts[name]
+}
+
+// Home is the host at which a VM counts: its source until its move has settled.
+func Home(vm fleet.VM) string {
+	if vm.Move.UnderWay() {
+		return vm.Move.From
+	}
+	return vm.Host
+}
+
+func (inv *Inventory) add(vm fleet.VM) {
+	inv.vms[vm.Name] = vm
+	if vm.Move.UnderWay() {
+		inv.underWay[vm.Name] = true
+	}
+	h := inv.host(Home(vm))
+	h.vms[vm.Name] = time.Now()
+	h.count(vm.Spec, 1)
+}
+
+func (inv *Inventory) remove(name string) {
+	if vm, known := inv.vms[name]; known {
+		h := inv.host(Home(vm))
+		h.count(vm.Spec, -1)
+		delete(h.vms, name)
+		delete(inv.vms, name)
+		delete(inv.underWay, name)
+	}
+}
+
+func (h *host) count(vm fleet.Spec, n int) {
+	h.used += fleet.Bytes(n) * vm.Memory
+	if vm.Group == "" || vm.Hypervisor == fleet.External {
+		return
+	}
+	groups := map[string]int{}
+	maps.Copy(groups, h.groups)
+	if groups[vm.Group] += n; groups[vm.Group] == 0 {
+		delete(groups, vm.Group)
+	}
+	h.groups = groups
+}
+
+// Incarnation is the store's, as last seen.
+func (inv *Inventory) Incarnation() string {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.incarnation
+}
+
+// VM returns a VM's record.
+func (inv *Inventory) VM(name string) (fleet.VM, bool) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	vm, known := inv.vms[name]
+	return vm, known
+}
+
+// VMs returns the records that keep accepts, by name. Keep may not call the
+// inventory.
+func (inv *Inventory) VMs(keep func(fleet.VM) bool) (vms []fleet.VM) {
+	inv.mu.RLock()
+	for _, vm := range inv.vms {
+		if keep(vm) {
+			vms = append(vms, vm)
+		}
+	}
+	inv.mu.RUnlock()
+	slices.SortFunc(vms, func(a, b fleet.VM) int { return cmp.Compare(a.Name, b.Name) })
+	return vms
+}
+
+// A Host is a host's record, what counts there, and what its agent last said.
+type Host struct {
+	fleet.Host
+	Used   fleet.Bytes
+	VMs    int
+	Report Report
+}
+
+// Host returns one host.
+func (inv *Inventory) Host(name string) (Host, bool) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	if h := inv.hosts[name]; h != nil && h.Name != "" {
+		return h.describe(), true
+	}
+	return Host{}, false
+}
+
+func (h *host) describe() Host { return Host{h.Host, h.used, len(h.vms), h.report} }
+
+// Hosts returns the hosts of a place, by rack and name. A place is a host, a
+// rack, or empty for the whole fleet.
+func (inv *Inventory) Hosts(place string) (hosts []Host) {
+	inv.mu.RLock()
+	for _, h := range inv.hosts {
+		if h.Name != "" && plan.In(h.Host, place) {
+			hosts = append(hosts, h.describe())
+		}
+	}
+	inv.mu.RUnlock()
+	slices.SortFunc(hosts, func(a, b Host) int { return cmp.Or(cmp.Compare(a.Rack, b.Rack), cmp.Compare(a.Name, b.Name)) })
+	return hosts
+}
+
+// LostCordons names the hosts that were cordoned until the store was restored
+// or wiped, and are open now.
+func (inv *Inventory) LostCordons() (names []string) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	for name, h := range inv.hosts {
+		if h.wasCordoned && !h.forgotten {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// A Snapshot is the part of the fleet that moves concern, at one instant.
+type Snapshot struct {
+	Fleet plan.Fleet
+	VMs   map[string]VM
+
+	// Unsure holds the hosts that may run VMs which the ledger does not show.
+	Unsure map[string]bool
+}
+
+// A VM is a record, and its state in the API's words.
+type VM struct {
+	fleet.VM
+	State string
+	Stale bool // its host has not vouched for it since the store was restored
+}
+
+// Snapshot holds every host that can run VMs. Of the VMs it holds those named,
+// those in the places, and all that are moving, but none that is External.
+func (inv *Inventory) Snapshot(names, places []string) Snapshot {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	s := Snapshot{Fleet: plan.Fleet{}, VMs: make(map[string]VM, len(names)), Unsure: map[string]bool{}}
+	include := func(name string) {
+		if vm, known := inv.vms[name]; known && vm.Hypervisor != fleet.External {
+			s.VMs[name] = VM{vm, inv.state(vm), vm.Incarnation != inv.incarnation}
+		}
+	}
+	for name, h := range inv.hosts {
+		if h.Memory == 0 {
+			continue
+		}
+		if inv.unsure(h) {
+			s.Unsure[name] = true
+		}
+		s.Fleet[name] = &plan.Host{
+			Host: h.Host, Used: h.used, Groups: h.groups,
+			In: h.report.TenantIn, Out: h.report.TenantOut, Silent: h.report.Silent() || s.Unsure[name],
+		}
+		s.Fleet[name].Cordoned = h.Cordoned || h.wasCordoned
+		if slices.Contains(places, name) || slices.Contains(places, h.Rack) {
+			for vm := range h.vms {
+				include(vm)
+			}
+		}
+	}
+	for _, name := range names {
+		include(name)
+	}
+	for name := range inv.underWay {
+		include(name)
+	}
+	return s
+}

@@ -1,0 +1,211 @@
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+const (
+	// quietFor is how long a source may say nothing before it counts as out of
+	// touch. It speaks ten times a second.
+	quietFor = 1500 * time.Millisecond
+
+	// A move lags if it achieves less than lagsBelow of a share that it has had
+	// for lagsAfter.
+	lagsBelow = 0.6
+	lagsAfter = 250 * time.Millisecond
+)
+
+// An attempt is one move of the ledger's, as its source tells of it.
+type attempt struct {
+	fleet.Move
+	started time.Time
+	stop    context.CancelFunc // ends its two goroutines
+	tell    chan struct{}      // its share has changed, or it is to be cancelled
+
+	progress *agentv1.Progress
+	granted  time.Time
+	cancel   string // why it should be given up
+	untold   bool   // there is word for it, as soon as the source knows the move
+
+	// These are set only once the inventory shows all that the source had done.
+	report     *trace.Report
+	outOfTouch error
+}
+
+// begin makes move the task's attempt. The request starts it, or attaches to it.
+func (r *Runner) begin(t *task, move fleet.Move, request *agentv1.SendRequest) {
+	ctx, stop := context.WithCancel(r.term)
+	a := &attempt{Move: move, started: time.Now(), granted: time.Now(), stop: stop, tell: make(chan struct{}, 1)}
+	t.attempt, t.From, t.To, t.Stage = a, move.From, move.To, plan.Staging
+	request.Vm, request.Move = t.VM.Name, move.ID
+	r.moving[request.Vm] = t
+	r.work.Go(func() { r.follow(ctx, t, a, request) })
+	r.work.Go(func() { r.steer(ctx, t, a, request.Vm) })
+}
+
+// follow listens to the source until it has reported, attaching again whenever
+// it loses touch.
+func (r *Runner) follow(ctx context.Context, t *task, a *attempt, request *agentv1.SendRequest) {
+	for {
+		report, err := r.listen(ctx, t, a, request)
+		r.update(func() {
+			if t.attempt == a {
+				t.Stage = plan.Handed // whatever has become of it, the links are not kept idle for it
+			}
+		})
+		for r.fleet.Sync(ctx) != nil {
+			if !sleep(ctx, tick) {
+				return
+			}
+		}
+		r.update(func() { a.report, a.outOfTouch = report, err })
+		if report != nil || !sleep(ctx, tick) {
+			return
+		}
+		// A source that has restarted must not start the move anew under the same id.
+		request = &agentv1.SendRequest{Vm: request.Vm, Move: request.Move}
+	}
+}
+
+func (r *Runner) listen(ctx context.Context, t *task, a *attempt, request *agentv1.SendRequest) (*trace.Report, error) {
+	agent, err := r.fleet.Agent(a.From)
+	if err != nil {
+		return nil, err
+	}
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	quiet := time.AfterFunc(quietFor, hangUp)
+	defer quiet.Stop()
+
+	stream, err := agent.Send(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	for first := true; stream.Receive(); first = false {
+		quiet.Reset(quietFor)
+		p := stream.Msg()
+		if p.Stage == agentv1.Progress_STAGE_ENDED {
+			report := &trace.Report{}
+			if err := json.Unmarshal(p.Report, report); err != nil {
+				return nil, fmt.Errorf("read its report: %w", err)
+			}
+			return report, nil
+		}
+		r.hear(t, a, p)
+		if first && request.To == "" {
+			signal(a.tell) // nobody knows which share it has
+		}
+	}
+	var refusal *connect.Error
+	if err = stream.Err(); request.To != "" && connect.IsWireError(err) && errors.As(err, &refusal) {
+		return &trace.Report{Outcome: trace.Refused, Reason: refusal.Message()}, nil
+	}
+	return nil, cmp.Or(err, errors.New("it hung up"))
+}
+
+var stages = map[agentv1.Progress_Stage]plan.Stage{
+	agentv1.Progress_STAGE_COLD:    plan.Cold,
+	agentv1.Progress_STAGE_WAITING: plan.Waiting,
+	agentv1.Progress_STAGE_HOT:     plan.Hot,
+	agentv1.Progress_STAGE_HANDED:  plan.Handed,
+}
+
+// hear takes in a source's progress. Only a change of stage is worth waking the
+// loop for.
+func (r *Runner) hear(t *task, a *attempt, p *agentv1.Progress) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if t.attempt != a {
+		return
+	}
+	if a.untold {
+		a.untold = false
+		signal(a.tell)
+	}
+	stage := cmp.Or(stages[p.Stage], plan.Staging)
+	if p.Sent == 0 && t.Share.Rate == 0 && (stage == plan.Cold || stage == plan.Waiting) {
+		stage = plan.Ready
+	}
+	if stage != t.Stage {
+		signal(r.wake)
+	}
+	if p.Sent > a.progress.GetSent() && !t.over() {
+		t.set(ferryv1.Copying, "")
+		t.touch()
+	}
+	a.progress, a.outOfTouch = p, nil
+	t.Stage, t.Sent, t.Left, t.Lags = stage, fleet.Bytes(p.Sent), fleet.Bytes(p.Left), 0
+	if rate := fleet.Rate(p.Rate); stage == plan.Cold && rate < lagsBelow*t.Share.Rate && time.Since(a.granted) > lagsAfter {
+		t.Lags = max(rate, 1)
+	}
+}
+
+// grant changes the task's share.
+func (t *task) grant(share plan.Share) {
+	if share.Rate > t.Share.Rate*5/4 {
+		t.attempt.granted = time.Now()
+	}
+	if t.Share = share; t.attempt.progress != nil {
+		signal(t.attempt.tell)
+	} else {
+		t.attempt.untold = true
+	}
+}
+
+// abandon asks the source to abort the attempt. It may be too late for that.
+func (a *attempt) abandon(reason string) {
+	if a.cancel == "" {
+		a.cancel, a.untold = reason, true
+		signal(a.tell)
+	}
+}
+
+// steer tells the source the latest word on the attempt, one call at a time.
+func (r *Runner) steer(ctx context.Context, t *task, a *attempt, vm string) {
+	for {
+		select {
+		case <-a.tell:
+		case <-ctx.Done():
+			return
+		}
+		r.mu.Lock()
+		share, cancel, ended := t.Share, a.cancel, a.report != nil || t.attempt != a
+		r.mu.Unlock()
+		if !ended && r.say(ctx, a, vm, share, cancel) != nil && sleep(ctx, tick) {
+			signal(a.tell)
+		}
+	}
+}
+
+func (r *Runner) say(ctx context.Context, a *attempt, vm string, share plan.Share, cancel string) error {
+	agent, err := r.fleet.Agent(a.From)
+	if err != nil {
+		return err
+	}
+	ctx, giveUp := context.WithTimeout(ctx, quietFor)
+	defer giveUp()
+	if cancel != "" {
+		_, err = agent.Cancel(ctx, connect.NewRequest(&agentv1.CancelRequest{Vm: vm, Move: a.ID, Reason: cancel}))
+	} else {
+		_, err = agent.Grant(ctx, connect.NewRequest(&agentv1.GrantRequest{Vm: vm, Move: a.ID, Share: wireShare(share)}))
+	}
+	return err
+}
+
+func wireShare(s plan.Share) *agentv1.Share {
+	return &agentv1.Share{Rate: float64(s.Rate), Finish: s.Finish}
+}

@@ -1,0 +1,222 @@
+package jobs
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A job is one order, and a task for each VM that it concerns.
+type job struct {
+	plan.Job
+	order   *ferryv1.Order
+	user    string
+	started time.Time
+	due     time.Time
+	promise *ferryv1.Plan
+
+	tasks []*task
+	byVM  map[string]*task
+
+	admitted chan struct{} // closed once it is running, refused or forgotten
+	done     chan struct{} // closed once it has ended
+	ended    time.Time
+	outcome  string
+
+	expected time.Time // its end, as last forecast
+	share    float64   // of it that is done; never falls
+	version  int       // rises when a task changes
+}
+
+func newJob(order *ferryv1.Order, user string, started time.Time) *job {
+	return &job{
+		Job:   plan.Job{Partial: order.GetPartial()},
+		order: order, user: user, started: started,
+		due:  started.Add(cmp.Or(order.GetDeadline().AsDuration(), ferryv1.DefaultDeadline)),
+		byVM: map[string]*task{}, admitted: make(chan struct{}), done: make(chan struct{}),
+	}
+}
+
+func (j *job) id() string   { return j.order.GetId() }
+func (j *job) drains() bool { return j.order.GetDrain() != "" }
+
+// lastCall is when its moves must have ended, if its answer is to be on time.
+func (j *job) lastCall() time.Time { return j.due.Add(-min(2*tick, j.due.Sub(j.started)/20)) }
+
+func (j *job) end(outcome string, now time.Time) {
+	j.outcome, j.ended = outcome, now
+	close(j.done)
+}
+
+// result is the outcome of a job whose tasks are all over.
+func (j *job) result() string {
+	moved := 0
+	for _, t := range j.tasks {
+		if t.state == ferryv1.Committed {
+			moved++
+		}
+	}
+	switch {
+	case moved == len(j.tasks) && j.drains():
+		return ferryv1.Drained
+	case moved == len(j.tasks):
+		return ferryv1.Committed
+	case moved > 0 || j.drains():
+		return ferryv1.Partial
+	}
+	return ferryv1.Aborted
+}
+
+// A task is one VM's part in a job. It takes as many attempts as it needs.
+type task struct {
+	plan.Move
+	job    *job
+	origin string // where the job found the VM
+
+	state    string // in the API's words
+	reason   string
+	forecast *ferryv1.Forecast
+	attempts []*ferryv1.Attempt // that have ended
+	attempt  *attempt           // under way
+	version  int                // the job's, when this last changed
+
+	profiled  bool
+	obstacles map[string]string // hosts that cannot run the VM, and why
+	notBefore time.Time
+	stuck     time.Time // since when it has been getting nowhere; zero if it has not
+}
+
+func (j *job) add(vm fleet.Spec, from string) *task {
+	t := &task{Move: plan.Move{Job: &j.Job, VM: vm, From: from, Within: j.order.GetTo()}, job: j, origin: from}
+	t.set(ferryv1.Queued, "")
+	j.tasks, j.byVM[vm.Name] = append(j.tasks, t), t
+	return t
+}
+
+func movesOf(tasks []*task) []*plan.Move {
+	moves := make([]*plan.Move, len(tasks))
+	for i, t := range tasks {
+		moves[i] = &t.Move
+	}
+	return moves
+}
+
+func (t *task) over() bool { return t.state != ferryv1.Queued && t.state != ferryv1.Copying }
+
+// arrived reports whether the task is done if its VM is on that host.
+func (t *task) arrived(h fleet.Host) bool {
+	switch {
+	case t.job.drains():
+		return !plan.In(h, t.job.order.Drain)
+	case t.Within != "":
+		return plan.In(h, t.Within)
+	}
+	return h.Name != t.origin
+}
+
+func (t *task) set(state, reason string) {
+	if t.state != state || t.reason != reason {
+		t.state, t.reason = state, reason
+		t.touch()
+	}
+}
+
+// touch has watchers hear of the task again.
+func (t *task) touch() {
+	t.job.version++
+	t.version = t.job.version
+}
+
+// noteForecast keeps what the plan expects of the task, for the record.
+func (t *task) noteForecast() {
+	c := t.Cost()
+	t.forecast = &ferryv1.Forecast{
+		WriteRate: float64(t.Profile().WriteRate()), PathRate: float64(c.Path), Bytes: int64(c.Bytes()),
+		Time: durationpb.New(c.Time), Pause: durationpb.New(c.Pause), Slowdown: c.Slowdown,
+	}
+}
+
+func (t *task) describe() *ferryv1.Move {
+	m := &ferryv1.Move{
+		Vm: t.VM.Name, From: t.origin, To: t.To, Memory: int64(t.VM.Memory),
+		State: t.state, Reason: t.reason, Forecast: t.forecast, Attempts: slices.Clip(t.attempts),
+	}
+	m.To = cmp.Or(m.To, m.LastAttempt().GetTo())
+	if a := t.attempt; a != nil && !t.over() {
+		m.Sent, m.Left, m.Round, m.Rate = a.progress.GetSent(), a.progress.GetLeft(), a.progress.GetRound(), a.progress.GetRate()
+		m.Started = timestamppb.New(a.started)
+	}
+	return m
+}
+
+// describe tells of the job, and of some of its tasks.
+func (j *job) describe(tasks []*task) *ferryv1.Job {
+	out := &ferryv1.Job{
+		Order: j.order, User: j.user, Started: timestamppb.New(j.started),
+		Outcome: j.outcome, Plan: j.promise, Progress: j.progress(),
+	}
+	if j.outcome != "" {
+		out.Ended = timestamppb.New(j.ended)
+	}
+	for _, t := range tasks {
+		out.Moves = append(out.Moves, t.describe())
+	}
+	return out
+}
+
+func (j *job) progress() *ferryv1.Progress {
+	p := &ferryv1.Progress{Vms: int32(len(j.tasks))}
+	var done, all float64
+	for _, t := range j.tasks {
+		bytes := float64(cmp.Or(t.forecast.GetBytes(), int64(t.VM.Memory)))
+		all += bytes
+		for _, a := range t.attempts {
+			p.Sent += a.Sent
+		}
+		switch {
+		case t.state == ferryv1.Committed:
+			p.Moved++
+			done += bytes
+		case t.state == ferryv1.Copying && t.attempt != nil:
+			p.Moving++
+			p.Sent += int64(t.Sent)
+			done += min(float64(t.Sent), 0.95*bytes)
+			if t.Stage == plan.Cold || t.Stage == plan.Hot {
+				p.Rate += t.attempt.progress.GetRate()
+			}
+		}
+	}
+	if all > 0 {
+		j.share = max(j.share, done/all)
+	}
+	if p.Done = j.share; j.outcome == "" {
+		p.Left = durationpb.New(max(time.Until(j.expected), 0))
+	}
+	return p
+}
+
+// restore is the job that a record describes.
+func restore(record *ferryv1.Job) *job {
+	j := newJob(record.Order, record.User, record.Started.AsTime())
+	j.promise, j.share = record.Plan, record.Progress.GetDone()
+	j.expected = j.started.Add(record.Plan.GetEstimate().AsDuration())
+	close(j.admitted)
+	for _, m := range record.Moves {
+		t := j.add(fleet.Spec{Name: m.Vm, Memory: fleet.Bytes(m.Memory)}, m.From)
+		t.To, t.forecast, t.attempts = m.To, m.Forecast, m.Attempts
+		if m.Over() {
+			t.set(m.State, m.Reason)
+		}
+	}
+	if record.Over() {
+		j.end(record.Outcome, record.Ended.AsTime())
+	}
+	return j
+}

@@ -1,0 +1,156 @@
+package jobs
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+const (
+	// profileWithin allows for an agent's quarter of a second, on a busy host.
+	profileWithin = 3 * time.Second
+
+	// profileKeeps is how long a profile is good enough to admit a move. None is
+	// refused on an old one.
+	profileKeeps = 10 * time.Second
+
+	// A destination that fails a source is shunned by it, for twice as long each
+	// time.
+	shunFirst, shunMost = time.Second, 30 * time.Second
+)
+
+type profile struct {
+	precopy.Profile
+	taken time.Time
+}
+
+// unseen stands in for the profile of a VM whose host has not given one. It
+// books the VM's room, and refuses nothing.
+func unseen(vm fleet.Spec) precopy.Profile {
+	return precopy.Profile{Memory: vm.Memory, NonZero: vm.Memory}
+}
+
+// watch asks hosts how their VMs write. A VM that is not answered for is left
+// out.
+func (r *Runner) watch(byHost map[string][]string) map[string]precopy.Profile {
+	profiles := map[string]precopy.Profile{}
+	answers := askAll(r, byHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.ProfileResponse], error) {
+		return agent.Profile(ctx, connect.NewRequest(&agentv1.ProfileRequest{Vms: vms}))
+	})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, answer := range answers {
+		for vm, p := range answer.Profiles {
+			profiles[vm] = profileOf(p)
+			r.profiles[vm] = profile{profiles[vm], time.Now()}
+		}
+	}
+	return profiles
+}
+
+// askAll makes one call about some VMs to each of some hosts, all at once, and
+// returns the answers that came.
+func askAll[T any](r *Runner, byHost map[string][]string, call func(context.Context, agentv1.AgentServiceClient, []string) (*connect.Response[T], error)) map[string]*T {
+	ctx, cancel := context.WithTimeout(r.term, profileWithin)
+	defer cancel()
+	var (
+		calls   sync.WaitGroup
+		mu      sync.Mutex
+		answers = map[string]*T{}
+	)
+	for host, vms := range byHost {
+		if agent, err := r.fleet.Agent(host); err == nil {
+			calls.Go(func() {
+				if answer, err := call(ctx, agent, vms); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					answers[host] = answer.Msg
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return answers
+}
+
+// reprofile gets the tasks of one host the profiles that they lack.
+func (r *Runner) reprofile(host string, tasks []*task) {
+	var vms []string
+	for _, t := range tasks {
+		vms = append(vms, t.VM.Name)
+	}
+	r.errand("profile "+host, func() {
+		profiles := r.watch(map[string][]string{host: vms})
+		r.update(func() {
+			for i, t := range tasks {
+				if p, answered := profiles[vms[i]]; answered {
+					t.SetProfile(p)
+					t.profiled, r.placeAt = true, time.Time{}
+				}
+			}
+		})
+		if len(profiles) < len(vms) {
+			sleep(r.term, tick)
+		}
+	})
+}
+
+func profileOf(p *agentv1.Profile) precopy.Profile {
+	out := precopy.Profile{Memory: fleet.Bytes(p.GetMemory()), NonZero: fleet.Bytes(p.GetNonZero())}
+	for _, w := range p.GetCurve() {
+		out.Curve = append(out.Curve, precopy.Point{Within: time.Duration(w.WithinNs), Written: fleet.Bytes(w.Bytes)})
+	}
+	return out
+}
+
+func wireProfile(p precopy.Profile) *agentv1.Profile {
+	out := &agentv1.Profile{Memory: int64(p.Memory), NonZero: int64(p.NonZero)}
+	for _, point := range p.Curve {
+		out.Curve = append(out.Curve, &agentv1.Written{WithinNs: int64(point.Within), Bytes: int64(point.Written)})
+	}
+	return out
+}
+
+// A route is a source and a destination. A destination can answer the controller
+// and still be of no use to one source, so it is routes that are shunned.
+type route struct{ from, to string }
+
+type shun struct {
+	reason string
+	span   time.Duration
+	until  time.Time
+}
+
+func (r *Runner) shun(way route, reason string, now time.Time) {
+	if before := r.shunned[way]; now.After(before.until) {
+		span := min(max(2*before.span, shunFirst), shunMost)
+		r.shunned[way] = shun{reason, span, now.Add(span)}
+	}
+}
+
+// barred is the hosts that a task may not go to now. A named host is never
+// among them for having failed: there is no other.
+func (r *Runner) barred(t *task, now time.Time) map[string]string {
+	barred := maps.Clone(t.obstacles)
+	for way, s := range r.shunned {
+		if way.from == t.From && way.to != t.Within && now.Before(s.until) {
+			if barred == nil {
+				barred = map[string]string{}
+			}
+			barred[way.to] = s.reason
+		}
+	}
+	return barred
+}
+
+func (r *Runner) forgetLessons() {
+	maps.DeleteFunc(r.profiles, func(_ string, p profile) bool { return time.Since(p.taken) > profileKeeps })
+	maps.DeleteFunc(r.shunned, func(_ route, s shun) bool { return time.Since(s.until) > shunMost })
+}

@@ -1,0 +1,279 @@
+package jobs
+
+import (
+	"crypto/rand"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// reconcile is one turn of the loop: learn what has happened, and do what is
+// left to do.
+func (r *Runner) reconcile() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now, s := time.Now(), r.snapshot(nil)
+
+	for _, t := range r.moving {
+		r.review(t, s, now)
+	}
+	for _, j := range r.running {
+		j.Deadline = j.due.Sub(now)
+		j.gather(s)
+	}
+	acting := r.acting()
+	for name, vm := range s.VMs {
+		if vm.Move.UnderWay() && r.moving[name] == nil {
+			r.adopt(vm.VM, acting[name], s)
+		}
+	}
+	for _, j := range r.running {
+		for _, t := range j.tasks {
+			if !t.over() && t.attempt == nil {
+				r.consider(t, acting[t.VM.Name] == t && r.moving[t.VM.Name] == nil, s, now)
+			}
+		}
+	}
+	tasks := r.booked(s)
+	r.equip(tasks, s, now)
+	r.place(tasks, s, now)
+	r.dispatch(tasks, s, now)
+
+	r.cordon(s)
+	r.running = slices.DeleteFunc(r.running, func(j *job) bool { return r.conclude(j, tasks, s, now) })
+}
+
+// A snapshot is the inventory's, with the hosts of every drain closed even if
+// the ledger does not show that yet.
+type snapshot struct {
+	inventory.Snapshot
+	uncordoned []string // those that it does not
+}
+
+func (r *Runner) snapshot(extra *job) snapshot {
+	jobs := r.running
+	if extra != nil {
+		jobs = append(slices.Clip(jobs), extra)
+	}
+	names, places := slices.Collect(maps.Keys(r.moving)), []string(nil)
+	for _, j := range jobs {
+		names = slices.AppendSeq(names, maps.Keys(j.byVM))
+		if j.drains() {
+			places = append(places, j.order.Drain)
+		}
+	}
+	s := snapshot{Snapshot: r.fleet.Snapshot(names, places)}
+	for name, h := range s.Fleet {
+		if !h.Cordoned && (slices.Contains(places, name) || slices.Contains(places, h.Rack)) {
+			h.Cordoned, s.uncordoned = true, append(s.uncordoned, name)
+		}
+	}
+	return s
+}
+
+// in reports whether the named host is in the place.
+func (s snapshot) in(host, place string) bool {
+	h := s.Fleet[host]
+	return h != nil && plan.In(h.Host, place)
+}
+
+// gather gives a drain a task for each VM that is in its place now, however it
+// came there. A VM that was lost before the drain saw it is nobody's to move.
+func (j *job) gather(s snapshot) {
+	if !j.drains() {
+		return
+	}
+	var found []string
+	for name, vm := range s.VMs {
+		if vm.State == ferryv1.Lost || !s.in(inventory.Home(vm.VM), j.order.Drain) {
+			continue
+		}
+		switch t := j.byVM[name]; {
+		case t == nil:
+			found = append(found, name)
+		case t.over() && t.state != ferryv1.Refused && t.state != ferryv1.Aborted && t.attempt == nil && vm.State == ferryv1.Running:
+			t.set(ferryv1.Queued, "") // it has been recovered there, or was moved back
+			t.To, t.stuck = "", time.Time{}
+		}
+	}
+	slices.Sort(found)
+	for _, name := range found {
+		j.add(s.VMs[name].Spec, inventory.Home(s.VMs[name].VM))
+	}
+}
+
+// acting picks, for each VM, the one task that may move it next. Moves take
+// their turns before drains, since they may do a drain's work for it.
+func (r *Runner) acting() map[string]*task {
+	acting := map[string]*task{}
+	for _, drains := range []bool{false, true} {
+		for _, j := range r.running {
+			for _, t := range j.tasks {
+				if j.drains() == drains && !t.over() && acting[t.VM.Name] == nil {
+					acting[t.VM.Name] = t
+				}
+			}
+		}
+	}
+	return acting
+}
+
+// adopt attaches to a move that another leader began. One that no job wants is
+// followed too, since it holds memory, but is asked to stop.
+func (r *Runner) adopt(vm fleet.VM, t *task, s snapshot) {
+	if to := s.Fleet[vm.Move.To]; t == nil || to == nil || !t.arrived(to.Host) {
+		t = newJob(nil, "", time.Now()).add(vm.Spec, vm.Move.From)
+		t.set(ferryv1.Aborted, "no job asks for this move")
+	}
+	slog.Info("attaching to a move", "vm", vm.Name, "move", vm.Move.ID, "from", vm.Move.From, "to", vm.Move.To, "job", t.job.id())
+	if t.VM = vm.Spec; !t.profiled {
+		t.SetProfile(unseen(vm.Spec))
+	}
+	r.begin(t, vm.Move, &agentv1.SendRequest{})
+}
+
+// booked is the tasks that hold memory at a destination, or want to: oldest job
+// first, and at most one for a VM.
+func (r *Runner) booked(s snapshot) (tasks []*task) {
+	acting := r.acting()
+	counts := func(t *task) bool {
+		vm, exists := s.VMs[t.VM.Name]
+		// Once its move has settled a VM counts at its destination by itself.
+		return exists && inventory.Home(vm.VM) == t.From && s.Fleet[t.From] != nil && (t.To == "" || s.Fleet[t.To] != nil)
+	}
+	for _, j := range r.running {
+		for _, t := range j.tasks {
+			next := acting[t.VM.Name] == t && r.moving[t.VM.Name] == nil
+			if (next || t.attempt != nil) && counts(t) {
+				tasks = append(tasks, t)
+			}
+		}
+	}
+	for _, t := range r.moving {
+		if !slices.Contains(r.running, t.job) && counts(t) {
+			tasks = append(tasks, t)
+		}
+	}
+	return tasks
+}
+
+// equip asks for the profiles that tasks lack. Until it has one, a queued task
+// is held, and a move under way is taken for a hot one.
+func (r *Runner) equip(tasks []*task, s snapshot, now time.Time) {
+	lacking := map[string][]*task{}
+	for _, t := range tasks {
+		if t.profiled || t.over() || t.Stage == plan.Handed {
+			continue
+		}
+		if t.Profile().Memory == 0 {
+			t.SetProfile(unseen(t.VM))
+		}
+		if !now.Before(t.notBefore) && !s.Fleet[t.From].Silent && s.VMs[t.VM.Name].State != ferryv1.Lost {
+			lacking[t.From] = append(lacking[t.From], t)
+		}
+	}
+	for host, tasks := range lacking {
+		r.reprofile(host, tasks)
+	}
+}
+
+// place finds destinations for the tasks that lack a good one. It checks the
+// others too, now and then: memory and links change under them.
+func (r *Runner) place(tasks []*task, s snapshot, now time.Time) {
+	urgent := false
+	for _, t := range tasks {
+		if t.attempt == nil {
+			t.Barred = r.barred(t, now)
+			urgent = urgent || t.To != "" && t.To != t.Within && (!s.Fleet[t.To].Open() || t.Barred[t.To] != "")
+		}
+	}
+	if len(tasks) == 0 || !urgent && now.Before(r.placeAt) {
+		return
+	}
+	r.placeAt = now.Add(5 * tick)
+	byMove := map[*plan.Move]*task{}
+	for _, t := range tasks {
+		byMove[&t.Move] = t
+	}
+	for _, b := range plan.Place(s.Fleet, movesOf(tasks)) {
+		t := byMove[b.Move]
+		if t.hinder(b.Reason, now); b.Kind == plan.Policy && t.profiled {
+			t.profiled, t.notBefore = false, now.Add(5*tick) // it may be a burst
+		}
+	}
+	// Searching a full fleet can be slow, and must leave the loop time to steer.
+	r.placeAt = r.placeAt.Add(10 * time.Since(now))
+}
+
+// dispatch starts moves and changes shares, as the schedule says.
+func (r *Runner) dispatch(tasks []*task, s snapshot, now time.Time) {
+	byMove := map[*plan.Move]*task{}
+	for _, t := range tasks {
+		byMove[&t.Move] = t
+	}
+	for _, g := range plan.Schedule(s.Fleet, movesOf(tasks)) {
+		t := byMove[g.Move]
+		if t.attempt != nil {
+			t.grant(g.Share)
+			continue
+		}
+		if t.Share = g.Share; t.job.drains() {
+			t.stuck = time.Time{} // a drain's patience is for each attempt
+		}
+		t.noteForecast()
+		r.begin(t, fleet.Move{ID: strings.ToLower(rand.Text()[:16]), From: t.From, To: t.To}, &agentv1.SendRequest{
+			To: t.To, DeadlineNs: int64(t.job.lastCall().Sub(now)),
+			PathRate: float64(g.Path), Share: wireShare(g.Share), Profile: wireProfile(t.Profile()),
+		})
+	}
+}
+
+// cordon writes to the ledger that drained hosts take no VMs, and puts back the
+// cordons that a restored store has lost.
+func (r *Runner) cordon(s snapshot) {
+	hosts := slices.DeleteFunc(slices.Concat(s.uncordoned, r.fleet.LostCordons()), func(h string) bool { return s.Unsure[h] })
+	if len(hosts) > 0 {
+		r.errand("cordon", func() {
+			err := r.ledger.UpdateHosts(r.term, hosts, func(h *fleet.Host) { h.Cordoned = true })
+			if err == nil {
+				err = r.fleet.Sync(r.term)
+			}
+			if err != nil && sleep(r.term, tick) {
+				slog.Warn("could not cordon yet", "hosts", hosts, "error", err)
+			}
+		})
+	}
+}
+
+// conclude ends the job if nothing is left to do for it, and reports whether it
+// did.
+func (r *Runner) conclude(j *job, booked []*task, s snapshot, now time.Time) bool {
+	if slices.ContainsFunc(j.tasks, func(t *task) bool { return !t.over() }) {
+		return false
+	}
+	outcome := j.result()
+	if j.drains() {
+		// A rack is not empty while a VM is on its way in, or a host has yet to
+		// say what it runs.
+		inside := func(host string) bool { return s.in(host, j.order.Drain) }
+		unsettled := slices.ContainsFunc(slices.Concat(s.uncordoned, slices.Collect(maps.Keys(s.Unsure))), inside) ||
+			slices.ContainsFunc(booked, func(t *task) bool { return inside(t.To) && t.stuck.IsZero() })
+		if unsettled && now.Before(j.lastCall()) {
+			return false
+		} else if unsettled {
+			outcome = ferryv1.Partial
+		}
+	}
+	j.end(outcome, now)
+	r.journal.saveJob(j)
+	slog.Info("a job has ended", "job", j.id(), "outcome", outcome, "took", now.Sub(j.started))
+	return true
+}

@@ -1,0 +1,152 @@
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// An id ends up in the ledger's keys.
+var validID = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
+
+// Submit plans an order, and returns its job once that is running or has been
+// refused. If the order's id is known it returns that job, and starts nothing.
+func (r *Runner) Submit(ctx context.Context, order *ferryv1.Order, user string) (*ferryv1.Job, error) {
+	order = proto.CloneOf(cmp.Or(order, &ferryv1.Order{}))
+	order.Id = cmp.Or(order.Id, strings.ToLower(rand.Text()[:8]))
+	if err := check(order); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	j := newJob(order, user, time.Now())
+	if order.DryRun {
+		if err := r.admit(j); err != nil {
+			return nil, err
+		}
+		return j.describe(j.tasks), nil
+	}
+
+	r.mu.Lock()
+	known := cmp.Or(r.known[order.Id], j)
+	r.known[order.Id] = known
+	r.mu.Unlock()
+	if known == j {
+		err := r.admit(j)
+		if err != nil {
+			r.update(func() { delete(r.known, order.Id) })
+		}
+		if close(j.admitted); err != nil {
+			return nil, err
+		}
+	}
+	select {
+	case <-known.admitted:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if job, err := r.Get(order.Id); err == nil {
+		return job, nil
+	}
+	return nil, connect.NewError(connect.CodeUnavailable, errors.New("another request with the same id has just failed; ask again"))
+}
+
+func check(order *ferryv1.Order) error {
+	switch {
+	case !validID.MatchString(order.Id):
+		return fmt.Errorf("%q is not an id for a job; use up to 63 letters, digits, dots, dashes and underscores", order.Id)
+	case (order.Drain == "") == (len(order.Move) == 0):
+		return errors.New("name either a rack or host to drain, or VMs to move")
+	case order.Drain != "" && order.To != "":
+		return errors.New("a drain chooses its own destinations; leave out `to`, or cordon the hosts that it should not use")
+	case order.Deadline.AsDuration() < 0 || order.Deadline.AsDuration() >= fleet.Forever:
+		return fmt.Errorf("the deadline is %v; give it a time such as 20m", order.Deadline.AsDuration())
+	}
+	return nil
+}
+
+// admit plans a job, and starts it unless it is refused or a dry run. It goes on
+// if the client leaves.
+func (r *Runner) admit(j *job) error {
+	if r.fleet.Sync(r.term) != nil {
+		return errDeposed
+	}
+	// The plan is made on a draft, which no watcher can see half done.
+	draft := newJob(j.order, j.user, j.started)
+	if err := r.resolve(draft); err != nil {
+		return err
+	}
+	trial := r.weigh(draft)
+	defer r.admitting.Unlock()
+
+	outcome := ""
+	switch {
+	case trial.refused(draft):
+		outcome = ferryv1.Refused
+	case j.order.DryRun:
+		outcome = ferryv1.Planned
+	}
+	r.mu.Lock()
+	j.take(draft, trial, outcome)
+	if j.order.DryRun {
+		r.mu.Unlock()
+		return nil
+	}
+	durable := r.journal.saveJob(j)
+	r.mu.Unlock()
+	slog.Info("a job has been planned", "job", j.id(), "user", j.user, "order", j.order, "vms", len(draft.tasks), "estimate", trial.Estimate, "blockers", len(trial.Blockers), "refused", outcome != "")
+	if outcome != "" {
+		return nil
+	}
+
+	select {
+	case <-durable:
+	case <-r.term.Done():
+		return errDeposed
+	}
+	r.update(func() {
+		for i, t := range trial.booked {
+			t.Follow(trial.clones[i])
+		}
+		r.running = append(r.running, j)
+	})
+	return nil
+}
+
+// resolve gives a job a task for each VM that its order names.
+func (r *Runner) resolve(j *job) error {
+	if place := cmp.Or(j.order.Drain, j.order.To); place != "" && len(r.fleet.Hosts(place)) == 0 {
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no host or rack named %q", place))
+	}
+	if j.drains() {
+		j.gather(snapshot{Snapshot: r.fleet.Snapshot(nil, []string{j.order.Drain})})
+		return nil
+	}
+	for _, name := range j.order.Move {
+		var vms []fleet.VM
+		if vm, exists := r.fleet.VM(name); exists {
+			vms = append(vms, vm)
+		} else if name != "" {
+			vms = r.fleet.VMs(func(vm fleet.VM) bool { return vm.Group == name })
+		}
+		if len(vms) == 0 {
+			return connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no VM or group named %q", name))
+		}
+		for _, vm := range slices.DeleteFunc(vms, func(vm fleet.VM) bool { return j.byVM[vm.Name] != nil }) {
+			j.add(vm.Spec, inventory.Home(vm))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,240 @@
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// secondLooks is how long a VM that seems too hot to move is watched, in case
+// it is in a burst. A refusal should still come within two seconds.
+const secondLooks = 1200 * time.Millisecond
+
+// busy is the kind of blocker for a VM that is in no state to be moved.
+const busy plan.Kind = "busy"
+
+// A trial is a new job planned beside those that are running.
+type trial struct {
+	plan.Verdict
+	at     time.Time
+	booked []*task      // of the running jobs
+	clones []*plan.Move // of those, as they would be
+
+	// wanting names the silent hosts that would lift a blocker by answering.
+	wanting []string
+}
+
+func (t trial) refused(j *job) bool {
+	return slices.ContainsFunc(t.Blockers, func(b plan.Blocker) bool { return !j.Partial || b.Move == nil })
+}
+
+// weigh plans a draft until the verdict is firm: no job is refused on an old
+// profile, a passing burst, or a host that is only restarting. It returns with
+// r.admitting held, so that the room which it found is still there.
+func (r *Runner) weigh(j *job) trial {
+	fresh := r.observe(j.tasks, true)
+	for {
+		r.admitting.Lock()
+		t := r.try(j)
+		elapsed, left := time.Since(j.started), time.Until(j.due)
+
+		var hot []*task
+		for _, b := range t.Blockers {
+			switch {
+			case b.Kind == plan.Policy && b.Move != nil && (!fresh || elapsed < min(secondLooks, left)):
+				hot = append(hot, j.byVM[b.Move.VM.Name])
+			case b.Kind == plan.Deadline && !fresh:
+				hot = j.tasks
+			}
+		}
+		untested := untested(j)
+		if r.term.Err() != nil || len(hot)+len(untested) == 0 && (len(t.wanting) == 0 || elapsed > min(patience, left)) {
+			return t
+		}
+		r.admitting.Unlock()
+
+		switch {
+		case len(hot) > 0:
+			fresh = r.observe(hot, false)
+		case len(untested) > 0:
+			r.test(j, untested)
+		default:
+			sleep(r.term, tick)
+		}
+	}
+}
+
+// observe gets profiles for tasks, and keeps the calmest that each has shown. It
+// reports whether they are all new.
+func (r *Runner) observe(tasks []*task, reuse bool) (fresh bool) {
+	fresh = true
+	byHost := map[string][]string{}
+	r.mu.Lock()
+	for _, t := range tasks {
+		host, _ := r.fleet.Host(t.From)
+		if p, known := r.profiles[t.VM.Name]; reuse && known && time.Since(p.taken) < profileKeeps {
+			t.SetProfile(p.Profile)
+			t.profiled, fresh = true, false
+		} else if !host.Report.Silent() && t.VM.Hypervisor != fleet.External && r.moving[t.VM.Name] == nil {
+			byHost[t.From] = append(byHost[t.From], t.VM.Name)
+		}
+	}
+	r.mu.Unlock()
+
+	profiles := r.watch(byHost)
+	for _, t := range tasks {
+		switch p, answered := profiles[t.VM.Name]; {
+		case answered && (!t.profiled || p.WriteRate() < t.Profile().WriteRate()):
+			t.SetProfile(p)
+			t.profiled = true
+		case !t.profiled:
+			t.SetProfile(unseen(t.VM))
+		}
+	}
+	if !reuse && len(profiles) == 0 {
+		sleep(r.term, tick)
+	}
+	return fresh
+}
+
+// try plans a draft against the fleet as it is now, and changes nothing else.
+func (r *Runner) try(j *job) trial {
+	r.mu.Lock()
+	s, acting := r.snapshot(j), r.acting()
+	t := trial{at: time.Now()}
+	j.Deadline = j.lastCall().Sub(t.at)
+
+	var wanted []*task
+	var unfit []plan.Blocker
+	for _, task := range j.tasks {
+		vm, ahead := s.VMs[task.VM.Name], acting[task.VM.Name]
+		task.To, task.Barred = "", task.obstacles
+		if b, stuck := unmovable(task, vm.State); stuck {
+			unfit = append(unfit, b)
+		} else if here := s.Fleet[vm.Host]; here == nil || task.arrived(here.Host) || r.moving[vm.Name] != nil || ahead != nil && (j.drains() || !ahead.job.drains()) {
+			// It is there already, or will be planned when its turn comes.
+		} else {
+			task.From, wanted = vm.Host, append(wanted, task)
+		}
+	}
+	t.booked = slices.DeleteFunc(r.booked(s), func(other *task) bool {
+		return slices.Contains(wanted, j.byVM[other.VM.Name]) // a drain's, which this move would do for it
+	})
+	t.clones = plan.Clone(movesOf(t.booked))
+	r.mu.Unlock()
+
+	for _, m := range t.clones {
+		// A move to a host that this job would close will be called back.
+		if m.Stage != plan.Handed && m.To != m.Within && slices.Contains(s.uncordoned, m.To) {
+			m.Stage, m.Sent, m.Left = plan.Queued, 0, 0
+		}
+	}
+	t.Verdict = plan.Admit(s.Fleet, t.clones, movesOf(wanted))
+	t.wanting = wanting(s.Fleet, t, wanted)
+	t.Blockers = append(unfit, t.Blockers...)
+	return t
+}
+
+// unmovable is the blocker of a VM that no plan could move.
+func unmovable(t *task, state string) (plan.Blocker, bool) {
+	b, name := plan.Blocker{Kind: busy, Move: &t.Move}, t.VM.Name
+	switch {
+	case t.VM.Hypervisor == fleet.External:
+		b.Kind, b.Reason, b.Cure = plan.Hypervisor, name+" is external: Ferry connects it, but does not run it", "delete it, and create it on the other host"
+	case state == ferryv1.InDoubt:
+		b.Reason, b.Cure = name+" is in doubt: the destination of its last move vanished", "ferry recover "+name
+	case state == ferryv1.Lost && !t.job.drains():
+		b.Reason, b.Cure = fmt.Sprintf("%s is lost: %s holds no copy of it", name, t.From), "delete it, and create it again"
+	}
+	return b, b.Reason != ""
+}
+
+// wanting names the silent hosts, if their answering would lift a blocker.
+func wanting(f plan.Fleet, t trial, wanted []*task) (silent []string) {
+	if len(t.Blockers) == 0 {
+		return nil
+	}
+	hoped := maps.Clone(f)
+	for name, h := range f {
+		if h.Silent {
+			hoped[name], silent = new(*h), append(silent, name)
+			hoped[name].Silent = false
+		}
+	}
+	if len(silent) == 0 || len(plan.Admit(hoped, plan.Clone(t.clones), plan.Clone(movesOf(wanted))).Blockers) >= len(t.Blockers) {
+		return nil
+	}
+	return silent
+}
+
+// untested is the guests whose destination has not been asked if it can run
+// them, by destination. Any host can run a stand-in.
+func untested(j *job) map[string][]string {
+	byHost := map[string][]string{}
+	for _, t := range j.tasks {
+		if _, asked := t.obstacles[t.To]; t.VM.Hypervisor == fleet.QEMU && t.To != "" && !asked {
+			byHost[t.To] = append(byHost[t.To], t.VM.Name)
+		}
+	}
+	return byHost
+}
+
+// test asks hosts whether they can run guests. One that does not say is taken to
+// be able: it is asked again when the move begins.
+func (r *Runner) test(j *job, byHost map[string][]string) {
+	answers := askAll(r, byHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.AdmitResponse], error) {
+		return agent.Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{Vms: vms}))
+	})
+	for host, vms := range byHost {
+		for _, vm := range vms {
+			t := j.byVM[vm]
+			if t.obstacles == nil {
+				t.obstacles = map[string]string{}
+			}
+			t.obstacles[host] = answers[host].GetObstacles()[vm]
+		}
+	}
+}
+
+// take makes the job what its draft and trial say, and ends it if it has an
+// outcome already.
+func (j *job) take(draft *job, t trial, outcome string) {
+	j.Job, j.tasks, j.byVM, j.version = draft.Job, draft.tasks, draft.byVM, draft.version
+	j.expected = t.at.Add(t.Estimate)
+	j.promise = &ferryv1.Plan{
+		Estimate: durationpb.New(j.expected.Sub(j.started)), WireBound: durationpb.New(t.WireBound),
+		Bottleneck: t.Bottleneck, BottleneckRate: float64(t.BottleneckRate), Bytes: int64(t.Bytes),
+	}
+	for _, task := range j.tasks {
+		if task.job, task.Job = j, &j.Job; task.To != "" {
+			task.noteForecast()
+		}
+	}
+	for _, b := range t.Blockers {
+		subject := ""
+		if b.Move != nil {
+			subject = b.Move.VM.Name
+			j.byVM[subject].set(ferryv1.Refused, b.Reason)
+		}
+		j.promise.Blockers = append(j.promise.Blockers, &ferryv1.Blocker{Kind: string(b.Kind), Subject: subject, Reason: b.Reason, Detail: b.Detail, Cure: b.Cure})
+	}
+	if outcome == ferryv1.Refused {
+		for _, task := range j.tasks {
+			task.set(ferryv1.Refused, cmp.Or(task.reason, "the job was refused as a whole"))
+		}
+	}
+	if outcome != "" {
+		j.end(outcome, time.Now())
+	}
+}

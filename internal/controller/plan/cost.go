@@ -1,0 +1,85 @@
+package plan
+
+import (
+	"math"
+	"sort"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+// waste is how many more bytes a move may send, for having less than its whole
+// path, before the rate that it has counts as too low.
+const waste = 1.08
+
+// rungs are the shares of its path among which a move's need is sought.
+var rungs = [...]fleet.Rate{1.0 / 16, 1.0 / 8, 1.0 / 4, 1.0 / 2, 3.0 / 4}
+
+// A Cost is what a move takes of one path.
+type Cost struct {
+	precopy.Forecast // with the path to itself
+	Path             fleet.Rate
+
+	// need is the least rate at which it does about as well as with all of Path.
+	// A VM that hardly writes needs a trickle; a hot one needs everything.
+	need fleet.Rate
+}
+
+// Bytes is all that the move sends.
+func (c Cost) Bytes() fleet.Bytes { return c.Cold + c.Hot }
+
+// costs remembers a move's forecasts. Each takes tens of microseconds, and
+// placing a rack weighs millions of paths.
+type costs struct {
+	last        Cost
+	fits, fails fleet.Rate // the lowest rate known to keep its policy, and the highest known not to
+}
+
+// Profile is how the VM writes, as last set.
+func (m *Move) Profile() precopy.Profile { return m.profile }
+
+// SetProfile says how the VM writes.
+func (m *Move) SetProfile(p precopy.Profile) { m.profile, m.costs = p, costs{} }
+
+// Cost is the move's cost on the path that it was last planned for.
+func (m *Move) Cost() Cost { return m.costs.last }
+
+// fitsAt reports whether the move can keep its VM's policy at that rate.
+func (m *Move) fitsAt(rate fleet.Rate) bool {
+	switch c := &m.costs; {
+	case c.fits > 0 && rate >= c.fits:
+		return true
+	case rate <= c.fails:
+		return false
+	case precopy.Estimate(m.profile, m.VM.Policy, rate).Fits:
+		c.fits = rate
+		return true
+	default:
+		c.fails = rate
+		return false
+	}
+}
+
+// costAt is the move's cost on a path of that rate. Tenants' traffic makes the
+// rate wobble, which is not worth a new forecast.
+func (m *Move) costAt(rate fleet.Rate) Cost {
+	if math.Abs(float64(m.costs.last.Path/rate)-1) < 0.03 {
+		return m.costs.last
+	}
+	c := Cost{Forecast: precopy.Estimate(m.profile, m.VM.Policy, rate), Path: rate, need: rate}
+	if c.Fits && c.Slowdown == 0 {
+		rung := sort.Search(len(rungs), func(i int) bool { return m.copes(rungs[i]*rate, c) })
+		if rung < len(rungs) {
+			c.need = rungs[rung] * rate
+		}
+	}
+	m.costs.last = c
+	return c
+}
+
+// copes reports whether the move would do about as well at rate as at best:
+// unthrottled, with few more bytes, and with a pause not much longer.
+func (m *Move) copes(rate fleet.Rate, best Cost) bool {
+	f := precopy.Estimate(m.profile, fleet.Policy{MaxSilence: m.VM.Policy.MaxSilence}, rate)
+	return f.Fits && float64(f.Cold+f.Hot) <= waste*float64(best.Bytes()) && f.Pause <= best.Pause*3/2
+}

@@ -1,0 +1,122 @@
+package plan
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+// explain says why no host will do for a move, one of those left. It narrows the
+// hosts down test by test, and blames the test that leaves none.
+func (p *placer) explain(m *Move, left []*Move) Blocker {
+	hosts := only(p.candidates(m), func(n *node) bool { return n.Name != m.From && (n.Open() || n.Name == m.Within) })
+	if len(hosts) == 0 {
+		return noneOpen(m, p.candidates(m))
+	}
+	able := only(hosts, m.allows)
+	if len(able) == 0 {
+		return Blocker{Hypervisor, m, fmt.Sprintf("%s cannot run on %s", m.VM.Name, anyOf(m)),
+			hosts[0].Name + ": " + m.Barred[hosts[0].Name], "make that host like " + m.From + ", or choose another"}
+	}
+	fast := only(able, func(n *node) bool { return p.fastEnough(m, n) })
+	if len(fast) == 0 {
+		return p.tooHot(m, able)
+	}
+	if apart := only(fast, func(n *node) bool { return !spreads(&m.VM) || !n.holds(m.VM.Group) }); len(apart) > 0 {
+		return noRoom(m, apart, left)
+	}
+	return Blocker{Spread, m, fmt.Sprintf("%s may not share a host with another VM of %s", m.VM.Name, m.VM.Group),
+		fmt.Sprintf("each of the %d hosts that it could go to has one, or is to get one", len(fast)),
+		"open more hosts to it, or turn off spread for " + m.VM.Group}
+}
+
+func only(hosts []*node, keep func(*node) bool) []*node {
+	return slices.DeleteFunc(slices.Clone(hosts), func(n *node) bool { return !keep(n) })
+}
+
+// anyOf names where the move was to go.
+func anyOf(m *Move) string {
+	if m.Within == "" {
+		return "any other host"
+	}
+	return m.Within
+}
+
+func noneOpen(m *Move, hosts []*node) Blocker {
+	var cordoned, down, silent int
+	for _, n := range hosts {
+		switch {
+		case n.Down:
+			down++
+		case n.Cordoned:
+			cordoned++
+		case n.Silent:
+			silent++
+		}
+	}
+	return Blocker{Closed, m, fmt.Sprintf("%s cannot go to %s: no host there takes VMs", m.VM.Name, anyOf(m)),
+		fmt.Sprintf("of %d hosts, %d are cordoned or being drained, %d are declared down and %d do not answer", len(hosts), cordoned, down, silent),
+		"undrain a rack, or see `ferry host list` for a host that is open"}
+}
+
+func noRoom(m *Move, hosts []*node, left []*Move) Blocker {
+	roomiest := slices.MaxFunc(hosts, func(a, b *node) int { return int(a.free - b.free) })
+	var short fleet.Bytes
+	for _, other := range left {
+		short += other.VM.Memory
+	}
+	return Blocker{Room, m, fmt.Sprintf("%s needs %v, and there is no room for it on %s", m.VM.Name, m.VM.Memory, anyOf(m)),
+		fmt.Sprintf("once the other moves are booked, the most free is %v, on %s; %v in all has nowhere to go", max(roomiest.free, 0), roomiest.Name, short),
+		"free some memory there, or undrain another rack"}
+}
+
+// tooHot explains a VM that writes too fast for even the best of its paths.
+func (p *placer) tooHot(m *Move, hosts []*node) Blocker {
+	var (
+		to   *node
+		best *link
+	)
+	for _, n := range hosts {
+		if path := p.path(p.node(m.From), n, p.limit(m.Job)); best == nil || path.rate() > best.rate {
+			to, best = n, path.narrowest()
+		}
+	}
+	policy, writes := m.VM.Policy, m.profile.WriteRate()
+	pause := precopy.Estimate(m.profile, policy, best.rate).Pause
+	detail := fmt.Sprintf("it writes %v", writes)
+	if policy.MaxSlowdown > 0 {
+		detail += fmt.Sprintf(" (%v at its max_slowdown of %g)", writes*fleet.Rate(1-policy.MaxSlowdown), policy.MaxSlowdown)
+	}
+	return Blocker{Policy, m,
+		fmt.Sprintf("%s would be silent for about %v, and its max_silence is %v", m.VM.Name, round(pause), policy.MaxSilence),
+		fmt.Sprintf("%s; the path to %s carries %v, at %v", detail, to.Name, best.rate, best),
+		looserPolicy(m, best.rate, pause)}
+}
+
+// looserPolicy finds the least change of policy with which the move would fit.
+func looserPolicy(m *Move, rate fleet.Rate, pause time.Duration) string {
+	cure := ""
+	if m.Within != "" {
+		cure = "omit --to so that ferry picks a host, or "
+	}
+	policy := m.VM.Policy
+	for tenths := math.Floor(policy.MaxSlowdown*10) + 1; tenths < 10; tenths++ {
+		if policy.MaxSlowdown = tenths / 10; precopy.Estimate(m.profile, policy, rate).Fits {
+			return fmt.Sprintf("%sraise max_slowdown to %g", cure, policy.MaxSlowdown)
+		}
+	}
+	return fmt.Sprintf("%sraise max_silence to %v", cure, round(pause*5/2))
+}
+
+// round keeps two or three digits of a time.
+func round(d time.Duration) time.Duration {
+	unit := time.Millisecond
+	for d >= 300*unit && unit < time.Second {
+		unit *= 10
+	}
+	return d.Round(unit)
+}

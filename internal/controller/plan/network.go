@@ -1,0 +1,189 @@
+package plan
+
+import (
+	"math"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+// leastLeft is the share of a link that moves are assumed to get, however busy
+// tenants seem to keep it.
+const leastLeft = 0.05
+
+var unlimited = fleet.Rate(math.Inf(1))
+
+// A link is one direction of a host's link or of a rack's uplink, or a job's
+// limit.
+type link struct {
+	owner, kind string
+	wire        fleet.Rate
+	rate        fleet.Rate // of pages, after tenants and framing
+
+	backlog fleet.Bytes // what moves have yet to send over it
+	given   fleet.Rate  // to moves, in the schedule being drawn up
+	limit   fleet.Rate  // on given
+}
+
+func (l *link) String() string { return l.owner + "'s " + l.kind }
+
+// busyFor is how many seconds the link needs for its backlog and so much more.
+func (l *link) busyFor(more fleet.Bytes) float64 { return float64(l.backlog+more) / float64(l.rate) }
+
+// A path is the links that a move crosses. One that it lacks is unlimited.
+type path [5]*link
+
+const (
+	sourceLink = iota
+	sourceUplink
+	destinationUplink
+	destinationLink
+	jobLimit
+)
+
+// rate is what the path carries with no other move on it.
+func (p *path) rate() fleet.Rate { return p.narrowest().rate }
+
+func (p *path) narrowest() *link {
+	least := p[0]
+	for _, l := range p[1:] {
+		if l.rate < least.rate {
+			least = l
+		}
+	}
+	return least
+}
+
+// busyFor is how many seconds the path's busiest link needs for its backlog and
+// so much more.
+func (p *path) busyFor(more fleet.Bytes) (seconds float64) {
+	for _, l := range p {
+		if s := l.busyFor(more); s > seconds {
+			seconds = s
+		}
+	}
+	return seconds
+}
+
+func (p *path) add(b fleet.Bytes) {
+	for _, l := range p {
+		l.backlog += b
+	}
+}
+
+func (p *path) give(r fleet.Rate) {
+	for _, l := range p {
+		l.given += r
+	}
+}
+
+// A node is a host with its links, and what a plan has booked there.
+type node struct {
+	*Host
+	in, out *link
+	rack    *rack
+
+	free   fleet.Bytes    // memory, after bookings
+	joined map[string]int // to add to Groups, for bookings
+}
+
+// holds reports whether a VM of the group is on the host, or is booked to be.
+func (n *node) holds(group string) bool { return n.Groups[group]+n.joined[group] > 0 }
+
+// suits reports whether the VM can be booked on the host now.
+func (n *node) suits(vm *fleet.Spec) bool {
+	return n.free >= vm.Memory && !(spreads(vm) && n.holds(vm.Group))
+}
+
+// book adds the VM to the host's bookings, or with a count of -1 takes it away.
+func (n *node) book(vm *fleet.Spec, count int) {
+	n.free -= fleet.Bytes(count) * vm.Memory
+	if spreads(vm) {
+		if n.joined == nil {
+			n.joined = map[string]int{}
+		}
+		n.joined[vm.Group] += count
+	}
+}
+
+func spreads(vm *fleet.Spec) bool { return vm.Policy.Spread && vm.Group != "" }
+
+type rack struct {
+	in, out *link
+	tenants traffic
+}
+
+type traffic struct{ in, out fleet.Rate }
+
+// A network is a fleet's links. They are made as they are asked for: most
+// schedules touch few of 4,000 hosts.
+type network struct {
+	fleet   Fleet
+	nodes   map[string]*node
+	racks   map[string]*rack
+	limits  map[*Job]*link
+	links   []*link
+	none    *link // stands in for a link that a path lacks
+	tenants traffic
+}
+
+func newNetwork(f Fleet) *network {
+	n := &network{fleet: f, nodes: map[string]*node{}, racks: map[string]*rack{}, limits: map[*Job]*link{}}
+	n.none = n.link("", "", 0, 0)
+	for _, h := range f {
+		r := n.racks[h.Rack]
+		if r == nil {
+			r = &rack{}
+			n.racks[h.Rack] = r
+		}
+		r.tenants = traffic{r.tenants.in + h.In, r.tenants.out + h.Out}
+		n.tenants = traffic{n.tenants.in + h.In, n.tenants.out + h.Out}
+	}
+	return n
+}
+
+func (n *network) link(owner, kind string, wire, tenants fleet.Rate) *link {
+	l := &link{owner: owner, kind: kind, wire: wire, rate: unlimited}
+	if wire > 0 {
+		l.rate = max(wire-tenants, leastLeft*wire) * precopy.Goodput
+	}
+	n.links = append(n.links, l)
+	return l
+}
+
+func (n *network) node(name string) *node {
+	if known := n.nodes[name]; known != nil {
+		return known
+	}
+	h := n.fleet[name]
+	r := n.racks[h.Rack]
+	if r.in == nil {
+		// Hosts do not say where their tenants' traffic goes. No more of it can
+		// cross the uplink than the rest of the fleet sends or receives.
+		r.in = n.link(h.Rack, "uplink", h.Uplink, min(r.tenants.in, n.tenants.out-r.tenants.out))
+		r.out = n.link(h.Rack, "uplink", h.Uplink, min(r.tenants.out, n.tenants.in-r.tenants.in))
+	}
+	n.nodes[name] = &node{
+		Host: h, rack: r, free: h.Memory - h.Used,
+		in: n.link(name, "link", h.Link, h.In), out: n.link(name, "link", h.Link, h.Out),
+	}
+	return n.nodes[name]
+}
+
+// limit is the link that stands for a job's bandwidth cap.
+func (n *network) limit(job *Job) *link {
+	if n.limits[job] == nil {
+		n.limits[job] = n.link("the job", "bandwidth cap", job.Limit, 0)
+	}
+	return n.limits[job]
+}
+
+func (n *network) path(from, to *node, limit *link) path {
+	if from.rack == to.rack {
+		return path{from.out, n.none, n.none, to.in, limit}
+	}
+	return path{from.out, from.rack.out, to.rack.in, to.in, limit}
+}
+
+// pathOf is the path of a move that has a destination.
+func (n *network) pathOf(m *Move) path { return n.path(n.node(m.From), n.node(m.To), n.limit(m.Job)) }

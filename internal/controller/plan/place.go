@@ -1,0 +1,307 @@
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// Place gives a destination to each queued move that lacks a good one, and
+// returns a blocker for each that no host will do for. Earlier jobs choose
+// first, and keep what they chose unless that leaves a later one without room.
+func Place(f Fleet, moves []*Move) []Blocker {
+	p := newPlacer(f)
+	open := p.keep(moves, true)
+	var left []*Move
+	for _, job := range byJob(open) {
+		left = append(left, p.placeInWaves(job)...)
+	}
+	var blockers []Blocker
+	for _, m := range left {
+		blockers = append(blockers, p.explain(m, left))
+	}
+	if len(byJob(moves)) < 2 && len(open) == len(moves) {
+		return blockers
+	}
+
+	// All queued moves may fit if they are packed afresh, and together.
+	hopeless := slices.DeleteFunc(slices.Clone(blockers), func(b Blocker) bool { return b.Kind == Room || b.Kind == Spread })
+	if len(hopeless) == len(blockers) {
+		return blockers
+	}
+	trial := Clone(moves)
+	p = newPlacer(f)
+	if len(p.placeInWaves(p.keep(trial, false))) > len(hopeless) {
+		return blockers
+	}
+	for i, m := range moves {
+		m.Follow(trial[i])
+	}
+	return slices.DeleteFunc(blockers, func(b Blocker) bool { return b.Move.To != "" })
+}
+
+// Clone copies moves and their jobs, so that a plan can be tried on them.
+func Clone(moves []*Move) []*Move {
+	clones, jobs := make([]*Move, len(moves)), map[*Job]*Job{}
+	for i, m := range moves {
+		if jobs[m.Job] == nil {
+			jobs[m.Job] = new(*m.Job)
+		}
+		clones[i] = new(*m)
+		clones[i].Job = jobs[m.Job]
+	}
+	return clones
+}
+
+// Follow takes over what was planned for a clone of the move, unless the move
+// has begun since.
+func (m *Move) Follow(clone *Move) {
+	if m.Job.Rank = clone.Job.Rank; m.Stage == Queued {
+		m.To, m.wave = clone.To, clone.wave
+	}
+}
+
+// byJob groups moves by their job, in order of first appearance.
+func byJob(moves []*Move) (jobs [][]*Move) {
+	index := map[*Job]int{}
+	for _, m := range moves {
+		i, known := index[m.Job]
+		if !known {
+			i, index[m.Job], jobs = len(jobs), len(jobs), append(jobs, nil)
+		}
+		jobs[i] = append(jobs[i], m)
+	}
+	return jobs
+}
+
+// A placer books memory and link time for moves, one after another.
+type placer struct {
+	*network
+	hosts   []*node            // by name
+	within  map[string][]*node // the hosts of a place
+	feeder  map[*node]*node    // the source that sends to a host; nil if several do
+	leaving []*Move            // booked, and still counted at their sources
+	wave    int
+}
+
+func newPlacer(f Fleet) *placer {
+	p := &placer{network: newNetwork(f), within: map[string][]*node{}, feeder: map[*node]*node{}}
+	for _, name := range slices.Sorted(maps.Keys(f)) {
+		p.hosts = append(p.hosts, p.node(name))
+	}
+	return p
+}
+
+// keep books the moves that have begun and, if asked, those whose destination
+// is still good. It returns the others.
+func (p *placer) keep(moves []*Move, queued bool) (open []*Move) {
+	for _, m := range moves {
+		if m.Stage != Queued {
+			p.book(m, p.node(m.To))
+		}
+	}
+	for _, m := range moves {
+		switch to := p.nodes[m.To]; {
+		case m.Stage != Queued:
+		case queued && to != nil && p.stillGood(m, to):
+			p.book(m, to)
+		default:
+			m.To = ""
+			open = append(open, m)
+		}
+	}
+	return open
+}
+
+func (p *placer) stillGood(m *Move, to *node) bool {
+	return m.allows(to) && to.suits(&m.VM) && p.fastEnough(m, to)
+}
+
+// allows reports whether the host is one that the move could go to, if it had
+// room. Whether a named host was open is asked once, by Admit: it is never
+// swapped for another.
+func (m *Move) allows(to *node) bool {
+	if to.Name == m.From || !In(to.Host.Host, m.Within) || len(m.Barred) > 0 && m.Barred[to.Name] != "" {
+		return false
+	}
+	return to.Open() || to.Name == m.Within
+}
+
+// Open reports whether the host takes VMs.
+func (h *Host) Open() bool { return !h.Cordoned && !h.Down && !h.Silent }
+
+func (p *placer) fastEnough(m *Move, to *node) bool {
+	path := p.path(p.node(m.From), to, p.limit(m.Job))
+	return m.fitsAt(path.rate())
+}
+
+// candidates are the hosts in the place that the move must go to.
+func (p *placer) candidates(m *Move) []*node {
+	if _, known := p.within[m.Within]; !known {
+		p.within[m.Within] = slices.DeleteFunc(slices.Clone(p.hosts), func(n *node) bool { return !In(n.Host.Host, m.Within) })
+	}
+	return p.within[m.Within]
+}
+
+func (p *placer) book(m *Move, to *node) {
+	m.To, m.wave = to.Name, p.wave
+	to.book(&m.VM, 1)
+	path := p.pathOf(m)
+	path.add(m.toSend(m.costAt(path.rate())))
+	if feeder, fed := p.feeder[to]; !fed {
+		p.feeder[to] = p.node(m.From)
+	} else if feeder != p.node(m.From) {
+		p.feeder[to] = nil
+	}
+	p.leaving = append(p.leaving, m)
+}
+
+func (p *placer) unbook(m *Move) {
+	p.node(m.To).book(&m.VM, -1)
+	path := p.pathOf(m)
+	path.add(-m.toSend(m.Cost()))
+	m.To = ""
+}
+
+// toSend is what the move has yet to send, as far as can be told.
+func (m *Move) toSend(c Cost) fleet.Bytes {
+	if m.Stage == Handed {
+		return 0
+	}
+	return max(c.Bytes()-m.Sent, m.Left)
+}
+
+// placeInWaves places what fits now, then what fits once those have left their
+// hosts, and so on. A move thus waits only for earlier waves, and no two can
+// wait for each other. It returns the moves that are left.
+func (p *placer) placeInWaves(moves []*Move) []*Move {
+	moves = slices.Clone(moves)
+	slices.SortStableFunc(moves, hardestFirst)
+	for {
+		moves = p.pack(moves)
+		if len(moves) == 0 || len(p.leaving) == 0 {
+			return moves
+		}
+		for _, m := range p.leaving {
+			p.node(m.From).book(&m.VM, -1)
+		}
+		p.leaving = nil
+		p.wave++
+	}
+}
+
+// hardestFirst orders moves by how few hosts are likely to do for them.
+func hardestFirst(a, b *Move) int {
+	return cmp.Or(
+		first(a.Within != "", b.Within != ""),
+		first(spreads(&a.VM), spreads(&b.VM)),
+		cmp.Compare(b.VM.Memory, a.VM.Memory),
+	)
+}
+
+// first orders what is true before what is false.
+func first(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// pack places the moves so that the links are evenly used or, if memory is too
+// tight for that, so that they fit. It returns those that are left.
+func (p *placer) pack(moves []*Move) []*Move {
+	if p.tryBalance(moves) {
+		return nil
+	}
+	var possible, hopeless []*Move
+	for _, m := range moves {
+		if slices.ContainsFunc(p.candidates(m), func(to *node) bool { return p.stillGood(m, to) }) {
+			possible = append(possible, m)
+		} else {
+			hopeless = append(hopeless, m)
+		}
+	}
+	if len(hopeless) > 0 && p.tryBalance(possible) || p.squeeze(possible) {
+		return hopeless
+	}
+	return append(p.balance(possible), hopeless...)
+}
+
+// tryBalance books all of the moves, or none.
+func (p *placer) tryBalance(moves []*Move) bool {
+	booked, feeder := len(p.leaving), maps.Clone(p.feeder)
+	if len(p.balance(moves)) == 0 {
+		return true
+	}
+	for _, m := range p.leaving[booked:] {
+		p.unbook(m)
+	}
+	p.leaving, p.feeder = p.leaving[:booked], feeder
+	return false
+}
+
+// balance books each move on the host that suits it best, and returns those
+// that none suits.
+func (p *placer) balance(moves []*Move) (left []*Move) {
+	// A source's link carries all its moves wherever they go. Counting them from
+	// the start shows how much a destination can take without becoming the
+	// bottleneck.
+	sources := map[string]bool{}
+	for _, m := range moves {
+		p.node(m.From).out.backlog += m.profile.NonZero
+		sources[m.From] = true
+	}
+	for _, m := range moves {
+		p.node(m.From).out.backlog -= m.profile.NonZero
+		if to := p.best(m, len(sources)); to != nil {
+			p.book(m, to)
+		} else {
+			left = append(left, m)
+		}
+	}
+	return left
+}
+
+// best is the host at which the move adds least to the time of the whole plan.
+func (p *placer) best(m *Move, sources int) (best *node) {
+	var (
+		from, limit = p.node(m.From), p.limit(m.Job)
+		bytes       = max(m.profile.NonZero, 1)
+		hosts       = p.candidates(m)
+		least       float64
+	)
+	for _, to := range hosts {
+		if !to.suits(&m.VM) || !m.allows(to) {
+			continue
+		}
+		path := p.path(from, to, limit)
+		busy, alone := path.busyFor(bytes), float64(bytes)/float64(path.rate())
+		if best != nil && busy+alone >= least {
+			continue
+		}
+		score := busy + alone*(1+p.distaste(from, to, busy, len(hosts) < 3*sources))
+		if (best == nil || score < least) && m.fitsAt(path.rate()) {
+			best, least = to, score
+		}
+	}
+	return best
+}
+
+// distaste chooses among hosts that would do equally well on paper. It prefers
+// an empty host in a quiet rack, and above all one that no other source sends
+// to: sources that share no destination never wait for each other.
+func (p *placer) distaste(from, to *node, busy float64, scarce bool) float64 {
+	d := 0.2*(1-float64(to.free)/float64(to.Memory)) + 0.2*to.rack.in.busyFor(0)/busy
+	switch {
+	case to.in.backlog > 0 && p.feeder[to] != from:
+		d += 0.6 + to.in.busyFor(0)/busy
+	case to.in.backlog == 0 && scarce:
+		d += 0.3 // leave it for a source that has none yet
+	}
+	return d
+}

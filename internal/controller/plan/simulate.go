@@ -1,0 +1,182 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// What a move takes besides sending, as measured on the lab.
+const (
+	stagingTime = 20 * time.Millisecond // opening the move, and launching an empty copy
+	settleTime  = 20 * time.Millisecond // from the last page until the ledger says settled
+	checkRate   = 5000 * fleet.MBps     // of the whole-memory check that follows
+)
+
+// Simulate plays the schedule, and says how long from now each move will end.
+// One that never can, such as one of a paused job, ends at fleet.Forever.
+func Simulate(f Fleet, moves []*Move) []time.Duration {
+	clones := Clone(moves)
+	sim := simulation{schedule: newSchedule(f, clones), runs: map[*flow]*run{}, ends: map[*Move]time.Duration{}}
+	for _, n := range sim.nodes {
+		// Hosts that are silent now are expected back.
+		n.Host = new(*n.Host)
+		n.Silent = false
+	}
+	for _, f := range sim.flows {
+		if f.Held = false; f.Stage != Queued {
+			sim.enter(f, f.Stage)
+		}
+	}
+	for sim.step() {
+	}
+	ends := make([]time.Duration, len(moves))
+	for i, m := range clones {
+		if ends[i] = sim.ends[m]; ends[i] == 0 {
+			ends[i] = fleet.Forever
+		}
+	}
+	return ends
+}
+
+// A simulation treats pages as a fluid, and jumps from one change of stage to
+// the next.
+type simulation struct {
+	*schedule
+	now    time.Duration
+	active []*run
+	runs   map[*flow]*run
+	ends   map[*Move]time.Duration
+}
+
+// A run is a flow that has been started. Its stage ends when it has sent so
+// many bytes, or has waited so long.
+type run struct {
+	*flow
+	bytes fleet.Bytes
+	wait  time.Duration
+	speed fleet.Rate
+	began time.Duration // its first pass
+}
+
+// step goes on to the next change of stage, and reports whether there was one.
+func (s *simulation) step() bool {
+	s.decide()
+	for _, f := range s.flows {
+		if f.Share = f.next; f.starts {
+			s.enter(f, Staging)
+		}
+	}
+	for _, r := range s.active {
+		if r.Stage == Ready && r.Share.Rate > 0 || r.Stage == Waiting && r.Share.Finish {
+			s.enter(r.flow, r.Stage+1)
+		}
+	}
+	s.flowAtSpeed()
+
+	span := fleet.Forever
+	for _, r := range s.active {
+		span = min(span, r.due())
+	}
+	if span == fleet.Forever {
+		return false
+	}
+	s.now += span
+	for _, r := range slices.Clone(s.active) {
+		s.advance(r, span)
+	}
+	return true
+}
+
+// flowAtSpeed finds what each flow really gets. Where shares add up to more than
+// a link has they shrink alike, and what that frees elsewhere is taken up.
+func (s *simulation) flowAtSpeed() {
+	sending := slices.DeleteFunc(slices.Clone(s.active), func(r *run) bool { return r.Stage != Cold && r.Stage != Hot })
+	sum := func(rate func(*run) fleet.Rate) {
+		for _, r := range sending {
+			for _, l := range r.path {
+				l.given = 0
+			}
+		}
+		for _, r := range sending {
+			r.path.give(rate(r))
+		}
+	}
+	sum(func(r *run) fleet.Rate { return r.Share.Rate })
+	for _, r := range sending {
+		r.speed = r.Share.Rate
+		for _, l := range r.path {
+			if l.given > l.rate {
+				r.speed = min(r.speed, r.Share.Rate*l.rate/l.given)
+			}
+		}
+	}
+	sum(func(r *run) fleet.Rate { return r.speed })
+	for _, r := range sending {
+		more := r.Share.Rate - r.speed
+		for _, l := range r.path {
+			more = max(min(more, l.rate-l.given), 0)
+		}
+		r.speed += more
+		r.path.give(more)
+	}
+}
+
+// due is how long the run's stage will last, if nothing else changes.
+func (r *run) due() time.Duration {
+	switch r.Stage {
+	case Staging, Handed:
+		return r.wait
+	case Cold, Hot:
+		return r.speed.Time(r.bytes)
+	}
+	return fleet.Forever
+}
+
+func (s *simulation) advance(r *run, span time.Duration) {
+	// Stages that end within a millisecond of each other end together.
+	done := r.due() <= span+time.Millisecond
+	r.wait -= span
+	if r.Stage == Cold || r.Stage == Hot {
+		sent := r.speed.In(span)
+		r.bytes, r.Left = r.bytes-sent, r.bytes-sent
+		r.Sent = min(r.Sent+sent, r.cost.Bytes())
+	}
+	switch {
+	case !done:
+	case r.Stage == Handed:
+		s.end(r)
+	case r.Stage == Cold && r.Share.Finish:
+		s.enter(r.flow, Hot)
+	default:
+		s.enter(r.flow, r.Stage+1)
+	}
+}
+
+func (s *simulation) enter(f *flow, stage Stage) {
+	r := s.runs[f]
+	if r == nil {
+		r = &run{flow: f, began: s.now}
+		s.runs[f], s.active = r, append(s.active, r)
+	}
+	switch f.Stage = stage; stage {
+	case Staging:
+		r.wait = stagingTime
+	case Cold:
+		r.began, r.bytes = s.now, f.cost.Cold-f.Sent
+	case Hot:
+		// A first pass that took longer than forecast has left more dirty.
+		decay := f.profile.Written(s.now-r.began) - f.profile.Written(f.rate.Time(f.cost.Cold))
+		r.bytes = min(f.cost.Hot, f.toSend(f.cost)) + max(decay, 0)
+	case Handed:
+		r.wait = settleTime + checkRate.Time(f.VM.Memory)
+	}
+}
+
+func (s *simulation) end(r *run) {
+	s.ends[r.Move] = s.now
+	r.from.book(&r.VM, -1)
+	s.active = slices.DeleteFunc(s.active, func(other *run) bool { return other == r })
+	s.flows = slices.DeleteFunc(s.flows, func(other *flow) bool { return other == r.flow })
+}

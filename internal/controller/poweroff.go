@@ -1,0 +1,163 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+const (
+	// confirmWithin is how long endpoints get before they are said to lag:
+	// twice what they are promised to need.
+	confirmWithin = time.Second
+
+	recheckEvery = 100 * time.Millisecond
+)
+
+// Routes is how the controller learns what endpoints have installed.
+type Routes interface {
+	// Unconfirmed returns when every host has installed the routes, or newer
+	// ones, or else when ctx ends. It names the hosts that have not.
+	Unconfirmed(ctx context.Context, routes []location.Route, hosts []fleet.Host) []string
+}
+
+// CheckPowerOff says whether tenants would notice a rack or host going dark.
+func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerOffRequest) (*ferryv1.CheckPowerOffResponse, error) {
+	if req.Target == "" {
+		return nil, errorf(connect.CodeInvalidArgument, "name the host or rack to check")
+	}
+	ctx, _, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for until := time.Now().Add(req.Wait.AsDuration()); ; time.Sleep(recheckEvery) {
+		// Copies first: only once they are gone does the ledger hold the routes
+		// that endpoints must confirm.
+		blockers, err := c.copiesAt(ctx, req.Target)
+		if err != nil {
+			return nil, err
+		}
+		_, laggards := c.laggards(ctx, c.movedRoutes())
+		for _, name := range laggards {
+			blockers = append(blockers, &ferryv1.Blocker{
+				Kind: "routes", Subject: name,
+				Reason: fmt.Sprintf("%s has not confirmed the latest routes, and may still send packets to %s", name, req.Target),
+				Cure:   fmt.Sprintf("start the agent of %s or mend its link; or if it is powered off, ferry host down %[1]s", name),
+			})
+		}
+		if len(blockers) == 0 || time.Now().After(until) || ctx.Err() != nil {
+			return &ferryv1.CheckPowerOffResponse{Safe: len(blockers) == 0, Blockers: blockers}, ctx.Err()
+		}
+	}
+}
+
+// copiesAt asks the hosts themselves what they hold, since the ledger may have
+// been restored from a backup.
+func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*ferryv1.Blocker, err error) {
+	hosts, err := c.hostsOf(target)
+	if err != nil {
+		return nil, err
+	}
+	runners := hostNames(slices.DeleteFunc(hosts, func(h inventory.Host) bool { return h.Memory == 0 }))
+	c.fleet.Ask(ctx, runners...)
+	if err := c.fleet.Sync(ctx); err != nil {
+		return nil, err
+	}
+	for _, name := range runners {
+		h, known := c.fleet.Host(name)
+		switch {
+		case h.Report.Silent() && h.Down:
+		case h.Report.Silent() || !known:
+			blockers = append(blockers, &ferryv1.Blocker{
+				Kind: "host", Subject: name,
+				Reason: fmt.Sprintf("the agent of %s does not answer, so nobody knows what runs there", name),
+				Cure:   fmt.Sprintf("start the agent of %s; or if it is powered off already, ferry host down %[1]s", name),
+			})
+		default:
+			for _, held := range h.Report.Copies {
+				if blocker := c.needed(name, held); blocker != nil {
+					blockers = append(blockers, blocker)
+				}
+			}
+		}
+	}
+	return blockers, nil
+}
+
+// needed says why a copy must not lose power, or returns nil if it may.
+func (c *Controller) needed(host string, held *agentv1.Copy) *ferryv1.Blocker {
+	blocker := func(reason, cure string) *ferryv1.Blocker {
+		return &ferryv1.Blocker{Kind: "copy", Subject: held.Vm, Reason: fmt.Sprintf(reason, held.Vm, host), Cure: cure}
+	}
+	vm, known := c.fleet.VM(held.Vm)
+	settledElsewhere := known && vm.Incarnation == c.fleet.Incarnation() && vm.Sequence > held.Sequence && inventory.Home(vm) != host
+	switch gate := fleet.Gate(held.Gate); {
+	case vm.Hypervisor == fleet.External:
+		return nil // Ferry cannot move it, so it is the operator's to think of
+	case held.InDoubt:
+		return blocker("%s is in doubt, and %s holds its only sure copy", "ferry recover "+held.Vm+", and drain again")
+	case gate == fleet.Released && settledElsewhere:
+		return nil
+	case gate == fleet.Released:
+		return blocker("the move of %s from %s has not settled", "wait for it")
+	case gate == fleet.Staged:
+		return blocker("%s is moving to %s", "drain it")
+	}
+	return blocker("%s runs on %s", "drain it")
+}
+
+// movedRoutes says where every VM that ever moved is now. The ledger keeps only
+// a VM's last move, so any of them may have come from the rack that is about to
+// go dark.
+func (c *Controller) movedRoutes() (routes []location.Route) {
+	for _, vm := range c.fleet.VMs(func(vm fleet.VM) bool { return vm.Move != (fleet.Move{}) }) {
+		if vm.Move.State == fleet.Committed {
+			vm.Sequence-- // the new route may never be advertised
+		}
+		if home, known := c.fleet.Host(inventory.Home(vm)); known {
+			routes = append(routes, location.At(vm.NIC, home.Addr, vm.Sequence))
+		}
+	}
+	return routes
+}
+
+// laggards names the endpoints that lack one of the routes, or any other that
+// their reflectors have.
+func (c *Controller) laggards(ctx context.Context, routes []location.Route) (asked int, names []string) {
+	var endpoints []fleet.Host
+	for _, h := range c.fleet.Hosts("") {
+		if !h.Down {
+			endpoints = append(endpoints, h.Host)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmWithin)
+	defer cancel()
+	return len(endpoints), c.routes.Unconfirmed(ctx, routes, endpoints)
+}
+
+// ListLagging names the endpoints that have not confirmed the latest routes.
+func (c *Controller) ListLagging(ctx context.Context, _ *ferryv1.ListLaggingRequest) (*ferryv1.ListLaggingResponse, error) {
+	ctx, _, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	asked, names := c.laggards(ctx, nil)
+	response := &ferryv1.ListLaggingResponse{Endpoints: int32(asked)}
+	for _, name := range names {
+		reason := "has not confirmed"
+		if h, _ := c.fleet.Host(name); h.Report.Silent() {
+			reason = "its agent does not answer"
+		}
+		response.Lagging = append(response.Lagging, &ferryv1.Laggard{Name: name, Reason: reason})
+	}
+	return response, ctx.Err()
+}

@@ -1,0 +1,183 @@
+package controller
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+)
+
+// ListVMs lists VMs by name.
+func (c *Controller) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (*ferryv1.ListVMsResponse, error) {
+	if _, _, err := c.begin(ctx); err != nil {
+		return nil, err
+	}
+	hosts, err := c.hostsOf(req.At)
+	if err != nil {
+		return nil, err
+	}
+	vms, err := c.vmsNamed(req.Names)
+	if err != nil {
+		return nil, err
+	}
+	there := set(hostNames(hosts))
+	response := &ferryv1.ListVMsResponse{}
+	for _, vm := range vms {
+		if (req.At == "" || there[inventory.Home(vm)]) && (req.Tenant == "" || vm.Tenant == req.Tenant) {
+			response.Vms = append(response.Vms, c.describeVM(vm))
+		}
+	}
+	return response, nil
+}
+
+// describeVM shows a VM at its source until its move has settled: `committed`
+// alone does not say where it runs.
+func (c *Controller) describeVM(vm fleet.VM) *ferryv1.VM {
+	described := ferryv1.VMOf(vm, c.fleet.State(vm))
+	described.Host = inventory.Home(vm)
+	return described
+}
+
+// vmsNamed finds VMs by their names or their groups'. No names means all.
+func (c *Controller) vmsNamed(names []string) ([]fleet.VM, error) {
+	wanted := set(names)
+	vms := c.fleet.VMs(func(vm fleet.VM) bool {
+		return len(names) == 0 || wanted[vm.Name] || vm.Group != "" && wanted[vm.Group]
+	})
+	for _, name := range names {
+		if !slices.ContainsFunc(vms, func(vm fleet.VM) bool { return name != "" && (vm.Name == name || vm.Group == name) }) {
+			return nil, errorf(connect.CodeNotFound, "no VM or group is named %q; see `ferry vm list`", name)
+		}
+	}
+	return vms, nil
+}
+
+// DeleteVMs destroys VMs for good.
+func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsRequest) (*ferryv1.DeleteVMsResponse, error) {
+	ctx, _, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var deletes errgroup.Group
+	deletes.SetLimit(atOnce)
+	for _, name := range req.Names {
+		deletes.Go(func() error { return c.delete(ctx, name) })
+	}
+	return &ferryv1.DeleteVMsResponse{}, deletes.Wait()
+}
+
+// delete stops a VM before it removes the record, so that none runs without
+// one. If the record has changed meanwhile, the VM may be elsewhere: start over.
+func (c *Controller) delete(ctx context.Context, name string) error {
+	entry, err := c.ledger.VM(ctx, name)
+	for deleted := false; err == nil && entry.Exists && !deleted; {
+		if err := c.stop(ctx, entry.VM); err != nil {
+			return err
+		}
+		entry, deleted, err = c.ledger.Delete(ctx, entry)
+	}
+	return err
+}
+
+func (c *Controller) stop(ctx context.Context, vm fleet.VM) error {
+	holders := []string{vm.Host}
+	if vm.Move.UnderWay() {
+		holders = []string{vm.Move.From, vm.Move.To}
+	}
+	down := func(name string) bool { h, _ := c.fleet.Host(name); return h.Down }
+	if c.fleet.State(vm) == ferryv1.Moving && !slices.ContainsFunc(holders, down) {
+		return errorf(connect.CodeFailedPrecondition, "%s is moving from %s to %s; wait for that, or cancel its job (see `ferry history`)", vm.Name, vm.Move.From, vm.Move.To)
+	}
+	for _, host := range holders {
+		agent, err := c.fleet.Agent(host)
+		if err != nil {
+			return err
+		}
+		// A host that is declared down is asked all the same, in case it is not.
+		_, err = agent.Stop(ctx, connect.NewRequest(&agentv1.StopRequest{Vm: vm.Name}))
+		if err != nil && (connect.IsWireError(err) || !down(host)) {
+			return fromAgent("stop "+vm.Name, host, err)
+		}
+	}
+	return nil
+}
+
+// SetPolicy changes VMs' policies, one by one.
+func (c *Controller) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyRequest) (*ferryv1.SetPolicyResponse, error) {
+	ctx, _, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(req.Names) == 0 {
+		return nil, errorf(connect.CodeInvalidArgument, "name the VMs or groups whose policy is to change")
+	}
+	vms, err := c.vmsNamed(req.Names)
+	if err != nil {
+		return nil, err
+	}
+	response := &ferryv1.SetPolicyResponse{}
+	for _, vm := range vms {
+		if vm, err = c.setPolicy(ctx, ledger.Entry{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()}, req.Policy); err != nil {
+			return nil, err
+		}
+		response.Vms = append(response.Vms, c.describeVM(vm))
+	}
+	return response, nil
+}
+
+func (c *Controller) setPolicy(ctx context.Context, entry ledger.Entry, change *ferryv1.Policy) (vm fleet.VM, err error) {
+	name := entry.VM.Name
+	for swapped := false; !swapped && err == nil; entry, swapped, err = c.ledger.Swap(ctx, entry, vm) {
+		if vm = entry.VM; !entry.Exists {
+			return vm, errorf(connect.CodeNotFound, "%s has just been deleted", name)
+		}
+		if vm.Move.UnderWay() {
+			// The move's commit compares the whole record, and would fail inside the pause.
+			return vm, errorf(connect.CodeFailedPrecondition, "%s is moving under its old policy; repeat this when the move has ended", name)
+		}
+		if vm.Policy, err = change.Apply(vm.Policy); err != nil {
+			return vm, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+	}
+	return vm, err
+}
+
+// RecoverVM asks a VM's source to resume it. Whether that is safe is for the
+// source to decide, which holds the copy.
+func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMRequest) (*ferryv1.RecoverVMResponse, error) {
+	ctx, _, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	vm, known := c.fleet.VM(req.Name)
+	if !known {
+		return nil, errorf(connect.CodeNotFound, "no VM is named %q; see `ferry vm list`", req.Name)
+	}
+	source := inventory.Home(vm)
+	agent, err := c.fleet.Agent(source)
+	if err != nil {
+		return nil, err
+	}
+	recovered, err := agent.Recover(ctx, connect.NewRequest(&agentv1.RecoverRequest{Vm: vm.Name, Fenced: req.Fenced}))
+	if err != nil {
+		return nil, fromAgent("recover "+vm.Name, source, err)
+	}
+	c.fleet.Ask(ctx, source) // or a listing would still say in-doubt
+	vm.Host, vm.Sequence = source, recovered.Msg.Sequence
+	return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm, ferryv1.Running)}, nil
+}
+
+func set(names []string) map[string]bool {
+	members := make(map[string]bool, len(names))
+	for _, name := range names {
+		members[name] = true
+	}
+	return members
+}

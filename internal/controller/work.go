@@ -1,0 +1,48 @@
+package controller
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/daemon"
+)
+
+// SubmitJob starts a drain or a move, or says what it would do.
+func (c *Controller) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobRequest) (*ferryv1.SubmitJobResponse, error) {
+	t, err := c.leading()
+	if err != nil {
+		return nil, err
+	}
+	job, err := t.jobs.Submit(ctx, req.Order, daemon.Caller(ctx).Name)
+	return &ferryv1.SubmitJobResponse{Job: job}, err
+}
+
+// WatchJob follows a job to its end.
+func (c *Controller) WatchJob(ctx context.Context, req *ferryv1.WatchJobRequest, stream *connect.ServerStream[ferryv1.WatchJobResponse]) error {
+	t, err := c.leading()
+	if err != nil {
+		return err
+	}
+	return t.jobs.Watch(ctx, req.Id, func(job *ferryv1.Job) error { return stream.Send(&ferryv1.WatchJobResponse{Job: job}) })
+}
+
+// GetJob returns a job as it is now.
+func (c *Controller) GetJob(_ context.Context, req *ferryv1.GetJobRequest) (*ferryv1.GetJobResponse, error) {
+	t, err := c.leading()
+	if err != nil {
+		return nil, err
+	}
+	job, err := t.jobs.Get(req.Id)
+	return &ferryv1.GetJobResponse{Job: job}, err
+}
+
+// ListJobs lists jobs, newest first.
+func (c *Controller) ListJobs(_ context.Context, req *ferryv1.ListJobsRequest) (*ferryv1.ListJobsResponse, error) {
+	t, err := c.leading()
+	if err != nil {
+		return nil, err
+	}
+	return &ferryv1.ListJobsResponse{Jobs: t.jobs.List(req.Vm, int(req.Limit))}, nil
+}
