@@ -139,9 +139,9 @@ func (m *move) struckWhileCommitted(f *fault, handover span) bool {
 }
 
 // struckAfterLettingGo takes the source to have let go once it has sent the last
-// page, and asks that the fault keep its service from seeing the move through.
+// page. A fault strikes its service by stopping it, or cutting it off from all.
 func (m *move) struckAfterLettingGo(f *fault, paused int64) bool {
-	if !f.stopsServiceOf(m.From) && !(f.strikes(m.From) && f.separates(m.From, m.To)) {
+	if !f.stopsServiceOf(m.From) && !f.isolates(m.From) {
 		return false
 	}
 	if f.move == m.ID {

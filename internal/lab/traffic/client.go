@@ -4,12 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
 
@@ -102,10 +102,11 @@ type client struct {
 }
 
 func (c *client) run(notices <-chan notice, ready io.Writer) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	hasten()
-
+	if c.prober {
+		// A real client has a machine to itself. One that waited for a core here
+		// would report a silence that no VM kept.
+		hypervisor.Hurry()
+	}
 	start := time.Now()
 	ready.Write([]byte{'\n'}) // if the lab has gone, notices ends too
 	for {
@@ -152,15 +153,6 @@ func (c *client) heard(at int64, reply service.Reply) {
 		kept.Done, kept.Due, kept.Stalled = reply.Done, reply.Due, reply.Stalled
 	}
 	c.history.Heard(reply.ID, kept)
-}
-
-// hasten asks that this thread run as soon as it wakes. A real client has a
-// machine to itself, and one that waits for a core here reports a silence that
-// no VM kept. If the kernel declines, the control probe shows the cost.
-func hasten() {
-	const slice = 200 * time.Microsecond
-	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: -20, Runtime: uint64(slice)}, 0)
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
 }
 
 // sleepUntil stays on its thread. Go's own timers are a millisecond coarse.
