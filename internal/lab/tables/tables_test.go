@@ -40,6 +40,7 @@ func TestAnAwaitedRouteIsSeenAtOnceAndAnyOtherSoon(t *testing.T) {
 		log.Add(record.Entry{Span: &record.Span{Start: start, End: start.Add(time.Second)}})
 		check(log.Close())
 
+		start = time.Now()
 		w, err := Watch(dir, []fleet.VM{{Spec: fleet.Spec{Name: "db-0"}}})
 		check(err)
 		table := new(oneRoute)
