@@ -1,4 +1,4 @@
-.PHONY: ferry test generate
+.PHONY: ferry test bench generate
 
 ferry:
 	go build -o ferry ./cmd/ferry
@@ -9,7 +9,18 @@ test:
 	test -z "$$(gofmt -l .)"
 	go vet ./...
 	go tool staticcheck ./...
-	go test -race ./cmd/... ./internal/...
+	go test -race ./api/... ./cmd/... ./internal/...
+	go test -count=1 -parallel 256 -timeout 3h ./test/...
+
+# bench plays a scenario, and repeats its silence and its wire ratio last. A
+# speed limit that is missed is reported, and only a broken safety promise fails.
+SCENARIO = rack-slice
+bench: SHELL = bash
+bench: ferry
+	@mkdir -p out/$(dir $(SCENARIO))
+	@set -o pipefail; ./ferry lab run scenarios/$(SCENARIO).yaml --judge safety --report out/$(SCENARIO).json | tee out/$(SCENARIO).txt; \
+	verdict=$$?; echo; sed -nE 's/^silence +[a-z]+ +/silence: /p' out/$(SCENARIO).txt; \
+	sed -nE 's/.* ([0-9.]+) times the wire bound.*/wire ratio: \1/p' out/$(SCENARIO).txt; exit $$verdict
 
 # generate needs protoc, clang and libbpf's headers. Its output is checked in.
 generate:

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -113,6 +114,7 @@ func summary(results []record.Result) scenario.Outcome {
 // bounce stops at the first move that the step does not expect.
 func (l *lab) bounce(ctx context.Context, played *record.Step, step scenario.Step) error {
 	const sayEvery = 2 * time.Second
+	const breather = 200 * time.Millisecond // or one short fault would see all the moves refused
 	said, turn := time.Now(), 0
 	for n := 1; n <= step.Moves; n++ {
 		left := max(step.Deadline-time.Since(played.Start), time.Millisecond)
@@ -132,6 +134,7 @@ func (l *lab) bounce(ctx context.Context, played *record.Step, step scenario.Ste
 			show.Outcome(&words, job)
 			played.Reason = fmt.Sprintf("move %d: %s", n, strings.TrimSpace(words.String()))
 			l.progress.say("%v: %s", step, played.Reason)
+			sleep(ctx, breather)
 		}
 		if !step.Expects(outcome) {
 			break
@@ -150,12 +153,16 @@ func (l *lab) bounce(ctx context.Context, played *record.Step, step scenario.Ste
 func (l *lab) recoverVM(ctx context.Context, vm string, step scenario.Step) error {
 	ctx, cancel := context.WithTimeout(ctx, min(step.Deadline, hesitation))
 	defer cancel()
-	return await(ctx, func() error {
-		destination := l.machines[l.recorder.latest()[vm].Move.To]
-		fenced := destination != nil && destination.namespace() == nil
-		_, err := l.api.RecoverVM(ctx, &ferryv1.RecoverVMRequest{Name: vm, Fenced: fenced})
-		return err
+	var answer error
+	notYet := await(ctx, func() error {
+		move := l.recorder.latest()[vm].Move
+		fenced := move.To != "" && l.machines[move.To].namespace() == nil
+		if _, answer = l.api.RecoverVM(ctx, &ferryv1.RecoverVMRequest{Name: vm, Fenced: fenced}); move.UnderWay() {
+			return answer // the source may not yet have given up on its destination
+		}
+		return nil
 	})
+	return cmp.Or(notYet, answer)
 }
 
 func (l *lab) powerOff(ctx context.Context, step scenario.Step) error {

@@ -1,0 +1,240 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	ferrylab "github.com/tallowmere/ferry/internal/lab"
+	"github.com/tallowmere/ferry/internal/lab/judge"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+)
+
+// workDir holds the binaries and the labs. It is on a real disk, as the store's
+// must be.
+var workDir string
+
+func TestMain(m *testing.M) {
+	var err error
+	if workDir, err = os.MkdirTemp("/var/tmp", "ferry-test-"); err == nil {
+		err = os.Chmod(workDir, 0o755) // guests do not run as root
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	m.Run()
+	os.RemoveAll(filepath.Join(workDir, "bin"))
+	os.Remove(workDir) // unless a failure has left its lab there
+}
+
+var builds sync.Map // by flags: a func() (path string, err error) that builds once
+
+// binary builds ferry with the given flags, once for all the tests.
+func binary(t testing.TB, flags ...string) string {
+	t.Helper()
+	key := strings.Join(flags, "")
+	build, _ := builds.LoadOrStore(key, sync.OnceValues(func() (string, error) {
+		path := filepath.Join(workDir, "bin", fmt.Sprintf("%x", key), "ferry")
+		args := append(append([]string{"build", "-o", path}, flags...), "../cmd/ferry")
+		if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
+			return "", fmt.Errorf("go %s: %w\n%s", strings.Join(args, " "), err, out)
+		}
+		return path, nil
+	}))
+	path, err := build.(func() (string, error))()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// The machine is shared out in thousandths, by whichever of its cores and its
+// memory a test takes more of.
+var (
+	machine = ferrylab.ThisMachine()
+	shares  = semaphore.NewWeighted(1000)
+)
+
+// reserve makes t parallel, and waits until the machine has room for it.
+func reserve(t *testing.T, cores float64, memory fleet.Bytes) {
+	t.Parallel()
+	share := int64(math.Ceil(1000 * min(1, max(cores/machine.Cores, 1.5*float64(memory)/float64(machine.Memory)))))
+	if err := shares.Acquire(t.Context(), share); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { shares.Release(share) })
+}
+
+// A lab is one test's: a scenario, and a directory to play it in.
+type lab struct {
+	t    *testing.T
+	bin  string // a test may swap in another before it starts anything
+	dir  string // $FERRY_LAB
+	file string // the scenario
+}
+
+// newLab makes t parallel, and returns when the machine has room for the scenario.
+func newLab(t *testing.T, text string) *lab {
+	t.Helper()
+	s, err := scenario.Parse([]byte(text))
+	if err != nil {
+		t.Fatalf("%v\n%s", err, text)
+	}
+	// Writers need their cores several times over, to be copied as they write.
+	need := ferrylab.Needs(s)
+	reserve(t, 2+8*need.Cores+float64(s.Fleet.Endpoints)/500, need.Memory)
+
+	home, err := os.MkdirTemp(workDir, strings.ReplaceAll(t.Name(), "/", "-")+"-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &lab{t: t, bin: binary(t), dir: filepath.Join(home, "lab"), file: filepath.Join(home, "scenario.yaml")}
+	if err := os.WriteFile(l.file, []byte(text), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.clean(home) })
+	return l
+}
+
+// shipped is the text of a file in scenarios/.
+func shipped(t *testing.T, name string) string {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join("../scenarios", name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func (l *lab) clean(home string) {
+	logs, _ := filepath.Glob(filepath.Join(ferrylab.LogDir(l.dir), "*.log"))
+	for _, log := range logs {
+		text, _ := os.ReadFile(log)
+		for _, sign := range []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: "} {
+			if i := bytes.Index(text, []byte(sign)); i >= 0 {
+				l.t.Errorf("%s:\n%.3000s", log, text[i:])
+			}
+		}
+	}
+	if l.t.Failed() {
+		os.Rename(ferrylab.LogDir(l.dir), filepath.Join(home, "logs"))
+		os.Rename(ferrylab.RecordDir(l.dir), filepath.Join(home, "record"))
+		l.t.Log("the scenario, the logs and the record are in", home)
+	}
+	if _, err := ferrylab.Down(l.dir); err != nil {
+		l.t.Error(err)
+	}
+	if !l.t.Failed() {
+		os.RemoveAll(home)
+	}
+}
+
+// command is ferry, aimed at this lab. It is killed if the test ends first, or
+// if it hangs.
+func (l *lab) command(args ...string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(l.t.Context(), 8*time.Minute)
+	l.t.Cleanup(cancel)
+	cmd := exec.CommandContext(ctx, l.bin, args...)
+	cmd.Env = append(os.Environ(), "FERRY_LAB="+l.dir, "FERRY_CONFIG=")
+	return cmd
+}
+
+// A result is how a command ended.
+type result struct {
+	stdout, stderr string
+	code           int
+}
+
+func (r result) String() string { return fmt.Sprintf("exit code %d\n%s%s", r.code, r.stderr, r.stdout) }
+
+// try runs ferry, however it may end.
+func (l *lab) try(args ...string) result {
+	l.t.Helper()
+	var stdout, stderr strings.Builder
+	cmd := l.command(args...)
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	if err := cmd.Run(); cmd.ProcessState == nil {
+		l.t.Fatal(err)
+	}
+	return result{stdout.String(), stderr.String(), cmd.ProcessState.ExitCode()}
+}
+
+// ferry runs a command that must succeed, and returns its standard output.
+func (l *lab) ferry(args ...string) string {
+	l.t.Helper()
+	r := l.try(args...)
+	if r.code != 0 {
+		l.t.Fatalf("ferry %s: %v", strings.Join(args, " "), r)
+	}
+	return r.stdout
+}
+
+// up starts the fleet, for the rest of the test.
+func (l *lab) up() *lab {
+	l.t.Helper()
+	l.ferry("lab", "up", l.file)
+	return l
+}
+
+// A listedVM is an item of `ferry vm list --json`.
+type listedVM struct {
+	Name, Host, Tenant, IP, MAC, State string
+	Sequence                           uint32
+}
+
+// vm is what the lab that is up says of one VM.
+func (l *lab) vm(name string) listedVM {
+	l.t.Helper()
+	var vms []listedVM
+	if err := json.Unmarshal([]byte(l.ferry("vm", "list", "--json")), &vms); err != nil {
+		l.t.Fatal(err)
+	}
+	for _, vm := range vms {
+		if vm.Name == name {
+			return vm
+		}
+	}
+	l.t.Fatalf("%s is not among %v", name, vms)
+	return listedVM{}
+}
+
+// judged plays the scenario, judging only safety, and returns the report
+// whatever its verdict.
+func (l *lab) judged(args ...string) (*judge.Report, result) {
+	l.t.Helper()
+	path := filepath.Join(filepath.Dir(l.file), "report.json")
+	r := l.try(append([]string{"lab", "run", l.file, "--judge", "safety", "--report", path}, args...)...)
+	report := new(judge.Report)
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, report)
+	}
+	if err != nil {
+		l.t.Fatalf("no report: %v\n%v", err, r)
+	}
+	return report, r
+}
+
+// run plays the scenario, which must pass.
+func (l *lab) run(args ...string) *judge.Report {
+	l.t.Helper()
+	report, r := l.judged(args...)
+	if r.code != 0 || report.Verdict != "pass" {
+		l.t.Fatal(r)
+	}
+	l.t.Log(r)
+	return report
+}
