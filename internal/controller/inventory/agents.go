@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -136,7 +137,10 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	}
 	if h.report.Asked, h.report.Err = asked, err; err == nil {
 		status := response.Msg
-		h.report = Report{asked, nil, status.Copies, status.Incarnation, fleet.Rate(status.TenantIn), fleet.Rate(status.TenantOut)}
+		// An agent names no incarnation whenever it has a record to put right, as
+		// after any abort. That does not take back what it has vouched for.
+		vouched := cmp.Or(status.Incarnation, before.Incarnation)
+		h.report = Report{asked, nil, status.Copies, vouched, fleet.Rate(status.TenantIn), fleet.Rate(status.TenantOut)}
 	}
 	if before.Silent() != h.report.Silent() {
 		slog.Info("a host's agent has changed", "host", name, "answers", err == nil, "error", err)

@@ -48,7 +48,7 @@ func (r *Runner) watch(byHost map[string][]string) map[string]precopy.Profile {
 	defer r.mu.Unlock()
 	for _, answer := range answers {
 		for vm, p := range answer.Profiles {
-			profiles[vm] = profileOf(p)
+			profiles[vm] = p.Precopy()
 			r.profiles[vm] = profile{profiles[vm], time.Now()}
 		}
 	}
@@ -100,22 +100,6 @@ func (r *Runner) reprofile(host string, tasks []*task) {
 			sleep(r.term, tick)
 		}
 	})
-}
-
-func profileOf(p *agentv1.Profile) precopy.Profile {
-	out := precopy.Profile{Memory: fleet.Bytes(p.GetMemory()), NonZero: fleet.Bytes(p.GetNonZero())}
-	for _, w := range p.GetCurve() {
-		out.Curve = append(out.Curve, precopy.Point{Within: time.Duration(w.WithinNs), Written: fleet.Bytes(w.Bytes)})
-	}
-	return out
-}
-
-func wireProfile(p precopy.Profile) *agentv1.Profile {
-	out := &agentv1.Profile{Memory: int64(p.Memory), NonZero: int64(p.NonZero)}
-	for _, point := range p.Curve {
-		out.Curve = append(out.Curve, &agentv1.Written{WithinNs: int64(point.Within), Bytes: int64(point.Written)})
-	}
-	return out
 }
 
 // A route is a source and a destination. A destination can answer the controller

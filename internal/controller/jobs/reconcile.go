@@ -231,7 +231,7 @@ func (r *Runner) dispatch(tasks []*task, s snapshot, now time.Time) {
 		t.noteForecast()
 		r.begin(t, fleet.Move{ID: strings.ToLower(rand.Text()[:16]), From: t.From, To: t.To}, &agentv1.SendRequest{
 			To: t.To, DeadlineNs: int64(t.job.lastCall().Sub(now)),
-			PathRate: float64(g.Path), Share: wireShare(g.Share), Profile: wireProfile(t.Profile()),
+			PathRate: float64(g.Path), Share: wireShare(g.Share), Profile: agentv1.ProfileOf(t.Profile()),
 		})
 	}
 }
