@@ -128,6 +128,8 @@ func (l *lab) commandLine(n node) []string {
 	switch n.role {
 	case pki.Reflector:
 		args = append(args, "--lag-socket", n.lagSocket())
+	case pki.Controller:
+		args = append(args, "--reflectors", list(l.reflectors))
 	case pki.Host:
 		args[0] = "agent"
 		args = append(args, "--rack", cmp.Or(n.Rack, record.OwnRack), "--memory", fmt.Sprintf("%dKiB", n.memory/fleet.KiB),
