@@ -107,10 +107,20 @@ func (p *process) tell(message any) { _ = json.NewEncoder(p.orders).Encode(messa
 // routes. It returns how many the smallest table has. If ctx ends first, the
 // crowd can only be stopped.
 func (c *Crowd) Await(ctx context.Context, routes int) (fewest int, err error) {
+	return c.await(ctx, goal{Count: routes})
+}
+
+// AwaitRoutes waits until every member has the routes, or newer ones.
+func (c *Crowd) AwaitRoutes(ctx context.Context, routes []location.Route) error {
+	_, err := c.await(ctx, goal{Routes: routes})
+	return err
+}
+
+func (c *Crowd) await(ctx context.Context, goal goal) (fewest int, err error) {
 	counts := make([]int, len(c.processes))
 	var g errgroup.Group
 	for i, p := range c.processes {
-		p.tell(order{Await: &routes})
+		p.tell(order{Await: &goal})
 		g.Go(func() error {
 			defer context.AfterFunc(ctx, func() { p.orders.Close() })()
 			return p.answers.Decode(&counts[i])

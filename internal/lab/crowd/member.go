@@ -66,9 +66,14 @@ func (m *member) connect() {
 	}
 }
 
-func (m *member) ready(routes int) bool {
+func (m *member) reached(g goal) bool {
 	e := m.endpoint.Load()
-	return e.Sessions() == len(m.config.Reflectors) && e.Len() >= routes
+	for _, r := range g.Routes {
+		if has, _ := e.Highest(r.Key); has.Sequence < r.Sequence {
+			return false
+		}
+	}
+	return e.Len() >= g.Count && (len(g.Routes) > 0 || e.Sessions() == len(m.config.Reflectors))
 }
 
 func (m *member) suffer(harm Harm) {

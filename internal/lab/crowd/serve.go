@@ -29,10 +29,16 @@ type share struct {
 
 // An order is what a process is told after its share. Only Await is answered.
 type order struct {
-	Await   *int             `json:",omitzero"`
+	Await   *goal            `json:",omitzero"`
 	Move    []location.Route `json:",omitzero"`
 	Harm    Harm             `json:",omitzero"`
 	Members []netip.Addr     `json:",omitzero"`
+}
+
+// A goal is what every table is to come to have.
+type goal struct {
+	Count  int
+	Routes []location.Route
 }
 
 // A hall is one process's members.
@@ -122,10 +128,10 @@ func (h *hall) harm(harm Harm, members []netip.Addr) {
 	}
 }
 
-func (h *hall) await(ctx context.Context, routes int, out io.Writer) {
+func (h *hall) await(ctx context.Context, g goal, out io.Writer) {
 	fewest := math.MaxInt
 	for _, m := range h.members {
-		for !m.ready(routes) {
+		for !m.reached(g) {
 			if ctx.Err() != nil {
 				return
 			}

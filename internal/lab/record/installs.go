@@ -3,7 +3,9 @@ package record
 import (
 	"encoding/binary"
 	"net/netip"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -39,6 +41,20 @@ func (w *Installs) Add(in Install) {
 
 // Close ends the file.
 func (w *Installs) Close() error { return w.out.close() }
+
+// EachInstall reads the installs of the record at dir, a file at a time. It is
+// for when there are too many to Load.
+func EachInstall(dir string, visit func(Install)) error {
+	return eachIn(filepath.Join(dir, installsDir), func(path string) error {
+		file, err := os.ReadFile(path)
+		for some := range slices.Chunk(file, installSize<<10) {
+			for _, in := range decodeInstalls(some) {
+				visit(in)
+			}
+		}
+		return err
+	})
+}
 
 // decodeInstalls ignores a last one that was cut short.
 func decodeInstalls(b []byte) []Install {

@@ -49,6 +49,9 @@ func newWire(tcp *net.TCPConn) (*wire, error) {
 		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMinMicros, 50_000)
 		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMaxMillis, 1000)
 		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+
+		// BBR would pace a burst by what it has measured of a trickle.
+		unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
 	})
 	return &wire{TCPConn: tcp, raw: raw}, tcp.SetWriteBuffer(sendBuffer)
 }
