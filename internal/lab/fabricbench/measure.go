@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -103,4 +104,22 @@ func resident(p procfs.Proc) fleet.Bytes {
 func peak(p procfs.Proc) fleet.Bytes {
 	status, _ := p.NewStatus()
 	return fleet.Bytes(status.VmHWM)
+}
+
+// String is a table of the trials, in milliseconds.
+func (r Result) String() string {
+	ms := func(d time.Duration) string {
+		if d == 0 {
+			return "-"
+		}
+		return fmt.Sprintf("%.1f", d.Seconds()*1000)
+	}
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s\n  cold sync %.1fs; %s a reflector, %s an endpoint\n", r.Setup, r.ColdSync.Seconds(), r.ReflectorMemory, r.EndpointMemory)
+	const row = "  %-14s %5v %7s %7s %7s  %s\n"
+	fmt.Fprintf(&b, row, "trial", "moves", "p50 ms", "p99 ms", "max ms", "CPU ms a move: reflectors + endpoints")
+	for _, t := range r.Trials {
+		fmt.Fprintf(&b, row, t.Trial, t.Moves, ms(t.P50), ms(t.P99), ms(t.Max), ms(t.ReflectorCPU)+" + "+ms(t.EndpointCPU))
+	}
+	return b.String()
 }
