@@ -35,6 +35,7 @@ func (m *member) state() (roster.Report, *replica.Replica) {
 	m.mu.Unlock()
 	if r != nil && !r.Stopped() {
 		self.Seats, self.HasLeader, self.Leads = r.Seats(), r.HasLeader(), r.Leads()
+		self.Committed = r.CommittedIndex()
 	}
 	return self, r
 }
@@ -55,7 +56,7 @@ func (m *member) poll(ctx context.Context) (others []roster.Report) {
 			continue
 		}
 		wg.Go(func() {
-			if report, err := Ask(ctx, m.peers, addr); err == nil && slices.Equal(report.Members, m.members) {
+			if report, err := Ask(ctx, m.peers, addr); err == nil && slices.Equal(report.Members, m.members) && report.Stage != roster.Unfit {
 				mu.Lock()
 				defer mu.Unlock()
 				others = append(others, report)

@@ -127,12 +127,15 @@ func (m *member) keepPlace(ctx context.Context) error {
 }
 
 func (m *member) next(self roster.Report, others []roster.Report) roster.Step {
-	err := m.disk.CheckRoom()
-	switch {
-	case err != nil && m.replica == nil:
-		return roster.Step{Action: roster.Stay, Why: err.Error()}
-	case err != nil:
-		return roster.Step{Action: roster.Leave, Why: err.Error()}
+	switch full := m.disk.CheckRoom(m.replica != nil); {
+	case full != nil && m.replica != nil:
+		return roster.Step{Action: roster.Leave, Why: full.Error()}
+	case full != nil:
+		m.update(func() { m.self.Stage = roster.Unfit })
+		return roster.Step{Action: roster.Stay, Why: full.Error()}
+	case self.Stage == roster.Unfit:
+		m.wait()
+		return roster.Step{Action: roster.Stay}
 	case m.replica != nil && m.replica.Stopped():
 		return roster.Step{Action: roster.Leave, Why: "its etcd has stopped"}
 	}
@@ -195,7 +198,7 @@ func newCluster(origin roster.Position) roster.Cluster {
 
 func (m *member) join(leader roster.Report) {
 	m.update(func() { m.self.Stage, m.self.Cluster = roster.Learning, leader.Cluster })
-	r, err := m.disk.Join(leader.Cluster, m.seat(), leader.Seats)
+	r, err := m.disk.Join(m.seat(), leader)
 	if err != nil {
 		m.Log.Info("will try another seat", "error", err)
 		m.wait()

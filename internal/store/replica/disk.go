@@ -26,9 +26,11 @@ const (
 	replicaPrefix = "replica-"
 	keptFile      = "kept.json"
 
-	// minFree is room for the two log segments that etcd allocates ahead. It
-	// dies on a write that fails, so a member stops before that can happen.
-	minFree = 128 * fleet.MiB
+	// etcd dies on a write that fails, so a member stops while there is still
+	// room for the next 64 MB of log. A new replica allocates two of those, and
+	// needs room for a copy of the records as well.
+	roomToRun   = 96 * fleet.MiB
+	roomToStart = 384 * fleet.MiB
 )
 
 // A Disk is a member's data directory. It holds a directory for each replica,
@@ -102,13 +104,17 @@ func (d Disk) Tidy() error {
 }
 
 // CheckRoom fails if the disk is nearly full.
-func (d Disk) CheckRoom() error {
+func (d Disk) CheckRoom(running bool) error {
+	need := roomToStart
+	if running {
+		need = roomToRun
+	}
 	var stat unix.Statfs_t
 	if err := unix.Statfs(d.Dir, &stat); err != nil {
 		return fmt.Errorf("measure the disk of %s: %w", d.Dir, err)
 	}
-	if free := fleet.Bytes(stat.Bavail) * fleet.Bytes(stat.Bsize); free < minFree {
-		return fmt.Errorf("the disk of %s is full: %s is free, and a member needs %s; make room, and it rejoins by itself", d.Dir, free, minFree)
+	if fleet.Bytes(stat.Bavail)*fleet.Bytes(stat.Bsize) < need {
+		return fmt.Errorf("the disk of %s is full: less than %s is free; make room, and the member rejoins by itself", d.Dir, need)
 	}
 	return nil
 }

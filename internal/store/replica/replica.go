@@ -50,8 +50,9 @@ const (
 // A Replica is a running etcd.
 type Replica struct {
 	*etcdserver.EtcdServer
-	Cluster roster.Cluster
-	etcd    *embed.Etcd
+	Cluster  roster.Cluster
+	etcd     *embed.Etcd
+	seatedAt uint64
 }
 
 // Found starts a cluster of one seat that holds the records.
@@ -68,11 +69,16 @@ func (d Disk) Found(ctx context.Context, cluster roster.Cluster, self roster.Sea
 	return r, nil
 }
 
-// Join takes a seat, with an empty log. It fails unless seats are the cluster's.
-func (d Disk) Join(cluster roster.Cluster, self roster.Seat, seats []roster.Seat) (*Replica, error) {
-	config := d.config(cluster, self, seats)
+// Join takes a seat, with an empty log. It fails if the seats have changed since
+// the leader's report.
+func (d Disk) Join(self roster.Seat, leader roster.Report) (*Replica, error) {
+	config := d.config(leader.Cluster, self, leader.Seats)
 	config.ClusterState = embed.ClusterStateFlagExisting
-	return start(config, cluster)
+	r, err := start(config, leader.Cluster)
+	if err == nil {
+		r.seatedAt = leader.Committed
+	}
+	return r, err
 }
 
 func (d Disk) config(cluster roster.Cluster, self roster.Seat, seats []roster.Seat) *embed.Config {
@@ -145,7 +151,7 @@ func start(config *embed.Config, cluster roster.Cluster) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start etcd in %s: %w", config.Dir, err)
 	}
-	return &Replica{etcd.Server, cluster, etcd}, nil
+	return &Replica{EtcdServer: etcd.Server, Cluster: cluster, etcd: etcd}, nil
 }
 
 // Stop returns once the replica can no longer vote or answer.
@@ -158,26 +164,24 @@ func (r *Replica) Stop() {
 func (r *Replica) Close() { r.etcd.Close() }
 
 // CaughtUp reports whether the replica has applied all that was written before
-// it started.
-func (r *Replica) CaughtUp() bool { return closed(r.ReadyNotify()) }
+// it was given its seat.
+func (r *Replica) CaughtUp() bool { return r.AppliedIndex() >= r.seatedAt }
 
 // Stopped reports whether etcd has ended, as it does when its seat is retired.
-func (r *Replica) Stopped() bool { return closed(r.StoppingNotify()) }
+func (r *Replica) Stopped() bool {
+	select {
+	case <-r.StoppingNotify():
+		return true
+	default:
+		return false
+	}
+}
 
 // Leads reports whether the replica takes itself for the leader.
 func (r *Replica) Leads() bool { return r.Leader() == r.MemberID() }
 
 // HasLeader reports whether the replica has heard from a leader of late.
 func (r *Replica) HasLeader() bool { return r.Lead() != 0 }
-
-func closed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
-}
 
 // Seats lists the cluster's seats, as far as this replica has applied the log.
 func (r *Replica) Seats() (seats []roster.Seat) {

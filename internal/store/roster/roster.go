@@ -29,10 +29,11 @@ import (
 type Stage string
 
 const (
-	Waiting  Stage = "waiting"  // in no cluster; its disk is at rest
-	Founding Stage = "founding" // has made a cluster that lacks a majority so far
-	Learning Stage = "learning" // copying the log; cannot vote
-	CaughtUp Stage = "caught-up"
+	Waiting  Stage = "waiting"   // in no cluster; its disk is at rest
+	Unfit    Stage = "unfit"     // its disk is full; the others go on as if it were down
+	Founding Stage = "founding"  // has made a cluster that lacks a majority so far
+	Learning Stage = "learning"  // copying the log; cannot vote
+	CaughtUp Stage = "caught-up" // and about to be promoted
 	Voting   Stage = "voting"
 )
 
@@ -46,6 +47,7 @@ type Report struct {
 
 	Cluster   Cluster `json:"cluster,omitzero"`
 	Seats     []Seat  `json:"seats,omitzero"`
+	Committed uint64  `json:"committed"` // an index in the log, at or past the last change of seats
 	HasLeader bool    `json:"has_leader"`
 	Leads     bool    `json:"leads"`
 	Served    bool    `json:"served"` // it has seen its cluster with a majority
