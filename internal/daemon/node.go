@@ -109,6 +109,9 @@ func (n *Node) serveHealth(w http.ResponseWriter, _ *http.Request) {
 	n.health.Unlock()
 
 	var err error
+	if len(checks) == 0 {
+		err = errors.New("it is starting")
+	}
 	for _, check := range checks {
 		err = errors.Join(err, check())
 	}
