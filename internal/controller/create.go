@@ -29,6 +29,11 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 	if err != nil {
 		return nil, err
 	}
+	var names []string
+	for _, wanted := range req.Vms {
+		names = append(names, wanted.Spec.GetName())
+	}
+	defer c.fleet.Booting(names...)()
 	var vms []newVM
 	err = t.jobs.WithRoom(func(room plan.Fleet) error {
 		if vms, err = c.draft(ctx, req.Vms, room); err != nil {

@@ -156,6 +156,25 @@ func (inv *Inventory) unsure(h *host) bool {
 	return h.forgotten || answered && h.report.Incarnation != inv.incarnation
 }
 
+// Booting says that VMs are being started, until done is called. Their records
+// come before their copies, and they must not be taken for lost meanwhile.
+func (inv *Inventory) Booting(names ...string) (done func()) {
+	count := func(n int) {
+		inv.mu.Lock()
+		defer inv.mu.Unlock()
+		for _, name := range names {
+			if inv.booting[name] += n; inv.booting[name] == 0 {
+				delete(inv.booting, name)
+			}
+			if vm, known := inv.vms[name]; known {
+				inv.host(Home(vm)).vms[name] = time.Now()
+			}
+		}
+	}
+	count(1)
+	return func() { count(-1) }
+}
+
 // State says how a VM is, in the API's words.
 func (inv *Inventory) State(vm fleet.VM) string {
 	inv.mu.RLock()
@@ -175,6 +194,8 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.InDoubt
 	case vm.Move.UnderWay():
 		return ferryv1.Moving
+	case inv.booting[vm.Name] > 0:
+		return ferryv1.Unknown
 	case held == nil && current && vm.Hypervisor != fleet.External:
 		return ferryv1.Lost
 	case h.report.Silent() || vm.Incarnation != inv.incarnation:

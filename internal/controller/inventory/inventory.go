@@ -32,6 +32,7 @@ type Inventory struct {
 	incarnation string
 	vms         map[string]fleet.VM
 	underWay    map[string]bool // VMs whose move is open or committed
+	booting     map[string]int  // how many calls are starting each VM
 	hosts       map[string]*host
 }
 
@@ -57,7 +58,7 @@ type host struct {
 func New(store *ledger.Client, dial Dial) *Inventory {
 	inv := &Inventory{
 		dial: dial, changed: make(chan struct{}, 1),
-		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, hosts: map[string]*host{},
+		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, booting: map[string]int{}, hosts: map[string]*host{},
 	}
 	inv.mirror = store.Mirror(inv.apply)
 	return inv
