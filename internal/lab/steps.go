@@ -74,8 +74,9 @@ func (l *lab) order(ctx context.Context, played *record.Step, step scenario.Step
 	show.Outcome(&words, job)
 	l.progress.say("%s", words.String())
 
-	played.Outcome, played.Estimate, played.Results = scenario.Outcome(job.Outcome), job.Plan.GetEstimate().AsDuration(), resultsOf(job)
-	if step.Verb == scenario.Move && len(played.Results) > 0 {
+	played.Outcome, played.Estimate = scenario.Outcome(job.Outcome), job.Plan.GetEstimate().AsDuration()
+	if step.Verb == scenario.Move {
+		played.Results = resultsOf(job)
 		played.Outcome = summary(played.Results)
 	}
 	if played.Outcome != scenario.Drained && played.Outcome != scenario.Committed {
