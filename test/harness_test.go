@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -47,7 +48,7 @@ func binary(t testing.TB, flags ...string) string {
 	t.Helper()
 	key := strings.Join(flags, "")
 	build, _ := builds.LoadOrStore(key, sync.OnceValues(func() (string, error) {
-		path := filepath.Join(workDir, "bin", fmt.Sprintf("%x", key), "ferry")
+		path := filepath.Join(workDir, "bin", fmt.Sprintf("%x", sha256.Sum256([]byte(key))), "ferry")
 		args := append(append([]string{"build", "-o", path}, flags...), "../cmd/ferry")
 		if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
 			return "", fmt.Errorf("go %s: %w\n%s", strings.Join(args, " "), err, out)

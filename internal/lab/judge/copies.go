@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -185,14 +184,4 @@ func (t *trial) copyAtEnd(host string, v *vm) (held *record.Copy, answered bool)
 		}
 	}
 	return nil, false
-}
-
-func (t *trial) countLeftovers() {
-	for _, s := range t.Statuses {
-		for _, c := range s.Copies {
-			if c.Gate != fleet.Running && s.At.Sub(t.Span.End) >= -t.ClockError {
-				t.report.Leftovers = append(t.report.Leftovers, fmt.Sprintf("%s on %s: %s", c.VM, s.Host, c.Gate))
-			}
-		}
-	}
 }

@@ -106,17 +106,17 @@ func (t *trial) sourceIsStranded(v *vm, k talk) []excuse {
 
 // handoverIsStruck excuses a VM from the fault until it runs and answers again.
 func (t *trial) handoverIsStruck(m *move, k talk) []excuse {
-	transferred, ok := m.phases[trace.Transferred]
+	paused, ok := m.phases[trace.Paused]
 	if !ok {
 		return nil
 	}
-	pause := span{m.phases[trace.Paused], m.vm.runsAgain(transferred)}
+	pause := span{paused, m.vm.runsAgain(paused)}
 	var excuses []excuse
 	for _, f := range t.faults {
 		because := ""
 		switch {
 		case f.planned || !m.window().holds(f.from):
-		case f.strikes(m.To) && m.struckWhileCommitted(f, span{transferred, pause.to}):
+		case f.strikes(m.To) && m.struckWhileCommitted(f, span{m.phases[trace.Transferred], pause.to}):
 			because = "the destination was struck between the commit and the resume"
 		case m.struckAfterLettingGo(f, pause.from):
 			because = "the source's service was struck after it had let go"
@@ -147,7 +147,8 @@ func (m *move) struckAfterLettingGo(f *fault, paused int64) bool {
 	if f.move == m.ID {
 		return f.When.Phase != trace.Copying && f.When.Phase != trace.Paused
 	}
-	return f.from > paused
+	_, transferred := m.phases[trace.Transferred]
+	return f.from > paused && (transferred || m.report != nil && m.report.Digest != 0)
 }
 
 // endpointExcuses are those for convergence at one endpoint.

@@ -39,6 +39,9 @@ func Judge(run *record.Run, options Options) *Report {
 	t.checkFaultsFired()
 	t.checkPlacement()
 	t.checkLinks()
+	for _, leak := range t.Leaks {
+		t.fail(Leaks, "%s", leak)
+	}
 
 	t.sumUp()
 	return t.report
@@ -122,5 +125,4 @@ func (t *trial) sumUp() {
 	if p99, limit := spread(unexcused).P99, millis(t.Scenario.Limits.SilenceP99); limit > 0 && p99 > limit {
 		t.tooSlow(Limits, "silence p99 was %s, limit %s (the control's was %s)", p99, limit, r.ControlSilence.P99)
 	}
-	t.countLeftovers()
 }

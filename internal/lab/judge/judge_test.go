@@ -106,6 +106,7 @@ func TestSteps(t *testing.T) {
 			s.Scenario.Steps[0].Verb, s.Scenario.Steps[0].Subject = scenario.Drain, "r1h1"
 			answer(s, scenario.Drained)
 		}},
+		{"a copy is left behind", "leaks broken", func(s *story) { s.Leaks = []string{"r0h0 still holds a copy"} }},
 		{"a fault never fires", "faults broken", func(s *story) { s.Scenario.Faults = make([]scenario.Fault, 1) }},
 		{"the destination is filled exactly", "", func(s *story) { s.Scenario.Fleet.HostMemory = fleet.GiB }},
 		{"the destination is overfilled", "placement broken", func(s *story) { s.Scenario.Fleet.HostMemory = fleet.GiB - 1 }},

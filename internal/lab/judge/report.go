@@ -32,6 +32,7 @@ const (
 	Faults    Check = "faults"    // each one fired
 	Placement Check = "placement" // spread and host memory
 	Links     Check = "links"     // none carried more than its rate
+	Leaks     Check = "leaks"     // nothing is left of the moves that have ended
 )
 
 // A Standing is how a promise fared.
@@ -65,9 +66,8 @@ type Report struct {
 	Convergence    Spread  `json:"convergence_ms"`
 	Slowdown       float64 `json:"slowdown_max"` // unexcused
 
-	Packets   Packets  `json:"packets"`
-	Leftovers []string `json:"leftovers"` // copies that do not run, and that hosts still hold at the end
-	Moves     []Move   `json:"moves"`
+	Packets Packets `json:"packets"`
+	Moves   []Move  `json:"moves"`
 
 	failed map[Check]int
 }
@@ -149,19 +149,22 @@ type Pause struct {
 
 func newReport(run *record.Run) *Report {
 	r := &Report{
-		Verdict:   "pass",
-		Scenario:  run.Scenario.Name,
-		Seed:      run.Scenario.Seed,
-		Endpoints: len(run.Hosts),
-		Routes:    run.Routes,
-		Promises:  map[Check]Standing{},
-		Failures:  []Failure{},
-		Excuses:   []*Excuse{},
-		Steps:     []Step{},
-		Packets:   Packets{Forwarders: map[string]uint64{}},
-		Leftovers: []string{},
-		Moves:     []Move{},
-		failed:    map[Check]int{},
+		Verdict:  "pass",
+		Scenario: run.Scenario.Name,
+		Seed:     run.Scenario.Seed,
+		Routes:   run.Routes,
+		Promises: map[Check]Standing{},
+		Failures: []Failure{},
+		Excuses:  []*Excuse{},
+		Steps:    []Step{},
+		Packets:  Packets{Forwarders: map[string]uint64{}},
+		Moves:    []Move{},
+		failed:   map[Check]int{},
+	}
+	for _, h := range run.Hosts {
+		if h.Rack != record.OwnRack {
+			r.Endpoints++
+		}
 	}
 	for _, promise := range promises {
 		r.Promises[promise] = Held

@@ -235,7 +235,7 @@ func findings(r *Report) string {
 			found = append(found, fmt.Sprint(promise, " ", r.Promises[promise]))
 		}
 	}
-	for _, check := range []Check{Expect, Limits, Faults, Placement, Links} {
+	for _, check := range []Check{Expect, Limits, Faults, Placement, Links, Leaks} {
 		if r.failed[check] > 0 {
 			found = append(found, fmt.Sprint(check, " broken"))
 		}
