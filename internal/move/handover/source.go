@@ -92,11 +92,11 @@ func (s *Source) waiting(e Event) []Action {
 		return s.saw(e.Record)
 	case Overdue:
 		if s.committed {
-			return append(s.redirect(), Tell{Yours}, Read{})
+			return append(s.redirect(), Tell{Yours}, s.consult())
 		}
 		// Two ways out at once, so that neither a dead destination nor a store
 		// without a leader holds the VM.
-		return []Action{Tell{Recall}, s.abort()}
+		return []Action{Tell{Recall}, s.consult()}
 	}
 	return nil
 }
@@ -114,7 +114,7 @@ func (s *Source) heard(w Word) []Action {
 		return s.takeBack()
 	case Unknown:
 		s.vanished = true
-		return []Action{s.abort()}
+		return []Action{s.consult()}
 	}
 	return nil
 }
@@ -124,6 +124,8 @@ func (s *Source) saw(r Record) []Action {
 	s.record = r
 	switch state := s.label.stateIn(r); {
 	case state == fleet.Aborted:
+		// A recovery has raised the sequence above the destination's.
+		s.label.Sequence = max(s.label.Sequence, r.VM.Sequence)
 		return s.takeBack()
 	case state == fleet.Committed:
 		// Not yet a reason to redirect: a Recall may be about to win, and the
@@ -134,12 +136,8 @@ func (s *Source) saw(r Record) []Action {
 		// Settled, or moved on since: a later copy has run.
 		s.stage = Gone
 		return []Action{Redirect{r.VM.Host, r.VM.Sequence}, Destroy{}}
-	case news && s.label.openIn(r):
-		return []Action{s.abort()}
-	case news && state == "" && r.stale():
-		// A restore has lost the move. Put it back as it was, and still stale, so
-		// that an operator can find this copy and a running one can overrule it.
-		return []Action{Swap{r, s.asOpened()}}
+	case news:
+		return []Action{s.consult()}
 	}
 	return nil
 }
@@ -157,14 +155,19 @@ func (s *Source) redirect() []Action {
 	return []Action{Redirect{s.label.Move.To, s.label.Sequence + 1}}
 }
 
-// abort races the destination's commit, if the ledger can still decide.
-func (s *Source) abort() Action {
-	if !s.label.openIn(s.record) {
-		return Read{}
+// consult is what to ask of the ledger next.
+func (s *Source) consult() Action {
+	switch r := s.record; {
+	case s.label.openIn(r): // race the destination's commit
+		vm := r.VM
+		vm.Move.State = fleet.Aborted
+		return Swap{r, vm}
+	case r.Incarnation != "" && r.stale() && s.label.stateIn(r) == "":
+		// A restore has lost the move. Put it back as it was, and still stale, so
+		// that an operator can find this copy and a running one can overrule it.
+		return Swap{r, s.asOpened()}
 	}
-	vm := s.record.VM
-	vm.Move.State = fleet.Aborted
-	return Swap{s.record, vm}
+	return Read{}
 }
 
 func (s *Source) asOpened() fleet.VM {

@@ -1,0 +1,344 @@
+//go:build !race
+
+package handover
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// bounds limit one history. Faults are agents' restarts, power losses, and the
+// store's wipes and restores.
+type bounds struct {
+	moves, faults uint8
+	restores      bool
+}
+
+var deep = flag.Bool("deep", false, "explore with one more fault, which takes many minutes and tens of GiB")
+
+// TestEveryHistory visits every state that the real state machines can reach.
+// Lost, late and repeated messages, late store writes, early timeouts and the
+// watchdog are unlimited, and are not counted as faults.
+func TestEveryHistory(t *testing.T) {
+	for _, b := range []bounds{
+		{moves: 3, faults: 1}, // a move, its retry, and the move back
+		{moves: 2, faults: 1, restores: true},
+		{moves: 1, faults: 2, restores: true},
+	} {
+		if *deep {
+			b.faults++
+		}
+		states, problem := explore(b, nil)
+		t.Logf("%+v: %d states", b, states)
+		if problem != "" {
+			t.Fatal(problem)
+		}
+	}
+}
+
+// A bug rewrites what a source decided.
+type bug func(s *Source, e Event, decided []Action) []Action
+
+func TestTheExplorationCanFail(t *testing.T) {
+	tests := []struct {
+		name, want string
+		bug        bug
+	}{
+		{"resume on a timeout", "two copies run", func(s *Source, e Event, decided []Action) []Action {
+			if e == (Overdue{}) && s.stage == Waiting {
+				return s.takeBack()
+			}
+			return decided
+		}},
+		{"delete on committed", "before the move had settled", func(s *Source, _ Event, decided []Action) []Action {
+			if s.committed && s.stage == Waiting {
+				s.stage = Gone
+				return []Action{Destroy{}}
+			}
+			return decided
+		}},
+		{"release before letting go", "two copies run", func(_ *Source, e Event, decided []Action) []Action {
+			if e == (Sent{}) {
+				return append([]Action{Tell{Release}}, decided...)
+			}
+			return decided
+		}},
+		{"never ask again", "can never end", func(_ *Source, e Event, decided []Action) []Action {
+			if e == (Overdue{}) {
+				return nil
+			}
+			return decided
+		}},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			if _, problem := explore(bounds{moves: 1}, test.bug); !strings.Contains(problem, test.want) {
+				t.Errorf("the exploration found %q, want %q", problem, test.want)
+			}
+		})
+	}
+}
+
+// explore returns how many states there are, and the shortest history that
+// breaks a promise.
+func explore(b bounds, bug bug) (states int, problem string) {
+	type origin struct {
+		from int32
+		step string
+	}
+	worlds, origins := []world{newWorld()}, []origin{{}}
+	seen := map[world]int32{worlds[0]: 0}
+	calmFrom := [][]int32{nil} // for each state, those that reach it with no fault or new move
+	history := func(n int32) (steps []string) {
+		for ; n != 0; n = origins[n].from {
+			steps = append(steps, origins[n].step)
+		}
+		slices.Reverse(steps)
+		return steps
+	}
+
+	for n := int32(0); int(n) < len(worlds); n++ {
+		if broken := worlds[n].broken; broken != 0 {
+			return len(worlds), fmt.Sprintf("%s after:\n%s", broken.value(), strings.Join(history(n), "\n"))
+		}
+		s := stepper{from: worlds[n], bounds: b, bug: bug}
+		s.yield = func(next world, calm bool, who int, step any) {
+			m, known := seen[next]
+			if !known {
+				m = int32(len(worlds))
+				seen[next], worlds, calmFrom = m, append(worlds, next), append(calmFrom, nil)
+				origins = append(origins, origin{n, describe(who, step)})
+			}
+			if calm && m != n {
+				calmFrom[m] = append(calmFrom[m], n)
+			}
+		}
+		s.all()
+	}
+
+	// Once faults stop, every move can end: walk back from the states at rest.
+	ends := make([]bool, len(worlds))
+	var found []int32
+	for n := range worlds {
+		if ends[n] = worlds[n].atRest(); ends[n] {
+			found = append(found, int32(n))
+		}
+	}
+	for i := 0; i < len(found); i++ {
+		for _, n := range calmFrom[found[i]] {
+			if !ends[n] {
+				ends[n], found = true, append(found, n)
+			}
+		}
+	}
+	if stuck := slices.Index(ends, false); stuck >= 0 {
+		return len(worlds), fmt.Sprintf("the move can never end after:\n%s", strings.Join(history(int32(stuck)), "\n"))
+	}
+	return len(worlds), ""
+}
+
+func describe(who int, step any) string {
+	name := []string{"A", "B", "store"}[who]
+	switch step := step.(type) {
+	case string:
+		return name + ": " + step
+	case Heard, Tell, Checked:
+		return fmt.Sprintf("%s: %T%v", name, step, step)
+	case Saw:
+		return fmt.Sprintf("%s: saw %s@%d %v", name, step.Record.VM.Host, step.Record.VM.Sequence, step.Record.VM.Move)
+	}
+	return fmt.Sprintf("%s: %T", name, step)
+}
+
+// A stepper lists all that can happen next in one world.
+type stepper struct {
+	from   world
+	bounds bounds
+	bug    bug
+	yield  func(next world, calm bool, who int, step any)
+}
+
+const store = 2
+
+func (s *stepper) step(calm bool, who int, name any, change func(w *world)) {
+	next := s.from
+	change(&next)
+	if next.tidy(); next != s.from {
+		s.yield(next, calm, who, name)
+	}
+}
+
+func (s *stepper) all() {
+	for _, swap := range s.from.swaps {
+		if swap != 0 {
+			s.step(true, store, "a swap lands", func(w *world) { w.write(swap.value().New) })
+		}
+	}
+	for i, h := range s.from.hosts {
+		if h.gate == fleet.Paused {
+			s.step(true, i, "the watchdog resumes", func(w *world) { w.hosts[i].gate = ""; w.run(i) })
+		}
+		switch {
+		case h.todo[0] != 0:
+			s.step(true, i, h.todo[0].value(), func(w *world) { w.act(i) })
+		case h.role == idle && h.gate == fleet.Running:
+			s.owner(i)
+		case h.role == copying:
+			s.copier(i)
+		case h.role != idle:
+			s.handover(i)
+		}
+		s.answers(i)
+	}
+	s.step(false, store, "all that is in flight is lost", func(w *world) {
+		w.said, w.swaps, w.hosts[0].answer, w.hosts[1].answer = [maxMoves + 1]uint8{}, [4]interned[Swap]{}, 0, 0
+	})
+	if s.from.faults < s.bounds.faults {
+		s.faults()
+	}
+}
+
+func (s *stepper) owner(i int) {
+	r, label := s.from.ledger.value(), s.from.hosts[i].label.value()
+	want, err := Claim(r, spec, label, hostNames[i])
+	id := strconv.Itoa(int(s.from.moves) + 1)
+	switch {
+	case err != nil:
+		s.step(true, i, "claims", func(w *world) { w.fail("%s runs, but %v", hostNames[i], err) })
+	case want != r.VM:
+		s.step(true, i, "claims", func(w *world) { w.submit(Swap{r, want}) })
+	default:
+		s.step(true, i, "agrees with the ledger", func(w *world) {
+			w.hosts[i].label = intern(label.Agree(r))
+			w.advertise(i, r.VM.Sequence)
+			if r.VM.Move.State == fleet.Settled {
+				w.say(moveNumber(r.VM.Move.ID), Settled)
+			}
+		})
+		if s.from.moves < s.bounds.moves && label == label.Agree(r) {
+			s.step(false, i, "opens a move", func(w *world) {
+				w.moves++
+				w.write(Open(r, id, hostNames[1-i]))
+				h := &w.hosts[i]
+				h.role, h.move, h.opened = copying, w.moves, w.ledger
+			})
+			s.step(false, i, "tries to open a move, and gives up", func(w *world) {
+				w.moves++
+				w.submit(Swap{r, Open(r, id, hostNames[1-i])})
+			})
+		}
+	}
+}
+
+func (s *stepper) copier(i int) {
+	h, other := s.from.hosts[i], s.from.hosts[1-i]
+	opened := h.opened.value()
+	if r := s.from.ledger.value(); other.gate == "" && other.role == idle && !h.asked && Names(r, opened.VM.Move) {
+		s.step(true, 1-i, "stages a copy", func(w *world) {
+			d := NewDestination(r)
+			w.hosts[i].asked = true // it offers only once
+			w.hosts[1-i] = host{gate: fleet.Staged, label: intern(d.Label()), role: arriving, move: h.move, destination: intern(d), discarded: other.discarded}
+		})
+	}
+	if h.asked && h.gate == fleet.Running {
+		s.step(true, i, "pauses, and sends the last pages", func(w *world) {
+			h, other := &w.hosts[i], &w.hosts[1-i]
+			h.gate, h.role, h.source = fleet.Paused, releasing, intern(NewSource(opened))
+			if other.in(h.move) {
+				other.whole, other.fresh = true, true
+			}
+			w.feed(i, Sent{}, s.bug)
+		})
+	}
+	s.step(true, i, "gives up", func(w *world) {
+		w.hosts[i] = host{gate: h.gate, label: h.label, fresh: h.fresh, discarded: h.discarded}
+	})
+}
+
+func (s *stepper) handover(i int) {
+	h := s.from.hosts[i]
+	feed := func(e Event, also func(h *host)) {
+		s.step(true, i, e, func(w *world) { also(&w.hosts[i]); w.feed(i, e, s.bug) })
+	}
+	nothing := func(*host) {}
+	feed(Overdue{}, nothing)
+	for n, word := range words {
+		if fromSource := n < 3; s.from.said[h.move]&(1<<n) != 0 && fromSource == (h.role == arriving) {
+			feed(Heard{word}, nothing)
+		}
+	}
+	if h.checking {
+		feed(Checked{h.whole}, func(h *host) { h.checking = false })
+		feed(Checked{false}, func(h *host) { h.checking = false })
+	}
+	if h.asked {
+		feed(Saw{s.from.ledger.value()}, nothing)
+		s.step(true, store, "an answer is delayed", func(w *world) { w.hosts[i].answer = w.ledger })
+	}
+	if h.answer != 0 {
+		feed(Saw{h.answer.value()}, func(h *host) { h.answer = 0 })
+	}
+	if h.role == releasing && s.from.blind {
+		s.operator(i)
+	}
+}
+
+// operator recovers a VM, and says "fenced" only if it is true.
+func (s *stepper) operator(i int) {
+	source := s.from.hosts[i].source.value()
+	fenced := s.from.hosts[1-i].gate == ""
+	if actions, err := source.Recover(fenced); err == nil {
+		s.step(true, i, "an operator recovers it", func(w *world) { w.hosts[i].queue(actions) })
+	}
+}
+
+// answers is host i asked about a move for which it has no staged copy.
+func (s *stepper) answers(i int) {
+	h, other := s.from.hosts[i], s.from.hosts[1-i]
+	if other.role == releasing && !h.in(other.move) && s.from.said[other.move]&0b111 != 0 {
+		ran := h.gate == fleet.Running && moveNumber(h.label.value().Move.ID) == other.move
+		word := Answer(ran, h.discarded&(1<<other.move) != 0)
+		s.step(true, i, Tell{word}, func(w *world) { w.say(other.move, word) })
+	}
+}
+
+func (s *stepper) faults() {
+	fault := func(who int, name string, change func(w *world)) {
+		s.step(false, who, name, func(w *world) {
+			change(w)
+			if w.faults++; w.faults == s.bounds.faults {
+				w.backup = 0
+			}
+		})
+	}
+	for i, h := range s.from.hosts {
+		fault(i, "THE AGENT RESTARTS", func(w *world) { w.restart(i) })
+		fault(i, "POWER LOSS", func(w *world) {
+			other := w.hosts[1-i]
+			unsettled := other.gate == fleet.Released && w.settled <= other.label.value().Sequence
+			runs := other.gate == fleet.Running || other.gate == fleet.Paused
+			w.lost = w.lost || h.gate != "" && h.gate != fleet.Staged && !runs && !unsettled
+			w.hosts[i], w.blind = host{}, true
+		})
+	}
+
+	restore := func(w *world, r Record) {
+		r.Incarnation = strconv.Itoa(int(w.faults) + 1)
+		w.ledger, w.backup, w.swaps = intern(r), 0, [4]interned[Swap]{}
+	}
+	fault(store, "WIPED", func(w *world) { restore(w, Record{}) })
+	if !s.bounds.restores {
+		return
+	}
+	if s.from.backup == 0 {
+		s.step(false, store, "is backed up", func(w *world) { w.backup = w.ledger })
+	} else {
+		fault(store, "RESTORED", func(w *world) { restore(w, w.backup.value()) })
+	}
+}

@@ -1,0 +1,306 @@
+//go:build !race
+
+package handover
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A world is two hosts, a store and the network between them, around the real
+// Source, Destination and Claim. It plays the agent's part as the agent does,
+// one action at a time.
+//
+// It is a small comparable value, so that millions fit in a set. Anything large
+// is a number from an interner.
+type world struct {
+	hosts  [2]host
+	ledger interned[Record]
+	backup interned[Record] // what a restore will bring back
+
+	// A word once said can arrive at any time, any number of times, or never.
+	// The same goes for a swap, which is dropped once it can no longer succeed.
+	said  [maxMoves + 1]uint8
+	swaps [4]interned[Swap]
+
+	moves, faults uint8 // so far
+
+	// What no part of Ferry can see, for the checks.
+	advertised   uint32
+	advertisedBy uint8
+	settled      uint32 // the highest sequence that the ledger has ever settled
+	blind        bool   // a fault has destroyed knowledge, so an operator may be needed
+	lost         bool   // a power loss took the VM's only copy, as it may
+	broken       interned[string]
+}
+
+const maxMoves = 3
+
+type host struct {
+	// In the keeper:
+	gate  fleet.Gate
+	label interned[Label]
+	fresh bool // the copy holds every write that the VM has ever made
+	whole bool // the last pages of some pause have landed in it
+
+	// In the agent, and lost with it:
+	role        role
+	move        uint8
+	opened      interned[Record]
+	source      interned[Source]
+	destination interned[Destination]
+	todo        [4]interned[Action]
+	asked       bool             // the store, in this role
+	answer      interned[Record] // from the store, and late
+	checking    bool
+	discarded   uint8 // a bit for each move
+}
+
+type role uint8
+
+const (
+	idle role = iota
+	copying
+	releasing
+	arriving
+)
+
+var (
+	spec      = fleet.Spec{Name: "db-0", NIC: fleet.NIC{VNI: 1}}
+	hostNames = [2]string{"A", "B"}
+	words     = []Word{Release, Recall, Yours, Owned, Resumed, Settled, Destroyed, Unknown}
+)
+
+func newWorld() world {
+	r := Record{VM: fleet.VM{Spec: spec, Host: "A", Sequence: 1, Incarnation: "0"}, Exists: true, Incarnation: "0"}
+	w := world{ledger: intern(r), advertised: 1, settled: 1}
+	w.hosts[0] = host{gate: fleet.Running, label: intern(Label{}.Agree(r)), fresh: true}
+	return w
+}
+
+func moveNumber(id string) uint8 {
+	n, _ := strconv.Atoi(id)
+	return uint8(n)
+}
+
+func (w *world) fail(format string, args ...any) { w.broken = intern(fmt.Sprintf(format, args...)) }
+
+func (w *world) say(move uint8, word Word) {
+	for i := range words {
+		if words[i] == word {
+			w.said[move] |= 1 << i
+		}
+	}
+}
+
+// feed gives host i's state machine one event.
+func (w *world) feed(i int, e Event, bug bug) {
+	h := &w.hosts[i]
+	if h.role == arriving {
+		d := h.destination.value()
+		h.queue(d.Step(e))
+		h.destination = intern(d)
+		return
+	}
+	s := h.source.value()
+	actions := s.Step(e)
+	if bug != nil {
+		actions = bug(&s, e, actions)
+	}
+	h.queue(actions)
+	h.source = intern(s)
+}
+
+func (h *host) queue(actions []Action) {
+	for n, action := range actions {
+		h.todo[n] = intern(action)
+	}
+}
+
+// act does the first of host i's outstanding actions.
+func (w *world) act(i int) {
+	h := &w.hosts[i]
+	action := h.todo[0].value()
+	h.todo = [4]interned[Action]{h.todo[1], h.todo[2], h.todo[3]}
+	switch action := action.(type) {
+	case Tell:
+		w.say(h.move, action.Word)
+	case Swap:
+		h.asked = true
+		w.submit(action)
+	case Read:
+		h.asked = true
+	case Check:
+		h.checking = true
+	case LetGo:
+		won := h.gate == fleet.Paused
+		if won {
+			h.gate, h.label = fleet.Released, intern(action.Label)
+		}
+		w.feed(i, LetGone{won}, nil)
+	case Resume:
+		h.label = intern(action.Label)
+		w.run(i)
+	case Advertise:
+		w.advertise(i, action.Sequence)
+	case Redirect:
+		// A packet that goes astray breaks no promise that is checked here.
+	case Destroy:
+		w.destroy(i)
+	}
+}
+
+func (w *world) run(i int) {
+	h, other := &w.hosts[i], &w.hosts[1-i]
+	if other.gate == fleet.Running || other.gate == fleet.Paused {
+		w.fail("two copies run")
+	} else if !h.fresh {
+		w.fail("%s runs an old copy", hostNames[i])
+	}
+	h.gate, other.fresh = fleet.Running, false
+}
+
+func (w *world) destroy(i int) {
+	h, other := &w.hosts[i], &w.hosts[1-i]
+	if h.gate == fleet.Staged {
+		h.discarded |= 1 << h.move
+	} else if w.settled <= h.label.value().Sequence {
+		w.fail("%s deleted its copy before the move had settled", hostNames[i])
+	}
+	if h.fresh && !other.fresh && !w.lost {
+		w.fail("%s destroyed the only copy", hostNames[i])
+	}
+	h.gate, h.label, h.fresh, h.whole = "", 0, false, false
+}
+
+func (w *world) advertise(i int, sequence uint32) {
+	if sequence < w.advertised || sequence == w.advertised && w.advertisedBy != uint8(i) {
+		w.fail("%s advertised sequence %d after %s had advertised %d", hostNames[i], sequence, hostNames[w.advertisedBy], w.advertised)
+	}
+	w.advertised, w.advertisedBy = sequence, uint8(i)
+}
+
+func (w *world) submit(swap Swap) {
+	if intern(swap.Old) != w.ledger {
+		return
+	}
+	// Sorted, so that the order of arrival does not make two worlds of one.
+	id := intern(swap)
+	for n := 0; id != 0 && id != w.swaps[n]; n++ {
+		if id > w.swaps[n] {
+			id, w.swaps[n] = w.swaps[n], id
+		}
+	}
+}
+
+func (w *world) write(vm fleet.VM) {
+	r := w.ledger.value()
+	if !r.stale() && vm.Sequence < r.VM.Sequence || !r.stale() && vm.Host != r.VM.Host && vm.Sequence == r.VM.Sequence {
+		w.fail("the ledger went from %s@%d to %s@%d", r.VM.Host, r.VM.Sequence, vm.Host, vm.Sequence)
+	}
+	if !vm.Move.UnderWay() {
+		w.settled = max(w.settled, vm.Sequence)
+		i := slices.Index(hostNames[:], vm.Host)
+		owner, other := &w.hosts[i], w.hosts[1-i]
+		// A host's last swap can land after its power has gone.
+		w.lost = w.lost || owner.gate == ""
+		// An operator who recovers a VM accepts the loss of what the other copy did.
+		owner.fresh = owner.fresh || owner.gate == fleet.Released && other.gate == "" && vm.Sequence > owner.label.value().Sequence
+	}
+	r.VM, r.Exists = vm, true
+	w.ledger, w.swaps = intern(r), [4]interned[Swap]{}
+}
+
+// restart is a new agent adopting what is on host i.
+func (w *world) restart(i int) {
+	h := &w.hosts[i]
+	w.blind = w.blind || h.discarded != 0
+	*h = host{gate: h.gate, label: h.label, fresh: h.fresh, whole: h.whole}
+	label := h.label.value()
+	switch h.gate {
+	case fleet.Paused, fleet.Running:
+		h.gate = ""
+		w.run(i)
+		w.advertise(i, label.Sequence)
+	case fleet.Released:
+		h.role, h.move, h.source = releasing, moveNumber(label.Move.ID), intern(AdoptSource(spec, label))
+	case fleet.Staged:
+		h.role, h.move, h.destination = arriving, moveNumber(label.Move.ID), intern(AdoptDestination(label))
+	}
+}
+
+// tidy ends roles that are over, and forgets what can no longer matter.
+func (w *world) tidy() {
+	for i := range w.hosts {
+		h := &w.hosts[i]
+		for h.todo[0] != 0 && onlySends(h.todo[0].value()) {
+			w.act(i)
+		}
+		if h.todo[0] != 0 {
+			continue
+		}
+		stage := h.source.value().Stage()
+		switch {
+		case h.role == releasing && stage == CalledOff:
+			h.role, h.source = copying, 0
+		case h.role == releasing && stage > CalledOff, h.role == arriving && h.destination.value().Stage() >= Arrived:
+			*h = host{gate: h.gate, label: h.label, fresh: h.fresh, discarded: h.discarded}
+		}
+	}
+	for move := range uint8(len(w.said)) {
+		if !w.hosts[0].in(move) && !w.hosts[1].in(move) {
+			w.said[move] = 0
+			w.hosts[0].discarded &^= 1 << move
+			w.hosts[1].discarded &^= 1 << move
+		}
+	}
+}
+
+// onlySends reports whether an action need not be a step of its own. To send
+// later, or to die first, looks the same as a message that is late or lost.
+func onlySends(action Action) bool {
+	switch action.(type) {
+	case LetGo, Resume, Advertise, Destroy:
+		return false
+	}
+	return true
+}
+
+func (h *host) in(move uint8) bool { return h.role != idle && h.move == move }
+
+// atRest reports whether one copy runs, no other exists, and the ledger agrees.
+func (w *world) atRest() bool {
+	r := w.ledger.value()
+	for i, h := range w.hosts {
+		if h.gate == fleet.Running && h.role == idle && w.hosts[1-i] == (host{}) {
+			label := h.label.value()
+			return !r.stale() && r.VM.Host == hostNames[i] && !r.VM.Move.UnderWay() && label == label.Agree(r) && w.advertised == label.Sequence
+		}
+	}
+	return w.lost
+}
+
+// interned is a number that stands for a value. Zero stands for the zero value.
+type interned[T comparable] uint32
+
+var (
+	numbers = map[any]uint32{}
+	values  = []any{nil}
+)
+
+func intern[T comparable](v T) interned[T] {
+	n, ok := numbers[v]
+	if !ok {
+		n = uint32(len(values))
+		numbers[v], values = n, append(values, v)
+	}
+	return interned[T](n)
+}
+
+func (n interned[T]) value() T {
+	v, _ := values[n].(T)
+	return v
+}
