@@ -13,6 +13,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // confirmWait is how long a drain waits for every endpoint to confirm its
@@ -27,6 +28,7 @@ func orderFlags(cmd *cobra.Command) *ferryv1.Order {
 	flags.BoolVar(&order.DryRun, "dry-run", false, "print the plan and every blocker, and change nothing")
 	flags.BoolVar(&order.Partial, "partial", false, "move what can be moved, though some VMs cannot")
 	flags.StringVar(&order.Id, "id", "", "a `name` for the job: the same command again then follows that job, and starts no other")
+	flags.Var(rateValue((*fleet.Rate)(&order.Bandwidth)), "bandwidth", "a cap on all its moves together, such as 5Gbit")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if *deadline <= 0 {
 			return badInput(errors.New("--deadline must be a time to come, such as 20m"))

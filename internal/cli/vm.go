@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
@@ -19,7 +23,7 @@ func init() { verbs = append(verbs, vmCommand) }
 
 func vmCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "vm", Short: "Create, list and delete VMs, and set their policies"}
-	cmd.AddCommand(vmCreateCommand(), vmListCommand(), vmDeleteCommand())
+	cmd.AddCommand(vmCreateCommand(), vmListCommand(), vmPolicyCommand(), vmDeleteCommand())
 	return cmd
 }
 
@@ -34,7 +38,7 @@ stand-in: a process that uses memory and the network as a VM does. With
   ferry vm create db --memory 4GiB --cpus 2 --disk /srv/images/db.img --tenant acme`,
 		Args: cobra.ExactArgs(1),
 	}
-	spec := specFlags(cmd.Flags())
+	spec, policy := specFlags(cmd.Flags()), policyFlags(cmd.Flags())
 	count := cmd.Flags().Uint16("count", 0, "make a group of this many, named NAME-0, NAME-1, …")
 	var at string
 	placeFlag(cmd, &at, "at", "the `host` or rack to run on (default: any with room)")
@@ -45,13 +49,15 @@ stand-in: a process that uses memory and the network as a VM does. With
 		}
 		request := &ferryv1.CreateVMsRequest{}
 		for _, spec := range specs {
-			request.Vms = append(request.Vms, &ferryv1.NewVM{Spec: ferryv1.SpecOf(spec), At: at})
+			vm := &ferryv1.NewVM{Spec: ferryv1.SpecOf(spec), At: at}
+			vm.Spec.Policy = policy
+			request.Vms = append(request.Vms, vm)
 		}
 		created, err := c.CreateVMs(ctx, request)
 		if err != nil {
 			return err
 		}
-		return c.printVMs(created.Vms)
+		return c.printVMs(created.Vms, show.VMs)
 	})
 }
 
@@ -62,7 +68,6 @@ func specFlags(flags *pflag.FlagSet) *fleet.Spec {
 	flags.Var(sizeValue(&s.Memory), "memory", "how much memory it has")
 	flags.Func("ip", "its `address`, in "+fleet.TenantPrefix.String()+" (default: assigned)", func(text string) error { return s.IP.UnmarshalText([]byte(text)) })
 	flags.Func("mac", "its Ethernet `address` (default: assigned)", func(text string) error { return s.MAC.UnmarshalText([]byte(text)) })
-	policyFlags(flags, &s.Policy)
 
 	flags.IntVar(&s.Guest.CPUs, "cpus", 1, "QEMU: how many CPUs")
 	flags.StringVar(&s.Guest.Kernel, "kernel", "", "QEMU: the kernel's `path`, the same on every host")
@@ -77,12 +82,6 @@ func specFlags(flags *pflag.FlagSet) *fleet.Spec {
 
 	flags.StringVar(&s.Interface, "interface", "", "connect this network interface of the host named by --at; Ferry will not move it")
 	return s
-}
-
-func policyFlags(flags *pflag.FlagSet, p *fleet.Policy) {
-	flags.DurationVar(&p.MaxSilence, "max-silence", fleet.DefaultPolicy.MaxSilence, "the longest that a move may keep it from answering")
-	flags.Float64Var(&p.MaxSlowdown, "max-slowdown", fleet.DefaultPolicy.MaxSlowdown, "the `share` of its write speed that a move may take; 0 forbids throttling")
-	flags.BoolVar(&p.Spread, "spread", false, "let no move put two VMs of its group on one host")
 }
 
 // expand turns what the flags say into one VM, or a group of count.
@@ -124,8 +123,52 @@ func vmListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return c.printVMs(list.Vms)
+		return c.printVMs(list.Vms, show.VMs)
 	})
+}
+
+func vmPolicyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "policy VM|GROUP...",
+		Short:   "Show what a move may do to VMs, or change it",
+		Long:    "Policy changes only what its flags state. With none, it changes nothing.",
+		Example: "  ferry vm policy db --max-silence 20ms --max-slowdown 0 --spread",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	change := policyFlags(cmd.Flags())
+	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
+		if proto.Size(change) > 0 {
+			if _, err := c.SetPolicy(ctx, &ferryv1.SetPolicyRequest{Names: args, Policy: change}); err != nil {
+				return err
+			}
+		}
+		list, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args})
+		if err != nil {
+			return err
+		}
+		return c.printVMs(list.Vms, show.Policies)
+	})
+}
+
+// policyFlags returns a policy that states only what was given.
+func policyFlags(flags *pflag.FlagSet) *ferryv1.Policy {
+	p, usual := &ferryv1.Policy{}, fleet.DefaultPolicy
+	flags.Func("max-silence", fmt.Sprintf("the longest `time` for which a move may keep it from answering (at first %v)", usual.MaxSilence), func(text string) error {
+		d, err := time.ParseDuration(text)
+		p.MaxSilence = durationpb.New(d)
+		return err
+	})
+	flags.Func("max-slowdown", fmt.Sprintf("the `share` of its write speed that a move may take; 0 forbids throttling (at first %v)", usual.MaxSlowdown), func(text string) error {
+		share, err := strconv.ParseFloat(text, 64)
+		p.MaxSlowdown = &share
+		return err
+	})
+	flags.BoolFunc("spread", "let no move put two VMs of its group on one host; --spread=false undoes it", func(text string) error {
+		spread, err := strconv.ParseBool(text)
+		p.Spread = &spread
+		return err
+	})
+	return p
 }
 
 func vmDeleteCommand() *cobra.Command {
@@ -138,12 +181,12 @@ func vmDeleteCommand() *cobra.Command {
 	})
 }
 
-func (c *console) printVMs(vms []*ferryv1.VM) error {
+func (c *console) printVMs(vms []*ferryv1.VM, table func(io.Writer, []*ferryv1.VM)) error {
 	list := make([]listedVM, len(vms))
 	for i, vm := range vms {
 		list[i] = vmJSON(vm)
 	}
-	return c.print(list, func(w io.Writer) { show.VMs(w, vms) })
+	return c.print(list, func(w io.Writer) { table(w, vms) })
 }
 
 // A listedVM is a VM as --json prints it. Scripts depend on these names.

@@ -19,6 +19,16 @@ func VMs(w io.Writer, vms []*ferryv1.VM) {
 	t.Flush()
 }
 
+// Policies lists VMs' policies in a table.
+func Policies(w io.Writer, vms []*ferryv1.VM) {
+	t := newTable(w, "NAME", "GROUP", "MAX_SILENCE", "MAX_SLOWDOWN", "SPREAD")
+	for _, vm := range vms {
+		p := vm.Spec.Policy
+		t.row(vm.Spec.Name, cmp.Or(vm.Spec.Group, "-"), span(p.GetMaxSilence()), p.GetMaxSlowdown(), p.GetSpread())
+	}
+	t.Flush()
+}
+
 // Hosts lists hosts in a table.
 func Hosts(w io.Writer, hosts []*ferryv1.Host) {
 	t := newTable(w, "NAME", "RACK", "STATE", "VMS", "USED", "MEMORY", "LINK", "ADDRESS")

@@ -88,8 +88,11 @@ func bar(done float64) string {
 func status(job *ferryv1.Job, done float64, now time.Time) string {
 	p := job.Progress
 	left := p.GetLeft().AsDuration()
-	return fmt.Sprintf("%3d%%  %d/%d moved  %s  %s left, done at %s", int(100*done), p.GetMoved(), p.GetVms(),
-		speed(p.GetRate()), Time(left.Round(time.Second)), now.Add(left).Format(time.TimeOnly))
+	ahead := fmt.Sprintf("%s left, done at %s", Time(left.Round(time.Second)), now.Add(left).Format(time.TimeOnly))
+	if job.Paused {
+		ahead = "paused until ferry resume " + job.Order.GetId()
+	}
+	return fmt.Sprintf("%3d%%  %d/%d moved  %s  %s", int(100*done), p.GetMoved(), p.GetVms(), speed(p.GetRate()), ahead)
 }
 
 // slowest describes the moves that have been copying longest.

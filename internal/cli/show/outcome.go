@@ -27,15 +27,20 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "%s: %s\n", job.Outcome, headline(job))
 		costs(w, job)
 		leftBehind(w, job)
+		if drain := job.Order.GetDrain(); drain != "" && job.Outcome != ferryv1.Drained {
+			fmt.Fprintf(w, "  %s stays cordoned: drain it again to finish, or ferry undrain %[1]s --return to go back\n", drain)
+		}
 	}
 }
 
 // Subject is what a job is about: "drain r0", "move db-0 to r1h0".
 func Subject(order *ferryv1.Order) string {
-	if order.GetDrain() != "" {
+	switch {
+	case order.GetDrain() != "":
 		return "drain " + order.Drain
-	}
-	if order.GetTo() != "" {
+	case order.GetReturnTo() != "":
+		return "return to " + order.ReturnTo
+	case order.GetTo() != "":
 		return "move " + Names(order.Move) + " to " + order.To
 	}
 	return "move " + Names(order.GetMove())
@@ -56,6 +61,8 @@ func headline(job *ferryv1.Job) string {
 		return drain + " has no VMs to move, and is cordoned"
 	case drain != "":
 		return fmt.Sprintf("%s is empty and cordoned; %s moved in %s", drain, all, Time(took(job)))
+	case len(moved) == 0:
+		return "every VM is already where it should be"
 	case len(moved) == 1 && moved[0].From == moved[0].To:
 		return fmt.Sprintf("%s already runs on %s", moved[0].Vm, moved[0].To)
 	case len(moved) == 1:

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/cli/show"
+)
+
+func init() { verbs = append(verbs, explainCommand) }
+
+func explainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "explain [JOB] [VM]",
+		Short: "Say why a move took what it took, or was refused",
+		Long: `Given a VM, explain accounts for its latest move: the forecast, the waiting, each
+round, and the pause in its parts. Given a job, it says how that ended and which
+moves were slowest. Given both, it accounts for that VM's move in that job.` + namingJobs,
+		Example: "  ferry explain db-0\n  ferry explain r0",
+		Args:    cobra.MaximumNArgs(2),
+	}
+	return asOperator(cmd, vmNames|jobNames, func(ctx context.Context, c *console, args []string) error {
+		job, vm, err := c.toExplain(ctx, args)
+		if err != nil {
+			return err
+		}
+		whole, err := c.GetJob(ctx, &ferryv1.GetJobRequest{Id: job.Order.Id})
+		if err != nil {
+			return err
+		}
+		if job = whole.Job; vm == "" {
+			return c.print(apiJSON{job}, func(w io.Writer) { show.ExplainJob(w, job) })
+		}
+		job.Moves = slices.DeleteFunc(job.Moves, func(m *ferryv1.Move) bool { return m.Vm != vm })
+		if len(job.Moves) == 0 {
+			return connect.NewError(connect.CodeNotFound, fmt.Errorf("%s had no part in job %s; see `ferry history %[1]s`", vm, job.Order.Id))
+		}
+		return c.print(apiJSON{job}, func(w io.Writer) { show.ExplainMove(w, job, job.Moves[0]) })
+	})
+}
+
+// toExplain finds the job that the arguments mean, and the VM if they name one.
+func (c *console) toExplain(ctx context.Context, args []string) (job *ferryv1.Job, vm string, err error) {
+	name := strings.Join(args[:min(len(args), 1)], "")
+	if len(args) == 1 {
+		list, err := c.ListJobs(ctx, &ferryv1.ListJobsRequest{Vm: name, Limit: 1})
+		if err != nil {
+			return nil, "", err
+		} else if len(list.Jobs) > 0 {
+			return list.Jobs[0], name, nil
+		}
+	} else if len(args) == 2 {
+		vm = args[1]
+	}
+	job, err = c.findJob(ctx, name)
+	return job, vm, err
+}

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/cli/show"
+)
+
+func init() { verbs = append(verbs, historyCommand) }
+
+func historyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "history [VM]",
+		Short: "List who drained or moved what, and when; or where one VM has been",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	limit := cmd.Flags().Int32("limit", 20, "how many of the newest jobs to list; 0 for all that are kept")
+	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
+		vm, table := strings.Join(args, ""), show.History
+		if vm != "" {
+			table = show.Travels
+		}
+		jobs, err := c.history(ctx, vm, *limit)
+		if err == nil && len(jobs) == 0 && vm != "" {
+			_, err = c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args}) // never moved, or mistyped?
+		}
+		if err != nil {
+			return err
+		}
+		return c.print(listJSON(jobs), func(w io.Writer) { table(w, jobs) })
+	})
+}
+
+// history lists the newest jobs. Given a VM, it lists those that concern it,
+// each with that VM's move and no other.
+func (c *console) history(ctx context.Context, vm string, limit int32) ([]*ferryv1.Job, error) {
+	list, err := c.ListJobs(ctx, &ferryv1.ListJobsRequest{Vm: vm, Limit: limit})
+	if err != nil || vm == "" {
+		return list.GetJobs(), err
+	}
+	for i, job := range list.Jobs {
+		whole, err := c.GetJob(ctx, &ferryv1.GetJobRequest{Id: job.Order.Id})
+		if err != nil {
+			return nil, err
+		}
+		whole.Job.Moves = slices.DeleteFunc(whole.Job.Moves, func(m *ferryv1.Move) bool { return m.Vm != vm })
+		list.Jobs[i] = whole.Job
+	}
+	return list.Jobs, nil
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/ferry/internal/page"
+)
+
+func init() { verbs = append(verbs, pageCommand) }
+
+func pageCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "page",
+		Short: "Open the controller's web page to a browser on this machine, or save it as a file",
+		Long: `The controller serves its page to any browser that holds a viewer's or an
+operator's certificate. This command spares you installing one: it passes the
+page through a secret address on loopback until it is interrupted, follows the
+leader, and lets nothing be changed that way.`,
+		Example: "  ferry page\n  ferry page --save drain.html",
+		Args:    cobra.NoArgs,
+	}
+	port := cmd.Flags().Uint16("port", 0, "the port on loopback (default: any that is free)")
+	file := cmd.Flags().String("save", "", "write the page as it is now to this `file`, which needs no server")
+	return asOperator(cmd, noNames, func(ctx context.Context, c *console, _ []string) error {
+		if *file != "" {
+			return c.savePage(ctx, *file)
+		}
+		return c.servePage(ctx, *port)
+	})
+}
+
+func (c *console) savePage(ctx context.Context, file string) error {
+	var html bytes.Buffer
+	if err := page.Save(ctx, c, &html); err != nil {
+		return err
+	}
+	if err := os.WriteFile(file, html.Bytes(), 0o644); err != nil {
+		return badInput(err)
+	}
+	return c.print(map[string]string{"file": file}, func(w io.Writer) { fmt.Fprintln(w, "saved:", file) })
+}
+
+func (c *console) servePage(ctx context.Context, port uint16) error {
+	if _, err := c.Leader(ctx); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+	if err != nil {
+		return badInput(fmt.Errorf("%w (choose another --port)", err))
+	}
+	// Other users of this machine can reach loopback, and so can any web site
+	// that the browser has open. Neither knows the secret.
+	secret := "/" + strings.ToLower(rand.Text())
+	server := &http.Server{Handler: http.StripPrefix(secret, c.Proxy()), ReadHeaderTimeout: 10 * time.Second}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+
+	url := "http://" + listener.Addr().String() + secret + "/"
+	if err := c.print(map[string]string{"url": url}, func(w io.Writer) { fmt.Fprintln(w, url) }); err != nil {
+		return err
+	}
+	if err := server.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

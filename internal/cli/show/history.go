@@ -1,0 +1,189 @@
+package show
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+)
+
+// roundsShown is how many of a move's first rounds Explain lists one by one.
+const roundsShown = 6
+
+// State is a job's outcome, or else what it is doing.
+func State(job *ferryv1.Job) string {
+	switch {
+	case job.Over():
+		return job.Outcome
+	case job.Paused:
+		return "paused"
+	case job.Plan != nil:
+		return "running"
+	case job.Order.GetAfter() != "":
+		return "waiting"
+	}
+	return "planning"
+}
+
+// History lists jobs in a table.
+func History(w io.Writer, jobs []*ferryv1.Job) {
+	t := newTable(w, "JOB", "STARTED", "USER", "ORDER", "STATE", "MOVED", "TOOK")
+	for _, job := range jobs {
+		taken := "-"
+		if job.Over() {
+			taken = Time(took(job))
+		}
+		t.row(job.Order.GetId(), date(job.Started), job.User, Subject(job.Order), State(job),
+			fmt.Sprintf("%d/%d", job.Progress.GetMoved(), job.Progress.GetVms()), taken)
+	}
+	t.Flush()
+}
+
+// Travels lists the moves of jobs in a table.
+func Travels(w io.Writer, jobs []*ferryv1.Job) {
+	t := newTable(w, "JOB", "STARTED", "USER", "ORDER", "VM", "FROM", "TO", "STATE", "SILENCE")
+	for _, job := range jobs {
+		for _, m := range job.Moves {
+			last, silence := m.LastAttempt(), "-"
+			if last.GetPause() != nil {
+				silence = span(last.Pause.Total)
+			}
+			t.row(job.Order.GetId(), date(cmp.Or(last.GetStarted(), job.Started)), job.User, Subject(job.Order), m.Vm, m.From, cmp.Or(m.To, "-"), m.State, silence)
+		}
+	}
+	t.Flush()
+}
+
+func date(at *timestamppb.Timestamp) string { return at.AsTime().Local().Format(time.DateTime) }
+
+func origin(job *ferryv1.Job) string {
+	return fmt.Sprintf("job %s: %s, asked by %s at %s", job.Order.GetId(), Subject(job.Order), job.User, date(job.Started))
+}
+
+// ExplainJob says what became of a job, and which moves held it up.
+func ExplainJob(w io.Writer, job *ferryv1.Job) {
+	fmt.Fprintln(w, origin(job))
+	for _, change := range job.Interventions {
+		fmt.Fprintf(w, "  %s by %s at %s\n", change.What, change.User, date(change.At))
+	}
+	if job.Plan != nil && job.Outcome != ferryv1.Refused {
+		fmt.Fprintln(w, "planned:", planLine(job))
+	}
+	if job.Over() {
+		Outcome(w, job)
+	} else {
+		fmt.Fprintf(w, "%s: %d of %s moved so far\n", State(job), job.Progress.GetMoved(), Count(len(job.Moves), "VM"))
+	}
+	slowest := slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Move) bool { return len(m.Attempts) == 0 })
+	slices.SortStableFunc(slowest, func(a, b *ferryv1.Move) int { return cmp.Compare(busy(b), busy(a)) })
+	for _, m := range slowest[:min(len(slowest), slowestShown)] {
+		fmt.Fprintf(w, "  %s took %s: %s\n", m.Vm, Time(busy(m)), chiefCost(m))
+	}
+}
+
+// ExplainMove says where one move's time went, or why it was refused.
+func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Move) {
+	fmt.Fprintf(w, "%s: %s, from %s to %s\n  %s\n", m.State, m.Vm, m.From, cmp.Or(m.To, "no host"), origin(job))
+	if p := m.Policy; p != nil {
+		fmt.Fprintf(w, "  it has %s, a max_silence of %s and a max_slowdown of %g\n", size(m.Memory), span(p.MaxSilence), p.GetMaxSlowdown())
+	}
+	if f := m.Forecast; f != nil && m.State != ferryv1.Refused {
+		fmt.Fprintf(w, "  it writes %s and its path carries %s, so the forecast was %s in %s, silent for %s\n",
+			speed(f.WriteRate), speed(f.PathRate), size(f.Bytes), span(f.Time), span(f.Pause))
+	}
+	since := job.Started.AsTime()
+	for i, a := range m.Attempts {
+		fmt.Fprintf(w, "attempt %d, to %s: %s\n", i+1, a.To, a.Outcome)
+		indented(w, "  ", a.Reason)
+		if a.Started != nil {
+			attempt(w, a, a.Started.AsTime().Sub(since))
+			since = a.Started.AsTime().Add(a.Took.AsDuration())
+		}
+	}
+
+	switch {
+	case m.State == ferryv1.Committed && len(m.Attempts) > 0:
+		fmt.Fprintf(w, "it took %s: %s\n", Time(busy(m)), chiefCost(m))
+	case m.State == ferryv1.Refused:
+		blockers := job.Plan.GetBlockers()
+		if own := slices.DeleteFunc(slices.Clone(blockers), func(b *ferryv1.Blocker) bool { return b.Subject != m.Vm }); len(own) > 0 {
+			blockers = own
+		} else {
+			fmt.Fprintln(w, "it was not in the way itself; the job was refused whole")
+		}
+		reasons(w, blockers)
+		cures(w, blockers)
+	case m.Reason != m.LastAttempt().GetReason():
+		indented(w, "", m.Reason)
+	}
+}
+
+func attempt(w io.Writer, a *ferryv1.Attempt, queued time.Duration) {
+	t := newTable(w, "  queued", Time(max(queued, 0)), "being planned, or behind other moves")
+	if a.Waited != nil {
+		t.row("  waited", span(a.Waited), "for its turn on the links")
+	}
+	for i, r := range a.Rounds[:min(len(a.Rounds), roundsShown)] {
+		t.row(fmt.Sprint("  round ", i+1), span(r.Took), size(r.Sent))
+	}
+	if len(a.Rounds) > roundsShown {
+		sent, taken := total(a.Rounds[roundsShown:])
+		t.row(fmt.Sprintf("  %d more", len(a.Rounds)-roundsShown), Time(taken), size(sent))
+	}
+	if p := a.Pause; p != nil {
+		t.row("  pause", span(p.Total), size(p.Sent)+"; "+pauseParts(p))
+	}
+	t.Flush()
+	if a.Pauses > 1 {
+		fmt.Fprintf(w, "  %s ran late, and had to be called off\n", Count(int(a.Pauses-1), "earlier pause"))
+	}
+	if a.Throttle > 0 {
+		fmt.Fprintf(w, "  it was stalled for up to %s of the time, so that the copy could outrun it\n", share(a.Throttle))
+	}
+	switch {
+	case a.Frozen == 0 || a.Digest == 0:
+	case a.Frozen == a.Digest:
+		fmt.Fprintln(w, "  its whole memory was read again after the commit, and was identical")
+	default:
+		fmt.Fprintln(w, "  its whole memory was read again after the commit, and DIFFERED: a write was missed")
+	}
+}
+
+func total(rounds []*ferryv1.Round) (sent int64, taken time.Duration) {
+	for _, r := range rounds {
+		sent, taken = sent+r.Sent, taken+r.Took.AsDuration()
+	}
+	return sent, taken
+}
+
+// busy is how long all the attempts at a move took.
+func busy(m *ferryv1.Move) (d time.Duration) {
+	for _, a := range m.Attempts {
+		d += a.Took.AsDuration()
+	}
+	return d
+}
+
+// chiefCost names what took the largest part of a move's time.
+func chiefCost(m *ferryv1.Move) string {
+	type cost struct {
+		took time.Duration
+		what string
+	}
+	a := m.LastAttempt()
+	first := min(len(a.Rounds), 1)
+	once, onceTook := total(a.Rounds[:first])
+	again, againTook := total(a.Rounds[first:])
+	chief := slices.MaxFunc([]cost{
+		{onceTook, "sending its " + size(once) + " for the first time"},
+		{againTook, "sending again " + size(again) + " that it wrote meanwhile"},
+		{a.Waited.AsDuration(), "waiting for links that other moves were using"},
+		{busy(m) - a.Took.AsDuration(), Count(len(m.Attempts)-1, "attempt") + " that failed"},
+	}, func(a, b cost) int { return cmp.Compare(a.took, b.took) })
+	return fmt.Sprintf("%s of that went to %s", Time(chief.took), chief.what)
+}
