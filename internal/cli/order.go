@@ -73,6 +73,9 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 	}
 	switch job.Outcome {
 	case ferryv1.Drained, ferryv1.Committed, ferryv1.Planned:
+		if next := job.Next(); next != nil {
+			return c.run(ctx, next)
+		}
 		return nil
 	case ferryv1.Refused:
 		return exitError{code: exitRefused}

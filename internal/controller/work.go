@@ -28,6 +28,16 @@ func (c *Controller) WatchJob(ctx context.Context, req *ferryv1.WatchJobRequest,
 	return t.jobs.Watch(ctx, req.Id, func(job *ferryv1.Job) error { return stream.Send(&ferryv1.WatchJobResponse{Job: job}) })
 }
 
+// SteerJob pauses, resumes, cancels or caps a job.
+func (c *Controller) SteerJob(ctx context.Context, req *ferryv1.SteerJobRequest) (*ferryv1.SteerJobResponse, error) {
+	t, err := c.leading()
+	if err != nil {
+		return nil, err
+	}
+	job, err := t.jobs.Steer(ctx, req, daemon.Caller(ctx).Name)
+	return &ferryv1.SteerJobResponse{Job: job}, err
+}
+
 // GetJob returns a job as it is now.
 func (c *Controller) GetJob(_ context.Context, req *ferryv1.GetJobRequest) (*ferryv1.GetJobResponse, error) {
 	t, err := c.leading()

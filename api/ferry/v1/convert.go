@@ -31,15 +31,12 @@ func VMOf(vm fleet.VM, state string) *VM {
 
 // SpecOf describes s. What s leaves zero is left out.
 func SpecOf(s fleet.Spec) *Spec {
-	out := &Spec{Name: s.Name, Group: s.Group, Tenant: s.Tenant, Vni: s.VNI, Memory: int64(s.Memory)}
+	out := &Spec{Name: s.Name, Group: s.Group, Tenant: s.Tenant, Vni: s.VNI, Memory: int64(s.Memory), Policy: PolicyOf(s.Policy)}
 	if s.MAC != (fleet.MAC{}) {
 		out.Mac = s.MAC.String()
 	}
 	if s.IP.IsValid() {
 		out.Ip = s.IP.String()
-	}
-	if p := s.Policy; p != (fleet.Policy{}) {
-		out.Policy = &Policy{MaxSilence: span(p.MaxSilence), MaxSlowdown: &p.MaxSlowdown, Spread: &p.Spread}
 	}
 	switch s.Hypervisor {
 	case fleet.QEMU:
@@ -57,6 +54,14 @@ func SpecOf(s fleet.Spec) *Spec {
 		}}
 	}
 	return out
+}
+
+// PolicyOf describes p, or is nil if p is zero.
+func PolicyOf(p fleet.Policy) *Policy {
+	if p == (fleet.Policy{}) {
+		return nil
+	}
+	return &Policy{MaxSilence: span(p.MaxSilence), MaxSlowdown: &p.MaxSlowdown, Spread: &p.Spread}
 }
 
 // Names end up in the ledger's keys and in the paths of sockets.

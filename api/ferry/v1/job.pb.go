@@ -48,9 +48,10 @@ type Order struct {
 	// A rack or a host. Each VM that its last drain took away goes back to the
 	// host that it came from.
 	ReturnTo string `protobuf:"bytes,9,opt,name=return_to,json=returnTo,proto3" json:"return_to,omitempty"`
-	// A job's id. This one waits for it and is refused unless it succeeded; its
-	// own plan and deadline date from then.
-	After         string `protobuf:"bytes,10,opt,name=after,proto3" json:"after,omitempty"`
+	// For a drain: more racks or hosts, which get no VMs meanwhile. Once it is
+	// drained, a like job with the id ID-then1 begins for the first of them, and
+	// so on.
+	Then          []string `protobuf:"bytes,10,rep,name=then,proto3" json:"then,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,11 +149,11 @@ func (x *Order) GetReturnTo() string {
 	return ""
 }
 
-func (x *Order) GetAfter() string {
+func (x *Order) GetThen() []string {
 	if x != nil {
-		return x.After
+		return x.Then
 	}
-	return ""
+	return nil
 }
 
 // A Job is an order, and what has come of it.
@@ -176,8 +177,12 @@ type Job struct {
 	Paused bool `protobuf:"varint,9,opt,name=paused,proto3" json:"paused,omitempty"`
 	// What operators have done to it since it was ordered.
 	Interventions []*Intervention `protobuf:"bytes,10,rep,name=interventions,proto3" json:"interventions,omitempty"`
-	// Its use of the links over time, in a few hundred samples at most.
-	Samples       []*Sample `protobuf:"bytes,11,rep,name=samples,proto3" json:"samples,omitempty"`
+	// Its use of the links over time, in a few hundred samples at most. Only
+	// GetJob gives them.
+	Samples []*Sample `protobuf:"bytes,11,rep,name=samples,proto3" json:"samples,omitempty"`
+	// Its deadline and its cap as they stand now.
+	Due           *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=due,proto3" json:"due,omitempty"`
+	Bandwidth     float64                `protobuf:"fixed64,13,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +292,20 @@ func (x *Job) GetSamples() []*Sample {
 		return x.Samples
 	}
 	return nil
+}
+
+func (x *Job) GetDue() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Due
+	}
+	return nil
+}
+
+func (x *Job) GetBandwidth() float64 {
+	if x != nil {
+		return x.Bandwidth
+	}
+	return 0
 }
 
 // An Intervention is an operator's change to a job under way.
@@ -701,7 +720,9 @@ type Move struct {
 	// When the attempt under way began.
 	Started *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started,proto3" json:"started,omitempty"`
 	// The VM's, when the move was planned.
-	Policy        *Policy `protobuf:"bytes,14,opt,name=policy,proto3" json:"policy,omitempty"`
+	Policy *Policy `protobuf:"bytes,14,opt,name=policy,proto3" json:"policy,omitempty"`
+	// The host or rack that it must go to. Empty: any.
+	Within        string `protobuf:"bytes,15,opt,name=within,proto3" json:"within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,6 +853,13 @@ func (x *Move) GetPolicy() *Policy {
 		return x.Policy
 	}
 	return nil
+}
+
+func (x *Move) GetWithin() string {
+	if x != nil {
+		return x.Within
+	}
+	return ""
 }
 
 // A Forecast is what a move was expected to cost, and why.
@@ -1230,7 +1258,7 @@ var File_api_ferry_v1_job_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8c\x02\n" +
+	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8a\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x12\n" +
@@ -1240,9 +1268,9 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x12\x18\n" +
 	"\apartial\x18\a \x01(\bR\apartial\x12\x1c\n" +
 	"\tbandwidth\x18\b \x01(\x01R\tbandwidth\x12\x1b\n" +
-	"\treturn_to\x18\t \x01(\tR\breturnTo\x12\x14\n" +
-	"\x05after\x18\n" +
-	" \x01(\tR\x05after\"\xbe\x03\n" +
+	"\treturn_to\x18\t \x01(\tR\breturnTo\x12\x12\n" +
+	"\x04then\x18\n" +
+	" \x03(\tR\x04then\"\x8a\x04\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -1255,7 +1283,9 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x06paused\x18\t \x01(\bR\x06paused\x12<\n" +
 	"\rinterventions\x18\n" +
 	" \x03(\v2\x16.ferry.v1.InterventionR\rinterventions\x12*\n" +
-	"\asamples\x18\v \x03(\v2\x10.ferry.v1.SampleR\asamples\"b\n" +
+	"\asamples\x18\v \x03(\v2\x10.ferry.v1.SampleR\asamples\x12,\n" +
+	"\x03due\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x03due\x12\x1c\n" +
+	"\tbandwidth\x18\r \x01(\x01R\tbandwidth\"b\n" +
 	"\fIntervention\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
@@ -1286,7 +1316,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04rate\x18\x05 \x01(\x01R\x04rate\x12\x12\n" +
 	"\x04done\x18\x06 \x01(\x01R\x04done\x12-\n" +
-	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\x91\x03\n" +
+	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\xa9\x03\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1302,7 +1332,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04rate\x18\v \x01(\x01R\x04rate\x12-\n" +
 	"\battempts\x18\f \x03(\v2\x11.ferry.v1.AttemptR\battempts\x124\n" +
 	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12(\n" +
-	"\x06policy\x18\x0e \x01(\v2\x10.ferry.v1.PolicyR\x06policy\"\xd8\x01\n" +
+	"\x06policy\x18\x0e \x01(\v2\x10.ferry.v1.PolicyR\x06policy\x12\x16\n" +
+	"\x06within\x18\x0f \x01(\tR\x06within\"\xd8\x01\n" +
 	"\bForecast\x12\x1d\n" +
 	"\n" +
 	"write_rate\x18\x01 \x01(\x01R\twriteRate\x12\x1b\n" +
@@ -1379,33 +1410,34 @@ var file_api_ferry_v1_job_proto_depIdxs = []int32{
 	7,  // 6: ferry.v1.Job.moves:type_name -> ferry.v1.Move
 	2,  // 7: ferry.v1.Job.interventions:type_name -> ferry.v1.Intervention
 	3,  // 8: ferry.v1.Job.samples:type_name -> ferry.v1.Sample
-	13, // 9: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
-	12, // 10: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
-	12, // 11: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
-	12, // 12: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
-	5,  // 13: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
-	12, // 14: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
-	8,  // 15: ferry.v1.Move.forecast:type_name -> ferry.v1.Forecast
-	9,  // 16: ferry.v1.Move.attempts:type_name -> ferry.v1.Attempt
-	13, // 17: ferry.v1.Move.started:type_name -> google.protobuf.Timestamp
-	14, // 18: ferry.v1.Move.policy:type_name -> ferry.v1.Policy
-	12, // 19: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
-	12, // 20: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
-	13, // 21: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
-	12, // 22: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
-	12, // 23: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
-	10, // 24: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
-	11, // 25: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	12, // 26: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	12, // 27: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	12, // 28: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	12, // 29: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	12, // 30: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	13, // 9: ferry.v1.Job.due:type_name -> google.protobuf.Timestamp
+	13, // 10: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
+	12, // 11: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
+	12, // 12: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
+	12, // 13: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
+	5,  // 14: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
+	12, // 15: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
+	8,  // 16: ferry.v1.Move.forecast:type_name -> ferry.v1.Forecast
+	9,  // 17: ferry.v1.Move.attempts:type_name -> ferry.v1.Attempt
+	13, // 18: ferry.v1.Move.started:type_name -> google.protobuf.Timestamp
+	14, // 19: ferry.v1.Move.policy:type_name -> ferry.v1.Policy
+	12, // 20: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
+	12, // 21: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
+	13, // 22: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
+	12, // 23: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
+	12, // 24: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
+	10, // 25: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
+	11, // 26: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
+	12, // 27: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	12, // 28: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	12, // 29: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	12, // 30: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	12, // 31: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }

@@ -1,6 +1,14 @@
 package ferryv1
 
-import "time"
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
 
 // The API's states are strings rather than enums, so that curl, the command
 // line and the logs all show the operator the same words.
@@ -30,6 +38,9 @@ const (
 	Unknown = "unknown"
 )
 
+// Cancelled is the Intervention that ends a job. None comes after it.
+const Cancelled = "cancelled"
+
 // DefaultDeadline is the deadline of an Order that states none.
 const DefaultDeadline = 20 * time.Minute
 
@@ -38,6 +49,21 @@ const DefaultTenant = "default"
 
 // Over reports whether the job has ended.
 func (j *Job) Over() bool { return j.GetOutcome() != "" }
+
+// Next is the order that follows from the job's `then`, or nil if there is none
+// or the job has not succeeded. The controller submits it; so may anyone else.
+func (j *Job) Next() *Order {
+	cancelled := slices.ContainsFunc(j.GetInterventions(), func(i *Intervention) bool { return i.What == Cancelled })
+	if len(j.GetOrder().GetThen()) == 0 || cancelled || j.Outcome != Drained && j.Outcome != Planned {
+		return nil
+	}
+	next := proto.CloneOf(j.Order)
+	next.Drain, next.Then, next.Bandwidth = next.Then[0], next.Then[1:], j.Bandwidth
+	base, suffix, _ := strings.Cut(next.Id, "-then")
+	turn, _ := strconv.Atoi(suffix)
+	next.Id = fmt.Sprintf("%s-then%d", base, turn+1)
+	return next
+}
 
 // Over reports whether the move has ended, with no more attempts to come.
 func (m *Move) Over() bool { return m.GetState() != Queued && m.GetState() != Copying }

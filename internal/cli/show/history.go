@@ -24,8 +24,6 @@ func State(job *ferryv1.Job) string {
 		return "paused"
 	case job.Plan != nil:
 		return "running"
-	case job.Order.GetAfter() != "":
-		return "waiting"
 	}
 	return "planning"
 }

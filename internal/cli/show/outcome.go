@@ -27,6 +27,9 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "%s: %s\n", job.Outcome, headline(job))
 		costs(w, job)
 		leftBehind(w, job)
+		if then := job.Order.GetThen(); len(then) > 0 && job.Next() == nil {
+			fmt.Fprintf(w, "  not begun: %s\n", Names(then))
+		}
 		if drain := job.Order.GetDrain(); drain != "" && job.Outcome != ferryv1.Drained {
 			fmt.Fprintf(w, "  %s stays cordoned: drain it again to finish, or ferry undrain %[1]s --return to go back\n", drain)
 		}
@@ -62,7 +65,7 @@ func headline(job *ferryv1.Job) string {
 	case drain != "":
 		return fmt.Sprintf("%s is empty and cordoned; %s moved in %s", drain, all, Time(took(job)))
 	case len(moved) == 0:
-		return "every VM is already where it should be"
+		return "there are no VMs to bring back"
 	case len(moved) == 1 && moved[0].From == moved[0].To:
 		return fmt.Sprintf("%s already runs on %s", moved[0].Vm, moved[0].To)
 	case len(moved) == 1:

@@ -33,11 +33,15 @@ type job struct {
 	expected time.Time // its end, as last forecast
 	share    float64   // of it that is done; never falls
 	version  int       // rises when a task changes
+
+	interventions []*ferryv1.Intervention
+	stoodUntil    time.Time // while it is paused: when due was last put off
+	samples       []*ferryv1.Sample
 }
 
 func newJob(order *ferryv1.Order, user string, started time.Time) *job {
 	return &job{
-		Job:   plan.Job{Partial: order.GetPartial()},
+		Job:   plan.Job{Partial: order.GetPartial(), Limit: fleet.Rate(order.GetBandwidth())},
 		order: order, user: user, started: started,
 		due:  started.Add(cmp.Or(order.GetDeadline().AsDuration(), ferryv1.DefaultDeadline)),
 		byVM: map[string]*task{}, admitted: make(chan struct{}), done: make(chan struct{}),
@@ -145,7 +149,7 @@ func (t *task) noteForecast() {
 
 func (t *task) describe() *ferryv1.Move {
 	m := &ferryv1.Move{
-		Vm: t.VM.Name, From: t.origin, To: t.To, Memory: int64(t.VM.Memory),
+		Vm: t.VM.Name, From: t.origin, To: t.To, Memory: int64(t.VM.Memory), Within: t.Within, Policy: ferryv1.PolicyOf(t.VM.Policy),
 		State: t.state, Reason: t.reason, Forecast: t.forecast, Attempts: slices.Clip(t.attempts),
 	}
 	m.To = cmp.Or(m.To, m.LastAttempt().GetTo())
@@ -161,6 +165,7 @@ func (j *job) describe(tasks []*task) *ferryv1.Job {
 	out := &ferryv1.Job{
 		Order: j.order, User: j.user, Started: timestamppb.New(j.started),
 		Outcome: j.outcome, Plan: j.promise, Progress: j.progress(),
+		Due: timestamppb.New(j.due), Bandwidth: float64(j.Limit), Paused: j.Paused && j.outcome == "", Interventions: slices.Clip(j.interventions),
 	}
 	if j.outcome != "" {
 		out.Ended = timestamppb.New(j.ended)
@@ -207,10 +212,15 @@ func restore(record *ferryv1.Job) *job {
 	j := newJob(record.Order, record.User, record.Started.AsTime())
 	j.promise, j.share = record.Plan, record.Progress.GetDone()
 	j.expected = j.started.Add(record.Plan.GetEstimate().AsDuration())
+	j.restoreSteering(record)
+	j.samples = record.Samples
 	close(j.admitted)
 	for _, m := range record.Moves {
 		t := j.add(fleet.Spec{Name: m.Vm, Memory: fleet.Bytes(m.Memory)}, m.From)
-		t.To, t.forecast, t.attempts = m.To, m.Forecast, m.Attempts
+		t.To, t.Within, t.forecast, t.attempts = m.To, m.Within, m.Forecast, m.Attempts
+		if m.Policy != nil {
+			t.VM.Policy, _ = m.Policy.Apply(fleet.Policy{}) // for the record; a move goes by the ledger's
+		}
 		if m.Over() {
 			t.set(m.State, m.Reason)
 		}

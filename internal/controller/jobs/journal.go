@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 )
 
-// A job is the document jobs/ID, written when it is admitted and when it ends.
+// A job is the document jobs/ID, written when it is admitted, steered or ended.
 // Each attempt rewrites only the small jobs/ID/VM, because a large write would
 // delay the commits of paused VMs.
 const prefix = "jobs/"
@@ -47,9 +47,9 @@ func newJournal(store *ledger.Client) *journal {
 
 // saveJob returns a channel that is closed once the job is durable.
 func (l *journal) saveJob(j *job) <-chan struct{} {
-	record := j.describe(j.tasks)
+	record := j.describeWhole()
 	for _, m := range record.Moves {
-		m.Attempts, m.Forecast = nil, nil
+		m.Attempts, m.Forecast, m.Policy = nil, nil, nil
 	}
 	return l.put(prefix+j.id(), record)
 }
@@ -133,7 +133,7 @@ func decode(documents []ledger.Document) (records []*ferryv1.Job) {
 			switch task := tasks[record.Order.Id+"/"+m.Vm]; {
 			case task == nil || task.Vm != m.Vm:
 			case record.Over():
-				m.Attempts, m.Forecast = task.Attempts, task.Forecast
+				m.Attempts, m.Forecast, m.Policy = task.Attempts, task.Forecast, task.Policy
 			default:
 				record.Moves[i] = task
 			}

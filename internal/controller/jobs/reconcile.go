@@ -26,6 +26,8 @@ func (r *Runner) reconcile() {
 		r.review(t, s, now)
 	}
 	for _, j := range r.running {
+		j.standStill(now)
+		j.sample(s, now, false)
 		j.Deadline = j.due.Sub(now)
 		j.gather(s)
 	}
@@ -41,6 +43,7 @@ func (r *Runner) reconcile() {
 				r.consider(t, acting[t.VM.Name] == t && r.moving[t.VM.Name] == nil, s, now)
 			}
 		}
+		j.windDown()
 	}
 	tasks := r.booked(s)
 	r.equip(tasks, s, now)
@@ -75,6 +78,9 @@ func (r *Runner) snapshot(extra *job) snapshot {
 		if !h.Cordoned && (slices.Contains(places, name) || slices.Contains(places, h.Rack)) {
 			h.Cordoned, s.uncordoned = true, append(s.uncordoned, name)
 		}
+	}
+	for _, j := range jobs {
+		j.anticipate(s)
 	}
 	return s
 }
@@ -272,8 +278,10 @@ func (r *Runner) conclude(j *job, booked []*task, s snapshot, now time.Time) boo
 			outcome = ferryv1.Partial
 		}
 	}
+	j.sample(s, now, true)
 	j.end(outcome, now)
 	r.journal.saveJob(j)
+	r.carryOn(j)
 	slog.Info("a job has ended", "job", j.id(), "outcome", outcome, "took", now.Sub(j.started))
 	return true
 }

@@ -100,6 +100,7 @@ func (r *Runner) Run() {
 	r.work.Go(func() { r.journal.run(r.term) })
 	r.work.Go(func() { r.every(time.Second, r.forecast) })
 	r.work.Go(func() { r.every(10*time.Second, r.prune) })
+	r.update(r.catchUp)
 	for clock := time.Tick(tick); r.term.Err() == nil; {
 		r.reconcile()
 		select {
@@ -145,12 +146,12 @@ func (r *Runner) Get(id string) (*ferryv1.Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	return j.describe(j.tasks), nil
+	return j.describeWhole(), nil
 }
 
 func (r *Runner) find(id string) (*job, error) {
 	if r.known[id] == nil {
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no job %q", id))
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no job is named %q; see `ferry history`", id))
 	}
 	return r.known[id], nil
 }

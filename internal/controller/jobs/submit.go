@@ -67,14 +67,16 @@ func check(order *ferryv1.Order) error {
 	switch {
 	case !validID.MatchString(order.Id):
 		return fmt.Errorf("%q is not an id for a job; use up to 63 letters, digits, dots, dashes and underscores", order.Id)
-	case (order.Drain == "") == (len(order.Move) == 0):
-		return errors.New("name either a rack or host to drain, or VMs to move")
-	case order.Drain != "" && order.To != "":
-		return errors.New("a drain chooses its own destinations; leave out `to`, or cordon the hosts that it should not use")
+	case len(slices.DeleteFunc([]bool{order.Drain != "", len(order.Move) > 0, order.ReturnTo != ""}, func(named bool) bool { return !named })) != 1:
+		return errors.New("name one of: a rack or host to drain, VMs to move, or a rack or host to return VMs to")
+	case len(order.Move) == 0 && order.To != "":
+		return errors.New("only a move takes `to`; leave it out, and cordon the hosts that should not be used")
+	case len(order.Then) > 0 && (order.Drain == "" || slices.Contains(order.Then, "")):
+		return errors.New("`then` names the racks or hosts to drain after the first")
 	case order.Deadline.AsDuration() < 0 || order.Deadline.AsDuration() >= fleet.Forever:
 		return fmt.Errorf("the deadline is %v; give it a time such as 20m", order.Deadline.AsDuration())
 	}
-	return nil
+	return checkCap(order.Bandwidth)
 }
 
 // admit plans a job, and starts it unless it is refused or a dry run. It goes on
@@ -127,8 +129,13 @@ func (r *Runner) admit(j *job) error {
 
 // resolve gives a job a task for each VM that its order names.
 func (r *Runner) resolve(j *job) error {
-	if place := cmp.Or(j.order.Drain, j.order.To); place != "" && len(r.fleet.Hosts(place)) == 0 {
-		return connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no host or rack named %q", place))
+	for _, place := range append([]string{j.order.Drain, j.order.To, j.order.ReturnTo}, j.order.Then...) {
+		if place != "" && len(r.fleet.Hosts(place)) == 0 {
+			return connect.NewError(connect.CodeNotFound, fmt.Errorf("no host or rack is named %q; see `ferry host list`", place))
+		}
+	}
+	if j.order.ReturnTo != "" {
+		r.recall(j)
 	}
 	if j.drains() {
 		j.gather(snapshot{Snapshot: r.fleet.Snapshot(nil, []string{j.order.Drain})})
@@ -142,7 +149,7 @@ func (r *Runner) resolve(j *job) error {
 			vms = r.fleet.VMs(func(vm fleet.VM) bool { return vm.Group == name })
 		}
 		if len(vms) == 0 {
-			return connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no VM or group named %q", name))
+			return connect.NewError(connect.CodeNotFound, fmt.Errorf("no VM or group is named %q; see `ferry vm list`", name))
 		}
 		for _, vm := range slices.DeleteFunc(vms, func(vm fleet.VM) bool { return j.byVM[vm.Name] != nil }) {
 			j.add(vm.Spec, inventory.Home(vm))

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -183,6 +184,19 @@ func (n *network) path(from, to *node, limit *link) path {
 		return path{from.out, n.none, n.none, to.in, limit}
 	}
 	return path{from.out, from.rack.out, to.rack.in, to.in, limit}
+}
+
+// Crosses returns a test of whether a move of the job, between two hosts, uses
+// the link that a Verdict names as its bottleneck.
+func Crosses(f Fleet, job *Job, bottleneck string) func(from, to string) bool {
+	n := newNetwork(f)
+	return func(from, to string) bool {
+		if f[from] == nil || f[to] == nil {
+			return false
+		}
+		p := n.path(n.node(from), n.node(to), n.limit(job))
+		return slices.ContainsFunc(p[:], func(l *link) bool { return l.String() == bottleneck })
+	}
 }
 
 // pathOf is the path of a move that has a destination.

@@ -8,8 +8,7 @@ const paused = (job) => (job.moves ?? []).filter((m) => m.state === 'committed' 
 function stateOf(job) {
   if (job.outcome) return job.outcome;
   if (job.paused) return 'paused';
-  if (job.plan) return 'running';
-  return job.order.after ? 'waiting' : 'planning';
+  return job.plan ? 'running' : 'planning';
 }
 
 function subject({drain, move, to, returnTo}) {
@@ -68,9 +67,11 @@ const label = (y, text) => svg('text', {x: gutter - 8, y: y + 4, 'text-anchor': 
 function linkUse(job, axis) {
   const height = 84;
   const samples = [{}, ...(job.samples ?? [])];
+  // Hosts report in steps, which a rate over one interval would show as noise.
   const rates = samples.slice(1).map((now, i) => {
-    const [from, to] = [seconds(samples[i].at), seconds(now.at)];
-    return {from, to, rate: Math.max(number(now.carried) - number(samples[i].carried), 0) / Math.max(to - from, 1e-3)};
+    const [first, last] = [samples[Math.max(i - 1, 0)], samples[i + 2] ?? now];
+    const rate = Math.max(number(last.carried) - number(first.carried), 0) / Math.max(seconds(last.at) - seconds(first.at), 1e-3);
+    return {from: seconds(samples[i].at), to: seconds(now.at), rate};
   });
   const limit = number(job.plan.bottleneckRate);
   const top = 1.1 * Math.max(limit, 1, ...rates.map((r) => r.rate));
