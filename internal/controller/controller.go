@@ -27,13 +27,12 @@ import (
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/page"
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
 // A Controller is one of the cluster's controllers, leading or standing by.
 type Controller struct {
-	ferryv1.UnimplementedFerryServiceHandler
-
 	self   ledger.Leader
 	ledger *ledger.Client
 	fleet  *inventory.Inventory // a standby keeps it too, to take over at once
@@ -95,11 +94,13 @@ func (c *Controller) Ready() error {
 	return nil
 }
 
-// Handler serves the API.
+// Handler serves the API, and the web page that reads it.
 func (c *Controller) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(ferryv1.NewFerryServiceHandler(c, connect.WithInterceptors(connect.UnaryInterceptorFunc(c.guard))))
-	return daemon.Only(mux, pki.Viewer, pki.Operator)
+	mux.Handle("GET /{$}", page.Handler())
+	// A browser shows its certificate whichever site has made it call.
+	return daemon.Only(http.NewCrossOriginProtection().Handler(mux), pki.Viewer, pki.Operator)
 }
 
 // GetLeader says whether this controller leads.
