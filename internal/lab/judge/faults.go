@@ -60,10 +60,6 @@ func (f *fault) isolates(node string) bool {
 func (t *trial) gatherFaults() {
 	for _, fired := range t.Faults {
 		f := &fault{Fault: t.Scenario.Faults[fired.Index], span: between(fired.Start, fired.End), nodes: fired.Nodes, others: fired.From, move: fired.Move}
-		// A reflector lags until the last update that it held back has left.
-		if f.Do == scenario.Lag && f.to != never {
-			f.to += int64(f.By + f.Jitter)
-		}
 		t.faults = append(t.faults, f)
 	}
 	for _, step := range t.Steps {

@@ -1,0 +1,128 @@
+package test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/lab/judge"
+)
+
+// A plant is a bug, made by replacing one piece of one source file. The compiler
+// is shown the changed file in place of the real one, so Ferry holds no switch.
+type plant struct{ file, old, new string }
+
+// The judge can fail: each of these bugs breaks a promise in a scenario that
+// Ferry passes without it.
+var plantedBugs = []struct {
+	name   string
+	bug    plant
+	story  string
+	breaks judge.Check
+	saying string
+}{
+	{
+		"resume on timeout",
+		plant{"move/handover/source.go", "case Overdue:", "case Overdue: return s.takeBack()"},
+		oneMove + `faults: [{when: {vm: db-0, phase: committed}, do: freeze, target: destination, for: 300ms}]`,
+		judge.OneCopy, "ran on both",
+	},
+	{
+		"delete on committed",
+		plant{"move/handover/source.go", "case state == fleet.Committed:", "case state == fleet.Committed: s.stage = Gone; return []Action{Destroy{}}"},
+		oneMove + `faults: [{when: {vm: db-0, phase: committed}, do: crash, target: destination, for: 300ms}]`,
+		judge.NeverLost, "the source's copy is gone",
+	},
+	{
+		"a lost dirty page",
+		plant{"vm/memory/track.go", "func (t *Tracker) Harvest(", `
+			func (t *Tracker) Harvest(s Span, runs []Span) ([]Span, error) {
+				runs, err := t.harvestAll(s, runs)
+				if n := len(runs); n > 0 && runs[n-1].End > 1 {
+					runs[n-1].End--
+				}
+				return runs, err
+			}
+			func (t *Tracker) harvestAll(`},
+		oneMove,
+		judge.IdenticalMemory, "a write was missed",
+	},
+	{
+		"a lower sequence accepted",
+		plant{"network/location/route.go", "return r.Sequence > old.Sequence", "return true"},
+		`steps: [{at: 100ms, bounce: db-0, via: [r1h0, r0h0], moves: 4}, {wait: 3s}]
+faults: [{when: {at: 0s}, do: lag, target: reflector, by: 3s}]`,
+		judge.SequenceOrder, "replaced its route",
+	},
+	{
+		"advertise before commit",
+		plant{"move/handover/destination.go", "d.stage = Committing", "d.stage = Committing; return append([]Action{Advertise{d.label.Sequence}}, d.commit()...)"},
+		`steps: [{move: db-0, to: r1h0, deadline: 20s, expect: any}]
+faults: [{when: {vm: db-0, phase: transferred}, do: cut, target: destination, from: store, for: 1s}]`,
+		judge.SequenceOrder, "took a route",
+	},
+	{
+		"no redirect",
+		plant{"agent/release.go", "case handover.Redirect:", "case handover.Redirect: break"},
+		`steps: [{at: 100ms, move: db-0, to: r1h0}]
+faults: [{when: {vm: db-0, phase: copying}, do: lag, target: reflectors, by: 800ms, for: 3s}]`,
+		judge.Loss, "of its traffic",
+	},
+}
+
+const (
+	plantedFleet = `
+name: planted
+fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB, host_link: 1Gbit, endpoints: 12}
+vms: [{group: db, count: 1, at: [r0h0], memory: 16MiB, dirty: {rate: 10MB/s}, policy: {max_silence: 100ms}}]
+traffic: [{to: db, from: [r1h1], rate: 1000}]
+`
+	oneMove = "steps: [{move: db-0, to: r1h0, deadline: 20s, expect: any}]\n"
+)
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	t.Parallel()
+	for _, test := range plantedBugs {
+		t.Run(test.name, func(t *testing.T) {
+			l := newLab(t, plantedFleet+test.story)
+			l.run()
+
+			l.bin = binary(t, "-overlay", test.bug.overlay(t))
+			report, ended := l.judged()
+			caught := slices.ContainsFunc(report.Failures, func(f judge.Failure) bool {
+				return f.Check == test.breaks && !f.Waived && strings.Contains(f.Text, test.saying)
+			})
+			if !caught || ended.code != 1 || report.Promises[test.breaks] != judge.Broken {
+				t.Fatalf("want %s broken, saying %q; got %v", test.breaks, test.saying, ended)
+			}
+			t.Log(ended)
+		})
+	}
+}
+
+// overlay returns the argument for go build -overlay.
+func (p plant) overlay(t *testing.T) string {
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	original, err := filepath.Abs(filepath.Join("../internal", p.file))
+	check(err)
+	source, err := os.ReadFile(original)
+	check(err)
+	if n := strings.Count(string(source), p.old); n != 1 {
+		t.Fatalf("%s has %q %d times, not once; plant this bug where that code has gone", p.file, p.old, n)
+	}
+
+	dir := t.TempDir()
+	changed, overlay := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
+	check(os.WriteFile(changed, []byte(strings.Replace(string(source), p.old, p.new, 1)), 0o644))
+	text, err := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
+	check(err)
+	check(os.WriteFile(overlay, text, 0o644))
+	return overlay
+}
