@@ -1,0 +1,45 @@
+package handover
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+func TestClaim(t *testing.T) {
+	mine := fleet.Spec{Name: "db-0", NIC: fleet.NIC{VNI: 1}}
+	record := func(host string, sequence uint32, state fleet.MoveState, written, now string) Record {
+		vm := fleet.VM{Spec: mine, Host: host, Sequence: sequence, Incarnation: written, Move: fleet.Move{ID: "m", From: "A", To: "B", State: state}}
+		return Record{vm, true, now}
+	}
+	namesake := record("C", 1, "", "x", "x")
+	namesake.VM.VNI = 2
+	tests := []struct {
+		name     string
+		host     string
+		sequence uint32
+		record   Record
+		want     string
+	}{
+		{"a destination settles", "B", 6, record("B", 6, fleet.Committed, "x", "x"), "B@6 settled"},
+		{"a source aborts", "A", 5, record("A", 5, fleet.Open, "x", "x"), "A@5 aborted"},
+		{"a source takes it back from a late commit", "A", 5, record("B", 6, fleet.Committed, "x", "x"), "A@7 aborted"},
+		{"a restored store is overruled", "B", 6, record("A", 5, fleet.Open, "x", "y"), "B@1007 settled"},
+		{"a wiped store is filled in", "B", 6, Record{Incarnation: "y"}, "B@1007 settled"},
+		{"a deleted VM stays deleted", "B", 6, Record{Incarnation: "x"}, "error"},
+		{"a namesake is left alone", "B", 6, namesake, "error"},
+		{"so is a VM recovered elsewhere", "B", 6, record("A", 7, fleet.Aborted, "x", "x"), "error"},
+	}
+	for _, test := range tests {
+		label := Label{test.sequence, "x", fleet.Move{ID: "m", From: "A", To: "B"}}
+		vm, err := Claim(test.record, mine, label, test.host)
+		got := fmt.Sprintf("%s@%d %s", vm.Host, vm.Sequence, vm.Move.State)
+		if err != nil {
+			got = "error"
+		}
+		if got != test.want {
+			t.Errorf("%s: got %s (%v), want %s", test.name, got, err, test.want)
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package pages
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+func must[T any](v T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
+		t.Helper()
+		check(t, err)
+		return v
+	}
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func standin(size fleet.Bytes, workload fleet.Workload) fleet.Spec {
+	nic := fleet.NIC{MAC: fleet.MAC{2}, IP: netip.MustParseAddr("100.64.0.1")}
+	return fleet.Spec{Name: "db-0", NIC: nic, Memory: size, Hypervisor: fleet.Standin, Workload: workload}
+}
+
+// launch starts a real keeper and stand-in, with a socket for a TAP.
+func launch(t testing.TB, spec fleet.Spec, staged bool) *keeper.Copy {
+	ends := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0))(t)
+	tap := os.NewFile(uintptr(ends[1]), "tap")
+	defer tap.Close()
+	dir := must(os.MkdirTemp("", "pages"))(t)
+	vm := must(keeper.Launch(t.Context(), keeper.Config{Dir: dir}, spec, nil, tap, staged))(t)
+	t.Cleanup(func() {
+		vm.Destroy()
+		<-vm.Gone()
+		vm.Close()
+		unix.Close(ends[0])
+		os.RemoveAll(dir)
+	})
+	return vm
+}
+
+type plain struct{ io.ReadWriter }
+
+func (plain) Flush() error { return nil }
+
+// A pair is a running VM and a staged copy, joined by lanes.
+type pair struct {
+	from, to *keeper.Copy
+	tracker  *memory.Tracker
+	sender   *Sender
+	receiver *Receiver
+}
+
+func join(t *testing.T, spec fleet.Spec) *pair {
+	p := &pair{from: launch(t, spec, false), to: launch(t, spec, true)}
+	p.tracker = must(memory.Track(p.from.Memory()))(t)
+	t.Cleanup(p.tracker.Close)
+	p.receiver = NewReceiver(p.to.Memory(), MaxLanes)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	defer listener.Close()
+	var lanes []Conn
+	for range MaxLanes {
+		near, far := must(net.Dial("tcp", listener.Addr().String()))(t), must(listener.Accept())(t)
+		t.Cleanup(func() { near.Close(); far.Close() })
+		go p.receiver.Serve(plain{far})
+		lanes = append(lanes, plain{near})
+	}
+	p.sender = NewSender(p.from.Memory(), p.tracker, lanes)
+	return p
+}
+
+// move copies the VM, and leaves both copies stopped. It calls paused before the
+// last pass, and returns the digest of what landed.
+func (p *pair) move(t *testing.T, paused func()) uint64 {
+	check(t, p.sender.Cold(t.Context(), func() {}))
+	for range 3 {
+		check(t, p.sender.Hot(t.Context()))
+		check(t, p.sender.Drain())
+	}
+	check(t, p.from.Pause(time.Hour))
+	paused()
+	check(t, p.sender.Last(t.Context()))
+	return must(p.receiver.Seal(p.sender.Passes()))(t)
+}
+
+func differentPages(t *testing.T, a, b memory.Region) (n int) {
+	x, y := make([]byte, page), make([]byte, page)
+	for i := range a.Pages() {
+		check(t, a.Read(i, x))
+		check(t, b.Read(i, y))
+		if !bytes.Equal(x, y) {
+			n++
+		}
+	}
+	return n
+}
+
+func TestEveryByteOfBothCopiesIsTheSame(t *testing.T) {
+	const fast = 900 * fleet.MBps
+	tests := map[string]fleet.Spec{
+		"900MB/s everywhere":       standin(256*fleet.MiB, fleet.Workload{Dirty: fleet.Dirty{Rate: fast}}),
+		"900MB/s in sequence":      standin(64*fleet.MiB, fleet.Workload{Dirty: fleet.Dirty{Rate: fast, Pattern: fleet.Sequential}}),
+		"small writes into holes":  standin(64*fleet.MiB, fleet.Workload{Fill: fleet.Fill{Zero: 0.6, Text: 0.3}, Dirty: fleet.Dirty{Rate: fast, Pattern: fleet.Zipf, BytesPerPage: 16, Drift: 20 * time.Millisecond}}),
+		"text":                     standin(64*fleet.MiB, fleet.Workload{Fill: fleet.Fill{Text: 1}, Dirty: fleet.Dirty{Rate: 100 * fleet.MBps, BytesPerPage: 64}}),
+		"fewer stripes than lanes": standin(4*fleet.MiB+3*page, fleet.Workload{}),
+	}
+	for name, spec := range tests {
+		t.Run(name, func(t *testing.T) {
+			p := join(t, spec)
+			landed := p.move(t, func() {})
+			if n := differentPages(t, p.from.Memory(), p.to.Memory()); n > 0 {
+				t.Errorf("%d pages differ", n)
+			}
+			if frozen := must(Digest(t.Context(), p.from.Memory()))(t); frozen != landed || p.sender.Digest() != landed {
+				t.Errorf("digests: frozen %x, sent %x, landed %x", frozen, p.sender.Digest(), landed)
+			}
+		})
+	}
+}
+
+func TestOnlyTheWholeMemoryCheckSeesALostPage(t *testing.T) {
+	p := join(t, standin(16*fleet.MiB, fleet.Workload{}))
+	landed := p.move(t, func() {
+		// A write through the file is one that tracking cannot see.
+		check(t, p.from.Memory().Write(1000, bytes.Repeat([]byte{7}, page)))
+	})
+	if p.sender.Digest() != landed {
+		t.Error("the digests before the commit differ")
+	}
+	if must(Digest(t.Context(), p.from.Memory()))(t) == landed {
+		t.Error("the whole-memory check saw nothing")
+	}
+}
+
+func TestZerosAreNotSentAndStayHoles(t *testing.T) {
+	p := join(t, standin(64*fleet.MiB, fleet.Workload{Fill: fleet.Fill{Zero: 0.75}}))
+	p.move(t, func() {})
+	if sent, held := p.sender.Sent(), must(p.to.Memory().Allocated())(t); sent > 18*fleet.MiB || held > 18*fleet.MiB {
+		t.Errorf("of 16MiB that is not zeros, %v was sent and %v is held", sent, held)
+	}
+}
+
+func TestProfileTellsAWriterFromASleeper(t *testing.T) {
+	written := func(dirty fleet.Dirty) fleet.Bytes {
+		vm := launch(t, standin(32*fleet.MiB, fleet.Workload{Dirty: dirty}), false)
+		tracker := must(memory.Track(vm.Memory()))(t)
+		defer tracker.Close()
+		return must(Profile(vm.Memory(), tracker))(t).Written(time.Minute)
+	}
+	if got := written(fleet.Dirty{}); got > fleet.MiB {
+		t.Errorf("a VM that sleeps writes %v", got)
+	}
+	if got := written(fleet.Dirty{Rate: 900 * fleet.MBps, WorkingSet: 0.5}); got < 8*fleet.MiB {
+		t.Errorf("a VM with a working set of 16MiB writes %v", got)
+	}
+}
+
+func batchOf(index ...uint32) []byte {
+	b := binary.BigEndian.AppendUint32(nil, uint32(len(index)))
+	for _, i := range index {
+		b = binary.BigEndian.AppendUint32(b, i)
+	}
+	return append(b, bytes.Repeat([]byte{1}, len(index)*page)...)
+}
+
+func serve(r *Receiver, stream []byte) error {
+	return r.Serve(plain{struct {
+		io.Reader
+		io.Writer
+	}{bytes.NewReader(stream), io.Discard}})
+}
+
+func TestASealedCopyTakesNoMorePages(t *testing.T) {
+	region := launch(t, standin(4*fleet.MiB, fleet.Workload{}), true).Memory()
+	r := NewReceiver(region, 1)
+	near, far := net.Pipe()
+	served := make(chan error)
+	go func() { served <- r.Serve(plain{far}) }()
+	near.Write(batchOf())
+	near.Read(make([]byte, 1))
+	must(r.Seal(1))(t)
+	near.Write(batchOf(5))
+	if <-served == nil || must(region.Allocated())(t) > 0 {
+		t.Error("a page was stored after the seal")
+	}
+}
+
+// Whatever a lane carries, it ends in an error, and the digest is true.
+func FuzzReceiver(f *testing.F) {
+	f.Add(append(batchOf(0, 1, 9), batchOf(1)...))
+	f.Add(batchOf(1 << 20))
+	f.Add(batchOf(3, 3))
+	f.Add(batchOf(2)[:100])
+	f.Add([]byte{255, 255, 255, 255})
+	region := launch(f, standin(4*fleet.MiB, fleet.Workload{}), true).Memory()
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		check(t, region.Clear())
+		r := NewReceiver(region, 1)
+		if serve(r, stream) == nil {
+			t.Error("the lane ended without an error")
+		}
+		if whole := must(Digest(t.Context(), region))(t); whole != r.digest.value() {
+			t.Errorf("the memory has digest %x, and the receiver says %x", whole, r.digest.value())
+		}
+	})
+}

@@ -1,0 +1,115 @@
+package precopy
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+const link = 10 * fleet.Gbit * Goodput
+
+// even is the profile of a VM that writes evenly into a working set.
+func even(memory, workingSet fleet.Bytes, rate fleet.Rate) Profile {
+	p := Profile{Memory: memory, NonZero: memory}
+	for within := 16 * time.Millisecond; within <= 256*time.Millisecond; within *= 2 {
+		share := -math.Expm1(-float64(rate.In(within)) / float64(workingSet))
+		p.Curve = append(p.Curve, Point{within, fleet.Bytes(share * float64(workingSet))})
+	}
+	return p
+}
+
+func policy(slowdown float64) fleet.Policy {
+	return fleet.Policy{MaxSilence: 50 * time.Millisecond, MaxSlowdown: slowdown}
+}
+
+func TestEstimate(t *testing.T) {
+	const gib = fleet.GiB
+	tests := []struct {
+		name            string
+		profile         Profile
+		maxSlowdown     float64
+		fits, throttled bool
+		least, most     float64 // times its memory, on the wire
+	}{
+		{"a sleeper is sent once", even(gib, gib, 0), 0, true, false, 1, 1.001},
+		// -ln(1 - r/B) / (r/B) is the least that any order of pages can send.
+		{"a writer at three quarters of the link", even(gib, gib, 900*fleet.MBps), 0, true, false, 1.78, 1.95},
+		{"a fast writer of a few pages", even(gib, 4*fleet.MiB, 3000*fleet.MBps), 0, true, false, 1, 1.05},
+		{"faster than the link, and strict", even(gib, gib, 1800*fleet.MBps), 0, false, false, 0, math.Inf(1)},
+		{"faster than the link, and patient", even(gib, gib, 1800*fleet.MBps), 0.7, true, true, 1.5, 2.2},
+		{"not patient enough", even(gib, gib, 1800*fleet.MBps), 0.2, false, true, 0, math.Inf(1)},
+	}
+	for _, test := range tests {
+		f := Estimate(test.profile, policy(test.maxSlowdown), link)
+		times := float64(f.Cold+f.Hot) / float64(gib)
+		if f.Fits != test.fits || f.Slowdown > 0 != test.throttled || f.Slowdown > test.maxSlowdown || times < test.least || times > test.most {
+			t.Errorf("%s: %+v, which is %.2f times its memory", test.name, f, times)
+		}
+	}
+}
+
+func TestStopRule(t *testing.T) {
+	tests := []struct {
+		name        string
+		maxSlowdown float64
+		passes      []float64 // in milliseconds; all but the last are answered with Again
+		want        Verdict
+	}{
+		{"a tiny pass is enough", 0, []float64{40, 0.4}, Pause},
+		{"shrinking passes go on, although each would fit", 0, []float64{16, 8, 4, 2, 1}, Again},
+		{"a floor is accepted", 0, []float64{16, 8, 8, 8}, Pause},
+		{"not right after a slow pass", 0, []float64{4, 2, 2, 15}, Again},
+		{"never past the limit", 0, []float64{30, 30, 30, 30, 30}, Again},
+		{"a burst is waited out", 0.5, []float64{200, 250, 250, 250, 100, 20, 0.5}, Pause},
+		{"then the VM is throttled", 0.5, []float64{500, 500, 500, 500}, Throttle},
+		{"unless it may not be", 0, []float64{500, 500, 500, 500}, GiveUp},
+	}
+	for _, test := range tests {
+		rule := NewStopRule(policy(test.maxSlowdown))
+		for i, ms := range test.passes {
+			want := Again
+			if i == len(test.passes)-1 {
+				want = test.want
+			}
+			if got := rule.After(time.Duration(ms * float64(time.Millisecond))); got != want {
+				t.Errorf("%s: verdict %d after pass %d, want %d", test.name, got, i, want)
+			}
+		}
+	}
+}
+
+func TestGovernorKeepsThePolicy(t *testing.T) {
+	const natural, tick = 1800 * fleet.MBps, 10 * time.Millisecond
+	for _, catchUp := range []fleet.Rate{natural, 5000 * fleet.MBps} { // how fast it writes between stalls
+		for _, maxSlowdown := range []float64{0, 0.2, 0.7} {
+			g := NewGovernor(even(fleet.GiB, fleet.GiB, natural), policy(maxSlowdown))
+			var s Sample
+			var stalled float64
+			for range 200 {
+				s.At += tick
+				s.Dirtied += min(natural, catchUp*fleet.Rate(1-stalled)).In(tick)
+				s.Sent += link.In(tick)
+				stalled = g.Steer(s)
+			}
+			writes := s.Dirtied.Per(s.At)
+			if lost := 1 - float64(writes/natural); lost > maxSlowdown+0.001 || maxSlowdown == 0.7 && writes > link*0.8 {
+				t.Errorf("with max_slowdown %v, a VM that catches up at %v wrote %v", maxSlowdown, catchUp, writes)
+			}
+		}
+	}
+}
+
+func TestOutlookNoticesASlowLinkAndNotASharedOne(t *testing.T) {
+	needs := func(gets fleet.Rate) (d time.Duration) {
+		o := NewOutlook(even(8*fleet.GiB, fleet.GiB, 0), policy(0), link)
+		for second := range time.Duration(5) {
+			d = o.Needs(time.Second, gets.In((second+1)*time.Second), link)
+		}
+		return d
+	}
+	if shared, slow := needs(link/3), needs(link/10); shared > 8*time.Second || slow < time.Minute {
+		t.Errorf("it needs %v on a shared link, and %v on a slow one", shared, slow)
+	}
+}
