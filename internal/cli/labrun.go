@@ -22,9 +22,10 @@ func labRunCommand() *cobra.Command {
 	}
 	flags, verdict := addLabFlags(cmd), addVerdictFlags(cmd)
 	keep := cmd.Flags().String("record", "", "the `directory` for the run's record (default $FERRY_LAB/record)")
+	spread := addPartFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		config, err := flags.config(args[0])
-		if err = cmp.Or(err, verdict.check()); err != nil {
+		if err = cmp.Or(err, verdict.check(), spread.apply(&config)); err != nil {
 			return err
 		}
 		if config.Record, err = filepath.Abs(cmp.Or(*keep, lab.RecordDir(config.Dir))); err != nil {
@@ -32,6 +33,9 @@ func labRunCommand() *cobra.Command {
 		}
 		if err := lab.Run(cmd.Context(), config); err != nil {
 			return labExit(err)
+		}
+		if len(config.Peers) > 1 {
+			return spread.done(config, flags.json)
 		}
 		return verdict.give(cmd, flags.json, config.Record)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/parts"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
@@ -38,6 +39,10 @@ type lab struct {
 	fail     context.CancelCauseFunc // ends the lab, which cannot go on
 	recorder *recorder               // nil in a lab that only stays up
 
+	// These are nil on one machine.
+	outside *wiring.Namespace // the machine's own
+	peers   []*parts.Peer     // of part 0, all the others; of another, part 0
+
 	// These are set by boot.
 	net       *wiring.Network
 	authority *pki.Authority
@@ -49,7 +54,7 @@ type lab struct {
 }
 
 func newLab(c Config, fail context.CancelCauseFunc) (*lab, error) {
-	l := &lab{Config: c, layout: layOut(c.Scenario, c.Record != ""), progress: newProgress(c.Quiet), fail: fail}
+	l := &lab{Config: c, layout: layOut(c), progress: newProgress(c.Quiet), fail: fail}
 	return l, os.MkdirAll(LogDir(c.Dir), 0o755)
 }
 
@@ -63,6 +68,9 @@ func (l *lab) boot(ctx context.Context) ([]fleet.VM, error) {
 		return nil, err
 	}
 	if err := l.certify(); err != nil {
+		return nil, err
+	}
+	if err := l.gather(ctx); err != nil {
 		return nil, err
 	}
 	if err := l.startServices(ctx, l.stores); err != nil {
@@ -79,7 +87,9 @@ func (l *lab) boot(ctx context.Context) ([]fleet.VM, error) {
 	}
 	var vms []fleet.VM
 	both, starting := errgroup.WithContext(ctx)
-	both.Go(func() error { return l.startCrowd(starting) })
+	both.Go(func() error {
+		return l.everywhere(func() error { return l.startCrowd(starting) }, "StartCrowd", Nothing{})
+	})
 	both.Go(func() (err error) {
 		vms, err = l.createVMs(starting)
 		return err
@@ -87,16 +97,20 @@ func (l *lab) boot(ctx context.Context) ([]fleet.VM, error) {
 	if err := both.Wait(); err != nil {
 		return nil, err
 	}
-	return vms, l.awaitRoutes(ctx, vms)
+	return vms, l.everywhere(func() error { return l.awaitRoutes(ctx, vms) }, "AwaitRoutes", vms)
 }
 
 func (l *lab) wire() (err error) {
 	plan := wiring.Plan{
-		Nodes:  []wiring.Node{l.operator.Node, crowdNode},
+		Nodes:  []wiring.Node{l.operator.Node},
+		Parts:  l.parts(),
 		Switch: func(name string) *exec.Cmd { return sandbox.Self("lab-switch", name) },
 	}
 	for _, rack := range l.Scenario.Fleet.RackNames() {
 		plan.Racks = append(plan.Racks, wiring.Rack{Name: rack, Uplink: l.Scenario.Fleet.RackUplink})
+	}
+	for _, n := range l.crowds {
+		plan.Nodes = append(plan.Nodes, n.Node)
 	}
 	l.machines = map[string]*machine{}
 	for _, n := range l.daemons() {
@@ -113,7 +127,13 @@ func (l *lab) certify() (err error) {
 	if l.authority, err = pki.NewAuthority(); err != nil {
 		return err
 	}
-	return each(append(l.daemons(), l.operator), func(n node) error {
+	return cmp.Or(l.authority.Save(l.authorityDir()), l.issueCertificates())
+}
+
+func (l *lab) authorityDir() string { return filepath.Join(l.Dir, nodesDir, "authority") }
+
+func (l *lab) issueCertificates() error {
+	return each(l.here(append(l.daemons(), l.operator)), func(n node) error {
 		return l.authority.Issue(n.certs(l.Dir), n.role, n.Name, n.Addr)
 	})
 }
@@ -159,7 +179,7 @@ func (l *lab) startServices(ctx context.Context, nodes []node) error {
 	defer cancel()
 	return each(nodes, func(n node) error {
 		m := l.machines[n.Name]
-		if err := cmp.Or(os.MkdirAll(n.witness(), 0o755), m.flipSwitch(true)); err != nil {
+		if err := m.flipSwitch(true); err != nil {
 			return err
 		}
 		if err := m.awaitHealth(ctx); err != nil {

@@ -4,19 +4,15 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
-	"path/filepath"
+	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/crowd"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/network/location"
 )
-
-// crowdNode has all the endpoints beyond the racks.
-var crowdNode = wiring.Node{Name: "crowd", Addr: addr(0, 5, 0), Block: crowd.Block}
 
 // extras are the endpoints beyond the racks, and the VMs that they pretend to have.
 type extras struct {
@@ -41,8 +37,7 @@ func (l *lab) registerCrowd(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.extras.hosts = crowd.Hosts(extraEndpoints(f))
-	l.extras.fillers = crowd.Fillers(l.extras.hosts, f.Routes-len(l.Scenario.VMs()), incarnation)
+	l.planCrowd(incarnation)
 	if err := l.ledger.RegisterHost(ctx, l.extras.hosts...); err != nil {
 		return fmt.Errorf("register the extra endpoints: %w", err)
 	}
@@ -52,20 +47,27 @@ func (l *lab) registerCrowd(ctx context.Context) error {
 	return nil
 }
 
+func (l *lab) planCrowd(incarnation string) {
+	if f := l.Scenario.Fleet; extraEndpoints(f) > 0 {
+		l.extras.hosts = crowd.Hosts(extraEndpoints(f))
+		l.extras.fillers = crowd.Fillers(l.extras.hosts, f.Routes-len(l.Scenario.VMs()), incarnation)
+	}
+}
+
+// startCrowd starts the extras of this machine, which has one crowd at most.
 func (l *lab) startCrowd(ctx context.Context) error {
-	if len(l.extras.hosts) == 0 {
+	here := l.here(l.crowds)
+	if len(here) == 0 || len(l.extras.hosts) == 0 {
 		return nil
 	}
-	ns, err := l.net.Namespace(crowdNode.Name)
+	members := slices.DeleteFunc(slices.Clone(l.extras.hosts), func(h fleet.Host) bool { return !here[0].Block.Contains(h.Addr) })
+	ns, err := l.net.Namespace(here[0].Name)
 	if err != nil {
 		return err
 	}
 	config := crowd.Config{
-		Hosts: l.extras.hosts, VMs: l.extras.fillers, Reflectors: addrs(l.reflectors),
-		Authority: filepath.Join(l.Dir, nodesDir, crowdNode.Name), Record: l.Record,
-	}
-	if err := l.authority.Save(config.Authority); err != nil {
-		return err
+		Hosts: members, VMs: l.extras.fillers, Reflectors: addrs(l.reflectors),
+		Authority: l.authorityDir(), Record: l.Record,
 	}
 	ctx, cancel := context.WithTimeout(ctx, bootPatience)
 	defer cancel()
@@ -73,8 +75,8 @@ func (l *lab) startCrowd(ctx context.Context) error {
 	return err
 }
 
-// awaitRoutes returns once every endpoint has the routes of vms, and of the
-// fillers.
+// awaitRoutes returns once every endpoint on this machine has the routes of vms,
+// and of the fillers.
 func (l *lab) awaitRoutes(ctx context.Context, vms []fleet.VM) error {
 	ctx, cancel := context.WithTimeout(ctx, bootPatience)
 	defer cancel()
@@ -87,7 +89,7 @@ func (l *lab) awaitRoutes(ctx context.Context, vms []fleet.VM) error {
 }
 
 func (l *lab) awaitHosts(ctx context.Context, vms []fleet.VM) error {
-	return each(l.pick(names(l.hosts)...), func(host *machine) error {
+	return each(l.pick(names(l.here(l.hosts))...), func(host *machine) error {
 		return await(ctx, func() error { return host.knows(vms) })
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
@@ -56,11 +57,11 @@ func (h *harms) strike(fault scenario.Fault, places, from []string, machines []*
 }
 
 func (h *harms) cut(places, from []string, oneWay bool) (heal func() error, err error) {
-	healOut, err := h.net.Cut(places, from)
+	healOut, err := h.cutOneWay(places, from)
 	if err != nil || oneWay {
 		return healOut, err
 	}
-	healIn, err := h.net.Cut(from, places)
+	healIn, err := h.cutOneWay(from, places)
 	return func() error { return errors.Join(healIn(), healOut()) }, err
 }
 
@@ -75,7 +76,7 @@ func (h *harms) cutPower(harm scenario.Harm, places []string, machines []*machin
 	finish := func() error {
 		err := each(machines, func(m *machine) error { return m.suffer(harm) })
 		if _, isNode := h.machines[places[0]]; !isNode {
-			err = cmp.Or(err, h.net.PowerOff(places[0])) // the rack's switch
+			err = cmp.Or(err, h.powerOffSwitch(places[0]))
 		}
 		return cmp.Or(err, heal())
 	}
@@ -101,7 +102,7 @@ func (h *harms) slow(links []string, rate fleet.Rate) (blow, error) {
 			if len(h.slowed[link]) > 0 {
 				slowest = slices.Min(h.slowed[link])
 			}
-			err = errors.Join(err, h.net.Slow(link, slowest))
+			err = errors.Join(err, h.slowLink(link, slowest))
 		}
 		return err
 	}
@@ -119,11 +120,22 @@ func (h *harms) lag(machines []*machine, fault scenario.Fault) (blow, error) {
 		if !m.serving() {
 			continue // it sends nothing, early or late
 		}
-		lag, err := reflector.Lag(m.lagSocket(), fault.By, fault.Jitter)
+		end, err := m.lag(fault.By, fault.Jitter)
 		if err != nil {
 			return blow{}, err
 		}
-		ends = append(ends, lag.Close)
+		ends = append(ends, end)
 	}
 	return blow{nothing, func() error { return each(ends, func(end func() error) error { return end() }) }}, nil
+}
+
+func (m *machine) lag(by, jitter time.Duration) (end func() error, err error) {
+	if m.away() {
+		return undoable(m.follower(), "Lag", Order{Node: m.Name, By: by, Jitter: jitter})
+	}
+	lag, err := reflector.Lag(m.lagSocket(), by, jitter)
+	if err != nil {
+		return nil, err
+	}
+	return lag.Close, nil
 }

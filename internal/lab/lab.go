@@ -7,7 +7,8 @@
 //
 // A run reads in this order: lab.go and fit.go (outside the sandbox), then
 // layout.go, boot.go and tenants.go (the fleet), play.go, steps.go and
-// faults.go (the scenario), and leaks.go.
+// faults.go (the scenario), and leaks.go. What a run on several machines adds is
+// in deal.go, lead.go and follow.go.
 package lab
 
 import (
@@ -17,6 +18,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -35,6 +37,11 @@ type Config struct {
 	Scenario *scenario.Scenario // as it is to be played: scaled, and with its Seed
 	Record   string             // where a run writes its record; empty for a lab that only stays up
 	Quiet    bool               // show no progress
+
+	// Peers are the machines of a run that is spread over several, and Part is
+	// this one's place among them.
+	Peers []netip.Addr
+	Part  int
 }
 
 // What a lab keeps in its directory. A run leaves its logs and its record.
@@ -73,7 +80,7 @@ func Up(ctx context.Context, c Config) error {
 	if err != nil {
 		return errors.Join(err, remove(c.Dir, nodesDir))
 	}
-	operator := layOut(c.Scenario, false).operatorConfig(c.Dir)
+	operator := layOut(c).operatorConfig(c.Dir)
 	operator.Netns = box.Netns()
 	return operator.Write(c.Dir)
 }
@@ -101,7 +108,7 @@ func prepare(c Config) error {
 		err = checkDir(c.Dir)
 	}
 	if err == nil {
-		err = needsOf(c.Scenario, c.Record != "").check(ThisMachine())
+		err = c.needs().check(ThisMachine())
 	}
 	if err != nil {
 		return UnfitError{err}
@@ -167,6 +174,14 @@ func Inside(ctx context.Context, dir string) error {
 	l, err := newLab(c, fail)
 	if err != nil {
 		return err
+	}
+	if len(c.Peers) > 1 {
+		if l.outside, err = box.Outside(); err != nil {
+			return err
+		}
+	}
+	if c.Part > 0 {
+		return l.follow(ctx)
 	}
 	if c.Record != "" {
 		err = l.run(ctx)

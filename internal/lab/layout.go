@@ -39,32 +39,37 @@ type layout struct {
 	operator                        node // the lab itself
 	stores, reflectors, controllers []node
 	hosts                           []node // the racks', then the lab's own
+	crowds                          []node // which have the endpoints beyond the racks
+	probes                          []string
 	controlAt                       string
 }
 
-func layOut(s *scenario.Scenario, played bool) layout {
-	f := s.Fleet
+func layOut(c Config) layout {
+	s, f := c.Scenario, c.Scenario.Fleet
+	machines := max(len(c.Peers), 1)
 	lay := layout{
 		operator:    services(pki.Operator, 0, 1)[0],
 		stores:      services(pki.Store, 1, f.StoreMembers),
 		reflectors:  services(pki.Reflector, 2, f.Reflectors),
 		controllers: services(pki.Controller, 3, f.Controllers),
+		crowds:      crowdNodes(f, machines),
 	}
 	lay.operator.Here = true
-	if played {
-		lay.controlAt = placeControl(s)
+	if c.Record != "" {
+		lay.controlAt, lay.probes = placeControl(s), probeHosts(s, machines)
 	}
 	for r := range f.Racks {
 		for h := range f.HostsPerRack {
 			lay.addHost(scenario.HostName(r, h), scenario.RackName(r), addr(1+r, 0, h), f.HostLink, f.HostMemory)
 		}
 	}
-	if played {
-		lay.addHost(probeHost, "", addr(0, 4, 0), 0, 0)
+	for i, name := range lay.probes {
+		lay.addHost(name, "", addr(0, 4, i), 0, 0)
 	}
 	if lay.controlAt == controlHost {
-		lay.addHost(controlHost, "", addr(0, 4, 1), f.HostLink, 0)
+		lay.addHost(controlHost, "", addr(0, 6, 0), f.HostLink, 0)
 	}
+	lay.deal(f, machines)
 	return lay
 }
 

@@ -61,7 +61,7 @@ func (l *lab) takeStock(ctx context.Context, harmed []string) (stocktaking, erro
 	}
 	stock := stocktaking{records: l.recorder.latest(), hosts: map[string]holding{}, harmed: harmed, settling: sound(l.stores)}
 	for _, host := range l.pick(names(l.hosts)...) {
-		if host.namespace() == nil || slices.Contains(harmed, host.Name) {
+		if !host.powered() || slices.Contains(harmed, host.Name) {
 			continue
 		}
 		held, err := l.holdingOf(ctx, host)
@@ -91,11 +91,21 @@ func (l *lab) holdingOf(ctx context.Context, host *machine) (held holding, err e
 		return held, err
 	}
 	held.copies = slices.DeleteFunc(status.Copies, func(c *agentv1.Copy) bool { return c.Memory == 0 })
-	return held, host.namespace().Do(func() error {
+	held.taps, err = host.countTAPs()
+	return held, err
+}
+
+func (m *machine) countTAPs() (taps int, err error) {
+	if m.away() {
+		err = m.ask("CountTAPs", Order{}, &taps)
+		return taps, err
+	}
+	err = m.namespace().Do(func() error {
 		links, err := netlink.LinkList()
-		held.taps = len(slices.DeleteFunc(links, func(link netlink.Link) bool { return link.Type() != "tuntap" }))
+		taps = len(slices.DeleteFunc(links, func(link netlink.Link) bool { return link.Type() != "tuntap" }))
 		return err
 	})
+	return taps, err
 }
 
 // leaks lists what should have gone by now. A keeper holds its copy's memory

@@ -44,6 +44,9 @@ func (m *machine) snapshot() string { return m.disk(m.lab.Dir) + ".began" }
 // suffer does one harm to the machine's processes, and returns when it is sure
 // that they can do no more than the harm allows.
 func (m *machine) suffer(harm scenario.Harm) error {
+	if m.away() {
+		return m.ask("Suffer", Order{Harm: harm}, nil)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.harms[harm]++
@@ -61,6 +64,9 @@ func (m *machine) suffer(harm scenario.Harm) error {
 
 // recover undoes one harm.
 func (m *machine) recover(harm scenario.Harm) error {
+	if m.away() {
+		return m.ask("Recover", Order{Harm: harm}, nil)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.harms[harm]--
@@ -75,6 +81,9 @@ func (m *machine) recover(harm scenario.Harm) error {
 
 // flipSwitch turns the machine on or off, as an operator does.
 func (m *machine) flipSwitch(on bool) error {
+	if m.away() {
+		return m.ask("FlipSwitch", Order{On: on}, nil)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.on = on
@@ -87,19 +96,30 @@ func (m *machine) dark() bool {
 
 func (m *machine) frozen() bool { return m.harms[scenario.Freeze]+m.harms[scenario.FreezeAll] > 0 }
 
-// namespace is nil while the power is off.
+// namespace is nil while the power is off, and on every part but its own.
 func (m *machine) namespace() *wiring.Namespace {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.ns
 }
 
-// serving reports whether the service can run.
-func (m *machine) serving() bool {
+// A State says whether a node has power, and whether its service can run.
+type State struct{ Powered, Serving bool }
+
+func (m *machine) state() (s State) {
+	if m.away() {
+		if err := m.ask("State", Order{}, &s); err != nil {
+			m.lab.fail(err)
+		}
+		return s
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.service != nil && !m.frozen()
+	return State{Powered: m.ns != nil, Serving: m.service != nil && !m.frozen()}
 }
+
+func (m *machine) powered() bool { return m.state().Powered }
+func (m *machine) serving() bool { return m.state().Serving }
 
 func (m *machine) settle() (err error) {
 	if m.dark() {
@@ -140,6 +160,10 @@ func (m *machine) thawVMs() error {
 
 // stun stops the service at once, ahead of a harm that takes longer to do.
 func (m *machine) stun() {
+	if m.away() {
+		_ = m.ask("Stun", Order{}, nil) // if that part has gone, the harm will say so
+		return
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.service != nil {
@@ -178,7 +202,7 @@ func (m *machine) powerOn() (err error) {
 	if m.ns != nil {
 		return nil
 	}
-	if err := cmp.Or(m.lab.net.PowerOn(m.Name), os.MkdirAll(m.run(), 0o755)); err != nil {
+	if err := cmp.Or(m.lab.net.PowerOn(m.Name), os.MkdirAll(m.run(), 0o755), os.MkdirAll(m.witness(), 0o755)); err != nil {
 		return err
 	}
 	if m.ns, err = m.lab.net.Namespace(m.Name); err != nil {
@@ -195,6 +219,9 @@ func (m *machine) powerOn() (err error) {
 
 // saveDisk keeps the disk as it is now, for a rewind.
 func (m *machine) saveDisk() error {
+	if m.away() {
+		return m.ask("SaveDisk", Order{}, nil)
+	}
 	m.stun()
 	return cmp.Or(copyTree(m.snapshot(), m.disk(m.lab.Dir)), m.flipSwitch(true))
 }

@@ -3,7 +3,7 @@ package lab
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +32,9 @@ func (l *lab) run(ctx context.Context) (err error) {
 	}
 	faults := newFaults(l)
 	go l.recorder.observe(faults.onPhase)
+	if err := l.lead(ctx, vms, faults.onPhase); err != nil {
+		return err
+	}
 	if err := faults.prepare(ctx); err != nil {
 		return err
 	}
@@ -81,23 +84,24 @@ func (l *lab) play(ctx context.Context, start time.Time, faults *faults) {
 func (l *lab) startClients(ctx context.Context, setup record.Setup) error {
 	ctx, cancel := context.WithTimeout(ctx, bootPatience)
 	defer cancel()
-	return each(traffic.Plan(setup, probeHost, l.Record), func(client traffic.Config) error {
+	return each(traffic.Plan(setup, l.probes), func(client traffic.Config) error {
 		p, err := l.openPort(ctx, client.Tenant, client.Host)
 		if err != nil {
 			return err
 		}
-		log, err := l.openLog("clients")
-		if err != nil {
-			return err
-		}
-		defer log.Close()
-		cmd := sandbox.Self("lab-client")
-		cmd.Stderr = log
-		if err := l.recorder.clients.Start(client, cmd, p.ns.Start); err != nil {
-			return fmt.Errorf("%w%s", err, l.logTail("clients"))
-		}
-		return nil
+		return p.host.startClient(client, p.spec)
 	})
+}
+
+func (m *machine) startClient(client traffic.Config, at fleet.Spec) error {
+	if m.away() {
+		return m.ask("StartClient", Order{Client: &client, Port: at}, nil)
+	}
+	m.mu.Lock()
+	p := m.ports[slices.IndexFunc(m.ports, func(p *port) bool { return p.spec.Name == at.Name })]
+	m.mu.Unlock()
+	client.Record = m.lab.Record
+	return m.lab.recorder.clients.Start(client, sandbox.Self("lab-client"), p.ns.Start)
 }
 
 // describe is the ledger's record of a host, as its agent will register it.

@@ -92,6 +92,9 @@ func (l *lab) note(name, what string) {
 
 // logTail is the end of a log, to follow an error.
 func (l *lab) logTail(name string) string {
+	if m := l.machines[name]; m != nil && m.away() {
+		return fmt.Sprintf("\n  its log is on part %d", m.Part)
+	}
 	text, _ := os.ReadFile(l.logPath(name))
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
 	return fmt.Sprintf("\n  %s ends:\n    %s", l.logPath(name), strings.Join(lines[max(0, len(lines)-5):], "\n    "))

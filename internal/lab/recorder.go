@@ -18,11 +18,11 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/parts"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/tables"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -45,7 +45,6 @@ type recorder struct {
 	mirror   *ledger.Mirror
 	tables   *tables.Watcher
 	observer net.Listener
-	asker    *pki.Identity // agents answer only controllers
 
 	mu        sync.Mutex
 	vms       map[string]fleet.VM // those of the Setup, as the ledger last had them
@@ -85,13 +84,26 @@ func (r *recorder) hear(conn net.Conn, onPhase func(trace.Event)) {
 		if e.Held {
 			conn.Write([]byte{1})
 		}
+		r.spread(parts.News{From: r.lab.Part, Events: []trace.Event{e}})
+		r.Add(record.Entry{Trace: &e})
+	}
+}
+
+// spread tells the probers and the tables' watchers what to look at closely: on
+// this machine, and on the others that have not heard.
+func (r *recorder) spread(news parts.News) {
+	for _, e := range news.Events {
 		r.clients.Observe(e)
 		r.tables.Observe(e)
-		r.Add(record.Entry{Trace: &e})
-		r.mu.Lock()
-		r.lastEnded = time.Now()
-		r.mu.Unlock()
+		for _, p := range r.lab.peers {
+			if p.Part != news.From {
+				p.Tell(e)
+			}
+		}
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lastEnded = time.Now()
 }
 
 func (r *recorder) lastMoveEnded() time.Time {
@@ -109,9 +121,6 @@ func (r *recorder) begin(ctx context.Context, vms []fleet.VM) (setup record.Setu
 	}
 	for _, n := range l.hosts {
 		setup.Hosts = append(setup.Hosts, l.describe(n))
-	}
-	if r.asker, err = l.authority.Identity(pki.Controller, "lab"); err != nil {
-		return setup, err
 	}
 	if setup.Routes, err = r.followLedger(ctx, vms); err != nil {
 		return setup, err
@@ -131,7 +140,7 @@ func (r *recorder) followTables(ctx context.Context, vms []fleet.VM) (err error)
 	if r.tables, err = tables.Watch(r.lab.Record, vms); err != nil {
 		return err
 	}
-	return each(r.lab.pick(names(r.lab.hosts)...), func(host *machine) error {
+	return each(r.lab.pick(names(r.lab.here(r.lab.hosts))...), func(host *machine) error {
 		follow := func() error {
 			table, err := host.openTable()
 			if err == nil {
@@ -198,20 +207,10 @@ func (r *recorder) latest() map[string]fleet.VM {
 }
 
 func (r *recorder) readLinks() {
-	readings, err := r.lab.net.Read()
+	links, err := r.lab.links()
 	if err != nil {
 		r.lab.fail(fmt.Errorf("read the links' counters: %w", err))
 		return
-	}
-	var links []record.Link
-	for _, reading := range readings {
-		in := record.Link{
-			Name: reading.Link, Rate: reading.Rate, Burst: wiring.Burst(reading.Rate),
-			Bytes: reading.In, Before: reading.From, After: reading.To,
-		}
-		out := in
-		out.Out, out.Bytes = true, reading.Out
-		links = append(links, in, out)
 	}
 	r.Add(record.Entry{Links: links})
 }
@@ -219,13 +218,21 @@ func (r *recorder) readLinks() {
 // status asks a host's agent what it holds: from the host itself, so that no
 // cut is in the way.
 func (r *recorder) status(ctx context.Context, host *machine) (*agentv1.StatusResponse, error) {
+	if host.away() {
+		answer := new(agentv1.StatusResponse)
+		return answer, host.ask("Status", Order{}, answer)
+	}
+	asker, err := r.lab.authority.Identity(pki.Controller, "lab") // agents answer only controllers
+	if err != nil {
+		return nil, err
+	}
 	ns := host.namespace()
 	if ns == nil || !host.serving() {
 		return nil, errors.New("its agent is not running")
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusPatience)
 	defer cancel()
-	http := daemon.ClientVia(ns.DialContext, r.asker, pki.Host, host.Name)
+	http := daemon.ClientVia(ns.DialContext, asker, pki.Host, host.Name)
 	defer http.CloseIdleConnections()
 	agent := agentv1.NewAgentServiceClient(http, daemon.URL(host.Addr, fleet.AgentPort))
 	answer, err := agent.Status(ctx, connect.NewRequest(&agentv1.StatusRequest{}))
@@ -263,12 +270,17 @@ func (r *recorder) end(ctx context.Context, span record.Span, leaks []string) er
 	syncing, cancel := context.WithTimeout(ctx, statusPatience)
 	defer cancel()
 	r.mirror.Sync(syncing) // unless the store is down for good
+	return cmp.Or(l.measureClocks(), l.everywhere(r.finish, "End", Nothing{}))
+}
 
+// finish stops what records on this machine, and closes its record.
+func (r *recorder) finish() error {
+	l := r.lab
 	err := cmp.Or(r.clients.Stop(), r.tables.Close())
 	if l.extras.running != nil {
 		err = cmp.Or(err, l.extras.running.Stop())
 	}
-	for _, n := range l.hosts {
+	for _, n := range l.here(l.hosts) {
 		err = cmp.Or(err, copyTree(record.WitnessDir(l.Record, n.Name), n.witness()))
 	}
 	return cmp.Or(err, r.Close())

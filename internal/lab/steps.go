@@ -157,7 +157,7 @@ func (l *lab) recoverVM(ctx context.Context, vm string, step scenario.Step) erro
 	var answer error
 	notYet := await(ctx, func() error {
 		move := l.recorder.latest()[vm].Move
-		fenced := move.To != "" && l.machines[move.To].namespace() == nil
+		fenced := move.To != "" && !l.machines[move.To].powered()
 		if _, answer = l.api.RecoverVM(ctx, &ferryv1.RecoverVMRequest{Name: vm, Fenced: fenced}); move.UnderWay() {
 			return answer // the source may not yet have given up on its destination
 		}
@@ -182,7 +182,7 @@ func (l *lab) powerOff(ctx context.Context, step scenario.Step) error {
 		return err
 	}
 	if scenario.IsRack(step.Subject) {
-		if err := l.net.PowerOff(step.Subject); err != nil {
+		if err := l.powerOffSwitch(step.Subject); err != nil {
 			return err
 		}
 	}

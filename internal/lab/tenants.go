@@ -102,6 +102,9 @@ func (l *lab) closePort(ctx context.Context, p *port) error {
 }
 
 func (m *machine) plug(p *port) (err error) {
+	if m.away() {
+		return m.ask("Plug", Order{Port: p.spec}, nil)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if p.ns, err = wiring.Plug(m.ns, p.spec.Interface, p.spec.NIC); err == nil {
@@ -111,6 +114,9 @@ func (m *machine) plug(p *port) (err error) {
 }
 
 func (m *machine) unplug(p *port) error {
+	if m.away() {
+		return nil // it is a client's, and goes with the run
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.ports = slices.DeleteFunc(m.ports, func(other *port) bool { return other == p })

@@ -34,10 +34,13 @@ const (
 func Hosts(n int) []fleet.Host {
 	hosts := make([]fleet.Host, n)
 	for i := range hosts {
-		hosts[i] = fleet.Host{Name: fmt.Sprint("crowd", i), Rack: fmt.Sprint("crowd-r", i/hostsPerRack), Addr: nth(Block, i+1)}
+		hosts[i] = fleet.Host{Name: fmt.Sprint("crowd", i), Rack: fmt.Sprint("crowd-r", i/hostsPerRack), Addr: Addr(i + 1)}
 	}
 	return hosts
 }
+
+// Addr is the nth address of Block. The members have them from the first on.
+func Addr(n int) netip.Addr { return nth(Block, n) }
 
 // Fillers are the ledger's records of n VMs, dealt over hosts.
 func Fillers(hosts []fleet.Host, n int, incarnation string) []fleet.VM {

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/lab/wiring"
 )
 
 // An Inside is the lab's own view of its sandbox.
@@ -39,6 +41,16 @@ func Enter(dir string) (*Inside, error) {
 		}
 	}()
 	return in, nil
+}
+
+// Outside opens the machine's own network namespace: the tether was made there.
+func (in *Inside) Outside() (*wiring.Namespace, error) {
+	fd, err := unix.IoctlRetInt(tetherFD, unix.SIOCGSKNS)
+	if err != nil {
+		return nil, fmt.Errorf("find the machine's own network: %w", err)
+	}
+	defer unix.Close(fd)
+	return wiring.OpenNamespace(fmt.Sprint("/proc/self/fd/", fd))
 }
 
 // Detach makes Start return, and lets the sandbox outlive its caller. From now

@@ -57,12 +57,12 @@ type Stream struct {
 	Size    int
 }
 
-// Plan lists the clients that a run needs. The probers go on probeHost, which
-// must be one that no VM can come to.
-func Plan(setup record.Setup, probeHost, recordDir string) []Config {
+// Plan lists the clients that a run needs. The probers go on probeHosts, which
+// must be ones that no VM can come to. Setting each Record is left to the caller.
+func Plan(setup record.Setup, probeHosts []string) []Config {
 	var p planner
-	for _, vm := range setup.VMs {
-		prober := p.client(probeHost, vm.Tenant, true)
+	for i, vm := range setup.VMs {
+		prober := p.client(probeHosts[i%len(probeHosts)], vm.Tenant, true)
 		// A gap of one period is always seen, so it must be well inside the policy.
 		every := min(max(vm.Policy.MaxSilence/5, tick), 10*time.Millisecond)
 		prober.Targets = append(prober.Targets, Target{vm.Name, vm.IP, vm.MAC, every, vm.Name == setup.Control})
@@ -73,7 +73,7 @@ func Plan(setup record.Setup, probeHost, recordDir string) []Config {
 
 	configs := make([]Config, len(p.clients))
 	for i, c := range p.clients {
-		c.Seed, c.Record = setup.Scenario.Seed+uint64(i), recordDir
+		c.Seed = setup.Scenario.Seed + uint64(i)
 		configs[i] = *c
 	}
 	return configs

@@ -25,7 +25,7 @@ traffic: [{to: db, from: [r1], rate: 6000, skew: 1}]`))
 	for _, name := range []string{"db-0", "db-1", "control"} {
 		setup.VMs = append(setup.VMs, fleet.VM{Spec: fleet.Spec{Name: name, Policy: fleet.DefaultPolicy}})
 	}
-	configs := Plan(setup, "probe", "")
+	configs := Plan(setup, []string{"probe"})
 	if len(configs) != 3 || !configs[0].Prober {
 		t.Fatalf("planned %+v", configs)
 	}
