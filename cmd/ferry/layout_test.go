@@ -24,6 +24,7 @@ var pure = []string{
 	"internal/move/trace",
 	"internal/network/evpn",
 	"internal/network/location",
+	"internal/store/roster",
 	"internal/vm/standin/service",
 }
 

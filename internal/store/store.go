@@ -211,20 +211,17 @@ func (m *member) seat() roster.Seat { return roster.Seat{Addr: m.Addr, Ticket: m
 
 // mature moves the member on to the stage that its replica has reached. The
 // replica is kept on disk before it can take part in a write for a client.
-func (m *member) mature() (err error) {
-	self := m.report()
-	seat, _ := roster.SeatOf(self.Seats, self)
-	quorate := roster.Quorate(self.Seats, len(m.members))
-	switch {
-	case self.Stage == roster.Learning && m.replica.CaughtUp():
-		self.Stage, err = roster.CaughtUp, m.disk.Keep(m.replica)
-	case self.Stage == roster.Founding && quorate:
-		self.Stage, err = roster.Voting, m.disk.Keep(m.replica)
-	case self.Stage == roster.CaughtUp && seat.Voter:
-		self.Stage = roster.Voting
+func (m *member) mature() error {
+	if m.replica == nil {
+		return nil
 	}
-	if err != nil {
-		return err
+	self := m.report()
+	was := self.Stage
+	self.Stage = roster.Mature(self, m.replica.CaughtUp())
+	if was == roster.Learning && self.Stage == roster.CaughtUp || was == roster.Founding && self.Stage == roster.Voting {
+		if err := m.disk.Keep(m.replica); err != nil {
+			return err
+		}
 	}
 	served := self.Served || self.Serving()
 	if served != self.Served {

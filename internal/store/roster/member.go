@@ -27,6 +27,20 @@ type Step struct {
 	Reluctant bool
 }
 
+// Mature gives the stage that a member with a replica has reached.
+func Mature(self Report, caughtUp bool) Stage {
+	seat, _ := SeatOf(self.Seats, self)
+	switch {
+	case self.Stage == Learning && caughtUp:
+		return CaughtUp
+	case self.Stage == Learning, self.Stage == Voting, !seat.Voter:
+		return self.Stage
+	case Quorate(self.Seats, len(self.Members)):
+		return Voting
+	}
+	return Founding
+}
+
 // Next says what self should do, given the reports of those others that it
 // could reach.
 func Next(self Report, others []Report) Step {
@@ -91,14 +105,19 @@ func whileSeated(self Report, others []Report) Step {
 		}
 		return Step{Action: Stay, Why: fmt.Sprintf("catching up with %s", leader.Addr)}
 	}
-	alive := count(append(others, self), func(r Report) bool { return fellow(r) && r.Stage == Voting })
+	all := append(slices.Clone(others), self)
+	alive := count(all, func(r Report) bool { return fellow(r) && r.Stage != Learning })
+	voting := count(all, func(r Report) bool {
+		seat, _ := SeatOf(self.Seats, r)
+		return fellow(r) && seat.Voter
+	})
 	unreached := n - 1 - len(others)
 	switch {
-	case alive >= majority(n):
+	case voting >= majority(n):
 		return Step{Action: Stay, Why: "an election is under way"}
 	case alive+unreached < majority(n):
 		return Step{Action: Leave, Why: "its cluster has lost a majority for good"}
-	case 1+len(others) >= majority(n):
+	case len(all) >= majority(n):
 		return Step{Action: Leave, Why: "a majority is in reach, but too few of them can vote", Reluctant: true}
 	}
 	return Step{Action: Stay, Why: "it cannot reach a majority"}
@@ -112,7 +131,7 @@ func outranks(other, founder Report) bool {
 	case other.Stage == Waiting:
 		return !keeps(founder.Cluster, other.Disk)
 	case other.Stage == Founding:
-		return cmp.Or(other.Cluster.Origin.Compare(founder.Cluster.Origin), founder.Addr.Compare(other.Addr)) > 0
+		return cmp.Or(other.Cluster.Origin.Compare(founder.Cluster.Origin), cmp.Compare(other.Cluster.Incarnation, founder.Cluster.Incarnation)) > 0
 	}
 	return other.Serving()
 }

@@ -31,7 +31,7 @@ type Stage string
 const (
 	Waiting  Stage = "waiting"   // in no cluster; its disk is at rest
 	Unfit    Stage = "unfit"     // its disk is full; the others go on as if it were down
-	Founding Stage = "founding"  // has made a cluster that lacks a majority so far
+	Founding Stage = "founding"  // votes in a new cluster that lacks a majority so far
 	Learning Stage = "learning"  // copying the log; cannot vote
 	CaughtUp Stage = "caught-up" // and about to be promoted
 	Voting   Stage = "voting"

@@ -1,0 +1,239 @@
+package roster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func addr(i int) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, 0, byte(i)}) }
+
+func addrs(n int) (all []netip.Addr) {
+	for i := range n {
+		all = append(all, addr(i))
+	}
+	return all
+}
+
+// reports reads a story's members, the first of which is deciding:
+//
+//   - out of reach
+//     w7    waiting, with a disk at index 7 (w0: empty)
+//     f7    founding, from a disk at index 7
+//     v, V  voting in a cluster of all the members; V leads, and the rest know it
+//     l     learning in that cluster
+func reports(story string) (self Report, others []Report) {
+	words := strings.Fields(story)
+	var seats []Seat
+	for i, word := range words {
+		seats = append(seats, Seat{addr(i), "old", word != "l"})
+	}
+	for i, word := range words {
+		r := Report{Addr: addr(i), Members: addrs(len(words)), Ticket: "new"}
+		var index uint64
+		if fmt.Sscan(word[1:], &index); index > 0 {
+			r.Disk = Position{Epoch: 1, Index: index}
+		}
+		switch word[0] {
+		case '-':
+			continue
+		case 'w':
+			r.Stage = Waiting
+		case 'f':
+			r.Stage, r.Cluster, r.Seats = Founding, Cluster{word, 2, r.Disk}, []Seat{{r.Addr, r.Ticket, true}}
+			r.Leads, r.HasLeader = true, true
+		case 'l':
+			r.Stage, r.Ticket, r.Cluster, r.Seats, r.HasLeader = Learning, "old", Cluster{Incarnation: "old", Epoch: 1}, seats, true
+		default:
+			r.Stage, r.Ticket, r.Cluster, r.Seats = Voting, "old", Cluster{Incarnation: "old", Epoch: 1}, seats
+			r.Leads, r.HasLeader = word == "V", strings.Contains(story, "V")
+		}
+		others = append(others, r)
+	}
+	return others[0], others[1:]
+}
+
+func TestNext(t *testing.T) {
+	tests := []struct{ name, story, want string }{
+		{"a first start needs everybody", "w0 w0 -", "stay"},
+		{"and then the lowest address founds", "w0 w0 w0", "found"},
+		{"the best disk founds", "w9 w7 w0", "found"},
+		{"a worse one does not", "w7 w9 w0", "stay"},
+		{"a majority gives the missing member time", "w9 w7 -", "found, reluctantly"},
+		{"a minority never founds", "w9 - -", "stay"},
+		{"a returning member waits for a seat, whatever its disk", "w9 V v", "stay"},
+		{"and sits out an election", "w9 v v", "stay"},
+		{"a founder is not raced", "w7 w7 f7", "stay"},
+		{"the last voter gives up at once", "v w0 w0", "leave"},
+		{"but gives a silent fellow time", "v w7 -", "leave, reluctantly"},
+		{"a voter that is cut off keeps its seat", "v - -", "stay"},
+		{"two voters of three can elect", "v v w0", "stay"},
+		{"two of five cannot", "v v w0 w0 w0", "leave"},
+		{"a learner outlives its leader", "l w7 -", "leave"},
+		{"a founder gives way to a better disk", "f7 w9 w0", "leave"},
+		{"and to a cluster that serves", "f9 V v", "leave"},
+		{"of two founders the better stays", "f9 f7 w0", "stay"},
+		{"and the worse leaves", "f7 f9 w0", "leave"},
+	}
+	for _, test := range tests {
+		step := Next(reports(test.story))
+		got := string(step.Action)
+		if step.Reluctant {
+			got += ", reluctantly"
+		}
+		if got != test.want {
+			t.Errorf("%s (%s): got %s, because %s; want %s", test.name, test.story, got, step.Why, test.want)
+		}
+	}
+}
+
+// A world is members and the Raft clusters that they make, with Raft reduced to
+// its rule: a cluster can commit if a quorum of its voters run it and reach its
+// leader.
+type world struct {
+	*testing.T
+	seed    uint64
+	members []Report
+	up, cut []bool
+	seats   map[Cluster][]Seat
+	heard   [][]Report // an earlier poll of each member's, which it may still act on
+	served  []Cluster  // in order
+	serial  int64
+}
+
+func (w *world) wait(i int) {
+	w.serial++
+	w.members[i] = Report{Addr: addr(i), Members: addrs(len(w.members)), Ticket: fmt.Sprint(w.serial), Stage: Waiting, Disk: w.members[i].Disk}
+}
+
+// leader is the lowest voter that has a quorum, or -1.
+func (w *world) leader(c Cluster) int {
+	var alive []int
+	for i, m := range w.members {
+		if seat, _ := SeatOf(w.seats[c], m); w.up[i] && m.Cluster == c && seat.Voter && (!w.cut[i] || voters(w.seats[c]) == 1) {
+			alive = append(alive, i)
+		}
+	}
+	if len(alive) < majority(voters(w.seats[c])) {
+		return -1
+	}
+	return alive[0]
+}
+
+func (w *world) report(i int) Report {
+	r := w.members[i]
+	if r.Stage != Waiting {
+		leader := w.leader(r.Cluster)
+		_, seated := SeatOf(w.seats[r.Cluster], r)
+		r.Seats, r.Leads, r.HasLeader = w.seats[r.Cluster], leader == i, leader == i || seated && leader >= 0 && !w.cut[i]
+	}
+	return r
+}
+
+func (w *world) poll(i int) (others []Report) {
+	for j := range w.members {
+		if j != i && w.up[j] && !w.cut[i] && !w.cut[j] {
+			others = append(others, w.report(j))
+		}
+	}
+	return others
+}
+
+func (w *world) round(i int, others []Report) {
+	if !w.up[i] {
+		return
+	}
+	m, self := &w.members[i], w.report(i)
+	if m.Stage = Mature(self, self.HasLeader); m.Stage == CaughtUp || m.Stage == Voting {
+		m.Disk = Position{Epoch: m.Cluster.Epoch}
+	}
+	m.Served = m.Served || w.report(i).Serving()
+	self = w.report(i)
+	switch step := Next(self, others); step.Action {
+	case Found:
+		w.serial++
+		m.Stage, m.Cluster = Founding, Cluster{fmt.Sprint(w.serial), w.serial, m.Disk}
+		w.seats[m.Cluster] = []Seat{{m.Addr, m.Ticket, true}}
+	case Join:
+		m.Stage, m.Cluster = Learning, step.Leader.Cluster
+	case Leave:
+		w.wait(i)
+	default:
+		if change, ok := Reseat(self, others); ok && self.Leads {
+			seats := slices.DeleteFunc(slices.Clone(self.Seats), func(s Seat) bool { return s == change.Seat })
+			if change.Edit != Retire {
+				change.Seat.Voter = change.Seat.Voter || change.Edit == Promote
+				seats = append(seats, change.Seat)
+			}
+			w.seats[self.Cluster] = seats
+		}
+	}
+}
+
+func (w *world) judge() {
+	for i := range w.members {
+		r := w.report(i)
+		if !w.up[i] || !r.Serving() {
+			continue
+		}
+		if at := slices.Index(w.served, r.Cluster); at < 0 {
+			w.served = append(w.served, r.Cluster)
+		} else if at < len(w.served)-1 {
+			w.Fatalf("seed %d: %v serves after %v has", w.seed, r.Cluster, w.served[at+1])
+		}
+	}
+}
+
+// Reluctance is left out, and polls may be old: safety must depend on neither.
+func TestIncarnationsServeInTurnAndTheStoreRecovers(t *testing.T) {
+	for seed := range uint64(400) {
+		n := 3 + 2*int(seed%2)
+		w := &world{T: t, seed: seed, members: make([]Report, n), up: make([]bool, n), cut: make([]bool, n), heard: make([][]Report, n), seats: map[Cluster][]Seat{}}
+		for i := range n {
+			w.up[i] = true
+			w.wait(i)
+		}
+		random := rand.New(rand.NewPCG(seed, 0))
+		for range 400 {
+			w.happen(random.IntN(n), random.IntN(50))
+			w.judge()
+		}
+
+		copy(w.up, slices.Repeat([]bool{true}, n))
+		clear(w.cut)
+		for turn := range 30 * n {
+			w.round(turn%n, w.poll(turn%n))
+			w.judge()
+		}
+		for i := range n {
+			if r := w.report(i); !r.Serving() {
+				t.Fatalf("seed %d: with the faults over, member %d is still %s: %s", seed, i, r.Stage, Next(r, w.poll(i)).Why)
+			}
+		}
+	}
+}
+
+func (w *world) happen(i, event int) {
+	switch event {
+	case 0:
+		w.members[i].Disk = Position{}
+		w.wait(i)
+	case 1, 2:
+		w.wait(i)
+	case 3:
+		w.up[i] = false
+	case 4:
+		w.cut[i] = true
+	case 5, 6, 7, 8, 9:
+		w.up[i], w.cut[i] = true, false
+	case 10, 11:
+		w.heard[i] = w.poll(i)
+	case 12, 13:
+		w.round(i, w.heard[i])
+	default:
+		w.round(i, w.poll(i))
+	}
+}
