@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -38,6 +39,16 @@ func badInput(err error) error { return exitError{exitBadInput, err} }
 // verbs is added to by each verb's file.
 var verbs []func() *cobra.Command
 
+// chapters sorts the verbs for --help and for the reference.
+var chapters = []struct{ title, verbs string }{
+	{"Maintenance", "drain undrain move cordon uncordon"},
+	{"A drain or move under way", "attach pause resume cap cancel"},
+	{"The fleet", "vm host history explain page recover audit"},
+	{"Installing", "init join invite token cert doctor version"},
+	{"Daemons", "agent controller reflector store"},
+	{"Rehearsing and measuring", "lab bench"},
+}
+
 // Main runs the command line and returns its exit code.
 func Main(args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -60,6 +71,14 @@ func rootCommand() *cobra.Command {
 			cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
 		}
 		root.AddCommand(cmd)
+	}
+	for _, chapter := range chapters {
+		root.AddGroup(&cobra.Group{ID: chapter.title, Title: chapter.title + ":"})
+		for _, cmd := range root.Commands() {
+			if slices.Contains(strings.Fields(chapter.verbs), cmd.Name()) {
+				cmd.GroupID = chapter.title
+			}
+		}
 	}
 	return root
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -41,7 +42,24 @@ func (c *console) mark(ctx context.Context, marks *ferryv1.MarkHostsRequest, don
 	if err != nil {
 		return err
 	}
+	if marks.Cordoned != nil && !*marks.Cordoned {
+		if err := c.notDraining(ctx, marked.Hosts); err != nil {
+			return err
+		}
+	}
 	return c.print(listJSON(marked.Hosts), func(w io.Writer) {
 		fmt.Fprintf(w, "%s: %s (%s)\n", done, show.Names(marks.Targets), show.Count(len(marked.Hosts), "host"))
 	})
+}
+
+// notDraining says so if a drain is under way, which will cordon the hosts again.
+func (c *console) notDraining(ctx context.Context, hosts []*ferryv1.Host) error {
+	list, err := c.ListJobs(ctx, &ferryv1.ListJobsRequest{})
+	for _, job := range list.GetJobs() {
+		drain := job.Order.Drain
+		if !job.Over() && drain != "" && slices.ContainsFunc(hosts, func(h *ferryv1.Host) bool { return h.Name == drain || h.Rack == drain }) {
+			return exitError{exitRefused, fmt.Errorf("refused: %s stays cordoned while job %s drains it\n  try: ferry cancel %[2]s", drain, job.Order.Id)}
+		}
+	}
+	return err
 }

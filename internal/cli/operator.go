@@ -177,7 +177,7 @@ func suggest(cmd *cobra.Command, api *client.Client, kinds nameKinds, args []str
 		names := kinds.list(cmd.Context(), api)
 		for _, name := range typed {
 			if nearest := show.Nearest(name, names); len(nearest) > 0 {
-				hints += fmt.Sprintf("\n  by %s, did you mean %s?", name, strings.Join(nearest, " or "))
+				hints += fmt.Sprintf("\n  did you mean %s?", strings.Join(nearest, " or "))
 			}
 		}
 	}

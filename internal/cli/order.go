@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -70,6 +71,9 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 	}
 	if err := c.print(result, result.showPowerOff); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(result.powerOff.GetBlockers(), func(b *ferryv1.Blocker) bool { return b.Kind == "copy" }) {
+		return fmt.Errorf("job %s drained %s, but it is no longer empty", job.Order.Id, job.Order.Drain)
 	}
 	switch job.Outcome {
 	case ferryv1.Drained, ferryv1.Committed, ferryv1.Planned:

@@ -32,6 +32,10 @@ that host must have rebooted, or you must vouch for it with --fenced.`,
 		}
 		vm := recovered.Vm
 		return c.print(vmJSON(vm), func(w io.Writer) {
+			if !recovered.Resumed {
+				fmt.Fprintf(w, "%s is not in doubt: it runs on %s, and nothing was changed\n", args[0], vm.Host)
+				return
+			}
 			fmt.Fprintf(w, "recovered: %s runs on %s at sequence %d, from the moment when it was paused\n", args[0], vm.Host, vm.Sequence)
 			fmt.Fprintln(w, "  if it ran on the destination, what it did there is lost, even what it confirmed to its clients")
 		})

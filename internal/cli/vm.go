@@ -172,12 +172,21 @@ func policyFlags(flags *pflag.FlagSet) *ferryv1.Policy {
 }
 
 func vmDeleteCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "delete VM...", Short: "Destroy VMs, with all that is in their memory", Args: cobra.MinimumNArgs(1)}
+	cmd := &cobra.Command{Use: "delete VM|GROUP...", Short: "Destroy VMs, with all that is in their memory", Args: cobra.MinimumNArgs(1)}
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
-		if _, err := c.DeleteVMs(ctx, &ferryv1.DeleteVMsRequest{Names: args}); err != nil {
+		// The API would take a mistyped name for a VM that is already gone.
+		list, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args})
+		if err != nil {
 			return err
 		}
-		return c.print(map[string][]string{"deleted": args}, func(w io.Writer) { fmt.Fprintln(w, "deleted:", show.Names(args)) })
+		var names []string
+		for _, vm := range list.Vms {
+			names = append(names, vm.Spec.Name)
+		}
+		if _, err := c.DeleteVMs(ctx, &ferryv1.DeleteVMsRequest{Names: names}); err != nil {
+			return err
+		}
+		return c.print(map[string][]string{"deleted": names}, func(w io.Writer) { fmt.Fprintln(w, "deleted:", show.Names(names)) })
 	})
 }
 

@@ -27,7 +27,10 @@ func (c *Controller) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (
 	if err != nil {
 		return nil, err
 	}
-	there := set(hostNames(hosts))
+	there := map[string]bool{}
+	for _, h := range hosts {
+		there[h.Name] = true
+	}
 	response := &ferryv1.ListVMsResponse{}
 	for _, vm := range vms {
 		if (req.At == "" || there[inventory.Home(vm)]) && (req.Tenant == "" || vm.Tenant == req.Tenant) {
@@ -45,14 +48,17 @@ func (c *Controller) describeVM(vm fleet.VM) *ferryv1.VM {
 	return described
 }
 
-// vmsNamed finds VMs by their names or their groups'. No names means all.
+// vmsNamed finds VMs by name. A name that no VM has is a group's. No names
+// means all.
 func (c *Controller) vmsNamed(names []string) ([]fleet.VM, error) {
-	wanted := set(names)
-	vms := c.fleet.VMs(func(vm fleet.VM) bool {
-		return len(names) == 0 || wanted[vm.Name] || vm.Group != "" && wanted[vm.Group]
-	})
+	own, groups := map[string]bool{}, map[string]bool{}
 	for _, name := range names {
-		if !slices.ContainsFunc(vms, func(vm fleet.VM) bool { return name != "" && (vm.Name == name || vm.Group == name) }) {
+		_, own[name] = c.fleet.VM(name)
+		groups[name] = !own[name] && name != ""
+	}
+	vms := c.fleet.VMs(func(vm fleet.VM) bool { return len(names) == 0 || own[vm.Name] || groups[vm.Group] })
+	for _, name := range names {
+		if !own[name] && !slices.ContainsFunc(vms, func(vm fleet.VM) bool { return groups[name] && vm.Group == name }) {
 			return nil, errorf(connect.CodeNotFound, "no VM or group is named %q; see `ferry vm list`", name)
 		}
 	}
@@ -170,14 +176,7 @@ func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMReques
 		return nil, fromAgent("recover "+vm.Name, source, err)
 	}
 	c.fleet.Ask(ctx, source) // or a listing would still say in-doubt
+	resumed := recovered.Msg.Sequence != vm.Sequence || vm.Move.UnderWay()
 	vm.Host, vm.Sequence = source, recovered.Msg.Sequence
-	return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm, ferryv1.Running)}, nil
-}
-
-func set(names []string) map[string]bool {
-	members := make(map[string]bool, len(names))
-	for _, name := range names {
-		members[name] = true
-	}
-	return members
+	return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm, ferryv1.Running), Resumed: resumed}, nil
 }

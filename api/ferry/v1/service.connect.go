@@ -91,7 +91,8 @@ type FerryServiceClient interface {
 	// ListLagging names the endpoints that have not confirmed the latest routes.
 	ListLagging(context.Context, *ListLaggingRequest) (*ListLaggingResponse, error)
 	// SubmitJob starts a drain or a move, which then outlives the caller and the
-	// controller. If the id is known, it returns that job and starts nothing.
+	// controller. If the id is known, it returns that job and starts nothing;
+	// if that job has another goal, the id is `already_exists`.
 	SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error)
 	// WatchJob follows a job to its end. The first message is the whole job. In
 	// later ones `moves` holds only those that have changed.
@@ -391,7 +392,8 @@ type FerryServiceHandler interface {
 	// ListLagging names the endpoints that have not confirmed the latest routes.
 	ListLagging(context.Context, *ListLaggingRequest) (*ListLaggingResponse, error)
 	// SubmitJob starts a drain or a move, which then outlives the caller and the
-	// controller. If the id is known, it returns that job and starts nothing.
+	// controller. If the id is known, it returns that job and starts nothing;
+	// if that job has another goal, the id is `already_exists`.
 	SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error)
 	// WatchJob follows a job to its end. The first message is the whole job. In
 	// later ones `moves` holds only those that have changed.

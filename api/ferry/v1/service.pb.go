@@ -594,8 +594,10 @@ func (x *RecoverVMRequest) GetFenced() bool {
 }
 
 type RecoverVMResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vm            *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vm    *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	// False if it was running already.
+	Resumed       bool `protobuf:"varint,2,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +637,13 @@ func (x *RecoverVMResponse) GetVm() *VM {
 		return x.Vm
 	}
 	return nil
+}
+
+func (x *RecoverVMResponse) GetResumed() bool {
+	if x != nil {
+		return x.Resumed
+	}
+	return false
 }
 
 type ListHostsRequest struct {
@@ -1596,9 +1605,10 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\">\n" +
 	"\x10RecoverVMRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"1\n" +
+	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"K\n" +
 	"\x11RecoverVMResponse\x12\x1c\n" +
-	"\x02vm\x18\x01 \x01(\v2\f.ferry.v1.VMR\x02vm\"\"\n" +
+	"\x02vm\x18\x01 \x01(\v2\f.ferry.v1.VMR\x02vm\x12\x18\n" +
+	"\aresumed\x18\x02 \x01(\bR\aresumed\"\"\n" +
 	"\x10ListHostsRequest\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\tR\x02at\"9\n" +
 	"\x11ListHostsResponse\x12$\n" +

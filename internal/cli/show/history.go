@@ -86,7 +86,7 @@ func ExplainJob(w io.Writer, job *ferryv1.Job) {
 
 // ExplainMove says where one move's time went, or why it was refused.
 func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Move) {
-	fmt.Fprintf(w, "%s: %s, from %s to %s\n  %s\n", m.State, m.Vm, m.From, cmp.Or(m.To, "no host"), origin(job))
+	fmt.Fprintf(w, "%s: %s, from %s to %s\n  %s\n", m.State, m.Vm, m.From, cmp.Or(m.To, m.Within, "any host"), origin(job))
 	if p := m.Policy; p != nil {
 		fmt.Fprintf(w, "  it has %s, a max_silence of %s and a max_slowdown of %g\n", size(m.Memory), span(p.MaxSilence), p.GetMaxSlowdown())
 	}
@@ -123,15 +123,16 @@ func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Move) {
 
 func attempt(w io.Writer, a *ferryv1.Attempt, queued time.Duration) {
 	t := newTable(w, "  queued", Time(max(queued, 0)), "being planned, or behind other moves")
-	if a.Waited != nil {
+	if a.Waited.AsDuration() >= time.Millisecond {
 		t.row("  waited", span(a.Waited), "for its turn on the links")
 	}
-	for i, r := range a.Rounds[:min(len(a.Rounds), roundsShown)] {
+	for i, r := range a.Rounds {
+		if rest := a.Rounds[i:]; i >= roundsShown && len(rest) > 1 {
+			sent, taken := total(rest)
+			t.row(fmt.Sprintf("  rounds %d to %d", i+1, len(a.Rounds)), Time(taken), size(sent))
+			break
+		}
 		t.row(fmt.Sprint("  round ", i+1), span(r.Took), size(r.Sent))
-	}
-	if len(a.Rounds) > roundsShown {
-		sent, taken := total(a.Rounds[roundsShown:])
-		t.row(fmt.Sprintf("  %d more", len(a.Rounds)-roundsShown), Time(taken), size(sent))
 	}
 	if p := a.Pause; p != nil {
 		t.row("  pause", span(p.Total), size(p.Sent)+"; "+pauseParts(p))

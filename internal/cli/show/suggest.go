@@ -13,7 +13,7 @@ func Nearest(typed string, names []string) []string {
 		return nil
 	}
 	var nearest []string
-	least := 1 + len(typed)/4 // more slips than this make another word
+	least := min(1+len(typed)/4, len(typed)-1) // more slips than this make another word
 	for _, name := range names {
 		if d := slips(strings.ToLower(typed), strings.ToLower(name)); d < least {
 			least, nearest = d, []string{name}

@@ -43,6 +43,9 @@ func (r *Runner) Submit(ctx context.Context, order *ferryv1.Order, user string) 
 	known := cmp.Or(r.known[order.Id], j)
 	r.known[order.Id] = known
 	r.mu.Unlock()
+	if !sameGoal(known.order, order) {
+		return nil, connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("job %s was ordered to do something else; choose another id, or see `ferry explain %[1]s`", order.Id))
+	}
 	if known == j {
 		err := r.admit(j)
 		if err != nil {
@@ -61,6 +64,11 @@ func (r *Runner) Submit(ctx context.Context, order *ferryv1.Order, user string) 
 		return job, nil
 	}
 	return nil, connect.NewError(connect.CodeUnavailable, errors.New("another request with the same id has just failed; ask again"))
+}
+
+// sameGoal leaves out the deadline, which shrinks when a client asks again.
+func sameGoal(a, b *ferryv1.Order) bool {
+	return a.Drain == b.Drain && a.To == b.To && a.ReturnTo == b.ReturnTo && slices.Equal(a.Move, b.Move) && slices.Equal(a.Then, b.Then)
 }
 
 func check(order *ferryv1.Order) error {
