@@ -120,6 +120,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	group.Go(func() error { return a.accept(moves) })
 	group.Go(func() error { return a.followStore() })
 	go a.endpoint.Run(ctx)
+	go a.followPeers()
 	go a.metrics.follow(ctx, a.forwarder)
 	node.Check(a.healthy)
 	return group.Wait()

@@ -27,8 +27,9 @@ type Update struct {
 // A Mirror hands on every change to VMs, tombstones and hosts, in order, to a
 // reader that keeps them in whatever form suits it.
 type Mirror struct {
-	client *Client
-	apply  func(Update)
+	client   *Client
+	prefixes []string
+	apply    func(Update)
 
 	mu          sync.Mutex
 	incarnation string
@@ -38,14 +39,20 @@ type Mirror struct {
 
 // Mirror returns a mirror whose Run calls apply, one update at a time.
 func (c *Client) Mirror(apply func(Update)) *Mirror {
-	return &Mirror{client: c, apply: apply, advanced: make(chan struct{})}
+	return c.mirror(apply, ledgerv1.HostPrefix, ledgerv1.TombstonePrefix, ledgerv1.VMPrefix)
+}
+
+// MirrorHosts is Mirror for the hosts alone: light enough for every agent.
+func (c *Client) MirrorHosts(apply func(Update)) *Mirror { return c.mirror(apply, ledgerv1.HostPrefix) }
+
+func (c *Client) mirror(apply func(Update), prefixes ...string) *Mirror {
+	return &Mirror{client: c, prefixes: prefixes, apply: apply, advanced: make(chan struct{})}
 }
 
 // Run follows the ledger, through any outage, until ctx ends.
 func (m *Mirror) Run(ctx context.Context) {
-	prefixes := []string{ledgerv1.HostPrefix, ledgerv1.TombstonePrefix, ledgerv1.VMPrefix}
 	for {
-		err := m.client.watch(ctx, prefixes, m.receive)
+		err := m.client.watch(ctx, m.prefixes, m.receive)
 		if ctx.Err() != nil {
 			return
 		}
