@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
@@ -33,6 +34,7 @@ func reflectorCommand() *cobra.Command {
 		if config.Keys, err = readPeerKeys(*keys); err != nil {
 			return badInput(err)
 		}
+		debug.SetGCPercent(40) // once it has its peers, a reflector makes next to no garbage
 		config.Addr, config.Identity, config.Log, config.Metrics = node.Addr, node.Identity, node.Log, node.Metrics
 		config.Ledger = ledger.Open(node.Identity, node.Store)
 		defer config.Ledger.Close()

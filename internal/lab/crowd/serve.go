@@ -49,9 +49,7 @@ type hall struct {
 
 // Serve is one process of a crowd. It returns when in ends.
 func Serve(in io.Reader, out io.Writer) (err error) {
-	// Nearly all of the heap is tables, which never become garbage. And a move
-	// wakes every process at once: each need not also wake a thread for every core.
-	debug.SetGCPercent(5)
+	// A move wakes every process at once. Each need not also wake every core.
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4))
 
 	orders := json.NewDecoder(in)
@@ -139,6 +137,10 @@ func (h *hall) await(ctx context.Context, g goal, out io.Writer) {
 		}
 		fewest = min(fewest, m.endpoint.Load().Len())
 	}
-	debug.FreeOSMemory() // the VMs are about to need it
+	// From here on nearly all of the heap is tables, which never become garbage,
+	// and the VMs need the memory.
+	if debug.SetGCPercent(5) != 5 {
+		debug.FreeOSMemory()
+	}
 	_ = json.NewEncoder(out).Encode(fewest)
 }

@@ -127,14 +127,10 @@ func (e *Endpoint) Learn(r location.Route) error {
 }
 
 // learn changes the table last, so that it never claims what is not in effect.
-func (e *Endpoint) learn(r location.Route) error {
-	if !e.table.Wants(r) {
-		return nil
+func (e *Endpoint) learn(routes ...location.Route) error {
+	if err := e.table.ApplyAll(routes, e.installer.Install); err != nil {
+		return fmt.Errorf("install a route: %w", err)
 	}
-	if err := e.installer.Install(r); err != nil {
-		return fmt.Errorf("install %s: %w", r, err)
-	}
-	e.table.Apply(r)
 	return nil
 }
 

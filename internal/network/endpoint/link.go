@@ -2,6 +2,7 @@ package endpoint
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"net/netip"
@@ -33,6 +34,8 @@ type link struct {
 	// the reflector was told. It is nil between sessions. Endpoint.mu guards it.
 	untold map[location.Key]location.Route
 	wake   chan struct{}
+
+	heard []location.Route // and not yet learned; the receiving goroutine's
 }
 
 func newLink(e *Endpoint, reflector netip.Addr, standby bool) *link {
@@ -149,19 +152,13 @@ func (e *Endpoint) catchup() []byte {
 	return evpn.AppendDigest(nil, evpn.Catchup, &digest)
 }
 
-// hear installs each route before it reads on. That is what makes an answer to
-// Confirm true: a route that could not be installed has ended the session.
+// hear installs every route before it takes any other message. That is what
+// makes an answer to Confirm true: a route that could not be installed has
+// ended the session.
 func (l *link) hear(s *session.Session, m evpn.Message) error {
 	switch m.Type {
 	case evpn.Update:
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		whole, err := evpn.DecodeUpdate(m.Body, l.learn)
-		if whole {
-			l.current.Store(true)
-			l.markSynced()
-		}
-		return err
+		return l.hearUpdate(m.Body, s.More(evpn.Update))
 	case evpn.Confirm:
 		mark, err := evpn.DecodeMark(m.Body)
 		if err != nil {
@@ -180,4 +177,22 @@ func (l *link) hear(s *session.Session, m evpn.Message) error {
 		return s.Send(answer)
 	}
 	return nil
+}
+
+// hearUpdate lets routes gather while more updates are in hand, since the table
+// takes many at once for little more than one.
+func (l *link) hearUpdate(body []byte, more bool) (err error) {
+	var whole bool
+	if l.heard, whole, err = evpn.DecodeUpdate(l.heard, body); err == nil && more && !whole {
+		return nil
+	}
+	l.mu.Lock()
+	err = errors.Join(err, l.learn(l.heard...))
+	l.mu.Unlock()
+	l.heard = l.heard[:0]
+	if whole && err == nil {
+		l.current.Store(true)
+		l.markSynced()
+	}
+	return err
 }

@@ -8,38 +8,41 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 )
 
-// DecodeUpdate gives take each route and tombstone in an UPDATE, and stops at
-// its first error. It reports whether the message is an End-of-RIB.
+// DecodeUpdate appends the routes and tombstones in an UPDATE, and reports
+// whether it is an End-of-RIB. On an error it appends nothing.
 //
 // It passes over all that cannot say where one of Ferry's VMs is: other
 // families and route types, IPv6, Ethernet tags, and withdrawals that have no
 // sequence. Nothing that outranks the sequence in plain EVPN, such as the
 // sticky flag or the gateway community, is read at all.
-func DecodeUpdate(body []byte, take func(location.Route) error) (endOfRIB bool, err error) {
+func DecodeUpdate(routes []location.Route, body []byte) (all []location.Route, endOfRIB bool, err error) {
 	var a attributes
 	if err := a.decode(body); err != nil {
-		return false, err
+		return routes, false, err
 	}
+	all = routes
 	sequence, sequenced := mobility(a.communities)
-	if withdrawn, ok := inFamily(a.unreach); ok {
-		endOfRIB = len(withdrawn) == 0 && a.reach == nil
-		if sequenced {
-			if err := decodeRoutes(withdrawn, location.Route{Sequence: sequence}, take); err != nil {
-				return false, err
-			}
-		}
+	withdrawn, withdraws := inFamily(a.unreach)
+	if withdraws && sequenced {
+		all, err = decodeRoutes(all, withdrawn, netip.Addr{}, sequence)
 	}
-	reach, ok := inFamily(a.reach)
-	if !ok {
-		return endOfRIB, nil
+	if reach, ok := inFamily(a.reach); ok && err == nil {
+		all, err = decodeReach(all, reach, sequence)
 	}
+	if err != nil {
+		return routes, false, err
+	}
+	return all, withdraws && len(withdrawn) == 0 && a.reach == nil, nil
+}
+
+func decodeReach(routes []location.Route, reach []byte, sequence uint32) ([]location.Route, error) {
 	if len(reach) == 0 || len(reach) < 1+int(reach[0])+1 {
-		return false, malformed("next hop")
+		return nil, malformed("next hop")
 	}
 	if reach[0] != 4 || [4]byte(reach[1:]) == [4]byte{} {
-		return false, nil
+		return routes, nil
 	}
-	return false, decodeRoutes(reach[1+4+1:], location.Route{Host: netip.AddrFrom4([4]byte(reach[1:])), Sequence: sequence}, take)
+	return decodeRoutes(routes, reach[1+4+1:], netip.AddrFrom4([4]byte(reach[1:])), sequence)
 }
 
 // attributes holds the values of those that matter, or nil for one that is absent.
@@ -94,11 +97,10 @@ func mobility(communities []byte) (sequence uint32, found bool) {
 	return 0, false
 }
 
-// decodeRoutes fills in r, which has the host and sequence, for each route in list.
-func decodeRoutes(list []byte, r location.Route, take func(location.Route) error) error {
+func decodeRoutes(routes []location.Route, list []byte, host netip.Addr, sequence uint32) ([]location.Route, error) {
 	for len(list) > 0 {
 		if len(list) < 2 || len(list) < 2+int(list[1]) {
-			return malformed("route list")
+			return nil, malformed("route list")
 		}
 		routeType, route := list[0], list[2:2+int(list[1])]
 		list = list[2+len(route):]
@@ -106,30 +108,21 @@ func decodeRoutes(list []byte, r location.Route, take func(location.Route) error
 			continue
 		}
 		if len(route) < atIP || len(route) < atIP+int(route[atIPBits]/8)+labelSize {
-			return malformed("MAC route")
+			return nil, malformed("MAC route")
 		}
-		if route[atMACBits] != 48 || [4]byte(route[atTag:]) != [4]byte{} {
+		hasIPv4 := route[atIPBits] == 32 && [4]byte(route[atIP:]) != [4]byte{}
+		if route[atMACBits] != 48 || [4]byte(route[atTag:]) != [4]byte{} || route[atIPBits] != 0 && !hasIPv4 {
 			continue
 		}
-		label := route[atIP:]
-		switch route[atIPBits] {
-		case 0:
-			r.IP = netip.Addr{}
-		case 32:
+		routes = append(routes, location.Route{})
+		r, label := &routes[len(routes)-1], route[atIP:]
+		if hasIPv4 {
 			r.IP, label = netip.AddrFrom4([4]byte(label)), label[4:]
-		default:
-			continue
 		}
-		r.MAC = fleet.MAC(route[atMAC:])
 		r.VNI = uint32(label[0])<<16 | uint32(label[1])<<8 | uint32(label[2])
-		if r.IP.IsUnspecified() {
-			continue
-		}
-		if err := take(r); err != nil {
-			return err
-		}
+		r.MAC, r.Host, r.Sequence = fleet.MAC(route[atMAC:]), host, sequence
 	}
-	return nil
+	return routes, nil
 }
 
 // cutLong splits off a field that follows its two-byte length.

@@ -84,9 +84,6 @@ func DecodeHolding(body []byte) (bucket int, routes []location.Route, err error)
 	if len(body) < 2 || binary.BigEndian.Uint16(body) >= location.Buckets {
 		return 0, nil, malformed("holding")
 	}
-	_, err = DecodeUpdate(body[2:], func(r location.Route) error {
-		routes = append(routes, r)
-		return nil
-	})
+	routes, _, err = DecodeUpdate(nil, body[2:])
 	return int(binary.BigEndian.Uint16(body)), routes, err
 }

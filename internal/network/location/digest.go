@@ -1,7 +1,5 @@
 package location
 
-import "encoding/binary"
-
 // Buckets is the number of parts in which tables are compared. Their sums fit
 // in one BGP message.
 const Buckets = 1000
@@ -11,10 +9,10 @@ const Buckets = 1000
 type Digest [Buckets]uint32
 
 // Toggle adds r to the digest, or takes it out again.
-func (d *Digest) Toggle(r Route) {
-	ip, host := packAddr(r.IP), packAddr(r.Host)
-	place := uint64(binary.LittleEndian.Uint32(ip[:]))<<32 | uint64(binary.LittleEndian.Uint32(host[:]))
-	d[r.Bucket()] ^= uint32(mix(r.Key.hash()+uint64(r.Sequence), place))
+func (d *Digest) Toggle(r Route) { d.toggle(r.Key.hash(), r.place()) }
+
+func (d *Digest) toggle(hash uint64, p place) {
+	d[bucket(hash, p.host)] ^= uint32(mix(hash+uint64(p.sequence), uint64(p.ip)<<32|uint64(p.host)))
 }
 
 // Differs lists the buckets in which d and other disagree.
@@ -31,10 +29,11 @@ func (d *Digest) Differs(other *Digest) []int {
 // Bucket is the part of a table that r is compared in. It goes by host, since
 // only routes to one host can share a BGP update: a bucket then travels in a
 // third of the bytes.
-func (r Route) Bucket() int {
-	if r.Deleted() {
-		return int(r.Key.hash() % Buckets)
+func (r Route) Bucket() int { return bucket(r.Key.hash(), packAddr(r.Host)) }
+
+func bucket(hash uint64, host uint32) int {
+	if host == 0 {
+		return int(hash % Buckets)
 	}
-	host := packAddr(r.Host)
-	return int(binary.BigEndian.Uint32(host[:]) % Buckets)
+	return int(host % Buckets)
 }

@@ -1,12 +1,8 @@
 package location
 
 import (
-	"encoding/binary"
 	"iter"
-	"math/bits"
-	"net/netip"
-
-	"github.com/tallowmere/ferry/internal/fleet"
+	"slices"
 )
 
 // A Table holds the winning route of every key that it has heard of. The zero
@@ -24,6 +20,7 @@ type Table struct {
 	index []uint32
 
 	digest Digest
+	sink   uint32 // keeps the compiler from dropping prefetch's reads
 }
 
 const (
@@ -32,24 +29,12 @@ const (
 	tagMask   = 1<<tagBits - 1
 )
 
-// An entry is a Route in 21 bytes. An absent address is all zeros.
-type entry struct {
-	key      packedKey
-	ip, host [4]byte
-	sequence [4]byte
-}
-
-type packedKey struct {
-	mac fleet.MAC
-	vni [3]byte
-}
-
 // Len counts the keys, those of tombstones too.
 func (t *Table) Len() int { return int(t.count) }
 
 // Get returns the winning route of key, which may be a tombstone.
 func (t *Table) Get(key Key) (Route, bool) {
-	if e, _ := t.find(packKey(key), key.hash()); e != nil {
+	if e, _ := t.find(key.pack(), key.hash()); e != nil {
 		return e.route(), true
 	}
 	return Route{}, false
@@ -62,23 +47,76 @@ func (t *Table) Wants(r Route) bool {
 }
 
 // Apply takes r if it beats the route that the table has, and reports whether it did.
-func (t *Table) Apply(r Route) bool {
+func (t *Table) Apply(r Route) (taken bool) {
+	t.apply(&r, r.Key.hash(), func(Route) error {
+		taken = true
+		return nil
+	})
+	return taken
+}
+
+// ApplyAll applies each route in turn, but takes none before install has agreed
+// to it. It stops at install's first error.
+func (t *Table) ApplyAll(routes []Route, install func(Route) error) error {
+	var hashes [32]uint64
+	for some := range slices.Chunk(routes, len(hashes)) {
+		for i := range some {
+			hashes[i] = some[i].Key.hash()
+		}
+		t.prefetch(hashes[:len(some)])
+		for i := range some {
+			if err := t.apply(&some[i], hashes[i], install); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// prefetch reads what finding those hashes will read. A table is idle between
+// moves, so each find misses the cache twice; here the misses overlap.
+func (t *Table) prefetch(hashes []uint64) {
+	if len(t.index) == 0 {
+		return
+	}
+	var sink uint32
+	for _, hash := range hashes {
+		sink += t.index[t.home(hash)]
+	}
+	var likely [32]uint32
+	for i, hash := range hashes {
+		likely[i] = t.index[t.probe(t.home(hash), hash)]
+	}
+	for _, held := range likely[:len(hashes)] {
+		if held != 0 {
+			sink += uint32(t.entry(held>>tagBits - 1)[10])
+		}
+	}
+	t.sink = sink
+}
+
+func (t *Table) apply(r *Route, hash uint64, install func(Route) error) error {
 	if 5*int(t.count) >= 4*len(t.index) {
 		t.grow()
 	}
-	key, hash := packKey(r.Key), r.Key.hash()
+	key := r.Key.pack()
 	e, slot := t.find(key, hash)
+	if e != nil && !r.Beats(e.route()) {
+		return nil
+	}
+	if err := install(*r); err != nil {
+		return err
+	}
 	if e == nil {
 		e = t.add(slot, hash)
-	} else if old := e.route(); r.Beats(old) {
-		t.digest.Toggle(old)
+		e.setKey(key)
 	} else {
-		return false
+		t.digest.toggle(hash, e.place())
 	}
-	e.key, e.ip, e.host = key, packAddr(r.IP), packAddr(r.Host)
-	binary.LittleEndian.PutUint32(e.sequence[:], r.Sequence)
-	t.digest.Toggle(r)
-	return true
+	p := r.place()
+	e.setPlace(p)
+	t.digest.toggle(hash, p)
+	return nil
 }
 
 // All yields every winning route, tombstones too.
@@ -102,15 +140,21 @@ func (t *Table) find(key packedKey, hash uint64) (*entry, int) {
 	if len(t.index) == 0 {
 		return nil, 0
 	}
-	slot := t.home(hash)
-	for ; t.index[slot] != 0; slot = t.next(slot) {
-		if held := t.index[slot]; held&tagMask == uint32(hash)&tagMask {
-			if e := t.entry(held>>tagBits - 1); e.key == key {
-				return e, slot
-			}
+	slot := t.probe(t.home(hash), hash)
+	for ; t.index[slot] != 0; slot = t.probe(t.next(slot), hash) {
+		if e := t.entry(t.index[slot]>>tagBits - 1); e.key() == key {
+			return e, slot
 		}
 	}
 	return nil, slot
+}
+
+// probe returns the first slot from this one on that is free, or has hash's tag.
+func (t *Table) probe(slot int, hash uint64) int {
+	for t.index[slot] != 0 && t.index[slot]&tagMask != uint32(hash)&tagMask {
+		slot = t.next(slot)
+	}
+	return slot
 }
 
 func (t *Table) add(slot int, hash uint64) *entry {
@@ -122,10 +166,11 @@ func (t *Table) add(slot int, hash uint64) *entry {
 	return t.entry(t.count - 1)
 }
 
+// grow takes long strides while the index is small, since each one reads every key.
 func (t *Table) grow() {
-	t.index = make([]uint32, max(2*len(t.index), 640))
+	t.index = make([]uint32, max(640, min(4*len(t.index), len(t.index)*3/2+100<<10)))
 	for n := range t.count {
-		hash := t.entry(n).key.unpack().hash()
+		hash := t.entry(n).key().hash()
 		slot := t.home(hash)
 		for t.index[slot] != 0 {
 			slot = t.next(slot)
@@ -141,42 +186,4 @@ func (t *Table) next(slot int) int {
 		return 0
 	}
 	return slot
-}
-
-func (e *entry) route() Route {
-	return Route{e.key.unpack(), unpackAddr(e.ip), unpackAddr(e.host), binary.LittleEndian.Uint32(e.sequence[:])}
-}
-
-func packKey(k Key) packedKey {
-	return packedKey{k.MAC, [3]byte{byte(k.VNI), byte(k.VNI >> 8), byte(k.VNI >> 16)}}
-}
-
-func (k *packedKey) unpack() Key {
-	return Key{uint32(k.vni[0]) | uint32(k.vni[1])<<8 | uint32(k.vni[2])<<16, k.mac}
-}
-
-func packAddr(a netip.Addr) [4]byte {
-	if !a.Is4() {
-		return [4]byte{}
-	}
-	return a.As4()
-}
-
-func unpackAddr(a [4]byte) netip.Addr {
-	if a == [4]byte{} {
-		return netip.Addr{}
-	}
-	return netip.AddrFrom4(a)
-}
-
-// hash needs no secret seed, since only the ledger makes keys. Digests are
-// built on it, so it must be the same in every process and every version.
-func (k Key) hash() uint64 {
-	mac := uint64(binary.LittleEndian.Uint16(k.MAC[:])) | uint64(binary.LittleEndian.Uint32(k.MAC[2:]))<<16
-	return mix(mix(mac, uint64(k.VNI)), 0)
-}
-
-func mix(a, b uint64) uint64 {
-	hi, lo := bits.Mul64(a^0x9e3779b97f4a7c15, b^0xd1b54a32d192ed03)
-	return hi ^ lo
 }

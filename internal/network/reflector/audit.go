@@ -3,7 +3,6 @@ package reflector
 import (
 	"context"
 	"errors"
-	"math"
 	"net/netip"
 	"sync"
 	"time"
@@ -107,7 +106,7 @@ func (p *peer) interview(ctx context.Context, a *audit, question []byte) {
 	go func() {
 		p.sending.Lock()
 		defer p.sending.Unlock()
-		p.sendLog(math.MaxUint64, p.send)
+		p.sendLog(newest, p.send)
 		p.send(question)
 	}()
 	select {

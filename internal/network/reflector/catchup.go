@@ -55,7 +55,7 @@ func (p *peer) download(buckets []int) {
 	// A route may have left a bucket before that was sent, so the table is whole
 	// only with the log so far.
 	p.sending.Lock()
-	p.sendLog(p.r.log.Load().end(), p.send)
+	p.sendLog(newest, p.send)
 	p.caughtUp.Store(p.send(evpn.AppendEndOfRIB(nil)))
 	p.sending.Unlock()
 	signal(p.nudge)

@@ -5,10 +5,23 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/pki"
 )
 
-// maxLanes is where more lanes stopped shortening a sweep: see journal/reflector.md.
-const maxLanes = 8
+const (
+	// maxLanes is where more lanes stopped shortening a sweep: see journal/reflector.md.
+	maxLanes = 8
+
+	// A standby peer is served once the others' bytes would have left on a link of
+	// this rate, or after maxYield. For one move that is no wait at all. In a burst
+	// it keeps the second copies from halving the speed of the first, and costs
+	// nothing when the other reflector is gone, since the link was busy anyway.
+	assumedLink = 10 * fleet.Gbit
+	maxYield    = 250 * time.Millisecond
+)
 
 // A lane is one goroutine that sweeps over its share of the peers, offering each
 // what it lacks of the log. It waits for none of them. Updates that come during
@@ -16,8 +29,8 @@ const maxLanes = 8
 type lane struct {
 	wake chan struct{}
 
-	mu    sync.Mutex
-	peers []*peer // the most urgent first
+	mu             sync.Mutex
+	first, standby []*peer // replaced, never changed
 }
 
 func newLanes() []*lane {
@@ -34,34 +47,58 @@ func (r *Reflector) wakeLanes() {
 	}
 }
 
-func (l *lane) run(ctx context.Context) {
-	var peers []*peer
+func (r *Reflector) sweep(ctx context.Context, l *lane) {
+	var since time.Time // when the standby peers began to wait; zero if they do not
+	var yield time.Duration
+	timer := time.NewTimer(0)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-l.wake:
+		case <-timer.C:
+		}
+		if since.IsZero() {
+			since, yield = time.Now(), 0
 		}
 		l.mu.Lock()
-		peers = append(peers[:0], l.peers...)
+		first, standby := l.first, l.standby
 		l.mu.Unlock()
-		for _, p := range peers {
-			p.offer()
+
+		place := r.log.Load().end()
+		for _, p := range first {
+			yield += assumedLink.Time(p.offer(newest) * fleet.Bytes(len(r.lanes)))
 		}
+		if wait := min(yield, maxYield) - time.Since(since); wait > 0 {
+			timer.Reset(wait)
+			continue
+		}
+		for _, p := range standby {
+			p.offer(place)
+		}
+		since = time.Time{}
 	}
 }
 
 func (l *lane) add(p *peer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at, _ := slices.BinarySearchFunc(l.peers, p, func(a, b *peer) int { return a.rank() - b.rank() })
-	l.peers = slices.Insert(l.peers, at, p)
+	switch {
+	case p.Peer.Role == pki.Reflector: // thousands more are waiting behind it
+		l.first = slices.Concat([]*peer{p}, l.first)
+	case p.Speaker.Standby:
+		l.standby = append(slices.Clip(l.standby), p)
+	default:
+		l.first = append(slices.Clip(l.first), p)
+	}
 }
 
 func (l *lane) remove(p *peer) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.peers = slices.DeleteFunc(l.peers, func(other *peer) bool { return other == p })
+	gone := func(other *peer) bool { return other == p }
+	l.first = slices.DeleteFunc(slices.Clone(l.first), gone)
+	l.standby = slices.DeleteFunc(slices.Clone(l.standby), gone)
 }
 
 // signal wakes whoever waits on c, which holds one token, now or later.

@@ -2,16 +2,14 @@ package reflector
 
 import (
 	"errors"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/evpn"
-	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/session"
-	"github.com/tallowmere/ferry/internal/pki"
 )
 
 // maxWrite is the most that a peer is sent at once, and so the most of the
@@ -41,9 +39,7 @@ type peer struct {
 	confirmed atomic.Uint64
 	audit     atomic.Pointer[interview] // that it has yet to finish answering
 
-	// Only the receiving goroutine uses these.
-	catchingUp bool
-	claims     []location.Route
+	catchingUp bool // the receiving goroutine's
 }
 
 // serve returns when the session has ended.
@@ -84,26 +80,11 @@ func (r *Reflector) leave(p *peer, lane *lane) {
 	}
 }
 
-// rank puts first the reflectors, each of which has thousands waiting on it.
-func (p *peer) rank() int {
-	switch {
-	case p.Peer.Role == pki.Reflector:
-		return 0
-	case p.Speaker.Standby:
-		return 2
-	}
-	return 1
-}
-
 func (p *peer) hear(m evpn.Message) error {
 	switch m.Type {
 	case evpn.Update:
-		p.claims = p.claims[:0]
-		_, err := evpn.DecodeUpdate(m.Body, func(r location.Route) error {
-			p.claims = append(p.claims, r)
-			return nil
-		})
-		p.r.hear(p.Addr, p.claims)
+		claims, _, err := evpn.DecodeUpdate(nil, m.Body)
+		p.r.hear(p.Addr, claims)
 		return err
 	case evpn.Catchup:
 		digest, err := evpn.DecodeDigest(m.Body)
@@ -121,16 +102,19 @@ func (p *peer) hear(m evpn.Message) error {
 	return nil
 }
 
-// offer sends what the peer lacks of the log, as far as that takes no waiting.
-func (p *peer) offer() {
+// offer sends the log up to a place, as far as that takes no waiting, and
+// returns how much it sent.
+func (p *peer) offer(to uint64) fleet.Bytes {
 	if !p.sending.TryLock() {
 		signal(p.nudge)
-		return
+		return 0
 	}
 	defer p.sending.Unlock()
-	if !p.sendLog(math.MaxUint64, p.Offer) || p.mustAsk() {
+	from := p.sent.Load()
+	if !p.sendLog(to, p.Offer) || p.mustAsk() {
 		signal(p.nudge)
 	}
+	return fleet.Bytes(p.sent.Load() - from)
 }
 
 // attend does all that may have to wait for the peer, until the session ends.
@@ -142,7 +126,7 @@ func (p *peer) attend() {
 		case <-p.nudge:
 		}
 		p.sending.Lock()
-		p.sendLog(math.MaxUint64, p.send)
+		p.sendLog(newest, p.send)
 		if p.mustAsk() {
 			p.asked = p.sent.Load()
 			p.send(evpn.AppendMark(nil, evpn.Confirm, p.asked))

@@ -107,7 +107,7 @@ func (r *Reflector) Run(ctx context.Context) error {
 	g.Go(func() error { r.mirror.Run(ctx); return nil })
 	g.Go(func() error { return r.serveLag(ctx) })
 	for _, l := range r.lanes {
-		g.Go(func() error { l.run(ctx); return nil })
+		g.Go(func() error { r.sweep(ctx, l); return nil })
 	}
 	g.Go(func() error {
 		for r.mirror.Sync(ctx) != nil {

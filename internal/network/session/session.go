@@ -197,6 +197,13 @@ func (s *Session) Receive(handle func(evpn.Message) error) error {
 	}
 }
 
+// More reports whether Receive has another whole message of type t in hand. Only
+// Receive's handler may call it.
+func (s *Session) More(t evpn.Type) bool {
+	m, size, _ := evpn.Next(s.unread)
+	return size > 0 && m.Type == t
+}
+
 func (s *Session) next() (evpn.Message, error) {
 	for {
 		m, size, err := evpn.Next(s.unread)
