@@ -1,4 +1,4 @@
-.PHONY: ferry test bench generate
+.PHONY: ferry test bench bench-faults generate
 
 ferry:
 	go build -o ferry ./cmd/ferry
@@ -22,6 +22,10 @@ bench: ferry
 	@set -o pipefail; ./ferry lab run scenarios/$(SCENARIO).yaml --judge safety --report out/$(SCENARIO).json | tee out/$(SCENARIO).txt; \
 	verdict=$$?; echo; sed -nE 's/^silence +[a-z]+ +/silence: /p' out/$(SCENARIO).txt; \
 	sed -nE 's/.* ([0-9.]+) times the wire bound.*/wire ratio: \1/p' out/$(SCENARIO).txt; exit $$verdict
+
+# bench-faults strikes sixty paused VMs, and fails if any is silent for 50 ms.
+bench-faults: ferry
+	@verdict=0; for file in scenarios/faults/*.yaml; do ./ferry lab run $$file || verdict=1; done; exit $$verdict
 
 # generate needs protoc, clang and libbpf's headers. Its output is checked in.
 generate:

@@ -27,7 +27,7 @@ joined by shaped links. It needs root and Linux 6.7, and touches none of the
 machine's own network. Its files go under $FERRY_LAB; labs with different
 directories can run side by side.`,
 	}
-	cmd.AddCommand(labRunCommand(), labJudgeCommand(), labUpCommand(), labDownCommand(), labExecCommand())
+	cmd.AddCommand(labRunCommand(), labJudgeCommand(), labUpCommand(), labDownCommand(), labExecCommand(), labSoakCommand())
 	return cmd
 }
 
@@ -57,19 +57,17 @@ func (f *labFlags) config(path string) (lab.Config, error) {
 		return lab.Config{}, badInput(fmt.Errorf("--scale must be from 0.0001 to 100, not %v", f.scale))
 	}
 	s.Scale(f.scale)
-	if f.cmd.Flags().Changed("seed") || !s.Seeded {
-		s.Seed = f.seedOrNew()
+	if f.cmd.Flags().Changed("seed") {
+		s.Seed = f.seed
+	} else if !s.Seeded {
+		s.Seed = newSeed()
 	}
 	dir, err := filepath.Abs(client.LabDir())
 	return lab.Config{Dir: dir, Scenario: s, Quiet: f.json}, err
 }
 
-func (f *labFlags) seedOrNew() uint64 {
-	if f.cmd.Flags().Changed("seed") {
-		return f.seed
-	}
-	return rand.Uint64N(math.MaxInt32) // short enough to type
-}
+// newSeed draws one that is short enough to type.
+func newSeed() uint64 { return rand.Uint64N(math.MaxInt32) }
 
 // labExit gives a lab's error its exit code.
 func labExit(err error) error {

@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"path/filepath"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/lab/soak"
+)
+
+func labSoakCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "soak",
+		Short: "Move VMs under random faults, round after round, and judge safety",
+		Args:  cobra.NoArgs,
+	}
+	var config soak.Config
+	flags := cmd.Flags()
+	flags.Uint64Var(&config.Seed, "seed", 0, "of the first round; the others count on from it (default: a new one)")
+	flags.IntVar(&config.Moves, "moves", 5000, "go on until so many moves have been tried")
+	flags.IntVar(&config.Faults, "faults", 500, "and so many faults have struck")
+	flags.IntVar(&config.Labs, "labs", max(1, runtime.NumCPU()/4), "how many rounds to play at once")
+	replay := flags.Uint64("replay", 0, "play only the round with this `seed`")
+	asJSON := flags.Bool("json", false, "print the result as JSON, and no progress")
+	cmd.MarkFlagsMutuallyExclusive("seed", "replay")
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if flags.Changed("replay") {
+			config = soak.Config{Seed: *replay}
+		} else if !flags.Changed("seed") {
+			config.Seed = newSeed()
+		}
+		config.Labs, config.Progress = max(config.Labs, 1), cmd.ErrOrStderr()
+		if *asJSON {
+			config.Progress = io.Discard
+		}
+		if config.Dir, err = filepath.Abs(client.LabDir()); err != nil {
+			return err
+		}
+		tally, err := soak.Run(cmd.Context(), config)
+		if err != nil {
+			return labExit(err)
+		}
+		if *asJSON {
+			json.NewEncoder(cmd.OutOrStdout()).Encode(tally)
+		} else {
+			fmt.Fprintf(cmd.OutOrStdout(), "%d moves (%d committed) under %d faults, in %d rounds from seed %d: %d failed\n",
+				tally.Moves, tally.Committed, tally.Faults, tally.Rounds, tally.Seed, len(tally.Failed))
+		}
+		if len(tally.Failed) > 0 {
+			return exitError{code: exitFailed}
+		}
+		return nil
+	}
+	return cmd
+}

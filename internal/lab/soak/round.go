@@ -1,0 +1,108 @@
+package soak
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+)
+
+// The shape of a round: about a hundred moves in fifteen seconds, and a fault
+// for every eight of them.
+const (
+	bouncers  = 4
+	bounces   = 25
+	mishaps   = 12
+	roundTime = 15 * time.Second
+)
+
+// Round is the text of the scenario that a seed stands for. VMs bounce between
+// the hosts of two racks while faults overlap, and then one rack is drained.
+// Whatever the outcomes, the promises must hold.
+func Round(seed uint64) string {
+	d := dice{rand.New(rand.NewPCG(seed, 0))}
+	var b strings.Builder
+	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
+	line("name: soak-%d\nseed: %[1]d", seed)
+	line("fleet: {racks: 3, hosts_per_rack: 3, host_memory: 128MiB, host_link: 2Gbit, endpoints: 30, routes: 300}")
+
+	routes := make([][]string, bouncers)
+	line("vms:")
+	for i := range routes {
+		routes[i] = d.route()
+		line("  - {group: vm%d, at: %s, memory: %dMiB, fill: {zero: %.1f}, dirty: {rate: %dMB/s, pattern: %s}}",
+			i, routes[i][len(routes[i])-1], pick(d, 8, 16, 32), pick(d, 0, 0.5), pick(d, 1, 10, 40), pick(d, "uniform", "zipf", "sequential"))
+	}
+	line("traffic:")
+	for i := range routes {
+		line("  - {to: vm%d, from: [%s, r2], rate: 300}", i, d.host())
+	}
+	line("steps:")
+	for i, route := range routes {
+		line("  - {at: 0s, bounce: vm%d-0, via: [%s], moves: %d, deadline: 2m, expect: any}", i, strings.Join(route, ", "), bounces)
+	}
+	for i := range routes {
+		line("  - {recover: vm%d, deadline: 3s, expect: any}", i)
+	}
+	line("  - {drain: %s, partial: true, deadline: 20s, expect: any}", pick(d, "r0", "r1"))
+	line("faults:")
+	for range mishaps {
+		line("  - %s", d.fault())
+	}
+	return b.String()
+}
+
+type dice struct{ *rand.Rand }
+
+func pick[T any](d dice, choices ...T) T { return choices[d.IntN(len(choices))] }
+
+func (d dice) host() string { return scenario.HostName(d.IntN(2), d.IntN(3)) }
+
+// route is two or three different hosts.
+func (d dice) route() (hosts []string) {
+	for _, n := range d.Perm(6)[:2+d.IntN(2)] {
+		hosts = append(hosts, scenario.HostName(n/3, n%3))
+	}
+	return hosts
+}
+
+func (d dice) time(least, most time.Duration) time.Duration {
+	return (least + time.Duration(d.Int64N(int64(most-least)))).Round(time.Millisecond)
+}
+
+func (d dice) fault() string {
+	when := fmt.Sprintf("{at: %v}", d.time(0, roundTime))
+	hosts := []scenario.Target{scenario.AnyHost, scenario.AnyHost, pick[scenario.Target](d, "r0", "r1")}
+	if d.IntN(3) > 0 {
+		when = fmt.Sprintf("{vm: any, phase: %s, nth: %d}", pick(d, scenario.Phases...), 1+d.IntN(bouncers*bounces/2))
+		hosts = []scenario.Target{scenario.Source, scenario.Destination}
+	}
+	services := []scenario.Target{
+		scenario.StoreLeader, scenario.StoreLeader, scenario.StoreMember, scenario.Store,
+		scenario.Controller, scenario.Controllers, scenario.Reflector, scenario.Reflectors,
+	}
+	target, do := pick(d, services...), pick(d, scenario.Kill, scenario.Crash, scenario.Wipe, scenario.Rewind, scenario.Freeze, scenario.Cut)
+	if d.IntN(2) == 0 {
+		// A host's power loss takes VMs out of the round, so it is rare.
+		target, do = pick(d, hosts...), pick(d, scenario.Kill, scenario.Kill, scenario.Freeze, scenario.FreezeAll, scenario.Cut, scenario.Cut, scenario.Slow)
+		if d.IntN(8) == 0 {
+			do = pick(d, scenario.Crash, scenario.Wipe, scenario.Rewind)
+		}
+	}
+	how := ""
+	switch {
+	case do == scenario.Slow:
+		how = fmt.Sprintf(", rate: %dMbit", pick(d, 50, 200))
+	case do == scenario.Cut:
+		how = fmt.Sprintf(", one_way: %v", d.IntN(2) == 0)
+		if from := pick(d, append(hosts, scenario.Store, scenario.Reflectors, scenario.Controllers)...); from != target && d.IntN(2) == 0 {
+			how += ", from: " + string(from)
+		}
+	case strings.HasPrefix(string(target), string(scenario.Reflector)) && d.IntN(3) == 0:
+		do, how = scenario.Lag, fmt.Sprintf(", by: %v, jitter: %v", d.time(0, time.Second), d.time(0, time.Second))
+	}
+	length := pick(d, d.time(5*time.Millisecond, 100*time.Millisecond), d.time(100*time.Millisecond, 2500*time.Millisecond))
+	return fmt.Sprintf("{when: %s, do: %s, target: %s%s, for: %v}", when, do, target, how, length)
+}
