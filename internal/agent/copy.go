@@ -68,6 +68,9 @@ func (o *outgoing) copy(opened handover.Record, lanes []*stream.Conn) error {
 }
 
 func (c *copier) cold() error {
+	if now, _ := c.gauge.read(); now.rate == 0 {
+		c.gauge.enter(agentv1.Progress_STAGE_WAITING)
+	}
 	if err := c.await(func(r reading) bool { return r.rate > 0 }); err != nil {
 		return err
 	}

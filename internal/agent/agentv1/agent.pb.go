@@ -30,7 +30,7 @@ const (
 	Progress_STAGE_UNSPECIFIED Progress_Stage = 0
 	Progress_STAGE_STAGING     Progress_Stage = 1
 	Progress_STAGE_COLD        Progress_Stage = 2 // the first pass; any rate will do
-	Progress_STAGE_WAITING     Progress_Stage = 3 // for a share with finish; sends nothing
+	Progress_STAGE_WAITING     Progress_Stage = 3 // for a first share, or one with finish; sends nothing
 	Progress_STAGE_HOT         Progress_Stage = 4 // further passes, which must outrun the VM
 	Progress_STAGE_HANDED      Progress_Stage = 5 // the last page is sent; the path is free
 	Progress_STAGE_ENDED       Progress_Stage = 6

@@ -137,7 +137,7 @@ func (r *Runner) hear(t *task, a *attempt, p *agentv1.Progress) {
 		signal(a.tell)
 	}
 	stage := cmp.Or(stages[p.Stage], plan.Staging)
-	if p.Sent == 0 && t.Share.Rate == 0 && (stage == plan.Cold || stage == plan.Waiting) {
+	if stage == plan.Waiting && p.Round == 0 {
 		stage = plan.Ready
 	}
 	if stage != t.Stage {

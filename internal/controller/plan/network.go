@@ -24,6 +24,7 @@ type link struct {
 	backlog fleet.Bytes // what moves have yet to send over it
 	given   fleet.Rate  // to moves, in the schedule being drawn up
 	limit   fleet.Rate  // on given
+	users   int         // moves that it is given to
 }
 
 func (l *link) String() string { return l.owner + "'s " + l.kind }
@@ -86,6 +87,8 @@ type node struct {
 
 	free   fleet.Bytes    // memory, after bookings
 	joined map[string]int // to add to Groups, for bookings
+
+	feeder *node // the source that sends to it; itself if several do
 }
 
 // holds reports whether a VM of the group is on the host, or is booked to be.
@@ -106,6 +109,17 @@ func (n *node) book(vm *fleet.Spec, count int) {
 		n.joined[vm.Group] += count
 	}
 }
+
+// feed notes that a source sends to the host.
+func (n *node) feed(from *node) {
+	if n.feeder != nil && n.feeder != from {
+		from = n
+	}
+	n.feeder = from
+}
+
+// contested reports whether any other source sends to the host.
+func (n *node) contested(from *node) bool { return n.feeder != nil && n.feeder != from }
 
 func spreads(vm *fleet.Spec) bool { return vm.Policy.Spread && vm.Group != "" }
 

@@ -81,13 +81,12 @@ type placer struct {
 	*network
 	hosts   []*node            // by name
 	within  map[string][]*node // the hosts of a place
-	feeder  map[*node]*node    // the source that sends to a host; nil if several do
 	leaving []*Move            // booked, and still counted at their sources
 	wave    int
 }
 
 func newPlacer(f Fleet) *placer {
-	p := &placer{network: newNetwork(f), within: map[string][]*node{}, feeder: map[*node]*node{}}
+	p := &placer{network: newNetwork(f), within: map[string][]*node{}}
 	for _, name := range slices.Sorted(maps.Keys(f)) {
 		p.hosts = append(p.hosts, p.node(name))
 	}
@@ -150,10 +149,8 @@ func (p *placer) book(m *Move, to *node) {
 	to.book(&m.VM, 1)
 	path := p.pathOf(m)
 	path.add(m.toSend(m.costAt(path.rate())))
-	if feeder, fed := p.feeder[to]; !fed {
-		p.feeder[to] = p.node(m.From)
-	} else if feeder != p.node(m.From) {
-		p.feeder[to] = nil
+	if m.Stage != Handed {
+		to.feed(p.node(m.From))
 	}
 	p.leaving = append(p.leaving, m)
 }
@@ -161,7 +158,9 @@ func (p *placer) book(m *Move, to *node) {
 func (p *placer) unbook(m *Move) {
 	p.node(m.To).book(&m.VM, -1)
 	path := p.pathOf(m)
-	path.add(-m.toSend(m.Cost()))
+	if path.add(-m.toSend(m.Cost())); path[destinationLink].backlog == 0 {
+		p.node(m.To).feeder = nil
+	}
 	m.To = ""
 }
 
@@ -234,14 +233,14 @@ func (p *placer) pack(moves []*Move) []*Move {
 
 // tryBalance books all of the moves, or none.
 func (p *placer) tryBalance(moves []*Move) bool {
-	booked, feeder := len(p.leaving), maps.Clone(p.feeder)
+	booked := len(p.leaving)
 	if len(p.balance(moves)) == 0 {
 		return true
 	}
 	for _, m := range p.leaving[booked:] {
 		p.unbook(m)
 	}
-	p.leaving, p.feeder = p.leaving[:booked], feeder
+	p.leaving = p.leaving[:booked]
 	return false
 }
 
@@ -298,9 +297,9 @@ func (p *placer) best(m *Move, sources int) (best *node) {
 func (p *placer) distaste(from, to *node, busy float64, scarce bool) float64 {
 	d := 0.2*(1-float64(to.free)/float64(to.Memory)) + 0.2*to.rack.in.busyFor(0)/busy
 	switch {
-	case to.in.backlog > 0 && p.feeder[to] != from:
+	case to.contested(from):
 		d += 0.6 + to.in.busyFor(0)/busy
-	case to.in.backlog == 0 && scarce:
+	case to.feeder == nil && scarce:
 		d += 0.3 // leave it for a source that has none yet
 	}
 	return d

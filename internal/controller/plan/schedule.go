@@ -21,11 +21,16 @@ func Schedule(f Fleet, moves []*Move) (grants []Grant) {
 	s := newSchedule(f, moves)
 	s.decide()
 	for _, f := range s.flows {
-		if f.starts || f.Stage != Queued && f.Stage != Handed && f.next != f.Share {
+		if f.starts || f.Stage != Queued && f.Stage != Handed && f.next.differs(f.Share) {
 			grants = append(grants, Grant{f.Move, f.next, f.rate})
 		}
 	}
 	return grants
+}
+
+// differs reports whether the change is worth a call to the source.
+func (s Share) differs(from Share) bool {
+	return s.Finish != from.Finish || s.Rate > from.Rate*1.01 || s.Rate < from.Rate*0.99
 }
 
 // A flow is a move on its path.
@@ -37,15 +42,42 @@ type flow struct {
 	cost     Cost
 
 	// What the schedule decides.
-	starts bool
-	next   Share
+	starts   bool
+	critical bool
+	next     Share
+	taken    fleet.Rate // of its links; less than its share if it will not use that
 }
 
-// A schedule is the moves that have a destination, in the order in which they
-// should begin.
+// need is the rate that the flow must be sure of, to go on to its hot passes. One
+// that has sent more than was forecast is not the VM that its profile showed,
+// and is treated as the hottest.
+func (f *flow) need() fleet.Rate {
+	if f.Alone || f.Stage == Hot && f.Sent > f.cost.Bytes()*5/4+fleet.MiB {
+		return f.rate
+	}
+	return min(f.cost.need, f.rate)
+}
+
+// demanding reports whether the flow needs most of its path.
+func (f *flow) demanding() bool { return f.need() > f.rate*0.6 }
+
+// begun reports whether the flow has sent pages, or has been told to.
+func (f *flow) begun() bool { return f.Stage >= Cold || f.Share.Rate > 0 }
+
+// A lane is the flows of one job from one source, in the order in which they
+// should begin. The demanding go first, while there are others to fill the gaps
+// around them; then the largest, so that small ones are left to even out the end.
+type lane struct {
+	from  *node
+	job   *Job
+	flows []*flow
+}
+
+// A schedule is the moves that have a destination.
 type schedule struct {
 	*network
 	flows []*flow
+	lanes []*lane // by rank
 }
 
 func newSchedule(f Fleet, moves []*Move) *schedule {
@@ -63,43 +95,47 @@ func newSchedule(f Fleet, moves []*Move) *schedule {
 		s.flows = append(s.flows, f)
 	}
 	slices.SortStableFunc(s.flows, func(a, b *flow) int {
-		return cmp.Or(cmp.Compare(a.Job.Rank, b.Job.Rank), cmp.Compare(b.cost.Bytes(), a.cost.Bytes()))
+		return cmp.Or(cmp.Compare(a.Job.Rank, b.Job.Rank), first(a.demanding(), b.demanding()), cmp.Compare(b.cost.Bytes(), a.cost.Bytes()))
 	})
+	type key struct {
+		from *node
+		job  *Job
+	}
+	lanes := map[key]*lane{}
+	for _, f := range s.flows {
+		l := lanes[key{f.from, f.Job}]
+		if l == nil {
+			l = &lane{from: f.from, job: f.Job}
+			lanes[key{f.from, f.Job}], s.lanes = l, append(s.lanes, l)
+		}
+		l.flows = append(l.flows, f)
+	}
 	return s
 }
 
-// decide lets one move at a time use each link.
+// decide sets every flow's next share, and which of the queued ones start.
 func (s *schedule) decide() {
 	for _, l := range s.links {
-		l.given, l.limit = 0, l.rate
+		l.backlog, l.given, l.limit, l.users = 0, 0, l.rate*overbooking, 0
+	}
+	for _, l := range s.limits {
+		l.tighten() // a cap has no queue to hold what is too much
 	}
 	for _, f := range s.flows {
-		if f.starts, f.next = false, f.Share; f.Stage != Queued && f.Stage != Handed {
-			f.take()
-		}
+		f.starts, f.next, f.taken = false, Share{}, 0
+		f.path.add(f.toSend(f.cost))
 	}
-	for _, f := range s.flows {
-		taken := slices.ContainsFunc(f.path[:], func(l *link) bool { return l.given > 0 && l.limit != unlimited })
-		if f.Stage == Queued && !taken && s.mayStart(f) {
-			f.starts = true
-			f.to.book(&f.VM, 1)
-			f.take()
-		}
-	}
+	s.stage()
+	s.share()
 }
 
-func (f *flow) take() {
-	f.next = Share{f.rate, true}
-	f.path.give(f.rate)
-}
-
-// mayStart reports whether a queued move's hosts are ready for it. It may not
-// take the room that a move of an earlier wave is counting on.
-func (s *schedule) mayStart(f *flow) bool {
-	if f.Held || f.Job.Paused || f.from.Silent || f.to.Silent || !f.to.suits(&f.VM) {
-		return false
+// remove takes a flow that has ended out of the schedule.
+func (s *schedule) remove(f *flow) {
+	is := func(other *flow) bool { return other == f }
+	s.flows = slices.DeleteFunc(s.flows, is)
+	for _, l := range s.lanes {
+		if l.from == f.from {
+			l.flows = slices.DeleteFunc(l.flows, is)
+		}
 	}
-	return f.wave == 0 || !slices.ContainsFunc(s.flows, func(other *flow) bool {
-		return other.to == f.to && other.Stage == Queued && !other.starts && other.wave < f.wave
-	})
 }

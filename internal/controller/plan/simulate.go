@@ -11,24 +11,14 @@ import (
 const (
 	stagingTime = 20 * time.Millisecond // opening the move, and launching an empty copy
 	settleTime  = 20 * time.Millisecond // from the last page until the ledger says settled
-	checkRate   = 5000 * fleet.MBps     // of the whole-memory check that follows
+	checkRate   = 8000 * fleet.MBps     // of the whole-memory check that follows
 )
 
 // Simulate plays the schedule, and says how long from now each move will end.
 // One that never can, such as one of a paused job, ends at fleet.Forever.
 func Simulate(f Fleet, moves []*Move) []time.Duration {
 	clones := Clone(moves)
-	sim := simulation{schedule: newSchedule(f, clones), runs: map[*flow]*run{}, ends: map[*Move]time.Duration{}}
-	for _, n := range sim.nodes {
-		// Hosts that are silent now are expected back.
-		n.Host = new(*n.Host)
-		n.Silent = false
-	}
-	for _, f := range sim.flows {
-		if f.Held = false; f.Stage != Queued {
-			sim.enter(f, f.Stage)
-		}
-	}
+	sim := newSimulation(f, clones)
 	for sim.step() {
 	}
 	ends := make([]time.Duration, len(moves))
@@ -48,6 +38,21 @@ type simulation struct {
 	active []*run
 	runs   map[*flow]*run
 	ends   map[*Move]time.Duration
+}
+
+func newSimulation(f Fleet, moves []*Move) *simulation {
+	sim := &simulation{schedule: newSchedule(f, moves), runs: map[*flow]*run{}, ends: map[*Move]time.Duration{}}
+	for _, n := range sim.nodes {
+		// Hosts that are silent now are expected back.
+		n.Host = new(*n.Host)
+		n.Silent = false
+	}
+	for _, f := range sim.flows {
+		if f.Held = false; f.Stage != Queued {
+			sim.enter(f, f.Stage)
+		}
+	}
+	return sim
 }
 
 // A run is a flow that has been started. Its stage ends when it has sent so
@@ -178,5 +183,5 @@ func (s *simulation) end(r *run) {
 	s.ends[r.Move] = s.now
 	r.from.book(&r.VM, -1)
 	s.active = slices.DeleteFunc(s.active, func(other *run) bool { return other == r })
-	s.flows = slices.DeleteFunc(s.flows, func(other *flow) bool { return other == r.flow })
+	s.remove(r.flow)
 }

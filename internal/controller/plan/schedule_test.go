@@ -1,0 +1,89 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+var writer = kind{"writer", 512 * fleet.MiB, 900 * fleet.MBps, 1, unthrottled}
+
+// The bound here is the busiest link's time for all that is sent, resent pages
+// too: it is the schedule that is on trial, and not the copy engine.
+func TestScheduleKeepsTheBottleneckFull(t *testing.T) {
+	tests := []struct {
+		name       string
+		world      *world
+		ask        func(*world)
+		bottleneck string
+		within     float64
+	}{
+		{"a tenth of a rack behind a thin uplink", newWorld(4, 4, 16*fleet.GiB, 13*fleet.Gbit),
+			func(w *world) { w.rackOfAll(4, 1) }, "r0's uplink", 1.03},
+		{"a whole rack into one other, nearly full", newWorld(2, 40, 13*fleet.GiB, 133*fleet.Gbit),
+			func(w *world) { w.rackOfAll(40, 1) }, "r0's uplink", 1.03},
+		{"every host's link is a bottleneck, at both ends", newWorld(2, 4, 16*fleet.GiB, 0),
+			func(w *world) { w.rackOfAll(4, 1) }, "r0h0's link", 1.03},
+		{"sixteen writers take turns", newWorld(2, 4, 16*fleet.GiB, 0),
+			func(w *world) { w.move(w.run(writer, 16, "r0h0"), "r1") }, "r0h0's link", 1.02},
+		{"the fullest host never waits for the uplink", newWorld(3, 4, 32*fleet.GiB, 15*fleet.Gbit), func(w *world) {
+			w.drain(w.run(quiet("many", 512*fleet.MiB), 26, "r0h3"))
+			w.drain(w.run(quiet("few", 512*fleet.MiB), 12, "r0h0", "r0h1", "r0h2"))
+		}, "r0h3's link", 1.06},
+		{"one giant starts before the crowd", newWorld(3, 4, 32*fleet.GiB, 20*fleet.Gbit), func(w *world) {
+			w.drain(w.run(quiet("small", 256*fleet.MiB), 60, "r0h0", "r0h1", "r0h2"))
+			w.drain(w.run(quiet("giant", 16*fleet.GiB), 1, "r0h3"))
+		}, "r0h3's link", 1.17}, // with two seconds to check its memory
+		{"many sources fill one destination", newWorld(2, 4, 64*fleet.GiB, 0),
+			func(w *world) { w.move(w.run(quiet("web", 256*fleet.MiB), 40, hostsOf("r0", 4)...), "r1h0") }, "r1h0's link", 1.02},
+		{"tiny VMs are staged far enough ahead", newWorld(2, 1, 64*fleet.GiB, 0),
+			func(w *world) { w.drain(w.run(quiet("tiny", 16*fleet.MiB), 200, "r0h0")) }, "r0h0's link", 1.05},
+		{"a job's cap is a link like any other", newWorld(4, 4, 16*fleet.GiB, 0), func(w *world) {
+			w.job.Limit = 4 * fleet.Gbit
+			w.drain(w.run(quiet("web", 256*fleet.MiB), 40, hostsOf("r0", 4)...))
+		}, "the job's bandwidth cap", 1.02},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			w := test.world
+			test.ask(w)
+			v := Admit(w.Fleet, nil, w.moves)
+			if len(v.Blockers) > 0 {
+				t.Fatalf("refused: %+v", v.Blockers[0])
+			}
+			n := newNetwork(w.Fleet)
+			var bound float64
+			for _, m := range w.moves {
+				path := n.pathOf(m)
+				path.add(m.Cost().Bytes())
+				bound = max(bound, path.busyFor(0))
+			}
+			ratio := v.Estimate.Seconds() / bound
+			t.Logf("%v: %.3f times the bound, %.3f times the wire bound", v.Estimate, ratio, v.Estimate.Seconds()/v.WireBound.Seconds())
+			if ratio < 0.99 || ratio > test.within {
+				t.Errorf("takes %.3f times its bound, want 1 to %v", ratio, test.within)
+			}
+			if v.Bottleneck != test.bottleneck {
+				t.Errorf("the bottleneck is %s, want %s", v.Bottleneck, test.bottleneck)
+			}
+		})
+	}
+}
+
+// BenchmarkAdmitARack plans 1,200 VMs of 4 to 32 GiB onto 3,960 hosts.
+func BenchmarkAdmitARack(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		w := newWorld(100, 40, 512*fleet.GiB, 133*fleet.Gbit)
+		w.job.Deadline = time.Hour
+		w.rackOfAll(40, 16)
+		for i, name := range hostsOf("r1", 40) {
+			w.Fleet[name].In = fleet.Rate(i) * fleet.MBps
+		}
+		b.StartTimer()
+		if v := Admit(w.Fleet, nil, w.moves); len(v.Blockers) > 0 {
+			b.Fatalf("refused: %+v", v.Blockers[0])
+		}
+	}
+}
