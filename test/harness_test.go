@@ -94,9 +94,10 @@ func newLab(t *testing.T, text string) *lab {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, text)
 	}
-	// Writers need their cores several times over, to be copied as they write.
+	// An idle lab takes about one core, and the rest is slack. Writers need theirs
+	// several times over, to be copied as they write.
 	need := ferrylab.Needs(s)
-	reserve(t, 2+8*need.Cores+float64(s.Fleet.Endpoints)/500, need.Memory)
+	reserve(t, 3+8*need.Cores+float64(s.Fleet.Endpoints)/500, need.Memory)
 
 	home, err := os.MkdirTemp(workDir, strings.ReplaceAll(t.Name(), "/", "-")+"-")
 	if err != nil {
