@@ -112,4 +112,22 @@ type Guest struct {
 	Initrd  string `json:"initrd,omitzero"`
 	Cmdline string `json:"cmdline,omitzero"`
 	Disk    string `json:"disk,omitzero"`
+	Devices string `json:"devices,omitzero"` // more of QEMU's, with spaces between them
+
+	// What the guest runs on. It is fixed at boot, and every destination must match it.
+	Machine     string      `json:"machine,omitzero"`
+	CPU         string      `json:"cpu,omitzero"`
+	Accelerator Accelerator `json:"accelerator,omitzero"`
 }
+
+// DefaultGuest has what a guest need not state. Its CPU is the oldest that
+// current distributions boot on, so that any host can take it.
+var DefaultGuest = Guest{CPUs: 1, Machine: "pc-q35-7.2", CPU: "Nehalem"}
+
+// An Accelerator is how QEMU runs a guest's instructions.
+type Accelerator string
+
+const (
+	KVM Accelerator = "kvm"
+	TCG Accelerator = "tcg" // emulation
+)

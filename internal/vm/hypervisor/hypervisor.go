@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/channel"
 )
 
 // A Machine is what a driver is given to start one copy of a VM.
@@ -44,6 +45,19 @@ type Driver interface {
 
 // Patience is how long a driver waits for its hypervisor to answer.
 const Patience = 2 * time.Second
+
+// AwaitAnswer waits for input on fd, and reports whether it came within Patience.
+// That is counted in slices, so that time in which the keeper was frozen too is
+// not held against the hypervisor.
+func AwaitAnswer(fd int) bool {
+	const slices = 20
+	for range slices {
+		if channel.Await(fd, time.Now().Add(Patience/slices)) {
+			return true
+		}
+	}
+	return false
+}
 
 // MemoryName is what Machine.Memory is called in /proc.
 const MemoryName = "guest-memory"

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/qemu"
 	"github.com/tallowmere/ferry/internal/vm/standin"
 )
 
@@ -16,6 +17,8 @@ func Admit(spec fleet.Spec) error {
 	switch spec.Hypervisor {
 	case fleet.Standin:
 		return standin.Admit(spec)
+	case fleet.QEMU:
+		return qemu.Admit(spec)
 	}
 	return fmt.Errorf("%s needs the hypervisor %q, which this agent does not have", spec.Name, spec.Hypervisor)
 }
@@ -24,8 +27,8 @@ func Admit(spec fleet.Spec) error {
 func hasDevices(spec fleet.Spec) bool { return spec.Hypervisor != fleet.Standin }
 
 func startHypervisor(m hypervisor.Machine) (hypervisor.Driver, error) {
-	if err := Admit(m.Spec); err != nil {
-		return nil, err
+	if m.Spec.Hypervisor == fleet.QEMU {
+		return qemu.Start(m)
 	}
 	return standin.Start(m)
 }

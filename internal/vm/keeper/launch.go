@@ -30,6 +30,9 @@ type Config struct {
 // for memory; any other has booted and is running. The caller still owns tap.
 // If ctx ends first, the copy is killed.
 func Launch(ctx context.Context, config Config, spec fleet.Spec, label []byte, tap *os.File, staged bool) (*Copy, error) {
+	if err := Admit(spec); err != nil {
+		return nil, err
+	}
 	c, err := launch(ctx, tap, order{
 		Machine: hypervisor.Machine{Spec: spec, Staged: staged, Witness: config.Witness},
 		Label:   label,

@@ -106,7 +106,7 @@ func (d *driver) order(run bool) error {
 		return err
 	}
 	d.conn.Expect()
-	for deadline := time.Now().Add(hypervisor.Patience); channel.Await(d.conn.Fd(), deadline); {
+	for hypervisor.AwaitAnswer(d.conn.Fd()) {
 		var done command
 		if _, err := d.conn.Receive(&done); err != nil {
 			return fmt.Errorf("the stand-in has died: %w", err)

@@ -1,0 +1,95 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/cli/show"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/linux"
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/vm/standin/service"
+)
+
+func hasGuests(s *scenario.Scenario) bool {
+	return slices.ContainsFunc(s.VMs(), func(vm scenario.VM) bool { return vm.Group.Hypervisor == fleet.QEMU })
+}
+
+// checkGuests says why the scenario's Linux guests could not boot here.
+func checkGuests(s *scenario.Scenario) error {
+	if !hasGuests(s) {
+		return nil
+	}
+	for _, vm := range s.VMs() {
+		if g := vm.Group; g.Hypervisor == fleet.QEMU && g.Memory < linux.MinMemory {
+			return fmt.Errorf("group %s has %v of memory, and Linux under QEMU needs %v", g.Name, g.Memory, linux.MinMemory)
+		}
+	}
+	return linux.Check()
+}
+
+// buildGuest makes the image that every QEMU guest boots, if there are any.
+func (l *lab) buildGuest() (err error) {
+	if !hasGuests(l.Scenario) {
+		return nil
+	}
+	l.image, err = linux.Recipe{Ferry: fmt.Sprintf("/proc/%d/exe", os.Getpid())}.Build(filepath.Join(sandbox.RunDir, "initrd"))
+	return err
+}
+
+// awaitGuests returns when Linux has booted in every QEMU guest, and answers.
+func (l *lab) awaitGuests(ctx context.Context, vms []fleet.VM) error {
+	byTenant := map[string][]fleet.VM{}
+	for _, vm := range vms {
+		if vm.Hypervisor == fleet.QEMU {
+			byTenant[vm.Tenant] = append(byTenant[vm.Tenant], vm)
+		}
+	}
+	for tenant, guests := range byTenant {
+		l.progress.say("waiting for Linux in %s", show.Count(len(guests), "guest"))
+		p, err := l.openPort(ctx, tenant, l.hosts[len(l.hosts)-1].Name)
+		if err != nil {
+			return err
+		}
+		err = each(guests, func(vm fleet.VM) error { return p.awaitAnswer(ctx, vm) })
+		if err := cmp.Or(err, l.closePort(ctx, p)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *port) awaitAnswer(ctx context.Context, vm fleet.VM) error {
+	// Under emulation, a guest takes some seconds to fill each GiB.
+	ctx, cancel := context.WithTimeout(ctx, bootPatience+time.Duration(vm.Memory/fleet.GiB)*10*time.Second)
+	defer cancel()
+	var conn net.Conn
+	err := p.ns.Do(func() (err error) {
+		conn, err = net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(vm.IP, service.Port)))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	message := make([]byte, service.Size)
+	err = await(ctx, func() error {
+		service.Request{Op: service.Read}.Put(message)
+		conn.SetDeadline(time.Now().Add(100 * time.Millisecond))
+		conn.Write(message) // an error shows in the read too
+		_, err := conn.Read(message)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%s has not booted: %w", vm.Name, err)
+	}
+	return nil
+}

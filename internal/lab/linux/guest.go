@@ -1,0 +1,63 @@
+package linux
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/standin"
+	"github.com/tallowmere/ferry/internal/vm/standin/guest"
+)
+
+const (
+	// Verb is the hidden verb that must call Init.
+	Verb = "lab-guest"
+
+	// MinMemory holds the kernel, and the initrd both packed and unpacked.
+	MinMemory = 192 * fleet.MiB
+
+	// kernelOptions quieten the boot. Without page
+	// table isolation the guest seldom flushes its TLB, which is the harder case
+	// for tracking its writes.
+	kernelOptions = "console=ttyS0 quiet pti=off mitigations=off tsc=reliable no_timer_check ipv6.disable=1 " +
+		"cryptomgr.notests init_on_alloc=0 rootfstype=ramfs"
+
+	// spare is the memory left to the kernel, for packets and page tables.
+	spare = 24 * fleet.MiB
+)
+
+type orders struct {
+	Name     string
+	Workload fleet.Workload
+}
+
+// Guest boots the image to run a workload, with a CPU for each of its writers.
+func (i Image) Guest(name string, w fleet.Workload) fleet.Guest {
+	text, _ := json.Marshal(orders{name, w}) // a scenario's numbers are finite
+	g := fleet.DefaultGuest
+	g.Kernel, g.Initrd, g.CPUs = i.Kernel, i.Initrd, max(1, guest.Writers(w.Dirty))
+	g.Cmdline = kernelOptions + " workload=" + base64.RawURLEncoding.EncodeToString(text)
+	return g
+}
+
+// Init is the guest's first process. It gives the workload all the memory that
+// Linux has left, so a workload's shares are of that.
+func Init(encoded string) error {
+	var o orders
+	text, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err == nil {
+		err = json.Unmarshal(text, &o)
+	}
+	if err != nil {
+		return fmt.Errorf("read the workload on the kernel's command line: %w", err)
+	}
+	var info unix.Sysinfo_t
+	if err := unix.Sysinfo(&info); err != nil {
+		return err
+	}
+	free := fleet.Bytes(info.Freeram) * fleet.Bytes(info.Unit)
+	return standin.RunOnLinux(o.Name, o.Workload, (free-spare-free/64)/fleet.MiB*fleet.MiB)
+}

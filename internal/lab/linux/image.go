@@ -1,0 +1,109 @@
+// Package linux makes the lab's real guest, from this machine's Debian packages.
+//
+// The guest is the cloud kernel with an initramfs of BusyBox and Ferry itself,
+// which there runs the stand-in's writer and service. To the rest of Ferry it is
+// a guest like any other: a kernel, an initrd and a command line.
+package linux
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/ferry/internal/vm/qemu"
+	"github.com/tallowmere/ferry/internal/vm/standin"
+)
+
+// kernelRoots are where a kernel's package may have been unpacked, or installed.
+var kernelRoots = []string{"/usr/local/share/ferry/kernel", "/"}
+
+// modules are loaded in this order. A newer kernel has some of them built in.
+var modules = []string{
+	"drivers/virtio/virtio", "drivers/virtio/virtio_ring", "drivers/virtio/virtio_pci_modern_dev",
+	"drivers/virtio/virtio_pci_legacy_dev", "drivers/virtio/virtio_pci",
+	"net/core/failover", "drivers/net/net_failover", "drivers/net/virtio_net", "drivers/block/virtio_blk",
+}
+
+// initScript takes the modules, a recipe's script, and the runtime's settings.
+// The kernel passes the ip= that it does not understand as a variable.
+const initScript = `#!/bin/busybox sh
+/bin/busybox --install -s /bin
+mkdir -p /proc /sys /dev /tmp
+mount -t proc proc /proc; mount -t sysfs sysfs /sys; mount -t devtmpfs devtmpfs /dev
+for module in %s; do insmod $module; done
+ip link set lo up
+ifconfig eth0 $(echo $ip | cut -d: -f1) netmask $(echo $ip | cut -d: -f4) up
+%s
+exec env %s /bin/ferry ` + Verb + ` "$workload"
+`
+
+// A Recipe says what goes into a guest.
+type Recipe struct {
+	Ferry    string   // the path of the ferry binary
+	Programs []string // more of this machine's, which go in /bin
+	Script   string   // runs once the network is up, before the writer
+}
+
+// An Image is a guest that is ready to boot.
+type Image struct{ Kernel, Initrd string }
+
+// Check says what this machine lacks to make and run the guest, or returns nil.
+func Check() error {
+	_, _, noKernel := findKernel()
+	_, noBusyBox := exec.LookPath("busybox")
+	_, noQEMU := exec.LookPath(qemu.Program)
+	if err := cmp.Or(noQEMU, noBusyBox, noKernel); err != nil {
+		return fmt.Errorf("cannot make a Linux guest: %w\n  try: apt-get install qemu-system-x86 busybox-static linux-image-cloud-amd64, or .ci/install", err)
+	}
+	return nil
+}
+
+func findKernel() (kernel, moduleDir string, err error) {
+	for _, root := range kernelRoots {
+		if found, _ := filepath.Glob(filepath.Join(root, "boot/vmlinuz-*-cloud-amd64")); len(found) > 0 {
+			kernel = slices.Max(found)
+			version := strings.TrimPrefix(filepath.Base(kernel), "vmlinuz-")
+			dirs, _ := filepath.Glob(filepath.Join(root, "lib/modules", version, "kernel"))
+			return kernel, cmp.Or(append(dirs, filepath.Join(root, "usr/lib/modules", version, "kernel"))...), nil
+		}
+	}
+	return "", "", fmt.Errorf("no boot/vmlinuz-*-cloud-amd64 is under %s", strings.Join(kernelRoots, " or "))
+}
+
+// Build writes the guest's initrd to path.
+func (r Recipe) Build(path string) (Image, error) {
+	if err := Check(); err != nil {
+		return Image{}, err
+	}
+	kernel, moduleDir, _ := findKernel()
+	var a archive
+	var present []string
+	for _, module := range modules {
+		found, _ := filepath.Glob(filepath.Join(moduleDir, module+".ko*"))
+		for _, file := range found {
+			present = append(present, "/lib/"+filepath.Base(file))
+			a.addFile("/lib/"+filepath.Base(file), file)
+		}
+	}
+	a.addProgram("/bin/ferry", r.Ferry)
+	for _, program := range append([]string{"busybox"}, r.Programs...) {
+		a.addProgram("/bin/"+program, program)
+	}
+	a.add("/init", fmt.Appendf(nil, initScript, strings.Join(present, " "), r.Script, strings.Join(standin.RuntimeSettings, " ")))
+
+	initrd, err := a.finish()
+	if err == nil {
+		err = os.WriteFile(path, initrd, 0o644)
+	}
+	if err == nil {
+		err = os.Chmod(path, 0o644) // whatever the umask: QEMU is not root
+	}
+	if err != nil {
+		return Image{}, fmt.Errorf("make the Linux guest: %w", err)
+	}
+	return Image{kernel, path}, nil
+}

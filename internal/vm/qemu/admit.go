@@ -1,0 +1,134 @@
+package qemu
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// oldestVersion is the first QEMU that Ferry was tested with.
+var oldestVersion = []int{7, 2}
+
+// trackable lists the devices that a guest may add. They reach its memory only
+// through QEMU's own mapping. Others write by DMA (vfio), from another process
+// (vhost-user), or by discarding pages (balloon), and tracking would miss it.
+var trackable = []string{"i6300esb", "pvpanic", "virtio-keyboard-pci", "virtio-rng-pci"}
+
+var (
+	// An alias such as q35 means different machines to different QEMUs.
+	exactMachine = regexp.MustCompile(`^pc-q35-\d+\.\d+$`)
+
+	hardwareVirtualisation = regexp.MustCompile(`\b(vmx|svm)\b`)
+)
+
+// Admit says why this host cannot run a guest, or returns nil.
+func Admit(spec fleet.Spec) error {
+	if err := errors.Join(Check(spec), checkHost(spec.Guest)); err != nil {
+		return fmt.Errorf("%s cannot run here: %w", spec.Name, err)
+	}
+	return nil
+}
+
+// Check says why a guest could never be moved, without looking at the host.
+func Check(spec fleet.Spec) error {
+	g := spec.Guest
+	for device := range strings.FieldsSeq(g.Devices) {
+		if kind, _, _ := strings.Cut(device, ","); !slices.Contains(trackable, kind) || strings.Contains(device, "driver=") {
+			return fmt.Errorf("writes by the device %s cannot be tracked; those of %s can", kind, strings.Join(trackable, ", "))
+		}
+	}
+	switch model, _, _ := strings.Cut(g.CPU, ","); {
+	case !exactMachine.MatchString(g.Machine):
+		return fmt.Errorf("the machine type must be a q35 with its version, such as %s, and not %q", fleet.DefaultGuest.Machine, g.Machine)
+	case model == "host" || model == "max":
+		return fmt.Errorf("the CPU %q differs from host to host; name a model, such as %s", model, fleet.DefaultGuest.CPU)
+	case spec.Memory%fleet.MiB != 0:
+		return errors.New("its memory must be a whole number of MiB")
+	}
+	return nil
+}
+
+func checkHost(g fleet.Guest) error {
+	for _, path := range []string{g.Kernel, g.Initrd} {
+		if info, err := os.Stat(path); path != "" && err != nil {
+			return fmt.Errorf("%w (it must be at that path on every host)", err)
+		} else if path != "" && info.Mode()&0o004 == 0 {
+			return fmt.Errorf("QEMU does not run as root, and cannot read %s; try chmod o+r", path)
+		}
+	}
+	if err := unix.Access(g.Disk, unix.R_OK|unix.W_OK); g.Disk != "" && err != nil {
+		return fmt.Errorf("disk %s: %w (it must be on storage that every host sees)", g.Disk, err)
+	}
+	if g.Accelerator == fleet.KVM && Accelerator() != fleet.KVM {
+		return fmt.Errorf("it runs under KVM, which needs a CPU with vmx or svm, and %s open to its group", kvmDevice)
+	}
+	return rehearse(g)
+}
+
+// rehearsed holds the platforms that have been seen to work.
+var rehearsed sync.Map
+
+// rehearse has QEMU build the guest's machine, empty. No list of machine types
+// and CPU flags could be as sure.
+func rehearse(g fleet.Guest) error {
+	path, err := exec.LookPath(Program)
+	if err != nil {
+		return fmt.Errorf("%w (on Debian, install qemu-system-x86)", err)
+	}
+	binary, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	key := fmt.Sprint(binary.ModTime(), platform(g))
+	if _, ok := rehearsed.Load(key); ok {
+		return nil
+	}
+
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, path, append(platform(g), "-S", "-monitor", "stdio")...)
+	cmd.Stdin = strings.NewReader("quit\n")
+	var complaints bytes.Buffer
+	cmd.Stderr = &complaints
+	banner, err := cmd.Output()
+	if err != nil {
+		return fmt.Errorf("QEMU cannot make a %s with %d of the CPU %s: %w: %s", g.Machine, g.CPUs, g.CPU, err, bytes.TrimSpace(complaints.Bytes()))
+	}
+	version := make([]int, 2)
+	if fmt.Sscanf(string(banner), "QEMU %d.%d", &version[0], &version[1]); slices.Compare(version, oldestVersion) < 0 {
+		return fmt.Errorf("QEMU is version %d.%d; upgrade it to %d.%d or later", version[0], version[1], oldestVersion[0], oldestVersion[1])
+	}
+	rehearsed.Store(key, true)
+	return nil
+}
+
+const kvmDevice = "/dev/kvm"
+
+// Accelerator is the best that this host has. A /dev/kvm alone proves nothing:
+// inside some VMs it emulates an ordinary guest, far slower than QEMU does.
+func Accelerator() fleet.Accelerator {
+	cpus, _ := os.ReadFile("/proc/cpuinfo")
+	if _, ok := kvmGroup(); ok && hardwareVirtualisation.Match(cpus) {
+		return fleet.KVM
+	}
+	return fleet.TCG
+}
+
+// kvmGroup is the group that lets a QEMU which is not root use KVM.
+func kvmGroup() (id uint32, ok bool) {
+	var device unix.Stat_t
+	err := unix.Stat(kvmDevice, &device)
+	return device.Gid, err == nil && device.Mode&0o060 == 0o060
+}

@@ -1,0 +1,135 @@
+// Package qemu runs real guests, under an unmodified QEMU.
+//
+// Ferry copies a guest's memory from outside, as it does a stand-in's. QEMU's
+// own migration carries only device state, and only ever begins with the guest
+// already stopped. That is why QEMU never resumes a guest by itself: after a
+// failure it goes back to the state that it began in.
+package qemu
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/witness"
+)
+
+type driver struct {
+	process *hypervisor.Process
+	monitor *Monitor
+	relay   *relay
+	witness *witness.Writer
+
+	empty bool // staged, and waiting for its devices
+
+	// What QEMU's events have said.
+	stopped   time.Time // zero while the guest runs
+	migration string
+}
+
+func (d *driver) Process() *hypervisor.Process { return d.process }
+
+// Steal has nobody to tell: under emulation there is no steal time, and under
+// KVM the kernel keeps it.
+func (d *driver) Steal(time.Duration) {}
+
+// hear takes QEMU's events. The witness goes by their own timestamps.
+func (d *driver) hear(e Event) {
+	switch e.Name {
+	case "STOP":
+		d.stopped = e.At
+	case "RESUME":
+		d.stopped = time.Time{}
+		d.witness.Resumed(e.At)
+	case "MIGRATION":
+		d.migration = e.Status
+	}
+}
+
+func (d *driver) Pause() error {
+	d.relay.stop()
+	if err := d.monitor.Run(Command{Name: "stop"}); err != nil {
+		return err
+	}
+	if d.stopped.IsZero() {
+		// Such a guest could be woken by an alarm, with nobody's consent.
+		return errors.New("the guest is asleep, or QEMU has halted it; wake it before moving it")
+	}
+	d.relay.flush()
+	d.witness.Paused(d.stopped)
+	return nil
+}
+
+func (d *driver) Resume() error {
+	if d.empty {
+		// QEMU would accept this, and start the guest whenever its devices came.
+		return errors.New("the copy has no device state yet")
+	}
+	// A migration that outlasted our patience would stop the guest as it ended.
+	if d.migrating() {
+		if err := errors.Join(d.monitor.Run(Command{Name: "migrate_cancel"}), d.awaitMigration()); err != nil {
+			return err
+		}
+	}
+	return d.relay.start(func() error {
+		// QEMU refuses for a moment after a migration, and for as long as a copy
+		// that is being destroyed still has the disk locked.
+		for deadline := time.Now().Add(hypervisor.Patience); ; {
+			if err := d.monitor.Run(Command{Name: "cont"}); !errors.As(err, new(Refusal)) || time.Now().After(deadline) {
+				return err
+			}
+		}
+	})
+}
+
+// SaveDevices writes the frames that the guest had yet to take, and then QEMU's
+// migration stream. That ends with the disk flushed and unlocked.
+func (d *driver) SaveDevices(to *os.File) error {
+	if _, err := to.Write(appendFrames(nil, d.relay.held)); err != nil {
+		return err
+	}
+	return d.migrate("migrate", to)
+}
+
+func (d *driver) LoadDevices(from *os.File) (err error) {
+	if d.relay.held, err = readFrames(from); err != nil {
+		return fmt.Errorf("read device state: %w", err)
+	}
+	if err := d.migrate("migrate-incoming", from); err != nil {
+		return err
+	}
+	d.empty = false
+	return nil
+}
+
+func (d *driver) migrate(verb string, stream *os.File) error {
+	d.migration = "setup"
+	err := d.monitor.Run(
+		Command{Name: "getfd", Arguments: Object{"fdname": "devices"}, File: stream},
+		Command{Name: verb, Arguments: Object{"uri": "fd:devices"}},
+	)
+	if errors.As(err, new(Refusal)) {
+		d.migration = "failed"
+	}
+	if err == nil {
+		err = d.awaitMigration()
+	}
+	if err == nil && d.migration != "completed" {
+		err = fmt.Errorf("QEMU's migration of device state has %s", d.migration)
+	}
+	return err
+}
+
+func (d *driver) migrating() bool {
+	switch d.migration {
+	case "", "completed", "failed", "cancelled":
+		return false
+	}
+	return true
+}
+
+func (d *driver) awaitMigration() error {
+	return d.monitor.Await(func() bool { return !d.migrating() })
+}

@@ -1,0 +1,155 @@
+package qemu
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+)
+
+// maxLine is far more than any answer that Ferry asks for.
+const maxLine = 64 << 10
+
+// A Monitor speaks QMP to one QEMU. It has no goroutine: events are heard only
+// while a caller waits, which spares a pause two thread switches for each.
+type Monitor struct {
+	socket *os.File
+	hear   func(Event)
+	unread []byte
+	sent   int // the id of the last command
+}
+
+// An Object is a JSON object.
+type Object = map[string]any
+
+// A Command is one QMP command.
+type Command struct {
+	Name      string   `json:"execute"`
+	Arguments Object   `json:"arguments,omitempty"`
+	File      *os.File `json:"-"` // passed with it, if not nil
+	Result    any      `json:"-"` // receives what it returns, if not nil
+}
+
+// An Event is something that QEMU says unasked.
+type Event struct {
+	Name   string
+	At     time.Time
+	Status string // of a migration
+}
+
+// A Refusal is QEMU's answer to a command that it did not carry out.
+type Refusal struct{ Command, Why string }
+
+func (r Refusal) Error() string { return fmt.Sprintf("QEMU refused to %s: %s", r.Command, r.Why) }
+
+// A message is any line from QEMU.
+type message struct {
+	ID        int
+	Return    json.RawMessage
+	Error     *struct{ Desc string }
+	Event     string
+	Data      struct{ Status string }
+	Timestamp struct{ Seconds, Microseconds int64 }
+}
+
+// NewMonitor waits for QEMU to start, on a blocking stream socket.
+func NewMonitor(socket *os.File, hear func(Event)) (*Monitor, error) {
+	m := &Monitor{socket: socket, hear: hear, unread: make([]byte, 0, maxLine)}
+	for {
+		// Starting takes as long as it takes: a command now could be lost.
+		if _, err := m.next(); !errors.Is(err, errSilent) {
+			if err != nil {
+				return nil, err
+			}
+			return m, m.Run(Command{Name: "qmp_capabilities"})
+		}
+	}
+}
+
+// Run sends commands all at once, and returns when the last has been answered.
+// An answer that comes after an error is ignored.
+func (m *Monitor) Run(commands ...Command) (refused error) {
+	first := m.sent + 1
+	for _, c := range commands {
+		if err := m.send(c); err != nil {
+			return fmt.Errorf("tell QEMU to %s: %w", c.Name, err)
+		}
+	}
+	for {
+		answer, err := m.next()
+		if err != nil {
+			return err
+		}
+		if answer.ID < first || answer.ID > m.sent {
+			continue
+		}
+		switch c := commands[answer.ID-first]; {
+		case answer.Error != nil:
+			refused = errors.Join(refused, Refusal{c.Name, answer.Error.Desc})
+		case c.Result != nil:
+			refused = errors.Join(refused, json.Unmarshal(answer.Return, c.Result))
+		}
+		if answer.ID == m.sent {
+			return refused
+		}
+	}
+}
+
+// Await hears events until done says so.
+func (m *Monitor) Await(done func() bool) (err error) {
+	for err == nil && !done() {
+		_, err = m.next()
+	}
+	return err
+}
+
+func (m *Monitor) send(c Command) error {
+	m.sent++
+	line, err := json.Marshal(struct {
+		Command
+		ID int `json:"id"`
+	}{c, m.sent})
+	if err != nil {
+		return err
+	}
+	var rights []byte
+	if c.File != nil {
+		rights = unix.UnixRights(channel.Descriptor(c.File))
+	}
+	return unix.Sendmsg(int(m.socket.Fd()), line, rights, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+}
+
+var (
+	errSilent = errors.New("QEMU does not answer; see whether its process is stopped, or waits for its disk")
+	errEnded  = errors.New("QEMU has ended")
+)
+
+func (m *Monitor) next() (msg message, err error) {
+	end := bytes.IndexByte(m.unread, '\n')
+	for ; end < 0; end = bytes.IndexByte(m.unread, '\n') {
+		if !hypervisor.AwaitAnswer(int(m.socket.Fd())) {
+			return msg, errSilent
+		}
+		n, _ := m.socket.Read(m.unread[len(m.unread):maxLine])
+		if n == 0 {
+			return msg, errEnded
+		}
+		m.unread = m.unread[:len(m.unread)+n]
+	}
+	err = json.Unmarshal(m.unread[:end], &msg)
+	m.unread = m.unread[:copy(m.unread, m.unread[end+1:])]
+	if err != nil {
+		return msg, fmt.Errorf("read QEMU's answer: %w", err)
+	}
+	if msg.Event != "" {
+		m.hear(Event{msg.Event, time.Unix(msg.Timestamp.Seconds, 1000*msg.Timestamp.Microseconds), msg.Data.Status})
+	}
+	return msg, nil
+}

@@ -1,0 +1,153 @@
+package qemu
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/witness"
+)
+
+// logSize bounds the guest's console and QEMU's complaints, which are kept in memory.
+const logSize = 256 << 10
+
+// Start returns once QEMU is ready to boot the guest or, if staged, to load it.
+// It must be called on a thread that lasts as long as the guest is to. After an
+// error, it is left to the end of that thread to clear up.
+func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
+	d := &driver{empty: m.Staged}
+	var err error
+	if d.witness, err = witness.Create(m.Witness, m.Spec.Name); err != nil {
+		return nil, err
+	}
+	if d.relay, err = newRelay(channel.Descriptor(m.TAP), d.witness); err != nil {
+		return nil, fmt.Errorf("make QEMU's network: %w", err)
+	}
+	complaints, err := newLog("complaints")
+	if err != nil {
+		return nil, err
+	}
+	if err := d.start(m, complaints); err != nil {
+		said := make([]byte, 1024)
+		complaints.ReadAt(said, 0)
+		return nil, fmt.Errorf("start QEMU: %w: %s", err, bytes.Trim(said, "\n\x00"))
+	}
+	go d.relay.run()
+	return d, nil
+}
+
+func (d *driver) start(m hypervisor.Machine, complaints *os.File) error {
+	monitor, err := d.spawn(m, complaints)
+	if err != nil {
+		return err
+	}
+	if d.process.Faults, err = takeFaults(d.process); err != nil {
+		return fmt.Errorf("open a userfaultfd inside it: %w (the agent needs CAP_SYS_PTRACE)", err)
+	}
+	if d.monitor, err = NewMonitor(monitor, d.hear); err != nil {
+		return err
+	}
+	capability := func(name string) Object { return Object{"capability": name, "state": true} }
+	err = d.monitor.Run(
+		Command{Name: "migrate-set-capabilities", Arguments: Object{"capabilities": []Object{
+			capability("events"),
+			capability("x-ignore-shared"),     // leave memory to us
+			capability("late-block-activate"), // lock the disk only on resuming
+		}}},
+		// The guest's place is announced by its route, so QEMU need not broadcast it.
+		Command{Name: "migrate-set-parameters", Arguments: Object{"announce-rounds": 0, "max-bandwidth": 1 << 40}},
+	)
+	if err != nil {
+		return err
+	}
+	d.process.Base, err = findMemory(d.process.Pid)
+	return err
+}
+
+// spawn leaves QEMU traced and stopped at its first instruction.
+func (d *driver) spawn(m hypervisor.Machine, complaints *os.File) (monitor *os.File, err error) {
+	c := NewCommandLine(m.Spec)
+	defer func() { channel.CloseAll(c.ExtraFiles) }()
+	lend := func(fd int) int {
+		duplicate, _ := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0) // QEMU will complain
+		return c.Pass(os.NewFile(uintptr(duplicate), "lent"))
+	}
+	c.Add("-object", fmt.Sprintf("memory-backend-file,id=ram,share=on,size=%d,mem-path=/proc/self/fd/%d", m.Spec.Memory, lend(int(m.Memory.Fd()))))
+	c.Add("-netdev", fmt.Sprintf("socket,id=net,fd=%d", lend(d.relay.theirs)))
+	if m.Staged {
+		c.Add("-incoming", "defer")
+	}
+	monitor, unmonitored := c.AddMonitor()
+	console, unlogged := newLog("console")
+	if err := errors.Join(c.Ready(), unmonitored, unlogged); err != nil {
+		return nil, err
+	}
+	defer console.Close()
+
+	c.Stdout, c.Stderr = console, complaints
+	c.SysProcAttr = &syscall.SysProcAttr{Ptrace: true, Credential: credential(m.Spec.Guest)}
+	d.process, err = hypervisor.Spawn(c.Cmd)
+	return monitor, err
+}
+
+// AddMonitor returns a socket for NewMonitor.
+func (c *CommandLine) AddMonitor() (*os.File, error) {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socketpair", err)
+	}
+	theirs := c.Pass(os.NewFile(uintptr(ends[1]), "monitor"))
+	c.Add("-chardev", fmt.Sprintf("socket,id=qmp,fd=%d", theirs), "-mon", "qmp,mode=control")
+	return os.NewFile(uintptr(ends[0]), "monitor"), nil
+}
+
+func credential(g fleet.Guest) *syscall.Credential {
+	id := uint32(hypervisor.GuestID())
+	if id == 0 {
+		return nil
+	}
+	user := &syscall.Credential{Uid: id, Gid: id}
+	if group, ok := kvmGroup(); ok && g.Accelerator == fleet.KVM {
+		user.Groups = []uint32{group}
+	}
+	return user
+}
+
+// newLog makes a file in memory that takes writes until it is full.
+func newLog(name string) (*os.File, error) {
+	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err == nil {
+		err = unix.Ftruncate(fd, logSize)
+	}
+	if err == nil {
+		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_GROW)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("make room for QEMU's %s: %w", name, err)
+	}
+	return os.NewFile(uintptr(fd), name), nil
+}
+
+// findMemory returns where QEMU has mapped the start of the guest's memory.
+func findMemory(pid int) (uintptr, error) {
+	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
+	if err != nil {
+		return 0, err
+	}
+	for line := range strings.Lines(string(maps)) {
+		if start, _, _ := strings.Cut(line, "-"); strings.Contains(line, "/memfd:"+hypervisor.MemoryName) {
+			base, err := strconv.ParseUint(start, 16, 64)
+			return uintptr(base), err
+		}
+	}
+	return 0, errors.New("it has not mapped the guest's memory")
+}
