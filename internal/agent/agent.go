@@ -36,6 +36,7 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
+	"github.com/tallowmere/ferry/internal/vm/qemu"
 )
 
 // Config is what an agent needs beyond the settings of every daemon.
@@ -132,7 +133,7 @@ func open(ctx context.Context, node *daemon.Node, config Config) (*agent, error)
 	}
 	a := &agent{
 		ctx:       ctx,
-		host:      fleet.Host{Name: node.Name, Rack: config.Rack, Addr: node.Addr, Memory: config.Memory, Link: config.Link, Uplink: config.Uplink},
+		host:      fleet.Host{Name: node.Name, Rack: config.Rack, Addr: node.Addr, Memory: config.Memory, Link: config.Link, Uplink: config.Uplink, Accelerator: qemu.Accelerator()},
 		id:        node.Identity,
 		log:       node.Log,
 		keepers:   keeper.Config{Dir: filepath.Join(config.Run, "keepers"), Witness: config.Witness},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"time"
 
@@ -74,6 +75,13 @@ func specFlags(flags *pflag.FlagSet) *fleet.Spec {
 	flags.StringVar(&s.Guest.Initrd, "initrd", "", "QEMU: the initrd's `path`, the same on every host")
 	flags.StringVar(&s.Guest.Cmdline, "cmdline", "", "QEMU: the kernel's command line")
 	flags.StringVar(&s.Guest.Disk, "disk", "", "QEMU: the `path` of a disk image, on storage that every host sees")
+	flags.Func("device", "QEMU: add a `device`, such as virtio-rng-pci; may be repeated", func(device string) error {
+		s.Guest.Devices += " " + device
+		return nil
+	})
+	flags.StringVar(&s.Guest.Machine, "machine", fleet.DefaultGuest.Machine, "QEMU: the machine `type`")
+	flags.StringVar(&s.Guest.CPU, "cpu", fleet.DefaultGuest.CPU, "QEMU: the CPU `model`, which every destination must have")
+	flags.StringVar((*string)(&s.Guest.Accelerator), "accelerator", "", "QEMU: kvm or tcg (default: kvm, if it works on the first host)")
 
 	dirty := &s.Workload.Dirty
 	flags.Var(rateValue(&dirty.Rate), "dirty-rate", "stand-in: how fast it writes, such as 900MB/s")
@@ -91,7 +99,7 @@ func expand(spec fleet.Spec, name string, count int, flags *pflag.FlagSet) ([]fl
 		spec.Hypervisor, spec.Memory = fleet.External, 0
 	case spec.Guest.Kernel != "" || spec.Guest.Disk != "":
 		spec.Hypervisor = fleet.QEMU
-	case flags.Changed("cpus") || flags.Changed("initrd") || flags.Changed("cmdline"):
+	case slices.ContainsFunc([]string{"cpus", "initrd", "cmdline", "device", "machine", "cpu", "accelerator"}, flags.Changed):
 		return nil, errors.New("a QEMU guest needs --kernel or --disk")
 	}
 	if count > 1 && (flags.Changed("ip") || flags.Changed("mac") || flags.Changed("disk") || flags.Changed("interface")) {

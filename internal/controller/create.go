@@ -96,6 +96,7 @@ func (c *Controller) draft(ctx context.Context, wanted []*ferryv1.NewVM, room pl
 // satisfies reports whether have is what want asks for, with what it left out filled in.
 func satisfies(have, want fleet.Spec) bool {
 	want.NIC = fleet.NIC{VNI: cmp.Or(want.VNI, have.VNI), MAC: cmp.Or(want.MAC, have.MAC), IP: cmp.Or(want.IP, have.IP)}
+	want.Guest.Accelerator = cmp.Or(want.Guest.Accelerator, have.Guest.Accelerator)
 	return have == want
 }
 
@@ -109,6 +110,9 @@ func (c *Controller) draftOne(ctx context.Context, spec fleet.Spec, at string, s
 	}
 	if err != nil {
 		return vm, err
+	}
+	if host, _ := c.fleet.Host(vm.Host); spec.Hypervisor == fleet.QEMU {
+		vm.Guest.Accelerator = cmp.Or(spec.Guest.Accelerator, host.Accelerator)
 	}
 	if err := book.Assign(&vm.Spec); err != nil {
 		return vm, errorf(connect.CodeAlreadyExists, "%s: %w", vm.Name, err)

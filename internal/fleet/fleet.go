@@ -31,6 +31,8 @@ type Host struct {
 	Link   Rate       `json:"link,omitzero"`   // wire rate, each way
 	Uplink Rate       `json:"uplink,omitzero"` // of its rack; zero if never the bottleneck
 
+	Accelerator Accelerator `json:"accelerator,omitzero"` // what a QEMU guest gets if it boots here
+
 	// The operator sets these. An agent that registers again leaves them alone.
 	Cordoned bool `json:"cordoned,omitzero"` // takes no more VMs
 	Down     bool `json:"down,omitzero"`     // declared powered off: nobody waits for it

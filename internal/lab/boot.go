@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/lab/parts"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
@@ -49,6 +50,7 @@ type lab struct {
 	machines  map[string]*machine
 	api       *client.Client
 	ledger    *ledger.Client
+	image     linux.Image
 	extras    extras
 	ports     ports
 }
@@ -64,7 +66,7 @@ func (l *lab) boot(ctx context.Context) ([]fleet.VM, error) {
 	f := l.Scenario.Fleet
 	l.progress.say("%s: starting %s in %s (seed %d)", cmp.Or(l.Scenario.Name, "lab"),
 		show.Count(f.Racks*f.HostsPerRack, "host"), show.Count(f.Racks, "rack"), l.Scenario.Seed)
-	if err := l.wire(); err != nil {
+	if err := cmp.Or(l.wire(), l.buildGuest()); err != nil {
 		return nil, err
 	}
 	if err := l.certify(); err != nil {
@@ -97,7 +99,10 @@ func (l *lab) boot(ctx context.Context) ([]fleet.VM, error) {
 	if err := both.Wait(); err != nil {
 		return nil, err
 	}
-	return vms, l.everywhere(func() error { return l.awaitRoutes(ctx, vms) }, "AwaitRoutes", vms)
+	if err := l.everywhere(func() error { return l.awaitRoutes(ctx, vms) }, "AwaitRoutes", vms); err != nil || l.Record != "" {
+		return vms, err // a run's clients wait for the guests themselves
+	}
+	return vms, l.awaitGuests(ctx, vms)
 }
 
 func (l *lab) wire() (err error) {

@@ -96,7 +96,7 @@ func (c Config) needs() Resources {
 	need.Memory += fleet.Bytes(members) * (perEndpoint + fleet.Bytes(f.Routes)*perRouteCopy)
 	for _, vm := range c.Scenario.VMs() {
 		if slices.Contains(here, vm.Host) {
-			need.Memory += resident(vm.Group) + perVM
+			need.Memory += resident(vm.Group) + overhead(vm.Group)
 			need.Cores += float64(vm.Group.Dirty.Rate / writesPerCore)
 		}
 	}

@@ -41,7 +41,8 @@ type Resources struct {
 // What the parts of a lab take, rounded up from runs of the shipped scenarios.
 const (
 	perDaemon      = 64 * fleet.MiB
-	perVM          = 16 * fleet.MiB // its keeper and its hypervisor
+	perVM          = 16 * fleet.MiB  // its keeper and its hypervisor
+	perQEMU        = 128 * fleet.MiB // mostly translated code
 	perEndpoint    = 256 * fleet.KiB
 	perRouteCopy   = 30                // in each endpoint's table
 	perRouteRecord = 2 * fleet.KiB     // in each service that follows the ledger
@@ -60,13 +61,20 @@ func needsOf(s *scenario.Scenario, played bool) Resources {
 		fleet.Bytes(services)*routes*perRouteRecord +
 		fleet.Bytes(f.Endpoints)*(perEndpoint+routes*perRouteCopy)
 	for _, vm := range s.VMs() {
-		need.Memory += resident(vm.Group) + perVM
+		need.Memory += resident(vm.Group) + overhead(vm.Group)
 		need.Cores += float64(vm.Group.Dirty.Rate / writesPerCore)
 	}
 	if played {
 		need.Memory += doubled(s)
 	}
 	return need
+}
+
+func overhead(g *scenario.Group) fleet.Bytes {
+	if g.Hypervisor == fleet.QEMU {
+		return perQEMU
+	}
+	return perVM
 }
 
 // resident is the memory that a VM comes to use: a zero page takes none until

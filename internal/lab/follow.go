@@ -105,7 +105,7 @@ func (f *Follower) Join(in Invitation, _ *Nothing) (err error) {
 	}
 	l.progress.say("playing with seed %d", l.Scenario.Seed)
 	l.planCrowd("")
-	return cmp.Or(l.wire(), l.issueCertificates())
+	return cmp.Or(l.wire(), l.buildGuest(), l.issueCertificates())
 }
 
 // on does something to the node that o names.

@@ -103,7 +103,7 @@ func Down(dir string) (wasUp bool, err error) {
 
 // prepare refuses what cannot work, and clears what an earlier lab has left.
 func prepare(c Config) error {
-	err := checkKernel()
+	err := cmp.Or(checkKernel(), checkGuests(c.Scenario))
 	if err == nil {
 		err = checkDir(c.Dir)
 	}

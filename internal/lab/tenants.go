@@ -21,7 +21,7 @@ func (l *lab) createVMs(ctx context.Context) ([]fleet.VM, error) {
 	var request ferryv1.CreateVMsRequest
 	var memory fleet.Bytes
 	for _, vm := range l.Scenario.VMs() {
-		request.Vms = append(request.Vms, &ferryv1.NewVM{Spec: ferryv1.SpecOf(specOf(vm, l.Scenario.Seed)), At: vm.Host})
+		request.Vms = append(request.Vms, &ferryv1.NewVM{Spec: ferryv1.SpecOf(l.specOf(vm)), At: vm.Host})
 		memory += vm.Group.Memory
 	}
 	l.progress.say("booting %s with %v of memory", show.Count(len(request.Vms), "VM"), memory)
@@ -49,14 +49,18 @@ func (l *lab) createVMs(ctx context.Context) ([]fleet.VM, error) {
 	return vms, nil
 }
 
-func specOf(vm scenario.VM, seed uint64) fleet.Spec {
+func (l *lab) specOf(vm scenario.VM) fleet.Spec {
 	own := fnv.New64a()
-	fmt.Fprint(own, seed, vm.Name)
+	fmt.Fprint(own, l.Scenario.Seed, vm.Name)
 	g := vm.Group
-	return fleet.Spec{
+	spec := fleet.Spec{
 		Name: vm.Name, Group: g.Name, Tenant: g.Tenant, Memory: g.Memory, Policy: g.Policy, Hypervisor: g.Hypervisor,
 		Workload: fleet.Workload{Seed: own.Sum64(), Fill: g.Fill, Dirty: g.Dirty},
 	}
+	if g.Hypervisor == fleet.QEMU {
+		spec.Guest = l.image.Guest(vm.Name, spec.Workload)
+	}
+	return spec
 }
 
 // A port is a namespace on a tenant's network at a host, for a client or for

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"path"
 	"regexp"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -41,7 +43,10 @@ func SpecOf(s fleet.Spec) *Spec {
 	switch s.Hypervisor {
 	case fleet.QEMU:
 		g := s.Guest
-		out.Hypervisor = &Spec_Qemu{&Qemu{Cpus: int32(g.CPUs), Kernel: g.Kernel, Initrd: g.Initrd, Cmdline: g.Cmdline, Disk: g.Disk}}
+		out.Hypervisor = &Spec_Qemu{&Qemu{
+			Cpus: int32(g.CPUs), Kernel: g.Kernel, Initrd: g.Initrd, Cmdline: g.Cmdline, Disk: g.Disk,
+			Devices: strings.Fields(g.Devices), Machine: g.Machine, Cpu: g.CPU, Accelerator: string(g.Accelerator),
+		}}
 	case fleet.External:
 		out.Hypervisor = &Spec_External{&External{Interface: s.Interface}}
 	default:
@@ -121,15 +126,33 @@ func (s *Spec) hypervisor(out *fleet.Spec) (err error) {
 	}
 	if q := s.GetQemu(); q != nil {
 		out.Hypervisor = fleet.QEMU
-		out.Guest = fleet.Guest{CPUs: int(q.Cpus), Kernel: q.Kernel, Initrd: q.Initrd, Cmdline: q.Cmdline, Disk: q.Disk}
-		if q.Kernel == "" && q.Disk == "" || q.Cpus < 0 {
-			return errors.New("a QEMU guest needs CPUs, and a kernel or a disk to boot")
-		}
-		return nil
+		out.Guest, err = q.guest()
+		return err
 	}
 	out.Hypervisor = fleet.Standin
 	out.Workload, err = cmp.Or(s.GetStandin(), &Standin{}).workload()
 	return err
+}
+
+func (q *Qemu) guest() (fleet.Guest, error) {
+	usual := fleet.DefaultGuest
+	g := fleet.Guest{
+		CPUs: cmp.Or(int(q.Cpus), usual.CPUs), Kernel: q.Kernel, Initrd: q.Initrd, Cmdline: q.Cmdline, Disk: q.Disk,
+		Devices: strings.Join(q.Devices, " "), Machine: cmp.Or(q.Machine, usual.Machine), CPU: cmp.Or(q.Cpu, usual.CPU),
+		Accelerator: fleet.Accelerator(q.Accelerator),
+	}
+	relative := func(file string) bool { return file != "" && !path.IsAbs(file) }
+	switch {
+	case g.Kernel == "" && g.Disk == "" || g.CPUs < 0:
+		return g, errors.New("a QEMU guest needs CPUs, and a kernel or a disk to boot")
+	case g.Kernel == "" && g.Initrd+g.Cmdline != "":
+		return g, errors.New("an initrd or a command line needs a kernel")
+	case relative(g.Kernel) || relative(g.Initrd) || relative(g.Disk):
+		return g, errors.New("a guest's files are opened on its host, so their paths must begin with /")
+	case g.Accelerator != "" && g.Accelerator != fleet.KVM && g.Accelerator != fleet.TCG:
+		return g, fmt.Errorf("%q is not an accelerator; use kvm or tcg", g.Accelerator)
+	}
+	return g, nil
 }
 
 func (s *Standin) workload() (fleet.Workload, error) {

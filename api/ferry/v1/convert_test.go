@@ -25,7 +25,7 @@ var specs = []fleet.Spec{
 	},
 	{
 		Name: "linux", Tenant: "acme", Memory: fleet.GiB, Policy: fleet.DefaultPolicy, Hypervisor: fleet.QEMU,
-		Guest: fleet.Guest{CPUs: 2, Kernel: "/k", Initrd: "/i", Cmdline: "quiet", Disk: "/d"},
+		Guest: fleet.Guest{CPUs: 2, Kernel: "/k", Initrd: "/i", Cmdline: "quiet", Disk: "/d", Devices: "pvpanic i6300esb", Machine: "pc-q35-8.0", CPU: "EPYC", Accelerator: fleet.KVM},
 	},
 	{Name: "gateway", Tenant: "acme", Policy: fleet.DefaultPolicy, Hypervisor: fleet.External, Interface: "veth0"},
 }

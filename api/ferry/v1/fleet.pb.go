@@ -593,12 +593,21 @@ func (x *Standin) GetBurstFor() *durationpb.Duration {
 
 // Qemu is a guest. Its files must be at the same paths on every host.
 type Qemu struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cpus          int32                  `protobuf:"varint,1,opt,name=cpus,proto3" json:"cpus,omitempty"`
-	Kernel        string                 `protobuf:"bytes,2,opt,name=kernel,proto3" json:"kernel,omitempty"`
-	Initrd        string                 `protobuf:"bytes,3,opt,name=initrd,proto3" json:"initrd,omitempty"`
-	Cmdline       string                 `protobuf:"bytes,4,opt,name=cmdline,proto3" json:"cmdline,omitempty"`
-	Disk          string                 `protobuf:"bytes,5,opt,name=disk,proto3" json:"disk,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cpus    int32                  `protobuf:"varint,1,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	Kernel  string                 `protobuf:"bytes,2,opt,name=kernel,proto3" json:"kernel,omitempty"`
+	Initrd  string                 `protobuf:"bytes,3,opt,name=initrd,proto3" json:"initrd,omitempty"`
+	Cmdline string                 `protobuf:"bytes,4,opt,name=cmdline,proto3" json:"cmdline,omitempty"`
+	// Raw, or qcow2 if its name ends in `.qcow2`.
+	Disk string `protobuf:"bytes,5,opt,name=disk,proto3" json:"disk,omitempty"`
+	// More of QEMU's devices. Only those whose writes can be tracked are allowed.
+	Devices []string `protobuf:"bytes,6,rep,name=devices,proto3" json:"devices,omitempty"`
+	// Empty: `pc-q35-7.2`.
+	Machine string `protobuf:"bytes,7,opt,name=machine,proto3" json:"machine,omitempty"`
+	// Empty: `Nehalem`.
+	Cpu string `protobuf:"bytes,8,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	// `kvm` or `tcg`. Empty: the best that its first host has.
+	Accelerator   string `protobuf:"bytes,9,opt,name=accelerator,proto3" json:"accelerator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +673,34 @@ func (x *Qemu) GetCmdline() string {
 func (x *Qemu) GetDisk() string {
 	if x != nil {
 		return x.Disk
+	}
+	return ""
+}
+
+func (x *Qemu) GetDevices() []string {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *Qemu) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *Qemu) GetCpu() string {
+	if x != nil {
+		return x.Cpu
+	}
+	return ""
+}
+
+func (x *Qemu) GetAccelerator() string {
+	if x != nil {
+		return x.Accelerator
 	}
 	return ""
 }
@@ -777,13 +814,17 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\vburst_every\x18\n" +
 	" \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"burstEvery\x126\n" +
-	"\tburst_for\x18\v \x01(\v2\x19.google.protobuf.DurationR\bburstFor\"x\n" +
+	"\tburst_for\x18\v \x01(\v2\x19.google.protobuf.DurationR\bburstFor\"\xe0\x01\n" +
 	"\x04Qemu\x12\x12\n" +
 	"\x04cpus\x18\x01 \x01(\x05R\x04cpus\x12\x16\n" +
 	"\x06kernel\x18\x02 \x01(\tR\x06kernel\x12\x16\n" +
 	"\x06initrd\x18\x03 \x01(\tR\x06initrd\x12\x18\n" +
 	"\acmdline\x18\x04 \x01(\tR\acmdline\x12\x12\n" +
-	"\x04disk\x18\x05 \x01(\tR\x04disk\"(\n" +
+	"\x04disk\x18\x05 \x01(\tR\x04disk\x12\x18\n" +
+	"\adevices\x18\x06 \x03(\tR\adevices\x12\x18\n" +
+	"\amachine\x18\a \x01(\tR\amachine\x12\x10\n" +
+	"\x03cpu\x18\b \x01(\tR\x03cpu\x12 \n" +
+	"\vaccelerator\x18\t \x01(\tR\vaccelerator\"(\n" +
 	"\bExternal\x12\x1c\n" +
 	"\tinterface\x18\x01 \x01(\tR\tinterfaceB2Z0github.com/tallowmere/ferry/api/ferry/v1;ferryv1b\x06proto3"
 

@@ -23,7 +23,7 @@ var kernelRoots = []string{"/usr/local/share/ferry/kernel", "/"}
 
 // modules are loaded in this order. A newer kernel has some of them built in.
 var modules = []string{
-	"drivers/virtio/virtio", "drivers/virtio/virtio_ring", "drivers/virtio/virtio_pci_modern_dev",
+	"drivers/virtio/virtio_ring", "drivers/virtio/virtio", "drivers/virtio/virtio_pci_modern_dev",
 	"drivers/virtio/virtio_pci_legacy_dev", "drivers/virtio/virtio_pci",
 	"net/core/failover", "drivers/net/net_failover", "drivers/net/virtio_net", "drivers/block/virtio_blk",
 }

@@ -15,7 +15,8 @@ import (
 
 const (
 	// greetingLimit is how long a client waits for all its VMs to answer once.
-	greetingLimit = 30 * time.Second
+	// Linux may be booting in them, under emulation.
+	greetingLimit = 3 * time.Minute
 
 	// linger is how long a client that has stopped sending still listens.
 	linger = 250 * time.Millisecond

@@ -73,7 +73,8 @@ func (c *Copy) Pause(watchdog time.Duration) error {
 func (c *Copy) Release(label []byte) error { return c.do(request{Op: opRelease, Label: label}) }
 
 // Resume opens the gate, whatever it was. The caller must know that no other
-// copy can run.
+// copy can run. Only a staged copy fails for its hypervisor's sake: any other
+// is told again until it runs.
 func (c *Copy) Resume(label []byte) error { return c.do(request{Op: opResume, Label: label}) }
 
 // Relabel replaces the label and leaves the gate alone.

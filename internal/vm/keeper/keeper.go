@@ -13,6 +13,9 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 )
 
+// retryEvery is how often a hypervisor that has not resumed is told again.
+const retryEvery = 100 * time.Millisecond
+
 // A keeper is the process. One goroutine does everything in turn, which is what
 // makes each change of the gate atomic.
 type keeper struct {
@@ -24,6 +27,7 @@ type keeper struct {
 
 	gate      gate
 	throttle  throttle
+	lagging   bool // the gate is open, and the hypervisor has yet to follow
 	destroyed bool
 }
 
@@ -40,7 +44,11 @@ func (k *keeper) serve() {
 			fds[2] = channel.Readable(k.agent.Fd())
 		}
 		now := time.Now()
-		channel.Poll(fds, min(k.gate.wait(now), k.throttle.wait(now)))
+		wait := min(k.gate.wait(now), k.throttle.wait(now))
+		if k.lagging {
+			wait = min(wait, retryEvery)
+		}
+		channel.Poll(fds, wait)
 
 		// A new agent goes before the old one's requests, so that what it is
 		// told of the gate stays true.
@@ -59,7 +67,9 @@ func (k *keeper) serve() {
 func (k *keeper) keepTime() {
 	now := time.Now()
 	if k.gate.overdue(now) {
-		k.resume(k.gate.label) // a hypervisor that is slow to answer resumes later
+		k.resume(k.gate.label)
+	} else if k.lagging {
+		k.wake()
 	}
 	if k.throttle.wait(now) > 0 {
 		return
@@ -157,9 +167,10 @@ func (k *keeper) pause(watchdog time.Duration) error {
 	k.keepTime()
 	if err := k.driver.Pause(); err != nil {
 		// The hypervisor may yet obey, and then it must find the opposite order next.
-		k.driver.Resume()
+		k.wake()
 		return err
 	}
+	k.lagging = false
 	k.gate.pause(time.Now().Add(watchdog))
 	return nil
 }
@@ -192,10 +203,22 @@ func (k *keeper) load(given []*os.File) error {
 // resume opens the gate first: if the hypervisor's answer is lost, the VM may
 // be running, and the gate must never say less than that.
 func (k *keeper) resume(label []byte) error {
+	staged := k.gate.state == fleet.Staged
 	if !k.gate.resume(label) {
 		return nil
 	}
-	return k.driver.Resume()
+	// A copy that has run before may be the VM's last, so it is not given up
+	// for being slow. If it has died, the agent hears of that anyway.
+	if err := k.wake(); staged {
+		return err
+	}
+	return nil
+}
+
+func (k *keeper) wake() error {
+	err := k.driver.Resume()
+	k.lagging = err != nil
+	return err
 }
 
 // destroy returns once the guest can never run. Behind a shut gate that is at

@@ -70,7 +70,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 		return nil, err
 	}
 	cmd := hypervisor.Self(processName, m.Spec.Name)
-	cmd.Stdin, cmd.Env = theirs, runtimeSettings
+	cmd.Stdin, cmd.Env = theirs, RuntimeSettings
 	process, err := hypervisor.Spawn(cmd)
 	theirs.Close()
 	if err != nil {

@@ -16,8 +16,10 @@ import (
 //
 // In return, a pinned goroutine may block only through the calls in this file,
 // and the world cannot be stopped. So nothing is allocated while the guest
-// runs, and the process is started with runtimeSettings.
-var runtimeSettings = []string{"GOGC=off", "GODEBUG=asyncpreemptoff=1"}
+// runs, and the process is started with RuntimeSettings.
+
+// RuntimeSettings is the environment of a process that runs the guest.
+var RuntimeSettings = []string{"GOGC=off", "GODEBUG=asyncpreemptoff=1"}
 
 //go:linkname pin runtime.procPin
 func pin() int

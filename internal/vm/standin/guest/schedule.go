@@ -30,16 +30,24 @@ type schedule struct {
 	burstPhase, driftPhase time.Duration
 }
 
-func newSchedule(d fleet.Dirty, seed uint64) schedule {
-	peak := d.Rate
+// Writers is how many threads a guest needs, to write as d says.
+func Writers(d fleet.Dirty) int {
+	return int(min(math.Ceil(float64(peak(d)/ratePerWriter)), maxWriters))
+}
+
+func peak(d fleet.Dirty) fleet.Rate {
 	if d.Burst.For > 0 {
-		peak = max(peak, d.Burst.Rate)
+		return max(d.Rate, d.Burst.Rate)
 	}
+	return d.Rate
+}
+
+func newSchedule(d fleet.Dirty, seed uint64) schedule {
 	bursts, drift := random(mix(seed, forBursts)), random(mix(seed, forDrift))
 	return schedule{
 		dirty:      d,
-		writers:    int(min(math.Ceil(float64(peak/ratePerWriter)), maxWriters)),
-		tick:       min(max(peak.Time(pagesPerTick*fleet.PageSize), minTick), maxTick),
+		writers:    Writers(d),
+		tick:       min(max(peak(d).Time(pagesPerTick*fleet.PageSize), minTick), maxTick),
 		burstPhase: time.Duration(bursts.below(int(d.Burst.Every))),
 		driftPhase: time.Duration(drift.below(int(d.Drift))),
 	}

@@ -1,0 +1,11 @@
+# Two real Linux guests under QEMU, one of them writing hard, go there and back under traffic.
+name: linux
+fleet: {racks: 2, hosts_per_rack: 2, host_memory: 2GiB}
+vms:
+  - {group: web, count: 1, at: [r0h0], memory: 256MiB, hypervisor: qemu, dirty: {rate: 20MB/s, pattern: zipf}}
+  - {group: db, count: 1, at: [r0h1], memory: 512MiB, hypervisor: qemu, dirty: {rate: 300MB/s}}
+traffic:
+  - {to: web, from: [r1h1], rate: 1000}
+steps:
+  - {bounce: web-0, via: [r1h0, r0h0], moves: 6}
+  - drain: r0
