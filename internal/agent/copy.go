@@ -40,6 +40,7 @@ func (o *outgoing) copy(opened handover.Record, lanes []*stream.Conn) error {
 		conns[i] = lane
 	}
 	c := &copier{outgoing: o, lanes: lanes, tracker: tracker, sender: pages.NewSender(o.vm.Memory(), tracker, conns)}
+	defer c.sender.Close()
 	defer c.unthrottle()
 	go c.supervise()
 
@@ -47,9 +48,11 @@ func (o *outgoing) copy(opened handover.Record, lanes []*stream.Conn) error {
 		return err
 	}
 	rule := precopy.NewStopRule(o.spec.Policy)
-	if c.throttled = precopy.Estimate(o.plan.profile, o.spec.Policy, o.plan.path*precopy.Goodput).Slowdown > 0; c.throttled {
+	forecast := precopy.Estimate(o.plan.profile, o.spec.Policy, o.plan.path*precopy.Goodput)
+	if c.throttled = forecast.Slowdown > 0; c.throttled {
 		rule.Throttled()
 	}
+	c.sender.UseDeltas(forecast.DeltaCache(o.plan.profile))
 	for {
 		if err := c.hot(rule); err != nil {
 			return err

@@ -548,6 +548,7 @@ type Profile struct {
 	Memory        int64                  `protobuf:"varint,1,opt,name=memory,proto3" json:"memory,omitempty"`
 	NonZero       int64                  `protobuf:"varint,2,opt,name=non_zero,json=nonZero,proto3" json:"non_zero,omitempty"`
 	Curve         []*Written             `protobuf:"bytes,3,rep,name=curve,proto3" json:"curve,omitempty"`
+	Changed       float64                `protobuf:"fixed64,4,opt,name=changed,proto3" json:"changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +602,13 @@ func (x *Profile) GetCurve() []*Written {
 		return x.Curve
 	}
 	return nil
+}
+
+func (x *Profile) GetChanged() float64 {
+	if x != nil {
+		return x.Changed
+	}
+	return 0
 }
 
 // Written is the distinct memory that a VM writes within some time.
@@ -1406,11 +1414,12 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bprofiles\x18\x01 \x03(\v2-.ferry.agent.v1.ProfileResponse.ProfilesEntryR\bprofiles\x1aT\n" +
 	"\rProfilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"k\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\x85\x01\n" +
 	"\aProfile\x12\x16\n" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x19\n" +
 	"\bnon_zero\x18\x02 \x01(\x03R\anonZero\x12-\n" +
-	"\x05curve\x18\x03 \x03(\v2\x17.ferry.agent.v1.WrittenR\x05curve\"<\n" +
+	"\x05curve\x18\x03 \x03(\v2\x17.ferry.agent.v1.WrittenR\x05curve\x12\x18\n" +
+	"\achanged\x18\x04 \x01(\x01R\achanged\"<\n" +
 	"\aWritten\x12\x1b\n" +
 	"\twithin_ns\x18\x01 \x01(\x03R\bwithinNs\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\" \n" +

@@ -10,9 +10,9 @@
 // lane, so its versions arrive in order and the lanes share no state. A lane
 // carries batches, and answers each empty one, which ends a pass, with one byte:
 //
-//	count   uint32
-//	index   count × uint32, rising
-//	pages   count × 4096 bytes
+//	count     uint32
+//	entries   count × (page number uint32, rising; encoding uint16; size uint16)
+//	pages     each of its size
 package pages
 
 import (
@@ -39,7 +39,8 @@ const (
 	// from the read through the hash to the cipher.
 	maxBatch = 64
 
-	page = fleet.PageSize
+	page      = fleet.PageSize
+	entrySize = 8
 )
 
 // Lanes is how many lanes this machine can keep busy.

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -88,6 +90,8 @@ func join(t *testing.T, spec fleet.Spec) *pair {
 // last pass, and returns the digest of what landed.
 func (p *pair) move(t *testing.T, paused func()) uint64 {
 	check(t, p.sender.Cold(t.Context(), func() {}))
+	p.sender.UseDeltas(8 * fleet.MiB)
+	defer p.sender.Close()
 	for range 3 {
 		check(t, p.sender.Hot(t.Context()))
 		check(t, p.sender.Drain())
@@ -170,10 +174,35 @@ func TestProfileTellsAWriterFromASleeper(t *testing.T) {
 	}
 }
 
+func TestEncoder(t *testing.T) {
+	random := make([]byte, page)
+	rand.NewChaCha8([32]byte{}).Read(random)
+	touched := append(bytes.Repeat([]byte{1}, 100), random[100:]...)
+	var e encoder
+	e.startCache(page)
+	defer e.dropCache()
+	for _, test := range []struct {
+		story string
+		index uint32
+		data  []byte
+		want  encoding
+	}{
+		{"random bytes go as they are", 1, random, raw},
+		{"a small change to them is a delta", 1, touched, delta},
+		{"a page beyond the cache", 2, random, raw},
+		{"goes whole again", 2, touched, raw},
+		{"text is compressed", 3, bytes.Repeat([]byte("text"), page/4), compressed},
+	} {
+		if got, _ := e.encode(test.index, test.data); got != test.want {
+			t.Errorf("%s: encoding %d, want %d", test.story, got, test.want)
+		}
+	}
+}
+
 func batchOf(index ...uint32) []byte {
 	b := binary.BigEndian.AppendUint32(nil, uint32(len(index)))
 	for _, i := range index {
-		b = binary.BigEndian.AppendUint32(b, i)
+		b = binary.BigEndian.AppendUint64(b, uint64(i)<<32|page)
 	}
 	return append(b, bytes.Repeat([]byte{1}, len(index)*page)...)
 }
@@ -206,6 +235,8 @@ func FuzzReceiver(f *testing.F) {
 	f.Add(batchOf(1 << 20))
 	f.Add(batchOf(3, 3))
 	f.Add(batchOf(2)[:100])
+	small := s2.Encode(nil, bytes.Repeat([]byte("text"), page/4))
+	f.Add(append([]byte{0, 0, 0, 1, 0, 0, 0, 7, 0, byte(delta), 0, byte(len(small))}, small...))
 	f.Add([]byte{255, 255, 255, 255})
 	region := launch(f, standin(4*fleet.MiB, fleet.Workload{}), true).Memory()
 	f.Fuzz(func(t *testing.T, stream []byte) {

@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -19,6 +20,10 @@ func Profile(region memory.Region, tracker *memory.Tracker) (precopy.Profile, er
 	profile := precopy.Profile{Memory: region.Size, NonZero: nonZero}
 
 	windows, sampled := sample(region.Pages())
+	before, err := firstPages(region, windows)
+	if err != nil {
+		return profile, err
+	}
 	start, err := timed(windows, tracker.Protect)
 	if err != nil {
 		return profile, err
@@ -40,7 +45,38 @@ func Profile(region memory.Region, tracker *memory.Tracker) (precopy.Profile, er
 		share := float64(written) / float64(sampled)
 		profile.Curve = append(profile.Curve, precopy.Point{Within: at.Sub(start), Written: fleet.Bytes(share * float64(region.Size))})
 	}
-	return profile, nil
+	after, err := firstPages(region, windows)
+	profile.Changed = changed(before, after)
+	return profile, err
+}
+
+// firstPages copies one page from every fourth window.
+func firstPages(region memory.Region, windows []memory.Span) ([]byte, error) {
+	copies := make([]byte, len(windows)/4*page)
+	for i := range len(windows) / 4 {
+		if err := region.Read(windows[4*i].First, copies[i*page:][:page]); err != nil {
+			return nil, err
+		}
+	}
+	return copies, nil
+}
+
+// changed is the share of bytes that differ, among the pages in which any do.
+func changed(before, after []byte) float64 {
+	const piece = 64
+	var pages, pieces int
+	for at := 0; at < len(after); at += page {
+		seen := pieces
+		for i := at; i < at+page; i += piece {
+			if !bytes.Equal(before[i:][:piece], after[i:][:piece]) {
+				pieces++
+			}
+		}
+		if pieces > seen {
+			pages++
+		}
+	}
+	return float64(pieces*piece) / float64(max(pages, 1)*page)
 }
 
 // sample spreads windows evenly over a sixteenth of the memory, or over 64MiB

@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -94,7 +95,7 @@ func (r *Receiver) await(passes int) error {
 func (r *Receiver) serve(conn Conn, lane int) error {
 	b := batch{buf: make([]byte, maxBatch*page)}
 	for {
-		if err := b.read(conn, r.region.Pages()); err != nil {
+		if err := b.read(conn, r.region); err != nil {
 			return &PeerError{err}
 		}
 		if len(b.index) > 0 {
@@ -143,34 +144,56 @@ func (r *Receiver) store(b *batch) error {
 type batch struct {
 	index  []uint32
 	hashes []uint64
-	buf    []byte
+	buf    []byte // the pages, decoded
+
+	entries [maxBatch * entrySize]byte
+	scratch [page]byte
 }
 
-// read takes in one batch for a memory of so many pages.
-func (b *batch) read(r io.Reader, pages int) error {
+// read takes in one batch, and changes nothing in the region.
+func (b *batch) read(r io.Reader, region memory.Region) error {
 	b.index, b.hashes = b.index[:0], b.hashes[:0]
-	if _, err := io.ReadFull(r, b.buf[:4]); err != nil {
+	if _, err := io.ReadFull(r, b.entries[:4]); err != nil {
 		return err
 	}
-	count := int(binary.BigEndian.Uint32(b.buf))
+	count := int(binary.BigEndian.Uint32(b.entries[:]))
 	if count > maxBatch {
 		return fmt.Errorf("a batch of %d pages is longer than %d", count, maxBatch)
 	}
-	if _, err := io.ReadFull(r, b.buf[:4*count]); err != nil {
+	if _, err := io.ReadFull(r, b.entries[:count*entrySize]); err != nil {
 		return err
 	}
 	for i := range count {
-		index := binary.BigEndian.Uint32(b.buf[4*i:])
-		if int(index) >= pages || i > 0 && index <= b.index[i-1] {
-			return fmt.Errorf("page %d is out of order, or outside a memory of %d pages", index, pages)
+		entry, into := b.entries[i*entrySize:], b.buf[i*page:][:page]
+		index := binary.BigEndian.Uint32(entry)
+		if int(index) >= region.Pages() || i > 0 && index <= b.index[i-1] {
+			return fmt.Errorf("page %d is out of order, or outside a memory of %v", index, region.Size)
 		}
-		b.index = append(b.index, index)
-	}
-	if _, err := io.ReadFull(r, b.buf[:count*page]); err != nil {
-		return err
-	}
-	for i, index := range b.index {
-		b.hashes = append(b.hashes, hashPage(index, b.buf[i*page:][:page]))
+		encoding, size := encoding(binary.BigEndian.Uint16(entry[4:])), int(binary.BigEndian.Uint16(entry[6:]))
+		if err := b.readPage(r, encoding, size, into); err != nil {
+			return fmt.Errorf("page %d: %w", index, err)
+		}
+		if encoding == delta {
+			if err := region.Read(int(index), b.scratch[:]); err != nil {
+				return err
+			}
+			subtle.XORBytes(into, into, b.scratch[:])
+		}
+		b.index, b.hashes = append(b.index, index), append(b.hashes, hashPage(index, into))
 	}
 	return nil
+}
+
+func (b *batch) readPage(r io.Reader, encoding encoding, size int, into []byte) error {
+	if encoding == raw && size == page {
+		_, err := io.ReadFull(r, into)
+		return err
+	}
+	if encoding != compressed && encoding != delta || size > worthwhile {
+		return fmt.Errorf("encoding %d cannot have %d bytes", encoding, size)
+	}
+	if _, err := io.ReadFull(r, b.scratch[:size]); err != nil {
+		return err
+	}
+	return decompress(into, b.scratch[:size])
 }

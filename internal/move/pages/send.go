@@ -33,7 +33,7 @@ type Sender struct {
 func NewSender(region memory.Region, tracker *memory.Tracker, conns []Conn) *Sender {
 	s := &Sender{region: region, tracker: tracker, digest: newDigest(region.Pages()), pace: rate.NewLimiter(rate.Inf, 0)}
 	for i, conn := range conns {
-		s.lanes = append(s.lanes, &sendLane{Sender: s, number: i, conn: conn, data: make([]byte, maxBatch*page)})
+		s.lanes = append(s.lanes, &sendLane{Sender: s, number: i, conn: conn, data: make([]byte, 0, maxBatch*page)})
 	}
 	return s
 }
@@ -45,7 +45,23 @@ func (s *Sender) Limit(r fleet.Rate) {
 	s.pace.SetLimit(rate.Limit(r))
 }
 
-// Sent counts the bytes of pages sent so far. It may be called at any time.
+// UseDeltas keeps up to so much of the pages that are sent from now on, so that
+// next time only their changes travel. Close frees them.
+func (s *Sender) UseDeltas(cache fleet.Bytes) {
+	for _, l := range s.lanes {
+		l.startCache(cache / fleet.Bytes(len(s.lanes)))
+	}
+}
+
+// Close leaves the connections open.
+func (s *Sender) Close() {
+	for _, l := range s.lanes {
+		l.dropCache()
+	}
+}
+
+// Sent counts the memory sent so far, before any encoding. It may be called at
+// any time.
 func (s *Sender) Sent() fleet.Bytes { return fleet.Bytes(s.sent.Load()) }
 
 // Passes counts the passes sent so far.
@@ -137,10 +153,12 @@ type sendLane struct {
 	wait   func(bytes int) error // for this pass's pace
 	runs   []memory.Span         // scratch
 
-	index  []uint32
-	hashes []uint64
-	data   []byte
-	header []byte
+	encoder
+
+	index   []uint32
+	hashes  []uint64
+	entries []byte
+	data    []byte // the pages, encoded; pages are read into the room after them
 }
 
 func (l *sendLane) eachStripe(do func(memory.Span) error) error {
@@ -169,7 +187,7 @@ func (l *sendLane) addWritten(stripe memory.Span) (err error) {
 func (l *sendLane) add(run memory.Span) error {
 	for run.Len() > 0 {
 		n := min(run.Len(), maxBatch-len(l.index))
-		read := l.data[len(l.index)*page:][:n*page]
+		read := l.data[len(l.data):][:n*page]
 		if err := l.region.Read(run.First, read); err != nil {
 			return err
 		}
@@ -192,25 +210,23 @@ func (l *sendLane) keep(index uint32, data []byte) {
 	if hash == 0 && l.digest.hashes[index] == 0 {
 		return
 	}
-	if slot := l.data[len(l.index)*page:]; &slot[0] != &data[0] {
-		copy(slot, data)
-	}
+	encoding, data := l.encode(index, data)
+	l.data = append(l.data, data...) // copies nothing if every page so far was kept raw
+	l.entries = binary.BigEndian.AppendUint32(l.entries, index)
+	l.entries = binary.BigEndian.AppendUint16(l.entries, uint16(encoding))
+	l.entries = binary.BigEndian.AppendUint16(l.entries, uint16(len(data)))
 	l.index, l.hashes = append(l.index, index), append(l.hashes, hash)
 }
 
 // send sends the batch, and after it an empty one if the pass has ended.
 func (l *sendLane) send(ended bool) error {
-	size := len(l.index) * page
-	if err := l.wait(size); err != nil {
+	if err := l.wait(len(l.data)); err != nil {
 		return err
 	}
-	if size > 0 {
-		l.header = binary.BigEndian.AppendUint32(l.header[:0], uint32(len(l.index)))
-		for _, index := range l.index {
-			l.header = binary.BigEndian.AppendUint32(l.header, index)
-		}
-		l.conn.Write(l.header) // buffered: an error shows in Flush
-		l.conn.Write(l.data[:size])
+	if len(l.index) > 0 {
+		header := binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(l.entries)), uint32(len(l.index)))
+		l.conn.Write(append(header, l.entries...)) // buffered: an error shows in Flush
+		l.conn.Write(l.data)
 	}
 	if ended {
 		l.conn.Write(zeros[:4])
@@ -219,7 +235,7 @@ func (l *sendLane) send(ended bool) error {
 		return &PeerError{err}
 	}
 	l.digest.set(l.index, l.hashes)
-	l.sent.Add(int64(size))
-	l.index, l.hashes = l.index[:0], l.hashes[:0]
+	l.sent.Add(int64(len(l.index) * page))
+	l.index, l.hashes, l.entries, l.data = l.index[:0], l.hashes[:0], l.entries[:0], l.data[:0]
 	return nil
 }

@@ -56,6 +56,17 @@ func Estimate(p Profile, policy fleet.Policy, rate fleet.Rate) Forecast {
 	return simulate(p, policy, rate, slowdownFor(p.WriteRate(), policy, rate))
 }
 
+// DeltaCache is how much of the VM's hot memory is worth keeping at the source,
+// so that later passes can send only what changed. The forecast does not count on
+// it.
+func (f Forecast) DeltaCache(p Profile) fleet.Bytes {
+	const most = 256 * fleet.MiB
+	if p.Changed == 0 || p.Changed > 0.5 || f.Hot < p.Memory/4 {
+		return 0
+	}
+	return min(p.Memory, most)
+}
+
 // slowdownFor is the share of its write speed that a VM has to give up for a
 // copy at the given rate to gain on it, as far as its policy allows.
 func slowdownFor(writes fleet.Rate, policy fleet.Policy, rate fleet.Rate) float64 {

@@ -21,6 +21,10 @@ type Profile struct {
 	// 300MB/s into a few hot pages costs a move nothing, and 300MB/s spread
 	// evenly costs it a third of the link.
 	Curve []Point
+
+	// Changed is the share of a written page's bytes that differ afterwards, or
+	// zero if that was not seen.
+	Changed float64
 }
 
 // A Point says how much distinct memory a VM writes within some time.

@@ -1,0 +1,126 @@
+package pages
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// An encoding is how one page travels.
+type encoding uint16
+
+const (
+	raw        encoding = iota
+	compressed          // with S2
+	delta               // XORed with its last version, and then compressed
+)
+
+// worthwhile is the most that an encoded page may take. Past that, decoding
+// costs more than the bytes saved.
+const worthwhile = page * 3 / 4
+
+// compressing is the whole host's allowance of pages to compress: about half a
+// core. That is all of a slow link, and gains a sixth on a fast one.
+var compressing = rate.NewLimiter(rate.Limit(400*fleet.MBps), 16*maxBatch*page)
+
+// An encoder makes one lane's pages smaller, where that is cheap.
+type encoder struct {
+	allowance int // pages, taken from compressing
+
+	// Versions of hot pages as they were last sent. The first to be written get
+	// the slots, and keep them.
+	cache []byte
+	slots map[uint32]int
+
+	xor [page]byte
+	out [2 * page]byte
+}
+
+// encode returns data itself, or something shorter that is valid until the next
+// call.
+func (e *encoder) encode(index uint32, data []byte) (encoding, []byte) {
+	if last, known := e.slot(index); last != nil {
+		subtle.XORBytes(e.xor[:], last, data)
+		copy(last, data)
+		if known && !looksRandom(e.xor[:]) {
+			if small := s2.Encode(e.out[:], e.xor[:]); len(small) <= worthwhile {
+				return delta, small
+			}
+		}
+	}
+	if !looksRandom(data) && e.mayCompress() {
+		if small := s2.Encode(e.out[:], data); len(small) <= worthwhile {
+			return compressed, small
+		}
+	}
+	return raw, data
+}
+
+// slot returns the page's place in the cache, if it has or can get one, and
+// whether that holds its last version.
+func (e *encoder) slot(index uint32) (slot []byte, known bool) {
+	n, known := e.slots[index]
+	if !known {
+		if n = len(e.slots); n*page >= len(e.cache) {
+			return nil, false
+		}
+		e.slots[index] = n
+	}
+	return e.cache[n*page:][:page], known
+}
+
+func (e *encoder) mayCompress() bool {
+	const atOnce = 8
+	if e.allowance == 0 && compressing.AllowN(time.Now(), atOnce*page) {
+		e.allowance = atOnce
+	}
+	if e.allowance == 0 {
+		return false
+	}
+	e.allowance--
+	return true
+}
+
+// startCache keeps the cache off Go's heap, so that it is given back at once and
+// never doubles the collector's goal. Without the memory, pages go whole.
+func (e *encoder) startCache(size fleet.Bytes) {
+	cache, err := unix.Mmap(-1, 0, int(size)/page*page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err == nil {
+		unix.Madvise(cache, unix.MADV_HUGEPAGE)
+		e.cache, e.slots = cache, map[uint32]int{}
+	}
+}
+
+func (e *encoder) dropCache() {
+	if e.cache != nil {
+		unix.Munmap(e.cache)
+		e.cache, e.slots = nil, nil
+	}
+}
+
+// looksRandom samples the top bits of 128 bytes. In random or encrypted data
+// about half are set; in text, numbers and pointers far fewer.
+func looksRandom(data []byte) bool {
+	set := 0
+	for at := 0; at < page; at += page / 16 {
+		set += bits.OnesCount64(binary.LittleEndian.Uint64(data[at:]) & 0x8080808080808080)
+	}
+	return 44 <= set && set <= 84 // 3.5 standard deviations
+}
+
+// decompress fills one page.
+func decompress(into, small []byte) error {
+	if n, err := s2.DecodedLen(small); err != nil || n != page {
+		return errors.New("an encoded page is not one page long")
+	}
+	_, err := s2.Decode(into, small)
+	return err
+}
