@@ -222,6 +222,9 @@ func (r *releaser) doubt() {
 	r.set(func(s *state) { s.inDoubt = inDoubt })
 	late := !r.plan.deadline.IsZero() && time.Now().After(r.plan.deadline) && silent > doubtAfter
 	if late || inDoubt && (r.source.Vanished() || silent > reportAfter) {
+		if r.report.Frozen == 0 { // the other copy may have run, so it is owed the check
+			r.report.Frozen, _ = pages.Digest(r.ctx, r.vm.Memory())
+		}
 		r.end(trace.InDoubt, destinationError{fmt.Errorf(
 			"%s may have resumed it, and does not say; its copy on %s is paused and whole; see ferry recover", r.move.To, r.host.Name)})
 	}
