@@ -64,9 +64,13 @@ func (t *trial) ownHostIsOut(v *vm, k talk) []excuse {
 	return excuses
 }
 
-// rejoinLimit is how long a host that has booted may take to learn its routes
-// and plug its client back in. Until it has, it is still down for that client.
-const rejoinLimit = 5 * second
+// A host that has booted is still down for its client until it has learnt its
+// routes and plugged the client back in, which the client's first reply shows. If
+// none comes within rejoinLimit, the host is given only the usual rejoinTime.
+const (
+	rejoinTime  = second
+	rejoinLimit = 10 * second
+)
 
 func (t *trial) clientHostIsOut(k talk) []excuse {
 	var excuses []excuse
@@ -74,7 +78,9 @@ func (t *trial) clientHostIsOut(k talk) []excuse {
 		if host := k.client.Host; f.stopsVMsOf(host) || f.isolates(host) {
 			out := f.span
 			if f.Do.CutsPower() {
-				out.to = min(k.heardAfter(f.to), f.to+rejoinLimit)
+				if out.to = k.heardAfter(f.to); out.to > f.to+rejoinLimit {
+					out.to = f.to + rejoinTime
+				}
 			}
 			excuses = append(excuses, excuse{out, f, "the client's host was down, frozen or cut off"})
 		}

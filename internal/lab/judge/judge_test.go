@@ -143,6 +143,7 @@ func TestExcuses(t *testing.T) {
 			s.writing = slowFor(4000, 5000, 0)
 		}},
 		{"the client's host is down", "loss excused", func(s *story) { s.fault(4000, 5000, "crash r2h0"); s.drop(4000, 5500, "r2h0") }},
+		{"and its client is never plugged back in", "loss broken", func(s *story) { s.fault(4000, 5000, "crash r2h0"); s.drop(4000, finish+10, "r2h0") }},
 		{"which excuses no other client", "loss broken, silence broken", func(s *story) { s.fault(4000, 5000, "crash r2h0"); s.drop(4000, 5000) }},
 
 		{"a paused source reaches nobody", "silence excused", func(s *story) { s.fault(2002, 3000, "cut r0h0 from r1h0 s0 s1 at transferred"); s.abort(3200) }},

@@ -10,7 +10,7 @@ import (
 )
 
 // answerGrace is how long after its deadline a step may take to say that it has
-// given up. One that succeeds gets none.
+// given up, or cannot tell. One that succeeds gets none.
 const answerGrace = 2 * time.Second
 
 // A step is one of the file's, with what came of it.
@@ -146,7 +146,7 @@ func (t *trial) checkDeadline(s step) {
 		return
 	}
 	limit := s.Deadline
-	if !s.succeeded() {
+	if !s.succeeded() || slices.ContainsFunc(s.moves, func(m *move) bool { return m.outcome() == trace.InDoubt }) {
 		limit += answerGrace
 	}
 	if s.length() > limit {
