@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/record"
@@ -9,9 +10,16 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
+// maxClockError is the most doubt about time in which witnesses on different
+// machines are still evidence. Two copies could overlap by that much unseen.
+const maxClockError = 100 * time.Millisecond
+
 // checkOneCopy asks the witnesses whether two copies of a VM ever ran at once,
 // or an old one ran again after a newer one had.
 func (t *trial) checkOneCopy() {
+	if t.ClockError > maxClockError {
+		t.cannotCheck(OneCopy, "the machines' clocks are known only to within %s (was one set during the run?)", millis(t.ClockError))
+	}
 	for _, v := range t.vms {
 		if len(v.runs) == 0 {
 			t.cannotCheck(OneCopy, "no witness saw %s run", v.Name)

@@ -17,6 +17,7 @@ func TestSafety(t *testing.T) {
 		{"a clean abort", "", func(s *story) { s.abort(2020) }},
 		{"the destination resumes before the source stops", "one_copy broken", func(s *story) { s.runs("r0h0", -500, 2006) }},
 		{"an overlap within the clocks' error", "", func(s *story) { s.runs("r0h0", -500, 2006).ClockError = 2 * time.Millisecond }},
+		{"clocks too far apart to tell", "one_copy unchecked", func(s *story) { s.ClockError = time.Second }},
 		{"the old copy runs again after the new", "one_copy broken, never_lost broken", func(s *story) {
 			s.runs("r1h0", 2005, 3000)
 			s.runs("r0h0", -500, 2000, 3001, finish+300)

@@ -66,6 +66,9 @@ type Report struct {
 	Convergence    Spread  `json:"convergence_ms"`
 	Slowdown       float64 `json:"slowdown_max"` // unexcused
 
+	// ClockError is how far times from two machines may disagree. It is zero on one.
+	ClockError Millis `json:"clock_error_ms,omitzero"`
+
 	Packets Packets `json:"packets"`
 	Moves   []Move  `json:"moves"`
 
@@ -149,17 +152,18 @@ type Pause struct {
 
 func newReport(run *record.Run) *Report {
 	r := &Report{
-		Verdict:  "pass",
-		Scenario: run.Scenario.Name,
-		Seed:     run.Scenario.Seed,
-		Routes:   run.Routes,
-		Promises: map[Check]Standing{},
-		Failures: []Failure{},
-		Excuses:  []*Excuse{},
-		Steps:    []Step{},
-		Packets:  Packets{Forwarders: map[string]uint64{}},
-		Moves:    []Move{},
-		failed:   map[Check]int{},
+		Verdict:    "pass",
+		Scenario:   run.Scenario.Name,
+		Seed:       run.Scenario.Seed,
+		Routes:     run.Routes,
+		ClockError: millis(run.ClockError),
+		Promises:   map[Check]Standing{},
+		Failures:   []Failure{},
+		Excuses:    []*Excuse{},
+		Steps:      []Step{},
+		Packets:    Packets{Forwarders: map[string]uint64{}},
+		Moves:      []Move{},
+		failed:     map[Check]int{},
 	}
 	for _, h := range run.Hosts {
 		if h.Rack != record.OwnRack {

@@ -26,7 +26,9 @@ func (r *Report) Table() string {
 	}
 	columns.Flush()
 	b.WriteByte('\n')
-
+	if r.ClockError > 0 {
+		fmt.Fprintf(&b, "times from different machines agree to within %s\n", r.ClockError)
+	}
 	r.writeExcuses(&b)
 	r.writeFailures(&b)
 	fmt.Fprintf(&b, "%s %s: %s, %d endpoints, %d routes; seed %d\n",

@@ -29,7 +29,9 @@ func (p *Peer) MeasureClock() (record.Clock, error) {
 		}
 		r.heard = time.Now().UnixNano()
 	}
-	return offset(readings[:]), nil
+	clock := offset(readings[:])
+	clock.At = readings[tries/2].theirs
+	return clock, nil
 }
 
 type reading struct{ asked, theirs, heard int64 }

@@ -86,11 +86,11 @@ func (r *Run) load(dir string) error {
 	if err != nil {
 		return err
 	}
-	clock, err := clockOf(entries)
+	clock, err := timelineOf(entries)
 	if err != nil {
 		return err
 	}
-	r.ClockError = max(r.ClockError, 2*clock.Error)
+	r.ClockError = max(r.ClockError, 2*clock.error)
 	for _, e := range entries {
 		r.add(e, clock)
 	}
@@ -116,34 +116,7 @@ func decodeLog(log []byte) ([]Entry, error) {
 	}
 }
 
-// clockOf gives one offset for a whole folder, with an error wide enough to
-// cover every measurement, and so any drift between them.
-func clockOf(entries []Entry) (Clock, error) {
-	var bounds []time.Duration
-	for _, e := range entries {
-		if e.Setup != nil {
-			return Clock{}, nil
-		}
-		if e.Clock != nil {
-			bounds = append(bounds, e.Clock.Ahead-e.Clock.Error, e.Clock.Ahead+e.Clock.Error)
-		}
-	}
-	if bounds == nil {
-		return Clock{}, errors.New("it has neither the setup nor a measurement of its clock")
-	}
-	least, most := slices.Min(bounds), slices.Max(bounds)
-	return Clock{Ahead: (least + most) / 2, Error: (most - least) / 2}, nil
-}
-
-func (c Clock) correct(times ...*time.Time) {
-	for _, t := range times {
-		if !t.IsZero() {
-			*t = t.Add(-c.Ahead)
-		}
-	}
-}
-
-func (r *Run) add(e Entry, clock Clock) {
+func (r *Run) add(e Entry, clock timeline) {
 	switch {
 	case e.Setup != nil:
 		r.Setup = *e.Setup
@@ -174,7 +147,7 @@ func (r *Run) add(e Entry, clock Clock) {
 	}
 }
 
-func (r *Run) loadHistory(path string, clock Clock) error {
+func (r *Run) loadHistory(path string, clock timeline) error {
 	b, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -183,39 +156,36 @@ func (r *Run) loadHistory(path string, clock Clock) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	h.ClockError = clock.Error
+	h.ClockError = clock.error
 	for _, requests := range [][]Request{h.Requests, h.Repeats} {
 		for i := range requests {
-			requests[i].Sent -= int64(clock.Ahead)
-			if requests[i].At != 0 {
-				requests[i].At -= int64(clock.Ahead)
-			}
+			requests[i].Sent, requests[i].At = clock.corrected(requests[i].Sent), clock.corrected(requests[i].At)
 		}
 	}
 	r.Clients = append(r.Clients, h)
 	return nil
 }
 
-func (r *Run) loadInstalls(path string, clock Clock) error {
+func (r *Run) loadInstalls(path string, clock timeline) error {
 	b, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
 	installs := decodeInstalls(b)
 	for i := range installs {
-		installs[i].At -= int64(clock.Ahead)
+		installs[i].At = clock.corrected(installs[i].At)
 	}
 	r.Installs = append(r.Installs, installs...)
 	return nil
 }
 
-func (r *Run) loadWitnesses(dir string, clock Clock) error {
+func (r *Run) loadWitnesses(dir string, clock timeline) error {
 	copies, err := witness.ReadDir(dir)
 	for _, c := range copies {
 		for i := range c.Runs {
 			clock.correct(&c.Runs[i].From, &c.Runs[i].To)
 		}
-		r.Witnesses = append(r.Witnesses, Witness{filepath.Base(dir), c, clock.Error})
+		r.Witnesses = append(r.Witnesses, Witness{filepath.Base(dir), c, clock.error})
 	}
 	return err
 }

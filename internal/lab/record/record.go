@@ -59,6 +59,7 @@ type Setup struct {
 type Clock struct {
 	Ahead time.Duration `json:"ahead"`
 	Error time.Duration `json:"error"` // Ahead is off by no more than this
+	At    int64         `json:"at"`    // Unix nanoseconds, on this machine's clock
 }
 
 // A Span is the time that is judged. The clients run from before its Start

@@ -57,10 +57,10 @@ func TestAMachineWhoseClockIsMinutesAhead(t *testing.T) {
 	const ahead = 3 * time.Minute
 	there, now := noon.Add(ahead), noon.UnixNano()
 	far := writeLog(t,
-		Entry{Clock: &Clock{ahead - time.Millisecond, time.Millisecond}},
+		Entry{Clock: &Clock{ahead, time.Millisecond, there.UnixNano()}},
 		Entry{Fault: &Fault{Start: there}},
 		Entry{Fault: &Fault{Start: there, End: there.Add(time.Second)}},
-		Entry{Clock: &Clock{ahead + time.Millisecond, time.Millisecond}},
+		Entry{Clock: &Clock{ahead, 2 * time.Millisecond, there.Add(time.Second).UnixNano()}},
 	)
 	writeHistory(far, there.UnixNano())
 	install := Install{there.UnixNano(), netip.MustParseAddr("10.0.0.1"), 5, [6]byte{2, 5: 9}, netip.Addr{}, 3}
@@ -128,7 +128,7 @@ func FuzzDecode(f *testing.F) {
 		entries, _ := decodeLog(b)
 		var run Run
 		for _, e := range entries {
-			run.add(e, Clock{})
+			run.add(e, timeline{})
 		}
 		_ = run.check()
 		h, _ := decodeHistory(b)
