@@ -169,6 +169,7 @@ func (t *Table) add(slot int, hash uint64) *entry {
 // grow takes long strides while the index is small, since each one reads every key.
 func (t *Table) grow() {
 	t.index = make([]uint32, max(640, min(4*len(t.index), len(t.index)*3/2+100<<10)))
+	clear(t.index) // a fresh page that is read before it is written faults twice
 	for n := range t.count {
 		hash := t.entry(n).key().hash()
 		slot := t.home(hash)

@@ -134,7 +134,7 @@ func Listen(ctx context.Context, addr netip.AddrPort, keys map[netip.Addr]string
 	config.Control = func(_, _ string, raw syscall.RawConn) (err error) {
 		return errors.Join(raw.Control(func(fd uintptr) {
 			for peer, key := range keys {
-				err = errors.Join(err, Sign(int(fd), peer, key))
+				err = errors.Join(err, sign(int(fd), peer, key))
 			}
 		}), err)
 	}
@@ -145,8 +145,8 @@ func Listen(ctx context.Context, addr netip.AddrPort, keys map[netip.Addr]string
 	return listener.(*net.TCPListener), nil
 }
 
-// Sign makes a socket use TCP-MD5 with one peer.
-func Sign(fd int, peer netip.Addr, key string) error {
+// sign makes a socket use TCP-MD5 with one peer.
+func sign(fd int, peer netip.Addr, key string) error {
 	if !peer.Is4() || key == "" || len(key) > unix.TCP_MD5SIG_MAXKEYLEN {
 		return fmt.Errorf("peer %s needs an IPv4 address, and a key of 1 to %d bytes", peer, unix.TCP_MD5SIG_MAXKEYLEN)
 	}

@@ -1,0 +1,147 @@
+package reflector
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+var nic = fleet.NIC{VNI: 7, MAC: fleet.MAC{2, 0, 0, 0, 0, 1}, IP: netip.MustParseAddr("100.64.0.1")}
+
+func addrNamed(name string) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, 0, name[0]}) }
+
+func registryOfThree() registry {
+	g := newRegistry()
+	u := ledger.Update{Reset: true, Incarnation: "first"}
+	for _, name := range []string{"A", "B", "C"} {
+		u.Hosts = append(u.Hosts, fleet.Host{Name: name, Addr: addrNamed(name)})
+	}
+	g.update(u)
+	return g
+}
+
+// A step is "HOST SEQUENCE STATE [TO]" for the mirror coming to have that record,
+// or "HOST SEQUENCE says [AT]" for an advertisement.
+func TestWhichRoutesTheLedgerBearsOut(t *testing.T) {
+	tests := []struct{ name, story, want string }{
+		{"a settled record is a route", "A 1 settled", "A@1"},
+		{"a commit is not, since it may be taken back", "B 2 committed", ""},
+		{"until the destination says so", "B 2 committed, B 2 says", "B@2"},
+		{"the route need not wait for the commit to be mirrored", "A 1 open B, B 2 says", "A@1 B@2"},
+		{"a mirror that is behind only delays it", "A 1 settled, B 2 says, A 1 open B", "A@1 A@1 B@2"},
+		{"a route that the mirror overtakes is dropped", "A 1 settled, B 2 says, A 3 settled, A 3 open B", "A@1 A@3 A@3"},
+		{"a host cannot claim another's VM", "A 1 open B, C 2 says, C 1 says", "A@1"},
+		{"nor speak for another host", "A 1 open B, C 2 says B", "A@1"},
+		{"nor skip a sequence", "A 1 open B, B 3 says, A 9 says", "A@1"},
+		{"nor take a move that was aborted", "A 1 aborted B, B 2 says", "A@1"},
+		{"nor invent a VM", "A 1 says", ""},
+		{"nor bring back a deleted one", "A 2 deleted, A 1 says, A 2 says, A 3 says", "-@2"},
+		{"a MAC can be used again", "A 2 deleted, B 3 settled", "-@2 B@3"},
+		{"a restored store's record waits for its host", "A 1 restored, B 2 says, A 1 says", "A@1"},
+		{"whose claim then jumps", "A 1 restored, B 900 says, B 900 committed", "B@900"},
+	}
+	for _, tt := range tests {
+		g := registryOfThree()
+		var got []string
+		for step := range strings.SplitSeq(tt.story, ", ") {
+			for _, r := range playOn(&g, step) {
+				name := "-"
+				if !r.Deleted() {
+					name = string(r.Host.As4()[3])
+				}
+				got = append(got, fmt.Sprintf("%s@%d", name, r.Sequence))
+			}
+		}
+		if strings.Join(got, " ") != tt.want {
+			t.Errorf("%s: after %s, passed on %v, want %q", tt.name, tt.story, got, tt.want)
+		}
+	}
+}
+
+func playOn(g *registry, step string) (facts []location.Route) {
+	vm := fleet.VM{Spec: fleet.Spec{NIC: nic}, Incarnation: g.incarnation}
+	fmt.Sscan(step, &vm.Host, &vm.Sequence, &vm.Move.State, &vm.Move.To)
+	u := ledger.Update{Incarnation: g.incarnation, VMs: []fleet.VM{vm}}
+	switch vm.Move.State {
+	case "says":
+		claim := location.At(nic, addrNamed(vm.Move.To+vm.Host), vm.Sequence)
+		if g.hear(addrNamed(vm.Host), claim) == accepted {
+			facts = append(facts, claim)
+		}
+		return facts
+	case "deleted":
+		u.VMs, u.Tombstones = nil, []ledger.Tombstone{{NIC: nic, Sequence: vm.Sequence}}
+	case "restored":
+		u.Reset, u.Incarnation = true, "second"
+	}
+	facts, _ = g.update(u)
+	return facts
+}
+
+func TestAHostCanParkOnlySoMuch(t *testing.T) {
+	g := registryOfThree()
+	for i := range uint32(3 * maxParked) {
+		invented := nic
+		invented.VNI = i / 2
+		g.hear(addrNamed("A"), location.At(invented, addrNamed("A"), i))
+	}
+	if len(g.parked) != maxParked || g.hear(addrNamed("B"), location.At(nic, addrNamed("B"), 1)) != parked {
+		t.Errorf("%d routes are parked, and another host has no room", len(g.parked))
+	}
+}
+
+func TestHostsOutlastAStoreThatForgetsThemButNotTheirRemoval(t *testing.T) {
+	g := registryOfThree()
+	if _, removed := g.update(ledger.Update{Reset: true, Incarnation: "wiped"}); len(removed) > 0 {
+		t.Errorf("a wiped store removed %v", removed)
+	}
+	_, removed := g.update(ledger.Update{Incarnation: "wiped", RemovedHosts: []string{"B"}})
+	if !slices.Equal(removed, []netip.Addr{addrNamed("B")}) || g.registered(addrNamed("B")) || !g.registered(addrNamed("A")) {
+		t.Errorf("removing B removed %v, and left %v", removed, g.hosts)
+	}
+}
+
+// Other speakers keep a route for each IP, and believe the last thing that they hear.
+func TestUpdatesLeaveAPlainSpeakerWithOnlyTheWinner(t *testing.T) {
+	renumbered := nic
+	renumbered.IP = nic.IP.Next()
+	winner := location.At(renumbered, addrNamed("A"), 4)
+	var table routes
+	stream := table.apply([]location.Route{location.At(nic, addrNamed("B"), 1)})
+	stream = append(stream, table.apply([]location.Route{location.At(renumbered, addrNamed("C"), 3), winner})...)
+
+	held := map[netip.Addr]location.Route{}
+	for m, size, _ := evpn.Next(stream); size > 0; m, size, _ = evpn.Next(stream) {
+		heard, _, _ := evpn.DecodeUpdate(nil, m.Body)
+		for _, r := range heard {
+			if held[r.IP] = r; r.Deleted() {
+				delete(held, r.IP)
+			}
+		}
+		stream = stream[size:]
+	}
+	if len(held) != 1 || held[winner.IP] != winner {
+		t.Errorf("it holds %v, want only %s", held, winner)
+	}
+}
+
+func TestTheLogKeepsItsEndAndOldViewsStayWhole(t *testing.T) {
+	first := newLog().append([]byte("abc"))
+	second := first.append(make([]byte, logSize-1))
+	if got, ok := first.between(2, newest); string(got) != "bc" || !ok {
+		t.Errorf("the old view gives %q", got)
+	}
+	if _, ok := second.between(2, newest); ok {
+		t.Error("the log has grown past its size")
+	}
+	if got, ok := second.between(3, 4); string(got) != "c" || !ok {
+		t.Errorf("the new view gives %q", got)
+	}
+}

@@ -1,0 +1,155 @@
+package session
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+var here = evpn.Speaker{ID: netip.MustParseAddr("127.0.0.1"), Ferry: true}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func listen(t *testing.T, keys map[netip.Addr]string) (*net.TCPListener, netip.AddrPort) {
+	listener := must(Listen(t.Context(), netip.AddrPortFrom(here.ID, 0), keys))
+	t.Cleanup(func() { listener.Close() })
+	return listener, listener.Addr().(*net.TCPAddr).AddrPort()
+}
+
+func admitAll(*Session) error { return nil }
+
+// pair connects a host to a reflector, inside TLS.
+func pair(t *testing.T, admit func(*Session) error) (host, reflector *Session, err error) {
+	authority := must(pki.NewAuthority())
+	listener, addr := listen(t, nil)
+	accepted := make(chan *Session)
+	go func() {
+		s, _ := Accept(t.Context(), here, must(listener.AcceptTCP()), must(authority.Identity(pki.Reflector, "r")).ServerTLS(), admit)
+		accepted <- s
+	}()
+	host, err = Dial(t.Context(), here, addr, must(authority.Identity(pki.Host, "h")).ClientTLS(pki.Reflector, ""))
+	return host, <-accepted, err
+}
+
+func TestARefusedPeerIsToldWhy(t *testing.T) {
+	_, _, err := pair(t, func(s *Session) error { return evpn.Rejected("%s is unknown", s.Peer) })
+	if !strings.Contains(fmt.Sprint(err), "host h is unknown") {
+		t.Errorf("the host was told: %v", err)
+	}
+}
+
+func TestOfferNeverWaitsAndLosesNothingThatItTook(t *testing.T) {
+	host, reflector, err := pair(t, admitAll)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var taken uint64
+	for full := false; !full; {
+		var batch []byte
+		for i := range uint64(500) {
+			batch = evpn.AppendMark(batch, evpn.Confirm, taken+i)
+		}
+		if full = !reflector.Offer(batch); !full {
+			taken += 500
+		}
+	}
+	if reflector.Delivered() {
+		t.Error("all counts as delivered to a peer that has read nothing")
+	}
+	var next uint64
+	err = host.Receive(func(m evpn.Message) error {
+		if mark := binary.BigEndian.Uint64(m.Body); mark != next {
+			return fmt.Errorf("message %d came in place of %d", mark, next)
+		}
+		if next++; next == taken {
+			return io.EOF
+		}
+		return nil
+	})
+	if err != io.EOF || next != taken {
+		t.Errorf("after %d of %d: %v", next, taken, err)
+	}
+}
+
+// stranger opens a plain session with the shortest hold time, and then only
+// does what the test does with it.
+func stranger(t *testing.T) (net.Conn, *Session) {
+	listener, addr := listen(t, nil)
+	conn := must(net.Dial("tcp", addr.String()))
+	t.Cleanup(func() { conn.Close() })
+	must(conn.Write(evpn.AppendKeepalive(must(evpn.AppendOpen(nil, evpn.Speaker{ID: here.ID, Hold: 3 * time.Second})))))
+	return conn, must(Accept(t.Context(), here, must(listener.AcceptTCP()), nil, admitAll))
+}
+
+func ignore(evpn.Message) error { return nil }
+
+func TestASilentPeerLosesItsSession(t *testing.T) {
+	t.Parallel()
+	_, s := stranger(t)
+	if err := s.Receive(ignore); !errors.Is(err, evpn.ErrSilent) {
+		t.Errorf("the session ended with: %v", err)
+	}
+}
+
+func TestAPeerThatTalksButDoesNotReadLosesItsSession(t *testing.T) {
+	t.Parallel()
+	conn, s := stranger(t)
+	go s.Receive(ignore)
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(100 * time.Millisecond) {
+			_, err = conn.Write(evpn.AppendKeepalive(nil))
+		}
+	}()
+	for s.Send(evpn.AppendMark(nil, evpn.Confirm, 0)) == nil {
+	}
+	if !strings.Contains(s.Err().Error(), "does not read") {
+		t.Errorf("the session ended with: %v", s.Err())
+	}
+}
+
+func TestGarbageEndsASession(t *testing.T) {
+	conn, s := stranger(t)
+	must(conn.Write([]byte("GET / HTTP/1.1\r\nHost: reflector\r\n\r\n")))
+	if err := s.Receive(ignore); !strings.Contains(err.Error(), "not BGP") {
+		t.Errorf("the session ended with: %v", err)
+	}
+}
+
+func TestOnlyTheRightKeyConnects(t *testing.T) {
+	t.Parallel()
+	_, addr := listen(t, map[netip.Addr]string{here.ID: "right"})
+	for _, key := range []string{"", "wrong", "right"} {
+		dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+			if key != "" {
+				raw.Control(func(fd uintptr) { err = sign(int(fd), here.ID, key) })
+			}
+			return err
+		}}
+		dialer.SetMultipathTCP(false)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		conn, err := dialer.DialContext(ctx, "tcp", addr.String())
+		cancel()
+		if (err == nil) != (key == "right") {
+			t.Errorf("with key %q: %v", key, err)
+		}
+		if err == nil {
+			conn.Close()
+		}
+	}
+}
