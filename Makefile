@@ -1,4 +1,4 @@
-.PHONY: ferry test bench bench-faults generate
+.PHONY: ferry test bench bench-faults generate docs
 
 ferry:
 	go build -o ferry ./cmd/ferry
@@ -30,3 +30,8 @@ bench-faults: ferry
 # generate needs protoc, clang and libbpf's headers. Its output is checked in.
 generate:
 	go generate ./...
+
+# docs rewrites the references from the code. The metrics' needs a lab, and so root.
+docs:
+	go test ./internal/cli -run Reference -update
+	go test ./test -run Metrics -update

@@ -124,6 +124,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	go a.followPeers()
 	go a.metrics.follow(ctx, a.forwarder)
 	node.Check(a.healthy)
+	measureEndpoint(node.Metrics, a.endpoint)
 	return group.Wait()
 }
 

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
 )
 
@@ -19,7 +21,9 @@ type metrics struct {
 	pauses     prometheus.Histogram
 	sent       prometheus.Counter
 	mismatches prometheus.Counter
-	packets    *prometheus.CounterVec
+	bytes      *prometheus.CounterVec
+	frames     *prometheus.CounterVec
+	drops      *prometheus.CounterVec
 
 	mu       sync.Mutex
 	counters map[string]uint64 // the forwarder's
@@ -40,13 +44,41 @@ func newMetrics(registry *prometheus.Registry, ro *roster) *metrics {
 	}
 	copies("ferry_agent_vms_running", "VMs that run on this host.", func(s state) bool { return s.gate == fleet.Running })
 	copies("ferry_agent_vms_in_doubt", "Paused copies here that wait for an operator.", func(s state) bool { return s.inDoubt })
-	return &metrics{
+	m := &metrics{
 		moves:      with.NewCounterVec(prometheus.CounterOpts{Name: "ferry_agent_moves_total", Help: "Moves from this host, by outcome."}, []string{"outcome"}),
 		pauses:     with.NewHistogram(prometheus.HistogramOpts{Name: "ferry_agent_pause_seconds", Help: "How long VMs stood still in moves from this host.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 11)}),
 		sent:       with.NewCounter(prometheus.CounterOpts{Name: "ferry_agent_sent_bytes_total", Help: "Memory sent by moves that have ended."}),
 		mismatches: with.NewCounter(prometheus.CounterOpts{Name: "ferry_agent_memory_mismatches_total", Help: "Moves that failed the whole-memory check."}),
-		packets:    with.NewCounterVec(prometheus.CounterOpts{Name: "ferry_agent_forwarded_total", Help: "The forwarder's counts: tenants' bytes, frames redirected, and frames dropped for each reason."}, []string{"count"}),
+		bytes:      with.NewCounterVec(prometheus.CounterOpts{Name: "ferry_agent_tenant_bytes_total", Help: "Tenants' traffic on the host's link, in and out."}, []string{"direction"}),
+		frames:     with.NewCounterVec(prometheus.CounterOpts{Name: "ferry_agent_frames_total", Help: "Tenants' frames, by what the forwarder did with them. Those handed over are also counted as redirected."}, []string{"action"}),
+		drops:      with.NewCounterVec(prometheus.CounterOpts{Name: "ferry_agent_dropped_frames_total", Help: "Tenants' frames that the forwarder dropped, by reason."}, []string{"reason"}),
 	}
+	// A series that first appears at 1 shows no increase.
+	for _, outcome := range []trace.Outcome{trace.Moved, trace.Aborted, trace.Refused, trace.InDoubt, trace.Lost} {
+		m.moves.WithLabelValues(string(outcome))
+	}
+	return m
+}
+
+func measureEndpoint(registry *prometheus.Registry, e *endpoint.Endpoint) {
+	gauge := func(name, help string, read func() int) {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	gauge("ferry_agent_reflector_sessions", "Sessions with reflectors that are up; there should be two.", e.Sessions)
+	gauge("ferry_agent_routes", "Routes in this host's table, with tombstones.", e.Len)
+}
+
+// forwarded is the series for one of the forwarder's counts.
+func (m *metrics) forwarded(name string) prometheus.Counter {
+	switch reason, dropped := strings.CutPrefix(name, forwarder.Dropped); {
+	case dropped:
+		return m.drops.WithLabelValues(reason)
+	case name == forwarder.BytesIn:
+		return m.bytes.WithLabelValues("in")
+	case name == forwarder.BytesOut:
+		return m.bytes.WithLabelValues("out")
+	}
+	return m.frames.WithLabelValues(name)
 }
 
 func (m *metrics) ended(report trace.Report) {
@@ -55,7 +87,7 @@ func (m *metrics) ended(report trace.Report) {
 	if report.Pause.Total > 0 {
 		m.pauses.Observe(report.Pause.Total.Seconds())
 	}
-	if report.Outcome == trace.Moved && report.Frozen != report.Digest {
+	if report.Outcome == trace.Moved && report.Digest != 0 && report.Frozen != 0 && report.Frozen != report.Digest {
 		m.mismatches.Inc()
 	}
 }
@@ -71,7 +103,7 @@ func (m *metrics) follow(ctx context.Context, f *forwarder.Forwarder) {
 		m.mu.Lock()
 		gain := func(name string) uint64 { return max(counters[name], m.counters[name]) - m.counters[name] }
 		for name := range counters {
-			m.packets.WithLabelValues(name).Add(float64(gain(name)))
+			m.forwarded(name).Add(float64(gain(name)))
 		}
 		if m.counters != nil {
 			m.in, m.out = fleet.Bytes(gain(forwarder.BytesIn)).Per(every), fleet.Bytes(gain(forwarder.BytesOut)).Per(every)

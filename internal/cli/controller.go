@@ -34,6 +34,7 @@ func controllerCommand() *cobra.Command {
 		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, store,
 			controller.Agents(node.Identity), reflector.NewClient(node.Identity, reflectors))
 		node.Check(c.Ready)
+		node.Metrics.MustRegister(c.Metrics())
 
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { c.Run(ctx); return nil })

@@ -22,6 +22,7 @@ func labRunCommand() *cobra.Command {
 	}
 	flags, verdict := addLabFlags(cmd), addVerdictFlags(cmd)
 	keep := cmd.Flags().String("record", "", "the `directory` for the run's record (default $FERRY_LAB/record)")
+	drawn := cmd.Flags().String("page", "", "the `file` for pictures of the run, as HTML (default $FERRY_LAB/page.html)")
 	spread := addPartFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		config, err := flags.config(args[0])
@@ -31,6 +32,7 @@ func labRunCommand() *cobra.Command {
 		if config.Record, err = filepath.Abs(cmp.Or(*keep, lab.RecordDir(config.Dir))); err != nil {
 			return err
 		}
+		config.Page = *drawn
 		if err := lab.Run(cmd.Context(), config); err != nil {
 			return labExit(err)
 		}

@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 	"time"
 
@@ -41,12 +39,8 @@ leader, and lets nothing be changed that way.`,
 }
 
 func (c *console) savePage(ctx context.Context, file string) error {
-	var html bytes.Buffer
-	if err := page.Save(ctx, c, &html); err != nil {
+	if err := page.Save(ctx, c, file); err != nil {
 		return err
-	}
-	if err := os.WriteFile(file, html.Bytes(), 0o644); err != nil {
-		return badInput(err)
 	}
 	return c.print(map[string]string{"file": file}, func(w io.Writer) { fmt.Fprintln(w, "saved:", file) })
 }

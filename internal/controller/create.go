@@ -69,7 +69,9 @@ type newVM struct {
 // draft gives each VM a host and addresses. If one cannot have them, none is made.
 func (c *Controller) draft(ctx context.Context, wanted []*ferryv1.NewVM, room plan.Fleet) ([]newVM, error) {
 	book, site := address.NewBook(), newSite(room)
-	c.fleet.VMs(func(vm fleet.VM) bool { book.Note(vm.Spec); return false })
+	for vm := range c.fleet.All() {
+		book.Note(vm.Spec)
+	}
 
 	vms, named := make([]newVM, len(wanted)), map[string]bool{}
 	for i, w := range wanted {

@@ -61,6 +61,15 @@ func Start(ctx context.Context, role pki.Role, config Config) (*Node, error) {
 	n := &Node{Config: config, Identity: id, Metrics: prometheus.NewRegistry()}
 	n.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", n.Name)
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "ferry_healthy", Help: "1 while /healthz says ok. When it is 0, /healthz says why.",
+		ConstLabels: prometheus.Labels{"role": string(role), "node": n.Name},
+	}, func() float64 {
+		if n.ailment() != nil {
+			return 0
+		}
+		return 1
+	}))
 	return n, n.serveMetrics(ctx)
 }
 
@@ -103,19 +112,23 @@ func (n *Node) serveMetrics(ctx context.Context) error {
 	return nil
 }
 
-func (n *Node) serveHealth(w http.ResponseWriter, _ *http.Request) {
+// ailment is what is wrong with the node, or nil.
+func (n *Node) ailment() (err error) {
 	n.health.Lock()
 	checks := n.health.checks
 	n.health.Unlock()
 
-	var err error
 	if len(checks) == 0 {
-		err = errors.New("it is starting")
+		return errors.New("it is starting")
 	}
 	for _, check := range checks {
 		err = errors.Join(err, check())
 	}
-	if err != nil {
+	return err
+}
+
+func (n *Node) serveHealth(w http.ResponseWriter, _ *http.Request) {
+	if err := n.ailment(); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

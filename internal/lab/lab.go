@@ -36,6 +36,7 @@ type Config struct {
 	Dir      string             // for its disks and logs; one lab at a time can use it
 	Scenario *scenario.Scenario // as it is to be played: scaled, and with its Seed
 	Record   string             // where a run writes its record; empty for a lab that only stays up
+	Page     string             // where a run saves the controller's web page; empty for the usual place
 	Quiet    bool               // show no progress
 
 	// Peers are the machines of a run that is spread over several, and Part is
@@ -44,11 +45,12 @@ type Config struct {
 	Part  int
 }
 
-// What a lab keeps in its directory. A run leaves its logs and its record.
+// What a lab keeps in its directory. A run leaves its logs, its record and its page.
 const (
 	nodesDir  = "nodes"
 	logsDir   = "logs"
 	recordDir = "record"
+	pageFile  = "page.html"
 )
 
 // RecordDir is the place for a run's record, unless the user has another.
@@ -94,7 +96,7 @@ func Down(dir string) (wasUp bool, err error) {
 	if err != nil || !used(dir) {
 		return false, err
 	}
-	if err := remove(dir, client.ConfigFile, nodesDir, logsDir, recordDir, sandbox.LockFile); err != nil {
+	if err := remove(dir, client.ConfigFile, nodesDir, logsDir, recordDir, pageFile, sandbox.LockFile); err != nil {
 		return false, err
 	}
 	os.Remove(dir) // unless the user keeps something else there
@@ -113,7 +115,7 @@ func prepare(c Config) error {
 	if err != nil {
 		return UnfitError{err}
 	}
-	return remove(c.Dir, client.ConfigFile, nodesDir, logsDir, recordDir)
+	return remove(c.Dir, client.ConfigFile, nodesDir, logsDir, recordDir, pageFile)
 }
 
 func checkDir(dir string) error {
@@ -121,7 +123,7 @@ func checkDir(dir string) error {
 		return fmt.Errorf("make the lab's directory: %w (set FERRY_LAB to another)", err)
 	}
 	if !used(dir) {
-		for _, name := range []string{client.ConfigFile, nodesDir, logsDir, recordDir} {
+		for _, name := range []string{client.ConfigFile, nodesDir, logsDir, recordDir, pageFile} {
 			if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
 				return fmt.Errorf("%s in %s is no lab's, and would be overwritten; set FERRY_LAB to another directory", name, dir)
 			}

@@ -3,6 +3,7 @@ package lab
 import (
 	"cmp"
 	"context"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
+	"github.com/tallowmere/ferry/internal/page"
 )
 
 // afterMove is how long a VM is watched closely once its move has ended.
@@ -50,7 +52,24 @@ func (l *lab) run(ctx context.Context) (err error) {
 		return context.Cause(ctx)
 	}
 	span.End = time.Now()
-	return l.recorder.end(ctx, span, leaks)
+	if err := l.recorder.end(ctx, span, leaks); err != nil {
+		return err
+	}
+	l.savePage(ctx)
+	return nil
+}
+
+// savePage keeps the controller's pictures of the run. They are no part of the
+// record, and a scenario may well end with no controller to ask.
+func (l *lab) savePage(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	path := cmp.Or(l.Page, filepath.Join(l.Dir, pageFile))
+	if err := page.Save(ctx, l.api, path); err != nil {
+		l.progress.say("no page was saved: %v", err)
+	} else {
+		l.progress.say("the run is drawn in %s", path)
+	}
 }
 
 // play returns when every step has ended, and every fault that ends has too.

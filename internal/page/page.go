@@ -7,6 +7,7 @@
 package page
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"embed"
@@ -16,6 +17,7 @@ import (
 	"html/template"
 	"io"
 	"net/http"
+	"os"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -47,7 +49,7 @@ type saved struct {
 }
 
 // Save writes the page as it is now, as a file that needs no server.
-func Save(ctx context.Context, api ferryv1.FerryServiceClient, w io.Writer) error {
+func Save(ctx context.Context, api ferryv1.FerryServiceClient, path string) error {
 	hosts, err := api.ListHosts(ctx, &ferryv1.ListHostsRequest{})
 	if err != nil {
 		return err
@@ -74,7 +76,11 @@ func Save(ctx context.Context, api ferryv1.FerryServiceClient, w io.Writer) erro
 			return err
 		}
 	}
-	return write(w, s)
+	var html bytes.Buffer
+	if err := write(&html, s); err != nil {
+		return err
+	}
+	return os.WriteFile(path, html.Bytes(), 0o644)
 }
 
 func write(w io.Writer, s *saved) error {

@@ -180,17 +180,13 @@ func TestTheSavedPageNeedsNoServer(t *testing.T) {
 	api := &fullSize{}
 	api.perHost.Store(30)
 	server := serve(t, api)
-	file, err := os.Create(filepath.Join(t.TempDir(), "page.html"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer file.Close()
+	file := filepath.Join(t.TempDir(), "page.html")
 	if err := Save(t.Context(), ferryv1.NewFerryServiceClient(server.Client(), server.URL), file); err != nil {
 		t.Fatal(err)
 	}
 	server.Close()
 
-	p := open(t, "file://"+file.Name())
+	p := open(t, "file://"+file)
 	p.awaitText("job", "1,200 / 1,200")
 	p.do(chromedp.SendKeys("#find", "vm-777"))
 	p.awaitText("move", "vm-777")

@@ -192,6 +192,7 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+FerryServiceWatchJobProcedure,
 			connect.WithSchema(ferryServiceMethods.ByName("WatchJob")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		steerJob: connect.NewClient[SteerJobRequest, SteerJobResponse](
@@ -489,6 +490,7 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		FerryServiceWatchJobProcedure,
 		svc.WatchJob,
 		connect.WithSchema(ferryServiceMethods.ByName("WatchJob")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ferryServiceSteerJobHandler := connect.NewUnaryHandlerSimple(

@@ -1660,7 +1660,7 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xc7\b\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xcc\b\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\tCreateVMs\x12\x1a.ferry.v1.CreateVMsRequest\x1a\x1b.ferry.v1.CreateVMsResponse\x12C\n" +
@@ -1672,8 +1672,8 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\tMarkHosts\x12\x1a.ferry.v1.MarkHostsRequest\x1a\x1b.ferry.v1.MarkHostsResponse\x12U\n" +
 	"\rCheckPowerOff\x12\x1e.ferry.v1.CheckPowerOffRequest\x1a\x1f.ferry.v1.CheckPowerOffResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\vListLagging\x12\x1c.ferry.v1.ListLaggingRequest\x1a\x1d.ferry.v1.ListLaggingResponse\"\x03\x90\x02\x01\x12D\n" +
-	"\tSubmitJob\x12\x1a.ferry.v1.SubmitJobRequest\x1a\x1b.ferry.v1.SubmitJobResponse\x12C\n" +
-	"\bWatchJob\x12\x19.ferry.v1.WatchJobRequest\x1a\x1a.ferry.v1.WatchJobResponse0\x01\x12A\n" +
+	"\tSubmitJob\x12\x1a.ferry.v1.SubmitJobRequest\x1a\x1b.ferry.v1.SubmitJobResponse\x12H\n" +
+	"\bWatchJob\x12\x19.ferry.v1.WatchJobRequest\x1a\x1a.ferry.v1.WatchJobResponse\"\x03\x90\x02\x010\x01\x12A\n" +
 	"\bSteerJob\x12\x19.ferry.v1.SteerJobRequest\x1a\x1a.ferry.v1.SteerJobResponse\x12@\n" +
 	"\x06GetJob\x12\x17.ferry.v1.GetJobRequest\x1a\x18.ferry.v1.GetJobResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\bListJobs\x12\x19.ferry.v1.ListJobsRequest\x1a\x1a.ferry.v1.ListJobsResponse\"\x03\x90\x02\x01B2Z0github.com/tallowmere/ferry/api/ferry/v1;ferryv1b\x06proto3"

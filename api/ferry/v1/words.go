@@ -47,6 +47,20 @@ const DefaultDeadline = 20 * time.Minute
 // DefaultTenant is the tenant of a Spec that states none.
 const DefaultTenant = "default"
 
+// State is the gravest word that is true of the host: down, unreachable,
+// cordoned or ready.
+func (h *Host) State() string {
+	switch {
+	case h.Down:
+		return "down"
+	case h.Unreachable:
+		return "unreachable"
+	case h.Cordoned:
+		return "cordoned"
+	}
+	return "ready"
+}
+
 // Over reports whether the job has ended.
 func (j *Job) Over() bool { return j.GetOutcome() != "" }
 

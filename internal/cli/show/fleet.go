@@ -3,7 +3,6 @@ package show
 import (
 	"cmp"
 	"io"
-	"strings"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -39,16 +38,10 @@ func Hosts(w io.Writer, hosts []*ferryv1.Host) {
 }
 
 func hostState(h *ferryv1.Host) string {
-	var states []string
-	if h.Down {
-		states = append(states, "down")
-	} else if h.Unreachable {
-		states = append(states, "unreachable")
+	if h.Cordoned && (h.Down || h.Unreachable) {
+		return h.State() + ",cordoned"
 	}
-	if h.Cordoned {
-		states = append(states, "cordoned")
-	}
-	return cmp.Or(strings.Join(states, ","), "ready")
+	return h.State()
 }
 
 func sizeOrDash(bytes int64) string {

@@ -8,6 +8,7 @@ package inventory
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -199,6 +200,20 @@ func (inv *Inventory) VMs(keep func(fleet.VM) bool) (vms []fleet.VM) {
 	inv.mu.RUnlock()
 	slices.SortFunc(vms, func(a, b fleet.VM) int { return cmp.Compare(a.Name, b.Name) })
 	return vms
+}
+
+// All yields every record with its VM's state, in no order. The loop's body may
+// not call the inventory.
+func (inv *Inventory) All() iter.Seq2[fleet.VM, string] {
+	return func(yield func(fleet.VM, string) bool) {
+		inv.mu.RLock()
+		defer inv.mu.RUnlock()
+		for _, vm := range inv.vms {
+			if !yield(vm, inv.state(vm)) {
+				return
+			}
+		}
+	}
 }
 
 // A Host is a host's record, what counts there, and what its agent last said.

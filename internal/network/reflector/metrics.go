@@ -30,9 +30,13 @@ func newMetrics(r *Reflector) *metrics {
 		}
 		return n
 	})
-	return &metrics{
+	m := &metrics{
 		claims:  factory.NewCounterVec(prometheus.CounterOpts{Name: "ferry_reflector_claims_total", Help: "New routes that peers advertised, by the ledger's verdict."}, []string{"verdict"}),
 		refused: factory.NewCounter(prometheus.CounterOpts{Name: "ferry_reflector_sessions_refused_total", Help: "Connections that did not become sessions."}),
 		ended:   factory.NewCounter(prometheus.CounterOpts{Name: "ferry_reflector_sessions_ended_total", Help: "Sessions that have ended."}),
 	}
+	for _, v := range []verdict{accepted, parked, rejected} {
+		m.claims.WithLabelValues(string(v))
+	}
+	return m
 }

@@ -44,7 +44,8 @@ const bits = (rate) => (rate * 8 >= 1e9 ? `${tenths(rate * 8 / 1e9)} Gbit` : `${
 
 function time(s) {
   if (s >= 60) return `${Math.floor(Math.round(s) / 60)}m ${Math.round(s) % 60}s`.replace(' 0s', '');
-  return s >= 1 || s === 0 ? `${tenths(s)} s` : `${tenths(s * 1000)} ms`;
+  if (s >= 1 || s === 0) return `${tenths(s)} s`;
+  return `${s >= 0.1 ? Math.round(s * 1000) : tenths(s * 1000)} ms`;
 }
 
 function size(bytes) {

@@ -5,7 +5,8 @@ const hostState = (h) => (h.down ? 'down' : h.unreachable ? 'unreachable' : h.co
 function drawFleet(hosts, job) {
   const withRoom = hosts.filter((h) => h.memory);
   const racks = grouped(withRoom, (h) => h.rack ?? '');
-  const side = withRoom.length > 400 ? 8 : withRoom.length > 100 ? 16 : 34;
+  const roomy = withRoom.length <= 100; // enough for each host to show its count of VMs
+  const side = roomy ? 42 : withRoom.length <= 400 ? 16 : 8;
   const across = Math.min(Math.max(3, ...racks.map(([, all]) => all.length)), 10);
   const memory = sum(withRoom, (h) => h.memory);
   replace('totals', [
@@ -15,21 +16,21 @@ function drawFleet(hosts, job) {
   ].filter(Boolean).join('  ·  '));
   replace('fleet',
     heading('Fleet', legend({sea: 'memory in use', cordoned: 'cordoned', unreachable: 'unreachable', down: 'down'})),
-    html('div', {class: 'racks', style: `--host: ${side}px; --rack: ${across * (side + 1)}px`}, racks.map(([name, all]) =>
+    html('div', {class: roomy ? 'racks roomy' : 'racks', style: `--host: ${side}px; --rack: ${across * (side + (roomy ? 3 : 1))}px`}, racks.map(([name, all]) =>
       html('div', {class: name === job?.order.drain ? 'rack emptying' : 'rack'},
         html('p', {}, `${name} · ${count(sum(all, (h) => h.vms), 'VM')}`),
-        html('div', {class: 'hosts'}, all.sort((a, b) => natural(a.name, b.name)).map(drawHost))))));
+        html('div', {class: 'hosts'}, all.sort((a, b) => natural(a.name, b.name)).map((h) => drawHost(h, roomy)))))));
 }
 
-function drawHost(host) {
+function drawHost(host, roomy) {
   const state = hostState(host);
   const full = number(host.memoryUsed) / number(host.memory);
   return html('i', {
     class: `host ${state}`,
     // A host in any other state keeps some of its colour when it is empty.
-    style: `--full: ${percent(state === 'sea' ? full : 0.5 + full / 2)}`,
+    style: `--used: ${percent(full)}; --full: ${percent(state === 'sea' ? full : 0.5 + full / 2)}`,
     'data-tip': `${host.name}${state === 'sea' ? '' : `, ${state}`}\n${count(number(host.vms), 'VM')}, ${size(host.memoryUsed)} of ${size(host.memory)}`,
-  });
+  }, roomy && digits(host.vms));
 }
 
 function drawEndpoints({endpoints, lagging = []}) {

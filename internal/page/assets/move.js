@@ -15,7 +15,7 @@ function drawMove(move) {
       forecast && ['writes', speed(forecast.writeRate)],
       move.state === 'copying' && [`round ${move.round ?? 1}`, `${size(move.left)} to go at ${speed(move.rate)}`],
       attempt && ['sent', `${size(attempt.sent)} in ${time(seconds(attempt.took))}`],
-      attempt?.waited && ['waited for its links', time(seconds(attempt.waited))],
+      seconds(attempt?.waited) >= 0.001 && ['waited for its links', time(seconds(attempt.waited))],
       attempt && ['throttle', attempt.throttle ? percent(attempt.throttle) : 'none'],
       move.attempts?.length > 1 && ['attempts', digits(move.attempts.length)],
       attempt?.frozen && ['whole memory, read again', attempt.frozen === attempt.digest ? 'identical' : 'DIFFERENT'],

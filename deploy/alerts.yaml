@@ -1,0 +1,100 @@
+# Example alerts. They expect a Prometheus job named "ferry" that scrapes port
+# 7409 of every node. Each names its section of docs/runbook.md.
+groups:
+  - name: ferry-tenants # a tenant is hurt now
+    rules:
+      - alert: FerryVMInDoubt
+        expr: ferry_agent_vms_in_doubt > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} holds a paused VM that only an operator may resume"
+          runbook: docs/runbook.md#a-vm-is-in-doubt
+
+      - alert: FerryVMLost
+        expr: ferry_controller_vms{state="lost"} > 0
+        for: 1m # a VM that is booting looks the same
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} VMs no longer run on the host that owns them"
+          runbook: docs/runbook.md#a-vm-is-lost
+
+      - alert: FerryMemoryMismatch
+        expr: increase(ferry_agent_memory_mismatches_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "a move from {{ $labels.instance }} missed a write to the VM's memory"
+          runbook: docs/runbook.md#the-memory-check-failed
+
+      - alert: FerryFramesDropped
+        expr: rate(ferry_agent_dropped_frames_total{reason=~"not_here|hop_limit|port_full|port_gone|tunnel"}[5m]) > 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} drops tenants' frames: {{ $labels.reason }}"
+          runbook: docs/runbook.md#frames-are-dropped
+
+  - name: ferry-maintenance # the next drain is at risk
+    rules:
+      - alert: FerryStoreHasNoLeader
+        expr: absent(ferry_store_leader == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "the store has no leader; VMs run, but none can move"
+          runbook: docs/runbook.md#a-store-member-is-lost
+
+      - alert: FerryNoControllerLeads
+        expr: absent(ferry_controller_leading == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "no controller leads; VMs run, but no drain can"
+          runbook: docs/runbook.md#no-controller-leads
+
+      - alert: FerryStoreMemberOut
+        expr: ferry_store_serving == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not vote in the store"
+          runbook: docs/runbook.md#a-store-member-is-lost
+
+      - alert: FerryNodeUnwell
+        expr: ferry_healthy == 0 or up{job="ferry"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down or unhealthy"
+          runbook: docs/runbook.md#a-node-is-unwell
+
+      - alert: FerryEndpointsLag
+        expr: ferry_controller_endpoints_lagging > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} endpoints may forward by old routes, so no rack is safe to power off"
+          runbook: docs/runbook.md#an-endpoint-lags
+
+      - alert: FerryHostHasOneReflector
+        expr: ferry_agent_reflector_sessions < 2
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} of its two sessions"
+          runbook: docs/runbook.md#an-endpoint-lags
+
+      - alert: FerryJobWillBeLate
+        expr: ferry_controller_job_slack_seconds < 0 and ferry_controller_job_paused == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "job {{ $labels.id }} is forecast to miss its deadline"
+          runbook: docs/runbook.md#a-drain-is-slow-or-partial
+
+      - alert: FerryPausesAreLong
+        expr: histogram_quantile(0.99, sum by (le) (rate(ferry_agent_pause_seconds_bucket[15m]))) > 0.032
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "one pause in a hundred is longer than 32ms"
+          runbook: docs/runbook.md#pauses-are-long

@@ -1,0 +1,39 @@
+# promtool test rules deploy/alerts_test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 1m
+tests:
+  - name: a drain, an election, a restart and a pause wake nobody
+    interval: 1m
+    input_series:
+      - {series: 'ferry_store_leader{instance="s0"}', values: 1x3 0x20}
+      - {series: 'ferry_store_leader{instance="s1"}', values: 0x3 1x20}
+      - {series: 'ferry_controller_leading{instance="c0"}', values: 1x3 0 1x20}
+      - {series: 'ferry_healthy{instance="r0h0"}', values: 1x3 0 0 1x20}
+      - {series: 'ferry_controller_endpoints_lagging', values: 0x3 1 1 0x20}
+      - {series: 'ferry_controller_job_slack_seconds{id="a"}', values: -5x20}
+      - {series: 'ferry_controller_job_paused{id="a"}', values: 1x20}
+      - {series: 'ferry_agent_dropped_frames_total{reason="broadcast"}', values: 0+6000x20}
+      - {series: 'ferry_agent_pause_seconds_bucket{le="0.016"}', values: 0+60x20}
+      - {series: 'ferry_agent_pause_seconds_bucket{le="+Inf"}', values: 0+60x20}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}
+
+  - name: when everything is wrong, every alert fires
+    interval: 1m
+    input_series:
+      - {series: 'ferry_agent_vms_in_doubt', values: 1x20}
+      - {series: 'ferry_controller_vms{state="lost"}', values: 2x20}
+      - {series: 'ferry_agent_memory_mismatches_total', values: 0x3 1x20}
+      - {series: 'ferry_agent_dropped_frames_total{reason="hop_limit"}', values: 0+6000x20}
+      - {series: 'ferry_store_leader', values: 0x20}
+      - {series: 'ferry_store_serving', values: 0x20}
+      - {series: 'up{job="ferry"}', values: 0x20}
+      - {series: 'ferry_controller_endpoints_lagging', values: 3x20}
+      - {series: 'ferry_agent_reflector_sessions', values: 1x20}
+      - {series: 'ferry_controller_job_slack_seconds{id="a"}', values: -5x20}
+      - {series: 'ferry_controller_job_paused{id="a"}', values: 0x20}
+      - {series: 'ferry_agent_pause_seconds_bucket{le="0.032"}', values: 0+50x20}
+      - {series: 'ferry_agent_pause_seconds_bucket{le="0.064"}', values: 0+60x20}
+      - {series: 'ferry_agent_pause_seconds_bucket{le="+Inf"}', values: 0+60x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 12}]}

@@ -1,0 +1,91 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+)
+
+func gauge(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("ferry_controller_"+name, help, labels, nil)
+}
+
+var (
+	leadingGauge = gauge("leading", "1 while this controller leads. Only the leader has the other metrics.")
+	hostsGauge   = gauge("hosts", "Endpoints, by state: ready, cordoned, unreachable or down.", "state")
+	freeGauge    = gauge("free_memory_bytes", "Memory that VMs could still take on hosts that are ready.")
+	vmsGauge     = gauge("vms", "VMs, by state: running, moving, in-doubt, lost or unknown.", "state")
+	laggingGauge = gauge("endpoints_lagging", "Endpoints that did not confirm the latest routes within a second, and are not declared down.")
+	doneGauge    = gauge("job_done_ratio", "How far each job under way has come, from 0 to 1.", "id")
+	slackGauge   = gauge("job_slack_seconds", "How long before its deadline each job under way is forecast to end.", "id")
+	pausedGauge  = gauge("job_paused", "1 for each job that an operator has paused, and 0 for the others under way.", "id")
+	endedGauge   = gauge("last_job_end_time_seconds", "When a job last ended with each outcome.", "outcome")
+)
+
+// Metrics measures the fleet whenever Prometheus asks. What moves cost is
+// counted by the agents, so that a change of leader loses none of it.
+func (c *Controller) Metrics() prometheus.Collector {
+	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		emit := func(desc *prometheus.Desc, value float64, labels ...string) {
+			metrics <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, labels...)
+		}
+		t, err := c.leading()
+		if emit(leadingGauge, truth(err == nil)); err != nil {
+			return
+		}
+		c.measureFleet(emit)
+		measureJobs(emit, t.jobs.List("", 0))
+		if _, laggards := c.laggards(t.ctx, nil); t.ctx.Err() == nil {
+			emit(laggingGauge, float64(len(laggards)))
+		}
+	})
+}
+
+type emitter func(desc *prometheus.Desc, value float64, labels ...string)
+
+func (c *Controller) measureFleet(emit emitter) {
+	hosts := map[string]float64{"ready": 0, "cordoned": 0, "unreachable": 0, "down": 0}
+	var free int64
+	for _, h := range describeHosts(c.fleet.Hosts("")) {
+		if hosts[h.State()]++; h.State() == "ready" {
+			free += max(h.Memory-h.MemoryUsed, 0)
+		}
+	}
+	for state, n := range hosts {
+		emit(hostsGauge, n, state)
+	}
+	emit(freeGauge, float64(free))
+
+	vms := map[string]float64{ferryv1.Running: 0, ferryv1.Moving: 0, ferryv1.InDoubt: 0, ferryv1.Lost: 0, ferryv1.Unknown: 0}
+	for _, state := range c.fleet.All() {
+		vms[state]++
+	}
+	for state, n := range vms {
+		emit(vmsGauge, n, state)
+	}
+}
+
+func measureJobs(emit emitter, jobs []*ferryv1.Job) {
+	ended := map[string]int64{}
+	for _, job := range jobs {
+		if job.Over() {
+			ended[job.Outcome] = max(ended[job.Outcome], job.Ended.GetSeconds())
+			continue
+		}
+		emit(doneGauge, job.Progress.Done, job.Order.Id)
+		emit(slackGauge, (time.Until(job.Due.AsTime()) - job.Progress.Left.AsDuration()).Seconds(), job.Order.Id)
+		emit(pausedGauge, truth(job.Paused), job.Order.Id)
+	}
+	for outcome, at := range ended {
+		emit(endedGauge, float64(at), outcome)
+	}
+}
+
+func truth(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
