@@ -56,7 +56,7 @@ func (l *lab) scrape(addr string) map[string]*dto.MetricFamily {
 }
 
 func TestMetricsAreAsDocumented(t *testing.T) {
-	l := newLab(t, twoTenants).up()
+	l := newLab(t, threeRacks).up()
 	l.ferry("move", "web-0")
 	l.startPaused("r0") // some metrics are of jobs under way
 

@@ -1,0 +1,121 @@
+package show
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/prototext"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+)
+
+func job(t *testing.T, text string) *ferryv1.Job {
+	var j ferryv1.Job
+	if err := prototext.Unmarshal([]byte(text), &j); err != nil {
+		t.Fatal(err)
+	}
+	return &j
+}
+
+func repeat(n int, format string) (text string) {
+	for i := range n {
+		text += fmt.Sprintf(format, i)
+	}
+	return text
+}
+
+func TestOutcome(t *testing.T) {
+	tests := []struct{ name, job, want string }{
+		{"a move says where the VM is and how long it was silent", `
+			order {move: "db-0"} outcome: "committed" started {} ended {seconds: 2}
+			plan {estimate {seconds: 3} wire_bound {seconds: 1}} progress {sent: 1073741824}
+			moves {vm: "db-0" from: "r0h0" to: "r1h0" state: "committed" attempts {outcome: "aborted"}
+				attempts {throttle: 0.3 pause {total {nanos: 6000000} pages {nanos: 1500000} commit {nanos: 2000000}}}}`, `
+committed: db-0 moved from r0h0 to r1h0 in 2s
+  db-0 was silent for 6ms (stop 0s, last pages 1.5ms, commit 2ms, resume 2.5ms)
+  slowed down for a while, within policy: db-0
+  sent 1GiB; the estimate was 3s, and the wire bound 1s
+`},
+		{"a refusal says why, what is true now and what to try", `
+			order {move: "db-0"} outcome: "refused" moves {vm: "db-0" from: "r0h0" state: "refused"}
+			plan {blockers {reason: "db-0 is too hot" detail: "it writes 900MB/s" cure: "raise max_slowdown"}}`, `
+refused: db-0 is too hot
+  it writes 900MB/s
+  db-0 is still running on r0h0; nothing was changed
+  try: raise max_slowdown
+`},
+		{"a hundred blockers of one kind do not hide another", `order {drain: "r0"} outcome: "refused" plan {` +
+			repeat(100, `blockers {kind: "room" subject: "web-%d" reason: "no room for web-%[1]d" cure: "undrain a rack"}`) +
+			`blockers {kind: "policy" subject: "db-0" reason: "db-0 is too hot" cure: "raise max_slowdown"}}`, `
+refused: cannot drain r0
+  no room for web-0
+  no room for web-1
+  no room for web-2
+  likewise web-3, web-4, web-5, web-6 and 93 more
+  db-0 is too hot
+  nothing was changed
+  try: undrain a rack
+  try: raise max_slowdown
+`},
+		{"a VM in doubt is never said to be running", `
+			order {drain: "r0" then: "r1"} outcome: "partial" started {} ended {seconds: 90}
+			moves {vm: "a" from: "r0h0" state: "aborted" reason: "its deadline has come"}
+			moves {vm: "b" from: "r0h0" to: "r2h0" state: "in-doubt"}
+			moves {vm: "c" from: "r0h1" state: "lost" reason: "r0h1 holds no copy of it"}`, `
+partial: 0 of 3 VMs moved in 1m30s
+  c is no longer running: r0h1 holds no copy of it
+  b is in doubt: r2h0 vanished as it took over; a whole copy is paused on r0h0
+  try: ferry recover b, once r2h0 has rebooted or is powered off
+  a is still running on r0h0: its deadline has come
+  not begun: r1
+  r0 stays cordoned: drain it again to finish, or ferry undrain r0 --return to go back
+`},
+	}
+	for _, test := range tests {
+		var got strings.Builder
+		if Outcome(&got, job(t, test.job)); got.String() != test.want[1:] {
+			t.Errorf("%s: got\n%swant%s", test.name, &got, test.want)
+		}
+	}
+}
+
+func TestTheMeterNeverRunsBackwardsOrWraps(t *testing.T) {
+	var screen strings.Builder
+	m := &Meter{w: &screen, columns: func() int { return 40 }}
+	for _, done := range []string{"0.5", "0.25"} {
+		screen.Reset()
+		m.Update(job(t, `plan {} progress {done: `+done+`}`+repeat(9, `moves {vm: "a-name-that-is-too-long-%d" state: "copying"}`)))
+	}
+	frame, erased := strings.CutPrefix(screen.String(), "\r\x1b[4A\x1b[J")
+	if !erased || !strings.HasPrefix(frame, bar(0.5)+"  50%") {
+		t.Errorf("the second frame is %q", screen.String())
+	}
+	for line := range strings.Lines(frame) {
+		if len([]rune(line)) > 40 {
+			t.Errorf("%q would wrap", line)
+		}
+	}
+}
+
+func TestNearest(t *testing.T) {
+	names := strings.Fields("r0 r0h0 r0h1 r10 web web-0 web-12 x")
+	for typed, want := range map[string]string{
+		"wbe-0": "web-0", "web12": "web-12", "R0H1": "r0h1", "r0h9": "r0h0 r0h1",
+		"web": "", "database": "", "q": "",
+	} {
+		if got := Nearest(typed, names); !slices.Equal(got, strings.Fields(want)) {
+			t.Errorf("for %s: got %q, want %q", typed, got, want)
+		}
+	}
+}
+
+func TestTime(t *testing.T) {
+	for exact, want := range map[string]string{"0s": "0s", "6.049ms": "6ms", "12.34ms": "12.3ms", "850.4ms": "850ms", "27.84s": "27.8s", "20m0.2s": "20m", "19m30s": "19m30s"} {
+		if d, _ := time.ParseDuration(exact); Time(d) != want {
+			t.Errorf("%s is shown as %s, want %s", exact, Time(d), want)
+		}
+	}
+}
