@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -42,7 +43,26 @@ func orderFlags(cmd *cobra.Command) *ferryv1.Order {
 
 // run submits an order, and sees its job through.
 func (c *console) run(ctx context.Context, order *ferryv1.Order) error {
+	if order.Id == "" && order.Drain != "" {
+		if err := c.rejoin(ctx, order); err != nil {
+			return err
+		}
+	}
 	return c.follow(ctx, func(progress func(*ferryv1.Job)) (*ferryv1.Job, error) { return c.Run(ctx, order, progress) })
+}
+
+// rejoin gives an order the id of a job under way that was ordered just so:
+// typing the command again is how most people will attach.
+func (c *console) rejoin(ctx context.Context, order *ferryv1.Order) error {
+	list, err := c.ListJobs(ctx, &ferryv1.ListJobsRequest{})
+	for _, job := range list.GetJobs() {
+		if order.Id = job.Order.Id; !job.Over() && proto.Equal(order, job.Order) {
+			fmt.Fprintf(c.status, "%s has already asked for this; following that job\n", job.User)
+			return nil
+		}
+	}
+	order.Id = ""
+	return err
 }
 
 // follow shows a job's progress and then its outcome, and turns that into an

@@ -48,8 +48,8 @@ func Travels(w io.Writer, jobs []*ferryv1.Job) {
 	for _, job := range jobs {
 		for _, m := range job.Moves {
 			last, silence := m.LastAttempt(), "-"
-			if last.GetPause() != nil {
-				silence = span(last.Pause.Total)
+			if pause := longestPause(m); pause != nil {
+				silence = span(pause.Total)
 			}
 			t.row(job.Order.GetId(), date(cmp.Or(last.GetStarted(), job.Started)), job.User, Subject(job.Order), m.Vm, m.From, cmp.Or(m.To, "-"), m.State, silence)
 		}

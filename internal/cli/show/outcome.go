@@ -76,21 +76,21 @@ func headline(job *ferryv1.Job) string {
 
 // costs says what the job took of the tenants and of the links.
 func costs(w io.Writer, job *ferryv1.Job) {
-	pause := func(m *ferryv1.Move) time.Duration { return m.LastAttempt().GetPause().GetTotal().AsDuration() }
-	paused := slices.DeleteFunc(inState(job, ferryv1.Committed), func(m *ferryv1.Move) bool { return pause(m) == 0 })
+	pause := func(m *ferryv1.Move) time.Duration { return longestPause(m).GetTotal().AsDuration() }
+	paused := slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Move) bool { return pause(m) == 0 })
 	if len(paused) == 0 {
 		return
 	}
 	slices.SortStableFunc(paused, func(a, b *ferryv1.Move) int { return cmp.Compare(pause(a), pause(b)) })
 	if longest := paused[len(paused)-1]; len(paused) == 1 {
-		fmt.Fprintf(w, "  %s was silent for %s (%s)\n", longest.Vm, Time(pause(longest)), pauseParts(longest.LastAttempt().Pause))
+		fmt.Fprintf(w, "  %s was silent for %s (%s)\n", longest.Vm, Time(pause(longest)), pauseParts(longestPause(longest)))
 	} else {
 		fmt.Fprintf(w, "  the median VM was silent for %s, and the worst, %s, for %s\n", Time(pause(paused[(len(paused)-1)/2])), longest.Vm, Time(pause(longest)))
 	}
 
 	var throttled []string
 	for _, m := range paused {
-		if m.LastAttempt().Throttle > 0 {
+		if slices.ContainsFunc(m.Attempts, func(a *ferryv1.Attempt) bool { return a.Throttle > 0 }) {
 			throttled = append(throttled, m.Vm)
 		}
 	}
@@ -99,6 +99,16 @@ func costs(w io.Writer, job *ferryv1.Job) {
 	}
 	fmt.Fprintf(w, "  sent %s; the estimate was %s, and the wire bound %s\n",
 		size(job.Progress.GetSent()), span(job.Plan.GetEstimate()), span(job.Plan.GetWireBound()))
+}
+
+// longestPause looks at every attempt: clients notice one that aborts too.
+func longestPause(m *ferryv1.Move) (longest *ferryv1.Pause) {
+	for _, a := range m.Attempts {
+		if a.Pause.GetTotal().AsDuration() > longest.GetTotal().AsDuration() {
+			longest = a.Pause
+		}
+	}
+	return longest
 }
 
 func pauseParts(p *ferryv1.Pause) string {

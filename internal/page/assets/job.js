@@ -2,8 +2,9 @@
 
 const gutter = 64; // pixels left of a chart, for its labels
 
-const pauseOf = (move) => seconds(move.attempts?.at(-1).pause?.total);
-const paused = (job) => (job.moves ?? []).filter((m) => m.state === 'committed' && pauseOf(m) > 0).sort((a, b) => pauseOf(a) - pauseOf(b));
+// Clients notice the pause of an attempt that aborts, too.
+const pauseOf = (move) => Math.max(0, ...(move.attempts ?? []).map((a) => seconds(a.pause?.total)));
+const paused = (job) => (job.moves ?? []).filter((m) => pauseOf(m) > 0).sort((a, b) => pauseOf(a) - pauseOf(b));
 
 function stateOf(job) {
   if (job.outcome) return job.outcome;
