@@ -72,7 +72,7 @@ func (c *Controller) lead(ctx context.Context) {
 	var poll sync.WaitGroup
 	defer poll.Wait()
 	defer resign()
-	poll.Go(func() { c.fleet.Poll(ctx) })
+	poll.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
 
 	runner, err := jobs.Resume(ctx, c.ledger, c.fleet)
 	if err != nil {

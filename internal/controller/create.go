@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -156,6 +158,18 @@ func (c *Controller) boot(ctx context.Context, vm newVM) error {
 		c.delete(ctx, vm.Name)
 	}
 	return fromAgent("boot "+vm.Name, vm.Host, err)
+}
+
+// reconnect puts an External VM back on its tenant's network, as after its host
+// has rebooted. Unlike a VM of Ferry's own, it has lost nothing that Ferry held.
+func (c *Controller) reconnect(ctx context.Context, vm fleet.VM) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if err := c.boot(ctx, newVM{VM: vm, existed: true}); err != nil {
+		slog.Debug("cannot reconnect an external VM yet", "vm", vm.Name, "error", err)
+		return
+	}
+	slog.Info("reconnected an external VM", "vm", vm.Name, "host", vm.Host)
 }
 
 // A site is the hosts that can run VMs, with what one request has put on them.

@@ -82,6 +82,7 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 // delete stops a VM before it removes the record, so that none runs without
 // one. If the record has changed meanwhile, the VM may be elsewhere: start over.
 func (c *Controller) delete(ctx context.Context, name string) error {
+	defer c.fleet.Booting(name)()
 	entry, err := c.ledger.VM(ctx, name)
 	for deleted := false; err == nil && entry.Exists && !deleted; {
 		if err := c.stop(ctx, entry.VM); err != nil {

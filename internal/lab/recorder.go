@@ -149,10 +149,7 @@ func (r *recorder) followTables(ctx context.Context, vms []fleet.VM) (err error)
 			return err
 		}
 		host.mu.Lock()
-		host.rebooted = func() {
-			go await(ctx, follow)
-			go await(ctx, func() error { return host.callAgent(ctx, host.reconnectPorts) })
-		}
+		host.rebooted = func() { go await(ctx, follow) }
 		host.mu.Unlock()
 		return follow()
 	})
@@ -218,39 +215,31 @@ func (r *recorder) readLinks() {
 	r.Add(record.Entry{Links: links})
 }
 
-// status asks a host's agent what it holds.
+// status asks a host's agent what it holds: from the host itself, so that no
+// cut is in the way.
 func (r *recorder) status(ctx context.Context, host *machine) (*agentv1.StatusResponse, error) {
 	if host.away() {
 		answer := new(agentv1.StatusResponse)
 		return answer, host.ask("Status", Order{}, answer)
 	}
-	var status *agentv1.StatusResponse
-	err := host.callAgent(ctx, func(ctx context.Context, agent agentv1.AgentServiceClient) error {
-		answer, err := agent.Status(ctx, connect.NewRequest(&agentv1.StatusRequest{}))
-		if err == nil {
-			status = answer.Msg
-		}
-		return err
-	})
-	return status, err
-}
-
-// callAgent makes calls to a host's agent from the host itself, so that no cut
-// is in the way.
-func (m *machine) callAgent(ctx context.Context, call func(context.Context, agentv1.AgentServiceClient) error) error {
-	asker, err := m.lab.authority.Identity(pki.Controller, "lab") // agents answer only controllers
+	asker, err := r.lab.authority.Identity(pki.Controller, "lab") // agents answer only controllers
 	if err != nil {
-		return err
+		return nil, err
 	}
-	ns := m.namespace()
-	if ns == nil || !m.serving() {
-		return errors.New("its agent is not running")
+	ns := host.namespace()
+	if ns == nil || !host.serving() {
+		return nil, errors.New("its agent is not running")
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusPatience)
 	defer cancel()
-	http := daemon.ClientVia(ns.DialContext, asker, pki.Host, m.Name)
+	http := daemon.ClientVia(ns.DialContext, asker, pki.Host, host.Name)
 	defer http.CloseIdleConnections()
-	return call(ctx, agentv1.NewAgentServiceClient(http, daemon.URL(m.Addr, fleet.AgentPort)))
+	agent := agentv1.NewAgentServiceClient(http, daemon.URL(host.Addr, fleet.AgentPort))
+	answer, err := agent.Status(ctx, connect.NewRequest(&agentv1.StatusRequest{}))
+	if err != nil {
+		return nil, err
+	}
+	return answer.Msg, nil
 }
 
 // logStatus logs what those of the hosts that answer hold.

@@ -9,10 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"connectrpc.com/connect"
-
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
@@ -118,18 +115,6 @@ func (m *machine) plug(p *port) (err error) {
 		m.ports = append(m.ports, p)
 	}
 	return err
-}
-
-// reconnectPorts starts the external VMs of a host that has rebooted, as whatever
-// runs them would.
-func (m *machine) reconnectPorts(ctx context.Context, agent agentv1.AgentServiceClient) error {
-	m.mu.Lock()
-	ports := slices.Clone(m.ports)
-	m.mu.Unlock()
-	return each(ports, func(p *port) error {
-		_, err := agent.Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: p.spec.Name}))
-		return err
-	})
 }
 
 func (m *machine) unplug(p *port) error {

@@ -63,13 +63,17 @@ func (inv *Inventory) Agent(name string) (agentv1.AgentServiceClient, error) {
 }
 
 // Poll keeps the reports of the hosts that can run VMs fresh, until ctx ends.
-func (inv *Inventory) Poll(ctx context.Context) {
+// It calls reconnect for each External VM that a host turns out to have forgotten.
+func (inv *Inventory) Poll(ctx context.Context, reconnect func(context.Context, fleet.VM)) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
 	for tick := time.Tick(pollTick); ; {
 		for _, h := range inv.due() {
 			polls.Go(func() {
 				inv.ask(ctx, h)
+				for _, vm := range inv.unplugged(h) {
+					reconnect(ctx, vm)
+				}
 				inv.mu.Lock()
 				defer inv.mu.Unlock()
 				inv.host(h).asking = false
@@ -150,14 +154,31 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	}
 }
 
+// unplugged lists the External VMs that the host's agent should have and has not.
+func (inv *Inventory) unplugged(name string) (vms []fleet.VM) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	h := inv.hosts[name]
+	if h == nil || h.report.Silent() {
+		return nil
+	}
+	for name, changed := range h.vms {
+		vm := inv.vms[name]
+		if vm.Hypervisor == fleet.External && inv.booting[name] == 0 && h.report.Asked.After(changed) && h.report.CopyOf(name) == nil {
+			vms = append(vms, vm)
+		}
+	}
+	return vms
+}
+
 // unsure reports whether the host may run VMs that the ledger does not show.
 func (inv *Inventory) unsure(h *host) bool {
 	answered := !h.report.Asked.IsZero() && !h.report.Silent()
 	return h.forgotten || answered && h.report.Incarnation != inv.incarnation
 }
 
-// Booting says that VMs are being started, until done is called. Their records
-// come before their copies, and they must not be taken for lost meanwhile.
+// Booting says that VMs are being started or deleted, until done is called. Their
+// records outlast their copies, and they must not be taken for lost meanwhile.
 func (inv *Inventory) Booting(names ...string) (done func()) {
 	count := func(n int) {
 		inv.mu.Lock()
