@@ -208,19 +208,27 @@ func (inv *Inventory) state(vm fleet.VM) string {
 	if h == nil {
 		return ferryv1.Unknown
 	}
-	// A report says nothing of a record that is newer than it.
-	current := h.report.Asked.After(h.vms[vm.Name]) && !h.report.Silent() && h.report.Incarnation == inv.incarnation
-	switch held := h.report.CopyOf(vm.Name); {
-	case held.GetInDoubt() && current:
+	switch {
+	case inv.speaksOf(h, vm) && h.report.CopyOf(vm.Name).GetInDoubt():
 		return ferryv1.InDoubt
-	case vm.Move.UnderWay():
-		return ferryv1.Moving
 	case inv.booting[vm.Name] > 0:
 		return ferryv1.Unknown
-	case held == nil && current && vm.Hypervisor != fleet.External:
+	case inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.lacks(inv.hosts[vm.Move.To], vm)):
 		return ferryv1.Lost
+	case vm.Move.UnderWay():
+		return ferryv1.Moving
 	case h.report.Silent() || vm.Incarnation != inv.incarnation:
 		return ferryv1.Unknown
 	}
 	return ferryv1.Running
+}
+
+// speaksOf reports whether the host has answered since the VM's record last changed.
+func (inv *Inventory) speaksOf(h *host, vm fleet.VM) bool {
+	return h != nil && !h.report.Silent() && h.report.Incarnation == inv.incarnation && h.report.Asked.After(inv.hosts[Home(vm)].vms[vm.Name])
+}
+
+// lacks reports whether the host is known to hold no copy of the VM.
+func (inv *Inventory) lacks(h *host, vm fleet.VM) bool {
+	return vm.Hypervisor != fleet.External && inv.speaksOf(h, vm) && h.report.CopyOf(vm.Name) == nil
 }

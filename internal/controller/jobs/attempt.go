@@ -17,16 +17,9 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
-const (
-	// quietFor is how long a source may say nothing before it counts as out of
-	// touch. It speaks ten times a second.
-	quietFor = 1500 * time.Millisecond
-
-	// A move lags if it achieves less than lagsBelow of a share that it has had
-	// for lagsAfter.
-	lagsBelow = 0.6
-	lagsAfter = 250 * time.Millisecond
-)
+// quietFor is how long a source may say nothing before it counts as out of
+// touch. It speaks ten times a second.
+const quietFor = 1500 * time.Millisecond
 
 // An attempt is one move of the ledger's, as its source tells of it.
 type attempt struct {
@@ -36,19 +29,28 @@ type attempt struct {
 	tell    chan struct{}      // its share has changed, or it is to be cancelled
 
 	progress *agentv1.Progress
-	granted  time.Time
-	cancel   string // why it should be given up
-	untold   bool   // there is word for it, as soon as the source knows the move
+	granted  time.Time // when its share last rose
+	advanced time.Time // when it last sent anything
+	lagging  time.Time // since when it has been crawling; zero if it is not
+	cancel   string    // why it should be given up
+	untold   bool      // there is word for it, as soon as the source knows the move
 
 	// These are set only once the inventory shows all that the source had done.
 	report     *trace.Report
 	outOfTouch error
+
+	// void means that its source is gone and its destination holds nothing for
+	// it, though the ledger still has it open.
+	void bool
 }
+
+func (a *attempt) isVoid() bool { return a != nil && a.void }
 
 // begin makes move the task's attempt. The request starts it, or attaches to it.
 func (r *Runner) begin(t *task, move fleet.Move, request *agentv1.SendRequest) {
 	ctx, stop := context.WithCancel(r.term)
-	a := &attempt{Move: move, started: time.Now(), granted: time.Now(), stop: stop, tell: make(chan struct{}, 1)}
+	now := time.Now()
+	a := &attempt{Move: move, started: now, granted: now, advanced: now, stop: stop, tell: make(chan struct{}, 1)}
 	t.attempt, t.From, t.To, t.Stage = a, move.From, move.To, plan.Staging
 	request.Vm, request.Move = t.VM.Name, move.ID
 	r.moving[request.Vm] = t
@@ -143,15 +145,15 @@ func (r *Runner) hear(t *task, a *attempt, p *agentv1.Progress) {
 	if stage != t.Stage {
 		signal(r.wake)
 	}
-	if p.Sent > a.progress.GetSent() && !t.over() {
-		t.set(ferryv1.Copying, "")
-		t.touch()
+	if p.Sent > a.progress.GetSent() {
+		if a.advanced = time.Now(); !t.over() {
+			t.set(ferryv1.Copying, "")
+			t.touch()
+		}
 	}
 	a.progress, a.outOfTouch = p, nil
-	t.Stage, t.Sent, t.Left, t.Lags = stage, fleet.Bytes(p.Sent), fleet.Bytes(p.Left), 0
-	if rate := fleet.Rate(p.Rate); stage == plan.Cold && rate < lagsBelow*t.Share.Rate && time.Since(a.granted) > lagsAfter {
-		t.Lags = max(rate, 1)
-	}
+	t.Stage, t.Sent, t.Left, t.stuck = stage, fleet.Bytes(p.Sent), fleet.Bytes(p.Left), time.Time{}
+	r.gauge(t, time.Now())
 }
 
 // grant changes the task's share.

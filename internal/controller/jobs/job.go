@@ -94,7 +94,8 @@ type task struct {
 	profiled  bool
 	obstacles map[string]string // hosts that cannot run the VM, and why
 	notBefore time.Time
-	stuck     time.Time // since when it has been getting nowhere; zero if it has not
+	failures  int       // attempts that ended badly by themselves
+	stuck     time.Time // since when it has been unable even to try; zero if it has not
 }
 
 func (j *job) add(vm fleet.Spec, from string) *task {

@@ -20,10 +20,6 @@ const (
 	// profileKeeps is how long a profile is good enough to admit a move. None is
 	// refused on an old one.
 	profileKeeps = 10 * time.Second
-
-	// A destination that fails a source is shunned by it, for twice as long each
-	// time.
-	shunFirst, shunMost = time.Second, 30 * time.Second
 )
 
 type profile struct {
@@ -102,39 +98,8 @@ func (r *Runner) reprofile(host string, tasks []*task) {
 	})
 }
 
-// A route is a source and a destination. A destination can answer the controller
-// and still be of no use to one source, so it is routes that are shunned.
-type route struct{ from, to string }
-
-type shun struct {
-	reason string
-	span   time.Duration
-	until  time.Time
-}
-
-func (r *Runner) shun(way route, reason string, now time.Time) {
-	if before := r.shunned[way]; now.After(before.until) {
-		span := min(max(2*before.span, shunFirst), shunMost)
-		r.shunned[way] = shun{reason, span, now.Add(span)}
-	}
-}
-
-// barred is the hosts that a task may not go to now. A named host is never
-// among them for having failed: there is no other.
-func (r *Runner) barred(t *task, now time.Time) map[string]string {
-	barred := maps.Clone(t.obstacles)
-	for way, s := range r.shunned {
-		if way.from == t.From && way.to != t.Within && now.Before(s.until) {
-			if barred == nil {
-				barred = map[string]string{}
-			}
-			barred[way.to] = s.reason
-		}
-	}
-	return barred
-}
-
 func (r *Runner) forgetLessons() {
 	maps.DeleteFunc(r.profiles, func(_ string, p profile) bool { return time.Since(p.taken) > profileKeeps })
 	maps.DeleteFunc(r.shunned, func(_ route, s shun) bool { return time.Since(s.until) > shunMost })
+	maps.DeleteFunc(r.suspected, func(_ string, s suspicion) bool { return time.Since(s.since) > shunMost })
 }

@@ -22,8 +22,9 @@ func (r *Runner) reconcile() {
 	defer r.mu.Unlock()
 	now, s := time.Now(), r.snapshot(nil)
 
-	for _, t := range r.moving {
-		r.review(t, s, now)
+	acting := r.acting()
+	for name, t := range r.moving {
+		r.review(t, acting[name], s, now)
 	}
 	for _, j := range r.running {
 		j.standStill(now)
@@ -31,7 +32,7 @@ func (r *Runner) reconcile() {
 		j.Deadline = j.due.Sub(now)
 		j.gather(s)
 	}
-	acting := r.acting()
+	acting = r.acting()
 	for name, vm := range s.VMs {
 		if vm.Move.UnderWay() && r.moving[name] == nil {
 			r.adopt(vm.VM, acting[name], s)
@@ -116,20 +117,24 @@ func (j *job) gather(s snapshot) {
 	}
 }
 
-// acting picks, for each VM, the one task that may move it next. Moves take
-// their turns before drains, since they may do a drain's work for it.
+// acting picks, for each VM, the one task that may move it next.
 func (r *Runner) acting() map[string]*task {
 	acting := map[string]*task{}
-	for _, drains := range []bool{false, true} {
-		for _, j := range r.running {
-			for _, t := range j.tasks {
-				if j.drains() == drains && !t.over() && acting[t.VM.Name] == nil {
-					acting[t.VM.Name] = t
-				}
+	for _, j := range r.running {
+		for _, t := range j.tasks {
+			if ahead := acting[t.VM.Name]; !t.over() && (ahead == nil || j.overtakes(ahead.job)) {
+				acting[t.VM.Name] = t
 			}
 		}
 	}
 	return acting
+}
+
+// overtakes reports whether the job moves a VM that an earlier job also wants to.
+// A drain only wants it gone, and so gives way to a move, or to a drain that is
+// in more of a hurry. Moves take turns.
+func (j *job) overtakes(earlier *job) bool {
+	return earlier.drains() && (!j.drains() || j.due.Before(earlier.due))
 }
 
 // adopt attaches to a move that another leader began. One that no job wants is
@@ -153,7 +158,7 @@ func (r *Runner) booked(s snapshot) (tasks []*task) {
 	counts := func(t *task) bool {
 		vm, exists := s.VMs[t.VM.Name]
 		// Once its move has settled a VM counts at its destination by itself.
-		return exists && inventory.Home(vm.VM) == t.From && s.Fleet[t.From] != nil && (t.To == "" || s.Fleet[t.To] != nil)
+		return exists && vm.State != ferryv1.Lost && !t.attempt.isVoid() && inventory.Home(vm.VM) == t.From && s.Fleet[t.From] != nil && (t.To == "" || s.Fleet[t.To] != nil)
 	}
 	for _, j := range r.running {
 		for _, t := range j.tasks {
@@ -182,7 +187,7 @@ func (r *Runner) equip(tasks []*task, s snapshot, now time.Time) {
 		if t.Profile().Memory == 0 {
 			t.SetProfile(unseen(t.VM))
 		}
-		if !now.Before(t.notBefore) && !s.Fleet[t.From].Silent && s.VMs[t.VM.Name].State != ferryv1.Lost {
+		if !now.Before(t.notBefore) && !s.Fleet[t.From].Silent {
 			lacking[t.From] = append(lacking[t.From], t)
 		}
 	}
@@ -198,7 +203,7 @@ func (r *Runner) place(tasks []*task, s snapshot, now time.Time) {
 	for _, t := range tasks {
 		if t.attempt == nil {
 			t.Barred = r.barred(t, now)
-			urgent = urgent || t.To != "" && t.To != t.Within && (!s.Fleet[t.To].Open() || t.Barred[t.To] != "")
+			urgent = urgent || t.To != "" && t.To != t.Within && (s.Fleet[t.To].Silent || !s.Fleet.Welcomes(&t.Move, t.To) || t.Barred[t.To] != "")
 		}
 	}
 	if len(tasks) == 0 || !urgent && now.Before(r.placeAt) {
@@ -231,9 +236,7 @@ func (r *Runner) dispatch(tasks []*task, s snapshot, now time.Time) {
 			t.grant(g.Share)
 			continue
 		}
-		if t.Share = g.Share; t.job.drains() {
-			t.stuck = time.Time{} // a drain's patience is for each attempt
-		}
+		t.Share = g.Share
 		t.noteForecast()
 		r.begin(t, fleet.Move{ID: strings.ToLower(rand.Text()[:16]), From: t.From, To: t.To}, &agentv1.SendRequest{
 			To: t.To, DeadlineNs: int64(t.job.lastCall().Sub(now)),

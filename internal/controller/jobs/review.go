@@ -16,12 +16,12 @@ import (
 )
 
 const (
-	// A move that keeps aborting is given up after so many attempts, or when its
-	// patience is out. A drain tries until its deadline.
-	mostAttempts = 5
+	// A move that keeps aborting is given up after so many attempts, which span
+	// six seconds or more. A drain tries until its deadline.
+	mostFailures = 8
 
-	// After an abort that was not the destination's fault a task waits, for twice
-	// as long each time.
+	// After an abort a task waits, for twice as long each time, unless it has
+	// another destination to try.
 	backoffFirst, backoffMost = 50 * time.Millisecond, 5 * time.Second
 
 	// lostAfter is how long a VM must have been missing from its host: one that
@@ -35,53 +35,88 @@ const (
 
 // review looks at a task's attempt. It is over when the source has nothing more
 // to say and the ledger has closed it; until then it keeps its memory booked.
-func (r *Runner) review(t *task, s snapshot, now time.Time) {
+// Next is the task that has the best claim on the VM.
+func (r *Runner) review(t, next *task, s snapshot, now time.Time) {
 	a, vm := t.attempt, s.VMs[t.VM.Name]
-	recorded := vm.Move.ID == a.ID
 	heardAll := a.report != nil || a.outOfTouch != nil
-	if heardAll && !(recorded && vm.Move.UnderWay()) {
+	if heardAll && !(vm.Move.ID == a.ID && vm.Move.UnderWay()) {
 		r.close(t, a.account(vm.VM), now)
 		return
 	}
+	to, _ := r.fleet.Host(a.To)
+	staged := !to.Report.Silent() && (to.Report.CopyOf(t.VM.Name) != nil || to.Report.Asked.Before(a.advanced))
+	a.void = heardAll && !staged && !to.Report.Silent()
 
-	to := s.Fleet[a.To]
-	switch {
-	case t.over():
-		a.abandon(t.reason)
-	case now.After(t.job.lastCall()):
-		a.abandon("its deadline has come")
-	case a.To != t.Within && (to == nil || !to.Open()):
-		a.abandon(a.To + " has stopped taking VMs")
+	if reason := r.objection(t, next, s, now); reason != "" {
+		a.abandon(reason)
+	} else if !heardAll {
+		r.reroute(t, s, now)
 	}
-	if !t.over() {
-		r.despair(t, vm, heardAll, now)
+	switch late := now.After(t.job.lastCall()); {
+	case t.over():
+	case now.After(t.job.due.Add(overtime)) || heardAll && late:
+		r.finish(t, a.likelyEnd(vm))
+	case heardAll && (a.report != nil || !staged):
+		// While the destination holds a copy, a source that only the controller
+		// cannot reach may yet finish the move.
+		r.despair(t, a.likelyEnd(vm), s, now)
 	}
 }
 
-// despair gives up a task whose attempt cannot be seen to end.
-func (r *Runner) despair(t *task, vm inventory.VM, heardAll bool, now time.Time) {
-	a := t.attempt
-	state, reason := ferryv1.Aborted, fmt.Sprintf("%s has not said how the move ended", a.From)
+// objection is why the attempt should be called back, if it should.
+func (r *Runner) objection(t, next *task, s snapshot, now time.Time) string {
+	a, to := t.attempt, s.Fleet[t.attempt.To]
+	unbegun := t.Share.Rate == 0 && t.Sent == 0
 	switch {
-	case vm.Move.ID == a.ID && vm.Move.State == fleet.Settled:
-		state, reason = ferryv1.Committed, ""
+	case t.over():
+		return cmp.Or(t.reason, "its job has ended")
+	case now.After(t.job.lastCall()):
+		return "its deadline has come"
+	case !s.Fleet.Welcomes(&t.Move, a.To):
+		return a.To + " has stopped taking VMs"
+	case next != nil && next != t && (unbegun || !next.arrived(to.Host)):
+		return "job " + next.job.id() + " has taken it over"
+	case a.To == t.Within:
+		return ""
+	case to.Silent && now.Sub(a.advanced) > crawlsAfter:
+		return a.To + " does not answer"
+	case unbegun && now.Before(r.shunned[route{a.From, a.To}].until):
+		return r.shunned[route{a.From, a.To}].reason
+	}
+	return ""
+}
+
+// An ending is a task's last state, and the reason for it.
+type ending struct{ state, reason string }
+
+// likelyEnd is what can be said of an attempt that the ledger has not closed, or
+// whose source has not reported.
+func (a *attempt) likelyEnd(vm inventory.VM) ending {
+	switch recorded := vm.Move.ID == a.ID; {
+	case recorded && vm.Move.State == fleet.Settled:
+		return ending{ferryv1.Committed, ""}
+	case vm.State == ferryv1.Lost:
+		return ending{ferryv1.Lost, fmt.Sprintf("neither %s nor %s holds a copy of it", a.From, a.To)}
 	case a.report != nil && a.report.Outcome != trace.Moved:
-		state, reason = string(a.report.Outcome), a.report.Reason
-	case vm.Move.ID == a.ID && vm.Move.State == fleet.Committed:
-		state, reason = ferryv1.InDoubt, fmt.Sprintf("%s has taken it over, and has not said that it runs", a.To)
+		return ending{string(a.report.Outcome), a.report.Reason}
+	case recorded && vm.Move.State == fleet.Committed:
+		return ending{ferryv1.InDoubt, a.To + " has taken it over, and has not said that it runs"}
 	}
-	if now.After(t.job.due.Add(overtime)) || heardAll && now.After(t.job.lastCall()) {
-		r.finish(t, state, reason)
+	return ending{ferryv1.Aborted, a.From + " has not said how the move ended"}
+}
+
+// despair gives up a task that has been stuck for too long. A drain waits until
+// its deadline for a host to come back, but not for a VM that is lost or in doubt.
+func (r *Runner) despair(t *task, end ending, s snapshot, now time.Time) {
+	t.hinder(end.reason, now)
+	wait := patience
+	if from := s.Fleet[t.From]; end.state == ferryv1.Lost {
+		wait = lostAfter
+	} else if t.job.drains() && end.state == ferryv1.Aborted && from != nil && !from.Down {
 		return
 	}
-	// A source that only the controller cannot reach may yet finish the move.
-	to, _ := r.fleet.Host(a.To)
-	if !heardAll || a.report == nil && !to.Report.Silent() && to.Report.CopyOf(t.VM.Name) != nil {
-		return
-	}
-	// Waiting does nothing for a VM that is lost or in doubt, even in a drain.
-	if t.hinder(reason, now); now.Sub(t.stuck) > patience && (!t.job.drains() || state != ferryv1.Aborted) {
-		r.finish(t, state, reason)
+	if now.Sub(t.stuck) > wait {
+		r.finish(t, end)
 	}
 }
 
@@ -116,8 +151,8 @@ func (r *Runner) close(t *task, report trace.Report, now time.Time) {
 		return
 	}
 	// A drain may try for twenty minutes; the first attempts and the last tell its story.
-	if t.attempts = append(t.attempts, ferryv1.AttemptOf(a.Move, report)); len(t.attempts) > 4*mostAttempts {
-		t.attempts = append(t.attempts[:mostAttempts:mostAttempts], t.attempts[mostAttempts+1:]...)
+	if t.attempts = append(t.attempts, ferryv1.AttemptOf(a.Move, report)); len(t.attempts) > 2*mostFailures {
+		t.attempts = append(t.attempts[:mostFailures:mostFailures], t.attempts[mostFailures+1:]...)
 	}
 	t.touch()
 	switch {
@@ -135,26 +170,26 @@ func (r *Runner) close(t *task, report trace.Report, now time.Time) {
 // retry queues a task again, wiser for its last attempt.
 func (r *Runner) retry(t *task, a *attempt, report trace.Report, now time.Time) {
 	t.set(ferryv1.Queued, report.Reason)
-	t.hinder(report.Reason, now)
-	if !t.job.drains() && len(t.attempts) >= mostAttempts && !report.DestinationFailed {
+	t.To, t.stuck, r.placeAt = "", time.Time{}, time.Time{}
+	if a.cancel != "" {
+		return
+	}
+	if t.failures++; t.failures >= mostFailures && !t.job.drains() {
 		t.set(ferryv1.Aborted, report.Reason)
 		return
 	}
-	t.To, r.placeAt = "", time.Time{}
-	t.notBefore = now.Add(min(backoffFirst<<(len(t.attempts)-1), backoffMost))
+	backoff := min(backoffFirst<<min(t.failures-1, mostFailures), backoffMost)
 	switch {
-	case a.cancel != "":
-		t.notBefore = now
 	case report.DestinationFailed && a.To != t.Within:
-		r.shun(route{a.From, a.To}, "the last move there failed: "+report.Reason, now)
-		t.notBefore = now
-	case report.DestinationFailed:
-		t.notBefore = now.Add(min(t.notBefore.Sub(now), 5*tick))
-	case a.report != nil && report.Sent > 0:
-		// It may have been the VM, or the company that it kept on the links.
+		r.shun(route{a.From, a.To}, shunFailed, "the last move there failed: "+report.Reason, now)
+		backoff = 0
+	case !report.DestinationFailed && a.report != nil && report.Sent > 0 && t.failures > 1:
+		// Once may be a slow commit. Twice is the VM, or the company that it keeps
+		// on the links.
 		t.profiled, t.Alone = false, true
 		delete(r.profiles, t.VM.Name)
 	}
+	t.notBefore = now.Add(backoff)
 }
 
 // consider looks at a task that has no attempt: it may be done, past hope, or
@@ -164,31 +199,25 @@ func (r *Runner) consider(t *task, next bool, s snapshot, now time.Time) {
 	here := s.Fleet[vm.Host]
 	switch t.Held = true; {
 	case !next:
-		t.To = ""
+		t.To, t.stuck = "", time.Time{}
 	case !exists && len(s.Unsure) == 0:
-		r.finish(t, ferryv1.Lost, "it has been deleted")
-		return
+		r.finish(t, ending{ferryv1.Lost, "it has been deleted"})
 	case !exists || here == nil || vm.Stale && vm.State != ferryv1.Lost:
-		t.hinder("its host has not vouched for it since the store was restored", now)
+		r.despair(t, ending{ferryv1.Aborted, "its host has not vouched for it since the store was restored"}, s, now)
 	case t.arrived(here.Host):
 		t.To = vm.Host
-		r.finish(t, ferryv1.Committed, "")
-		return
+		r.finish(t, ending{ferryv1.Committed, ""})
 	case vm.State == ferryv1.Lost:
-		if t.hinder(vm.Host+" holds no copy of it", now); now.Sub(t.stuck) > lostAfter {
-			r.finish(t, ferryv1.Lost, t.reason)
-			return
-		}
+		r.despair(t, ending{ferryv1.Lost, vm.Host + " holds no copy of it"}, s, now)
 	default:
 		r.prepare(t, vm, s, now)
 	}
-
-	tooLate := now.Add(t.Cost().Time).After(t.job.lastCall()) && !t.Held && t.To != "" || now.After(t.job.lastCall())
-	switch {
-	case tooLate:
-		r.finish(t, ferryv1.Aborted, cmp.Or(t.reason, "its turn did not come before the deadline"))
-	case !t.job.drains() && !t.stuck.IsZero() && now.Sub(t.stuck) > patience && (t.Held || t.To == "" || len(t.attempts) >= mostAttempts):
-		r.finish(t, ferryv1.Aborted, t.reason)
+	needs := t.Cost().Time
+	if t.Held || t.To == "" {
+		needs = 0 // its forecast may yet change
+	}
+	if !t.over() && now.Add(needs).After(t.job.lastCall()) {
+		r.finish(t, ending{ferryv1.Aborted, cmp.Or(t.reason, "its turn did not come before the deadline")})
 	}
 }
 
@@ -203,14 +232,18 @@ func (r *Runner) prepare(t *task, vm inventory.VM, s snapshot, now time.Time) {
 	t.VM = vm.Spec
 	for _, host := range []string{t.From, t.To} {
 		if h := s.Fleet[host]; h != nil && h.Silent {
-			t.hinder(host+" does not answer", now)
+			r.despair(t, ending{ferryv1.Aborted, host + " does not answer"}, s, now)
 			return
 		}
 	}
-	t.Held = !t.profiled || now.Before(t.notBefore)
+	if t.Held = !t.profiled || now.Before(t.notBefore); t.To != "" {
+		t.stuck = time.Time{}
+	} else if !t.stuck.IsZero() {
+		r.despair(t, ending{ferryv1.Aborted, t.reason}, s, now)
+	}
 }
 
-// hinder notes why the task is getting nowhere.
+// hinder notes why the task cannot even try.
 func (t *task) hinder(reason string, now time.Time) {
 	if t.stuck.IsZero() {
 		t.stuck = now
@@ -218,7 +251,7 @@ func (t *task) hinder(reason string, now time.Time) {
 	t.set(t.state, reason)
 }
 
-func (r *Runner) finish(t *task, state, reason string) {
-	t.set(state, reason)
+func (r *Runner) finish(t *task, end ending) {
+	t.set(end.state, end.reason)
 	r.journal.saveTask(t)
 }

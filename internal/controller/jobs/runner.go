@@ -54,14 +54,15 @@ type Runner struct {
 	// admitting is held from looking at the free room until it is booked.
 	admitting sync.Mutex
 
-	mu       sync.Mutex
-	known    map[string]*job  // by id: being admitted, running, and ended
-	running  []*job           // oldest first
-	moving   map[string]*task // by VM: those with an attempt under way
-	profiles map[string]profile
-	shunned  map[route]shun
-	placeAt  time.Time       // when to try again to place what has no destination
-	errands  map[string]bool // under way, by name
+	mu        sync.Mutex
+	known     map[string]*job  // by id: being admitted, running, and ended
+	running   []*job           // oldest first
+	moving    map[string]*task // by VM: those with an attempt under way
+	profiles  map[string]profile
+	shunned   map[route]shun
+	suspected map[string]suspicion // by source
+	placeAt   time.Time            // when to try again to place what has no destination
+	errands   map[string]bool      // under way, by name
 }
 
 // Resume takes over the jobs that the ledger holds. The term must be one of
@@ -70,7 +71,7 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 	r := &Runner{
 		term: term, ledger: store, fleet: hosts, journal: newJournal(store), wake: make(chan struct{}, 1),
 		known: map[string]*job{}, moving: map[string]*task{}, profiles: map[string]profile{},
-		shunned: map[route]shun{}, errands: map[string]bool{},
+		shunned: map[route]shun{}, suspected: map[string]suspicion{}, errands: map[string]bool{},
 	}
 	saved, err := r.journal.load(term)
 	if err == nil {

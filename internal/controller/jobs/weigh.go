@@ -13,6 +13,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -31,8 +32,7 @@ type trial struct {
 	booked []*task      // of the running jobs
 	clones []*plan.Move // of those, as they would be
 
-	// wanting names the silent hosts that would lift a blocker by answering.
-	wanting []string
+	awaitsHosts bool
 }
 
 func (t trial) refused(j *job) bool {
@@ -59,7 +59,7 @@ func (r *Runner) weigh(j *job) trial {
 			}
 		}
 		untested := untested(j)
-		if r.term.Err() != nil || len(hot)+len(untested) == 0 && (len(t.wanting) == 0 || elapsed > min(patience, left)) {
+		if r.term.Err() != nil || len(hot)+len(untested) == 0 && (!t.awaitsHosts || elapsed > min(patience, left)) {
 			return t
 		}
 		r.admitting.Unlock()
@@ -86,7 +86,7 @@ func (r *Runner) observe(tasks []*task, reuse bool) (fresh bool) {
 		if p, known := r.profiles[t.VM.Name]; reuse && known && time.Since(p.taken) < profileKeeps {
 			t.SetProfile(p.Profile)
 			t.profiled, fresh = true, false
-		} else if !host.Report.Silent() && t.VM.Hypervisor != fleet.External && r.moving[t.VM.Name] == nil {
+		} else if !host.Report.Silent() && t.VM.Hypervisor != fleet.External {
 			byHost[t.From] = append(byHost[t.From], t.VM.Name)
 		}
 	}
@@ -111,39 +111,50 @@ func (r *Runner) observe(tasks []*task, reuse bool) (fresh bool) {
 // try plans a draft against the fleet as it is now, and changes nothing else.
 func (r *Runner) try(j *job) trial {
 	r.mu.Lock()
-	s, acting := r.snapshot(j), r.acting()
-	t := trial{at: time.Now()}
+	s, t := r.snapshot(j), trial{at: time.Now()}
 	j.Deadline = j.lastCall().Sub(t.at)
-
-	var wanted []*task
-	var unfit []plan.Blocker
-	for _, task := range j.tasks {
-		vm, ahead := s.VMs[task.VM.Name], acting[task.VM.Name]
-		task.To, task.Barred = "", task.obstacles
-		if b, stuck := unmovable(task, vm.State); stuck {
-			unfit = append(unfit, b)
-		} else if here := s.Fleet[vm.Host]; here == nil || task.arrived(here.Host) || r.moving[vm.Name] != nil || ahead != nil && (j.drains() || !ahead.job.drains()) {
-			// It is there already, or will be planned when its turn comes.
-		} else {
-			task.From, wanted = vm.Host, append(wanted, task)
-		}
-	}
-	t.booked = slices.DeleteFunc(r.booked(s), func(other *task) bool {
-		return slices.Contains(wanted, j.byVM[other.VM.Name]) // a drain's, which this move would do for it
-	})
+	wanted, unfit := r.triage(j, s)
+	t.booked = slices.DeleteFunc(r.booked(s), func(other *task) bool { return slices.Contains(wanted, j.byVM[other.VM.Name]) })
 	t.clones = plan.Clone(movesOf(t.booked))
 	r.mu.Unlock()
 
 	for _, m := range t.clones {
 		// A move to a host that this job would close will be called back.
-		if m.Stage != plan.Handed && m.To != m.Within && slices.Contains(s.uncordoned, m.To) {
+		if m.Stage != plan.Handed && m.To != "" && !s.Fleet.Welcomes(m, m.To) {
 			m.Stage, m.Sent, m.Left = plan.Queued, 0, 0
 		}
 	}
 	t.Verdict = plan.Admit(s.Fleet, t.clones, movesOf(wanted))
-	t.wanting = wanting(s.Fleet, t, wanted)
+	t.awaitsHosts = awaitsHosts(s.Fleet, t, wanted)
 	t.Blockers = append(unfit, t.Blockers...)
+
+	// The job also lasts as long as those that are moving its VMs for it.
+	if slices.ContainsFunc(t.clones, func(m *plan.Move) bool { return j.byVM[m.VM.Name] != nil }) {
+		for i, end := range plan.Simulate(s.Fleet, slices.Concat(t.clones, movesOf(wanted)))[:len(t.clones)] {
+			if j.byVM[t.clones[i].VM.Name] != nil && end < fleet.Forever {
+				t.Estimate = max(t.Estimate, end)
+			}
+		}
+	}
 	return t
+}
+
+// triage finds the tasks of a draft that need a plan now, and those that no plan
+// could help. The others' VMs are there already, or must wait for another job.
+func (r *Runner) triage(j *job, s snapshot) (wanted []*task, unfit []plan.Blocker) {
+	acting := r.acting()
+	for _, t := range j.tasks {
+		t.To, t.Barred = "", t.obstacles
+		vm, ahead, moving := s.VMs[t.VM.Name], acting[t.VM.Name], r.moving[t.VM.Name]
+		here := s.Fleet[inventory.Home(vm.VM)]
+		waits := ahead != nil && !j.overtakes(ahead.job) || moving != nil && (moving.Stage == plan.Handed || j.drains() && moving.Sent > 0)
+		if b, stuck := unmovable(t, vm.State); stuck {
+			unfit = append(unfit, b)
+		} else if here != nil && !t.arrived(here.Host) && (!waits || t.Within != "" && s.Fleet.Closed(t.Within)) {
+			t.From, wanted = here.Name, append(wanted, t)
+		}
+	}
+	return wanted, unfit
 }
 
 // unmovable is the blocker of a VM that no plan could move.
@@ -160,22 +171,19 @@ func unmovable(t *task, state string) (plan.Blocker, bool) {
 	return b, b.Reason != ""
 }
 
-// wanting names the silent hosts, if their answering would lift a blocker.
-func wanting(f plan.Fleet, t trial, wanted []*task) (silent []string) {
+// awaitsHosts reports whether a blocker would be lifted if silent hosts answered.
+func awaitsHosts(f plan.Fleet, t trial, wanted []*task) bool {
 	if len(t.Blockers) == 0 {
-		return nil
+		return false
 	}
-	hoped := maps.Clone(f)
+	hoped, silent := maps.Clone(f), false
 	for name, h := range f {
 		if h.Silent {
-			hoped[name], silent = new(*h), append(silent, name)
+			hoped[name], silent = new(*h), true
 			hoped[name].Silent = false
 		}
 	}
-	if len(silent) == 0 || len(plan.Admit(hoped, plan.Clone(t.clones), plan.Clone(movesOf(wanted))).Blockers) >= len(t.Blockers) {
-		return nil
-	}
-	return silent
+	return silent && len(plan.Admit(hoped, plan.Clone(t.clones), plan.Clone(movesOf(wanted))).Blockers) < len(t.Blockers)
 }
 
 // untested is the guests whose destination has not been asked if it can run

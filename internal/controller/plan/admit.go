@@ -59,11 +59,12 @@ func Admit(f Fleet, booked, wanted []*Move) Verdict {
 	return v
 }
 
-// namedAndClosed takes out the moves that name a host which takes no VMs.
+// namedAndClosed takes out the moves that name a place which takes no VMs.
 func namedAndClosed(f Fleet, wanted []*Move) (blockers []Blocker, rest []*Move) {
+	p := newPlacer(f)
 	for _, m := range wanted {
-		if h := f[m.Within]; h != nil && !h.Open() {
-			blockers = append(blockers, noneOpen(m, []*node{{Host: h}}))
+		if hosts := p.candidates(m); !slices.ContainsFunc(hosts, (*node).Open) {
+			blockers = append(blockers, noneOpen(m, hosts))
 		} else {
 			rest = append(rest, m)
 		}

@@ -13,11 +13,11 @@ import (
 // explain says why no host will do for a move, one of those left. It narrows the
 // hosts down test by test, and blames the test that leaves none.
 func (p *placer) explain(m *Move, left []*Move) Blocker {
-	hosts := only(p.candidates(m), func(n *node) bool { return n.Name != m.From && (n.Open() || n.Name == m.Within) })
+	hosts := only(p.candidates(m), func(n *node) bool { return n.Name != m.From && p.welcomes(m, n) })
 	if len(hosts) == 0 {
 		return noneOpen(m, p.candidates(m))
 	}
-	able := only(hosts, m.allows)
+	able := only(hosts, func(n *node) bool { return p.allows(m, n) })
 	if len(able) == 0 {
 		return Blocker{Hypervisor, m, fmt.Sprintf("%s cannot run on %s", m.VM.Name, anyOf(m)),
 			hosts[0].Name + ": " + m.Barred[hosts[0].Name], "make that host like " + m.From + ", or choose another"}

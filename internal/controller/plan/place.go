@@ -115,21 +115,21 @@ func (p *placer) keep(moves []*Move, queued bool) (open []*Move) {
 }
 
 func (p *placer) stillGood(m *Move, to *node) bool {
-	return m.allows(to) && to.suits(&m.VM) && p.fastEnough(m, to)
+	return p.allows(m, to) && to.suits(&m.VM) && p.fastEnough(m, to)
 }
 
 // allows reports whether the host is one that the move could go to, if it had
-// room. Whether a named host was open is asked once, by Admit: it is never
-// swapped for another.
-func (m *Move) allows(to *node) bool {
+// room.
+func (p *placer) allows(m *Move, to *node) bool {
 	if to.Name == m.From || !In(to.Host.Host, m.Within) || len(m.Barred) > 0 && m.Barred[to.Name] != "" {
 		return false
 	}
-	return to.Open() || to.Name == m.Within
+	return p.welcomes(m, to)
 }
 
-// Open reports whether the host takes VMs.
-func (h *Host) Open() bool { return !h.Cordoned && !h.Down && !h.Silent }
+func (p *placer) welcomes(m *Move, to *node) bool {
+	return to.Open() || to.Name == m.Within || !to.Silent && p.fleet.Welcomes(m, to.Name)
+}
 
 func (p *placer) fastEnough(m *Move, to *node) bool {
 	path := p.path(p.node(m.From), to, p.limit(m.Job))
@@ -275,7 +275,7 @@ func (p *placer) best(m *Move, sources int) (best *node) {
 		least       float64
 	)
 	for _, to := range hosts {
-		if !to.suits(&m.VM) || !m.allows(to) {
+		if !to.suits(&m.VM) || !p.allows(m, to) {
 			continue
 		}
 		path := p.path(from, to, limit)

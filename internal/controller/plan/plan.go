@@ -31,6 +31,32 @@ type Host struct {
 	Silent  bool       // its agent does not answer
 }
 
+// Open reports whether the host takes VMs.
+func (h *Host) Open() bool { return !h.Cordoned && !h.Down && !h.Silent }
+
+// Welcomes reports whether the operator lets a move that has been admitted go to
+// the host. A cordon that came later does not undo an order that named the place:
+// the move goes there, and it is for the drain to take it further.
+func (f Fleet) Welcomes(m *Move, host string) bool {
+	switch h := f[host]; {
+	case h == nil || h.Down:
+		return false
+	case !h.Cordoned || host == m.Within:
+		return true
+	}
+	return m.Within != "" && f.Closed(m.Within)
+}
+
+// Closed reports whether the operator has closed every host of the place.
+func (f Fleet) Closed(place string) bool {
+	for _, h := range f {
+		if In(h.Host, place) && !h.Cordoned && !h.Down {
+			return false
+		}
+	}
+	return true
+}
+
 // In reports whether the host is the named place, or stands in it. The empty
 // name is the whole fleet.
 func In(h fleet.Host, place string) bool { return place == "" || h.Name == place || h.Rack == place }

@@ -132,8 +132,12 @@ func (f *flow) reserve() {
 // take raises the flow's share to rate.
 func (f *flow) take(rate fleet.Rate) {
 	if f.taken == 0 {
-		f.from.out.users++
-		f.to.in.users++
+		users := 1
+		if f.Lags > 0 {
+			users = mostUsers / 2 // if it is this link that is slow, more would not help
+		}
+		f.from.out.users += users
+		f.to.in.users += users
 	}
 	f.path.give(rate - f.taken)
 	f.next.Rate, f.taken = rate, rate

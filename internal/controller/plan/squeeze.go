@@ -41,7 +41,7 @@ func (p *placer) squeeze(moves []*Move) bool {
 		s.smallest, total = min(s.smallest, m.VM.Memory), total+m.VM.Memory
 	}
 	for _, n := range p.hosts {
-		if n.free >= s.smallest && slices.ContainsFunc(moves, func(m *Move) bool { return m.allows(n) }) {
+		if n.free >= s.smallest && slices.ContainsFunc(moves, func(m *Move) bool { return p.allows(m, n) }) {
 			s.roomy = append(s.roomy, n)
 		}
 	}

@@ -1,0 +1,112 @@
+package jobs
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+const (
+	// A move lags if it achieves less than lagsBelow of a share that it has had
+	// for lagsAfter. The schedule then gives the rest to others.
+	lagsBelow = 0.6
+	lagsAfter = 250 * time.Millisecond
+
+	// Below crawlsBelow for crawlsAfter, it is worth trying another destination.
+	crawlsBelow = 0.25
+	crawlsAfter = time.Second
+
+	// A destination that fails a source is shunned by it, for twice as long each
+	// time. Finding out that one is slow costs more, so that is tried less often.
+	shunFailed, shunSlow, shunMost = time.Second, 10 * time.Second, 30 * time.Second
+)
+
+// A route is a source and a destination. A destination can answer the controller
+// and still be of no use to one source, so it is routes that are shunned.
+type route struct{ from, to string }
+
+type shun struct {
+	reason string
+	span   time.Duration
+	until  time.Time
+}
+
+func (r *Runner) shun(way route, least time.Duration, reason string, now time.Time) {
+	if before := r.shunned[way]; now.After(before.until) {
+		span := min(max(2*before.span, least), shunMost)
+		r.shunned[way] = shun{reason, span, now.Add(span)}
+	}
+}
+
+// barred is the hosts that a task may not go to now. A named host is never
+// among them for having failed: there is no other.
+func (r *Runner) barred(t *task, now time.Time) map[string]string {
+	barred := map[string]string{}
+	maps.Copy(barred, t.obstacles)
+	for way, s := range r.shunned {
+		if way.from == t.From && way.to != t.Within && now.Before(s.until) {
+			barred[way.to] = s.reason
+		}
+	}
+	return barred
+}
+
+// A suspicion is that a destination is slow. It may be the source instead: a slow
+// move does not say which of its links is to blame.
+type suspicion struct {
+	of    string
+	since time.Time
+}
+
+// gauge compares what a move achieves with what it was granted.
+func (r *Runner) gauge(t *task, now time.Time) {
+	a, rate := t.attempt, fleet.Rate(t.attempt.progress.Rate)
+	measurable := (t.Stage == plan.Staging || t.Stage == plan.Cold) && t.Share.Rate > 0 && now.Sub(a.granted) > lagsAfter
+	if t.Lags = 0; measurable && rate < lagsBelow*t.Share.Rate {
+		t.Lags = max(rate, 1)
+	}
+	switch {
+	case measurable && rate < crawlsBelow*t.Share.Rate:
+		if a.lagging.IsZero() {
+			a.lagging = now
+		}
+	case measurable && t.Lags == 0 && r.suspected[t.From].of != t.To:
+		delete(r.suspected, t.From) // the source is fast, so the destination was slow
+		fallthrough
+	case measurable || t.Stage > plan.Cold:
+		a.lagging = time.Time{}
+	}
+}
+
+// reroute calls back a move that crawls, if it has somewhere else to go. A source
+// tries that on one destination: if the next is as slow, the fault is its own.
+func (r *Runner) reroute(t *task, s snapshot, now time.Time) {
+	a := t.attempt
+	// The more has been sent, the longer a slow spell is worth waiting out.
+	if a.lagging.IsZero() || now.Sub(a.lagging) < max(crawlsAfter, t.Cost().Path.Time(t.Sent)) || a.cancel != "" || t.Left < t.Sent/4 {
+		return
+	}
+	if suspect, tried := r.suspected[t.From]; tried && suspect.of != t.To {
+		delete(r.shunned, route{t.From, suspect.of})
+		return
+	}
+	reason := fmt.Sprintf("the path to %s carries only %v", t.To, fleet.Rate(a.progress.GetRate()))
+	moves := plan.Clone(movesOf(r.booked(s)))
+	var again *plan.Move
+	for _, m := range moves {
+		if m.VM.Name == t.VM.Name {
+			again, m.Stage, m.Sent, m.Barred = m, plan.Queued, 0, r.barred(t, now)
+			m.Barred[t.To] = reason
+		}
+	}
+	if plan.Place(s.Fleet, moves); again == nil || again.To == "" {
+		a.lagging = now
+		return
+	}
+	r.suspected[t.From] = suspicion{t.To, now}
+	r.shun(route{t.From, t.To}, shunSlow, reason, now)
+	a.abandon(reason)
+}
