@@ -100,9 +100,10 @@ func TestLeaks(t *testing.T) {
 		{"a VM in doubt", stocktaking{records: moving(fleet.Committed), hosts: holds(fleet.Released, true, 1), settling: true}, nil},
 		{"no store to settle with", stocktaking{records: moving(fleet.Open), hosts: holds(fleet.Released, false, 1)}, nil},
 		{"a source that is gone for good", stocktaking{records: moving(fleet.Open), harmed: []string{"A"}, settling: true}, nil},
+		{"a VM that died with its source", stocktaking{records: moving(fleet.Open), settling: true}, nil},
 		{"a staged copy", stocktaking{hosts: holds(fleet.Staged, false, 1), settling: true}, []string{"A still holds a staged copy of db"}},
 		{"a forgotten keeper", stocktaking{hosts: holds(fleet.Running, false, 2)}, []string{"A has 2 TAPs for 1 copies"}},
-		{"an open move", stocktaking{records: moving(fleet.Open), settling: true}, []string{"the ledger still has db's move to B as open"}},
+		{"an open move", stocktaking{records: moving(fleet.Open), hosts: holds(fleet.Running, false, 1), settling: true}, []string{"the ledger still has db's move to B as open"}},
 		{"a job", stocktaking{jobs: []string{"x"}}, []string{"job x has not ended, and keeps its bookings"}},
 	}
 	for _, tt := range tests {

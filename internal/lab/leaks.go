@@ -111,14 +111,14 @@ func (m *machine) countTAPs() (taps int, err error) {
 // leaks lists what should have gone by now. A keeper holds its copy's memory
 // and its TAP, so a TAP too many is also memory that its agent has forgotten.
 func (s stocktaking) leaks() (leaks []string) {
-	doubted := map[string]bool{}
+	alive, doubted := map[string]bool{}, map[string]bool{}
 	for _, host := range slices.Sorted(maps.Keys(s.hosts)) {
 		held := s.hosts[host]
 		if held.taps != len(held.copies) {
 			leaks = append(leaks, fmt.Sprintf("%s has %d TAPs for %d copies", host, held.taps, len(held.copies)))
 		}
 		for _, c := range held.copies {
-			doubted[c.Vm] = doubted[c.Vm] || c.InDoubt
+			alive[c.Vm], doubted[c.Vm] = true, doubted[c.Vm] || c.InDoubt
 			if fleet.Gate(c.Gate) != fleet.Running && !c.InDoubt && s.settling {
 				leaks = append(leaks, fmt.Sprintf("%s still holds a %s copy of %s", host, c.Gate, c.Vm))
 			}
@@ -126,7 +126,8 @@ func (s stocktaking) leaks() (leaks []string) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.records)) {
 		move := s.records[name].Move
-		stuck := !s.settling || doubted[name] || slices.Contains(s.harmed, move.From) || slices.Contains(s.harmed, move.To)
+		// A VM that died in mid-move has nobody to close its record, and books nothing.
+		stuck := !s.settling || !alive[name] || doubted[name] || slices.Contains(s.harmed, move.From) || slices.Contains(s.harmed, move.To)
 		if move.UnderWay() && !stuck {
 			leaks = append(leaks, fmt.Sprintf("the ledger still has %s's move to %s as %s", name, move.To, move.State))
 		}

@@ -125,6 +125,10 @@ func (t *trial) controlSilence(during span) (longest time.Duration) {
 	return longest
 }
 
+// longestStall is how long unanswered requests are taken to be waiting, while no
+// later one has been answered.
+const longestStall = time.Second
+
 // checkLoss finds a move or an excuse for each request that had no reply.
 func (t *trial) checkLoss() {
 	for _, v := range t.vms {
@@ -160,8 +164,9 @@ func (t *trial) countLost(v *vm, k talk) {
 			continue
 		}
 		packets.Lost++
-		// A request may wait for max_silence, so a fault can catch it that late.
-		waiting := span{r.Sent, r.Sent + int64(v.Policy.MaxSilence)}
+		// A request may wait for max_silence, so a fault can catch it that late. So
+		// it can in a longer stall, which is then the silence's to answer for.
+		waiting := span{r.Sent, max(r.Sent+int64(v.Policy.MaxSilence), min(k.heardAfter(r.Sent), r.Sent+int64(longestStall)))}
 		if i := slices.IndexFunc(excuses, func(e excuse) bool { return e.overlaps(waiting) }); i >= 0 {
 			packets.LostExcused++
 			lastLost[excuses[i]] = r.Sent
