@@ -82,12 +82,12 @@ func (t *trial) judgeSilence(v *vm, k talk, gap span, excuses []excuse) {
 		t.tooSlow(Silence, "%s was silent %s from %s, and %s of that had no excuse, limit %s (%s)",
 			v.Name, millis(gap.length()), t.clock(gap.from), millis(left), millis(v.Policy.MaxSilence), used[len(used)-1].fault)
 	default:
-		t.tooSlow(Silence, "%s was silent %s at %s, limit %s (%s)", v.Name, millis(left), t.clock(gap.from), millis(v.Policy.MaxSilence), t.explain(v, gap))
+		t.tooSlow(Silence, "%s was silent %s at %s, limit %s (%s)", v.Name, millis(left), t.clock(gap.from), millis(v.Policy.MaxSilence), t.explain(v, k, gap))
 	}
 }
 
 // explain says what else is known about a silence.
-func (t *trial) explain(v *vm, gap span) string {
+func (t *trial) explain(v *vm, k talk, gap span) string {
 	what := "it was not paused"
 	for _, pause := range v.pauses() {
 		if !pause.overlaps(gap) {
@@ -98,6 +98,9 @@ func (t *trial) explain(v *vm, gap span) string {
 			p := m.pause()
 			what += fmt.Sprintf(": stop %s, last pages %s, commit %s", p.Stop, p.Pages, p.Commit)
 		}
+	}
+	if held := k.heldUp(gap); held > gap.length()/2 {
+		what += fmt.Sprintf("; the prober itself sent nothing for %s", millis(held))
 	}
 	return fmt.Sprintf("%s; the control was silent %s", what, millis(t.controlSilence(gap)))
 }

@@ -53,7 +53,7 @@ func (t *trial) ownHostIsOut(v *vm, k talk) []excuse {
 		host, stay := r.copy.Host, span{r.from, v.runsAgain(r.from)}
 		excuses = append(excuses, t.while(stay, "its host was down, frozen or cut off", func(e era) *fault {
 			return e.find(func(f *fault) bool {
-				return !f.planned && f.stopsVMsOf(host) || f.separates(host, k.client.Host)
+				return !f.planned && f.stopsVMsOf(host) || f.separates(host, k.client.Host) && !f.isolates(k.client.Host)
 			})
 		})...)
 		// The host comes back, and the VMs that died with it do not.

@@ -17,7 +17,7 @@ func TestSafety(t *testing.T) {
 		{"a clean abort", "", func(s *story) { s.abort(2020) }},
 		{"the destination resumes before the source stops", "one_copy broken", func(s *story) { s.runs("r0h0", -500, 2006) }},
 		{"an overlap within the clocks' error", "", func(s *story) { s.runs("r0h0", -500, 2006).ClockError = 2 * time.Millisecond }},
-		{"clocks too far apart to tell", "one_copy unchecked", func(s *story) { s.ClockError = time.Second }},
+		{"clocks too far apart to tell", "one_copy unchecked, convergence broken", func(s *story) { s.ClockError = time.Second }},
 		{"the old copy runs again after the new", "one_copy broken, never_lost broken", func(s *story) {
 			s.runs("r1h0", 2005, 3000)
 			s.runs("r0h0", -500, 2000, 3001, finish+300)
@@ -81,6 +81,10 @@ func TestMeasures(t *testing.T) {
 		{"an endpoint takes 500ms", "", func(s *story) { s.converge(2505, "r2h1") }},
 		{"an endpoint takes 501ms", "convergence broken", func(s *story) { s.converge(2506, "r2h1") }},
 		{"an endpoint never hears", "convergence broken", func(s *story) { s.converge(forGood, "r2h1") }},
+		{"an endpoint forgets the VM", "convergence broken", func(s *story) {
+			s.Installs = append(s.Installs, record.Install{At: at(4000).UnixNano(), Endpoint: s.addr("r2h1"), Sequence: 2})
+		}},
+		{"500ms by clocks that may be 1ms apart", "convergence broken", func(s *story) { s.converge(2505, "r2h1"); s.ClockError = time.Millisecond }},
 		{"the VM is slowed to its policy", "", func(s *story) { s.writing = slowFor(500, 2000, 46) }},
 		{"and past it", "slowdown broken", func(s *story) { s.writing = slowFor(500, 2000, 44) }},
 		{"a deep dip that is brief", "", func(s *story) { s.writing = slowFor(1500, 2000, 0) }},

@@ -92,6 +92,9 @@ func (t *trial) checkTable(v *vm, endpoint string, table []record.Install, grant
 	var newest record.Install
 	for _, in := range table {
 		if !in.Host.IsValid() {
+			if v.runningAt(t.judged.to) && !t.lostPowerBetween(endpoint, newest.At, in.At) {
+				t.fail(Convergence, "at %s, %s dropped its route for %s", t.clock(in.At), endpoint, v.Name)
+			}
 			continue
 		}
 		host := names[in.Host]
@@ -147,12 +150,13 @@ func (t *trial) checkConvergenceOf(m *move, tables [][]record.Install) {
 		if len(table) > 0 {
 			installed = table[0].At
 		}
-		wait := span{m.resumed, min(installed, t.judged.to)}
+		// Any doubt about the clocks counts against the move.
+		wait := span{m.resumed, min(installed+int64(t.ClockError), t.judged.to)}
 		away := t.endpointExcuses(endpoint, wait)
 		late, used := unexcused(wait, slices.Concat(away, fabric))
 
 		if len(away) == 0 && installed != never {
-			m.convergence, m.converged = max(m.convergence, span{m.resumed, installed}.length()), true
+			m.convergence, m.converged = max(m.convergence, span{m.resumed, installed + int64(t.ClockError)}.length()), true
 		}
 		switch {
 		case late > convergenceLimit && installed == never && len(m.vm.tables[i]) > 0:

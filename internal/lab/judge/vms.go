@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/record"
@@ -136,4 +137,14 @@ func (k talk) heardAfter(at int64) int64 {
 		}
 	}
 	return never
+}
+
+// heldUp is the longest that the client went without sending, during a span.
+func (k talk) heldUp(during span) (longest time.Duration) {
+	i, _ := slices.BinarySearchFunc(k.requests, during.from, func(r *record.Request, at int64) int { return cmp.Compare(r.Sent, at) })
+	for from := during.from; i < len(k.requests) && from < during.to; i++ {
+		longest = max(longest, span{from, k.requests[i].Sent}.within(during).length())
+		from = k.requests[i].Sent
+	}
+	return longest
 }
