@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
@@ -189,6 +190,26 @@ func (t *trial) fabricExcuses(m *move, during span) []excuse {
 	// A host that comes back without the VM has nothing to advertise.
 	if f := t.powerLoss(m.To, span{m.resumed, m.vm.runsAgain(m.resumed)}); f != nil && !f.planned {
 		excuses = append(excuses, excuse{span{f.from, m.vm.runsAgain(f.from)}, f, "the new host's service was dead or frozen, or could reach no reflector"})
+	}
+	return excuses
+}
+
+// reconnectLimit is how long sessions that a fault broke may take to come back.
+const reconnectLimit = 10 * second
+
+// untilReconnected draws out excuses for convergence at one endpoint. Packets flow
+// as soon as a fault ends, but routes only once the sessions are back, which the
+// next route in its table shows. The report gives that time as the recovery.
+func untilReconnected(excuses []excuse, table []record.Install) []excuse {
+	excuses = slices.Clone(excuses)
+	for i, e := range excuses {
+		if e.fault.Do == scenario.Lag {
+			continue
+		}
+		next, _ := slices.BinarySearchFunc(table, e.to, func(in record.Install, at int64) int { return cmp.Compare(in.At, at) })
+		if next < len(table) && table[next].At <= e.to+reconnectLimit {
+			excuses[i].to = table[next].At
+		}
 	}
 	return excuses
 }

@@ -165,7 +165,14 @@ func TestExcuses(t *testing.T) {
 		{"the source's service freezes before it", "silence broken", func(s *story) { s.fault(2000, 3000, "freeze r0h0 at paused"); s.abort(2060) }},
 
 		{"an endpoint's service is frozen", "convergence excused", func(s *story) { s.fault(1500, 3000, "freeze r2h1"); s.converge(3400, "r2h1") }},
-		{"and it is slow to catch up", "convergence broken", func(s *story) { s.fault(1500, 3000, "freeze r2h1"); s.converge(3600, "r2h1") }},
+		{"and takes a second to reconnect", "convergence excused", func(s *story) { s.fault(1500, 3000, "freeze r2h1"); s.converge(4000, "r2h1") }},
+		{"or never does", "convergence broken", func(s *story) { s.fault(1500, 3000, "freeze r2h1"); s.converge(forGood, "r2h1") }},
+		{"or had done so before the move", "convergence broken", func(s *story) {
+			s.fault(500, 1000, "freeze r2h1")
+			s.install(1100, "r2h1", "r0h0", 1)
+			s.converge(2600, "r2h1")
+		}},
+		{"a lag breaks no session", "convergence broken", func(s *story) { s.fault(1500, 3000, "lag ra rb"); s.converge(3600) }},
 		{"which excuses no other endpoint", "convergence broken", func(s *story) { s.fault(1500, 3000, "freeze r2h1"); s.converge(3000, "r0h1") }},
 		{"an endpoint is cut off for good", "convergence excused", func(s *story) { s.fault(1500, forGood, "cut r0h1"); s.converge(forGood, "r0h1") }},
 		{"an endpoint is cut off from one reflector", "convergence broken", func(s *story) { s.fault(1500, 3000, "cut r0h1 from ra"); s.converge(3000, "r0h1") }},
