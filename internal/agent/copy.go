@@ -165,7 +165,7 @@ func (c *copier) await(granted func(reading) bool) error {
 }
 
 // limit holds the sender to the granted rate. A pass cannot be stopped, only
-// slowed: a batch that has begun to wait does not notice a better grant.
+// slowed: the trickle shows that its lanes still work.
 func (c *copier) limit(now reading) {
 	c.sender.Limit(max(now.rate, c.plan.path/50))
 }

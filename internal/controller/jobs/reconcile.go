@@ -83,6 +83,7 @@ func (r *Runner) snapshot(extra *job) snapshot {
 	for _, j := range jobs {
 		j.anticipate(s)
 	}
+	r.allowForSlowness(s.Fleet)
 	return s
 }
 

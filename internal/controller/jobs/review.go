@@ -80,6 +80,8 @@ func (r *Runner) objection(t, next *task, s snapshot, now time.Time) string {
 		return ""
 	case to.Silent && now.Sub(a.advanced) > crawlsAfter:
 		return a.To + " does not answer"
+	case unbegun && r.slow[a.To].since.After(a.started):
+		return a.To + " has turned out to be slow"
 	case unbegun && now.Before(r.shunned[route{a.From, a.To}].until):
 		return r.shunned[route{a.From, a.To}].reason
 	}

@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
 	"time"
 
@@ -54,10 +55,11 @@ func (r *Runner) barred(t *task, now time.Time) map[string]string {
 	return barred
 }
 
-// A suspicion is that a destination is slow. It may be the source instead: a slow
-// move does not say which of its links is to blame.
+// A suspicion is that a destination takes only so much. It may be the source
+// instead: a slow move does not say which of its links is to blame.
 type suspicion struct {
 	of    string
+	rate  fleet.Rate
 	since time.Time
 }
 
@@ -68,16 +70,39 @@ func (r *Runner) gauge(t *task, now time.Time) {
 	if t.Lags = 0; measurable && rate < lagsBelow*t.Share.Rate {
 		t.Lags = max(rate, 1)
 	}
-	switch {
-	case measurable && rate < crawlsBelow*t.Share.Rate:
-		if a.lagging.IsZero() {
-			a.lagging = now
-		}
-	case measurable && t.Lags == 0 && r.suspected[t.From].of != t.To:
-		delete(r.suspected, t.From) // the source is fast, so the destination was slow
-		fallthrough
-	case measurable || t.Stage > plan.Cold:
+	switch crawls := measurable && rate < crawlsBelow*t.Share.Rate; {
+	case crawls && a.lagging.IsZero():
+		a.lagging = now
+	case !crawls && (measurable || t.Stage > plan.Cold || t.Share.Rate == 0):
 		a.lagging = time.Time{}
+	}
+	if suspect, open := r.suspected[t.From]; open && suspect.of != t.To && t.Stage == plan.Cold && rate > 3*suspect.rate+fleet.MBps {
+		r.convict(suspect, now)
+		delete(r.suspected, t.From)
+	}
+}
+
+// convict has every plan allow for a slow destination, for a while.
+func (r *Runner) convict(s suspicion, now time.Time) {
+	slog.Warn("a host takes pages slowly", "host", s.of, "rate", s.rate.String())
+	r.slow[s.of], r.placeAt = suspicion{s.of, s.rate, now}, time.Time{}
+	for _, j := range r.running {
+		for _, t := range j.tasks {
+			if t.To == s.of && t.Stage == plan.Queued && !t.over() {
+				t.To = ""
+			}
+		}
+	}
+}
+
+// allowForSlowness takes what a slow host does not achieve off its link.
+func (r *Runner) allowForSlowness(f plan.Fleet) {
+	for name, slow := range r.slow {
+		if time.Since(slow.since) > shunSlow {
+			delete(r.slow, name)
+		} else if h := f[name]; h != nil {
+			h.In = max(h.In, h.Link-slow.rate)
+		}
 	}
 }
 
@@ -106,7 +131,13 @@ func (r *Runner) reroute(t *task, s snapshot, now time.Time) {
 		a.lagging = now
 		return
 	}
-	r.suspected[t.From] = suspicion{t.To, now}
+	suspect := suspicion{of: t.To, since: now}
+	for _, other := range r.moving {
+		if other.To == t.To && (other.Stage == plan.Cold || other.Stage == plan.Hot) {
+			suspect.rate += fleet.Rate(other.attempt.progress.GetRate())
+		}
+	}
+	r.suspected[t.From] = suspect
 	r.shun(route{t.From, t.To}, shunSlow, reason, now)
 	a.abandon(reason)
 }

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -22,7 +20,7 @@ type Sender struct {
 	tracker *memory.Tracker
 	lanes   []*sendLane
 	digest  *digest
-	pace    *rate.Limiter
+	pace    pacer
 
 	sent    atomic.Int64
 	passes  int
@@ -31,7 +29,7 @@ type Sender struct {
 
 // NewSender returns a sender that is not yet limited to any rate.
 func NewSender(region memory.Region, tracker *memory.Tracker, conns []Conn) *Sender {
-	s := &Sender{region: region, tracker: tracker, digest: newDigest(region.Pages()), pace: rate.NewLimiter(rate.Inf, 0)}
+	s := &Sender{region: region, tracker: tracker, digest: newDigest(region.Pages())}
 	for i, conn := range conns {
 		s.lanes = append(s.lanes, &sendLane{Sender: s, number: i, conn: conn, data: make([]byte, 0, maxBatch*page)})
 	}
@@ -39,11 +37,7 @@ func NewSender(region memory.Region, tracker *memory.Tracker, conns []Conn) *Sen
 }
 
 // Limit caps the rate of every pass but the last. It may be called at any time.
-func (s *Sender) Limit(r fleet.Rate) {
-	// Timers fire up to a millisecond late; the burst makes up for that.
-	s.pace.SetBurst(max(int(r.In(2*time.Millisecond)), maxBatch*page))
-	s.pace.SetLimit(rate.Limit(r))
-}
+func (s *Sender) Limit(r fleet.Rate) { s.pace.set(r) }
 
 // UseDeltas keeps up to so much of the pages that are sent from now on, so that
 // next time only their changes travel. Close frees them.
@@ -128,7 +122,7 @@ func (s *Sender) pass(ctx context.Context, paced bool, choose func(*sendLane, me
 			if !paced {
 				return nil
 			}
-			return s.pace.WaitN(ctx, n)
+			return s.pace.wait(ctx, n)
 		}
 		if err := l.eachStripe(func(stripe memory.Span) error { return choose(l, stripe) }); err != nil {
 			return err

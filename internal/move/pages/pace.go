@@ -1,0 +1,64 @@
+package pages
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// catchUp is how much lost time a pacer makes up for: timers fire late.
+const catchUp = 3 * time.Millisecond
+
+// A pacer is a token bucket whose waiters notice a new rate at once. With
+// x/time/rate each sleeps out the wait that it was first given, so a move that
+// is promoted from a trickle to the whole link would leave it idle meanwhile.
+// Its zero value holds nothing back.
+type pacer struct {
+	mu      sync.Mutex
+	rate    fleet.Rate
+	credit  fleet.Bytes // below zero, senders wait
+	at      time.Time
+	changed chan struct{}
+}
+
+func (p *pacer) set(rate fleet.Rate) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if rate == p.rate {
+		return
+	}
+	if p.refill(); p.changed != nil {
+		close(p.changed)
+	}
+	p.rate, p.changed = rate, make(chan struct{})
+}
+
+func (p *pacer) refill() {
+	now := time.Now()
+	p.credit = min(p.credit+p.rate.In(min(now.Sub(p.at), time.Hour)), p.rate.In(catchUp))
+	p.at = now
+}
+
+// wait returns when so many bytes may be sent.
+func (p *pacer) wait(ctx context.Context, bytes int) error {
+	for ctx.Err() == nil {
+		p.mu.Lock()
+		if p.refill(); p.rate == 0 || p.credit >= 0 || bytes == 0 {
+			if p.rate > 0 {
+				p.credit -= fleet.Bytes(bytes)
+			}
+			p.mu.Unlock()
+			return nil
+		}
+		owed, changed := p.rate.Time(-p.credit), p.changed
+		p.mu.Unlock()
+		select {
+		case <-time.After(owed):
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
