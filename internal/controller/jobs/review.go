@@ -78,7 +78,8 @@ func (r *Runner) objection(t, next *task, s snapshot, now time.Time) string {
 		return "job " + next.job.id() + " has taken it over"
 	case a.To == t.Within:
 		return ""
-	case to.Silent && now.Sub(a.advanced) > crawlsAfter:
+	case to.Silent && t.Sent == 0:
+		// Once pages flow, the source is the better judge of that.
 		return a.To + " does not answer"
 	case unbegun && r.slow[a.To].since.After(a.started):
 		return a.To + " has turned out to be slow"

@@ -118,6 +118,11 @@ func (r *Runner) reroute(t *task, s snapshot, now time.Time) {
 		delete(r.shunned, route{t.From, suspect.of})
 		return
 	}
+	for _, other := range r.moving {
+		if elsewhere := other.From != t.From && !s.in(other.To, s.Fleet[t.To].Rack); elsewhere && other.Stage == plan.Cold && !other.attempt.lagging.IsZero() {
+			return // a move that shares no destination crawls too, so another would not help
+		}
+	}
 	reason := fmt.Sprintf("the path to %s carries only %v", t.To, fleet.Rate(a.progress.GetRate()))
 	moves := plan.Clone(movesOf(r.booked(s)))
 	var again *plan.Move
