@@ -20,7 +20,8 @@ const (
 
 // Round is the text of the scenario that a seed stands for. VMs bounce between
 // the hosts of two racks while faults overlap, and then one rack is drained.
-// Whatever the outcomes, the promises must hold.
+// Whatever the outcomes, the promises must hold. A VM in doubt is left so: it may
+// have answered from its destination, and recovering it would undo that.
 func Round(seed uint64) string {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	var b strings.Builder
@@ -42,9 +43,6 @@ func Round(seed uint64) string {
 	line("steps:")
 	for i, route := range routes {
 		line("  - {at: 0s, bounce: vm%d-0, via: [%s], moves: %d, deadline: 2m, expect: any}", i, strings.Join(route, ", "), bounces)
-	}
-	for i := range routes {
-		line("  - {recover: vm%d, deadline: 3s, expect: any}", i)
 	}
 	line("  - {drain: %s, partial: true, deadline: 20s, expect: any}", pick(d, "r0", "r1"))
 	line("faults:")
