@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // Config holds the settings that every daemon has.
@@ -19,6 +21,8 @@ type Config struct {
 	Certs    string
 	Store    []netip.Addr
 	LogLevel slog.Level
+
+	MetricsPort uint16 // zero means fleet.MetricsPort
 }
 
 // AddFlags binds the settings to flags.
@@ -28,10 +32,12 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Data, "data", "", "the `directory` for this node's data")
 	flags.StringVar(&c.Certs, "certs", "", "the `directory` with this node's certificates")
 	flags.Var((*Addrs)(&c.Store), "store", "the addresses of all the store's members")
+	flags.Uint16Var(&c.MetricsPort, "metrics-port", fleet.MetricsPort, "the `port` of /metrics and /healthz; daemons that share an address need one each")
 	flags.TextVar(&c.LogLevel, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 }
 
-func (c *Config) check() error {
+// Validate fails if a setting is missing.
+func (c *Config) Validate() error {
 	if !c.Addr.Is4() || c.Data == "" || c.Certs == "" || len(c.Store) == 0 {
 		return errors.New("a daemon needs --addr (IPv4), --data, --certs and --store, as flags or in its --config file")
 	}
@@ -67,19 +73,35 @@ func (a Addrs) Type() string { return "addresses" }
 // ApplyFile sets flags from a configuration file: YAML whose keys are the names
 // of flags. A flag that was given on the command line keeps its value.
 func ApplyFile(flags *pflag.FlagSet, file []byte) error {
+	return applyFile(flags, file, func(key string) error {
+		return fmt.Errorf("%q is not a setting; the keys are the flags that --help lists", key)
+	})
+}
+
+// ParseShared reads any daemon's configuration file for the settings that all
+// daemons have.
+func ParseShared(file []byte) (config Config, err error) {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	config.AddFlags(flags)
+	if err := applyFile(flags, file, func(string) error { return nil }); err != nil {
+		return config, err
+	}
+	return config, config.Validate()
+}
+
+func applyFile(flags *pflag.FlagSet, file []byte, unknown func(key string) error) error {
 	var settings map[string]yaml.Node
 	if err := yaml.Unmarshal(file, &settings); err != nil {
 		return err
 	}
 	for key, value := range settings {
-		flag := flags.Lookup(key)
-		if flag == nil || key == "config" {
-			return fmt.Errorf("line %d: %q is not a setting; the keys are the flags that --help lists", value.Line, key)
+		var err error
+		if flag := flags.Lookup(key); flag == nil || key == "config" {
+			err = unknown(key)
+		} else if !flag.Changed {
+			err = apply(flags, key, &value)
 		}
-		if flag.Changed {
-			continue
-		}
-		if err := apply(flags, key, &value); err != nil {
+		if err != nil {
 			return fmt.Errorf("line %d: %w", value.Line, err)
 		}
 	}

@@ -8,6 +8,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,10 +17,12 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"runtime/debug"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -31,7 +34,7 @@ type Node struct {
 	Config
 	Identity *pki.Identity
 	Log      *slog.Logger
-	Metrics  *prometheus.Registry // served at /metrics on fleet.MetricsPort
+	Metrics  *prometheus.Registry // served at /metrics
 
 	health struct {
 		sync.Mutex
@@ -42,7 +45,7 @@ type Node struct {
 // Start loads the node's identity, makes its data directory, and serves its
 // metrics and health until ctx ends.
 func Start(ctx context.Context, role pki.Role, config Config) (*Node, error) {
-	if err := config.check(); err != nil {
+	if err := config.Validate(); err != nil {
 		return nil, err
 	}
 	id, err := pki.Load(config.Certs)
@@ -60,8 +63,15 @@ func Start(ctx context.Context, role pki.Role, config Config) (*Node, error) {
 	}
 	n := &Node{Config: config, Identity: id, Metrics: prometheus.NewRegistry()}
 	n.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", n.Name)
+	n.registerMetrics(role)
+	n.Log.Info("starting", "role", role, "addr", n.Addr, "version", Version())
+	return n, n.serveMetrics(ctx)
+}
+
+func (n *Node) registerMetrics(role pki.Role) {
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	n.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+	factory := promauto.With(n.Metrics)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ferry_healthy", Help: "1 while /healthz says ok. When it is 0, /healthz says why.",
 		ConstLabels: prometheus.Labels{"role": string(role), "node": n.Name},
 	}, func() float64 {
@@ -69,8 +79,22 @@ func Start(ctx context.Context, role pki.Role, config Config) (*Node, error) {
 			return 0
 		}
 		return 1
-	}))
-	return n, n.serveMetrics(ctx)
+	})
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "ferry_build_info", Help: "Always 1. Its labels give the daemon's version and protocol.",
+		ConstLabels: prometheus.Labels{"version": Version(), "protocol": Protocol},
+	}).Set(1)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "ferry_certificate_expiry_time_seconds", Help: "When the daemon's certificate runs out. It is renewed four months before.",
+	}, func() float64 { return float64(n.Identity.Expiry().Unix()) })
+}
+
+// Version is the release that this binary was built from, or else its commit.
+func Version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
 }
 
 // Check adds a condition for /healthz. The error says what is wrong.
@@ -84,7 +108,7 @@ func (n *Node) Check(check func() error) {
 func (n *Node) Listen(port uint16) (net.Listener, error) {
 	listener, err := net.Listen("tcp", netip.AddrPortFrom(n.Addr, port).String())
 	if err != nil {
-		return nil, fmt.Errorf("%w (--addr must be an address of this machine that no other daemon of Ferry's uses)", err)
+		return nil, fmt.Errorf("%w (--addr must be an address of this machine; is this daemon already running, or another with the same --metrics-port?)", err)
 	}
 	return listener, nil
 }
@@ -99,7 +123,7 @@ func (n *Node) Serve(ctx context.Context, port uint16, handler http.Handler) err
 }
 
 func (n *Node) serveMetrics(ctx context.Context) error {
-	listener, err := n.Listen(fleet.MetricsPort)
+	listener, err := n.Listen(cmp.Or(n.MetricsPort, fleet.MetricsPort))
 	if err != nil {
 		return err
 	}

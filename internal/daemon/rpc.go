@@ -2,12 +2,14 @@ package daemon
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -38,9 +40,12 @@ const (
 type callerKey struct{}
 
 // Caller says who made the call that a handler is answering.
-func Caller(ctx context.Context) pki.Peer {
-	peer, _ := ctx.Value(callerKey{}).(pki.Peer)
-	return peer
+func Caller(ctx context.Context) pki.Peer { return CallerGrant(ctx).Peer }
+
+// CallerGrant is all that the caller's certificate says.
+func CallerGrant(ctx context.Context) pki.Grant {
+	grant, _ := ctx.Value(callerKey{}).(pki.Grant)
+	return grant
 }
 
 // Require returns a Connect error unless the caller has one of the roles.
@@ -65,9 +70,16 @@ func Only(handler http.Handler, roles ...pki.Role) http.Handler {
 // Serve answers calls from the cluster's certificate holders until ctx ends,
 // and then returns nil.
 func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler http.Handler) error {
+	return ServeTLS(ctx, listener, id, id.ServerTLS(), handler)
+}
+
+// ServeTLS is Serve with its own terms for a handshake.
+func ServeTLS(ctx context.Context, listener net.Listener, id *pki.Identity, config *tls.Config, handler http.Handler) error {
+	config.VerifyConnection = nil // admit turns a revoked caller away, and can tell it why
 	server := &http.Server{
-		Handler:           admit(handler),
-		TLSConfig:         id.ServerTLS(),
+		Handler:           admit(id, handler),
+		TLSConfig:         config,
+		ConnState:         evictRevoked(id),
 		ReadHeaderTimeout: handshakeTimeout,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: 2 * pingAfter, PingTimeout: pingTimeout},
@@ -79,16 +91,45 @@ func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler
 	return nil
 }
 
-// admit notes who is calling, and refuses another protocol version. A caller
-// that states none, such as curl, is taken to know what it is doing.
-func admit(handler http.Handler) http.Handler {
+// evictRevoked closes a connection, with any streams on it, when its caller's
+// certificate is revoked.
+func evictRevoked(id *pki.Identity) func(net.Conn, http.ConnState) {
+	var watched sync.Map // of net.Conn to the function that ends its watch
+	return func(conn net.Conn, state http.ConnState) {
+		stop, ok := watched.Load(conn)
+		switch {
+		case !ok && state == http.StateActive:
+			ctx, stop := context.WithCancel(context.Background())
+			watched.Store(conn, stop)
+			caller := conn.(*tls.Conn).ConnectionState()
+			trusted := id.Trusts(caller) == nil // or admit lets no stream begin
+			go func() {
+				if trusted && id.AwaitRevocation(ctx, caller) != nil {
+					conn.Close()
+				}
+			}()
+		case ok && state == http.StateClosed:
+			stop.(context.CancelFunc)()
+			watched.Delete(conn)
+		}
+	}
+}
+
+// admit notes who is calling, and refuses a revoked certificate and another
+// protocol version. A caller that states no version, such as curl, is taken to
+// know what it is doing.
+func admit(id *pki.Identity, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if theirs := r.Header.Get(protocolHeader); theirs != "" && theirs != Protocol {
 			err := fmt.Errorf("the caller speaks protocol %s and this node speaks %s; compare `ferry version` on both, and upgrade the older", theirs, Protocol)
 			connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeFailedPrecondition, err))
 			return
 		}
-		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, pki.PeerOf(*r.TLS))))
+		if err := id.Trusts(*r.TLS); err != nil {
+			connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodePermissionDenied, err))
+			return
+		}
+		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, pki.GrantOf(*r.TLS))))
 	})
 }
 
@@ -108,12 +149,17 @@ func Client(id *pki.Identity, role pki.Role, name string) *http.Client {
 // ClientVia is Client with its own way to connect, such as from another network
 // namespace. A nil dial is the ordinary way.
 func ClientVia(dial Dial, id *pki.Identity, role pki.Role, name string) *http.Client {
+	return ClientTLS(dial, id.ClientTLS(role, name))
+}
+
+// ClientTLS is ClientVia with its own terms for a handshake.
+func ClientTLS(dial Dial, config *tls.Config) *http.Client {
 	if dial == nil {
 		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
 	return &http.Client{Transport: versioned{&http.Transport{
 		DialContext:         dial,
-		TLSClientConfig:     id.ClientTLS(role, name),
+		TLSClientConfig:     config,
 		TLSHandshakeTimeout: handshakeTimeout,
 		ForceAttemptHTTP2:   true,
 		DisableCompression:  true,

@@ -19,6 +19,7 @@ const (
 	StorePeerPort  = 7404
 	ReflectorPort  = 7405 // its API
 	RoutePort      = 7406 // BGP inside TLS; third parties use 179
+	EnrollPort     = 7407 // where a controller gives out certificates
 	MetricsPort    = 7409
 )
 

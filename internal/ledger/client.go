@@ -38,7 +38,8 @@ const (
 
 const (
 	// patience ends a call whose context would let it go on for longer.
-	patience = 15 * time.Second
+	patience     = 15 * time.Second
+	patienceBulk = time.Minute
 
 	// retryAfter is the rest between two tries of one member.
 	retryAfter = 25 * time.Millisecond
@@ -94,7 +95,11 @@ func (c *Client) StoreLeader() netip.Addr { return c.addrs[c.preferred.Load()] }
 func ask[Req, Resp any](ctx context.Context, c *Client, hedge time.Duration,
 	method func(ledgerv1.LedgerClient, context.Context, *connect.Request[Req]) (*connect.Response[Resp], error), req *Req,
 ) (*Resp, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	limit := patience
+	if hedge == hedgeBulk {
+		limit = patienceBulk
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 
 	type answer struct {

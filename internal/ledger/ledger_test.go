@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -212,4 +213,18 @@ func TestDeposedLeaderCannotWrite(t *testing.T) {
 	if leader := must(client.Leader(t.Context())); leader.Name != "c1" {
 		t.Errorf("%q leads", leader.Name)
 	}
+}
+
+func FuzzParseBackup(f *testing.F) {
+	client := storetest.Start(f).Client(pki.Operator, "admin")
+	check(client.PutDocument(f.Context(), "job", []byte("drain r0")))
+	var backup bytes.Buffer
+	must(client.Backup(f.Context(), &backup))
+	f.Add(backup.Bytes())
+	f.Add(backup.Bytes()[:backup.Len()-1])
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if _, err := ledger.ParseBackup(file); err == nil && len(file) < backup.Len() && bytes.HasPrefix(backup.Bytes(), file) {
+			t.Error("accepted a truncated backup")
+		}
+	})
 }

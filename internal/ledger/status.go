@@ -22,6 +22,7 @@ func (c *Client) followStatus(ctx context.Context, member int) {
 		}
 		for stream.Receive() {
 			status := stream.Msg()
+			Distrust(c.id, status.Revoked) // a damaged record revokes nobody
 			if status.Leader {
 				c.preferred.Store(int32(member))
 			}

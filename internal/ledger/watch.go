@@ -68,7 +68,7 @@ func (w *watch) stream(ctx context.Context, member ledgerv1.LedgerClient) error 
 
 // list reads all the records under a prefix at one instant.
 func (c *Client) list(ctx context.Context, prefix string) ([]*ledgerv1.Record, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, patienceBulk)
 	defer cancel()
 	var snapshot *ledgerv1.WatchResponse
 	err := c.watch(ctx, []string{prefix}, func(resp *ledgerv1.WatchResponse) {

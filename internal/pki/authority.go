@@ -14,8 +14,10 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
+	"strconv"
 	"time"
+
+	"github.com/tallowmere/ferry/internal/durable"
 )
 
 // AuthorityKeyFile holds the authority's own certificate and key.
@@ -59,64 +61,70 @@ func NewAuthority() (*Authority, error) {
 
 // LoadAuthority reads what Save wrote.
 func LoadAuthority(dir string) (*Authority, error) {
-	path := filepath.Join(dir, AuthorityKeyFile)
-	pair, err := tls.LoadX509KeyPair(path, path)
+	file, err := os.ReadFile(filepath.Join(dir, AuthorityKeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("load the cluster's authority: %w", err)
+	}
+	return ParseAuthority(file)
+}
+
+// ParseAuthority reads what Marshal wrote.
+func ParseAuthority(text []byte) (*Authority, error) {
+	pair, err := tls.X509KeyPair(text, text)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster's authority: %w", err)
 	}
 	return &Authority{pair.Leaf, pair.PrivateKey}, nil
 }
 
-// Save writes the authority, with its key, into dir.
-func (a *Authority) Save(dir string) error {
-	return writeFile(dir, AuthorityKeyFile, append(encodeCert(a.cert.Raw), encodeKey(a.key)...))
-}
+// Marshal writes the authority with its key, which is the key to the cluster.
+func (a *Authority) Marshal() []byte { return append(encodeCert(a.cert.Raw), encodeKey(a.key)...) }
 
-// Issue writes a new identity into dir, for Load. Ferry itself ignores addrs:
-// they are for curl and browsers, which check a server by its address.
+// Save writes the authority, with its key, into dir.
+func (a *Authority) Save(dir string) error { return writeFile(dir, AuthorityKeyFile, a.Marshal()) }
+
+// Issue writes a new identity into dir, for Load.
 func (a *Authority) Issue(dir string, role Role, name string, addrs ...netip.Addr) error {
-	pair, err := a.newPair(Peer{role, name}, addrs)
+	request := NewRequest()
+	cert, err := a.Sign(Grant{Peer: Peer{role, name}, Addrs: addrs}, request.PublicKey())
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeFile(dir, AuthorityFile, encodeCert(a.cert.Raw)), writeFile(dir, IdentityFile, pair))
+	return request.Save(dir, cert)
 }
 
 // Identity issues an identity that is kept only in memory.
 func (a *Authority) Identity(role Role, name string, addrs ...netip.Addr) (*Identity, error) {
-	pair, err := a.newPair(Peer{role, name}, addrs)
+	request := NewRequest()
+	cert, err := a.Sign(Grant{Peer: Peer{role, name}, Addrs: addrs}, request.PublicKey())
 	if err != nil {
 		return nil, err
 	}
-	return parseIdentity(encodeCert(a.cert.Raw), pair)
+	return parseIdentity(encodeCert(cert.Authority), request.pair(cert))
 }
 
-func (a *Authority) newPair(peer Peer, addrs []netip.Addr) ([]byte, error) {
-	key := newKey()
-	cert, err := a.sign(peer, addrs, key.Public())
-	return append(cert, encodeKey(key)...), err
-}
-
-func (a *Authority) sign(peer Peer, addrs []netip.Addr, key crypto.PublicKey) ([]byte, error) {
-	if !slices.Contains(Roles, peer.Role) || peer.Name == "" {
-		return nil, fmt.Errorf("issue a certificate to %q: it needs a name, and one of the roles %v", peer, Roles)
+// Sign certifies that the holder of a Request's key has what is granted.
+func (a *Authority) Sign(grant Grant, publicKey []byte) (Certificate, error) {
+	key, err := x509.ParsePKIXPublicKey(publicKey)
+	if err := errors.Join(err, grant.Check()); err != nil {
+		return Certificate{}, fmt.Errorf("issue a certificate: %w", err)
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: peer.Name, OrganizationalUnit: []string{string(peer.Role)}},
-		DNSNames:    []string{peer.Role.DNSName()},
+		Subject:     pkix.Name{CommonName: grant.Name, OrganizationalUnit: []string{string(grant.Role)}, SerialNumber: strconv.Itoa(grant.Generation)},
+		DNSNames:    []string{grant.Role.DNSName()},
 		NotBefore:   time.Now().Add(-backdate),
 		NotAfter:    time.Now().Add(Lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	for _, addr := range addrs {
+	for _, addr := range grant.Addrs {
 		template.IPAddresses = append(template.IPAddresses, addr.AsSlice())
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, a.cert, key, a.key)
 	if err != nil {
-		return nil, fmt.Errorf("issue a certificate to %s: %w", peer, err)
+		return Certificate{}, fmt.Errorf("issue a certificate to %s: %w", grant.Peer, err)
 	}
-	return encodeCert(der), nil
+	return Certificate{Holder: der, Authority: a.cert.Raw}, nil
 }
 
 // newKey uses P-256, the one curve that browsers accept too.
@@ -140,19 +148,9 @@ func encodeKey(key crypto.PrivateKey) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
 }
 
-// writeFile replaces a file whole or not at all. Only its owner can read it.
 func writeFile(dir, name string, data []byte) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	f, err := os.CreateTemp(dir, name+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	_, err = f.Write(data)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), filepath.Join(dir, name))
+	return durable.WriteFile(filepath.Join(dir, name), data)
 }

@@ -3,7 +3,7 @@
 // A cluster has one authority. Each node and each person holds a certificate
 // from it that states a role and a name, and both ends of every connection
 // prove theirs. An address proves nothing. What a role may do is left to the
-// server that is asked.
+// server that is asked, and who gets a certificate to package enroll.
 package pki
 
 import (
@@ -13,7 +13,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"sync"
 	"sync/atomic"
 )
 
@@ -39,6 +41,9 @@ const (
 // Roles lists every role.
 var Roles = []Role{Viewer, Operator, Host, Controller, Reflector, Store}
 
+// Known reports whether r is one of Roles.
+func (r Role) Known() bool { return slices.Contains(Roles, r) }
+
 // DNSName is a name in every certificate of the role, for programs that can
 // check nothing else.
 func (r Role) DNSName() string { return string(r) + ".ferry" }
@@ -50,6 +55,19 @@ type Peer struct {
 }
 
 func (p Peer) String() string { return string(p.Role) + " " + p.Name }
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+
+// Check fails unless a certificate can be issued to p.
+func (p Peer) Check() error {
+	if !p.Role.Known() {
+		return fmt.Errorf("%q is not a role; the roles are %v", p.Role, Roles)
+	}
+	if !validName.MatchString(p.Name) {
+		return fmt.Errorf("%q will not do as the name of a %s; give up to 64 letters, digits and . _ @ -", p.Name, p.Role)
+	}
+	return nil
+}
 
 // PeerOf names the other end of a connection that was made with ServerTLS or
 // ClientTLS. It is the zero Peer if that end showed no certificate.
@@ -72,6 +90,12 @@ type Identity struct {
 	Peer
 	roots *x509.CertPool
 	cert  atomic.Pointer[tls.Certificate]
+
+	trust struct {
+		sync.Mutex
+		revoked Revocations
+		changed chan struct{} // closed when revoked grows
+	}
 }
 
 // Load reads the identity in dir.
@@ -90,6 +114,7 @@ func Load(dir string) (*Identity, error) {
 
 func parseIdentity(authority, pair []byte) (*Identity, error) {
 	id := &Identity{roots: x509.NewCertPool()}
+	id.trust.revoked, id.trust.changed = Revocations{}, make(chan struct{})
 	if !id.roots.AppendCertsFromPEM(authority) {
 		return nil, errors.New(AuthorityFile + " holds no certificate")
 	}
@@ -98,7 +123,7 @@ func parseIdentity(authority, pair []byte) (*Identity, error) {
 		return nil, err
 	}
 	id.Peer = holder(cert.Leaf)
-	if !slices.Contains(Roles, id.Role) {
+	if !id.Role.Known() {
 		return nil, fmt.Errorf("the certificate of %q states no role", cert.Leaf.Subject)
 	}
 	id.cert.Store(&cert)
@@ -109,11 +134,11 @@ func parseIdentity(authority, pair []byte) (*Identity, error) {
 // PeerOf then says which.
 func (id *Identity) ServerTLS() *tls.Config {
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS13,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.cert.Load(), nil },
-		ClientAuth:     tls.RequireAndVerifyClientCert,
-		ClientCAs:      id.roots,
-
+		MinVersion:             tls.VersionTLS13,
+		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.cert.Load(), nil },
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		ClientCAs:              id.roots,
+		VerifyConnection:       id.Trusts,
 		SessionTicketsDisabled: true,
 	}
 }
@@ -129,7 +154,7 @@ func (id *Identity) ClientTLS(role Role, name string) *tls.Config {
 			if got := PeerOf(state); got.Role != role || name != "" && got.Name != name {
 				return fmt.Errorf("wanted %s, but %s answered", Peer{role, name}, got)
 			}
-			return nil
+			return id.Trusts(state)
 		},
 	}
 }

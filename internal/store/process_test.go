@@ -31,6 +31,10 @@ func TestMain(m *testing.M) {
 	var config daemon.Config
 	config.AddFlags(pflag.CommandLine)
 	pflag.Parse()
+	if options := os.Getenv("DISK"); options != "" {
+		check(os.Mkdir(config.Data, 0o700))
+		check(syscall.Mount("", config.Data, "tmpfs", 0, options))
+	}
 	node, err := daemon.Start(context.Background(), pki.Store, config)
 	if err == nil {
 		err = store.Run(context.Background(), node)
@@ -48,6 +52,7 @@ type cluster struct {
 	authority *pki.Authority
 	http      *http.Client
 	ledger    *ledger.Client
+	smallDisk bool // for the members that are started next
 }
 
 func must[T any](t T, err error) T {
@@ -102,6 +107,9 @@ func (c *cluster) start(i int) {
 		Stderr:      log,
 		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 	}
+	if c.smallDisk {
+		c.processes[i].Env, c.processes[i].SysProcAttr.Unshareflags = []string{"DISK=size=600M"}, syscall.CLONE_NEWNS
+	}
 	check(c.processes[i].Start())
 }
 
@@ -133,17 +141,16 @@ func (c *cluster) settle() []int {
 func (c *cluster) settled() (order []int) {
 	var leader roster.Report
 	clusters := map[roster.Cluster]bool{}
-	for i, addr := range c.addrs {
+	for i, report := range store.AskAll(c.Context(), c.http, c.addrs) {
 		if c.processes[i] == nil {
 			continue
 		}
-		report, err := store.Ask(c.Context(), c.http, addr)
-		if err != nil || !report.Serving() {
+		if !report.Serving() {
 			return nil
 		}
 		clusters[report.Cluster] = true
 		if report.Leads {
-			leader, order = report, slices.Insert(order, 0, i)
+			leader, order = report.Report, slices.Insert(order, 0, i)
 		} else {
 			order = append(order, i)
 		}

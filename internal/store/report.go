@@ -47,28 +47,36 @@ func (m *member) serveReport(w http.ResponseWriter, _ *http.Request) {
 // poll gathers the reports of the other members that answer in time. One with
 // another list of members has another idea of a majority, and is left out.
 func (m *member) poll(ctx context.Context) (others []roster.Report) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	var mu sync.Mutex
-	var wg sync.WaitGroup
-	for _, addr := range m.members {
-		if addr == m.Addr {
-			continue
+	addrs := slices.DeleteFunc(slices.Clone(m.members), func(addr netip.Addr) bool { return addr == m.Addr })
+	for _, answer := range AskAll(ctx, m.peers, addrs) {
+		if answer.Err == nil && answer.Stage != roster.Unfit && slices.Equal(answer.Members, m.members) {
+			others = append(others, answer.Report)
 		}
-		wg.Go(func() {
-			if report, err := Ask(ctx, m.peers, addr); err == nil && slices.Equal(report.Members, m.members) && report.Stage != roster.Unfit {
-				mu.Lock()
-				defer mu.Unlock()
-				others = append(others, report)
-			}
-		})
 	}
-	wg.Wait()
 	return others
 }
 
-// Ask gets a member's report, through a client for the role of the store.
-func Ask(ctx context.Context, client *http.Client, addr netip.Addr) (report roster.Report, err error) {
+// An Answer is a member's report, or why there is none.
+type Answer struct {
+	roster.Report
+	Err error
+}
+
+// AskAll asks members for their reports all at once, through a client for the
+// role of the store, and does not wait long.
+func AskAll(ctx context.Context, client *http.Client, addrs []netip.Addr) []Answer {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	answers := make([]Answer, len(addrs))
+	var wg sync.WaitGroup
+	for i, addr := range addrs {
+		wg.Go(func() { answers[i].Report, answers[i].Err = ask(ctx, client, addr) })
+	}
+	wg.Wait()
+	return answers
+}
+
+func ask(ctx context.Context, client *http.Client, addr netip.Addr) (report roster.Report, err error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, daemon.URL(addr, fleet.StorePort)+reportPath, nil)
 	if err != nil {
 		return report, err

@@ -100,13 +100,15 @@ func (e edit) permitted(caller pki.Peer, incarnation string) bool {
 	return false
 }
 
-// hostMayWrite lets a host change a VM that it owns or is a party to the move
-// of, and claim a running copy that the ledger has forgotten or is unsure of.
+// hostMayWrite lets a host change a VM that it owns or is in the middle of
+// moving, and claim a running copy that the ledger has forgotten or is unsure
+// of. It can never give a VM to another host, or another address to a VM.
 func hostMayWrite(host string, old *fleet.VM, next fleet.VM, incarnation string) bool {
-	if old != nil && (old.Host == host || old.Move.From == host || old.Move.To == host) {
-		return true
+	if old == nil || old.Incarnation != incarnation {
+		return next.Host == host
 	}
-	return next.Host == host && (old == nil || old.Incarnation != incarnation || next.Sequence > old.Sequence)
+	party := old.Host == host || old.Move.UnderWay() && (old.Move.From == host || old.Move.To == host)
+	return party && next.Spec == old.Spec && (next.Host == host || next.Host == old.Host) && next.Sequence >= old.Sequence
 }
 
 // aboveTombstones checks that each new VM starts above the tombstone of its

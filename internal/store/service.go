@@ -15,9 +15,6 @@ import (
 	"github.com/tallowmere/ferry/internal/store/roster"
 )
 
-// attemptTimeout gives up on a proposal that was lost on its way to the leader.
-const attemptTimeout = 3 * time.Second
-
 // service is a member's side of ledgerv1.
 type service struct{ *member }
 
@@ -77,7 +74,7 @@ func (s service) attempt(ctx context.Context, op func(context.Context, *replica.
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	changed := r.LeaderChangedNotify()
 	go func() {

@@ -10,7 +10,6 @@ package store
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -55,7 +54,6 @@ type member struct {
 	mu      sync.Mutex
 	self    roster.Report    // the parts that the replica does not know
 	replica *replica.Replica // nil while waiting
-	trouble string           // why it is not serving
 }
 
 // Run is the member at node.Addr, until ctx ends.
@@ -257,17 +255,15 @@ func (m *member) update(change func()) {
 }
 
 func (m *member) explain(step roster.Step) {
-	if step.Why != m.trouble && step.Why != "" && step.Action == roster.Stay {
+	if step.Why != m.self.Trouble && step.Why != "" && step.Action == roster.Stay {
 		m.Log.Info("not serving", "why", step.Why)
 	}
-	m.update(func() { m.trouble = step.Why })
+	m.update(func() { m.self.Trouble = step.Why })
 }
 
 func (m *member) health() error {
 	if self := m.report(); !self.Serving() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		return errors.New("this member is " + string(self.Stage) + " and not serving: " + m.trouble)
+		return fmt.Errorf("this member is %s, and not serving: %s", self.Stage, self.Trouble)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/store/replica"
 )
@@ -123,6 +124,9 @@ func (m *member) publish(status *ledgerv1.StatusResponse) {
 	if old != nil && proto.Equal(old.status, status) {
 		return
 	}
+	if err := ledger.Distrust(m.Identity, status.Revoked); err != nil {
+		m.Log.Error("cannot read the revocations", "error", err)
+	}
 	m.bulletin.Store(&bulletin{status, make(chan struct{})})
 	if old != nil {
 		close(old.superseded)
@@ -134,8 +138,9 @@ func (m *member) publish(status *ledgerv1.StatusResponse) {
 func (m *member) announce(ctx context.Context) {
 	for tick := time.Tick(busyRound); ctx.Err() == nil; <-tick {
 		status := new(ledgerv1.StatusResponse)
-		if self := m.report(); self.Serving() {
+		if self, r := m.state(); self.Serving() {
 			status.Leader, status.Incarnation = self.Leads, self.Cluster.Incarnation
+			status.Revoked = r.Peek(ctx, ledgerv1.RevokedKey)
 		}
 		m.publish(status)
 	}

@@ -49,6 +49,7 @@ func (r *Reflector) serve(s *session.Session) {
 	defer r.leave(p, lane)
 
 	go p.attend()
+	go s.EndIfRevoked(r.config.Identity)
 	if !s.Speaker.Ferry {
 		p.catchUp(nil)
 	}

@@ -285,6 +285,15 @@ func (s *Session) End(cause error) error {
 	return s.Err()
 }
 
+// EndIfRevoked waits, and ends the session if id comes to distrust its peer.
+func (s *Session) EndIfRevoked(id *pki.Identity) {
+	if secure, ok := s.conn.(*tls.Conn); ok {
+		if err := id.AwaitRevocation(s.ctx, secure.ConnectionState()); err != nil {
+			s.End(evpn.Rejected("%v", err))
+		}
+	}
+}
+
 // Done is closed when the session ends.
 func (s *Session) Done() <-chan struct{} { return s.ctx.Done() }
 

@@ -17,6 +17,7 @@ import (
 	"go.uber.org/zap"
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/durable"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/store/roster"
@@ -37,7 +38,7 @@ const (
 // and a note of the one that is kept: the last that was known to be whole.
 type Disk struct {
 	Dir   string
-	Certs string // without them, replicas speak to nobody
+	Certs string
 }
 
 type kept struct {
@@ -66,26 +67,10 @@ func (d Disk) kept() (k kept, err error) {
 // one before, so a member that is catching up never holds less than it did.
 func (d Disk) Keep(r *Replica) error {
 	note, _ := json.Marshal(kept{filepath.Base(r.Cfg.DataDir), r.Cluster.Epoch})
-	path := filepath.Join(d.Dir, keptFile)
-	for _, step := range []func() error{
-		func() error { return os.WriteFile(path+".new", note, 0o600) },
-		func() error { return sync(path + ".new") },
-		func() error { return os.Rename(path+".new", path) },
-		func() error { return sync(d.Dir) },
-	} {
-		if err := step(); err != nil {
-			return fmt.Errorf("note which replica to keep: %w", err)
-		}
+	if err := durable.WriteFile(filepath.Join(d.Dir, keptFile), note); err != nil {
+		return fmt.Errorf("note which replica to keep: %w", err)
 	}
 	return d.Tidy()
-}
-
-func sync(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }
 
 // Tidy removes every replica but the kept one. None of them may be running.

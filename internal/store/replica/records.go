@@ -118,3 +118,12 @@ func (r *Replica) Scan(ctx context.Context, prefix string, revision int64, each 
 		req.Key = []byte(page[len(page)-1].Key + "\x00")
 	}
 }
+
+// Peek gives the value at key as far as this replica knows, or nil.
+func (r *Replica) Peek(ctx context.Context, key string) []byte {
+	resp, _ := r.Range(ctx, &pb.RangeRequest{Key: []byte(key), Serializable: true})
+	if len(resp.GetKvs()) == 0 {
+		return nil
+	}
+	return resp.Kvs[0].Value
+}

@@ -92,9 +92,6 @@ func (d Disk) config(cluster roster.Cluster, self roster.Seat, seats []roster.Se
 		peers[i] = seat.Addr.String() + "=" + peer.String()
 	}
 	config.InitialCluster = strings.Join(peers, ",")
-	if d.Certs == "" {
-		return config
-	}
 	config.ListenPeerUrls = config.AdvertisePeerUrls
 	config.TlsMinVersion = "TLS1.3"
 	config.PeerTLSInfo = transport.TLSInfo{

@@ -45,6 +45,8 @@ type Report struct {
 	Stage   Stage        `json:"stage"`
 	Disk    Position     `json:"disk,omitzero"` // as it was when it last waited
 
+	Trouble string `json:"trouble,omitzero"` // why it is not serving, for people
+
 	Cluster   Cluster `json:"cluster,omitzero"`
 	Seats     []Seat  `json:"seats,omitzero"`
 	Committed uint64  `json:"committed"` // an index in the log, at or past the last change of seats

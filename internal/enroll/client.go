@@ -1,0 +1,132 @@
+package enroll
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/enroll/enrollv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// patience lets a command follow at once on the start of the controllers.
+const patience = 20 * time.Second
+
+// A Client asks the controllers in turn.
+type Client struct {
+	controllers []netip.Addr
+	http        *http.Client
+}
+
+// NewClient asks as the holder of id.
+func NewClient(id *pki.Identity, controllers []netip.Addr) Client {
+	return Client{controllers, daemon.Client(id, pki.Controller, "")}
+}
+
+func ask[Req, Resp any](ctx context.Context, c Client, method func(enrollv1.EnrollClient, context.Context, *Req) (*Resp, error), req *Req) (*Resp, error) {
+	defer c.http.CloseIdleConnections()
+	err := errors.New("none is named")
+	for deadline := time.Now().Add(patience); len(c.controllers) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+		for _, addr := range c.controllers {
+			var resp *Resp
+			resp, err = method(enrollv1.NewEnrollClient(c.http, daemon.URL(addr, fleet.EnrollPort)), ctx, req)
+			if err == nil || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable {
+				return resp, err
+			}
+		}
+	}
+	return nil, fmt.Errorf("no controller answered: %w (one that `ferry init` set up must be running, and the store)", err)
+}
+
+// Invite makes a token for a holder or, if its name is empty, for new hosts.
+func (c Client) Invite(ctx context.Context, holder pki.Peer, lifetime time.Duration) (Token, error) {
+	resp, err := ask(ctx, c, enrollv1.EnrollClient.Invite, &enrollv1.InviteRequest{Role: string(holder.Role), Name: holder.Name, Lifetime: durationpb.New(lifetime)})
+	token := Token{Role: holder.Role, Name: holder.Name, Controllers: c.controllers, Secret: resp.GetSecret()}
+	copy(token.Authority[:], resp.GetAuthorityFingerprint())
+	return token, err
+}
+
+// Revoke ends all of a holder's certificates.
+func (c Client) Revoke(ctx context.Context, holder pki.Peer) error {
+	_, err := ask(ctx, c, enrollv1.EnrollClient.Revoke, &enrollv1.RevokeRequest{Role: string(holder.Role), Name: holder.Name})
+	return err
+}
+
+// Renew replaces the client's own key and certificate, which are in dir.
+func (c Client) Renew(ctx context.Context, dir string) error {
+	request := pki.NewRequest()
+	resp, err := ask(ctx, c, enrollv1.EnrollClient.Renew, &enrollv1.RenewRequest{PublicKey: request.PublicKey()})
+	if err != nil {
+		return err
+	}
+	return request.Save(dir, pki.Certificate{Holder: resp.Holder, Authority: resp.Authority})
+}
+
+// Join writes a new identity into dir, and says where the cluster's parts are.
+func Join(ctx context.Context, token Token, name string, addr netip.Addr, dir string) (store, reflectors []netip.Addr, err error) {
+	c := Client{token.Controllers, daemon.ClientTLS(nil, pki.StrangerTLS(token.Authority))}
+	request := pki.NewRequest()
+	resp, err := ask(ctx, c, enrollv1.EnrollClient.Join, &enrollv1.JoinRequest{Secret: token.Secret, Name: name, PublicKey: request.PublicKey(), Addr: addr.String()})
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(resp.AuthorityKey) > 0 {
+		authority, err := pki.ParseAuthority(resp.AuthorityKey)
+		if err == nil {
+			err = authority.Save(dir)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	err = errors.Join(
+		request.Save(dir, pki.Certificate{Holder: resp.Certificate.GetHolder(), Authority: resp.Certificate.GetAuthority()}),
+		(*daemon.Addrs)(&store).Set(strings.Join(resp.Store, ",")),
+		(*daemon.Addrs)(&reflectors).Set(strings.Join(resp.Reflectors, ",")))
+	return store, reflectors, err
+}
+
+// RenewWithin is how long before its end a certificate should be renewed. It
+// leaves months in which to notice that renewal is failing.
+const RenewWithin = pki.Lifetime / 3
+
+// KeepFresh renews a daemon's certificate when it is due, until ctx ends.
+func KeepFresh(ctx context.Context, node *daemon.Node) {
+	for {
+		if time.Until(node.Identity.Expiry()) < RenewWithin {
+			if err := renew(ctx, node); err != nil {
+				node.Log.Warn("cannot renew the certificate", "expires", node.Identity.Expiry(), "error", err)
+			} else {
+				node.Log.Info("renewed the certificate", "expires", node.Identity.Expiry())
+			}
+		}
+		select {
+		case <-time.After(10 * time.Minute):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func renew(ctx context.Context, node *daemon.Node) error {
+	store := ledger.Open(node.Identity, node.Store)
+	defer store.Close()
+	leader, err := store.Leader(ctx)
+	if err != nil {
+		return err
+	}
+	if err := NewClient(node.Identity, []netip.Addr{leader.Addr}).Renew(ctx, node.Certs); err != nil {
+		return err
+	}
+	return node.Identity.Reload(node.Certs)
+}

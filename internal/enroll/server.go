@@ -1,0 +1,241 @@
+// Package enroll gives out a cluster's certificates, renews them and takes them
+// back.
+//
+// A machine joins with a token that expires, and its key never leaves it. A
+// token that names nobody admits only hosts, under names that no one has had.
+// Every controller can do all of this, whether or not it leads: tokens and
+// revocations are in the ledger. What is written on the new machine is left to
+// package install.
+package enroll
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/enroll/enrollv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// The ledger's documents.
+const (
+	invitationPrefix = "invitation/" // by the hash of the secret, which is not kept
+	holderPrefix     = "holder/"     // the key with which each holder last joined
+)
+
+const (
+	maxLifetime     = 7 * 24 * time.Hour
+	maxRequestBytes = 4096
+)
+
+// A Server answers enrollv1.
+type Server struct {
+	Authority         *pki.Authority
+	Identity          *pki.Identity
+	Ledger            *ledger.Client
+	Store, Reflectors []netip.Addr
+}
+
+type invitation struct {
+	Role    pki.Role  `json:"role"`
+	Name    string    `json:"name,omitzero"`
+	Expires time.Time `json:"expires"`
+	UsedBy  []byte    `json:"used_by,omitzero"` // a public key; only if it has a Name
+}
+
+func invitationKey(secret string) string {
+	return fmt.Sprintf("%s%x", invitationPrefix, sha256.Sum256([]byte(secret)))
+}
+
+// Serve answers on the node's EnrollPort until ctx ends.
+func (s Server) Serve(ctx context.Context, node *daemon.Node) error {
+	listener, err := node.Listen(fleet.EnrollPort)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.Handle(enrollv1.NewEnrollHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
+	return daemon.ServeTLS(ctx, listener, s.Identity, s.Identity.WelcomeTLS(s.Authority), mux)
+}
+
+// Invite implements enrollv1.
+func (s Server) Invite(ctx context.Context, req *enrollv1.InviteRequest) (*enrollv1.InviteResponse, error) {
+	if err := daemon.Require(ctx, pki.Operator); err != nil {
+		return nil, err
+	}
+	role, lifetime := pki.Role(req.Role), req.Lifetime.AsDuration()
+	if req.Name != "" || role != pki.Host {
+		if err := (pki.Peer{Role: role, Name: req.Name}).Check(); err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+	}
+	if lifetime <= 0 || lifetime > maxLifetime {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a token lasts for a while and at most %v, not %v", maxLifetime, lifetime))
+	}
+	if err := s.forgetExpired(ctx); err != nil {
+		return nil, unavailable(err)
+	}
+	secret := rand.Text()
+	value, _ := json.Marshal(invitation{Role: role, Name: req.Name, Expires: time.Now().Add(lifetime)})
+	if err := s.Ledger.PutDocument(ctx, invitationKey(secret), value); err != nil {
+		return nil, unavailable(err)
+	}
+	slog.Info("made a token", "by", daemon.Caller(ctx).Name, "role", role, "name", req.Name, "lifetime", lifetime.String())
+	fingerprint := s.Authority.Fingerprint()
+	return &enrollv1.InviteResponse{Secret: secret, AuthorityFingerprint: fingerprint[:]}, nil
+}
+
+func (s Server) forgetExpired(ctx context.Context) error {
+	documents, err := s.Ledger.Documents(ctx, invitationPrefix)
+	for _, document := range documents {
+		if _, expired := openInvitation(document.Value); expired != nil {
+			err = errors.Join(err, s.Ledger.PutDocument(ctx, document.Key, nil))
+		}
+	}
+	return err
+}
+
+func openInvitation(value []byte) (i invitation, err error) {
+	if json.Unmarshal(value, &i) != nil || time.Now().After(i.Expires) {
+		return i, denied("the token has expired, or was never made; get a new one with `ferry token`")
+	}
+	return i, nil
+}
+
+// Join implements enrollv1.
+func (s Server) Join(ctx context.Context, req *enrollv1.JoinRequest) (*enrollv1.JoinResponse, error) {
+	if _, err := x509.ParsePKIXPublicKey(req.PublicKey); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	holder, err := s.redeem(ctx, req)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	revoked, err := s.Ledger.Revocations(ctx)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	grant := pki.Grant{Peer: holder, Generation: revoked.Generation(holder)}
+	if addr, err := netip.ParseAddr(req.Addr); err == nil && holder.Role == pki.Controller {
+		grant.Addrs = []netip.Addr{addr}
+	}
+	certificate, err := s.sign(grant, req.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	resp := &enrollv1.JoinResponse{Certificate: certificate, Store: texts(s.Store), Reflectors: texts(s.Reflectors)}
+	if holder.Role == pki.Controller {
+		resp.AuthorityKey = s.Authority.Marshal()
+	}
+	return resp, nil
+}
+
+// redeem says whom the request's token admits. The same key may redeem it
+// again, since the answer to its first try may have been lost.
+func (s Server) redeem(ctx context.Context, req *enrollv1.JoinRequest) (holder pki.Peer, err error) {
+	var named bool
+	err = s.Ledger.UpdateDocument(ctx, invitationKey(req.Secret), func(value []byte) ([]byte, error) {
+		i, err := openInvitation(value)
+		holder, named = pki.Peer{Role: i.Role, Name: req.Name}, i.Name != ""
+		switch {
+		case err != nil || !named:
+			return value, err
+		case i.Name != req.Name:
+			return nil, denied("the token is for %s, not for %s", i.Name, req.Name)
+		case i.UsedBy != nil && !bytes.Equal(i.UsedBy, req.PublicKey):
+			return nil, denied("the token has been used; if not by you, `ferry revoke %s`", holder)
+		}
+		i.UsedBy = req.PublicKey
+		return json.Marshal(i)
+	})
+	if err != nil {
+		return holder, err
+	}
+	if err := holder.Check(); err != nil {
+		return holder, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return holder, s.Ledger.UpdateDocument(ctx, holderPrefix+holder.String(), func(key []byte) ([]byte, error) {
+		if named || bytes.Equal(key, req.PublicKey) {
+			return req.PublicKey, nil
+		}
+		// A host that outlived a wipe of the store has registered, but not joined.
+		_, err := s.Ledger.Host(ctx, holder.Name)
+		if key != nil || err == nil {
+			return nil, denied("%s has joined before; to replace it, use a token from `ferry token --name %s`", holder, holder.Name)
+		}
+		if !errors.Is(err, ledger.ErrNoHost) {
+			return nil, err
+		}
+		return req.PublicKey, nil
+	})
+}
+
+// Renew implements enrollv1. A revoked caller gains nothing even before this
+// controller has heard of that, since the new certificate is revoked with it.
+func (s Server) Renew(ctx context.Context, req *enrollv1.RenewRequest) (*enrollv1.Certificate, error) {
+	if err := daemon.Require(ctx, pki.Roles...); err != nil {
+		return nil, err
+	}
+	return s.sign(daemon.CallerGrant(ctx), req.PublicKey)
+}
+
+func (s Server) sign(grant pki.Grant, publicKey []byte) (*enrollv1.Certificate, error) {
+	certificate, err := s.Authority.Sign(grant, publicKey)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	slog.Info("issued a certificate", "role", grant.Role, "name", grant.Name, "generation", grant.Generation)
+	return &enrollv1.Certificate{Holder: certificate.Holder, Authority: certificate.Authority}, nil
+}
+
+// Revoke implements enrollv1.
+func (s Server) Revoke(ctx context.Context, req *enrollv1.RevokeRequest) (*enrollv1.RevokeResponse, error) {
+	if err := daemon.Require(ctx, pki.Operator); err != nil {
+		return nil, err
+	}
+	holder := pki.Peer{Role: pki.Role(req.Role), Name: req.Name}
+	if err := holder.Check(); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if holder == daemon.Caller(ctx) {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("revoking yourself could leave the cluster with no operator; join another operator, and revoke as that one"))
+	}
+	if err := s.Ledger.Revoke(ctx, holder); err != nil {
+		return nil, unavailable(err)
+	}
+	slog.Warn("revoked a certificate", "by", daemon.Caller(ctx).Name, "role", holder.Role, "name", holder.Name)
+	return new(enrollv1.RevokeResponse), nil
+}
+
+func denied(format string, args ...any) error {
+	return connect.NewError(connect.CodePermissionDenied, fmt.Errorf(format, args...))
+}
+
+// unavailable tells the caller to ask another controller, unless err is a refusal.
+func unavailable(err error) error {
+	if refusal, ok := err.(*connect.Error); ok {
+		return refusal
+	}
+	return connect.NewError(connect.CodeUnavailable, err)
+}
+
+func texts(addrs []netip.Addr) (list []string) {
+	for _, addr := range addrs {
+		list = append(list, addr.String())
+	}
+	return list
+}

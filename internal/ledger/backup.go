@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+)
+
+// A backup is a ReadResponse with every record, in gzip, whose checksum covers it.
+const (
+	backupName     = "ferry-ledger-1"
+	maxBackupBytes = 1 << 31 // protobuf's own limit, and fifty times a full fleet
+)
+
+// Backup writes all that the ledger held at one instant, and counts the records.
+func (c *Client) Backup(ctx context.Context, w io.Writer) (int, error) {
+	records, err := c.list(ctx, "")
+	if err != nil {
+		return 0, err
+	}
+	body, err := proto.Marshal(&ledgerv1.ReadResponse{Records: records})
+	if err != nil {
+		return 0, err
+	}
+	zip := gzip.NewWriter(w)
+	zip.Name = backupName
+	_, err = zip.Write(body)
+	return len(records), errors.Join(err, zip.Close())
+}
+
+// ParseBackup reads what Backup wrote.
+func ParseBackup(file []byte) ([]*ledgerv1.Record, error) {
+	zip, err := gzip.NewReader(bytes.NewReader(file))
+	if err != nil || zip.Name != backupName {
+		return nil, errors.New("it is not a file that `ferry store backup` made")
+	}
+	var backup ledgerv1.ReadResponse
+	body, err := io.ReadAll(io.LimitReader(zip, maxBackupBytes))
+	if err == nil {
+		err = proto.Unmarshal(body, &backup)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the backup is damaged: %w; use an earlier one", err)
+	}
+	return backup.Records, nil
+}

@@ -1,0 +1,39 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/store/replica"
+	"github.com/tallowmere/ferry/internal/store/roster"
+)
+
+// Restore replaces a stopped member's disk by one that holds the records, and
+// outranks the others' disks. The store then begins again from it, in the same
+// way as after any restart of all its members.
+func Restore(ctx context.Context, id *pki.Identity, config daemon.Config, records []*ledgerv1.Record) error {
+	answers := AskAll(ctx, daemon.Client(id, pki.Store, ""), config.Store)
+	if i := slices.IndexFunc(answers, func(a Answer) bool { return a.Err == nil }); i >= 0 {
+		return fmt.Errorf("the member at %s is running, and the store could carry on without the backup; stop every member first", config.Store[i])
+	}
+	if err := os.MkdirAll(config.Data, 0o700); err != nil {
+		return err
+	}
+	disk := replica.Disk{Dir: config.Data, Certs: config.Certs}
+	if err := disk.CheckRoom(false); err != nil {
+		return err
+	}
+	position, _ := disk.Position() // a damaged disk is a reason to restore
+	r, err := disk.Found(ctx, newCluster(position), roster.Seat{Addr: config.Addr, Ticket: rand.Text()}, records)
+	if err != nil {
+		return err
+	}
+	r.Stop()
+	return disk.Keep(r)
+}
