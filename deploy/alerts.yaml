@@ -1,5 +1,5 @@
-# Example alerts. They expect a Prometheus job named "ferry" that scrapes port
-# 7409 of every node. Each names its section of docs/runbook.md.
+# Example alerts. They expect a Prometheus job named "ferry" that scrapes the
+# metrics-port of every daemon. Each names its section of docs/runbook.md.
 groups:
   - name: ferry-tenants # a tenant is hurt now
     rules:
@@ -98,3 +98,10 @@ groups:
         annotations:
           summary: "one pause in a hundred is longer than 32ms"
           runbook: docs/runbook.md#pauses-are-long
+
+      - alert: FerryCertificateNotRenewed
+        expr: ferry_certificate_expiry_time_seconds - time() < 90 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "the certificate of {{ $labels.instance }} runs out in {{ $value | humanizeDuration }}"
+          runbook: docs/runbook.md#a-certificate-is-running-out

@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"errors"
+	"io/fs"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/controller"
 	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/enroll"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/network/reflector"
@@ -29,6 +31,11 @@ func controllerCommand() *cobra.Command {
 		if len(reflectors) == 0 {
 			return badInput(errors.New("no reflectors are named; list their addresses with --reflectors"))
 		}
+		// A cluster whose certificates come from elsewhere has no authority here.
+		authority, err := pki.LoadAuthority(node.Certs)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return badInput(err)
+		}
 		store := ledger.Open(node.Identity, node.Store)
 		defer store.Close()
 		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, store,
@@ -39,6 +46,10 @@ func controllerCommand() *cobra.Command {
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { c.Run(ctx); return nil })
 		g.Go(func() error { return node.Serve(ctx, fleet.ControllerPort, c.Handler()) })
+		if authority != nil {
+			server := enroll.Server{Authority: authority, Identity: node.Identity, Ledger: store, Store: node.Store, Reflectors: reflectors}
+			g.Go(func() error { return server.Serve(ctx, node) })
+		}
 		return g.Wait()
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/enroll"
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
@@ -29,6 +30,7 @@ func asDaemon(cmd *cobra.Command, role pki.Role, run func(context.Context, *daem
 			return badInput(err)
 		}
 		slog.SetDefault(node.Log)
+		go enroll.KeepFresh(ctx, node)
 		if err := run(ctx, node); ctx.Err() == nil {
 			return err
 		}

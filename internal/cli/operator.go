@@ -34,7 +34,7 @@ type console struct {
 // asOperator gives cmd the flags that all of the operator's verbs share, and
 // has it call run. Its arguments are names of the given kinds.
 func asOperator(cmd *cobra.Command, kinds nameKinds, run func(ctx context.Context, c *console, args []string) error) *cobra.Command {
-	cmd.Flags().String("config", "", "the `file` that says how to reach the cluster (default: a running lab's, or ~/.config/ferry/operator.yaml, or /etc/ferry/operator.yaml)")
+	clusterFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print the result as JSON, and no progress")
 	cmd.ValidArgsFunction = kinds.complete
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -60,12 +60,19 @@ func asOperator(cmd *cobra.Command, kinds nameKinds, run func(ctx context.Contex
 	return cmd
 }
 
-func reach(cmd *cobra.Command, patience time.Duration) (*client.Client, error) {
-	find := client.Find
+func clusterFlag(cmd *cobra.Command) {
+	cmd.Flags().String("config", "", "the `file` that says how to reach the cluster (default: a running lab's, or ~/.config/ferry/operator.yaml, or /etc/ferry/operator.yaml)")
+}
+
+func findCluster(cmd *cobra.Command) (client.Config, error) {
 	if path := cmd.Flag("config").Value.String(); path != "" {
-		find = func() (client.Config, error) { return client.ReadConfig(path) }
+		return client.ReadConfig(path)
 	}
-	config, err := find()
+	return client.Find()
+}
+
+func reach(cmd *cobra.Command, patience time.Duration) (*client.Client, error) {
+	config, err := findCluster(cmd)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/install"
 )
 
 var update = flag.Bool("update", false, "rewrite the references")
@@ -76,8 +79,7 @@ func describe(doc *strings.Builder, cmd *cobra.Command) {
 			return
 		}
 		value, usage := pflag.UnquoteUsage(f)
-		usual := regexp.MustCompile(`^(false|0|0s|\[\])$`).ReplaceAllString(f.DefValue, "")
-		fmt.Fprintf(doc, "%s| `%s` | %s | %s |\n", heading, strings.TrimSpace("--"+f.Name+" "+value), usual, usage)
+		fmt.Fprintf(doc, "%s| `%s` | %s | %s |\n", heading, strings.TrimSpace("--"+f.Name+" "+value), usual(f), usage)
 		heading = ""
 	})
 	if cmd.Example != "" {
@@ -88,6 +90,40 @@ func describe(doc *strings.Builder, cmd *cobra.Command) {
 			describe(doc, sub)
 		}
 	}
+}
+
+func TestConfigurationReference(t *testing.T) {
+	var doc strings.Builder
+	section := func(title string, flags, except *pflag.FlagSet) {
+		rows := ""
+		flags.VisitAll(func(f *pflag.Flag) {
+			if f.Name != "config" && except.Lookup(f.Name) == nil {
+				value, usage := pflag.UnquoteUsage(f)
+				rows += fmt.Sprintf("| `%s` | %s | %s | %s |\n", f.Name, value, usual(f), usage)
+			}
+		})
+		if rows != "" {
+			fmt.Fprintf(&doc, "\n## %s\n\n| key | value | default | |\n| --- | --- | --- | --- |\n%s", title, rows)
+		}
+	}
+	shared := new(pflag.FlagSet)
+	new(daemon.Config).AddFlags(shared)
+	section("Every daemon", shared, new(pflag.FlagSet))
+	for _, role := range install.Daemons {
+		cmd, _, _ := rootCommand().Find([]string{install.Verb(role)})
+		section("The "+cmd.Name(), cmd.Flags(), shared)
+	}
+	generated(t, "docs/reference/configuration.md", doc.String())
+
+	for _, port := range regexp.MustCompile(`Port += (\d+)`).FindAllStringSubmatch(read(t, "internal/fleet/fleet.go"), -1) {
+		if !strings.Contains(read(t, "docs/reference/configuration.md"), "| "+port[1]+" |") {
+			t.Errorf("port %s is not in the reference", port[1])
+		}
+	}
+}
+
+func usual(f *pflag.Flag) string {
+	return regexp.MustCompile(`^(false|0|0s|\[\])$`).ReplaceAllString(f.DefValue, "")
 }
 
 func TestAPIReference(t *testing.T) {

@@ -1,8 +1,21 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"text/tabwriter"
+
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/durable"
+	"github.com/tallowmere/ferry/internal/install"
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store"
 )
@@ -10,13 +23,117 @@ import (
 func init() { verbs = append(verbs, storeCommand) }
 
 func storeCommand() *cobra.Command {
-	return asDaemon(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "store",
-		Short: "Run one member of the store, which holds the ledger",
-		Long: `Run one member of the store, which holds the ledger.
-
-Start 1, 3 or 5 members with the same --store list. A member that restarts, with
+		Short: "Run one member of the store, which holds the ledger; or back it up",
+		Long: `Start 1, 3 or 5 members with the same --store list. A member that restarts, with
 its disk or without, catches up from the others before it votes. If a majority
 restarts, the store begins again from the best disk, as a new incarnation.`,
-	}, pki.Store, store.Run)
+	}
+	cmd.AddCommand(storeStatusCommand(), storeBackupCommand(), storeRestoreCommand())
+	return asDaemon(cmd, pki.Store, store.Run)
+}
+
+// A storeConsole is one run of a verb on a member's machine, as that member.
+type storeConsole struct {
+	*console
+	config daemon.Config
+	id     *pki.Identity
+}
+
+func onMember(cmd *cobra.Command, run func(ctx context.Context, s storeConsole, args []string) error) *cobra.Command {
+	path := cmd.Flags().String("config", install.ConfigFile(install.ConfigDir, pki.Store), "the member's configuration `file`")
+	return asLocal(cmd, func(cmd *cobra.Command, c *console, args []string) (err error) {
+		s := storeConsole{console: c}
+		if s.config, err = install.ReadDaemon(*path); err == nil {
+			s.id, err = pki.Load(s.config.Certs)
+		}
+		if err != nil {
+			return badInput(fmt.Errorf("%w\n  try: the same command as root, on a member of the store", err))
+		}
+		return run(cmd.Context(), s, args)
+	})
+}
+
+// A listedMember is a member as `ferry store status` gives it.
+type listedMember struct {
+	Addr        netip.Addr `json:"addr"`
+	State       string     `json:"state"`
+	Incarnation string     `json:"incarnation"`
+	Trouble     string     `json:"trouble"`
+}
+
+func storeStatusCommand() *cobra.Command {
+	return onMember(&cobra.Command{
+		Use:   "status",
+		Short: "Say how each member is, and exit 0 only if all of them serve",
+		Args:  cobra.NoArgs,
+	}, func(ctx context.Context, s storeConsole, _ []string) (unwell error) {
+		var members []listedMember
+		for i, a := range store.AskAll(ctx, daemon.Client(s.id, pki.Store, ""), s.config.Store) {
+			member := listedMember{s.config.Store[i], string(a.Stage), a.Cluster.Incarnation, a.Trouble}
+			if a.Err != nil {
+				member.State, member.Trouble = "unreachable", a.Err.Error()
+			} else if a.Leads && a.Serving() {
+				member.State = "leading"
+			}
+			if members = append(members, member); !a.Serving() {
+				unwell = exitError{code: exitFailed}
+			}
+		}
+		return cmp.Or(s.print(members, func(w io.Writer) {
+			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "MEMBER\tSTATE\tINCARNATION\t")
+			for _, m := range members {
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", m.Addr, m.State, m.Incarnation, m.Trouble)
+			}
+			table.Flush()
+		}), unwell)
+	})
+}
+
+func storeBackupCommand() *cobra.Command {
+	return onMember(&cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save the whole ledger, as it is at one instant, while the store runs",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, s storeConsole, args []string) error {
+		client := ledger.Open(s.id, s.config.Store)
+		defer client.Close()
+		var backup bytes.Buffer
+		records, err := client.Backup(ctx, &backup)
+		if err == nil {
+			err = durable.WriteFile(args[0], backup.Bytes())
+		}
+		if err != nil {
+			return fmt.Errorf("back up to %s: %w", args[0], err)
+		}
+		return s.print(map[string]any{"file": args[0], "records": records}, func(w io.Writer) { fmt.Fprintf(w, "saved %d records in %s\n", records, args[0]) })
+	})
+}
+
+func storeRestoreCommand() *cobra.Command {
+	return onMember(&cobra.Command{
+		Use:   "restore FILE",
+		Short: "Put a backup on this member's disk, for the store to begin again from",
+		Long: `Stop every member, restore on one, and start that one before the others. The store
+begins a new incarnation, and each host then corrects the records of the VMs that
+it runs. No VM is stopped, and none runs twice, however old the backup is.`,
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, s storeConsole, args []string) error {
+		file, err := os.ReadFile(args[0])
+		if err != nil {
+			return badInput(err)
+		}
+		records, err := ledger.ParseBackup(file)
+		if err != nil {
+			return badInput(fmt.Errorf("read %s: %w", args[0], err))
+		}
+		if err := store.Restore(ctx, s.id, s.config, records); err != nil {
+			return err
+		}
+		return s.print(map[string]any{"records": len(records)}, func(w io.Writer) {
+			fmt.Fprintf(w, "restored %d records; start this member, and then the others\n", len(records))
+		})
+	})
 }

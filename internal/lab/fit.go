@@ -1,7 +1,6 @@
 package lab
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -15,21 +14,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
-	"github.com/tallowmere/ferry/internal/vm/memory"
 )
-
-func checkKernel() error {
-	if os.Geteuid() != 0 {
-		return errors.New("the lab needs root, to make network namespaces and load eBPF programs\n  try: the same command under sudo")
-	}
-	if err := memory.Supported(); err != nil {
-		return fmt.Errorf("this kernel cannot track a VM's writes: %w", err)
-	}
-	if _, err := os.Stat("/dev/net/tun"); err != nil {
-		return fmt.Errorf("the lab's VMs need TAP devices: %w (try modprobe tun)", err)
-	}
-	return nil
-}
 
 // Resources are what a lab needs, or what a machine has.
 type Resources struct {

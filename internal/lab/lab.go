@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/doctor"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 )
@@ -105,7 +106,7 @@ func Down(dir string) (wasUp bool, err error) {
 
 // prepare refuses what cannot work, and clears what an earlier lab has left.
 func prepare(c Config) error {
-	err := cmp.Or(checkKernel(), checkGuests(c.Scenario))
+	err := cmp.Or(doctor.Fit(), checkGuests(c.Scenario))
 	if err == nil {
 		err = checkDir(c.Dir)
 	}

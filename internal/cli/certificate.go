@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/ferry/internal/enroll"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+func init() { verbs = append(verbs, tokenCommand, renewCommand, revokeCommand) }
+
+// An enrollment is one run of a verb about certificates.
+type enrollment struct {
+	*console
+	client enroll.Client
+	certs  string
+}
+
+func asEnrollment(cmd *cobra.Command, run func(ctx context.Context, e enrollment, args []string) error) *cobra.Command {
+	clusterFlag(cmd)
+	return asLocal(cmd, func(cmd *cobra.Command, c *console, args []string) error {
+		config, err := findCluster(cmd)
+		if err != nil {
+			return badInput(err)
+		}
+		id, err := pki.Load(config.Certs)
+		if err != nil {
+			return badInput(err)
+		}
+		if config.Netns != "" {
+			return badInput(errors.New("a lab is up, and its certificates are its own; name a cluster with --config, or run `ferry lab down`"))
+		}
+		return run(cmd.Context(), enrollment{c, enroll.NewClient(id, config.Controllers), config.Certs}, args)
+	})
+}
+
+func tokenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "token",
+		Short: "Make a token with which a machine or a person can join",
+		Long: `A token with no name lets any number of hosts join until it expires, each under a
+name that no host has had. A token with a name works once, for any role, and is
+the way to replace a holder that was lost or revoked.`,
+		Example: "  ferry token\n  ferry token --role viewer --name dana --expires 24h",
+		Args:    cobra.NoArgs,
+	}
+	var holder pki.Peer
+	cmd.Flags().StringVar((*string)(&holder.Role), "role", string(pki.Host), "host, viewer, operator, controller, reflector or store")
+	cmd.Flags().StringVar(&holder.Name, "name", "", "whom it admits; only hosts can do without")
+	lifetime := cmd.Flags().Duration("expires", time.Hour, "how long it lasts")
+	return asEnrollment(cmd, func(ctx context.Context, e enrollment, _ []string) error {
+		token, err := e.client.Invite(ctx, holder, *lifetime)
+		if err != nil {
+			return err
+		}
+		return e.print(map[string]any{"token": token.String(), "expires": time.Now().Add(*lifetime)}, func(w io.Writer) { fmt.Fprintln(w, token) })
+	})
+}
+
+func renewCommand() *cobra.Command {
+	return asEnrollment(&cobra.Command{
+		Use:   "renew",
+		Short: "Replace your key and certificate by ones that last another year",
+		Long:  "Renew is for people. A daemon renews its own certificate, four months before its end.",
+		Args:  cobra.NoArgs,
+	}, func(ctx context.Context, e enrollment, _ []string) error {
+		if err := e.client.Renew(ctx, e.certs); err != nil {
+			return err
+		}
+		id, err := pki.Load(e.certs)
+		if err != nil {
+			return err
+		}
+		return e.print(map[string]any{"role": id.Role, "name": id.Name, "expires": id.Expiry()}, func(w io.Writer) {
+			fmt.Fprintf(w, "renewed: %s, until %s\n", id.Peer, id.Expiry().Format(time.DateOnly))
+		})
+	})
+}
+
+func revokeCommand() *cobra.Command {
+	return asEnrollment(&cobra.Command{
+		Use:   "revoke ROLE NAME",
+		Short: "End every certificate of a machine or a person, at once",
+		Long: `Every daemon refuses the holder from now on, and closes its connections. A revoked
+host's VMs keep running, but cannot be moved: drain it first if you can.`,
+		Example: "  ferry revoke operator dana\n  ferry revoke host r0h7",
+		Args:    cobra.ExactArgs(2),
+	}, func(ctx context.Context, e enrollment, args []string) error {
+		holder := pki.Peer{Role: pki.Role(args[0]), Name: args[1]}
+		if err := e.client.Revoke(ctx, holder); err != nil {
+			return err
+		}
+		return e.print(map[string]any{"role": holder.Role, "name": holder.Name}, func(w io.Writer) {
+			fmt.Fprintf(w, "revoked: %s\n  to let it back in: ferry token --role %s --name %s\n", holder, holder.Role, holder.Name)
+		})
+	})
+}

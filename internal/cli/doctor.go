@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/ferry/internal/doctor"
+	"github.com/tallowmere/ferry/internal/install"
+)
+
+func init() { verbs = append(verbs, doctorCommand) }
+
+func doctorCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "doctor",
+		Short: "Check that this machine can run Ferry, and that its daemons are well",
+		Long: `On a host, or a machine with nothing installed, doctor tries what Ferry needs of
+the kernel. For each daemon that is installed it checks the address, the
+certificate, the way to the store and the daemon's own health. It exits 2 if
+anything is wrong.`,
+		Args: cobra.NoArgs,
+	}
+	dir := cmd.Flags().String("dir", install.ConfigDir, "the `directory` with the daemons' configuration")
+	wait := cmd.Flags().Duration("wait", 0, "how long to wait for all to be well, as after a start")
+	return asLocal(cmd, func(cmd *cobra.Command, c *console, _ []string) error {
+		findings, well := examine(cmd.Context(), *dir, *wait)
+		err := c.print(findings, func(w io.Writer) {
+			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+			for _, f := range findings {
+				fmt.Fprintf(table, "%s\t%s\t%s\n", map[bool]string{true: "ok", false: "FAIL"}[f.OK], f.Check, f.Detail)
+			}
+			table.Flush()
+		})
+		if err == nil && !well {
+			return exitError{code: exitBadInput}
+		}
+		return err
+	})
+}
+
+func examine(ctx context.Context, dir string, wait time.Duration) (findings []doctor.Finding, well bool) {
+	for deadline := time.Now().Add(wait); ; time.Sleep(250 * time.Millisecond) {
+		findings = doctor.Examine(ctx, dir)
+		well = !slices.ContainsFunc(findings, func(f doctor.Finding) bool { return !f.OK })
+		if well || time.Now().After(deadline) || ctx.Err() != nil {
+			return findings, well
+		}
+	}
+}

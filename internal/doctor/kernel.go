@@ -1,0 +1,69 @@
+package doctor
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/network/forwarder"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// Kernel checks what a host needs in order to run and move VMs.
+func Kernel() []Finding {
+	if os.Geteuid() != 0 {
+		return []Finding{finding("user", "", errors.New("this needs root, to make network devices and load eBPF programs\n  try: the same command under sudo"))}
+	}
+	return []Finding{
+		finding("write tracking", "the kernel finds a VM's dirty pages", memory.Supported()),
+		finding("TAP devices", "/dev/net/tun opens", openTun()),
+		finding("forwarding", "VXLAN works, and the eBPF programs load", tryForwarder()),
+	}
+}
+
+// Fit is Kernel as one error, or nil.
+func Fit() (err error) {
+	for _, f := range Kernel() {
+		if !f.OK {
+			err = errors.Join(err, fmt.Errorf("%s: %s", f.Check, f.Detail))
+		}
+	}
+	return err
+}
+
+func openTun() error {
+	tun, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0)
+	if err != nil {
+		return fmt.Errorf("%w (try modprobe tun)", err)
+	}
+	return tun.Close()
+}
+
+func tryForwarder() error {
+	result := make(chan error)
+	go func() {
+		// Never unlocked, so the thread ends with this goroutine, and the
+		// namespace and its devices with the thread.
+		runtime.LockOSThread()
+		if unix.Gettid() == unix.Getpid() {
+			// The main thread never ends, and /proc/self/ns would follow it.
+			result <- tryForwarder()
+			runtime.UnlockOSThread()
+			return
+		}
+		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+			result <- fmt.Errorf("make a network namespace: %w (in a container, that takes --privileged)", err)
+			return
+		}
+		f, err := forwarder.Open(netip.MustParseAddr("192.0.2.1"))
+		if err == nil {
+			err = f.Close()
+		}
+		result <- err
+	}()
+	return <-result
+}

@@ -1,0 +1,197 @@
+// Package install writes what a machine needs in order to be part of a cluster:
+// for each daemon its certificates, its configuration file and its systemd unit.
+//
+// It writes only inside the directory that it is given, and starts nothing.
+package install
+
+import (
+	"bytes"
+	_ "embed"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/template"
+
+	"github.com/zeebo/xxh3"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// Where the files belong on their machine.
+const (
+	ConfigDir = "/etc/ferry"
+	dataDir   = "/var/lib/ferry"
+)
+
+// Daemons lists the roles that are daemons. They may all share one machine.
+var Daemons = []pki.Role{pki.Host, pki.Store, pki.Controller, pki.Reflector}
+
+// Verb is the command that runs a daemon, and the name of its files.
+func Verb(role pki.Role) string {
+	if role == pki.Host {
+		return "agent"
+	}
+	return string(role)
+}
+
+// ConfigFile is the path of a daemon's configuration, inside dir.
+func ConfigFile(dir string, role pki.Role) string { return filepath.Join(dir, Verb(role)+".yaml") }
+
+// UnitFile is the path of a daemon's systemd unit, inside dir.
+func UnitFile(dir string, role pki.Role) string {
+	return filepath.Join(dir, "ferry-"+Verb(role)+".service")
+}
+
+// CertsDir is the path of a holder's certificates, inside dir.
+func CertsDir(dir string, role pki.Role) string { return filepath.Join(dir, Verb(role)) }
+
+// A Cluster is where the control plane runs.
+type Cluster struct {
+	Store, Controllers, Reflectors []netip.Addr
+}
+
+func (c Cluster) parts() map[pki.Role][]netip.Addr {
+	return map[pki.Role][]netip.Addr{pki.Store: c.Store, pki.Controller: c.Controllers, pki.Reflector: c.Reflectors}
+}
+
+// Check fails unless such a cluster can run.
+func (c Cluster) Check() error {
+	if !slices.Contains([]int{1, 3, 5}, len(c.Store)) {
+		return fmt.Errorf("the store has 1, 3 or 5 members, not %d; three survive the loss of one", len(c.Store))
+	}
+	if n := len(c.Reflectors); n > 1 && n%2 == 1 {
+		return fmt.Errorf("reflectors work in pairs, and %d are named", n)
+	}
+	for role, addrs := range c.parts() {
+		distinct := slices.Compact(slices.SortedFunc(slices.Values(addrs), netip.Addr.Compare))
+		if len(addrs) == 0 || len(distinct) < len(addrs) || !distinct[len(distinct)-1].Is4() {
+			return fmt.Errorf("each %s needs an IPv4 address of its own, and %v are named", role, addrs)
+		}
+	}
+	return nil
+}
+
+// OperatorDir is the directory, among those that Init writes, of the operator.
+const OperatorDir = "operator"
+
+// Init makes a new cluster's authority. In dir, which must not exist yet, it
+// writes a directory for each address, to become ConfigDir on that machine, and
+// one for the first operator. It returns the daemons of each address.
+func (c Cluster) Init(dir, operator string) (map[netip.Addr][]pki.Role, error) {
+	if err := errors.Join(c.Check(), pki.Peer{Role: pki.Operator, Name: operator}.Check()); err != nil {
+		return nil, err
+	}
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("%w; name a new directory, so that no cluster's keys are overwritten", err)
+	}
+	machines := map[netip.Addr][]pki.Role{}
+	for _, role := range Daemons {
+		for i, addr := range c.parts()[role] {
+			home := filepath.Join(dir, addr.String())
+			machines[addr] = append(machines[addr], role)
+			err = errors.Join(err,
+				authority.Issue(CertsDir(home, role), role, fmt.Sprintf("%s-%d", role, i+1), addr),
+				c.WriteDaemon(home, ConfigDir, Node{Role: role, Addr: addr}))
+			if role == pki.Controller {
+				err = errors.Join(err, authority.Save(CertsDir(home, role)))
+			}
+		}
+	}
+	home := filepath.Join(dir, OperatorDir)
+	return machines, errors.Join(err, authority.Issue(CertsDir(home, pki.Operator), pki.Operator, operator), c.WritePerson(home, pki.Operator))
+}
+
+// WritePerson writes the file by which the operator's verbs find the cluster.
+func (c Cluster) WritePerson(dir string, role pki.Role) error {
+	return client.Config{Controllers: c.Controllers, Certs: CertsDir("", role)}.Write(dir)
+}
+
+// A Node is one daemon. The fields after Addr are for hosts, and as flags take them.
+type Node struct {
+	Role pki.Role   `yaml:"-"`
+	Name string     `yaml:"-"`
+	Addr netip.Addr `yaml:"addr"`
+
+	Rack   string `yaml:"rack,omitempty"`
+	Memory string `yaml:"memory,omitempty"`
+	Link   string `yaml:"link,omitempty"`
+	Uplink string `yaml:"uplink,omitempty"`
+}
+
+// settings is a configuration file. Its keys are the daemon's flags.
+type settings struct {
+	Node        `yaml:",inline"`
+	Certs       string       `yaml:"certs"`
+	Data        string       `yaml:"data"`
+	MetricsPort int          `yaml:"metrics-port"`
+	Store       []netip.Addr `yaml:"store,flow"`
+	Reflectors  []netip.Addr `yaml:"reflectors,flow,omitempty"`
+	Mesh        []netip.Addr `yaml:"mesh,flow,omitempty"`
+}
+
+//go:embed unit.tmpl
+var unitTemplate string
+
+// WriteDaemon writes a daemon's configuration and unit into dir, which will be
+// at home on its machine.
+func (c Cluster) WriteDaemon(dir, home string, node Node) error {
+	verb := Verb(node.Role)
+	s := settings{
+		Node: node, Certs: CertsDir(home, node.Role), Data: filepath.Join(dataDir, verb), Store: c.Store,
+		MetricsPort: fleet.MetricsPort + slices.Index(Daemons, node.Role),
+	}
+	switch {
+	case node.Role == pki.Host:
+		s.Reflectors = c.pairFor(node.Name)
+	case node.Role == pki.Controller:
+		s.Reflectors = c.Reflectors
+	case node.Role == pki.Reflector && len(c.Reflectors) > 2:
+		s.Mesh = c.Reflectors
+	}
+	config := bytes.NewBufferString(fmt.Sprintf("# The keys are the flags that `ferry %s --help` lists.\n", verb))
+	var unit bytes.Buffer
+	return errors.Join(
+		yaml.NewEncoder(config).Encode(s),
+		template.Must(template.New("").Parse(unitTemplate)).Execute(&unit, map[string]string{"Daemon": verb, "Config": ConfigFile(home, node.Role), "Certs": s.Certs}),
+		os.WriteFile(ConfigFile(dir, node.Role), config.Bytes(), 0o644),
+		os.WriteFile(UnitFile(dir, node.Role), unit.Bytes(), 0o644))
+}
+
+// pairFor shares hosts out among the pairs of reflectors.
+func (c Cluster) pairFor(host string) []netip.Addr {
+	pairs := slices.Collect(slices.Chunk(c.Reflectors, 2))
+	return pairs[xxh3.HashString(host)%uint64(len(pairs))]
+}
+
+// ReadDaemon reads the settings that all daemons share from one's file.
+func ReadDaemon(path string) (config daemon.Config, err error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return config, err
+	}
+	if config, err = daemon.ParseShared(file); err != nil {
+		return config, fmt.Errorf("read %s: %w", path, err)
+	}
+	return config, nil
+}
+
+// Units is the paths of the daemons' units on their machine, for a command line.
+func Units(home string, roles ...pki.Role) string {
+	paths := make([]string, len(roles))
+	for i, role := range roles {
+		paths[i] = UnitFile(home, role)
+	}
+	return strings.Join(paths, " ")
+}
