@@ -1,0 +1,315 @@
+package jobs_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/jobs"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/store/storetest"
+)
+
+// A stage is a real store and a real runner, with agents that only act their
+// part: they write to the ledger what a move would, and copy nothing. The real
+// agents meet the runner in the lab's tests.
+type stage struct {
+	*jobs.Runner
+	t      *testing.T
+	store  *storetest.Store
+	ledger *ledger.Client
+	fleet  *inventory.Inventory
+	depose func()
+
+	mu     sync.Mutex
+	dead   map[string]bool
+	copies map[string]string // each VM's host
+	moves  map[string]*act
+	gate   chan struct{}                             // moves finish only while it is closed
+	fate   func(vm, to string) (abort *trace.Report) // nil lets a move commit
+}
+
+// An act is one move, which goes on whether or not anybody listens.
+type act struct {
+	granted, cancelled, ended chan struct{}
+	grant, cancel             func()
+	report                    trace.Report
+}
+
+var hostNames = []string{"r0h0", "r0h1", "r1h0", "r1h1", "r2h0"}
+
+// newStage has hosts with room for four VMs each, and the VMs on the hosts given.
+func newStage(t *testing.T, vms map[string]string) *stage {
+	t.Parallel()
+	s := &stage{t: t, store: storetest.Start(t), dead: map[string]bool{}, copies: vms, moves: map[string]*act{}, gate: make(chan struct{})}
+	close(s.gate)
+	s.ledger = s.store.Client(pki.Controller, "controller0")
+	s.register()
+
+	urls := map[string]string{}
+	for _, name := range hostNames {
+		_, handler := agentv1.NewAgentServiceHandler(actor{stage: s, host: name})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if s.isDead(name) {
+				panic(http.ErrAbortHandler)
+			}
+			handler.ServeHTTP(w, r)
+		}))
+		t.Cleanup(server.Close)
+		urls[name] = server.URL
+	}
+	s.fleet = inventory.New(s.ledger, func(h fleet.Host) agentv1.AgentServiceClient {
+		return agentv1.NewAgentServiceClient(http.DefaultClient, urls[h.Name])
+	})
+	go s.fleet.Run(t.Context())
+	go s.fleet.Poll(t.Context(), func(context.Context, fleet.VM) {})
+	s.elect()
+	return s
+}
+
+// register writes the hosts and VMs, as agents do under a new incarnation.
+func (s *stage) register() {
+	ctx := s.t.Context()
+	incarnation, err := s.ledger.Incarnation(ctx)
+	s.must(err)
+	for i, name := range hostNames {
+		addr := netip.AddrFrom4([4]byte{10, 0, 0, byte(i + 1)})
+		s.must(s.ledger.RegisterHost(ctx, fleet.Host{Name: name, Rack: name[:2], Addr: addr, Memory: 4 * fleet.MiB, Link: 10 * fleet.Gbit}))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var count byte
+	for name, host := range s.copies {
+		count++
+		nic := fleet.NIC{VNI: 1, MAC: fleet.MAC{2, 0, 0, 0, 0, count}, IP: netip.AddrFrom4([4]byte{100, 64, 0, count})}
+		spec := fleet.Spec{Name: name, Group: "all", Tenant: "t", NIC: nic, Memory: fleet.MiB, Policy: fleet.DefaultPolicy, Hypervisor: fleet.Standin}
+		s.must(s.ledger.Create(ctx, fleet.VM{Spec: spec, Host: host, Sequence: 1, Incarnation: incarnation}))
+	}
+}
+
+// elect ends the runner's term, if it has one, and starts another.
+func (s *stage) elect() {
+	if s.depose != nil {
+		s.depose()
+	}
+	term, end := context.WithCancel(s.t.Context())
+	runner, err := jobs.Resume(term, s.ledger, s.fleet)
+	s.must(err)
+	var running sync.WaitGroup
+	running.Go(runner.Run)
+	s.Runner, s.depose = runner, func() { end(); running.Wait() }
+	s.t.Cleanup(s.depose)
+}
+
+func (s *stage) must(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *stage) with(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+}
+
+func (s *stage) isDead(host string) (dead bool) {
+	s.with(func() { dead = s.dead[host] })
+	return dead
+}
+
+// hold keeps moves from finishing, until release is called.
+func (s *stage) hold() (release func()) {
+	gate := make(chan struct{})
+	s.with(func() { s.gate = gate })
+	return func() { close(gate) }
+}
+
+func (s *stage) submit(order *ferryv1.Order) *ferryv1.Job {
+	s.t.Helper()
+	if order.Deadline == nil {
+		order.Deadline = durationpb.New(time.Minute)
+	}
+	job, err := s.Submit(s.t.Context(), order, "tester")
+	s.must(err)
+	return job
+}
+
+// expect waits for a job to end, which must be with that outcome.
+func (s *stage) expect(id, outcome string) *ferryv1.Job {
+	s.t.Helper()
+	s.must(s.Watch(s.t.Context(), id, func(*ferryv1.Job) error { return nil }))
+	job, err := s.Get(id)
+	if s.must(err); job.Outcome != outcome {
+		s.t.Fatalf("job %s ended %s, want %s: %v", id, job.Outcome, outcome, job)
+	}
+	return job
+}
+
+func (s *stage) await(what string, holds func() bool) {
+	s.t.Helper()
+	for since := time.Now(); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Since(since) > time.Minute {
+			s.t.Fatal("never saw that " + what)
+		}
+	}
+}
+
+func (s *stage) record(vm string) fleet.VM {
+	entry, err := s.ledger.VM(s.t.Context(), vm)
+	s.must(err)
+	return entry.VM
+}
+
+func (s *stage) awaitOpen(vm string) {
+	s.t.Helper()
+	s.await(vm+" is moving", func() bool { return s.record(vm).Move.State == fleet.Open })
+}
+
+// edit changes a record, as only its source does here.
+func (s *stage) edit(vm string, change func(*fleet.VM)) {
+	if entry, err := s.ledger.VM(s.t.Context(), vm); err == nil {
+		next := entry.VM
+		change(&next)
+		s.ledger.Swap(s.t.Context(), entry, next)
+	}
+}
+
+// begin starts a move, unless it is known.
+func (s *stage) begin(vm string, move fleet.Move) *act {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.moves[move.ID] == nil && move.To != "" {
+		a := &act{granted: make(chan struct{}), cancelled: make(chan struct{}), ended: make(chan struct{})}
+		a.grant, a.cancel = sync.OnceFunc(func() { close(a.granted) }), sync.OnceFunc(func() { close(a.cancelled) })
+		s.moves[move.ID] = a
+		go s.play(a, vm, move, s.gate)
+	}
+	return s.moves[move.ID]
+}
+
+func (s *stage) play(a *act, vm string, move fleet.Move, gate chan struct{}) {
+	defer close(a.ended)
+	move.State = fleet.Open
+	s.edit(vm, func(v *fleet.VM) { v.Move = move })
+
+	var abort *trace.Report
+	for _, step := range []chan struct{}{a.granted, gate} {
+		select {
+		case <-step:
+		case <-a.cancelled:
+			abort = &trace.Report{Outcome: trace.Aborted, Reason: "cancelled"}
+		case <-s.t.Context().Done():
+			return
+		}
+	}
+	s.with(func() {
+		switch {
+		case abort != nil:
+		case s.dead[move.To]:
+			abort = &trace.Report{Outcome: trace.Aborted, Reason: "lost " + move.To, DestinationFailed: true}
+		case s.fate != nil:
+			abort = s.fate(vm, move.To)
+		}
+	})
+	switch {
+	case abort == nil:
+		a.report.Outcome = trace.Moved
+		s.with(func() { s.copies[vm] = move.To })
+		s.edit(vm, func(v *fleet.VM) { v.Host, v.Sequence, v.Move.State = move.To, v.Sequence+1, fleet.Settled })
+	case abort.Outcome == trace.InDoubt:
+		a.report = *abort
+		s.edit(vm, func(v *fleet.VM) { v.Host, v.Sequence, v.Move.State = move.To, v.Sequence+1, fleet.Committed })
+	default:
+		a.report = *abort
+		s.edit(vm, func(v *fleet.VM) { v.Move.State = fleet.Aborted })
+	}
+}
+
+// An actor is one host's agent.
+type actor struct {
+	agentv1.UnimplementedAgentServiceHandler
+	*stage
+	host string
+}
+
+func (a actor) Status(ctx context.Context, _ *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
+	incarnation, err := a.ledger.Incarnation(ctx)
+	status := &agentv1.StatusResponse{Incarnation: incarnation}
+	a.with(func() {
+		for vm, host := range a.copies {
+			if host == a.host {
+				status.Copies = append(status.Copies, &agentv1.Copy{Vm: vm})
+			}
+		}
+	})
+	return connect.NewResponse(status), err
+}
+
+func (a actor) Profile(_ context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {
+	profiles := map[string]*agentv1.Profile{}
+	for _, vm := range req.Msg.Vms {
+		profiles[vm] = &agentv1.Profile{Memory: int64(fleet.MiB), NonZero: int64(fleet.MiB)}
+	}
+	return connect.NewResponse(&agentv1.ProfileResponse{Profiles: profiles}), nil
+}
+
+func (a actor) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest], out *connect.ServerStream[agentv1.Progress]) error {
+	move := a.begin(req.Msg.Vm, fleet.Move{ID: req.Msg.Move, From: a.host, To: req.Msg.To})
+	if move == nil {
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("no move %s", req.Msg.Move))
+	}
+	if req.Msg.Share.GetFinish() {
+		move.grant()
+	}
+	for !a.isDead(a.host) && out.Send(&agentv1.Progress{Stage: agentv1.Progress_STAGE_WAITING}) == nil {
+		select {
+		case <-move.ended:
+			report, _ := json.Marshal(move.report)
+			return out.Send(&agentv1.Progress{Stage: agentv1.Progress_STAGE_ENDED, Report: report})
+		case <-time.After(100 * time.Millisecond):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	panic(http.ErrAbortHandler)
+}
+
+var errNoMove = connect.NewError(connect.CodeNotFound, errors.New("no such move"))
+
+func (a actor) Grant(_ context.Context, req *connect.Request[agentv1.GrantRequest]) (*connect.Response[agentv1.GrantResponse], error) {
+	move := a.begin("", fleet.Move{ID: req.Msg.Move})
+	if move == nil {
+		return nil, errNoMove
+	}
+	if req.Msg.Share.GetFinish() {
+		move.grant()
+	}
+	return connect.NewResponse(&agentv1.GrantResponse{}), nil
+}
+
+func (a actor) Cancel(_ context.Context, req *connect.Request[agentv1.CancelRequest]) (*connect.Response[agentv1.CancelResponse], error) {
+	move := a.begin("", fleet.Move{ID: req.Msg.Move})
+	if move == nil {
+		return nil, errNoMove
+	}
+	move.cancel()
+	return connect.NewResponse(&agentv1.CancelResponse{}), nil
+}
