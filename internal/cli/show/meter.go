@@ -32,6 +32,11 @@ type Meter struct {
 	done    float64   // the most yet shown: a new controller may count differently
 	drawn   int       // lines to erase
 	logged  time.Time // when the last line was written
+
+	// The rate shown is over the last second or so, which is steady enough to read.
+	rate   float64
+	sent   int64
+	sentAt time.Time
 }
 
 // NewMeter makes a meter for one job.
@@ -52,14 +57,18 @@ func (m *Meter) Update(job *ferryv1.Job) {
 	now := time.Now()
 	if !m.planned {
 		m.planned, m.logged = true, now
+		m.rate, m.sent, m.sentAt = job.Progress.GetRate(), job.Progress.GetSent(), now
 		fmt.Fprintf(m.w, "%s (job %s)\n", planLine(job), job.Order.GetId())
 	}
 	m.done = min(max(m.done, job.Progress.GetDone()), 1)
+	if sent, since := job.Progress.GetSent(), now.Sub(m.sentAt); since >= time.Second {
+		m.rate, m.sent, m.sentAt = float64(max(sent-m.sent, 0))/since.Seconds(), sent, now
+	}
 	if columns := m.columns(); columns > 0 {
-		m.draw(append([]string{bar(m.done) + " " + status(job, m.done, now)}, slowest(job)...), columns)
+		m.draw(append([]string{bar(m.done) + " " + m.status(job, now)}, slowest(job)...), columns)
 	} else if now.Sub(m.logged) >= logEvery {
 		m.logged = now
-		fmt.Fprintln(m.w, " ", status(job, m.done, now))
+		fmt.Fprintln(m.w, " ", m.status(job, now))
 	}
 }
 
@@ -85,14 +94,14 @@ func bar(done float64) string {
 	return strings.Repeat("█", full) + strings.Repeat("░", barWidth-full)
 }
 
-func status(job *ferryv1.Job, done float64, now time.Time) string {
+func (m *Meter) status(job *ferryv1.Job, now time.Time) string {
 	p := job.Progress
 	left := p.GetLeft().AsDuration()
 	ahead := fmt.Sprintf("%s left, done at %s", Time(left.Round(time.Second)), now.Add(left).Format(time.TimeOnly))
 	if job.Paused {
 		ahead = "paused until ferry resume " + job.Order.GetId()
 	}
-	return fmt.Sprintf("%3d%%  %d/%d moved  %s  %s", int(100*done), p.GetMoved(), p.GetVms(), speed(p.GetRate()), ahead)
+	return fmt.Sprintf("%3d%%  %d/%d moved  %s  %s", int(100*m.done), p.GetMoved(), p.GetVms(), speed(m.rate), ahead)
 }
 
 // slowest describes the moves that have been copying longest.

@@ -57,7 +57,7 @@ function charts(job, chosen) {
   };
   return [
     html('h3', {}, `Link use: ${job.plan.bottleneck ?? 'the bottleneck'}`), linkUse(job, axis),
-    html('h3', {}, 'Moves, by source host'), timeline(job, axis, chosen),
+    html('h3', {}, 'Moves, by source host; a thread is a move that waits for its links'), timeline(job, axis, chosen),
     legend({sent: 'copied', copying: 'copying', throttled: 'copied with a throttle', aborted: 'aborted', ink: 'pause and handover'})];
 }
 
@@ -90,12 +90,12 @@ function bars(job) {
   const since = (timestamp) => instant(timestamp) - instant(job.started);
   return (job.moves ?? []).flatMap((move) => {
     const all = (move.attempts ?? []).filter((a) => a.started).map((a) => ({
-      move, start: since(a.started), end: since(a.started) + seconds(a.took), handed: a.outcome === 'committed',
+      move, start: since(a.started), end: since(a.started) + seconds(a.took), waited: seconds(a.waited), handed: a.outcome === 'committed',
       state: a.outcome !== 'committed' ? 'aborted' : a.throttle ? 'throttled' : 'sent',
       tip: `${move.vm}: ${a.from} → ${a.to}\n${size(a.sent)} in ${time(seconds(a.took))}\n${a.reason ?? `paused for ${time(seconds(a.pause?.total))}`}`,
     }));
     if (move.state === 'copying' && move.started) {
-      all.push({move, start: since(move.started), end: elapsed(job), state: 'copying', tip: `${move.vm}: ${move.from} → ${move.to}\n${size(move.left)} to go`});
+      all.push({move, start: since(move.started), end: elapsed(job), waited: 0, state: 'copying', tip: `${move.vm}: ${move.from} → ${move.to}\n${size(move.left)} to go`});
     }
     return all;
   });
@@ -126,14 +126,16 @@ function timeline(job, axis, chosen) {
   return chart(axis, y + 26, grid(axis, y), marks, axis.ticks.map((at) => svg('text', {x: axis.x(at), y: y + 14, 'text-anchor': 'middle'}, time(at))));
 }
 
+// A move's waiting is drawn first, as a thread, though some may have come later.
 function drawBar(job, bar, axis, y, height, chosen) {
   const {vm} = bar.move;
-  const x = axis.x(bar.start);
-  const width = Math.max(axis.x(bar.end) - x - 1, 1.5);
+  const [ready, x] = [axis.x(bar.start), axis.x(bar.start + bar.waited)];
+  const width = Math.max(axis.x(bar.end) - x - 1, 2.5);
   return svg('a', {href: link(job.order.id, vm), class: bar.move === chosen ? 'chosen' : '', 'data-tip': bar.tip, 'aria-label': vm},
+    x > ready + 1 && svg('rect', {class: 'sent', x: ready, y: y + height / 2 - 0.5, width: x - ready, height: 1}),
     svg('rect', {class: `bar ${bar.state}`, x, y, width, height, rx: 1}),
     bar.handed && svg('rect', {class: 'ink', x: x + width - 1.5, y, width: 1.5, height}),
-    height >= 11 && width > 6.5 * vm.length + 8 && bar.state === 'sent' && svg('text', {x: x + 4, y: y + height / 2 + 3.5}, vm));
+    height >= 11 && width > 6 * vm.length + 6 && svg('text', {class: bar.state, x: x + 3, y: y + height / 2 + 3.5}, vm));
 }
 
 function drawJobs(jobs, chosen) {

@@ -8,7 +8,7 @@ function drawMove(move) {
     html('div', {class: 'heading'}, html('b', {}, move.vm), `${move.from} → ${move.to ?? 'nowhere'}`, pill(move.state)),
     move.reason && html('p', {class: 'blocker'}, move.reason),
     (move.attempts ?? []).filter((a) => a !== attempt).slice(-3).map((a) =>
-      html('p', {class: 'blocker'}, `an attempt to ${a.to} ended ${a.outcome}${a.pause ? ` after a pause of ${time(seconds(a.pause.total))}` : ''}`, quiet(a.reason))),
+      html('p', {class: 'blocker'}, `an attempt to ${a.to} was ${a.outcome}${a.pause ? ` after a pause of ${time(seconds(a.pause.total))}` : ''}`, quiet(a.reason))),
     attempt?.pause && pauseParts(attempt.pause, seconds(move.policy?.maxSilence)),
     attempt?.rounds && rounds(attempt),
     html('h3', {}, 'Cost'),
