@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -138,7 +139,7 @@ func (c *Client) Leader(ctx context.Context) (netip.Addr, error) {
 	for _, addr := range c.config.Controllers {
 		go func() { answers <- answer{addr, c.awaitLead(ctx, addr)} }()
 	}
-	var excuses string
+	excuses, cure := "", "check that a controller is running, and a majority of the store"
 	for range c.config.Controllers {
 		a := <-answers
 		if a.err == nil {
@@ -146,31 +147,45 @@ func (c *Client) Leader(ctx context.Context) (netip.Addr, error) {
 			return a.from, nil
 		}
 		excuses += fmt.Sprintf("\n  %s: %v", a.from, a.err)
+		if unwelcome(a.err) {
+			cure = "check that " + c.config.Certs + " holds a valid certificate of this cluster, for a viewer or an operator"
+		}
 	}
-	return netip.Addr{}, connect.NewError(connect.CodeUnavailable,
-		fmt.Errorf("no controller leads%s\n  try: check that a controller is running, and a majority of the store", excuses))
+	return netip.Addr{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("found no controller to ask%s\n  try: %s", excuses, cure))
 }
 
-// awaitLead returns nil when the controller leads, or its last excuse when ctx ends.
+// awaitLead returns nil when the controller leads, or its last excuse when ctx
+// ends or there is no point in waiting.
 func (c *Client) awaitLead(ctx context.Context, controller netip.Addr) error {
 	excuse := errors.New("no answer")
 	for {
 		asking, cancel := context.WithTimeout(context.WithValue(ctx, controllerKey{}, controller), askTimeout)
 		answer, err := c.direct.GetLeader(asking, &ferryv1.GetLeaderRequest{})
+		impatient := asking.Err() != nil
+		cancel()
 		switch {
-		case answer.GetLeading():
-			cancel()
-			return nil
+		case answer.GetLeading() || unwelcome(err):
+			return err
 		case err == nil:
 			excuse = errors.New("standing by")
-		case asking.Err() == nil:
+		case !impatient:
 			excuse = err
 		}
-		cancel()
 		if !sleep(ctx, askEvery) {
 			return excuse
 		}
 	}
+}
+
+// unwelcome reports whether the two ends refuse each other's certificate, role
+// or protocol, which no election will change.
+func unwelcome(err error) bool {
+	switch connect.CodeOf(err) {
+	case connect.CodePermissionDenied, connect.CodeUnauthenticated, connect.CodeFailedPrecondition:
+		return true
+	}
+	// The other end's TLS alert has no type that could be asked for.
+	return err != nil && strings.Contains(err.Error(), "certificate")
 }
 
 type controllerKey struct{}

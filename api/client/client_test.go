@@ -155,6 +155,19 @@ func TestWithNoLeaderTheErrorNamesEachController(t *testing.T) {
 	}
 }
 
+func TestTheWrongClustersCertificateIsNotWaitedOut(t *testing.T) {
+	c, first, _ := twoControllers(t, 0)
+	first.leading.Store(true)
+	config := c.config
+	config.Certs = t.TempDir()
+	if err := must(pki.NewAuthority()).Issue(config.Certs, pki.Operator, "ann"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := must(New(config)).Leader(t.Context()); err == nil || !strings.Contains(err.Error(), "certificate of this cluster") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestFindPrefersARunningLab(t *testing.T) {
 	lab, home := t.TempDir(), t.TempDir()
 	t.Setenv("FERRY_CONFIG", "")

@@ -36,6 +36,9 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 		names = append(names, wanted.Spec.GetName())
 	}
 	defer c.fleet.Booting(names...)()
+	if err := c.answering(ctx, req.Vms); err != nil {
+		return nil, err
+	}
 	var vms []newVM
 	err = t.jobs.WithRoom(func(room plan.Fleet) error {
 		if vms, err = c.draft(ctx, req.Vms, room); err != nil {
@@ -62,6 +65,20 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 	return response, boots.Wait()
 }
 
+// answering fails if a host that is asked for by name does not answer, before
+// there is a record of a VM that it cannot boot.
+func (c *Controller) answering(ctx context.Context, wanted []*ferryv1.NewVM) error {
+	for _, w := range wanted {
+		if h, _ := c.fleet.Host(w.At); h.Report.Silent() {
+			c.fleet.Ask(ctx, w.At) // it may be back
+		}
+		if h, _ := c.fleet.Host(w.At); h.Report.Silent() {
+			return fromAgent("create "+w.Spec.GetName(), w.At, h.Report.Err)
+		}
+	}
+	return nil
+}
+
 // A newVM is the record that a request asks for.
 type newVM struct {
 	fleet.VM
@@ -70,11 +87,7 @@ type newVM struct {
 
 // draft gives each VM a host and addresses. If one cannot have them, none is made.
 func (c *Controller) draft(ctx context.Context, wanted []*ferryv1.NewVM, room plan.Fleet) ([]newVM, error) {
-	book, site := address.NewBook(), newSite(room)
-	for vm := range c.fleet.All() {
-		book.Note(vm.Spec)
-	}
-
+	book, site := c.addresses(wanted), newSite(room)
 	vms, named := make([]newVM, len(wanted)), map[string]bool{}
 	for i, w := range wanted {
 		spec, err := w.Spec.Fleet()
@@ -95,6 +108,22 @@ func (c *Controller) draft(ctx context.Context, wanted []*ferryv1.NewVM, room pl
 		}
 	}
 	return vms, nil
+}
+
+// addresses notes what is taken, as far as it could concern the new VMs.
+func (c *Controller) addresses(wanted []*ferryv1.NewVM) *address.Book {
+	book, tenants := address.NewBook(), map[string]bool{}
+	for _, w := range wanted {
+		tenants[cmp.Or(w.Spec.GetTenant(), ferryv1.DefaultTenant)] = true
+	}
+	for vm := range c.fleet.All() {
+		if tenants[vm.Tenant] {
+			book.Note(vm.Spec)
+		} else {
+			book.NoteNetwork(vm.Spec)
+		}
+	}
+	return book
 }
 
 // satisfies reports whether have is what want asks for, with what it left out filled in.

@@ -63,7 +63,7 @@ func fromAgent(doing, host string, err error) error {
 	var answer *connect.Error
 	switch {
 	case !connect.IsWireError(err) || !errors.As(err, &answer):
-		return errorf(connect.CodeAborted, "%s: the agent of %s does not answer: %v\n  try: start it and repeat this, or if the host is off, ferry host down %[2]s", doing, host, err)
+		return errorf(connect.CodeAborted, "%s: the agent of %s does not answer: %v\n  try: %s; then repeat this", doing, host, err, revive(host))
 	case answer.Code() == connect.CodeFailedPrecondition || answer.Code() == connect.CodeUnavailable:
 		return errorf(answer.Code(), "%s on %s: %s", doing, host, answer.Message())
 	}

@@ -51,7 +51,7 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 			blockers = append(blockers, &ferryv1.Blocker{
 				Kind: "routes", Subject: name,
 				Reason: fmt.Sprintf("%s has not confirmed the latest routes, and may still send packets to %s", name, req.Target),
-				Cure:   fmt.Sprintf("start the agent of %s or mend its link; or if it is powered off, ferry host down %[1]s", name),
+				Cure:   revive(name),
 			})
 		}
 		if len(blockers) == 0 || time.Now().After(until) || ctx.Err() != nil {
@@ -80,11 +80,12 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 			blockers = append(blockers, &ferryv1.Blocker{
 				Kind: "host", Subject: name,
 				Reason: fmt.Sprintf("the agent of %s does not answer, so nobody knows what runs there", name),
-				Cure:   fmt.Sprintf("start the agent of %s; or if it is powered off already, ferry host down %[1]s", name),
+				Cure:   revive(name),
 			})
 		default:
 			for _, held := range h.Report.Copies {
-				if blocker := c.needed(name, held); blocker != nil {
+				vm, _ := c.fleet.VM(held.Vm)
+				if blocker := needed(name, held, vm, c.fleet.Incarnation()); blocker != nil {
 					blockers = append(blockers, blocker)
 				}
 			}
@@ -93,13 +94,17 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 	return blockers, nil
 }
 
-// needed says why a copy must not lose power, or returns nil if it may.
-func (c *Controller) needed(host string, held *agentv1.Copy) *ferryv1.Blocker {
+func revive(host string) string {
+	return fmt.Sprintf("start the agent of %s or mend its link; or if it is powered off, ferry host down %[1]s", host)
+}
+
+// needed says why a copy must not lose power, or returns nil if it may. The VM's
+// record is zero if the ledger has none.
+func needed(host string, held *agentv1.Copy, vm fleet.VM, incarnation string) *ferryv1.Blocker {
 	blocker := func(reason, cure string) *ferryv1.Blocker {
 		return &ferryv1.Blocker{Kind: "copy", Subject: held.Vm, Reason: fmt.Sprintf(reason, held.Vm, host), Cure: cure}
 	}
-	vm, known := c.fleet.VM(held.Vm)
-	settledElsewhere := known && vm.Incarnation == c.fleet.Incarnation() && vm.Sequence > held.Sequence && inventory.Home(vm) != host
+	settledElsewhere := vm.Incarnation == incarnation && vm.Sequence > held.Sequence && inventory.Home(vm) != host
 	switch gate := fleet.Gate(held.Gate); {
 	case vm.Hypervisor == fleet.External:
 		return nil // Ferry cannot move it, so it is the operator's to think of

@@ -127,11 +127,19 @@ func leftBehind(w io.Writer, job *ferryv1.Job) {
 	}
 	stayed := slices.Concat(inState(job, ferryv1.Aborted), inState(job, ferryv1.Refused))
 	for _, same := range groupBy(stayed, (*ferryv1.Move).GetReason, spelledOut) {
-		fmt.Fprintf(w, "  %s: %s\n", stillRunning(same.items), cmp.Or(same.key, "`ferry explain` says why"))
+		fmt.Fprintf(w, "  %s: %s\n", staying(same.items), cmp.Or(same.key, "`ferry explain` says why"))
 	}
 	if len(stayed) > 0 {
 		cures(w, job.Plan.GetBlockers())
 	}
+}
+
+// staying does not say that they run: their host may be what failed.
+func staying(moves []*ferryv1.Move) string {
+	if len(moves) == 1 {
+		return fmt.Sprintf("%s stays on %s", moves[0].Vm, moves[0].From)
+	}
+	return Names(each(moves, (*ferryv1.Move).GetVm)) + " stay where they were"
 }
 
 func stillRunning(moves []*ferryv1.Move) string {
@@ -150,7 +158,8 @@ func refusal(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "refused: cannot %s\n", Subject(job.Order))
 		reasons(w, blockers)
 	}
-	if len(job.Moves) > 0 {
+	notAllRun := slices.ContainsFunc(blockers, func(b *ferryv1.Blocker) bool { return b.Kind == "busy" }) // in doubt, or lost
+	if len(job.Moves) > 0 && !notAllRun {
 		fmt.Fprintf(w, "  %s; nothing was changed\n", stillRunning(job.Moves))
 	} else {
 		fmt.Fprintln(w, "  nothing was changed")

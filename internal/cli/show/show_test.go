@@ -69,7 +69,7 @@ partial: 0 of 3 VMs moved in 1m30s
   c is no longer running: r0h1 holds no copy of it
   b is in doubt: r2h0 vanished as it took over; a whole copy is paused on r0h0
   try: ferry recover b, once r2h0 has rebooted or is powered off
-  a is still running on r0h0: its deadline has come
+  a stays on r0h0: its deadline has come
   not begun: r1
   r0 stays cordoned: drain it again to finish, or ferry undrain r0 --return to go back
 `},

@@ -41,6 +41,10 @@ func (b *Book) Note(vm fleet.Spec) {
 	}
 }
 
+// NoteNetwork marks only a VM's VNI as taken. That is enough, and far quicker,
+// for a tenant that will be assigned nothing.
+func (b *Book) NoteNetwork(vm fleet.Spec) { b.owners[vm.VNI] = vm.Tenant }
+
 func (b *Book) network(tenant string, vni uint32) *network {
 	if b.tenants[tenant] == nil {
 		b.tenants[tenant] = &network{vni, map[fleet.MAC]string{}, map[netip.Addr]string{}, fleet.TenantPrefix.Addr()}

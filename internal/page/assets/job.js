@@ -25,7 +25,14 @@ function drawJob(job, chosen) {
     heading(subject(job.order), pill(state), quiet(`job ${job.order.id}, asked by ${job.user} at ${clock(instant(job.started))}`)),
     meter([[state, number(job.progress?.done)]]),
     job.plan && state !== 'refused' && [jobFigures(job), charts(job, chosen)],
-    (job.plan?.blockers ?? []).slice(0, 6).map((b) => html('div', {class: 'blocker'}, b.reason, quiet(b.detail), b.cure && quiet(`try: ${b.cure}`))));
+    troubles(job).slice(0, 6).map((b) => html('div', {class: 'blocker'}, b.reason, quiet(b.detail), b.cure && quiet(`try: ${b.cure}`))));
+}
+
+// troubles is what holds VMs up or has left them behind, and what the plan foresaw.
+function troubles(job) {
+  const hindered = (job.moves ?? []).filter((m) => m.reason && m.state !== 'refused');
+  const names = (moves) => (moves.length > 3 ? count(moves.length, 'VM') : moves.map((m) => m.vm).join(', '));
+  return [...grouped(hindered, (m) => `${m.state}: ${m.reason}`).map(([reason, moves]) => ({reason: `${names(moves)} ${reason}`})), ...job.plan?.blockers ?? []];
 }
 
 // The controller's clock, not the browser's: they may differ by minutes.
