@@ -120,5 +120,5 @@ func mountAll() error {
 			return fmt.Errorf("mount %s for the lab: %w (it needs CAP_SYS_ADMIN; in a container, --privileged)", m.at, err)
 		}
 	}
-	return nil
+	return os.Symlink(selfExe, selfLink)
 }

@@ -87,8 +87,15 @@ func Start(ctx context.Context, args []string, stdin io.Reader) (*Sandbox, error
 
 // Self is a command that runs this binary, even if its file has been replaced.
 func Self(args ...string) *exec.Cmd {
-	return &exec.Cmd{Path: "/proc/self/exe", Args: append([]string{"ferry"}, args...)}
+	path := selfLink
+	if _, err := os.Lstat(path); err != nil {
+		path = selfExe
+	}
+	return &exec.Cmd{Path: path, Args: append([]string{"ferry"}, args...)}
 }
+
+// Inside, the binary is run through a link, so that top calls it ferry and not exe.
+const selfExe, selfLink = "/proc/self/exe", RunDir + "/ferry"
 
 // Find returns the sandbox that uses dir, or nil.
 func Find(dir string) (*Sandbox, error) {
