@@ -9,25 +9,27 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 )
 
-// The shape of a round: about a hundred moves in fifteen seconds, and a fault
-// for every eight of them.
+// The shape of a round: about 150 moves in ten seconds, and a fault for every
+// eight of them.
 const (
 	bouncers  = 4
-	bounces   = 25
-	mishaps   = 12
-	roundTime = 15 * time.Second
+	bounces   = 30
+	mishaps   = 18
+	roundTime = 10 * time.Second
 )
 
 // Round is the text of the scenario that a seed stands for. VMs bounce between
-// the hosts of two racks while faults overlap, and then one rack is drained.
-// Whatever the outcomes, the promises must hold. A VM in doubt is left so: it may
-// have answered from its destination, and recovering it would undo that.
+// the hosts of two racks, and a third is drained, powered off and filled again,
+// all while faults overlap. Whatever the outcomes, the promises must hold. A VM in
+// doubt is left so: it may have answered from its destination, and recovering it
+// would undo that.
 func Round(seed uint64) string {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	var b strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
 	line("name: soak-%d\nseed: %[1]d", seed)
-	line("fleet: {racks: 3, hosts_per_rack: 3, host_memory: 128MiB, host_link: 2Gbit, endpoints: 30, routes: 300}")
+	line("fleet: {racks: 3, hosts_per_rack: 3, host_memory: %dMiB, host_link: 2Gbit, endpoints: 30, routes: 300, store_members: %d, controllers: %d}",
+		pick(d, 128, 256), pick(d, 1, 3, 3, 3, 5), pick(d, 1, 2, 2, 3))
 
 	routes := make([][]string, bouncers)
 	line("vms:")
@@ -36,15 +38,22 @@ func Round(seed uint64) string {
 		line("  - {group: vm%d, at: %s, memory: %dMiB, fill: {zero: %.1f}, dirty: {rate: %dMB/s, pattern: %s}}",
 			i, routes[i][len(routes[i])-1], pick(d, 8, 16, 32), pick(d, 0, 0.5), pick(d, 1, 10, 40), pick(d, "uniform", "zipf", "sequential"))
 	}
-	line("traffic:")
+	line("  - {group: web, count: 6, at: r2, memory: 16MiB, dirty: {rate: 2MB/s}}")
+	line("  - {group: db, count: 2, at: r2, memory: 16MiB, dirty: {rate: 20MB/s}, policy: {spread: true}}")
+	line("traffic:\n  - {to: web, from: %s, rate: 300}", d.host())
 	for i := range routes {
-		line("  - {to: vm%d, from: [%s, r2], rate: 300}", i, d.host())
+		line("  - {to: vm%d, from: [%s, %s], rate: 300}", i, d.host(), d.host())
 	}
 	line("steps:")
 	for i, route := range routes {
 		line("  - {at: 0s, bounce: vm%d-0, via: [%s], moves: %d, deadline: 2m, expect: any}", i, strings.Join(route, ", "), bounces)
 	}
-	line("  - {drain: %s, partial: true, deadline: 20s, expect: any}", pick(d, "r0", "r1"))
+	line("  - {at: 0s, wait: %v}", d.time(0, time.Second))
+	for range 2 {
+		line("  - {drain: r2, partial: %v, deadline: 15s, expect: any}", d.IntN(2) == 0)
+		line("  - {power_off: r2, deadline: 3s, expect: any}\n  - {undrain: r2, deadline: 15s, expect: any}")
+		line("  - {move: web, to: r2, deadline: 15s, expect: any}\n  - {move: db, to: r2, deadline: 15s, expect: any}")
+	}
 	line("faults:")
 	for range mishaps {
 		line("  - %s", d.fault())
@@ -72,9 +81,9 @@ func (d dice) time(least, most time.Duration) time.Duration {
 
 func (d dice) fault() string {
 	when := fmt.Sprintf("{at: %v}", d.time(0, roundTime))
-	hosts := []scenario.Target{scenario.AnyHost, scenario.AnyHost, pick[scenario.Target](d, "r0", "r1")}
+	hosts := []scenario.Target{scenario.AnyHost, scenario.AnyHost, pick[scenario.Target](d, "r0", "r1", "r2")}
 	if d.IntN(3) > 0 {
-		when = fmt.Sprintf("{vm: any, phase: %s, nth: %d}", pick(d, scenario.Phases...), 1+d.IntN(bouncers*bounces/2))
+		when = fmt.Sprintf("{vm: any, phase: %s, nth: %d}", pick(d, scenario.Phases...), 1+d.IntN(bouncers*bounces*3/4))
 		hosts = []scenario.Target{scenario.Source, scenario.Destination}
 	}
 	services := []scenario.Target{
