@@ -95,6 +95,9 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 	if slices.ContainsFunc(result.powerOff.GetBlockers(), func(b *ferryv1.Blocker) bool { return b.Kind == "copy" }) {
 		return fmt.Errorf("job %s drained %s, but it is no longer empty", job.Order.Id, job.Order.Drain)
 	}
+	if slices.ContainsFunc(job.Moves, (*ferryv1.Move).Damaged) {
+		return errors.New("a VM's memory was damaged as it moved; see the runbook")
+	}
 	switch job.Outcome {
 	case ferryv1.Drained, ferryv1.Committed, ferryv1.Planned:
 		if next := job.Next(); next != nil {

@@ -82,6 +82,12 @@ func (j *Job) Next() *Order {
 // Over reports whether the move has ended, with no more attempts to come.
 func (m *Move) Over() bool { return m.GetState() != Queued && m.GetState() != Copying }
 
+// Damaged reports whether the VM moved, and then failed the whole-memory check.
+func (m *Move) Damaged() bool {
+	a := m.LastAttempt()
+	return a.GetOutcome() == Committed && a.Digest != 0 && a.Frozen != 0 && a.Digest != a.Frozen
+}
+
 // LastAttempt is the latest attempt that has ended, or nil.
 func (m *Move) LastAttempt() *Attempt {
 	if n := len(m.GetAttempts()); n > 0 {

@@ -25,6 +25,11 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 		dryRun(w, job)
 	default:
 		fmt.Fprintf(w, "%s: %s\n", job.Outcome, headline(job))
+		for _, m := range job.Moves {
+			if m.Damaged() {
+				fmt.Fprintf(w, "  %s FAILED the check of its memory: it runs on %s without a write that it made on %s; have it restarted\n", m.Vm, m.To, m.From)
+			}
+		}
 		costs(w, job)
 		leftBehind(w, job)
 		if then := job.Order.GetThen(); len(then) > 0 && job.Next() == nil {

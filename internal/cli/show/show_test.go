@@ -39,6 +39,12 @@ committed: db-0 moved from r0h0 to r1h0 in 2s
   slowed down for a while, within policy: db-0
   sent 1GiB; the estimate was 3s, and the wire bound 1s
 `},
+		{"a failed memory check is not hidden behind a commit", `
+			order {move: "db-0"} outcome: "committed" started {} ended {seconds: 2}
+			moves {vm: "db-0" from: "r0h0" to: "r1h0" state: "committed" attempts {outcome: "committed" digest: 1 frozen: 2}}`, `
+committed: db-0 moved from r0h0 to r1h0 in 2s
+  db-0 FAILED the check of its memory: it runs on r1h0 without a write that it made on r0h0; have it restarted
+`},
 		{"a refusal says why, what is true now and what to try", `
 			order {move: "db-0"} outcome: "refused" moves {vm: "db-0" from: "r0h0" state: "refused"}
 			plan {blockers {reason: "db-0 is too hot" detail: "it writes 900MB/s" cure: "raise max_slowdown"}}`, `

@@ -20,7 +20,7 @@ function drawMove(move) {
       seconds(attempt?.waited) >= 0.001 && ['waited for its links', time(seconds(attempt.waited))],
       attempt && ['throttle', attempt.throttle ? percent(attempt.throttle) : 'none'],
       move.attempts?.length > 1 && ['attempts', digits(move.attempts.length)],
-      attempt?.frozen && ['whole memory, read again', attempt.frozen === attempt.digest ? 'identical' : 'DIFFERENT'],
+      attempt?.frozen && attempt.digest && ['whole memory, read again', attempt.frozen === attempt.digest ? 'identical' : 'DIFFERENT'],
     ]));
 }
 
