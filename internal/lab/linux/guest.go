@@ -19,11 +19,13 @@ const (
 	// MinMemory holds the kernel, and the initrd both packed and unpacked.
 	MinMemory = 192 * fleet.MiB
 
-	// kernelOptions quieten the boot. Without page
-	// table isolation the guest seldom flushes its TLB, which is the harder case
-	// for tracking its writes.
-	kernelOptions = "console=ttyS0 quiet pti=off mitigations=off tsc=reliable no_timer_check ipv6.disable=1 " +
-		"cryptomgr.notests init_on_alloc=0 rootfstype=ramfs"
+	// kernelOptions leave out what the guest has no use for: an emulator has to
+	// translate all the code between a request and its reply again after each
+	// move. Without page table isolation the guest seldom flushes its TLB, which
+	// is the harder case for tracking its writes.
+	kernelOptions = "console=ttyS0 quiet pti=off mitigations=off tsc=reliable no_timer_check rootfstype=ramfs " +
+		"ipv6.disable=1 lsm=capability audit=0 psi=0 cgroup_disable=memory,cpu,io noautogroup nowatchdog " +
+		"cryptomgr.notests init_on_alloc=0 hardened_usercopy=off randomize_kstack_offset=off"
 
 	// spare is the memory left to the kernel, for packets and page tables.
 	spare = 24 * fleet.MiB

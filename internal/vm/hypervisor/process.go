@@ -74,11 +74,14 @@ func Hurry() {
 		threads, _ := os.ReadDir("/proc/self/task")
 		for _, thread := range threads {
 			if id, err := strconv.Atoi(thread.Name()); err == nil {
-				unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: 1}, 0)
+				HurryThread(id)
 			}
 		}
 	}
 }
+
+// HurryThread is Hurry for one thread: the caller's, if id is 0.
+func HurryThread(id int) { unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: 1}, 0) }
 
 // Yield returns the calling thread to ordinary priority, for long work.
 func Yield() { unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL}, 0) }

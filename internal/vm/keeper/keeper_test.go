@@ -236,9 +236,11 @@ func TestTheEndOfACopy(t *testing.T) {
 }
 
 func TestGuestsDoNotRunAsRoot(t *testing.T) {
-	status := start(t, small, false).status()
-	if regexp.MustCompile(`(?m)^(Uid|Gid|Groups):.*\b0\b`).MatchString(status) || !strings.Contains(status, "CapPrm:\t0000000000000000") {
-		t.Errorf("the stand-in has privileges:\n%s", status)
+	root := regexp.MustCompile(`(?m)^(Uid|Gid|Groups):.*\b0\b`)
+	for _, spec := range []fleet.Spec{small, counting(t)} {
+		if status := start(t, spec, false).status(); root.MatchString(status) || !strings.Contains(status, "CapPrm:\t0000000000000000") {
+			t.Errorf("%s has privileges:\n%s", spec.Hypervisor, status)
+		}
 	}
 }
 

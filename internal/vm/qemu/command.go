@@ -60,14 +60,12 @@ func NewCommandLine(spec fleet.Spec) *CommandLine {
 // into pinned pages, which tracking cannot see. Writing through means that a
 // pause never waits for a backlog, and that no host keeps a confirmed write.
 func (c *CommandLine) addDisk(path string) {
-	for _, mode := range []int{os.O_RDONLY, os.O_RDWR} {
-		c.Add("-add-fd", fmt.Sprintf("set=1,fd=%d", c.passNamed(path, mode)))
-	}
+	c.Add("-add-fd", fmt.Sprintf("set=1,fd=%d", c.passNamed(path, os.O_RDWR)))
 	format := "raw" // never guessed from the contents, which the guest controls
 	if strings.HasSuffix(path, ".qcow2") {
 		format = "qcow2"
 	}
-	c.Add("-drive", "file=/dev/fdset/1,if=virtio,cache=writethrough,werror=report,format="+format)
+	c.Add("-drive", "file=/dev/fdset/1,if=virtio,auto-read-only=off,cache=writethrough,werror=report,format="+format)
 }
 
 // Add appends arguments.

@@ -2,6 +2,7 @@ package standin
 
 import (
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -39,9 +40,10 @@ func RunOnLinux(name string, w fleet.Workload, size fleet.Bytes) error {
 	if err != nil {
 		return fmt.Errorf("listen on port %d: %w", service.Port, err)
 	}
-	hypervisor.Hurry()
 	m.startWriters()
 	m.resume()
+	runtime.LockOSThread()
+	hypervisor.HurryThread(0)
 	pin()
 	for {
 		m.answerDatagram(uintptr(socket))

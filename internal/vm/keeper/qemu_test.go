@@ -1,0 +1,187 @@
+package keeper
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+	"github.com/tallowmere/ferry/internal/vm/witness"
+)
+
+// counterPage is where the counting guest writes.
+const counterPage = 8
+
+// counting is a guest that boots at once: all it has is a boot sector, which
+// counts in a register and copies that to memory.
+func counting(t testing.TB) fleet.Spec {
+	sector := make([]byte, 1<<20) // the BIOS wants a whole cylinder
+	copy(sector, []byte{
+		0x66, 0x31, 0xc0, // xor eax, eax
+		0x8e, 0xd8, // mov ds, ax
+		0x66, 0x40, // inc eax
+		0x66, 0xa3, 0x00, 0x80, // mov [0x8000], eax
+		0xf3, 0x90, // pause
+		0xeb, 0xf6, // jmp to the inc
+	})
+	copy(sector[510:], []byte{0x55, 0xaa})
+	spec := writer(16*fleet.MiB, 0)
+	spec.Hypervisor, spec.Guest = fleet.QEMU, fleet.DefaultGuest
+	spec.Guest.Accelerator, spec.Guest.Disk = fleet.TCG, filepath.Join(t.TempDir(), "disk")
+	must(t, os.WriteFile(spec.Guest.Disk, sector, 0o600))
+	return spec
+}
+
+func (r *rig) count() uint32 {
+	page := make([]byte, fleet.PageSize)
+	must(r, r.memory.Read(counterPage, page))
+	return binary.LittleEndian.Uint32(page)
+}
+
+func (r *rig) wantCounting() {
+	r.Helper()
+	from := r.count()
+	r.eventually("the guest counts", func() bool { return r.count() > from+1000 })
+}
+
+// handOver takes a guest as far as the source's release.
+func handOver(source, destination *rig) (devices []byte) {
+	source.Helper()
+	must(source, source.Pause(time.Hour))
+	devices, err := source.SaveDevices()
+	must(source, err)
+	must(source, source.Release(nil))
+	must(source, errors.Join(destination.Memory().Clear(), destination.Memory().Fill(0, source.dump())))
+	return devices
+}
+
+func TestQEMUCarriesOnFromMemoryAndDevices(t *testing.T) {
+	spec := counting(t)
+	source, destination := start(t, spec, false), start(t, spec, true)
+	source.wantCounting()
+	must(t, destination.LoadDevices(handOver(source, destination)))
+	destination.wantStill()
+	if !bytes.Equal(source.dump(), destination.dump()) {
+		t.Error("loading the devices changed memory")
+	}
+
+	tracker, err := memory.Track(destination.Memory())
+	must(t, err)
+	defer tracker.Close()
+	counter := memory.Span{First: counterPage, End: counterPage + 1}
+	must(t, tracker.Protect(counter))
+	must(t, destination.Resume(nil))
+	destination.wantCounting()
+	if written, err := tracker.Written(counter, nil); len(written) != 1 {
+		t.Errorf("the guest's writes were not tracked: %v", err)
+	}
+	source.wantStill()
+
+	left, _ := witness.ReadDir(source.config.Witness)
+	arrived, _ := witness.ReadDir(destination.config.Witness)
+	if last, first := left[0].Runs[0], arrived[0].Runs[0]; !last.Paused || !last.To.Before(first.From) {
+		t.Errorf("the witnesses saw %v and then %v", last, first)
+	}
+}
+
+func TestQEMUNeverResumesByItself(t *testing.T) {
+	spec := counting(t)
+	source, destination := start(t, spec, false), start(t, spec, true)
+	source.wantCounting()
+	devices := handOver(source, destination)
+	if err := destination.LoadDevices(devices[:len(devices)/2]); err == nil {
+		t.Error("loaded half of the device state")
+	}
+	if _, err := source.SaveDevices(); err == nil {
+		t.Error("a second migration did not fail, so this tests nothing")
+	}
+	must(t, unix.Kill(source.Memory().Pid, unix.SIGCONT))
+	source.Close()
+	source.restartAgent()
+	source.wantStill()
+
+	must(t, destination.Destroy())
+	must(t, source.Resume(nil))
+	source.wantCounting()
+}
+
+func TestQEMUIsResumedByTheWatchdog(t *testing.T) {
+	r := start(t, counting(t), false)
+	for range 3 {
+		r.wantCounting()
+		must(t, r.Throttle(0.5, time.Hour))
+		must(t, r.Pause(20*time.Millisecond))
+		if _, err := r.SaveDevices(); !errors.Is(err, ErrNotPaused) {
+			must(t, err)
+		}
+	}
+	r.wantCounting()
+}
+
+func TestQEMUIsNotResumedWithoutItsDevices(t *testing.T) {
+	if err := start(t, counting(t), true).Resume(nil); err == nil {
+		t.Error("resumed an empty copy")
+	}
+}
+
+func TestAPausedQEMUTakesNoFrame(t *testing.T) {
+	r := start(t, counting(t), false)
+	must(t, r.Pause(time.Hour))
+	r.send(1)
+	time.Sleep(aWhile)
+	if !channel.Await(channel.Descriptor(r.TAP()), time.Now()) {
+		t.Error("the frame has left the TAP, and would be lost with this copy")
+	}
+}
+
+func TestGuestsThatAHostRefuses(t *testing.T) {
+	tests := []struct {
+		want string
+		edit func(*fleet.Guest)
+	}{
+		{"storage that every host sees", func(g *fleet.Guest) { g.Disk += ".missing" }},
+		{"at that path on every host", func(g *fleet.Guest) { g.Kernel = "/no/such/kernel" }},
+		{"chmod", func(g *fleet.Guest) { g.Kernel = g.Disk }},
+		{"unsupported machine type", func(g *fleet.Guest) { g.Machine = "pc-q35-99.0" }},
+		{"with its version", func(g *fleet.Guest) { g.Machine = "q35" }},
+		{"requested feature", func(g *fleet.Guest) { g.CPU = "Icelake-Server" }},
+		{"differs from host to host", func(g *fleet.Guest) { g.CPU = "host" }},
+		{"vfio-pci cannot be tracked", func(g *fleet.Guest) { g.Devices = "pvpanic vfio-pci,host=01:00.0" }},
+	}
+	for _, test := range tests {
+		spec := counting(t)
+		test.edit(&spec.Guest)
+		if err := Admit(spec); err == nil || !strings.Contains(err.Error(), test.want) {
+			t.Errorf("got %v, want %q", err, test.want)
+		}
+	}
+}
+
+func BenchmarkQEMUHandover(b *testing.B) {
+	spec, s := counting(b), stopwatch{}
+	source := start(b, spec, false)
+	for b.Loop() {
+		var destination *rig
+		var devices []byte
+		s.time("launch", func() { destination = start(b, spec, true) })
+		source.wantCounting()
+		s.time("pause", func() { must(b, source.Pause(time.Hour)) })
+		s.time("save", func() { devices, _ = source.SaveDevices() })
+		must(b, errors.Join(destination.Memory().Clear(), destination.Memory().Fill(0, source.dump())))
+		s.time("load", func() { must(b, destination.LoadDevices(devices)) })
+		s.time("resume", func() { must(b, destination.Resume(nil)) })
+		must(b, source.Destroy())
+		source = destination
+		b.ReportMetric(float64(len(devices)), "device-bytes")
+	}
+	s.report(b)
+}
