@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/judge"
 	"github.com/tallowmere/ferry/internal/lab/wiring"
 )
@@ -21,17 +20,12 @@ type separateMachines struct {
 	peers   []string
 }
 
-// onMachines puts a machine in each of the named racks; "" is none. Their uplinks
-// have that rate, since a lab cannot cap a rack that is on several machines.
-func (l *lab) onMachines(uplink fleet.Rate, racks ...string) *separateMachines {
+func (l *lab) onMachines(count byte) *separateMachines {
 	m := &separateMachines{lab: l}
-	plan := wiring.Plan{
-		Racks:  []wiring.Rack{{Name: "r0", Uplink: uplink}, {Name: "r1", Uplink: uplink}},
-		Switch: func(string) *exec.Cmd { return exec.Command("cat") },
-	}
-	for i, rack := range racks {
-		addr := netip.AddrFrom4([4]byte{192, 0, 2, byte(1 + i)})
-		plan.Nodes = append(plan.Nodes, wiring.Node{Name: addr.String(), Rack: rack, Addr: addr})
+	plan := wiring.Plan{Switch: func(string) *exec.Cmd { return exec.Command("cat") }}
+	for i := range count {
+		addr := netip.AddrFrom4([4]byte{192, 0, 2, 1 + i})
+		plan.Nodes = append(plan.Nodes, wiring.Node{Name: addr.String(), Addr: addr})
 		m.peers = append(m.peers, addr.String())
 	}
 	var err error
@@ -90,7 +84,7 @@ func (m *separateMachines) run(args ...string) *judge.Report {
 
 func TestARackOnSeparateMachinesDrains(t *testing.T) {
 	l := newLab(t, `
-fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB, host_link: 2Gbit, rack_uplink: 3Gbit, endpoints: 600, routes: 1200}
+fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB, host_link: 2Gbit, rack_uplink: 2Gbit, endpoints: 600, routes: 1200}
 vms: [{group: web, count: 6, at: r0, memory: 32MiB, dirty: {rate: 10MB/s}, policy: {max_silence: 1s}}]
 traffic: [{to: web, from: r1, rate: 2000}]
 steps:
@@ -100,7 +94,7 @@ steps:
   - undrain: r0
   - {move: web-0, to: r0h0}
 `)
-	report := l.onMachines(1500*fleet.Mbit, "", "", "r0", "r0", "r1", "r1").run("--scale", "0.5")
+	report := l.onMachines(6).run("--scale", "0.5")
 	if got := committed(report); got != 8 || report.Packets.Lost+report.Packets.Duplicated > 0 {
 		t.Errorf("%d moves were committed, and %+v", got, report.Packets)
 	}
@@ -124,11 +118,11 @@ faults:
   - {when: {vm: any, phase: paused, nth: 4}, do: rewind, target: store-member, for: 500ms}
   - {when: {vm: any, phase: advertised, nth: 5}, do: freeze, target: destination, for: 300ms}
 `)
-	l.onMachines(0, "", "").run()
+	l.onMachines(2).run()
 }
 
 func TestPartsThatDisagreeDoNotStart(t *testing.T) {
-	m := newLab(t, twoTenants).onMachines(0, "", "")
+	m := newLab(t, twoTenants).onMachines(2)
 	leader := m.start(0)
 	follower := m.start(1, "--scale", "0.5")
 	if r := leader(); r.code == 0 || !strings.Contains(r.stderr, "another scenario, --scale or --peers") {

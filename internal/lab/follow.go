@@ -187,6 +187,17 @@ func (f *Follower) ReadLinks(_ Nothing, readings *[]wiring.Reading) (err error) 
 	return err
 }
 
+// ReadUplink reads this machine's piece of an uplink.
+func (f *Follower) ReadUplink(d wiring.Direction, usage *wiring.Usage) (err error) {
+	*usage, err = f.lab.net.Used(d)
+	return err
+}
+
+// HoldUplink keeps that piece to its share.
+func (f *Follower) HoldUplink(s Share, _ *Nothing) error {
+	return f.lab.net.Hold(s.Direction, s.Ceilings)
+}
+
 // Stun stops a node's service at once.
 func (f *Follower) Stun(o Order, _ *Nothing) error {
 	return f.on(o, func(m *machine) error {

@@ -8,7 +8,7 @@
 // A run reads in this order: lab.go and fit.go (outside the sandbox), then
 // layout.go, boot.go and tenants.go (the fleet), play.go, steps.go and
 // faults.go (the scenario), and leaks.go. What a run on several machines adds is
-// in deal.go, lead.go and follow.go.
+// in deal.go, lead.go, follow.go and uplinks.go.
 package lab
 
 import (

@@ -111,8 +111,7 @@ func (l *lab) powerOffSwitch(rack string) error {
 }
 
 // links reads the counters of every link. Those of a rack on several machines
-// are added up, and so are their shapers' bursts, but its rate is not: the judge
-// will see if the machines' network let more through than the uplink has.
+// are added up, so the judge checks the uplink as a whole.
 func (l *lab) links() ([]record.Link, error) {
 	here, err := l.net.Read()
 	pieces := append(make([][]wiring.Reading, len(l.followers())), here)
@@ -128,7 +127,7 @@ func (l *lab) links() ([]record.Link, error) {
 }
 
 func addUp(readings []wiring.Reading) (links []record.Link) {
-	at := map[string]int{}
+	at, pieces := map[string]int{}, map[string]int{}
 	for _, r := range readings {
 		i, seen := at[r.Link]
 		if !seen {
@@ -137,10 +136,14 @@ func addUp(readings []wiring.Reading) (links []record.Link) {
 			links = append(links, blank, blank)
 			links[i+1].Out = true
 		}
+		burst := wiring.Burst(r.Rate)
+		if pieces[r.Link]++; pieces[r.Link] == 2 {
+			burst += wiring.SharedBurst(r.Rate)
+		}
 		for direction, bytes := range []fleet.Bytes{r.In, r.Out} {
 			link := &links[i+direction]
 			link.Bytes += bytes
-			link.Burst += wiring.Burst(r.Rate)
+			link.Burst += burst
 			link.Before = slices.MinFunc([]time.Time{link.Before, r.From}, time.Time.Compare)
 			link.After = slices.MaxFunc([]time.Time{link.After, r.To}, time.Time.Compare)
 		}
@@ -177,6 +180,7 @@ func (l *lab) lead(ctx context.Context, vms []fleet.VM, onPhase func(trace.Event
 		return err
 	}
 	l.relay(ctx)
+	l.shareUplinks(ctx)
 	go func() {
 		for sleep(ctx, clocksEvery) {
 			if err := l.measureClocks(); err != nil {

@@ -16,21 +16,22 @@ import (
 // TCP's window. A full queue drops what arrives.
 const queuePackets = 30000
 
-// priorities lists a port's queues by the TOS byte that selects them. A queue
-// is served only while those before it are empty. The first also takes all
-// that the others do not.
-var priorities = []uint32{
-	0x00, // tenants, control, BGP and a move's last pages
-	0x28, // AF11: hot pages
-	0x20, // CS1: bulk pages
-}
+// A port has three queues. Each is served only while those before it are empty.
+const (
+	urgent = iota // all that is not marked: tenants, control, BGP, a move's last pages
+	hot
+	bulk
+)
+
+// priorities has the TOS byte that selects each queue: AF11 and CS1.
+var priorities = [...]uint32{hot: 0x28, bulk: 0x20}
 
 var (
 	shaper    = netlink.MakeHandle(1, 0)
 	wholeLink = netlink.MakeHandle(1, 1)
 )
 
-const firstQueue = 10 // the minor number of priorities[0]'s class
+const firstQueue = 10 // the minor number of the urgent queue's class
 
 func queue(priority int) uint32 { return netlink.MakeHandle(1, uint16(firstQueue+priority)) }
 
@@ -65,29 +66,29 @@ func (p port) setRate(old, rate fleet.Rate) error {
 	return p.setClasses(rate)
 }
 
-// setClasses gives the queues next to nothing of their own. They borrow it all
-// from the whole link, which lends in order of priority.
 func (p port) setClasses(rate fleet.Rate) error {
-	const nextToNothing = fleet.Rate(1000)
-	class := func(handle, parent uint32, own fleet.Rate, ownCredit fleet.Bytes, priority int) error {
-		return p.ns.netlink.ClassReplace(netlink.NewHtbClass(
-			netlink.ClassAttrs{LinkIndex: p.link.Attrs().Index, Handle: handle, Parent: parent},
-			netlink.HtbClassAttrs{
-				Rate: uint64(own * 8), Buffer: uint32(ownCredit),
-				Ceil: uint64(rate * 8), Cbuffer: uint32(credit(rate)),
-				Prio: uint32(priority), Quantum: uint32(packetBytes),
-			}))
-	}
-	err := class(wholeLink, shaper, rate, credit(rate), 0)
+	err := p.setClass(wholeLink, shaper, netlink.HtbClassAttrs{Rate: uint64(rate * 8), Buffer: uint32(credit(rate))}, rate)
 	for priority := range priorities {
-		err = errors.Join(err, class(queue(priority), wholeLink, nextToNothing, 1, priority))
+		err = errors.Join(err, p.setQueue(priority, rate))
 	}
 	return err
 }
 
+// setQueue gives a queue next to nothing of its own. It borrows up to its ceiling
+// from the whole link, which lends in order of priority.
+func (p port) setQueue(priority int, ceiling fleet.Rate) error {
+	const nextToNothing = 8000 // bits a second
+	return p.setClass(queue(priority), wholeLink, netlink.HtbClassAttrs{Rate: nextToNothing, Buffer: 1, Prio: uint32(priority)}, ceiling)
+}
+
+func (p port) setClass(handle, parent uint32, htb netlink.HtbClassAttrs, ceiling fleet.Rate) error {
+	htb.Ceil, htb.Cbuffer, htb.Quantum = uint64(ceiling*8), uint32(credit(ceiling)), uint32(packetBytes)
+	return p.ns.netlink.ClassReplace(netlink.NewHtbClass(netlink.ClassAttrs{LinkIndex: p.link.Attrs().Index, Handle: handle, Parent: parent}, htb))
+}
+
 func (p port) classify() (err error) {
 	const dscpBits = 0xfc
-	for priority := 1; priority < len(priorities); priority++ {
+	for _, priority := range []int{hot, bulk} {
 		// TOS is the second byte of the IP header's first word.
 		key := netlink.TcU32Key{Mask: dscpBits << 16, Val: priorities[priority] << 16}
 		err = errors.Join(err, p.ns.netlink.FilterAdd(&netlink.U32{

@@ -15,8 +15,7 @@ import (
 // need, and trunks join the pieces of one switch, directly, machine to machine.
 //
 // So a host's link is shaped as ever, but a rack on several machines has a piece
-// of its uplink on each, and each may carry the whole rate. Only the network
-// between the machines can cap them together.
+// of its uplink on each. An Arbiter caps those together.
 //
 // Faults and readings touch only what is on the machine that is asked.
 type Parts struct {
