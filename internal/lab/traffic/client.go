@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"runtime"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -108,6 +110,7 @@ func (c *client) run(notices <-chan notice, ready io.Writer) {
 		// would report a silence that no VM kept.
 		hypervisor.Hurry()
 	}
+	runtime.GOMAXPROCS(2) // this loop keeps one, even as it sleeps
 	start := time.Now()
 	ready.Write([]byte{'\n'}) // if the lab has gone, notices ends too
 	for {
@@ -156,10 +159,11 @@ func (c *client) heard(at int64, reply service.Reply) {
 	c.history.Heard(reply.ID, kept)
 }
 
-// sleepUntil stays on its thread. Go's own timers are a millisecond coarse.
+// sleepUntil does not tell Go's scheduler, whose timers are a millisecond coarse,
+// and which would wake other threads at every tick.
 func sleepUntil(t time.Time) {
 	for left := time.Until(t); left > 0; left = time.Until(t) {
 		span := unix.NsecToTimespec(int64(left))
-		_ = unix.Nanosleep(&span, nil) // a signal ends it early
+		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), 0, 0) // a signal ends it early
 	}
 }
