@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -119,6 +120,7 @@ func (t *trial) checkStopped(v *vm) {
 	case died != nil && (last.paused || last.to >= died.from-heartbeatSlack || t.wasFrozen(host, last.to)):
 		t.excuse(NeverLost, v, never, excuse{fault: died, because: "its host lost power while it owned the VM"})
 	case frozen != nil && died == nil && (last.paused || t.wasFrozen(host, last.to)):
+		// It is whole, and will run when its host thaws.
 	default:
 		t.fail(NeverLost, "%s last ran on %s at %s, and no fault accounts for it", v.Name, host, t.clock(last.to))
 	}
@@ -158,9 +160,8 @@ func (t *trial) checkSourceHolds(m *move) {
 	held, asked := t.copyAtEnd(m.From, v)
 	staged, _ := t.copyAtEnd(m.To, v)
 	inDoubt := m.granted && destinationDied != nil
-	stuck := t.atEnd().find(func(f *fault) bool {
-		return f.strikes(m.From) || f.strikes(m.To) || f.separates(m.From, m.To) || t.cannotReachStore(t.atEnd(), m.To) != nil
-	})
+	// While a fault that is never undone is in the way, the move need not end.
+	stuck := cmp.Or(t.atEnd().find(func(f *fault) bool { return f.strikes(m.From) || f.strikes(m.To) }), t.cannotReachStore(t.atEnd(), m.To))
 	switch {
 	case sourceDied != nil && !sourceDied.planned && (!m.granted || destinationDied != nil):
 		t.excuse(NeverLost, v, never, excuse{fault: sourceDied, because: "its host lost power while it owned the VM"})

@@ -13,8 +13,8 @@ import (
 // This file is the table "What a fault excuses" of docs/scenarios.md, a function
 // for each of its clauses. The row for "never lost" is in copies.go.
 
-// An excuse is a time for which a promise yields to a fault. Once it is over,
-// the promise has its whole limit again, and no more.
+// An excuse is a time for which a promise yields to a fault. Before and after
+// it, the promise has its usual limit.
 type excuse struct {
 	span
 	fault   *fault

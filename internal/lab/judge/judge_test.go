@@ -238,6 +238,20 @@ func TestSafetyOnlyWaivesMillisecondsAndNothingElse(t *testing.T) {
 	}
 }
 
+func TestNothingExcusesAnOldRouteToADeadHost(t *testing.T) {
+	s := newStory(t)
+	s.fault(1500, 5000, "kill ra rb")
+	s.converge(5100)
+	s.fault(4000, 4500, "cut r0h0")
+	s.drop(4000, 4500, "r2h0")
+	if r := s.judge(Options{}); r.Passed() || !strings.Contains(r.Table(), "500 requests from r2h0 to db-0 followed an old route") {
+		t.Errorf("the loss should fail the run, and be explained\n%s", r.Table())
+	}
+	if r := s.judge(Options{SafetyOnly: true}); !r.Passed() {
+		t.Errorf("it is no matter of safety\n%s", r.Table())
+	}
+}
+
 func TestWireBound(t *testing.T) {
 	const gib = 1.073741824 * 8 // seconds at 1Gbit
 	tests := []struct {

@@ -153,7 +153,7 @@ func (m *move) pause() Pause {
 		return Pause{}
 	}
 	p := m.report.Pause
-	return Pause{millis(p.Stop), millis(p.Pages), millis(p.Commit), millis(p.Total)}
+	return Pause{millis(p.Stop), millis(p.Pages), millis(p.Commit), millis(max(p.Total-p.Stop-p.Pages-p.Commit, 0)), millis(p.Total)}
 }
 
 func (m *move) summary(start int64) Move {

@@ -147,6 +147,7 @@ type Pause struct {
 	Stop   Millis `json:"stop"`
 	Pages  Millis `json:"pages"`
 	Commit Millis `json:"commit"`
+	Resume Millis `json:"resume"` // the rest
 	Total  Millis `json:"total"`
 }
 

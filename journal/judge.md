@@ -1,0 +1,81 @@
+# The judge: evidence that the agents cannot colour
+
+An agent that is wrong about a move will also report wrongly about it. So the lab records first, from outside, and a
+pure package judges afterwards. `docs/lab.md` lists the evidence for each promise. All figures here are from a shared
+32-core machine that was busy (load 45 to 110), so they are upper bounds.
+
+## Linearizability without a search
+
+Clients read a counter in the VM's memory, or add one to it. The plan was to give their history to porcupine. On
+made-up histories of one VM:
+
+| history | porcupine | direct check |
+| --- | --- | --- |
+| 10,000 operations | 46 ms | 2.5 ms |
+| 100,000 | 1.6 s, 1.5 GiB allocated | 3.1 ms |
+| 10,000, with 30 unanswered writes and one wrong read | no answer in 10 s | 0.5 ms, and names the read |
+
+A run of rack-slice has 2.9 million operations, and every cut leaves hundreds of writes unanswered. But the answer to
+"add one" is the write's place in the order, so there is nothing to search for: sort by value, and do everything as early
+as it can be done. That is 40 lines. Porcupine stays as its oracle: a test gives both 20,000 small random histories,
+over a quarter of them wrong, and they must agree on each.
+
+A whole record of rack-slice (83 MB; 4,000 endpoints, 120 moves) is loaded and judged in 2.8 to 3.2 s and 0.8 GB.
+
+## Clients that add little noise
+
+A reply wakes nobody. Once a millisecond a client sends what is due in one `sendmmsg`, and collects what has come with
+one `recvmmsg`; the kernel's timestamp says when each came. The history goes to disk from another thread, at 13 bytes a
+request. At 30,000 requests a second a client takes 36 to 45% of a core, 0.6 points of it in user space: the rest is the
+kernel forwarding its packets.
+
+A prober sending 1,200 a second took a surprising 13 to 16%. Each sleep let Go's scheduler take its processor away and
+wake other threads. Sleeping in a raw system call brought that to 5 to 7%, in alternating runs.
+
+Probers sit on a host outside the racks. On any other, a VM could move in beside its prober, or a fault could take the
+evidence away along with the VM.
+
+## It can fail
+
+`test/planted_test.go` builds Ferry six times, each with one source file changed through `go build -overlay`, so the
+product has no switch for any of it. Each scenario must pass with the real binary, and fail with the planted one.
+
+| planted | the judge said |
+| --- | --- |
+| resume on timeout | `one_copy`: db-0 ran on both r0h0 and r1h0 for 11.6s |
+| delete on `committed` | `never_lost`: the move never settled, and the source's copy is gone |
+| a lost dirty page | `identical_memory`: the whole memory and what landed hash differently: a write was missed |
+| a lower sequence accepted | `sequence_order`: crowd0 replaced its route, sequence 3, with one of sequence 2 |
+| advertise before commit | `sequence_order`: crowd0 took a route before that move could have committed |
+| no redirect | `loss`: 1540 requests, 810ms of its traffic |
+
+Two of these need help to show. Without a redirect a move loses only its pause and a few milliseconds more, which the
+promise allows, so that test makes the reflectors lag. And lagging both reflectors did not bring out the lower sequence;
+the test lags one.
+
+The judge's first real run failed as well: the controller had called a rack drained with all six VMs still on it.
+
+## Where the judge was wrong
+
+About 220 single faults, judged with the milliseconds, were read by hand to tell its errors from Ferry's.
+
+- **An excuse hid a bug.** A client on a host that had rebooted was never connected again. The judge gave a rebooted
+  host 5 s, the run ended sooner, and it passed with 19,668 requests "excused". Now a client that is never heard again
+  gets 1 s.
+- **So did the end of the run.** It ended with the last fault, so an endpoint that never caught up was excused to the
+  end. The lab now keeps the record open until the endpoints say that they have, and for a second at least.
+- **Too broad:** a cut between source and destination counted as striking the source's service. The source can still
+  reach the store then, and must resume in time. A story in the unit tests found that one.
+- **Too narrow:** an endpoint had 500 ms from a fault's end. After cuts and restarts of 2 to 7 s it took up to 991 ms,
+  and 1.6 s with 4,000 endpoints reconnecting. The promise is about reachable endpoints, and the report is to give the
+  time to recovery, so an endpoint now counts as away until its next route shows that a session is back.
+- **`unchecked` was right.** When a destination was cut off for good after resuming, nobody ran the whole-memory check.
+  The cure was in the agent, which now hashes a copy that is in doubt too.
+
+## Left as it is
+
+- If a destination dies after answering clients and before its move settles, `recover` undoes confirmed writes. The
+  operator is warned, and the judge still fails the run: nothing excuses that.
+- The hashes come from the agents. The clients' counter is the independent check, and it covers only one page.
+- Close probing begins at `copying`, once the first stripe of pages is sent. Until then a VM is probed every 10 ms.
+- A route that a host holds for under 100 ms, outside a handover, can be missed. The other endpoints record every one.
