@@ -176,11 +176,14 @@ func (a *attempt) abandon(reason string) {
 	}
 }
 
-// steer tells the source the latest word on the attempt, one call at a time.
+// steer tells the source the latest word on the attempt, one call at a time. It
+// repeats itself now and then, since a late call, or a deposed leader's, may have
+// said otherwise.
 func (r *Runner) steer(ctx context.Context, t *task, a *attempt, vm string) {
 	for {
 		select {
 		case <-a.tell:
+		case <-time.After(10 * tick):
 		case <-ctx.Done():
 			return
 		}

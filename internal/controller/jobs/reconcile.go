@@ -182,7 +182,7 @@ func (r *Runner) booked(s snapshot) (tasks []*task) {
 func (r *Runner) equip(tasks []*task, s snapshot, now time.Time) {
 	lacking := map[string][]*task{}
 	for _, t := range tasks {
-		if t.profiled || t.over() || t.Stage == plan.Handed {
+		if t.Alone = t.troubled || !t.profiled && t.attempt != nil; t.profiled || t.over() || t.Stage == plan.Handed {
 			continue
 		}
 		if t.Profile().Memory == 0 {

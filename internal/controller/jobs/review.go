@@ -189,7 +189,7 @@ func (r *Runner) retry(t *task, a *attempt, report trace.Report, now time.Time) 
 	case !report.DestinationFailed && a.report != nil && report.Sent > 0 && t.failures > 1:
 		// Once may be a slow commit. Twice is the VM, or the company that it keeps
 		// on the links.
-		t.profiled, t.Alone = false, true
+		t.profiled, t.troubled = false, true
 		delete(r.profiles, t.VM.Name)
 	}
 	t.notBefore = now.Add(backoff)

@@ -105,11 +105,17 @@ func (r *Runner) Run() {
 	r.update(r.catchUp)
 	for clock := time.Tick(tick); r.term.Err() == nil; {
 		r.reconcile()
+		idle := time.Now()
 		select {
 		case <-r.wake:
 		case <-r.fleet.Changed():
 		case <-clock:
 		case <-r.term.Done():
+		}
+		if time.Since(idle) > 10*tick {
+			// This process was frozen. Let it find out if it still leads, and what
+			// has changed, before it gives an order.
+			sleep(r.term, tick)
 		}
 	}
 }

@@ -52,10 +52,11 @@ func (r *Runner) weigh(j *job) trial {
 		var hot []*task
 		for _, b := range t.Blockers {
 			switch {
-			case b.Kind == plan.Policy && b.Move != nil && (!fresh || elapsed < min(secondLooks, left)):
+			case fresh && elapsed > min(secondLooks, left):
+			case b.Kind == plan.Policy && b.Move != nil:
 				hot = append(hot, j.byVM[b.Move.VM.Name])
-			case b.Kind == plan.Deadline && !fresh:
-				hot = j.tasks
+			case b.Kind == plan.Deadline && (!fresh || t.WireBound < left && t.Estimate > t.WireBound*5/4):
+				hot = j.tasks // it is their writing that would make it late
 			}
 		}
 		untested := untested(j)
