@@ -1,6 +1,9 @@
 package test
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // These fleets are unlike the public ones. Their files say what each must show.
 // Only outcomes are judged here: `ferry lab run` also holds them to their times.
@@ -10,5 +13,29 @@ func TestDrains(t *testing.T) {
 		"overlapping-drains", "hot-and-cold", "busy-links", "swarm", "bad-destinations",
 	} {
 		t.Run(name, func(t *testing.T) { newLab(t, shipped(t, name+".yaml")).run() })
+	}
+}
+
+// Each fault lands while some moves copy, some are staged and some are queued.
+func TestADrainIsCarriedThroughFaults(t *testing.T) {
+	const fleet = `
+fleet: {racks: 3, hosts_per_rack: 2, host_memory: 512MiB, host_link: 1Gbit, rack_uplink: 800Mbit}
+vms: [{group: web, count: 10, at: [r0], memory: 32MiB, dirty: {rate: 2MB/s, pattern: zipf, working_set: 0.3}}]
+traffic: [{to: web, from: [r2h1], rate: 300}]
+steps: [{drain: r0, deadline: 2m}, {power_off: r0}]
+faults: [{when: {vm: any, phase: copying, nth: 3}, %s}]`
+	for name, fault := range map[string]string{
+		"the store is wiped":            "do: wipe, target: store, for: 1s",
+		"the store goes back in time":   "do: rewind, target: store, for: 1s",
+		"both controllers are killed":   "do: kill, target: controllers, for: 1s",
+		"the leader wakes up deposed":   "do: freeze, target: controller, for: 2500ms",
+		"a source is cut off from them": "do: cut, target: source, from: controllers, for: 3s",
+	} {
+		t.Run(name, func(t *testing.T) {
+			// A staged move that nobody knows of any more would hold its VM until then.
+			if step := newLab(t, fmt.Sprintf(fleet, fault)).run().Steps[0]; step.Seconds > 100 {
+				t.Errorf("the drain ended only at its deadline: %+v", step)
+			}
+		})
 	}
 }

@@ -180,6 +180,11 @@ func (a *agent) followStore() error {
 		known = next
 		a.incarnation.Store(known)
 		for _, r := range a.roster.all() {
+			// A move that was opened before can never commit. One that is waiting for
+			// its turn would not find that out, and would keep its VM from the ledger.
+			if now := r.state(); now.moving != nil && now.gate == fleet.Running && now.label.Incarnation != known {
+				now.moving.giveUp(errors.New("the store has been restored since the move began"))
+			}
 			r.nudge()
 		}
 	}

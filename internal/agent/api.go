@@ -69,7 +69,8 @@ func (a api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (*
 		if now.gate == "" {
 			continue
 		}
-		if now.gate == fleet.Running && now.moving == nil && (!now.claimed || now.label.Incarnation != status.Incarnation) {
+		mayRunHere := now.gate != fleet.Staged && !now.inDoubt
+		if mayRunHere && now.label.Incarnation != status.Incarnation || now.gate == fleet.Running && now.moving == nil && !now.claimed {
 			status.Incarnation = ""
 		}
 		c := &agentv1.Copy{Vm: r.spec.Name, Gate: string(now.gate), Sequence: now.label.Sequence, Move: now.label.Move.ID, Memory: int64(r.spec.Memory), InDoubt: now.inDoubt}

@@ -174,7 +174,7 @@ func (inv *Inventory) unplugged(name string) (vms []fleet.VM) {
 // unsure reports whether the host may run VMs that the ledger does not show.
 func (inv *Inventory) unsure(h *host) bool {
 	answered := !h.report.Asked.IsZero() && !h.report.Silent()
-	return h.forgotten || answered && h.report.Incarnation != inv.incarnation
+	return !h.Down && (h.forgotten || (answered || h.outlived) && h.report.Incarnation != inv.incarnation)
 }
 
 // Booting says that VMs are being started or deleted, until done is called. Their

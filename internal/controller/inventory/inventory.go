@@ -47,6 +47,8 @@ type host struct {
 	// forgotten means that the store has lost the host's record, and its agent
 	// has not yet registered again. Whatever it runs may be missing too.
 	forgotten bool
+	// outlived means that it was known under an earlier incarnation.
+	outlived bool
 	// wasCordoned means that the store has lost the host's cordon.
 	wasCordoned bool
 
@@ -120,7 +122,7 @@ func (inv *Inventory) reset(incarnation string) {
 		if h.Memory == 0 || !restored && !h.forgotten {
 			delete(inv.hosts, name)
 		} else {
-			h.forgotten, h.wasCordoned = true, h.wasCordoned || h.Cordoned
+			h.forgotten, h.outlived, h.wasCordoned = true, true, h.wasCordoned || h.Cordoned
 		}
 	}
 }
