@@ -98,10 +98,10 @@ func (m *Meter) status(job *ferryv1.Job, now time.Time) string {
 	p := job.Progress
 	left := p.GetLeft().AsDuration()
 	ahead := fmt.Sprintf("%s left, done at %s", Time(left.Round(time.Second)), now.Add(left).Format(time.TimeOnly))
-	held := slices.IndexFunc(job.Moves, func(m *ferryv1.Move) bool { return m.State == ferryv1.Queued && m.Reason != "" })
+	held := slices.IndexFunc(job.Moves, func(m *ferryv1.Move) bool { return !m.Over() && m.Reason != "" })
 	if job.Paused {
 		ahead = "paused until ferry resume " + job.Order.GetId()
-	} else if held >= 0 && p.GetMoving() == 0 {
+	} else if held >= 0 && m.rate == 0 {
 		ahead = job.Moves[held].Vm + " is held up: " + job.Moves[held].Reason
 	}
 	return fmt.Sprintf("%3d%%  %d/%d moved  %s  %s", int(100*m.done), p.GetMoved(), p.GetVms(), speed(m.rate), ahead)

@@ -131,7 +131,13 @@ func leftBehind(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "  try: ferry recover %s, once %s has rebooted or is powered off\n", m.Vm, m.To)
 	}
 	stayed := slices.Concat(inState(job, ferryv1.Aborted), inState(job, ferryv1.Refused))
-	for _, same := range groupBy(stayed, (*ferryv1.Move).GetReason, spelledOut) {
+	reason := func(m *ferryv1.Move) string {
+		if rest, named := strings.CutPrefix(m.Reason, m.Vm+" "); named {
+			return "it " + rest // so that VMs with one trouble share a line
+		}
+		return m.Reason
+	}
+	for _, same := range groupBy(stayed, reason, spelledOut) {
 		fmt.Fprintf(w, "  %s: %s\n", staying(same.items), cmp.Or(same.key, "`ferry explain` says why"))
 	}
 	if len(stayed) > 0 {
@@ -192,8 +198,13 @@ func cures(w io.Writer, blockers []*ferryv1.Blocker) {
 	said := map[string]bool{"": true}
 	for _, kind := range groupBy(blockers, (*ferryv1.Blocker).GetKind, len(blockers)) {
 		for _, b := range kind.items[:min(len(kind.items), spelledOut)] {
-			if !said[b.Cure] {
-				said[b.Cure] = true
+			if said[b.Cure] {
+				continue
+			}
+			said[b.Cure] = true
+			if b.Kind == "policy" && slices.ContainsFunc(kind.items, func(other *ferryv1.Blocker) bool { return other.Cure != b.Cure }) {
+				fmt.Fprintf(w, "  try: for %s, %s\n", b.Subject, b.Cure)
+			} else {
 				fmt.Fprintf(w, "  try: %s\n", b.Cure)
 			}
 		}
@@ -218,8 +229,10 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 
 func planLine(job *ferryv1.Job) string {
 	p := job.Plan
-	line := fmt.Sprintf("%s: %s, %s in about %s", Subject(job.Order),
-		Count(len(job.Moves)-len(inState(job, ferryv1.Refused)), "VM"), size(p.GetBytes()), span(p.GetEstimate()))
+	line := Subject(job.Order) + ": " + Count(len(job.Moves)-len(inState(job, ferryv1.Refused)), "VM")
+	if p.GetBytes() > 0 { // else they are there already, or an earlier job is moving them
+		line += fmt.Sprintf(", %s in about %s", size(p.Bytes), span(p.Estimate))
+	}
 	if p.GetBottleneck() != "" {
 		line += fmt.Sprintf(", limited by %s at %s", p.Bottleneck, fleet.Rate(p.BottleneckRate).Bits())
 	}

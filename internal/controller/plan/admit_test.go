@@ -55,7 +55,7 @@ func TestAdmit(t *testing.T) {
 		{name: "a cordoned host is refused even by name", world: newWorld(2, 1, 8*gib, 0), ask: func(w *world) {
 			w.Fleet["r1h0"].Cordoned = true
 			w.move(w.run(quiet("web", gib), 1, "r0h0"), "r1h0")
-		}, blocked: "host", says: "1 are cordoned"},
+		}, blocked: "host", says: "it is cordoned"},
 		{name: "hosts that are down or silent are passed over", world: newWorld(2, 3, 8*gib, 0), ask: func(w *world) {
 			w.Fleet["r1h0"].Down, w.Fleet["r1h1"].Silent = true, true
 			w.drain(w.run(quiet("web", gib), 2, "r0h0"))

@@ -58,6 +58,13 @@ func noneOpen(m *Move, hosts []*node) Blocker {
 			silent++
 		}
 	}
+	if len(hosts) == 1 && hosts[0].Name == m.Within {
+		why, cure := "it does not answer", "start its agent, or choose another host"
+		if down+cordoned > 0 {
+			why, cure = "it is cordoned, being drained or declared down", "ferry undrain "+m.Within+", or choose another host"
+		}
+		return Blocker{Closed, m, fmt.Sprintf("%s cannot go to %s: %s", m.VM.Name, m.Within, why), "", cure}
+	}
 	return Blocker{Closed, m, fmt.Sprintf("%s cannot go to %s: no host there takes VMs", m.VM.Name, anyOf(m)),
 		fmt.Sprintf("of %d hosts, %d are cordoned or being drained, %d are declared down and %d do not answer", len(hosts), cordoned, down, silent),
 		"undrain a rack, or see `ferry host list` for a host that is open"}
@@ -91,10 +98,14 @@ func (p *placer) tooHot(m *Move, hosts []*node) Blocker {
 	if policy.MaxSlowdown > 0 {
 		detail += fmt.Sprintf(" (%v at its max_slowdown of %g)", writes*fleet.Rate(1-policy.MaxSlowdown), policy.MaxSlowdown)
 	}
+	cure := looserPolicy(m, best.rate, pause)
+	if best == p.limit(m.Job) {
+		cure = "raise --bandwidth"
+	}
 	return Blocker{Policy, m,
 		fmt.Sprintf("%s would be silent for about %v, and its max_silence is %v", m.VM.Name, round(pause), policy.MaxSilence),
 		fmt.Sprintf("%s; the path to %s carries %v, at %v", detail, to.Name, best.rate, best),
-		looserPolicy(m, best.rate, pause)}
+		cure}
 }
 
 // looserPolicy finds the least change of policy with which the move would fit.
