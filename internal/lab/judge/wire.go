@@ -141,9 +141,13 @@ func (t *trial) checkLink(l link, readings []record.Link) {
 	since := readings[0] // the last reading at which the bucket may have been full
 	fastest := since
 	for _, now := range readings[1:] {
+		if since.Rate == 0 || now.Rate == 0 { // it was not shaped all the while
+			since, fastest = now, now
+			continue
+		}
 		fastest.Rate, fastest.Burst = max(fastest.Rate, now.Rate), max(fastest.Burst, now.Burst)
 		carried, took := now.Bytes-since.Bytes, now.After.Sub(since.Before)
-		if fastest.Rate > 0 && carried > fastest.Rate.In(took)+fastest.Burst {
+		if carried > fastest.Rate.In(took)+fastest.Burst {
 			t.fail(Links, "%s carried %s for %s from %s, and its rate is %s", l, carried.Per(took).Bits(), millis(took), t.clock(since.Before.UnixNano()), fastest.Rate.Bits())
 			return
 		}

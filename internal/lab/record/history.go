@@ -59,7 +59,7 @@ const (
 	endFrame   = '.'
 )
 
-// A HistoryWriter records a client as it runs, at about 15 bytes a request. It
+// A HistoryWriter records a client as it runs, at about 13 bytes a request. It
 // is for one goroutine, and never waits for the disk.
 type HistoryWriter struct {
 	out    *spool
