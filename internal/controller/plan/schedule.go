@@ -125,8 +125,13 @@ func (s *schedule) decide() {
 		f.starts, f.next, f.taken = false, Share{}, 0
 		f.path.add(f.toSend(f.cost))
 	}
-	s.stage()
-	s.share()
+	// Every move starts at once, and TCP shares the links.
+	for _, f := range s.flows {
+		if f.starts = f.Stage == Queued && s.mayStart(f); f.starts {
+			f.to.book(&f.VM, 1)
+		}
+		f.next = Share{f.rate, true}
+	}
 }
 
 // remove takes a flow that has ended out of the schedule.
