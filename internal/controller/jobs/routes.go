@@ -17,7 +17,7 @@ const (
 	lagsAfter = 250 * time.Millisecond
 
 	// Below crawlsBelow for crawlsAfter, it is worth trying another destination.
-	crawlsBelow = 0 // every share is far below its grant
+	crawlsBelow = 0.25
 	crawlsAfter = time.Second
 
 	// A destination that fails a source is shunned by it, for twice as long each

@@ -125,12 +125,20 @@ func (s *schedule) decide() {
 		f.starts, f.next, f.taken = false, Share{}, 0
 		f.path.add(f.toSend(f.cost))
 	}
-	// Every move starts at once, and TCP shares the links.
+	// One move at a time uses each link.
 	for _, f := range s.flows {
-		if f.starts = f.Stage == Queued && s.mayStart(f); f.starts {
-			f.to.book(&f.VM, 1)
+		if f.Stage != Queued && f.Stage != Handed {
+			f.next = Share{f.rate, true}
+			f.path.give(f.rate)
 		}
-		f.next = Share{f.rate, true}
+	}
+	for _, f := range s.flows {
+		taken := slices.ContainsFunc(f.path[:], func(l *link) bool { return l.given > 0 && l.limit != unlimited })
+		if f.starts = f.Stage == Queued && !taken && s.mayStart(f); f.starts {
+			f.to.book(&f.VM, 1)
+			f.next = Share{f.rate, true}
+			f.path.give(f.rate)
+		}
 	}
 }
 
