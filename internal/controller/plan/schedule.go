@@ -125,21 +125,8 @@ func (s *schedule) decide() {
 		f.starts, f.next, f.taken = false, Share{}, 0
 		f.path.add(f.toSend(f.cost))
 	}
-	// One move at a time uses each link.
-	for _, f := range s.flows {
-		if f.Stage != Queued && f.Stage != Handed {
-			f.next = Share{f.rate, true}
-			f.path.give(f.rate)
-		}
-	}
-	for _, f := range s.flows {
-		taken := slices.ContainsFunc(f.path[:], func(l *link) bool { return l.given > 0 && l.limit != unlimited })
-		if f.starts = f.Stage == Queued && !taken && s.mayStart(f); f.starts {
-			f.to.book(&f.VM, 1)
-			f.next = Share{f.rate, true}
-			f.path.give(f.rate)
-		}
-	}
+	s.stage()
+	s.share()
 }
 
 // remove takes a flow that has ended out of the schedule.
