@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/lab/soak"
 )
 
@@ -49,8 +50,8 @@ func labSoakCommand() *cobra.Command {
 		if *asJSON {
 			json.NewEncoder(cmd.OutOrStdout()).Encode(tally)
 		} else {
-			fmt.Fprintf(cmd.OutOrStdout(), "%d moves (%d committed) under %d faults, in %d rounds from seed %d: %d failed\n",
-				tally.Moves, tally.Committed, tally.Faults, tally.Rounds, tally.Seed, len(tally.Failed))
+			fmt.Fprintf(cmd.OutOrStdout(), "%d moves (%d committed) under %d faults, in %s from seed %d: %d failed\n",
+				tally.Moves, tally.Committed, tally.Faults, show.Count(tally.Rounds, "round"), tally.Seed, len(tally.Failed))
 		}
 		if len(tally.Failed) > 0 {
 			return exitError{code: exitFailed}

@@ -42,9 +42,11 @@ func (l *lab) run(ctx context.Context) (err error) {
 	if err := faults.prepare(ctx); err != nil {
 		return err
 	}
-	if err := l.startClients(ctx, setup); err != nil {
+	ports, err := l.startClients(ctx, setup)
+	if err != nil {
 		return err
 	}
+	go l.outliveTheStore(ctx, ports)
 
 	l.progress.say("every VM answers its clients")
 	span := record.Span{Start: time.Now()}
@@ -128,16 +130,21 @@ func (l *lab) play(ctx context.Context, start time.Time, faults *faults) {
 	faults.wait()
 }
 
-func (l *lab) startClients(ctx context.Context, setup record.Setup) error {
+func (l *lab) startClients(ctx context.Context, setup record.Setup) (ports []*port, err error) {
 	ctx, cancel := context.WithTimeout(ctx, bootPatience)
 	defer cancel()
-	return each(traffic.Plan(setup, l.probes), func(client traffic.Config) error {
+	var mu sync.Mutex
+	err = each(traffic.Plan(setup, l.probes), func(client traffic.Config) error {
 		p, err := l.openPort(ctx, client.Tenant, client.Host)
 		if err != nil {
 			return err
 		}
+		mu.Lock()
+		ports = append(ports, p)
+		mu.Unlock()
 		return p.host.startClient(client, p.spec)
 	})
+	return ports, err
 }
 
 func (m *machine) startClient(client traffic.Config, at fleet.Spec) error {

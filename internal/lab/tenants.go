@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
@@ -92,12 +93,36 @@ func (l *lab) openPort(ctx context.Context, tenant, host string) (*port, error) 
 	if err := p.host.plug(p); err != nil {
 		return nil, err
 	}
-	_, err := l.api.CreateVMs(ctx, &ferryv1.CreateVMsRequest{Vms: []*ferryv1.NewVM{{Spec: ferryv1.SpecOf(p.spec), At: host}}})
+	vni, err := l.announce(ctx, p)
 	if err != nil {
 		p.host.unplug(p)
 		return nil, fmt.Errorf("join tenant %s at %s: %w", tenant, host, err)
 	}
+	p.host.mu.Lock()
+	defer p.host.mu.Unlock()
+	p.spec.VNI = vni
 	return p, nil
+}
+
+func (l *lab) announce(ctx context.Context, p *port) (vni uint32, err error) {
+	made, err := l.api.CreateVMs(ctx, &ferryv1.CreateVMsRequest{Vms: []*ferryv1.NewVM{{Spec: ferryv1.SpecOf(p.spec), At: p.host.Name}}})
+	if err != nil {
+		return 0, err
+	}
+	return made.Vms[0].Spec.Vni, nil
+}
+
+// restorePort announces a port again if both the store and its host have
+// forgotten it. Its agent is given time to claim it first.
+func (l *lab) restorePort(ctx context.Context, p *port) {
+	sleep(ctx, 2*time.Second)
+	await(ctx, func() error {
+		entry, err := l.ledger.VM(ctx, p.spec.Name)
+		if err == nil && !entry.Exists {
+			_, err = l.announce(ctx, p)
+		}
+		return err
+	})
 }
 
 func (l *lab) closePort(ctx context.Context, p *port) error {

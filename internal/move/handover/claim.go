@@ -75,9 +75,11 @@ func Names(r Record, move fleet.Move) bool {
 }
 
 // MayBoot reports whether host may start the VM afresh: it is the owner, and no
-// other host has ever had a copy.
+// other host has ever had a copy. A stale record can say that only of an
+// External VM, which never moves.
 func MayBoot(r Record, spec fleet.Spec, host string) bool {
-	return !r.stale() && r.VM.Spec == spec && r.VM.Host == host && r.VM.Move.ID == ""
+	trusted := !r.stale() || r.Exists && spec.Hypervisor == fleet.External
+	return trusted && r.VM.Spec == spec && r.VM.Host == host && r.VM.Move.ID == ""
 }
 
 // takeOver gives the VM to host, at a sequence that no other host can have used.

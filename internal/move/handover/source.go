@@ -92,7 +92,7 @@ func (s *Source) waiting(e Event) []Action {
 		return s.saw(e.Record)
 	case Overdue:
 		if s.committed {
-			return append(s.redirect(), Tell{Yours}, s.consult())
+			return []Action{Tell{Yours}, s.consult()}
 		}
 		// Two ways out at once, so that neither a dead destination nor a store
 		// without a leader holds the VM.
