@@ -122,8 +122,8 @@ func TestAPausedDrainOutlivesItsTerminalAndItsController(t *testing.T) {
 	l.startPaused("r0", "r1")
 	l.expect(3, "undrain r0", "stays cordoned", "ferry cancel slow")
 	l.expect(0, "cap r0 --bandwidth 0", "uncapped")
-	time.Sleep(time.Second) // for a move that had been granted its links to show
-	before := l.awaitJob("slow", func(j listedJob) bool { return j.Progress.Moving == 0 })
+	before := l.awaitJob("slow", func(listedJob) bool { return !strings.Contains(l.ferry("vm", "list"), "moving") })
+	l.expect(0, "vm policy web --max-slowdown 0.8") // which a VM with an open move refuses
 
 	l.signal(l.leadingController(), syscall.SIGSTOP)
 	after := l.awaitJob("slow", func(j listedJob) bool { return j.Due.After(before.Due) })

@@ -76,6 +76,8 @@ func (r *Runner) objection(t, next *task, s snapshot, now time.Time) string {
 		return a.To + " has stopped taking VMs"
 	case next != nil && next != t && (unbegun || !next.arrived(to.Host)):
 		return "job " + next.job.id() + " has taken it over"
+	case unbegun && t.Stage == plan.Ready && t.job.Paused:
+		return shelved
 	case a.To == t.Within:
 		return ""
 	case to.Silent && t.Sent == 0:
@@ -152,6 +154,9 @@ func (r *Runner) close(t *task, report trace.Report, now time.Time) {
 	slog.Info("a move has ended", "vm", t.VM.Name, "move", a.ID, "from", a.From, "to", a.To, "job", t.job.id(), "outcome", report.Outcome, "reason", report.Reason)
 	if t.job.id() == "" {
 		return
+	}
+	if a.cancel == shelved && report.Outcome == trace.Aborted && report.Sent == 0 {
+		return // it never began, so it is no part of the VM's story
 	}
 	// A drain may try for twenty minutes; the first attempts and the last tell its story.
 	if t.attempts = append(t.attempts, ferryv1.AttemptOf(a.Move, report)); len(t.attempts) > 2*mostFailures {

@@ -18,6 +18,11 @@ import (
 // every second.
 const keptInterventions = 100
 
+// shelved is why a move that was set up ahead of its turn is called off. A pause
+// may last for days, and a VM with an open move can be neither deleted nor given
+// another policy.
+const shelved = "its job is paused"
+
 // Steer pauses, resumes, cancels or caps a job, and returns once a new leader
 // would know. It only notes what is wanted; the loop does the rest.
 func (r *Runner) Steer(ctx context.Context, change *ferryv1.SteerJobRequest, user string) (*ferryv1.Job, error) {
