@@ -93,7 +93,7 @@ func metricsReference(families map[string]*dto.MetricFamily) string {
 <!-- Written by "make docs", from what the daemons of a running lab serve. -->
 
 Every daemon serves ` + "`/metrics` and `/healthz`" + ` on its metrics-port (7409 unless set), over plain HTTP, and logs JSON lines to standard
-error. Neither names a tenant's addresses or holds a secret. Go's and the process's usual metrics are there too.
+error. Go's and the process's usual metrics are there too.
 [deploy/alerts.yaml](../../deploy/alerts.yaml) has example alerts.
 `)
 	for _, daemon := range []string{"", "controller", "agent", "reflector", "store"} {
