@@ -3,12 +3,14 @@ package store_test
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -125,5 +127,45 @@ func TestOnlyMembersReachRaft(t *testing.T) {
 	}
 	if knock(&tls.Config{InsecureSkipVerify: true}) == nil {
 		t.Error("got in with no certificate")
+	}
+}
+
+// Enough is written for etcd to take a snapshot and drop its log, so the member
+// that rejoins is sent a database. Its disk is then the only one.
+func TestStoreBeginsAgainFromASnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	order := c.settle()
+	c.kill(order[2])
+	incarnation := must(c.ledger.Incarnation(t.Context()))
+	const writers, each = 100, 105
+	var wg sync.WaitGroup
+	for i := range writers {
+		wg.Go(func() {
+			entry := ledger.Entry{Incarnation: incarnation}
+			for entry.VM.Sequence < each {
+				next := filler(i, incarnation)
+				next.Sequence = entry.VM.Sequence + 1
+				if now, _, err := c.ledger.Swap(t.Context(), entry, next); err == nil {
+					entry = now
+				}
+			}
+		})
+	}
+	wg.Wait()
+	c.start(order[2])
+	c.settle()
+	for i := range 3 {
+		c.kill(i)
+	}
+	check(errors.Join(os.RemoveAll(c.path("data", order[0])), os.RemoveAll(c.path("data", order[1]))))
+	for i := range 3 {
+		c.start(i)
+	}
+	c.settle()
+	for i := range writers {
+		if entry := must(c.ledger.VM(t.Context(), filler(i, "").Name)); entry.VM.Sequence != each {
+			t.Fatalf("got %+v", entry)
+		}
 	}
 }

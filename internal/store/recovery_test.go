@@ -2,7 +2,9 @@ package store_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"strconv"
@@ -185,5 +187,53 @@ func filler(i int, incarnation string) fleet.VM {
 			NIC: fleet.NIC{VNI: 1, MAC: fleet.MAC{2, 0, 0, byte(i >> 16), byte(i >> 8), byte(i)}, IP: fleet.TenantPrefix.Addr()},
 		},
 		Host: "r0h0", Sequence: 1, Incarnation: incarnation,
+	}
+}
+
+var (
+	soakSeeds = flag.Int("seeds", 2, "how many random stories TestRandomFaults plays")
+	firstSeed = flag.Uint64("seed", 0, "the seed of the first")
+)
+
+// Whatever is killed or frozen, and whenever, the store comes back with every
+// confirmed write: no disk is lost here.
+func TestRandomFaults(t *testing.T) {
+	for i := range *soakSeeds {
+		seed := *firstSeed + uint64(i)
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			size, random := 3+2*int(seed%2), rand.New(rand.NewPCG(seed, 0))
+			c := startCluster(t, size)
+			w := startWriter(c)
+			w.await()
+			for range 25 {
+				i := random.IntN(size)
+				switch roll := random.IntN(8); {
+				case c.processes[i] == nil:
+					c.start(i)
+				case roll < 1:
+					c.kill(i)
+				case roll < 4:
+					c.kill(i)
+					c.start(i)
+				case roll < 5:
+					c.signal(i, syscall.SIGSTOP)
+				default:
+					c.signal(i, syscall.SIGCONT)
+				}
+				time.Sleep(time.Duration(random.IntN(500)) * time.Millisecond)
+			}
+			for i := range size {
+				if c.processes[i] == nil {
+					c.start(i)
+				}
+				c.signal(i, syscall.SIGCONT)
+			}
+			c.settle()
+			w.await()
+			if w.stop(); w.undone > 0 {
+				t.Errorf("%d confirmed writes were undone", w.undone)
+			}
+		})
 	}
 }

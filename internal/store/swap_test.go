@@ -52,4 +52,14 @@ func BenchmarkSwap(b *testing.B) {
 	b.Run("follower rejoining", swaps)
 	c.kill(c.settle()[0])
 	b.Run("leader killed", swaps)
+
+	for i := range 3 {
+		c.kill(i)
+	}
+	began = time.Now()
+	for i := range 3 {
+		c.start(i)
+	}
+	must(c.ledger.Incarnation(b.Context()))
+	b.Logf("after all were killed, serving again in %v", time.Since(began))
 }

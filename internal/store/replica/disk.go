@@ -1,26 +1,18 @@
 package replica
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.etcd.io/raft/v3/raftpb"
-	"go.uber.org/zap"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/durable"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
-	"github.com/tallowmere/ferry/internal/store/roster"
 )
 
 const (
@@ -102,91 +94,4 @@ func (d Disk) CheckRoom(running bool) error {
 		return fmt.Errorf("the disk of %s is full: less than %s is free; make room, and the member rejoins by itself", d.Dir, need)
 	}
 	return nil
-}
-
-// Position says how far the kept replica came. It must not be running.
-func (d Disk) Position() (roster.Position, error) {
-	k, err := d.kept()
-	if k == (kept{}) {
-		return roster.Position{}, err
-	}
-	log, _, last, err := openLog(filepath.Join(d.Dir, k.Replica))
-	if err != nil {
-		return roster.Position{}, err
-	}
-	last.Epoch = k.Epoch
-	return last, log.Close()
-}
-
-// Records reads all that the kept replica holds. It must not be running.
-func (d Disk) Records(ctx context.Context) ([]*ledgerv1.Record, error) {
-	k, err := d.kept()
-	if k == (kept{}) {
-		return nil, err
-	}
-	config := isolated(filepath.Join(d.Dir, k.Replica))
-	config.ForceNewCluster = true
-	if err := commitAll(config.Dir); err != nil {
-		return nil, err
-	}
-	r, err := start(config, roster.Cluster{})
-	if err != nil {
-		return nil, err
-	}
-	defer r.Stop()
-	if err := r.await(ctx); err != nil {
-		return nil, err
-	}
-	var all []*ledgerv1.Record
-	err = r.Scan(ctx, "", r.KV().Rev(), func(page []*ledgerv1.Record) error {
-		all = append(all, page...)
-		return nil
-	})
-	return all, err
-}
-
-// commitAll marks a whole log as committed. The last writes that were confirmed
-// are in it, but the news that they were is not, and etcd would drop them. The
-// authors of the others were told that the outcome is unknown.
-func commitAll(dir string) error {
-	log, state, last, err := openLog(dir)
-	if err != nil {
-		return err
-	}
-	state.Commit, state.Term = new(last.Index), new(max(state.GetTerm(), last.Term))
-	return errors.Join(log.Save(state, nil), log.Close())
-}
-
-func openLog(dir string) (*wal.WAL, *raftpb.HardState, roster.Position, error) {
-	dir = datadir.ToWALDir(dir)
-	log, state, last, err := readLog(dir)
-	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(zap.NewNop(), dir) { // power failed in mid-write
-		log, state, last, err = readLog(dir)
-	}
-	if err != nil {
-		err = fmt.Errorf("read the log in %s: %w", dir, err)
-	}
-	return log, state, last, err
-}
-
-func readLog(dir string) (*wal.WAL, *raftpb.HardState, roster.Position, error) {
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
-	if len(snapshots) == 0 {
-		return nil, nil, roster.Position{}, errors.Join(errors.New("it has no beginning"), err)
-	}
-	from := snapshots[len(snapshots)-1]
-	log, err := wal.Open(zap.NewNop(), dir, from)
-	if err != nil {
-		return nil, nil, roster.Position{}, err
-	}
-	_, state, entries, err := log.ReadAll()
-	if err != nil {
-		log.Close()
-		return nil, nil, roster.Position{}, err
-	}
-	last := roster.Position{Term: from.GetTerm(), Index: from.GetIndex()}
-	if n := len(entries); n > 0 {
-		last = roster.Position{Term: entries[n-1].GetTerm(), Index: entries[n-1].GetIndex()}
-	}
-	return log, state, last, nil
 }

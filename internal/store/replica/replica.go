@@ -82,7 +82,8 @@ func (d Disk) Join(self roster.Seat, leader roster.Report) (*Replica, error) {
 }
 
 func (d Disk) config(cluster roster.Cluster, self roster.Seat, seats []roster.Seat) *embed.Config {
-	config := isolated(filepath.Join(d.Dir, replicaPrefix+self.Ticket))
+	config := tuned()
+	config.Dir = filepath.Join(d.Dir, replicaPrefix+self.Ticket)
 	config.Name = self.Addr.String()
 	config.AdvertisePeerUrls = []url.URL{peerURL(self)}
 	config.InitialClusterToken = cluster.Incarnation
@@ -106,12 +107,10 @@ func (d Disk) config(cluster roster.Cluster, self roster.Seat, seats []roster.Se
 	return config
 }
 
-// isolated configures an etcd that listens nowhere, and that no peer would
-// listen to, since it has no certificate.
-func isolated(dir string) *embed.Config {
+// tuned has the settings that are the same for every replica.
+func tuned() *embed.Config {
 	config := embed.NewConfig()
-	config.Dir = dir
-	config.ListenPeerUrls, config.ListenClientUrls, config.AdvertiseClientUrls = nil, nil, nil
+	config.ListenClientUrls, config.AdvertiseClientUrls = nil, nil
 	config.TickMs, config.ElectionMs = uint(heartbeat.Milliseconds()), uint(electionTimeout.Milliseconds())
 	config.StrictReconfigCheck = false // roster has its own, which need not wait 5 s
 	config.MaxLearners = 4
@@ -210,20 +209,13 @@ func (r *Replica) Reseat(ctx context.Context, change roster.Change) (err error) 
 	return err
 }
 
-func (r *Replica) await(ctx context.Context) error {
+func (r *Replica) load(ctx context.Context, records []*ledgerv1.Record) error {
 	select {
 	case <-r.ReadyNotify():
-		return nil
 	case <-r.StoppingNotify():
 		return errors.New("etcd stopped")
 	case <-ctx.Done():
 		return ctx.Err()
-	}
-}
-
-func (r *Replica) load(ctx context.Context, records []*ledgerv1.Record) error {
-	if err := r.await(ctx); err != nil {
-		return err
 	}
 	txn, size := new(pb.TxnRequest), 0
 	for i, record := range records {
