@@ -35,6 +35,9 @@ func TestScheduleKeepsTheBottleneckFull(t *testing.T) {
 			w.drain(w.run(quiet("small", 256*fleet.MiB), 60, "r0h0", "r0h1", "r0h2"))
 			w.drain(w.run(quiet("giant", 16*fleet.GiB), 1, "r0h3"))
 		}, "r0h3's link", 1.17}, // with two seconds to check its memory
+		{"cold pages fill the gaps around hot sets", newWorld(2, 4, 64*fleet.GiB, 15*fleet.Gbit), func(w *world) {
+			w.drain(w.run(kind{"big", 2 * fleet.GiB, 900 * fleet.MBps, 0.1, unthrottled}, 24, hostsOf("r0", 4)...))
+		}, "r0's uplink", 1.05},
 		{"many sources fill one destination", newWorld(2, 4, 64*fleet.GiB, 0),
 			func(w *world) { w.move(w.run(quiet("web", 256*fleet.MiB), 40, hostsOf("r0", 4)...), "r1h0") }, "r1h0's link", 1.02},
 		{"tiny VMs are staged far enough ahead", newWorld(2, 1, 64*fleet.GiB, 0),

@@ -16,8 +16,8 @@ const (
 	// leastShare is the least part of its path that is worth beginning a move on.
 	leastShare = 0.1
 
-	// mostUsers bounds the copies in flight on a host's link, and so the memory
-	// that they hold, when slow ones leave it looking empty.
+	// mostUsers bounds the copies in flight at a host, and so the memory that
+	// is held twice, when some wait or slow ones leave its link looking empty.
 	mostUsers = 4
 
 	// A host's link is critical if it has this share of the work that the
@@ -34,7 +34,9 @@ func (s *schedule) share() {
 	var flows []*flow
 	for _, f := range s.flows {
 		if f.starts || f.Stage != Queued && f.Stage != Handed && (f.begun() || !f.Job.Paused) {
-			flows = append(flows, f)
+			if flows = append(flows, f); f.begun() {
+				f.count()
+			}
 		}
 	}
 	// Hot passes are not interrupted for any job: they are nearly done, and
@@ -73,7 +75,9 @@ func (s *schedule) shareAmong(flows []*flow) {
 	var busiest float64
 	for _, f := range flows {
 		busiest = max(busiest, f.path.busyFor(0))
-		if !f.next.Finish && (f.begun() || f.demanding()) && f.path.free() >= f.need() {
+		// A demanding flow stops others, so it has to be ready to use what they leave.
+		claims := f.begun() && !f.demanding() || f.demanding() && f.Stage >= Ready
+		if claims && !f.next.Finish && f.path.free() >= f.need() {
 			f.reserve()
 		}
 	}
@@ -131,16 +135,29 @@ func (f *flow) reserve() {
 
 // take raises the flow's share to rate.
 func (f *flow) take(rate fleet.Rate) {
-	if f.taken == 0 {
-		users := 1
-		if f.Lags > 0 {
-			users = mostUsers / 2 // if it is this link that is slow, more would not help
-		}
-		f.from.out.users += users
-		f.to.in.users += users
+	if f.taken == 0 && !f.begun() {
+		f.count()
 	}
 	f.path.give(rate - f.taken)
 	f.next.Rate, f.taken = rate, rate
+}
+
+// count adds the flow to the copies in flight at its two hosts.
+func (f *flow) count() {
+	users := 1
+	if f.Lags > 0 {
+		users = mostUsers / 2 // if it is their link that is slow, more would not help
+	}
+	f.from.out.users += users
+	f.to.in.users += users
+}
+
+// crowd is the most copies in flight that the flow would be added to.
+func (f *flow) crowd() int {
+	if f.begun() || f.taken > 0 {
+		return 0
+	}
+	return max(f.from.out.users, f.to.in.users)
 }
 
 // topUp offers the flow so much more, which it takes if it can use it.
@@ -153,12 +170,12 @@ func (f *flow) topUp(more fleet.Rate) {
 		f.next.Rate = offer
 		return
 	case f.next.Finish:
-	case offer < leastShare*f.rate || !f.begun() && max(f.from.out.users, f.to.in.users) >= mostUsers:
+	case offer < leastShare*f.rate || f.crowd() >= mostUsers:
 		return
 	case offer >= f.need() && !f.demanding():
 		f.next.Finish = true
-	case f.Stage > Cold || !f.keeps(offer):
-		return
+	case f.Stage > Cold || f.crowd() >= mostUsers/2 || !f.keeps(offer):
+		return // and otherwise it sends its cold pages, and waits
 	}
 
 	if uses := max(f.Lags*overbooking, f.taken); f.Lags > 0 && uses < offer && !f.demanding() {
