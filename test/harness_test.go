@@ -194,7 +194,7 @@ func (l *lab) up() *lab {
 // A listedVM is an item of `ferry vm list --json`.
 type listedVM struct {
 	Name, Host, Tenant, IP, MAC, State string
-	Sequence                           uint32
+	Sequence, VNI                      uint32
 }
 
 // vm is what the lab that is up says of one VM.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"strings"
 	"time"
@@ -17,7 +18,7 @@ func init() { verbs = append(verbs, hostCommand) }
 
 func hostCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "host", Short: "List hosts, check that they may be powered off, or declare them down"}
-	cmd.AddCommand(hostListCommand(), hostCheckCommand(),
+	cmd.AddCommand(hostListCommand(), hostCheckCommand(), hostAddCommand(), hostRemoveCommand(),
 		markCommand(&ferryv1.MarkHostsRequest{Down: new(true)}, "declared down", &cobra.Command{
 			Use:   "down RACK|HOST...",
 			Short: "Declare that hosts are powered off, so that nobody waits for them",
@@ -41,6 +42,40 @@ func hostListCommand() *cobra.Command {
 			return err
 		}
 		return c.print(listJSON(list.Hosts), func(w io.Writer) { show.Hosts(w, list.Hosts) })
+	})
+}
+
+func hostAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add NAME --addr ADDRESS",
+		Short: "Register another EVPN speaker, such as FRR or a switch, as an endpoint",
+		Long: `Add registers an endpoint that runs no agent; agents register themselves. To
+peer, it also needs a key in each reflector's --peer-keys. Each machine behind it
+must be made known as an external VM.`,
+		Args: cobra.ExactArgs(1),
+	}
+	var request ferryv1.AddHostRequest
+	cmd.Flags().StringVar(&request.Addr, "addr", "", "the IPv4 `address` of its tunnel, which it also peers from")
+	cmd.Flags().StringVar(&request.Rack, "rack", "", "where it stands")
+	cmd.MarkFlagRequired("addr")
+	return asOperator(cmd, noNames, func(ctx context.Context, c *console, args []string) error {
+		request.Name = args[0]
+		added, err := c.AddHost(ctx, &request)
+		if err != nil {
+			return err
+		}
+		return c.print(apiJSON{added.Host}, func(w io.Writer) { fmt.Fprintf(w, "%s may peer from %s\n", args[0], request.Addr) })
+	})
+}
+
+func hostRemoveCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "remove HOST", Short: "Forget a host that has no VMs, and shut it out of the fabric", Args: cobra.ExactArgs(1)}
+	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
+		removed, err := c.RemoveHost(ctx, &ferryv1.RemoveHostRequest{Name: args[0]})
+		if err != nil {
+			return err
+		}
+		return c.print(apiJSON{removed}, func(w io.Writer) { fmt.Fprintln(w, "removed", args[0]) })
 	})
 }
 

@@ -211,6 +211,7 @@ type listedVM struct {
 	Name     string  `json:"name"`
 	Host     string  `json:"host"`
 	Tenant   string  `json:"tenant"`
+	VNI      uint32  `json:"vni"`
 	IP       string  `json:"ip"`
 	MAC      string  `json:"mac"`
 	Sequence uint32  `json:"sequence"`
@@ -222,5 +223,5 @@ type listedVM struct {
 
 func vmJSON(vm *ferryv1.VM) listedVM {
 	s := vm.Spec
-	return listedVM{s.Name, vm.Host, s.Tenant, s.Ip, s.Mac, vm.Sequence, vm.State, s.Group, s.Memory, apiJSON{s.Policy}}
+	return listedVM{s.Name, vm.Host, s.Tenant, s.Vni, s.Ip, s.Mac, vm.Sequence, vm.State, s.Group, s.Memory, apiJSON{s.Policy}}
 }

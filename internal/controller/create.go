@@ -174,6 +174,9 @@ func (c *Controller) record(ctx context.Context, vms []newVM) error {
 }
 
 func (c *Controller) boot(ctx context.Context, vm newVM) error {
+	if host, _ := c.fleet.Host(vm.Host); host.ThirdParty {
+		return nil // the reflectors announce it from its record
+	}
 	agent, err := c.fleet.Agent(vm.Host)
 	if err != nil {
 		return err

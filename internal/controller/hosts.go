@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -18,6 +19,44 @@ func (c *Controller) ListHosts(ctx context.Context, req *ferryv1.ListHostsReques
 	}
 	hosts, err := c.hostsOf(req.At)
 	return &ferryv1.ListHostsResponse{Hosts: describeHosts(hosts)}, err
+}
+
+// AddHost registers a third party.
+func (c *Controller) AddHost(ctx context.Context, req *ferryv1.AddHostRequest) (*ferryv1.AddHostResponse, error) {
+	ctx, _, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	addr, _ := netip.ParseAddr(req.Addr)
+	if req.Name == "" || !addr.Is4() || !addr.IsGlobalUnicast() {
+		return nil, errorf(connect.CodeInvalidArgument, "a host needs a name and an IPv4 address, not %q and %q", req.Name, req.Addr)
+	}
+	host := fleet.Host{Name: req.Name, Rack: req.Rack, Addr: addr, ThirdParty: true}
+	for _, other := range c.fleet.Hosts("") {
+		same := other.ThirdParty && other.Name == host.Name && other.Addr == addr
+		if !same && (other.Name == host.Name || other.Rack == host.Name || other.Addr == addr) {
+			return nil, errorf(connect.CodeAlreadyExists, "%s of rack %q is at %s; choose another name and address, or ferry host remove %[1]s", other.Name, other.Rack, other.Addr)
+		}
+	}
+	return &ferryv1.AddHostResponse{Host: ferryv1.HostOf(host)}, c.ledger.RegisterHost(ctx, host)
+}
+
+// RemoveHost forgets a host. An agent that still has its certificate may register again.
+func (c *Controller) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostRequest) (*ferryv1.RemoveHostResponse, error) {
+	ctx, _, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, known := c.fleet.Host(req.Name); !known {
+		return nil, errorf(connect.CodeNotFound, "no host is named %q; see `ferry host list`", req.Name)
+	}
+	held := c.fleet.VMs(func(vm fleet.VM) bool {
+		return vm.Host == req.Name || vm.Move.UnderWay() && (vm.Move.From == req.Name || vm.Move.To == req.Name)
+	})
+	if len(held) > 0 {
+		return nil, errorf(connect.CodeFailedPrecondition, "%s still has VMs, such as %s; drain it, or delete them", req.Name, held[0].Name)
+	}
+	return &ferryv1.RemoveHostResponse{}, c.ledger.RemoveHost(ctx, req.Name)
 }
 
 // MarkHosts cordons hosts or declares them down, or takes either back.

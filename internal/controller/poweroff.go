@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/reflector"
 )
 
 const (
@@ -28,6 +29,9 @@ type Routes interface {
 	// Unconfirmed returns when every host has installed the routes, or newer
 	// ones, or else when ctx ends. It names the hosts that have not.
 	Unconfirmed(ctx context.Context, routes []location.Route, hosts []fleet.Host) []string
+
+	// Audit compares the hosts' tables with the ledger.
+	Audit(ctx context.Context, hosts []fleet.Host) (reflector.Findings, error)
 }
 
 // CheckPowerOff says whether tenants would notice a rack or host going dark.

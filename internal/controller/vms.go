@@ -94,6 +94,9 @@ func (c *Controller) delete(ctx context.Context, name string) error {
 }
 
 func (c *Controller) stop(ctx context.Context, vm fleet.VM) error {
+	if host, _ := c.fleet.Host(vm.Host); host.ThirdParty {
+		return nil
+	}
 	holders := []string{vm.Host}
 	if vm.Move.UnderWay() {
 		holders = []string{vm.Move.From, vm.Move.To}

@@ -34,6 +34,9 @@ type Host struct {
 
 	Accelerator Accelerator `json:"accelerator,omitzero"` // what a QEMU guest gets if it boots here
 
+	// ThirdParty means that the host is another EVPN speaker, and has no agent.
+	ThirdParty bool `json:"third_party,omitzero"`
+
 	// The operator sets these. An agent that registers again leaves them alone.
 	Cordoned bool `json:"cordoned,omitzero"` // takes no more VMs
 	Down     bool `json:"down,omitzero"`     // declared powered off: nobody waits for it

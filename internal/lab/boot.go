@@ -138,6 +138,9 @@ func (l *lab) certify() (err error) {
 func (l *lab) authorityDir() string { return filepath.Join(l.Dir, nodesDir, "authority") }
 
 func (l *lab) issueCertificates() error {
+	if err := os.WriteFile(peerKeys, fmt.Appendf(nil, "%s: lab\n", l.operator.Addr), 0o600); err != nil {
+		return err
+	}
 	return each(l.here(append(l.daemons(), l.operator)), func(n node) error {
 		return l.authority.Issue(n.certs(l.Dir), n.role, n.Name, n.Addr)
 	})
@@ -152,7 +155,7 @@ func (l *lab) commandLine(n node) []string {
 		"--data", n.disk(l.Dir), "--certs", n.certs(l.Dir), "--store", list(l.stores)}
 	switch n.role {
 	case pki.Reflector:
-		args = append(args, "--lag-socket", n.lagSocket())
+		args = append(args, "--lag-socket", n.lagSocket(), "--peer-keys", peerKeys)
 	case pki.Controller:
 		args = append(args, "--reflectors", list(l.reflectors))
 	case pki.Host:
@@ -171,6 +174,9 @@ func (l *lab) commandLine(n node) []string {
 	}
 	return args
 }
+
+// peerKeys lets another EVPN speaker be tried in the lab's own namespace.
+const peerKeys = sandbox.RunDir + "/peer-keys.yaml"
 
 // run is where a node keeps what a power cut would lose.
 func (n node) run() string       { return filepath.Join(sandbox.RunDir, "run", n.Name) }

@@ -22,7 +22,7 @@ func HostOf(h fleet.Host) *Host {
 	return &Host{
 		Name: h.Name, Rack: h.Rack, Addr: h.Addr.String(),
 		Memory: int64(h.Memory), Link: float64(h.Link), Uplink: float64(h.Uplink),
-		Cordoned: h.Cordoned, Down: h.Down,
+		Cordoned: h.Cordoned, Down: h.Down, ThirdParty: h.ThirdParty,
 	}
 }
 

@@ -44,7 +44,9 @@ type Host struct {
 	// It is declared powered off, and nobody waits for it.
 	Down bool `protobuf:"varint,10,opt,name=down,proto3" json:"down,omitempty"`
 	// Its agent did not answer when last asked.
-	Unreachable   bool `protobuf:"varint,11,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unreachable bool `protobuf:"varint,11,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// It is another EVPN speaker, and has no agent.
+	ThirdParty    bool `protobuf:"varint,12,opt,name=third_party,json=thirdParty,proto3" json:"third_party,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *Host) GetDown() bool {
 func (x *Host) GetUnreachable() bool {
 	if x != nil {
 		return x.Unreachable
+	}
+	return false
+}
+
+func (x *Host) GetThirdParty() bool {
+	if x != nil {
+		return x.ThirdParty
 	}
 	return false
 }
@@ -756,7 +765,7 @@ var File_api_ferry_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\"\x8b\x02\n" +
+	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\"\xac\x02\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -770,7 +779,9 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\bcordoned\x18\t \x01(\bR\bcordoned\x12\x12\n" +
 	"\x04down\x18\n" +
 	" \x01(\bR\x04down\x12 \n" +
-	"\vunreachable\x18\v \x01(\bR\vunreachable\"n\n" +
+	"\vunreachable\x18\v \x01(\bR\vunreachable\x12\x1f\n" +
+	"\vthird_party\x18\f \x01(\bR\n" +
+	"thirdParty\"n\n" +
 	"\x02VM\x12\"\n" +
 	"\x04spec\x18\x01 \x01(\v2\x0e.ferry.v1.SpecR\x04spec\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x1a\n" +

@@ -46,6 +46,10 @@ const (
 	FerryServiceRecoverVMProcedure = "/ferry.v1.FerryService/RecoverVM"
 	// FerryServiceListHostsProcedure is the fully-qualified name of the FerryService's ListHosts RPC.
 	FerryServiceListHostsProcedure = "/ferry.v1.FerryService/ListHosts"
+	// FerryServiceAddHostProcedure is the fully-qualified name of the FerryService's AddHost RPC.
+	FerryServiceAddHostProcedure = "/ferry.v1.FerryService/AddHost"
+	// FerryServiceRemoveHostProcedure is the fully-qualified name of the FerryService's RemoveHost RPC.
+	FerryServiceRemoveHostProcedure = "/ferry.v1.FerryService/RemoveHost"
 	// FerryServiceMarkHostsProcedure is the fully-qualified name of the FerryService's MarkHosts RPC.
 	FerryServiceMarkHostsProcedure = "/ferry.v1.FerryService/MarkHosts"
 	// FerryServiceCheckPowerOffProcedure is the fully-qualified name of the FerryService's
@@ -54,6 +58,9 @@ const (
 	// FerryServiceListLaggingProcedure is the fully-qualified name of the FerryService's ListLagging
 	// RPC.
 	FerryServiceListLaggingProcedure = "/ferry.v1.FerryService/ListLagging"
+	// FerryServiceAuditRoutesProcedure is the fully-qualified name of the FerryService's AuditRoutes
+	// RPC.
+	FerryServiceAuditRoutesProcedure = "/ferry.v1.FerryService/AuditRoutes"
 	// FerryServiceSubmitJobProcedure is the fully-qualified name of the FerryService's SubmitJob RPC.
 	FerryServiceSubmitJobProcedure = "/ferry.v1.FerryService/SubmitJob"
 	// FerryServiceWatchJobProcedure is the fully-qualified name of the FerryService's WatchJob RPC.
@@ -84,12 +91,20 @@ type FerryServiceClient interface {
 	RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error)
 	// ListHosts lists hosts by rack and name.
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
+	// AddHost registers another EVPN speaker as an endpoint. Agents register
+	// themselves.
+	AddHost(context.Context, *AddHostRequest) (*AddHostResponse, error)
+	// RemoveHost forgets a host that has no VMs, and ends its sessions.
+	RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error)
 	// MarkHosts cordons hosts or declares them down, or takes either back.
 	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
 	// CheckPowerOff says whether tenants would notice a rack or host going dark.
 	CheckPowerOff(context.Context, *CheckPowerOffRequest) (*CheckPowerOffResponse, error)
 	// ListLagging names the endpoints that have not confirmed the latest routes.
 	ListLagging(context.Context, *ListLaggingRequest) (*ListLaggingResponse, error)
+	// AuditRoutes compares every endpoint's table with the ledger, and repairs
+	// what differs.
+	AuditRoutes(context.Context, *AuditRoutesRequest) (*AuditRoutesResponse, error)
 	// SubmitJob starts a drain or a move, which then outlives the caller and the
 	// controller. If the id is known, it returns that job and starts nothing;
 	// if that job has another goal, the id is `already_exists`.
@@ -162,6 +177,18 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		addHost: connect.NewClient[AddHostRequest, AddHostResponse](
+			httpClient,
+			baseURL+FerryServiceAddHostProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("AddHost")),
+			connect.WithClientOptions(opts...),
+		),
+		removeHost: connect.NewClient[RemoveHostRequest, RemoveHostResponse](
+			httpClient,
+			baseURL+FerryServiceRemoveHostProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("RemoveHost")),
+			connect.WithClientOptions(opts...),
+		),
 		markHosts: connect.NewClient[MarkHostsRequest, MarkHostsResponse](
 			httpClient,
 			baseURL+FerryServiceMarkHostsProcedure,
@@ -180,6 +207,12 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			baseURL+FerryServiceListLaggingProcedure,
 			connect.WithSchema(ferryServiceMethods.ByName("ListLagging")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		auditRoutes: connect.NewClient[AuditRoutesRequest, AuditRoutesResponse](
+			httpClient,
+			baseURL+FerryServiceAuditRoutesProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("AuditRoutes")),
 			connect.WithClientOptions(opts...),
 		),
 		submitJob: connect.NewClient[SubmitJobRequest, SubmitJobResponse](
@@ -227,9 +260,12 @@ type ferryServiceClient struct {
 	setPolicy     *connect.Client[SetPolicyRequest, SetPolicyResponse]
 	recoverVM     *connect.Client[RecoverVMRequest, RecoverVMResponse]
 	listHosts     *connect.Client[ListHostsRequest, ListHostsResponse]
+	addHost       *connect.Client[AddHostRequest, AddHostResponse]
+	removeHost    *connect.Client[RemoveHostRequest, RemoveHostResponse]
 	markHosts     *connect.Client[MarkHostsRequest, MarkHostsResponse]
 	checkPowerOff *connect.Client[CheckPowerOffRequest, CheckPowerOffResponse]
 	listLagging   *connect.Client[ListLaggingRequest, ListLaggingResponse]
+	auditRoutes   *connect.Client[AuditRoutesRequest, AuditRoutesResponse]
 	submitJob     *connect.Client[SubmitJobRequest, SubmitJobResponse]
 	watchJob      *connect.Client[WatchJobRequest, WatchJobResponse]
 	steerJob      *connect.Client[SteerJobRequest, SteerJobResponse]
@@ -300,6 +336,24 @@ func (c *ferryServiceClient) ListHosts(ctx context.Context, req *ListHostsReques
 	return nil, err
 }
 
+// AddHost calls ferry.v1.FerryService.AddHost.
+func (c *ferryServiceClient) AddHost(ctx context.Context, req *AddHostRequest) (*AddHostResponse, error) {
+	response, err := c.addHost.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RemoveHost calls ferry.v1.FerryService.RemoveHost.
+func (c *ferryServiceClient) RemoveHost(ctx context.Context, req *RemoveHostRequest) (*RemoveHostResponse, error) {
+	response, err := c.removeHost.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // MarkHosts calls ferry.v1.FerryService.MarkHosts.
 func (c *ferryServiceClient) MarkHosts(ctx context.Context, req *MarkHostsRequest) (*MarkHostsResponse, error) {
 	response, err := c.markHosts.CallUnary(ctx, connect.NewRequest(req))
@@ -321,6 +375,15 @@ func (c *ferryServiceClient) CheckPowerOff(ctx context.Context, req *CheckPowerO
 // ListLagging calls ferry.v1.FerryService.ListLagging.
 func (c *ferryServiceClient) ListLagging(ctx context.Context, req *ListLaggingRequest) (*ListLaggingResponse, error) {
 	response, err := c.listLagging.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AuditRoutes calls ferry.v1.FerryService.AuditRoutes.
+func (c *ferryServiceClient) AuditRoutes(ctx context.Context, req *AuditRoutesRequest) (*AuditRoutesResponse, error) {
+	response, err := c.auditRoutes.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -386,12 +449,20 @@ type FerryServiceHandler interface {
 	RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error)
 	// ListHosts lists hosts by rack and name.
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
+	// AddHost registers another EVPN speaker as an endpoint. Agents register
+	// themselves.
+	AddHost(context.Context, *AddHostRequest) (*AddHostResponse, error)
+	// RemoveHost forgets a host that has no VMs, and ends its sessions.
+	RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error)
 	// MarkHosts cordons hosts or declares them down, or takes either back.
 	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
 	// CheckPowerOff says whether tenants would notice a rack or host going dark.
 	CheckPowerOff(context.Context, *CheckPowerOffRequest) (*CheckPowerOffResponse, error)
 	// ListLagging names the endpoints that have not confirmed the latest routes.
 	ListLagging(context.Context, *ListLaggingRequest) (*ListLaggingResponse, error)
+	// AuditRoutes compares every endpoint's table with the ledger, and repairs
+	// what differs.
+	AuditRoutes(context.Context, *AuditRoutesRequest) (*AuditRoutesResponse, error)
 	// SubmitJob starts a drain or a move, which then outlives the caller and the
 	// controller. If the id is known, it returns that job and starts nothing;
 	// if that job has another goal, the id is `already_exists`.
@@ -460,6 +531,18 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ferryServiceAddHostHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceAddHostProcedure,
+		svc.AddHost,
+		connect.WithSchema(ferryServiceMethods.ByName("AddHost")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceRemoveHostHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceRemoveHostProcedure,
+		svc.RemoveHost,
+		connect.WithSchema(ferryServiceMethods.ByName("RemoveHost")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ferryServiceMarkHostsHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceMarkHostsProcedure,
 		svc.MarkHosts,
@@ -478,6 +561,12 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		svc.ListLagging,
 		connect.WithSchema(ferryServiceMethods.ByName("ListLagging")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceAuditRoutesHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceAuditRoutesProcedure,
+		svc.AuditRoutes,
+		connect.WithSchema(ferryServiceMethods.ByName("AuditRoutes")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ferryServiceSubmitJobHandler := connect.NewUnaryHandlerSimple(
@@ -529,12 +618,18 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceRecoverVMHandler.ServeHTTP(w, r)
 		case FerryServiceListHostsProcedure:
 			ferryServiceListHostsHandler.ServeHTTP(w, r)
+		case FerryServiceAddHostProcedure:
+			ferryServiceAddHostHandler.ServeHTTP(w, r)
+		case FerryServiceRemoveHostProcedure:
+			ferryServiceRemoveHostHandler.ServeHTTP(w, r)
 		case FerryServiceMarkHostsProcedure:
 			ferryServiceMarkHostsHandler.ServeHTTP(w, r)
 		case FerryServiceCheckPowerOffProcedure:
 			ferryServiceCheckPowerOffHandler.ServeHTTP(w, r)
 		case FerryServiceListLaggingProcedure:
 			ferryServiceListLaggingHandler.ServeHTTP(w, r)
+		case FerryServiceAuditRoutesProcedure:
+			ferryServiceAuditRoutesHandler.ServeHTTP(w, r)
 		case FerryServiceSubmitJobProcedure:
 			ferryServiceSubmitJobHandler.ServeHTTP(w, r)
 		case FerryServiceWatchJobProcedure:
@@ -582,6 +677,14 @@ func (UnimplementedFerryServiceHandler) ListHosts(context.Context, *ListHostsReq
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListHosts is not implemented"))
 }
 
+func (UnimplementedFerryServiceHandler) AddHost(context.Context, *AddHostRequest) (*AddHostResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.AddHost is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.RemoveHost is not implemented"))
+}
+
 func (UnimplementedFerryServiceHandler) MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.MarkHosts is not implemented"))
 }
@@ -592,6 +695,10 @@ func (UnimplementedFerryServiceHandler) CheckPowerOff(context.Context, *CheckPow
 
 func (UnimplementedFerryServiceHandler) ListLagging(context.Context, *ListLaggingRequest) (*ListLaggingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListLagging is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) AuditRoutes(context.Context, *AuditRoutesRequest) (*AuditRoutesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.AuditRoutes is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error) {

@@ -735,6 +735,191 @@ func (x *ListHostsResponse) GetHosts() []*Host {
 	return nil
 }
 
+type AddHostRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Rack  string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
+	// Its tunnel endpoint, which it must also peer from.
+	Addr          string `protobuf:"bytes,3,opt,name=addr,proto3" json:"addr,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddHostRequest) Reset() {
+	*x = AddHostRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddHostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddHostRequest) ProtoMessage() {}
+
+func (x *AddHostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddHostRequest.ProtoReflect.Descriptor instead.
+func (*AddHostRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AddHostRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AddHostRequest) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+func (x *AddHostRequest) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
+type AddHostResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          *Host                  `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddHostResponse) Reset() {
+	*x = AddHostResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddHostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddHostResponse) ProtoMessage() {}
+
+func (x *AddHostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddHostResponse.ProtoReflect.Descriptor instead.
+func (*AddHostResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AddHostResponse) GetHost() *Host {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+type RemoveHostRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveHostRequest) Reset() {
+	*x = RemoveHostRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveHostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveHostRequest) ProtoMessage() {}
+
+func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
+func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RemoveHostRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RemoveHostResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveHostResponse) Reset() {
+	*x = RemoveHostResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveHostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveHostResponse) ProtoMessage() {}
+
+func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
+func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{18}
+}
+
 // A mark that is left out stays as it is. To undrain is to clear both.
 type MarkHostsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -748,7 +933,7 @@ type MarkHostsRequest struct {
 
 func (x *MarkHostsRequest) Reset() {
 	*x = MarkHostsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +945,7 @@ func (x *MarkHostsRequest) String() string {
 func (*MarkHostsRequest) ProtoMessage() {}
 
 func (x *MarkHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +958,7 @@ func (x *MarkHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkHostsRequest.ProtoReflect.Descriptor instead.
 func (*MarkHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{15}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MarkHostsRequest) GetTargets() []string {
@@ -806,7 +991,7 @@ type MarkHostsResponse struct {
 
 func (x *MarkHostsResponse) Reset() {
 	*x = MarkHostsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +1003,7 @@ func (x *MarkHostsResponse) String() string {
 func (*MarkHostsResponse) ProtoMessage() {}
 
 func (x *MarkHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +1016,7 @@ func (x *MarkHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkHostsResponse.ProtoReflect.Descriptor instead.
 func (*MarkHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{16}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MarkHostsResponse) GetHosts() []*Host {
@@ -853,7 +1038,7 @@ type CheckPowerOffRequest struct {
 
 func (x *CheckPowerOffRequest) Reset() {
 	*x = CheckPowerOffRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +1050,7 @@ func (x *CheckPowerOffRequest) String() string {
 func (*CheckPowerOffRequest) ProtoMessage() {}
 
 func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1063,7 @@ func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffRequest.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{17}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckPowerOffRequest) GetTarget() string {
@@ -907,7 +1092,7 @@ type CheckPowerOffResponse struct {
 
 func (x *CheckPowerOffResponse) Reset() {
 	*x = CheckPowerOffResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1104,7 @@ func (x *CheckPowerOffResponse) String() string {
 func (*CheckPowerOffResponse) ProtoMessage() {}
 
 func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1117,7 @@ func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffResponse.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{18}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckPowerOffResponse) GetSafe() bool {
@@ -957,7 +1142,7 @@ type ListLaggingRequest struct {
 
 func (x *ListLaggingRequest) Reset() {
 	*x = ListLaggingRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1154,7 @@ func (x *ListLaggingRequest) String() string {
 func (*ListLaggingRequest) ProtoMessage() {}
 
 func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1167,7 @@ func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingRequest.ProtoReflect.Descriptor instead.
 func (*ListLaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{19}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{23}
 }
 
 type ListLaggingResponse struct {
@@ -996,7 +1181,7 @@ type ListLaggingResponse struct {
 
 func (x *ListLaggingResponse) Reset() {
 	*x = ListLaggingResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1193,7 @@ func (x *ListLaggingResponse) String() string {
 func (*ListLaggingResponse) ProtoMessage() {}
 
 func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1206,7 @@ func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingResponse.ProtoReflect.Descriptor instead.
 func (*ListLaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{20}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListLaggingResponse) GetEndpoints() int32 {
@@ -1049,7 +1234,7 @@ type Laggard struct {
 
 func (x *Laggard) Reset() {
 	*x = Laggard{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1246,7 @@ func (x *Laggard) String() string {
 func (*Laggard) ProtoMessage() {}
 
 func (x *Laggard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1259,7 @@ func (x *Laggard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Laggard.ProtoReflect.Descriptor instead.
 func (*Laggard) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{21}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Laggard) GetName() string {
@@ -1091,6 +1276,192 @@ func (x *Laggard) GetReason() string {
 	return ""
 }
 
+type AuditRoutesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRoutesRequest) Reset() {
+	*x = AuditRoutesRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRoutesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRoutesRequest) ProtoMessage() {}
+
+func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRoutesRequest.ProtoReflect.Descriptor instead.
+func (*AuditRoutesRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{26}
+}
+
+type AuditRoutesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many endpoints answered.
+	Endpoints int32 `protobuf:"varint,1,opt,name=endpoints,proto3" json:"endpoints,omitempty"`
+	// Those that did not, and are neither declared down nor third parties.
+	Unanswered    []string      `protobuf:"bytes,2,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
+	Wrong         []*WrongRoute `protobuf:"bytes,3,rep,name=wrong,proto3" json:"wrong,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRoutesResponse) Reset() {
+	*x = AuditRoutesResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRoutesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRoutesResponse) ProtoMessage() {}
+
+func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRoutesResponse.ProtoReflect.Descriptor instead.
+func (*AuditRoutesResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *AuditRoutesResponse) GetEndpoints() int32 {
+	if x != nil {
+		return x.Endpoints
+	}
+	return 0
+}
+
+func (x *AuditRoutesResponse) GetUnanswered() []string {
+	if x != nil {
+		return x.Unanswered
+	}
+	return nil
+}
+
+func (x *AuditRoutesResponse) GetWrong() []*WrongRoute {
+	if x != nil {
+		return x.Wrong
+	}
+	return nil
+}
+
+// A WrongRoute is one way in which some endpoints disagreed with the ledger.
+type WrongRoute struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The VM, or else the VNI and MAC of a route to no VM.
+	Subject string `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Routes, like `r0h1@4`, `deleted@5` or `nothing`.
+	Ledger    string   `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Found     string   `protobuf:"bytes,3,opt,name=found,proto3" json:"found,omitempty"`
+	Endpoints []string `protobuf:"bytes,4,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	Repaired  bool     `protobuf:"varint,5,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	// What was done, or what is left to do.
+	Remedy        string `protobuf:"bytes,6,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WrongRoute) Reset() {
+	*x = WrongRoute{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrongRoute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrongRoute) ProtoMessage() {}
+
+func (x *WrongRoute) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrongRoute.ProtoReflect.Descriptor instead.
+func (*WrongRoute) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *WrongRoute) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *WrongRoute) GetLedger() string {
+	if x != nil {
+		return x.Ledger
+	}
+	return ""
+}
+
+func (x *WrongRoute) GetFound() string {
+	if x != nil {
+		return x.Found
+	}
+	return ""
+}
+
+func (x *WrongRoute) GetEndpoints() []string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
+}
+
+func (x *WrongRoute) GetRepaired() bool {
+	if x != nil {
+		return x.Repaired
+	}
+	return false
+}
+
+func (x *WrongRoute) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
 type SubmitJobRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Order         *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
@@ -1100,7 +1471,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1483,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1496,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{22}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SubmitJobRequest) GetOrder() *Order {
@@ -1146,7 +1517,7 @@ type SubmitJobResponse struct {
 
 func (x *SubmitJobResponse) Reset() {
 	*x = SubmitJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1529,7 @@ func (x *SubmitJobResponse) String() string {
 func (*SubmitJobResponse) ProtoMessage() {}
 
 func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1542,7 @@ func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobResponse.ProtoReflect.Descriptor instead.
 func (*SubmitJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SubmitJobResponse) GetJob() *Job {
@@ -1190,7 +1561,7 @@ type WatchJobRequest struct {
 
 func (x *WatchJobRequest) Reset() {
 	*x = WatchJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1573,7 @@ func (x *WatchJobRequest) String() string {
 func (*WatchJobRequest) ProtoMessage() {}
 
 func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1586,7 @@ func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchJobRequest) GetId() string {
@@ -1234,7 +1605,7 @@ type WatchJobResponse struct {
 
 func (x *WatchJobResponse) Reset() {
 	*x = WatchJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1617,7 @@ func (x *WatchJobResponse) String() string {
 func (*WatchJobResponse) ProtoMessage() {}
 
 func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1630,7 @@ func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchJobResponse) GetJob() *Job {
@@ -1286,7 +1657,7 @@ type SteerJobRequest struct {
 
 func (x *SteerJobRequest) Reset() {
 	*x = SteerJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1669,7 @@ func (x *SteerJobRequest) String() string {
 func (*SteerJobRequest) ProtoMessage() {}
 
 func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1682,7 @@ func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobRequest.ProtoReflect.Descriptor instead.
 func (*SteerJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SteerJobRequest) GetId() string {
@@ -1352,7 +1723,7 @@ type SteerJobResponse struct {
 
 func (x *SteerJobResponse) Reset() {
 	*x = SteerJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1735,7 @@ func (x *SteerJobResponse) String() string {
 func (*SteerJobResponse) ProtoMessage() {}
 
 func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1748,7 @@ func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobResponse.ProtoReflect.Descriptor instead.
 func (*SteerJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SteerJobResponse) GetJob() *Job {
@@ -1396,7 +1767,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1779,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1792,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -1440,7 +1811,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1823,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1836,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -1487,7 +1858,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1870,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1883,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListJobsRequest) GetVm() string {
@@ -1538,7 +1909,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1921,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1934,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -1612,7 +1983,16 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x10ListHostsRequest\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\tR\x02at\"9\n" +
 	"\x11ListHostsResponse\x12$\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\"|\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\"L\n" +
+	"\x0eAddHostRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
+	"\x04addr\x18\x03 \x01(\tR\x04addr\"5\n" +
+	"\x0fAddHostResponse\x12\"\n" +
+	"\x04host\x18\x01 \x01(\v2\x0e.ferry.v1.HostR\x04host\"'\n" +
+	"\x11RemoveHostRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x12RemoveHostResponse\"|\n" +
 	"\x10MarkHostsRequest\x12\x18\n" +
 	"\atargets\x18\x01 \x03(\tR\atargets\x12\x1f\n" +
 	"\bcordoned\x18\x02 \x01(\bH\x00R\bcordoned\x88\x01\x01\x12\x17\n" +
@@ -1633,7 +2013,22 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\alagging\x18\x02 \x03(\v2\x11.ferry.v1.LaggardR\alagging\"5\n" +
 	"\aLaggard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"9\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x14\n" +
+	"\x12AuditRoutesRequest\"\x7f\n" +
+	"\x13AuditRoutesResponse\x12\x1c\n" +
+	"\tendpoints\x18\x01 \x01(\x05R\tendpoints\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18\x02 \x03(\tR\n" +
+	"unanswered\x12*\n" +
+	"\x05wrong\x18\x03 \x03(\v2\x14.ferry.v1.WrongRouteR\x05wrong\"\xa6\x01\n" +
+	"\n" +
+	"WrongRoute\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
+	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12\x14\n" +
+	"\x05found\x18\x03 \x01(\tR\x05found\x12\x1c\n" +
+	"\tendpoints\x18\x04 \x03(\tR\tendpoints\x12\x1a\n" +
+	"\brepaired\x18\x05 \x01(\bR\brepaired\x12\x16\n" +
+	"\x06remedy\x18\x06 \x01(\tR\x06remedy\"9\n" +
 	"\x10SubmitJobRequest\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\"4\n" +
 	"\x11SubmitJobResponse\x12\x1f\n" +
@@ -1660,7 +2055,8 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xcc\b\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xa1\n" +
+	"\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\tCreateVMs\x12\x1a.ferry.v1.CreateVMsRequest\x1a\x1b.ferry.v1.CreateVMsResponse\x12C\n" +
@@ -1668,10 +2064,14 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\tDeleteVMs\x12\x1a.ferry.v1.DeleteVMsRequest\x1a\x1b.ferry.v1.DeleteVMsResponse\x12D\n" +
 	"\tSetPolicy\x12\x1a.ferry.v1.SetPolicyRequest\x1a\x1b.ferry.v1.SetPolicyResponse\x12D\n" +
 	"\tRecoverVM\x12\x1a.ferry.v1.RecoverVMRequest\x1a\x1b.ferry.v1.RecoverVMResponse\x12I\n" +
-	"\tListHosts\x12\x1a.ferry.v1.ListHostsRequest\x1a\x1b.ferry.v1.ListHostsResponse\"\x03\x90\x02\x01\x12D\n" +
+	"\tListHosts\x12\x1a.ferry.v1.ListHostsRequest\x1a\x1b.ferry.v1.ListHostsResponse\"\x03\x90\x02\x01\x12>\n" +
+	"\aAddHost\x12\x18.ferry.v1.AddHostRequest\x1a\x19.ferry.v1.AddHostResponse\x12G\n" +
+	"\n" +
+	"RemoveHost\x12\x1b.ferry.v1.RemoveHostRequest\x1a\x1c.ferry.v1.RemoveHostResponse\x12D\n" +
 	"\tMarkHosts\x12\x1a.ferry.v1.MarkHostsRequest\x1a\x1b.ferry.v1.MarkHostsResponse\x12U\n" +
 	"\rCheckPowerOff\x12\x1e.ferry.v1.CheckPowerOffRequest\x1a\x1f.ferry.v1.CheckPowerOffResponse\"\x03\x90\x02\x01\x12O\n" +
-	"\vListLagging\x12\x1c.ferry.v1.ListLaggingRequest\x1a\x1d.ferry.v1.ListLaggingResponse\"\x03\x90\x02\x01\x12D\n" +
+	"\vListLagging\x12\x1c.ferry.v1.ListLaggingRequest\x1a\x1d.ferry.v1.ListLaggingResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\vAuditRoutes\x12\x1c.ferry.v1.AuditRoutesRequest\x1a\x1d.ferry.v1.AuditRoutesResponse\x12D\n" +
 	"\tSubmitJob\x12\x1a.ferry.v1.SubmitJobRequest\x1a\x1b.ferry.v1.SubmitJobResponse\x12H\n" +
 	"\bWatchJob\x12\x19.ferry.v1.WatchJobRequest\x1a\x1a.ferry.v1.WatchJobResponse\"\x03\x90\x02\x010\x01\x12A\n" +
 	"\bSteerJob\x12\x19.ferry.v1.SteerJobRequest\x1a\x1a.ferry.v1.SteerJobResponse\x12@\n" +
@@ -1690,7 +2090,7 @@ func file_api_ferry_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_service_proto_rawDescData
 }
 
-var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),      // 0: ferry.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),     // 1: ferry.v1.GetLeaderResponse
@@ -1707,86 +2107,101 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*RecoverVMResponse)(nil),     // 12: ferry.v1.RecoverVMResponse
 	(*ListHostsRequest)(nil),      // 13: ferry.v1.ListHostsRequest
 	(*ListHostsResponse)(nil),     // 14: ferry.v1.ListHostsResponse
-	(*MarkHostsRequest)(nil),      // 15: ferry.v1.MarkHostsRequest
-	(*MarkHostsResponse)(nil),     // 16: ferry.v1.MarkHostsResponse
-	(*CheckPowerOffRequest)(nil),  // 17: ferry.v1.CheckPowerOffRequest
-	(*CheckPowerOffResponse)(nil), // 18: ferry.v1.CheckPowerOffResponse
-	(*ListLaggingRequest)(nil),    // 19: ferry.v1.ListLaggingRequest
-	(*ListLaggingResponse)(nil),   // 20: ferry.v1.ListLaggingResponse
-	(*Laggard)(nil),               // 21: ferry.v1.Laggard
-	(*SubmitJobRequest)(nil),      // 22: ferry.v1.SubmitJobRequest
-	(*SubmitJobResponse)(nil),     // 23: ferry.v1.SubmitJobResponse
-	(*WatchJobRequest)(nil),       // 24: ferry.v1.WatchJobRequest
-	(*WatchJobResponse)(nil),      // 25: ferry.v1.WatchJobResponse
-	(*SteerJobRequest)(nil),       // 26: ferry.v1.SteerJobRequest
-	(*SteerJobResponse)(nil),      // 27: ferry.v1.SteerJobResponse
-	(*GetJobRequest)(nil),         // 28: ferry.v1.GetJobRequest
-	(*GetJobResponse)(nil),        // 29: ferry.v1.GetJobResponse
-	(*ListJobsRequest)(nil),       // 30: ferry.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 31: ferry.v1.ListJobsResponse
-	(*Spec)(nil),                  // 32: ferry.v1.Spec
-	(*VM)(nil),                    // 33: ferry.v1.VM
-	(*Policy)(nil),                // 34: ferry.v1.Policy
-	(*Host)(nil),                  // 35: ferry.v1.Host
-	(*durationpb.Duration)(nil),   // 36: google.protobuf.Duration
-	(*Blocker)(nil),               // 37: ferry.v1.Blocker
-	(*Order)(nil),                 // 38: ferry.v1.Order
-	(*Job)(nil),                   // 39: ferry.v1.Job
+	(*AddHostRequest)(nil),        // 15: ferry.v1.AddHostRequest
+	(*AddHostResponse)(nil),       // 16: ferry.v1.AddHostResponse
+	(*RemoveHostRequest)(nil),     // 17: ferry.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),    // 18: ferry.v1.RemoveHostResponse
+	(*MarkHostsRequest)(nil),      // 19: ferry.v1.MarkHostsRequest
+	(*MarkHostsResponse)(nil),     // 20: ferry.v1.MarkHostsResponse
+	(*CheckPowerOffRequest)(nil),  // 21: ferry.v1.CheckPowerOffRequest
+	(*CheckPowerOffResponse)(nil), // 22: ferry.v1.CheckPowerOffResponse
+	(*ListLaggingRequest)(nil),    // 23: ferry.v1.ListLaggingRequest
+	(*ListLaggingResponse)(nil),   // 24: ferry.v1.ListLaggingResponse
+	(*Laggard)(nil),               // 25: ferry.v1.Laggard
+	(*AuditRoutesRequest)(nil),    // 26: ferry.v1.AuditRoutesRequest
+	(*AuditRoutesResponse)(nil),   // 27: ferry.v1.AuditRoutesResponse
+	(*WrongRoute)(nil),            // 28: ferry.v1.WrongRoute
+	(*SubmitJobRequest)(nil),      // 29: ferry.v1.SubmitJobRequest
+	(*SubmitJobResponse)(nil),     // 30: ferry.v1.SubmitJobResponse
+	(*WatchJobRequest)(nil),       // 31: ferry.v1.WatchJobRequest
+	(*WatchJobResponse)(nil),      // 32: ferry.v1.WatchJobResponse
+	(*SteerJobRequest)(nil),       // 33: ferry.v1.SteerJobRequest
+	(*SteerJobResponse)(nil),      // 34: ferry.v1.SteerJobResponse
+	(*GetJobRequest)(nil),         // 35: ferry.v1.GetJobRequest
+	(*GetJobResponse)(nil),        // 36: ferry.v1.GetJobResponse
+	(*ListJobsRequest)(nil),       // 37: ferry.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 38: ferry.v1.ListJobsResponse
+	(*Spec)(nil),                  // 39: ferry.v1.Spec
+	(*VM)(nil),                    // 40: ferry.v1.VM
+	(*Policy)(nil),                // 41: ferry.v1.Policy
+	(*Host)(nil),                  // 42: ferry.v1.Host
+	(*durationpb.Duration)(nil),   // 43: google.protobuf.Duration
+	(*Blocker)(nil),               // 44: ferry.v1.Blocker
+	(*Order)(nil),                 // 45: ferry.v1.Order
+	(*Job)(nil),                   // 46: ferry.v1.Job
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	3,  // 0: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
-	32, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
-	33, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
-	33, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
-	34, // 4: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
-	33, // 5: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
-	33, // 6: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
-	35, // 7: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
-	35, // 8: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
-	36, // 9: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
-	37, // 10: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
-	21, // 11: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
-	38, // 12: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	39, // 13: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	39, // 14: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	39, // 15: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	39, // 16: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	39, // 17: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,  // 18: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	2,  // 19: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	5,  // 20: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	7,  // 21: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	9,  // 22: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	11, // 23: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	13, // 24: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	15, // 25: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	17, // 26: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	19, // 27: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	22, // 28: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	24, // 29: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	26, // 30: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	28, // 31: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	30, // 32: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 33: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	4,  // 34: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	6,  // 35: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	8,  // 36: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	10, // 37: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	12, // 38: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	14, // 39: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	16, // 40: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	18, // 41: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	20, // 42: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	23, // 43: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	25, // 44: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	27, // 45: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	29, // 46: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	31, // 47: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	33, // [33:48] is the sub-list for method output_type
-	18, // [18:33] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	39, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
+	40, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
+	40, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
+	41, // 4: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
+	40, // 5: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
+	40, // 6: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
+	42, // 7: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
+	42, // 8: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
+	42, // 9: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
+	43, // 10: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
+	44, // 11: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
+	25, // 12: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
+	28, // 13: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
+	45, // 14: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	46, // 15: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	46, // 16: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	46, // 17: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	46, // 18: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	46, // 19: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,  // 20: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	2,  // 21: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	5,  // 22: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	7,  // 23: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	9,  // 24: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	11, // 25: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	13, // 26: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	15, // 27: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	17, // 28: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	19, // 29: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	21, // 30: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	23, // 31: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	26, // 32: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	29, // 33: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	31, // 34: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	33, // 35: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	35, // 36: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	37, // 37: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	1,  // 38: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	4,  // 39: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	6,  // 40: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	8,  // 41: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	10, // 42: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	12, // 43: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	14, // 44: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	16, // 45: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	18, // 46: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	20, // 47: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	22, // 48: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	24, // 49: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	27, // 50: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	30, // 51: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	32, // 52: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	34, // 53: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	36, // 54: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	38, // 55: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	38, // [38:56] is the sub-list for method output_type
+	20, // [20:38] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }
@@ -1796,15 +2211,15 @@ func file_api_ferry_v1_service_proto_init() {
 	}
 	file_api_ferry_v1_fleet_proto_init()
 	file_api_ferry_v1_job_proto_init()
-	file_api_ferry_v1_service_proto_msgTypes[15].OneofWrappers = []any{}
-	file_api_ferry_v1_service_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_service_proto_rawDesc), len(file_api_ferry_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -60,8 +60,9 @@ func (r api) Confirm(ctx context.Context, req *reflectorv1.ConfirmRequest, strea
 func (r *Reflector) askToConfirm(routes []*reflectorv1.Route) uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, route := range routes {
-		if r.routes.table.Wants(routeOf(route)) {
+	for _, message := range routes {
+		want := routeOf(message)
+		if has, _ := r.routes.table.Get(want.Key); has != want && has.Sequence <= want.Sequence {
 			return 0
 		}
 	}

@@ -78,7 +78,7 @@ func listen(ctx context.Context, reflector reflectorv1.ReflectorServiceClient, r
 // Findings is what an audit found.
 type Findings struct {
 	Audited     int
-	Unanswered  []string // hosts that are not declared down; third parties never answer
+	Unanswered  []string // hosts that are neither declared down nor third parties
 	Differences []Difference
 }
 
@@ -118,7 +118,7 @@ func merge(answers []*reflectorv1.AuditResponse, hosts []fleet.Host) Findings {
 		names[numberOf(host.Addr)] = host.Name
 	}
 	var f Findings
-	waiting := awaited(hosts)
+	waiting := awaited(slices.DeleteFunc(slices.Clone(hosts), func(h fleet.Host) bool { return h.ThirdParty }))
 	f.Audited = len(waiting)
 	index := make(map[[2]location.Route]int)
 	for _, answer := range answers {

@@ -79,16 +79,31 @@ func (g *registry) update(u ledger.Update) (facts []location.Route, removed []ne
 		note(record{name: t.Name, nic: t.NIC, sequence: t.Sequence, firm: true})
 	}
 	for _, vm := range u.VMs {
-		rec := record{name: vm.Name, nic: vm.NIC, host: vm.Host, sequence: vm.Sequence}
-		rec.firm = vm.Move.State != fleet.Committed && vm.Incarnation == u.Incarnation
-		if vm.Move.State == fleet.Open {
-			rec.next = vm.Move.To
+		if vm.Host == "" {
+			continue
 		}
-		if vm.Host != "" {
-			note(rec)
+		note(recordOf(vm, u.Incarnation))
+		// Until the destination speaks, the source's route stands. It redirects if need be.
+		if from := g.hosts[vm.Move.From]; vm.Move.State == fleet.Committed && vm.Incarnation == u.Incarnation && from.Is4() {
+			facts = append(facts, location.At(vm.NIC, from, vm.Sequence-1))
 		}
 	}
-	return append(facts, g.unpark()...), removed
+	for key := range g.parked {
+		if rec, known := g.vms[key]; known {
+			facts = append(facts, g.unpark(rec)...)
+		}
+	}
+	return facts, removed
+}
+
+func recordOf(vm fleet.VM, incarnation string) record {
+	rec := record{name: vm.Name, nic: vm.NIC, host: vm.Host, sequence: vm.Sequence}
+	// What never moves cannot have moved in a write that was lost.
+	rec.firm = vm.Move.State != fleet.Committed && (vm.Incarnation == incarnation || vm.Hypervisor == fleet.External)
+	if vm.Move.State == fleet.Open {
+		rec.next = vm.Move.To
+	}
+	return rec
 }
 
 // updateHosts keeps hosts that a new incarnation lacks. The store may only have
@@ -137,7 +152,7 @@ func (g *registry) hear(from netip.Addr, claim location.Route) verdict {
 	if claim.Host != from {
 		return rejected
 	}
-	v := g.judge(claim)
+	v := g.judge(claim, g.vms[claim.Key])
 	if v != parked {
 		return v
 	}
@@ -158,11 +173,8 @@ func (g *registry) hear(from netip.Addr, claim location.Route) verdict {
 // opened a whole copy earlier, so the mirror has it, and the route need not
 // wait for the store. The worst that a lying destination can do is to be one
 // sequence ahead, for a VM that it was being given anyway; an audit repairs that.
-func (g *registry) judge(claim location.Route) verdict {
-	rec, known := g.vms[claim.Key]
+func (g *registry) judge(claim location.Route, rec record) verdict {
 	switch {
-	case !known:
-		return parked
 	case rec.host != "" && claim == location.At(rec.nic, g.hosts[rec.host], rec.sequence):
 		return accepted
 	case rec.next != "" && claim == location.At(rec.nic, g.hosts[rec.next], rec.sequence+1):
@@ -173,22 +185,21 @@ func (g *registry) judge(claim location.Route) verdict {
 	return parked
 }
 
-// unpark judges every parked claim again, and returns those that were true.
-func (g *registry) unpark() (facts []location.Route) {
-	for key, claims := range g.parked {
-		for from, claim := range claims {
-			v := g.judge(claim)
-			if v == accepted {
-				facts = append(facts, claim)
-			}
-			if v != parked {
-				delete(claims, from)
-				g.parkedBy[from]--
-			}
+// unpark judges one VM's parked claims again, and returns those that were true.
+func (g *registry) unpark(rec record) (facts []location.Route) {
+	key := location.KeyOf(rec.nic)
+	for from, claim := range g.parked[key] {
+		v := g.judge(claim, rec)
+		if v == accepted {
+			facts = append(facts, claim)
 		}
-		if len(claims) == 0 {
-			delete(g.parked, key)
+		if v != parked {
+			delete(g.parked[key], from)
+			g.parkedBy[from]--
 		}
+	}
+	if len(g.parked[key]) == 0 {
+		delete(g.parked, key)
 	}
 	return facts
 }

@@ -27,12 +27,13 @@ func registryOfThree() registry {
 	return g
 }
 
-// A step is "HOST SEQUENCE STATE [TO]" for the mirror coming to have that record,
+// A step is "HOST SEQUENCE STATE [OTHER HOST]" for the mirror coming to have that record,
 // or "HOST SEQUENCE says [AT]" for an advertisement.
 func TestWhichRoutesTheLedgerBearsOut(t *testing.T) {
 	tests := []struct{ name, story, want string }{
 		{"a settled record is a route", "A 1 settled", "A@1"},
 		{"a commit is not, since it may be taken back", "B 2 committed", ""},
+		{"so the source's route stands", "B 2 committed A", "A@1"},
 		{"until the destination says so", "B 2 committed, B 2 says", "B@2"},
 		{"the route need not wait for the commit to be mirrored", "A 1 open B, B 2 says", "A@1 B@2"},
 		{"a mirror that is behind only delays it", "A 1 settled, B 2 says, A 1 open B", "A@1 A@1 B@2"},
@@ -68,6 +69,7 @@ func TestWhichRoutesTheLedgerBearsOut(t *testing.T) {
 func playOn(g *registry, step string) (facts []location.Route) {
 	vm := fleet.VM{Spec: fleet.Spec{NIC: nic}, Incarnation: g.incarnation}
 	fmt.Sscan(step, &vm.Host, &vm.Sequence, &vm.Move.State, &vm.Move.To)
+	vm.Move.From = vm.Move.To
 	u := ledger.Update{Incarnation: g.incarnation, VMs: []fleet.VM{vm}}
 	switch vm.Move.State {
 	case "says":

@@ -1,0 +1,69 @@
+package test
+
+import (
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/session"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// The worst that a host can do to a route: as the destination of a move, it
+// advertises the VM, and then the move is aborted.
+func TestAnAuditOutbidsALyingDestination(t *testing.T) {
+	l := newLab(t, smallFabric).up()
+	b := l.bystander()
+	if out := l.ferry("audit"); !strings.Contains(out, "audited 20 endpoints: all agree") {
+		t.Errorf("a healthy fabric: %s", out)
+	}
+
+	authority, err := pki.LoadAuthority(filepath.Join(l.dir, "nodes", "authority"))
+	l.must(err)
+	operator, err := authority.Identity(pki.Operator, "test")
+	l.must(err)
+	liar, err := authority.Identity(pki.Host, "liar")
+	l.must(err)
+	addr := netip.MustParseAddr("10.0.0.1")
+	l.ferry("host", "add", "liar", "--addr", addr.String())
+	store := ledger.OpenVia(b.ns.DialContext, operator, []netip.Addr{netip.MustParseAddr("10.0.1.1")})
+	defer store.Close()
+	setMove := func(state fleet.MoveState) fleet.VM {
+		old, err := store.VM(t.Context(), "db-0")
+		l.must(err)
+		vm := old.VM
+		vm.Move = fleet.Move{ID: "lie", From: vm.Host, To: "liar", State: state}
+		_, _, err = store.Swap(t.Context(), old, vm)
+		l.must(err)
+		return vm
+	}
+	vm := setMove(fleet.Open)
+
+	var s *session.Session
+	l.until("the liar is admitted", func() bool {
+		return nil == b.ns.Do(func() (err error) {
+			s, err = session.Dial(t.Context(), evpn.Speaker{ID: addr}, netip.MustParseAddrPort("10.0.2.1:7406"), liar.ClientTLS(pki.Reflector, ""))
+			return err
+		})
+	})
+	go s.Receive(func(evpn.Message) error { return nil })
+	l.must(s.Send(evpn.AppendRoutes(nil, []location.Route{location.At(vm.NIC, addr, vm.Sequence+1)}, netip.Addr{})))
+	reachable := func() bool {
+		return l.try("lab", "exec", "--tenant", "acme", "--host", "r1h0", "--", "ping", "-c", "1", "-W", "1", vm.IP.String()).code == 0
+	}
+	l.until("the lie has spread", func() bool { return !reachable() })
+	setMove(fleet.Aborted)
+
+	if out := l.ferry("audit"); !strings.Contains(out, "had liar@2\n    repaired: advertised again as r0h0@") {
+		t.Errorf("after the lie: %s", out)
+	}
+	l.until("db-0 is reachable again", reachable)
+	if out := l.ferry("audit"); !strings.Contains(out, "all agree") {
+		t.Errorf("after the repair: %s", out)
+	}
+}

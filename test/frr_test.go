@@ -1,0 +1,189 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/wiring"
+)
+
+const smallFabric = `
+fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB, endpoints: 20, routes: 300}
+vms: [{group: db, at: r0h0, memory: 16MiB, tenant: acme, dirty: {rate: 1MB/s}, policy: {max_silence: 1s}}]
+`
+
+// A bystander is a machine on a lab's spine that runs none of Ferry: the lab's
+// own namespace, at 10.0.0.1.
+type bystander struct {
+	*lab
+	ns  *wiring.Namespace
+	dir string
+}
+
+func (l *lab) bystander() *bystander {
+	config, err := client.ReadConfig(filepath.Join(l.dir, client.ConfigFile))
+	l.must(err)
+	b := &bystander{lab: l, dir: filepath.Join(filepath.Dir(l.file), "frr")}
+	b.ns, err = wiring.OpenNamespace(config.Netns)
+	l.must(err)
+	l.t.Cleanup(func() { b.ns.Close() })
+	l.must(os.Mkdir(b.dir, 0o777))
+	l.must(os.Chmod(b.dir, 0o777)) // FRR runs as a user of its own
+	l.must(os.Chmod(filepath.Dir(b.dir), 0o755))
+	return b
+}
+
+func (l *lab) must(err error) {
+	l.t.Helper()
+	if err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func (l *lab) until(what string, done func() bool) {
+	l.t.Helper()
+	for deadline := time.Now().Add(time.Minute/4); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			l.t.Fatal("gave up waiting until", what)
+		}
+	}
+}
+
+func (b *bystander) in(ns *wiring.Namespace, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(b.t.Context(), "nsenter", append([]string{"--net=" + ns.Path()}, args...)...)
+	cmd.Dir, cmd.WaitDelay = b.dir, 5*time.Second
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	return cmd
+}
+
+func (b *bystander) sh(ns *wiring.Namespace, script string) string {
+	b.t.Helper()
+	out, err := b.in(ns, "sh", "-ec", script).CombinedOutput()
+	if err != nil {
+		b.t.Fatalf("%s\n%v: %s", script, err, out)
+	}
+	return string(out)
+}
+
+// daemon runs a program for the rest of the test.
+func (b *bystander) daemon(args ...string) *exec.Cmd {
+	log, err := os.Create(filepath.Join(b.dir, filepath.Base(args[0])+".out"))
+	b.must(err)
+	defer log.Close()
+	cmd := b.in(b.ns, args...)
+	cmd.Stdout, cmd.Stderr = log, log
+	b.must(cmd.Start())
+	b.t.Cleanup(func() { cmd.Wait() })
+	return cmd
+}
+
+// documented returns the block of docs/evpn.md in that language, for vni.
+func (b *bystander) documented(language string, vni uint32) string {
+	page, err := os.ReadFile("../docs/evpn.md")
+	b.must(err)
+	block := regexp.MustCompile("(?s)```" + language + "\n(.*?)```").FindSubmatch(page)
+	return strings.NewReplacer("4242", fmt.Sprint(vni), "SECRET", "lab").Replace(string(block[1]))
+}
+
+func (b *bystander) startFRR(vni uint32) {
+	for _, name := range []string{"zebra", "bgpd"} {
+		own := filepath.Join(b.dir, name)
+		b.daemon("/usr/lib/frr/"+name, "--config_file", os.DevNull, "--pid_file", own+".pid", "--log", "stdout",
+			"--socket", filepath.Join(b.dir, "zserv"), "--vty_socket", b.dir, "--vty_port", "0")
+		b.until(name+" listens", func() bool { _, err := os.Stat(own + ".vty"); return err == nil })
+	}
+	b.must(os.WriteFile(filepath.Join(b.dir, "frr.conf"), []byte(b.documented("frr", vni)), 0o644))
+	b.sh(b.ns, "vtysh --vty_socket . -f frr.conf")
+}
+
+// An unmodified FRR joins as docs/evpn.md says, and tshark reads what it is sent.
+func TestFRRFollowsAVM(t *testing.T) {
+	const moves = 30
+	l := newLab(t, smallFabric).up()
+	b, db := l.bystander(), l.vm("db-0")
+	var hosts []struct{ Name, Addr string }
+	l.must(json.Unmarshal([]byte(l.ferry("host", "list", "--json")), &hosts))
+	addrs := map[string]string{}
+	for _, h := range hosts {
+		addrs[h.Name] = h.Addr
+	}
+
+	nic := fleet.NIC{MAC: fleet.MAC{2, 0, 0, 0, 0xf, 0xf}, IP: netip.MustParseAddr("100.100.0.1")}
+	l.ferry("host", "add", "frr", "--addr", "10.0.0.1")
+	l.ferry("vm", "create", "server", "--at", "frr", "--interface", "server", "--tenant", "acme", "--mac", nic.MAC.String(), "--ip", nic.IP.String())
+	server, err := wiring.Plug(b.ns, "server", nic)
+	l.must(err)
+	defer server.Close()
+	b.sh(b.ns, b.documented("sh", db.VNI))
+
+	capture := b.daemon("dumpcap", "-q", "-i", "any", "-f", "tcp src port 179 or icmp or udp or arp", "-w", "bgp.pcap")
+	l.until("dumpcap captures", func() bool { _, err := os.Stat(filepath.Join(b.dir, "bgp.pcap")); return err == nil })
+	b.startFRR(db.VNI)
+	defer func() {
+		if t.Failed() {
+			t.Log(b.sh(b.ns, "vtysh --vty_socket . -c 'show bgp summary' -c 'show bgp nexthop' -c 'show evpn mac vni all'"))
+		}
+	}()
+	kernelFollows := func(host string) {
+		l.until("FRR's kernel sends db-0's packets to "+host, func() bool {
+			return strings.Contains(b.sh(b.ns, "bridge fdb show"), fmt.Sprintf("%s dev vxlan%d dst %s ", db.MAC, db.VNI, addrs[host]))
+		})
+	}
+	kernelFollows("r0h0")
+	l.until("FRR answers ARP for db-0", func() bool { return strings.Contains(b.sh(b.ns, "ip neigh show "+db.IP), db.MAC) })
+
+	replies := watchPing(t, b.in(server, "ping", "-n", "-i", "0.002", db.IP))
+	replies.await(10)
+	for i := range moves {
+		to := []string{"r1h0", "r0h1", "r0h0"}[i%3]
+		l.ferry("move", "db-0", "--to", to)
+		kernelFollows(to)
+	}
+	l.ferry("host", "check", "r1") // which FRR too must confirm
+	last := replies.await(300)
+	for request := 1; request <= last-100; request++ {
+		if n := replies.count(request); n != 1 {
+			t.Errorf("ping %d of %d was answered %d times", request, last, n)
+		}
+	}
+
+	l.ferry("vm", "delete", "db-0")
+	l.until("FRR forgets db-0", func() bool { return !strings.Contains(b.sh(b.ns, "bridge fdb show"), db.MAC) })
+	l.ferry("vm", "delete", "server")
+	l.ferry("host", "remove", "frr")
+	l.until("the capture has the deletion", func() bool {
+		return b.tshark("bgp.update.path_attribute.mp_unreach_nlri && bgp.evpn.nlri.mac_addr == "+db.MAC, "frame.number") != ""
+	})
+	capture.Cancel()
+	b.checkCapture(db, moves)
+}
+
+func (b *bystander) tshark(filter, field string) string {
+	out, _ := b.in(b.ns, "tshark", "-r", "bgp.pcap", "-Y", filter, "-T", "fields", "-e", field).Output() // its end may be cut short
+	return strings.TrimSpace(string(out))
+}
+
+func (b *bystander) checkCapture(vm listedVM, moves int) {
+	if bad := b.tshark(`_ws.malformed || bgp && _ws.expert.severity >= "Error"`, "_ws.expert.message"); bad != "" {
+		b.t.Errorf("tshark finds fault:\n%s", bad)
+	}
+	filter := fmt.Sprintf("bgp.evpn.nlri.rt == 2 && bgp.evpn.nlri.mac_addr == %s && bgp.evpn.nlri.ip.addr == %s && bgp.ext_com.tunnel_type == 8", vm.MAC, vm.IP)
+	sequences := strings.Fields(strings.ReplaceAll(b.tshark(filter, "bgp.ext_com_evpn.mmac.seq"), ",", " "))
+	for sequence := vm.Sequence; sequence <= vm.Sequence+uint32(moves); sequence++ {
+		if !slices.Contains(sequences, fmt.Sprint(sequence)) {
+			b.t.Errorf("tshark sees no type-2 route of %s with sequence %d", vm.Name, sequence)
+		}
+	}
+}
