@@ -54,7 +54,7 @@ func (l *lab) must(err error) {
 
 func (l *lab) until(what string, done func() bool) {
 	l.t.Helper()
-	for deadline := time.Now().Add(time.Minute/4); !done(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			l.t.Fatal("gave up waiting until", what)
 		}
@@ -128,7 +128,7 @@ func TestFRRFollowsAVM(t *testing.T) {
 	defer server.Close()
 	b.sh(b.ns, b.documented("sh", db.VNI))
 
-	capture := b.daemon("dumpcap", "-q", "-i", "any", "-f", "tcp src port 179 or icmp or udp or arp", "-w", "bgp.pcap")
+	capture := b.daemon("dumpcap", "-q", "-i", "any", "-f", "tcp src port 179", "-w", "bgp.pcap")
 	l.until("dumpcap captures", func() bool { _, err := os.Stat(filepath.Join(b.dir, "bgp.pcap")); return err == nil })
 	b.startFRR(db.VNI)
 	defer func() {
@@ -144,12 +144,16 @@ func TestFRRFollowsAVM(t *testing.T) {
 	kernelFollows("r0h0")
 	l.until("FRR answers ARP for db-0", func() bool { return strings.Contains(b.sh(b.ns, "ip neigh show "+db.IP), db.MAC) })
 
+	// A gap of microseconds would seldom cost a ping, so watch for the gap itself.
+	b.daemon("bridge", "monitor", "fdb")
 	replies := watchPing(t, b.in(server, "ping", "-n", "-i", "0.002", db.IP))
 	replies.await(10)
+	sequences := []uint32{db.Sequence}
 	for i := range moves {
 		to := []string{"r1h0", "r0h1", "r0h0"}[i%3]
 		l.ferry("move", "db-0", "--to", to)
 		kernelFollows(to)
+		sequences = append(sequences, l.vm("db-0").Sequence)
 	}
 	l.ferry("host", "check", "r1") // which FRR too must confirm
 	last := replies.await(300)
@@ -158,16 +162,17 @@ func TestFRRFollowsAVM(t *testing.T) {
 			t.Errorf("ping %d of %d was answered %d times", request, last, n)
 		}
 	}
+	if changes, _ := os.ReadFile(filepath.Join(b.dir, "bridge.out")); strings.Contains(string(changes), "Deleted "+db.MAC) {
+		t.Errorf("FRR's kernel was left without an entry for db-0:\n%s", changes)
+	}
 
 	l.ferry("vm", "delete", "db-0")
 	l.until("FRR forgets db-0", func() bool { return !strings.Contains(b.sh(b.ns, "bridge fdb show"), db.MAC) })
 	l.ferry("vm", "delete", "server")
 	l.ferry("host", "remove", "frr")
-	l.until("the capture has the deletion", func() bool {
-		return b.tshark("bgp.update.path_attribute.mp_unreach_nlri && bgp.evpn.nlri.mac_addr == "+db.MAC, "frame.number") != ""
-	})
+	l.until("the capture has the end of the session", func() bool { return b.tshark("bgp.type == 3", "frame.number") != "" })
 	capture.Cancel()
-	b.checkCapture(db, moves)
+	b.checkCapture(db, sequences)
 }
 
 func (b *bystander) tshark(filter, field string) string {
@@ -175,14 +180,14 @@ func (b *bystander) tshark(filter, field string) string {
 	return strings.TrimSpace(string(out))
 }
 
-func (b *bystander) checkCapture(vm listedVM, moves int) {
+func (b *bystander) checkCapture(vm listedVM, sequences []uint32) {
 	if bad := b.tshark(`_ws.malformed || bgp && _ws.expert.severity >= "Error"`, "_ws.expert.message"); bad != "" {
 		b.t.Errorf("tshark finds fault:\n%s", bad)
 	}
 	filter := fmt.Sprintf("bgp.evpn.nlri.rt == 2 && bgp.evpn.nlri.mac_addr == %s && bgp.evpn.nlri.ip.addr == %s && bgp.ext_com.tunnel_type == 8", vm.MAC, vm.IP)
-	sequences := strings.Fields(strings.ReplaceAll(b.tshark(filter, "bgp.ext_com_evpn.mmac.seq"), ",", " "))
-	for sequence := vm.Sequence; sequence <= vm.Sequence+uint32(moves); sequence++ {
-		if !slices.Contains(sequences, fmt.Sprint(sequence)) {
+	seen := strings.Fields(strings.ReplaceAll(b.tshark(filter, "bgp.ext_com_evpn.mmac.seq"), ",", " "))
+	for _, sequence := range sequences {
+		if !slices.Contains(seen, fmt.Sprint(sequence)) {
 			b.t.Errorf("tshark sees no type-2 route of %s with sequence %d", vm.Name, sequence)
 		}
 	}

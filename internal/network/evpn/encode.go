@@ -38,21 +38,21 @@ const (
 
 	labelSize = 3
 
-	// perUpdate routes of 39 bytes leave room for the attributes.
-	perUpdate = 100
+	// PerUpdate routes of 39 bytes leave room for the attributes.
+	PerUpdate = 100
 )
 
 // AppendRoutes appends UPDATEs for routes, which it sorts so that those with one
 // host, tenant and sequence can share a message. A reflector gives its cluster
 // id; a host that advertises its own routes gives the zero Addr.
 //
-// A tombstone goes as a withdrawal that carries the MAC Mobility community.
-// Other speakers see only a withdrawal.
+// A tombstone goes as a withdrawal that carries the MAC Mobility community,
+// which only Ferry understands.
 func AppendRoutes(b []byte, routes []location.Route, cluster netip.Addr) []byte {
 	slices.SortFunc(routes, compareAttributes)
 	for len(routes) > 0 {
 		n := 1
-		for n < min(len(routes), perUpdate) && compareAttributes(routes[0], routes[n]) == 0 {
+		for n < min(len(routes), PerUpdate) && compareAttributes(routes[0], routes[n]) == 0 {
 			n++
 		}
 		b = appendUpdate(b, func(b []byte) []byte { return appendAttributes(b, routes[:n], cluster) })
@@ -65,8 +65,8 @@ func compareAttributes(a, b location.Route) int {
 	return cmp.Or(a.Host.Compare(b.Host), cmp.Compare(a.VNI, b.VNI), cmp.Compare(a.Sequence, b.Sequence))
 }
 
-// AppendWithdrawal appends an ordinary withdrawal, by which a host says that it
-// no longer has those VMs.
+// AppendWithdrawal appends an ordinary withdrawal, which says that the hosts of
+// up to PerUpdate routes no longer have those VMs.
 func AppendWithdrawal(b []byte, routes ...location.Route) []byte {
 	return appendUpdate(b, func(b []byte) []byte { return appendRouteList(b, attrUnreach, nil, routes) })
 }
@@ -100,7 +100,7 @@ func appendAttributes(b []byte, routes []location.Route, cluster netip.Addr) []b
 		b = appendRouteList(b, attrReach, []byte{4, host[0], host[1], host[2], host[3], 0}, routes)
 	}
 	b = append(b, flagOptional|flagTransitive, attrCommunities, 3*8)
-	b = appendTenant(append(b, communityTarget...), shared.VNI)
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(append(b, communityTarget...), AS), shared.VNI)
 	b = append(b, communityVXLAN...)
 	return binary.BigEndian.AppendUint32(append(b, communityMobility+"\x00\x00"...), shared.Sequence)
 }
@@ -116,20 +116,22 @@ func appendRouteList(b []byte, attribute byte, nextHop []byte, routes []location
 	return b
 }
 
-// appendRoute gives every host the same route distinguisher, where others give
-// each its own. The new location then replaces the old in one message, and no
-// speaker is left holding an old route that it could fall back on.
 func appendRoute(b []byte, r location.Route) []byte {
 	ip := r.IP.AsSlice()
 	b = append(b, routeTypeMAC, byte(atIP+len(ip)+labelSize))
-	b = appendTenant(append(b, 0, 0), r.VNI)
+	b = appendDistinguisher(b, r)
 	b = append(b, make([]byte, 10+4)...) // no Ethernet segment, and no tag
 	b = append(append(b, 48), r.MAC[:]...)
 	b = append(append(b, byte(8*len(ip))), ip...)
 	return append(b, byte(r.VNI>>16), byte(r.VNI>>8), byte(r.VNI))
 }
 
-// appendTenant appends AS:VNI, which is both route target and distinguisher.
-func appendTenant(b []byte, vni uint32) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(b, AS), vni)
+// appendDistinguisher appends HOST:NUMBER (RFC 7432, section 7.9), so that to
+// other speakers a VM's old and new locations are two routes. Ferry ignores it.
+func appendDistinguisher(b []byte, r location.Route) []byte {
+	var host [4]byte
+	if !r.Deleted() {
+		host = r.Host.As4()
+	}
+	return binary.BigEndian.AppendUint16(append(append(b, 0, 1), host[:]...), uint16(r.VNI^r.VNI>>8))
 }

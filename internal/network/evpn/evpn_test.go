@@ -28,7 +28,7 @@ const movedOnTheWire = `
 	ffffffffffffffffffffffffffffffff 0082 02   0000 006b
 	40 01 01 00   40 02 00   40 05 04 00000064   80 09 04 0a010002   80 0a 04 0a000201
 	90 0e 0030 0019 46 04 0a010002 00
-		02 25 0000fc0000010203 00000000000000000000 00000000 30 020000000009 20 64400009 010203
+		02 25 00010a0100020301 00000000000000000000 00000000 30 020000000009 20 64400009 010203
 	c0 10 18 0002fc0000010203 030c000000000008 0600000000000007`
 
 func unhex(t testing.TB, text string) []byte {
@@ -55,7 +55,7 @@ func TestUpdatesThatSayNothingOrAreBroken(t *testing.T) {
 		broken         bool
 	}{
 		{"another family", "0019 46", "0001 01", false},
-		{"no next hop", "04 0a010002 00", "04 00000000 00", false},
+		{"no next hop", "46 04 0a010002 00", "46 04 00000000 00", false},
 		{"an unknown type of route", "02 25", "63 25", false},
 		{"an Ethernet tag", "00000000 30", "00000005 30", false},
 		{"a route longer than its list", "02 25", "02 26", true},
@@ -134,7 +134,7 @@ func TestGoBGPReadsWhatFerryWrites(t *testing.T) {
 		for range rapid.IntRange(0, 5).Draw(t, "runs") {
 			r := location.Route{Host: addrs.Draw(t, "host"), IP: addrs.Draw(t, "ip"), Sequence: rapid.Uint32().Draw(t, "sequence")}
 			r.VNI = rapid.Uint32Max(1<<24-1).Draw(t, "vni")
-			for i := range rapid.SampledFrom([]int{1, 2, perUpdate, 250}).Draw(t, "length") {
+			for i := range rapid.SampledFrom([]int{1, 2, PerUpdate, 250}).Draw(t, "length") {
 				r.MAC = fleet.MAC{5: byte(i)}
 				routes = append(routes, r)
 			}

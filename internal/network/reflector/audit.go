@@ -106,7 +106,7 @@ func (p *peer) interview(ctx context.Context, a *audit, question []byte) {
 	go func() {
 		p.sending.Lock()
 		defer p.sending.Unlock()
-		p.sendLog(newest, p.send)
+		p.sendLog(newest, p.sendUpdates)
 		p.send(question)
 	}()
 	select {

@@ -55,7 +55,7 @@ func (p *peer) download(buckets []int) {
 	// A route may have left a bucket before that was sent, so the table is whole
 	// only with the log so far.
 	p.sending.Lock()
-	p.sendLog(newest, p.send)
+	p.sendLog(newest, p.sendUpdates)
 	p.caughtUp.Store(p.send(evpn.AppendEndOfRIB(nil)))
 	p.sending.Unlock()
 	signal(p.nudge)
@@ -81,7 +81,7 @@ func (p *peer) takeTurn(buckets []int) []int {
 
 // sendBuckets sends about one write's worth, by way of buffer, and returns the
 // buckets that are left. The log goes first, so a fresh move overtakes the
-// download, and nothing in it can later undo a newer route in these buckets.
+// download.
 func (p *peer) sendBuckets(buffer []byte, buckets []int) ([]byte, []int) {
 	p.sending.Lock()
 	defer p.sending.Unlock()
@@ -90,11 +90,10 @@ func (p *peer) sendBuckets(buffer []byte, buckets []int) ([]byte, []int) {
 	for ; len(buckets) > 0 && len(buffer) < maxWrite; buckets = buckets[1:] {
 		buffer = append(buffer, p.r.routes.encoded(buckets[0])...)
 	}
-	now := p.r.log.Load().end()
 	p.r.mu.Unlock()
 
-	if p.sendLog(now, p.send) {
-		p.send(buffer)
+	if p.sendLog(newest, p.sendUpdates) {
+		p.sendUpdates(buffer)
 	}
 	return buffer, buckets
 }

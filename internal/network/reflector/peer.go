@@ -31,9 +31,10 @@ type peer struct {
 	nudge chan struct{} // wakes attend
 	luck  float64       // its share of a lag's jitter
 
-	sending sync.Mutex    // keeps what is sent in order; held to change sent and asked
+	sending sync.Mutex    // keeps what is sent in order; held to change these three
 	sent    atomic.Uint64 // the place that it has been sent up to
 	asked   uint64        // the last place that it was asked to confirm
+	plain   *plainSpeaker // nil unless it is a third party, which only attend serves
 
 	caughtUp  atomic.Bool // it has been sent all that came before its session
 	confirmed atomic.Uint64
@@ -45,6 +46,9 @@ type peer struct {
 // serve returns when the session has ended.
 func (r *Reflector) serve(s *session.Session) {
 	p := &peer{Session: s, r: r, nudge: make(chan struct{}, 1), luck: rand.Float64()}
+	if !s.Speaker.Ferry {
+		p.plain = newPlainSpeaker(r.config.Addr)
+	}
 	lane := r.join(p)
 	defer r.leave(p, lane)
 
@@ -106,7 +110,7 @@ func (p *peer) hear(m evpn.Message) error {
 // offer sends the log up to a place, as far as that takes no waiting, and
 // returns how much it sent.
 func (p *peer) offer(to uint64) fleet.Bytes {
-	if !p.sending.TryLock() {
+	if p.plain != nil || !p.sending.TryLock() {
 		signal(p.nudge)
 		return 0
 	}
@@ -120,14 +124,22 @@ func (p *peer) offer(to uint64) fleet.Bytes {
 
 // attend does all that may have to wait for the peer, until the session ends.
 func (p *peer) attend() {
+	var withdrawals <-chan time.Time
+	if p.plain != nil {
+		withdrawals = time.Tick(overlap)
+	}
 	for {
 		select {
 		case <-p.Done():
 			return
 		case <-p.nudge:
+		case now := <-withdrawals:
+			p.sending.Lock()
+			p.send(p.plain.withdrawals(now))
+			p.sending.Unlock()
 		}
 		p.sending.Lock()
-		p.sendLog(newest, p.send)
+		p.sendLog(newest, p.sendUpdates)
 		if p.mustAsk() {
 			p.asked = p.sent.Load()
 			p.send(evpn.AppendMark(nil, evpn.Confirm, p.asked))
@@ -137,6 +149,14 @@ func (p *peer) attend() {
 }
 
 func (p *peer) send(messages []byte) bool { return p.Send(messages) == nil }
+
+// sendUpdates sends a part of the log or the table. The caller holds sending.
+func (p *peer) sendUpdates(updates []byte) bool {
+	if p.plain != nil {
+		updates = p.plain.translate(updates, time.Now())
+	}
+	return p.send(updates)
+}
 
 // sendLog sends the log up to a place, and reports whether send took all of it.
 // The caller holds sending.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
-	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
 )
 
@@ -107,30 +106,6 @@ func TestHostsOutlastAStoreThatForgetsThemButNotTheirRemoval(t *testing.T) {
 	_, removed := g.update(ledger.Update{Incarnation: "wiped", RemovedHosts: []string{"B"}})
 	if !slices.Equal(removed, []netip.Addr{addrNamed("B")}) || g.registered(addrNamed("B")) || !g.registered(addrNamed("A")) {
 		t.Errorf("removing B removed %v, and left %v", removed, g.hosts)
-	}
-}
-
-// Other speakers keep a route for each IP, and believe the last thing that they hear.
-func TestUpdatesLeaveAPlainSpeakerWithOnlyTheWinner(t *testing.T) {
-	renumbered := nic
-	renumbered.IP = nic.IP.Next()
-	winner := location.At(renumbered, addrNamed("A"), 4)
-	var table routes
-	stream := table.apply([]location.Route{location.At(nic, addrNamed("B"), 1)})
-	stream = append(stream, table.apply([]location.Route{location.At(renumbered, addrNamed("C"), 3), winner})...)
-
-	held := map[netip.Addr]location.Route{}
-	for m, size, _ := evpn.Next(stream); size > 0; m, size, _ = evpn.Next(stream) {
-		heard, _, _ := evpn.DecodeUpdate(nil, m.Body)
-		for _, r := range heard {
-			if held[r.IP] = r; r.Deleted() {
-				delete(held, r.IP)
-			}
-		}
-		stream = stream[size:]
-	}
-	if len(held) != 1 || held[winner.IP] != winner {
-		t.Errorf("it holds %v, want only %s", held, winner)
 	}
 }
 

@@ -3,7 +3,6 @@ package reflector
 import (
 	"math"
 	"net/netip"
-	"slices"
 
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
@@ -33,17 +32,7 @@ func (t *routes) apply(facts []location.Route) []byte {
 		}
 		t.file(fact, true)
 		news = append(news, fact)
-		if known && !old.Deleted() && old.IP != fact.IP {
-			// To other speakers the IP is part of the key, so fact does not replace old.
-			news = append(news, location.Route{Key: old.Key, IP: old.IP, Sequence: old.Sequence})
-		}
 	}
-	// Encoding reorders routes, and other speakers believe the last one that they
-	// hear. So leave out any that a later fact has beaten.
-	news = slices.DeleteFunc(news, func(r location.Route) bool {
-		winner, _ := t.table.Get(r.Key)
-		return r != winner && !r.Deleted()
-	})
 	return evpn.AppendRoutes(nil, news, t.cluster)
 }
 
