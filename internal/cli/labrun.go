@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -29,11 +31,8 @@ func labRunCommand() *cobra.Command {
 		if err = cmp.Or(err, verdict.check(), spread.apply(&config)); err != nil {
 			return err
 		}
-		if config.Record, err = filepath.Abs(cmp.Or(*keep, lab.RecordDir(config.Dir))); err != nil {
-			return err
-		}
 		config.Page = *drawn
-		if err := lab.Run(cmd.Context(), config); err != nil {
+		if err := runWhereFree(cmd.Context(), &config, *keep); err != nil {
 			return labExit(err)
 		}
 		if len(config.Peers) > 1 {
@@ -42,6 +41,20 @@ func labRunCommand() *cobra.Command {
 		return verdict.give(cmd, flags.json, config.Record)
 	}
 	return cmd
+}
+
+// runWhereFree moves on to another directory if the default one is in use.
+// Unlike a lab that stays up, a run needs nobody to find it.
+func runWhereFree(ctx context.Context, config *lab.Config, record string) (err error) {
+	for first, n := config.Dir, 2; ; n++ {
+		if config.Record, err = filepath.Abs(cmp.Or(record, lab.RecordDir(config.Dir))); err != nil {
+			return err
+		}
+		if err = lab.Run(ctx, *config); !errors.Is(err, lab.ErrBusy) || os.Getenv("FERRY_LAB") != "" {
+			return err
+		}
+		config.Dir = fmt.Sprint(first, "-", n)
+	}
 }
 
 func labJudgeCommand() *cobra.Command {

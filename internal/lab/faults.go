@@ -31,7 +31,7 @@ type faults struct {
 	active sync.WaitGroup             // faults yet to strike or to be undone
 
 	mu     sync.Mutex
-	ctx    context.Context // of the play; nil before and after it
+	ctx    context.Context // nil before the first step, and after the last
 	seen   []int           // by fault: how often its phase has passed
 	struck map[string]int  // by node: the faults that have hold of it
 }
@@ -61,12 +61,14 @@ func (f *faults) prepare(ctx context.Context) (err error) {
 	if some(func(fault scenario.Fault) bool { return fault.Do == scenario.Rewind }) {
 		err = f.saveDisks(ctx)
 	}
-	if err == nil && some(func(fault scenario.Fault) bool {
-		return fault.Target == scenario.Controller || fault.From == scenario.Controller
-	}) {
+	if err == nil && some(namesTheLeader) {
 		err = f.followLeader(ctx)
 	}
 	return cmp.Or(err, f.harms.shapeReflectors())
+}
+
+func namesTheLeader(f scenario.Fault) bool {
+	return f.Target == scenario.Controller || f.From == scenario.Controller
 }
 
 func (l *lab) saveDisks(ctx context.Context) error {
@@ -109,11 +111,10 @@ func (f *faults) schedule(ctx, stepping context.Context, start time.Time) {
 
 // wait returns when the timed faults have struck, and all that end have ended.
 func (f *faults) wait() {
-	f.active.Wait()
 	f.mu.Lock()
 	f.ctx = nil
 	f.mu.Unlock()
-	f.active.Wait() // for one that a phase set off just then
+	f.active.Wait()
 }
 
 // onPhase fires the faults that wait for e. The agent that reported it goes no

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -98,6 +99,22 @@ func doubled(s *scenario.Scenario) fleet.Bytes {
 		largestOfEach += size
 	}
 	return max(largestOfEach, all/4)
+}
+
+// awaitRoom checks this machine, again for as long as memory is coming free: a
+// large lab that was killed takes seconds to give it all back.
+func (need Resources) awaitRoom() error {
+	for have := ThisMachine(); ; {
+		err := need.check(have)
+		if err == nil {
+			return nil
+		}
+		time.Sleep(200 * time.Millisecond)
+		before := have.Memory
+		if have = ThisMachine(); have.Memory < before+64*fleet.MiB {
+			return err
+		}
+	}
 }
 
 func (need Resources) check(have Resources) error {

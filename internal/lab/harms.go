@@ -2,6 +2,7 @@ package lab
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -41,7 +42,7 @@ func (h *harms) strike(fault scenario.Fault, places, from []string, machines []*
 	case fault.Do == scenario.Slow:
 		return h.slow(places, fault.Rate)
 	case fault.Do == scenario.Lag:
-		return h.lag(machines, fault)
+		return lag(machines, fault), nil
 	case fault.Do.CutsPower():
 		return h.cutPower(fault.Do, places, machines, held)
 	}
@@ -114,19 +115,35 @@ func (h *harms) slow(links []string, rate fleet.Rate) (blow, error) {
 	return blow{nothing, func() error { return change(drop) }}, change(add)
 }
 
-func (h *harms) lag(machines []*machine, fault scenario.Fault) (blow, error) {
-	var ends []func() error
-	for _, m := range machines {
-		if !m.serving() {
-			continue // it sends nothing, early or late
+// lag passes over a reflector that is dead or frozen, which sends nothing early
+// or late, and comes back to one that is only just starting.
+func lag(reflectors []*machine, fault scenario.Fault) blow {
+	ends := make([]func() error, len(reflectors))
+	begin := func() (failed error) {
+		for i, m := range reflectors {
+			if ends[i] == nil && m.serving() {
+				var err error
+				ends[i], err = m.lag(fault.By, fault.Jitter)
+				failed = errors.Join(failed, err)
+			}
 		}
-		end, err := m.lag(fault.By, fault.Jitter)
-		if err != nil {
-			return blow{}, err
-		}
-		ends = append(ends, end)
+		return failed
 	}
-	return blow{nothing, func() error { return each(ends, func(end func() error) error { return end() }) }}, nil
+	finish := func() error {
+		starting, cancel := context.WithTimeout(context.Background(), recoveryPatience)
+		defer cancel()
+		return await(starting, begin)
+	}
+	undo := func() (err error) {
+		for _, end := range ends {
+			if end != nil {
+				err = errors.Join(err, end())
+			}
+		}
+		return err
+	}
+	begin() // finish says if it fails for good
+	return blow{finish, undo}
 }
 
 func (m *machine) lag(by, jitter time.Duration) (end func() error, err error) {

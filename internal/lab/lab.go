@@ -5,9 +5,9 @@
 // what it does and sees, and leaves nothing running however it ends. Whether
 // the promises held is left to package judge, which sees only the record.
 //
-// A run reads in this order: lab.go and fit.go (outside the sandbox), then
-// layout.go, boot.go and tenants.go (the fleet), play.go, steps.go and
-// faults.go (the scenario), and leaks.go. What a run on several machines adds is
+// A run reads in this order: lab.go, dir.go and fit.go (outside the sandbox),
+// then layout.go, boot.go and tenants.go (the fleet), play.go, steps.go and
+// faults.go (the scenario), and calm.go. What a run on several machines adds is
 // in deal.go, lead.go, follow.go and uplinks.go.
 package lab
 
@@ -18,12 +18,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
-	"path/filepath"
-	"time"
 
-	"github.com/tallowmere/ferry/api/client"
 	"github.com/tallowmere/ferry/internal/doctor"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
@@ -46,39 +44,31 @@ type Config struct {
 	Part  int
 }
 
-// What a lab keeps in its directory. A run leaves its logs, its record and its page.
-const (
-	nodesDir  = "nodes"
-	logsDir   = "logs"
-	recordDir = "record"
-	pageFile  = "page.html"
-)
-
-// RecordDir is the place for a run's record, unless the user has another.
-func RecordDir(dir string) string { return filepath.Join(dir, recordDir) }
-
-// LogDir holds a log for each node.
-func LogDir(dir string) string { return filepath.Join(dir, logsDir) }
-
 // An UnfitError says why nothing was started.
 type UnfitError struct{ error }
+
+func (e UnfitError) Unwrap() error { return e.error }
 
 // Run starts the scenario's fleet, plays its steps and faults, and removes the
 // fleet again. It leaves the record in c.Record.
 func Run(ctx context.Context, c Config) error {
-	if err := prepare(c); err != nil {
+	claim, err := prepare(c)
+	if err != nil {
 		return err
 	}
-	_, err := start(ctx, c)
+	defer claim.Close()
+	_, err = start(ctx, c)
 	return cmp.Or(err, remove(c.Dir, nodesDir))
 }
 
 // Up starts the scenario's fleet and VMs, and returns when they are ready. They
 // run until Down, and the operator's commands find them by themselves.
 func Up(ctx context.Context, c Config) error {
-	if err := prepare(c); err != nil {
+	claim, err := prepare(c)
+	if err != nil {
 		return err
 	}
+	defer claim.Close()
 	box, err := start(ctx, c)
 	if err != nil {
 		return errors.Join(err, remove(c.Dir, nodesDir))
@@ -97,7 +87,7 @@ func Down(dir string) (wasUp bool, err error) {
 	if err != nil || !used(dir) {
 		return false, err
 	}
-	if err := remove(dir, client.ConfigFile, nodesDir, logsDir, recordDir, pageFile, sandbox.LockFile); err != nil {
+	if err := cmp.Or(remove(dir, labFiles...), remove(dir, sandbox.LockFile)); err != nil {
 		return false, err
 	}
 	os.Remove(dir) // unless the user keeps something else there
@@ -105,52 +95,18 @@ func Down(dir string) (wasUp bool, err error) {
 }
 
 // prepare refuses what cannot work, and clears what an earlier lab has left.
-func prepare(c Config) error {
-	err := cmp.Or(doctor.Fit(), checkGuests(c.Scenario))
-	if err == nil {
-		err = checkDir(c.Dir)
+func prepare(c Config) (claim io.Closer, err error) {
+	if err := cmp.Or(doctor.Fit(), checkGuests(c.Scenario), c.needs().awaitRoom()); err != nil {
+		return nil, UnfitError{err}
 	}
-	if err == nil {
-		err = c.needs().check(ThisMachine())
+	if claim, err = claimDir(c.Dir); err != nil {
+		return nil, UnfitError{err}
 	}
-	if err != nil {
-		return UnfitError{err}
+	if err := remove(c.Dir, labFiles...); err != nil {
+		claim.Close()
+		return nil, err
 	}
-	return remove(c.Dir, client.ConfigFile, nodesDir, logsDir, recordDir, pageFile)
-}
-
-func checkDir(dir string) error {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return fmt.Errorf("make the lab's directory: %w (set FERRY_LAB to another)", err)
-	}
-	if !used(dir) {
-		for _, name := range []string{client.ConfigFile, nodesDir, logsDir, recordDir, pageFile} {
-			if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
-				return fmt.Errorf("%s in %s is no lab's, and would be overwritten; set FERRY_LAB to another directory", name, dir)
-			}
-		}
-	}
-	// A lab that was killed just now may still be freeing its memory.
-	box, err := sandbox.Find(dir)
-	if box != nil && !box.Ends(2*time.Second) {
-		return fmt.Errorf("a lab is running in %s\n  try: ferry lab down, or set FERRY_LAB to another directory", dir)
-	}
-	return err
-}
-
-// used reports whether a lab has ever run in dir, so that its files are a lab's.
-func used(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, sandbox.LockFile))
-	return err == nil
-}
-
-func remove(dir string, names ...string) error {
-	for _, name := range names {
-		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
-			return fmt.Errorf("clear the lab's directory: %w", err)
-		}
-	}
-	return nil
+	return claim, nil
 }
 
 func start(ctx context.Context, c Config) (*sandbox.Sandbox, error) {

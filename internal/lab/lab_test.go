@@ -118,7 +118,7 @@ func TestADirectoryThatIsNoLabsIsLeftAlone(t *testing.T) {
 	if err := os.Mkdir(LogDir(dir), 0o755); err != nil {
 		t.Fatal(err)
 	}
-	if err := checkDir(dir); err == nil {
+	if _, err := claimDir(dir); err == nil {
 		t.Error("a lab would overwrite it")
 	}
 	if _, err := Down(dir); err != nil {

@@ -3,13 +3,11 @@ package lab
 import (
 	"cmp"
 	"context"
-	"errors"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
-	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
@@ -78,28 +76,6 @@ func (l *lab) savePage(ctx context.Context) {
 	} else {
 		l.progress.say("the run is drawn in %s", path)
 	}
-}
-
-// watchRecovery keeps the record open until it can show whether the fleet got over
-// its faults. A run that ended with the last of them would be excused everything.
-func (l *lab) watchRecovery(ctx context.Context, played time.Time, harmed []string) {
-	if len(harmed) == 0 {
-		patience, cancel := context.WithTimeout(ctx, calmPatience)
-		defer cancel()
-		await(patience, func() error { // the judge reads the tables for itself
-			answer, err := l.api.ListLagging(patience, &ferryv1.ListLaggingRequest{})
-			if slices.ContainsFunc(answer.GetLagging(), l.isPowered) {
-				return errors.New("an endpoint lags")
-			}
-			return err
-		})
-	}
-	sleep(ctx, time.Until(played.Add(afterMove)))
-}
-
-func (l *lab) isPowered(endpoint *ferryv1.Laggard) bool {
-	host := l.machines[endpoint.Name]
-	return host == nil || host.powered()
 }
 
 // play returns when every step has ended, and every fault that ends has too.

@@ -55,6 +55,28 @@ func (l *lab) awaitCalm(ctx context.Context, harmed []string) (leaks []string) {
 	return nil
 }
 
+// watchRecovery keeps the record open until it can show whether the fleet got over
+// its faults. A run that ended with the last of them would be excused everything.
+func (l *lab) watchRecovery(ctx context.Context, played time.Time, harmed []string) {
+	if len(harmed) == 0 {
+		patience, cancel := context.WithTimeout(ctx, calmPatience)
+		defer cancel()
+		await(patience, func() error { // the judge reads the tables for itself
+			answer, err := l.api.ListLagging(patience, &ferryv1.ListLaggingRequest{})
+			if slices.ContainsFunc(answer.GetLagging(), l.isPowered) {
+				return errors.New("an endpoint lags")
+			}
+			return err
+		})
+	}
+	sleep(ctx, time.Until(played.Add(afterMove)))
+}
+
+func (l *lab) isPowered(endpoint *ferryv1.Laggard) bool {
+	host := l.machines[endpoint.Name]
+	return host == nil || host.powered()
+}
+
 func (l *lab) takeStock(ctx context.Context, harmed []string) (stocktaking, error) {
 	sound := func(nodes []node) bool {
 		return !slices.ContainsFunc(nodes, func(n node) bool { return slices.Contains(harmed, n.Name) })
