@@ -12,7 +12,7 @@ import (
 // answers its clients a moment before they have any route that leads there.
 func (a *agent) followPeers() {
 	peers := map[string]netip.Addr{}
-	a.ledger.MirrorHosts(func(u ledger.Update) {
+	a.ledger.FollowHosts(a.ctx, func(u ledger.Update) {
 		// A reset expels nobody. A restored store may only have forgotten a host.
 		var err error
 		for _, name := range u.RemovedHosts {
@@ -28,5 +28,5 @@ func (a *agent) followPeers() {
 		if err != nil {
 			a.log.Error("cannot keep up with the fleet's hosts", "error", err)
 		}
-	}).Run(a.ctx)
+	})
 }

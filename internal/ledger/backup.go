@@ -21,18 +21,18 @@ const (
 
 // Backup writes all that the ledger held at one instant, and counts the records.
 func (c *Client) Backup(ctx context.Context, w io.Writer) (int, error) {
-	records, err := c.list(ctx, "")
+	all, err := c.list(ctx, "")
 	if err != nil {
 		return 0, err
 	}
-	body, err := proto.Marshal(&ledgerv1.ReadResponse{Records: records})
+	body, err := proto.Marshal(all)
 	if err != nil {
 		return 0, err
 	}
 	zip := gzip.NewWriter(w)
 	zip.Name = backupName
 	_, err = zip.Write(body)
-	return len(records), errors.Join(err, zip.Close())
+	return len(all.Records), errors.Join(err, zip.Close())
 }
 
 // ParseBackup reads what Backup wrote.

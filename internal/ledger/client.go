@@ -59,6 +59,7 @@ type Client struct {
 
 	hints struct {
 		sync.Mutex
+		leaders []int
 		changed chan struct{} // closed when a member names another incarnation than it did
 	}
 }

@@ -26,12 +26,12 @@ func (c *Client) Document(ctx context.Context, key string) ([]byte, error) {
 
 // Documents reads all the documents whose keys have the prefix, in key order.
 func (c *Client) Documents(ctx context.Context, prefix string) ([]Document, error) {
-	records, err := c.list(ctx, ledgerv1.DocumentPrefix+prefix)
+	all, err := c.list(ctx, ledgerv1.DocumentPrefix+prefix)
 	if err != nil {
 		return nil, fmt.Errorf("list %s: %w", prefix, err)
 	}
-	documents := make([]Document, len(records))
-	for i, record := range records {
+	documents := make([]Document, len(all.Records))
+	for i, record := range all.Records {
 		documents[i] = Document{strings.TrimPrefix(record.Key, ledgerv1.DocumentPrefix), record.Value}
 	}
 	return documents, nil

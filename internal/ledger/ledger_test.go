@@ -180,6 +180,18 @@ func TestMirrorFollowsThroughAWipe(t *testing.T) {
 	}
 }
 
+func TestFollowingHostsAlone(t *testing.T) {
+	_, client, incarnation := start(t)
+	updates := make(chan ledger.Update, 3)
+	go client.FollowHosts(t.Context(), func(u ledger.Update) { updates <- u })
+	<-updates
+	check(client.Create(t.Context(), vm(0, incarnation)))
+	check(client.RegisterHost(t.Context(), fleet.Host{Name: "a"}))
+	if u := <-updates; len(u.Hosts) != 1 || len(u.VMs) != 0 {
+		t.Errorf("got %+v", u)
+	}
+}
+
 func TestDocumentsAreListedByPrefix(t *testing.T) {
 	_, client, _ := start(t)
 	for _, key := range []string{"job/2", "job/1", "jobs", "job/3"} {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
@@ -42,8 +43,11 @@ func (c *Client) Mirror(apply func(Update)) *Mirror {
 	return c.mirror(apply, ledgerv1.HostPrefix, ledgerv1.TombstonePrefix, ledgerv1.VMPrefix)
 }
 
-// MirrorHosts is Mirror for the hosts alone: light enough for every agent.
-func (c *Client) MirrorHosts(apply func(Update)) *Mirror { return c.mirror(apply, ledgerv1.HostPrefix) }
+// FollowHosts runs a mirror of the hosts alone, until ctx ends. Every agent can
+// afford one, since the store tells it nothing of other writes.
+func (c *Client) FollowHosts(ctx context.Context, apply func(Update)) {
+	c.mirror(apply, ledgerv1.HostPrefix).Run(ctx)
+}
 
 func (c *Client) mirror(apply func(Update), prefixes ...string) *Mirror {
 	return &Mirror{client: c, prefixes: prefixes, apply: apply, advanced: make(chan struct{})}
@@ -51,19 +55,25 @@ func (c *Client) mirror(apply func(Update), prefixes ...string) *Mirror {
 
 // Run follows the ledger, through any outage, until ctx ends.
 func (m *Mirror) Run(ctx context.Context) {
-	for {
-		err := m.client.watch(ctx, m.prefixes, m.receive)
-		if ctx.Err() != nil {
-			return
+	for ctx.Err() == nil {
+		all, err := m.client.list(ctx, m.prefixes...)
+		if err != nil {
+			if ctx.Err() == nil {
+				slog.Warn("cannot read the ledger", "error", err)
+				sleep(ctx, time.Second)
+			}
+			continue
 		}
-		slog.Error("the store refuses to be mirrored", "error", err)
-		sleep(ctx, snapshotLimit)
+		w := watch{prefixes: m.prefixes, incarnation: all.Incarnation, revision: all.Revision}
+		w.deliver = func(page *ledgerv1.ReadResponse) { m.receive(page, false) }
+		m.receive(all, true)
+		w.run(ctx, m.client.members)
 	}
 }
 
-func (m *Mirror) receive(resp *ledgerv1.WatchResponse) {
-	if resp.Snapshot || len(resp.Records) > 0 {
-		m.apply(updateOf(resp))
+func (m *Mirror) receive(resp *ledgerv1.ReadResponse, reset bool) {
+	if reset || len(resp.Records) > 0 {
+		m.apply(updateOf(resp, reset))
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -97,8 +107,8 @@ func (m *Mirror) Sync(ctx context.Context) error {
 	}
 }
 
-func updateOf(resp *ledgerv1.WatchResponse) Update {
-	u := Update{Reset: resp.Snapshot, Incarnation: resp.Incarnation}
+func updateOf(resp *ledgerv1.ReadResponse, reset bool) Update {
+	u := Update{Reset: reset, Incarnation: resp.Incarnation}
 	latest := make(map[string]*ledgerv1.Record, len(resp.Records))
 	for _, record := range resp.Records {
 		latest[record.Key] = record

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -9,29 +10,57 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 )
 
-// reconnectAfter is the rest between tries to reach a member that is away.
-const reconnectAfter = 100 * time.Millisecond
+// The rest between tries to reach a member grows with the time that it has been
+// away, since thousands of hosts are trying.
+const (
+	reconnectAfter  = 100 * time.Millisecond
+	reconnectAtMost = 2 * time.Second
+)
+
+// keepOpen calls stream again whenever it returns, until ctx ends.
+func keepOpen(ctx context.Context, stream func()) {
+	for lost := time.Now(); ctx.Err() == nil; {
+		began := time.Now()
+		if stream(); time.Since(began) > reconnectAtMost {
+			lost = time.Now()
+		}
+		sleep(ctx, min(reconnectAfter+time.Since(lost)/10, reconnectAtMost))
+	}
+}
 
 // followStatus keeps a stream open to one member, and so its connection too.
 func (c *Client) followStatus(ctx context.Context, member int) {
 	var incarnation string
-	for ok := true; ok; ok = sleep(ctx, reconnectAfter) {
+	keepOpen(ctx, func() {
 		stream, err := c.members[member].Status(ctx, connect.NewRequest(&ledgerv1.StatusRequest{}))
 		if err != nil {
-			continue
+			return
 		}
+		defer stream.Close()
+		defer c.noteLead(member, false)
 		for stream.Receive() {
 			status := stream.Msg()
 			Distrust(c.id, status.Revoked) // a damaged record revokes nobody
-			if status.Leader {
-				c.preferred.Store(int32(member))
-			}
+			c.noteLead(member, status.Leader)
 			if status.Incarnation != incarnation && status.Incarnation != "" {
 				incarnation = status.Incarnation
 				c.hint()
 			}
 		}
-		stream.Close()
+	})
+}
+
+// noteLead prefers the member that last claimed to lead, among those that still
+// do. A leader that was frozen claims it for a moment after it has been replaced.
+func (c *Client) noteLead(member int, leads bool) {
+	c.hints.Lock()
+	defer c.hints.Unlock()
+	c.hints.leaders = slices.DeleteFunc(c.hints.leaders, func(m int) bool { return m == member })
+	if leads {
+		c.hints.leaders = append(c.hints.leaders, member)
+	}
+	if n := len(c.hints.leaders); n > 0 {
+		c.preferred.Store(int32(c.hints.leaders[n-1]))
 	}
 }
 

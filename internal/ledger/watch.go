@@ -2,8 +2,9 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -11,74 +12,100 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 )
 
-// How long a watch waits for a member's next word before it tries another.
+// How long a list waits for a member's first page, and for each one after,
+// before it tries another member.
 const (
-	quietLimit    = 500 * time.Millisecond // five of its heartbeats
-	snapshotLimit = 3 * time.Second
+	firstPageLimit = time.Second
+	pageLimit      = 10 * time.Second
 )
 
-// A watch is one reader's place in the ledger's history. It outlives streams.
-type watch struct {
-	from    *ledgerv1.WatchRequest
-	deliver func(*ledgerv1.WatchResponse) // a snapshot comes whole
-}
-
-// watch delivers a snapshot and then every change, going from member to member
-// as they fail. It returns the last failure when ctx ends.
-func (c *Client) watch(ctx context.Context, prefixes []string, deliver func(*ledgerv1.WatchResponse)) error {
-	w := watch{&ledgerv1.WatchRequest{Prefixes: prefixes}, deliver}
+// list reads all the records under some prefixes at one instant.
+func (c *Client) list(ctx context.Context, prefixes ...string) (*ledgerv1.ReadResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, patienceBulk)
+	defer cancel()
 	for member := int(c.preferred.Load()); ; member++ {
-		err := w.stream(ctx, c.members[member%len(c.members)])
-		if final(err) {
-			return err
+		all, err := listAt(ctx, c.members[member%len(c.members)], prefixes)
+		if err == nil || final(err) {
+			return all, err
 		}
 		if !sleep(ctx, retryAfter) {
-			return fmt.Errorf("%w: %w (%v)", ErrUnavailable, ctx.Err(), err)
+			return nil, fmt.Errorf("%w: %w (%v)", ErrUnavailable, ctx.Err(), err)
 		}
 	}
 }
 
-func (w *watch) stream(ctx context.Context, member ledgerv1.LedgerClient) error {
+func listAt(ctx context.Context, member ledgerv1.LedgerClient, prefixes []string) (*ledgerv1.ReadResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	quiet := time.AfterFunc(2*quietLimit, cancel) // time to connect, too
+	quiet := time.AfterFunc(firstPageLimit, cancel)
 	defer quiet.Stop()
 
-	stream, err := member.Watch(ctx, connect.NewRequest(w.from))
+	stream, err := member.List(ctx, connect.NewRequest(&ledgerv1.ListRequest{Prefixes: prefixes}))
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	all := new(ledgerv1.ReadResponse)
+	for stream.Receive() {
+		page := stream.Msg()
+		all.Incarnation, all.Revision, all.Records = page.Incarnation, page.Revision, append(all.Records, page.Records...)
+		quiet.Reset(pageLimit)
+	}
+	return all, stream.Err()
+}
+
+// A watch follows every member at once, and passes on each change from whichever
+// sends it first. So a member that is frozen or cut off delays nothing, and
+// nobody has to notice that it is.
+type watch struct {
+	prefixes    []string
+	incarnation string
+	deliver     func(*ledgerv1.ReadResponse)
+
+	mu       sync.Mutex // held during deliver
+	revision int64
+}
+
+// run returns when ctx ends, or the store no longer has the history to go on from.
+func (w *watch) run(ctx context.Context, members []ledgerv1.LedgerClient) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var streams sync.WaitGroup
+	for _, member := range members {
+		streams.Go(func() {
+			keepOpen(ctx, func() {
+				if connect.CodeOf(w.follow(ctx, member)) == connect.CodeOutOfRange {
+					cancel()
+				}
+			})
+		})
+	}
+	streams.Wait()
+}
+
+func (w *watch) follow(ctx context.Context, member ledgerv1.LedgerClient) error {
+	w.mu.Lock()
+	from := &ledgerv1.WatchRequest{Prefixes: w.prefixes, Incarnation: w.incarnation, Revision: w.revision}
+	w.mu.Unlock()
+	stream, err := member.Watch(ctx, connect.NewRequest(from))
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	var pages []*ledgerv1.Record
 	for stream.Receive() {
-		resp := stream.Msg()
-		if resp.More {
-			pages = append(pages, resp.Records...)
-			quiet.Reset(snapshotLimit)
-			continue
-		}
-		quiet.Stop()
-		resp.Records, pages = append(pages, resp.Records...), nil
-		w.from = &ledgerv1.WatchRequest{Prefixes: w.from.Prefixes, Incarnation: resp.Incarnation, Revision: resp.Revision}
-		w.deliver(resp)
-		quiet.Reset(quietLimit)
+		w.pass(stream.Msg())
 	}
-	return errors.Join(stream.Err(), ctx.Err())
+	return stream.Err()
 }
 
-// list reads all the records under a prefix at one instant.
-func (c *Client) list(ctx context.Context, prefix string) ([]*ledgerv1.Record, error) {
-	ctx, cancel := context.WithTimeout(ctx, patienceBulk)
-	defer cancel()
-	var snapshot *ledgerv1.WatchResponse
-	err := c.watch(ctx, []string{prefix}, func(resp *ledgerv1.WatchResponse) {
-		if resp.Snapshot {
-			snapshot = resp
-			cancel()
-		}
-	})
-	if snapshot == nil {
-		return nil, err
+// pass delivers what is new in a page. That leaves no gap: every stream began at
+// or before w.revision, and skips nothing.
+func (w *watch) pass(page *ledgerv1.ReadResponse) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if page.Revision > w.revision {
+		page.Records = slices.DeleteFunc(page.Records, func(r *ledgerv1.Record) bool { return r.Revision <= w.revision })
+		w.revision = page.Revision
+		w.deliver(page)
 	}
-	return snapshot.Records, nil
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -129,6 +130,7 @@ type writer struct {
 	*cluster
 	confirmed chan string // the incarnation of a write, to whoever is waiting
 	stop      func()
+	mirrored  atomic.Uint32
 	undone    uint32 // writes that a new incarnation lacked
 }
 
@@ -137,6 +139,7 @@ func startWriter(c *cluster) *writer {
 	var running sync.WaitGroup
 	w := &writer{cluster: c, confirmed: make(chan string), stop: func() { cancel(); running.Wait() }}
 	running.Go(func() { w.run(ctx) })
+	running.Go(func() { w.mirror(ctx) })
 	c.Cleanup(w.stop)
 	return w
 }
@@ -167,6 +170,24 @@ func (w *writer) run(ctx context.Context) {
 	}
 }
 
+// mirror checks that a mirror is shown the writes in order, whichever
+// members it comes through.
+func (w *writer) mirror(ctx context.Context) {
+	var sequence uint32
+	w.ledger.Mirror(func(u ledger.Update) {
+		if u.Reset {
+			sequence = 0
+		}
+		for _, vm := range u.VMs {
+			if vm.Sequence <= sequence {
+				w.Errorf("the mirror was shown sequence %d after %d", vm.Sequence, sequence)
+			}
+			sequence = vm.Sequence
+		}
+		w.mirrored.Store(sequence)
+	}).Run(ctx)
+}
+
 // await waits for a write that began after the call, and gives its incarnation.
 func (w *writer) await() (incarnation string) {
 	w.Helper()
@@ -175,6 +196,11 @@ func (w *writer) await() (incarnation string) {
 		case incarnation = <-w.confirmed:
 		case <-time.After(time.Minute):
 			w.Fatal("no write was confirmed")
+		}
+	}
+	for seen, deadline := w.mirrored.Load(), time.Now().Add(time.Minute); w.mirrored.Load() == seen; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			w.Fatal("the mirror stands still")
 		}
 	}
 	return incarnation

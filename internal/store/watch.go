@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,153 +10,84 @@ import (
 
 	"connectrpc.com/connect"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/store/replica"
 )
 
-const watchHeartbeat = 100 * time.Millisecond
+type pages = connect.ServerStream[ledgerv1.ReadResponse]
 
-// A watcher is one caller's stream, and how far it has come.
-type watcher struct {
-	stream   *connect.ServerStream[ledgerv1.WatchResponse]
-	replica  *replica.Replica
-	prefixes []string
-	revision int64
-}
-
-func (s service) Watch(ctx context.Context, req *connect.Request[ledgerv1.WatchRequest], stream *connect.ServerStream[ledgerv1.WatchResponse]) error {
-	w := watcher{stream: stream, prefixes: req.Msg.Prefixes, revision: req.Msg.Revision}
-	// A member that has been left behind must not lead a caller back to its
-	// incarnation, so even a watch that carries on starts with a read.
-	now, err := s.attempt(ctx, func(ctx context.Context, r *replica.Replica) (*ledgerv1.ReadResponse, error) {
-		w.replica = r
+// current returns the replica once it has every write made before the call, and
+// the revision that it has then.
+func (s service) current(ctx context.Context) (r *replica.Replica, revision int64, err error) {
+	now, err := s.attempt(ctx, func(ctx context.Context, serving *replica.Replica) (*ledgerv1.ReadResponse, error) {
+		r = serving
 		return r.Read(ctx, nil)
 	})
+	return r, now.GetRevision(), err
+}
+
+func (s service) List(ctx context.Context, req *connect.Request[ledgerv1.ListRequest], stream *pages) error {
+	r, revision, err := s.current(ctx)
 	if err != nil {
 		return err
 	}
-	if req.Msg.Incarnation != now.Incarnation || w.revision < w.replica.KV().FirstRev() {
-		w.revision = now.Revision
-		err = w.snapshot(ctx)
+	send := func(records []*ledgerv1.Record) error {
+		return stream.Send(&ledgerv1.ReadResponse{Incarnation: r.Cluster.Incarnation, Revision: revision, Records: records})
 	}
-	if err == nil {
-		err = w.follow(ctx)
-	}
-	return connect.NewError(connect.CodeUnavailable, err)
-}
-
-func (w *watcher) send(resp *ledgerv1.WatchResponse) error {
-	resp.Incarnation, resp.Revision = w.replica.Cluster.Incarnation, w.revision
-	return w.stream.Send(resp)
-}
-
-func (w *watcher) snapshot(ctx context.Context) error {
-	page := func(records []*ledgerv1.Record) error {
-		return w.send(&ledgerv1.WatchResponse{Records: records, Snapshot: true, More: true})
-	}
-	if err := page(nil); err != nil { // tells the caller to be patient
-		return err
-	}
-	for _, prefix := range w.prefixes {
-		if err := w.replica.Scan(ctx, prefix, w.revision, page); err != nil {
-			return err
+	err = send(nil) // at once, so that the caller knows to be patient
+	for _, prefix := range req.Msg.Prefixes {
+		if err == nil {
+			err = r.Scan(ctx, prefix, revision, send)
 		}
 	}
-	return w.send(&ledgerv1.WatchResponse{Snapshot: true})
+	return err
 }
 
-// follow watches every key, so that the caller learns of each revision even
-// when it has no interest in the change.
-func (w *watcher) follow(ctx context.Context) error {
-	changes := w.replica.Watchable().NewWatchStream()
-	defer changes.Close()
-	if _, err := changes.Watch(ctx, 0, []byte{0}, []byte{0xff}, w.revision+1); err != nil {
+// progressEvery keeps a quiet watch's revision within the history that is kept.
+const progressEvery = time.Minute
+
+func (s service) Watch(ctx context.Context, req *connect.Request[ledgerv1.WatchRequest], stream *pages) error {
+	r, _, err := s.current(ctx)
+	if err != nil {
 		return err
 	}
-	heartbeat := time.NewTicker(watchHeartbeat)
-	defer heartbeat.Stop()
-	for {
-		var err error
+	if req.Msg.Incarnation != r.Cluster.Incarnation || req.Msg.Revision < r.KV().FirstRev() {
+		return connect.NewError(connect.CodeOutOfRange, errors.New("the store no longer has the history since then"))
+	}
+	changes := r.Watchable().NewWatchStream()
+	defer changes.Close()
+	under := ""
+	if len(req.Msg.Prefixes) == 1 {
+		under = req.Msg.Prefixes[0]
+	}
+	id, err := changes.Watch(ctx, 0, []byte(cmp.Or(under, "\x00")), []byte(under+replica.AfterAll), req.Msg.Revision+1)
+	progress := time.Tick(progressEvery)
+	for err == nil {
 		select {
 		case batch := <-changes.Chan():
-			err = w.pass(batch)
-		case <-heartbeat.C:
-			if w.replica.HasLeader() {
-				err = w.send(new(ledgerv1.WatchResponse))
+			if err = errors.New("the caller has fallen too far behind"); batch.CompactRevision == 0 {
+				err = stream.Send(pageOf(batch, r.Cluster.Incarnation, req.Msg.Prefixes))
 			}
-		case <-w.replica.StoppingNotify():
+		case <-progress:
+			changes.RequestProgress(id)
+		case <-r.StoppingNotify():
 			err = errors.New("this member has left its cluster")
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
-		if err != nil {
-			return err
-		}
 	}
+	return connect.NewError(connect.CodeUnavailable, err)
 }
 
-func (w *watcher) pass(batch mvcc.WatchResponse) error {
-	if batch.CompactRevision != 0 {
-		return errors.New("the caller has fallen behind the history that is kept")
-	}
-	resp := new(ledgerv1.WatchResponse)
+func pageOf(batch mvcc.WatchResponse, incarnation string, prefixes []string) *ledgerv1.ReadResponse {
+	page := &ledgerv1.ReadResponse{Incarnation: incarnation, Revision: batch.Revision}
 	for _, event := range batch.Events {
 		record := replica.RecordOf(event.Kv)
-		w.revision = record.Revision
-		if slices.ContainsFunc(w.prefixes, func(prefix string) bool { return strings.HasPrefix(record.Key, prefix) }) {
-			resp.Records = append(resp.Records, record)
+		page.Revision = record.Revision // a batch that is catching up ends before its own
+		if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(record.Key, prefix) }) {
+			page.Records = append(page.Records, record)
 		}
 	}
-	return w.send(resp)
-}
-
-// A bulletin is the member's status, and word of when there is a newer one.
-type bulletin struct {
-	status     *ledgerv1.StatusResponse
-	superseded chan struct{}
-}
-
-// publish tells every client of a change in the member's status.
-func (m *member) publish(status *ledgerv1.StatusResponse) {
-	old := m.bulletin.Load()
-	if old != nil && proto.Equal(old.status, status) {
-		return
-	}
-	if err := ledger.Distrust(m.Identity, status.Revoked); err != nil {
-		m.Log.Error("cannot read the revocations", "error", err)
-	}
-	m.bulletin.Store(&bulletin{status, make(chan struct{})})
-	if old != nil {
-		close(old.superseded)
-	}
-}
-
-// announce keeps the bulletin current until ctx ends. Thousands of clients
-// follow it, so they must not each poll.
-func (m *member) announce(ctx context.Context) {
-	for tick := time.Tick(busyRound); ctx.Err() == nil; <-tick {
-		status := new(ledgerv1.StatusResponse)
-		if self, r := m.state(); self.Serving() {
-			status.Leader, status.Incarnation = self.Leads, self.Cluster.Incarnation
-			status.Revoked = r.Peek(ctx, ledgerv1.RevokedKey)
-		}
-		m.publish(status)
-	}
-}
-
-func (s service) Status(ctx context.Context, _ *connect.Request[ledgerv1.StatusRequest], stream *connect.ServerStream[ledgerv1.StatusResponse]) error {
-	for {
-		latest := s.bulletin.Load()
-		if err := stream.Send(latest.status); err != nil {
-			return err
-		}
-		select {
-		case <-latest.superseded:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+	return page
 }

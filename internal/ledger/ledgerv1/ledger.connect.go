@@ -36,6 +36,8 @@ const (
 	LedgerReadProcedure = "/ferry.ledger.v1.Ledger/Read"
 	// LedgerWriteProcedure is the fully-qualified name of the Ledger's Write RPC.
 	LedgerWriteProcedure = "/ferry.ledger.v1.Ledger/Write"
+	// LedgerListProcedure is the fully-qualified name of the Ledger's List RPC.
+	LedgerListProcedure = "/ferry.ledger.v1.Ledger/List"
 	// LedgerWatchProcedure is the fully-qualified name of the Ledger's Watch RPC.
 	LedgerWatchProcedure = "/ferry.ledger.v1.Ledger/Watch"
 	// LedgerStatusProcedure is the fully-qualified name of the Ledger's Status RPC.
@@ -49,9 +51,11 @@ type LedgerClient interface {
 	// Write makes all its changes or none, durably. Callers send it to several
 	// members at once, so it may arrive twice, or late.
 	Write(context.Context, *connect.Request[WriteRequest]) (*connect.Response[WriteResponse], error)
-	// Watch sends a linearizable snapshot, unless it can carry on from the
-	// caller's revision, and then every change in order.
-	Watch(context.Context, *connect.Request[WatchRequest]) (*connect.ServerStreamForClient[WatchResponse], error)
+	// List is a linearizable read of all that is under some prefixes, in pages.
+	List(context.Context, *connect.Request[ListRequest]) (*connect.ServerStreamForClient[ReadResponse], error)
+	// Watch sends every change after the caller's revision, in order. It says
+	// OutOfRange if that history is gone, and the caller must list again.
+	Watch(context.Context, *connect.Request[WatchRequest]) (*connect.ServerStreamForClient[ReadResponse], error)
 	// Status sends this member's own view, and again whenever that changes.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.ServerStreamForClient[StatusResponse], error)
 }
@@ -79,7 +83,13 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(ledgerMethods.ByName("Write")),
 			connect.WithClientOptions(opts...),
 		),
-		watch: connect.NewClient[WatchRequest, WatchResponse](
+		list: connect.NewClient[ListRequest, ReadResponse](
+			httpClient,
+			baseURL+LedgerListProcedure,
+			connect.WithSchema(ledgerMethods.ByName("List")),
+			connect.WithClientOptions(opts...),
+		),
+		watch: connect.NewClient[WatchRequest, ReadResponse](
 			httpClient,
 			baseURL+LedgerWatchProcedure,
 			connect.WithSchema(ledgerMethods.ByName("Watch")),
@@ -98,7 +108,8 @@ func NewLedgerClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 type ledgerClient struct {
 	read   *connect.Client[ReadRequest, ReadResponse]
 	write  *connect.Client[WriteRequest, WriteResponse]
-	watch  *connect.Client[WatchRequest, WatchResponse]
+	list   *connect.Client[ListRequest, ReadResponse]
+	watch  *connect.Client[WatchRequest, ReadResponse]
 	status *connect.Client[StatusRequest, StatusResponse]
 }
 
@@ -112,8 +123,13 @@ func (c *ledgerClient) Write(ctx context.Context, req *connect.Request[WriteRequ
 	return c.write.CallUnary(ctx, req)
 }
 
+// List calls ferry.ledger.v1.Ledger.List.
+func (c *ledgerClient) List(ctx context.Context, req *connect.Request[ListRequest]) (*connect.ServerStreamForClient[ReadResponse], error) {
+	return c.list.CallServerStream(ctx, req)
+}
+
 // Watch calls ferry.ledger.v1.Ledger.Watch.
-func (c *ledgerClient) Watch(ctx context.Context, req *connect.Request[WatchRequest]) (*connect.ServerStreamForClient[WatchResponse], error) {
+func (c *ledgerClient) Watch(ctx context.Context, req *connect.Request[WatchRequest]) (*connect.ServerStreamForClient[ReadResponse], error) {
 	return c.watch.CallServerStream(ctx, req)
 }
 
@@ -129,9 +145,11 @@ type LedgerHandler interface {
 	// Write makes all its changes or none, durably. Callers send it to several
 	// members at once, so it may arrive twice, or late.
 	Write(context.Context, *connect.Request[WriteRequest]) (*connect.Response[WriteResponse], error)
-	// Watch sends a linearizable snapshot, unless it can carry on from the
-	// caller's revision, and then every change in order.
-	Watch(context.Context, *connect.Request[WatchRequest], *connect.ServerStream[WatchResponse]) error
+	// List is a linearizable read of all that is under some prefixes, in pages.
+	List(context.Context, *connect.Request[ListRequest], *connect.ServerStream[ReadResponse]) error
+	// Watch sends every change after the caller's revision, in order. It says
+	// OutOfRange if that history is gone, and the caller must list again.
+	Watch(context.Context, *connect.Request[WatchRequest], *connect.ServerStream[ReadResponse]) error
 	// Status sends this member's own view, and again whenever that changes.
 	Status(context.Context, *connect.Request[StatusRequest], *connect.ServerStream[StatusResponse]) error
 }
@@ -155,6 +173,12 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(ledgerMethods.ByName("Write")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerListHandler := connect.NewServerStreamHandler(
+		LedgerListProcedure,
+		svc.List,
+		connect.WithSchema(ledgerMethods.ByName("List")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerWatchHandler := connect.NewServerStreamHandler(
 		LedgerWatchProcedure,
 		svc.Watch,
@@ -173,6 +197,8 @@ func NewLedgerHandler(svc LedgerHandler, opts ...connect.HandlerOption) (string,
 			ledgerReadHandler.ServeHTTP(w, r)
 		case LedgerWriteProcedure:
 			ledgerWriteHandler.ServeHTTP(w, r)
+		case LedgerListProcedure:
+			ledgerListHandler.ServeHTTP(w, r)
 		case LedgerWatchProcedure:
 			ledgerWatchHandler.ServeHTTP(w, r)
 		case LedgerStatusProcedure:
@@ -194,7 +220,11 @@ func (UnimplementedLedgerHandler) Write(context.Context, *connect.Request[WriteR
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.ledger.v1.Ledger.Write is not implemented"))
 }
 
-func (UnimplementedLedgerHandler) Watch(context.Context, *connect.Request[WatchRequest], *connect.ServerStream[WatchResponse]) error {
+func (UnimplementedLedgerHandler) List(context.Context, *connect.Request[ListRequest], *connect.ServerStream[ReadResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("ferry.ledger.v1.Ledger.List is not implemented"))
+}
+
+func (UnimplementedLedgerHandler) Watch(context.Context, *connect.Request[WatchRequest], *connect.ServerStream[ReadResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("ferry.ledger.v1.Ledger.Watch is not implemented"))
 }
 

@@ -130,7 +130,7 @@ type ReadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   string                 `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Records       []*Record              `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"` // one for each key
+	Records       []*Record              `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"` // of a Read, one for each key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,18 +337,64 @@ func (x *WriteResponse) GetFound() *ReadResponse {
 	return nil
 }
 
-type WatchRequest struct {
+type ListRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefixes      []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"` // none may begin with another
-	Incarnation   string                 `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Revision      int64                  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRequest) Reset() {
+	*x = ListRequest{}
+	mi := &file_internal_ledger_ledgerv1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRequest) ProtoMessage() {}
+
+func (x *ListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledgerv1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
+func (*ListRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledgerv1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListRequest) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+type WatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With several prefixes, the caller is told of every revision, even one that
+	// changes nothing under them. With one it is not, which costs the store less.
+	Prefixes      []string `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Incarnation   string   `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Revision      int64    `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_ledger_ledgerv1_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledgerv1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +406,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerv1_ledger_proto_msgTypes[6]
+	mi := &file_internal_ledger_ledgerv1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +419,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerv1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_ledgerv1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchRequest) GetPrefixes() []string {
@@ -395,84 +441,6 @@ func (x *WatchRequest) GetRevision() int64 {
 		return x.Revision
 	}
 	return 0
-}
-
-// A WatchResponse with no records is sent every 100 ms while the member has a
-// leader, so that a caller soon notices one that is frozen or cut off.
-type WatchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   string                 `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Records       []*Record              `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
-	Snapshot      bool                   `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // the records replace all that the caller has
-	More          bool                   `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`         // the snapshot goes on in the next response
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WatchResponse) Reset() {
-	*x = WatchResponse{}
-	mi := &file_internal_ledger_ledgerv1_ledger_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WatchResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WatchResponse) ProtoMessage() {}
-
-func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerv1_ledger_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
-func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerv1_ledger_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *WatchResponse) GetIncarnation() string {
-	if x != nil {
-		return x.Incarnation
-	}
-	return ""
-}
-
-func (x *WatchResponse) GetRevision() int64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
-}
-
-func (x *WatchResponse) GetRecords() []*Record {
-	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
-func (x *WatchResponse) GetSnapshot() bool {
-	if x != nil {
-		return x.Snapshot
-	}
-	return false
-}
-
-func (x *WatchResponse) GetMore() bool {
-	if x != nil {
-		return x.More
-	}
-	return false
 }
 
 type StatusRequest struct {
@@ -595,26 +563,23 @@ const file_internal_ledger_ledgerv1_ledger_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x121\n" +
 	"\achanges\x18\x02 \x03(\v2\x17.ferry.ledger.v1.ChangeR\achanges\"D\n" +
 	"\rWriteResponse\x123\n" +
-	"\x05found\x18\x01 \x01(\v2\x1d.ferry.ledger.v1.ReadResponseR\x05found\"h\n" +
+	"\x05found\x18\x01 \x01(\v2\x1d.ferry.ledger.v1.ReadResponseR\x05found\")\n" +
+	"\vListRequest\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\tR\bprefixes\"h\n" +
 	"\fWatchRequest\x12\x1a\n" +
 	"\bprefixes\x18\x01 \x03(\tR\bprefixes\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"\xb0\x01\n" +
-	"\rWatchResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\x121\n" +
-	"\arecords\x18\x03 \x03(\v2\x17.ferry.ledger.v1.RecordR\arecords\x12\x1a\n" +
-	"\bsnapshot\x18\x04 \x01(\bR\bsnapshot\x12\x12\n" +
-	"\x04more\x18\x05 \x01(\bR\x04more\"\x0f\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\x0f\n" +
 	"\rStatusRequest\"d\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\bR\x06leader\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\tR\vincarnation\x12\x18\n" +
-	"\arevoked\x18\x03 \x01(\fR\arevoked2\xac\x02\n" +
+	"\arevoked\x18\x03 \x01(\fR\arevoked2\xf2\x02\n" +
 	"\x06Ledger\x12C\n" +
 	"\x04Read\x12\x1c.ferry.ledger.v1.ReadRequest\x1a\x1d.ferry.ledger.v1.ReadResponse\x12F\n" +
-	"\x05Write\x12\x1d.ferry.ledger.v1.WriteRequest\x1a\x1e.ferry.ledger.v1.WriteResponse\x12H\n" +
-	"\x05Watch\x12\x1d.ferry.ledger.v1.WatchRequest\x1a\x1e.ferry.ledger.v1.WatchResponse0\x01\x12K\n" +
+	"\x05Write\x12\x1d.ferry.ledger.v1.WriteRequest\x1a\x1e.ferry.ledger.v1.WriteResponse\x12E\n" +
+	"\x04List\x12\x1c.ferry.ledger.v1.ListRequest\x1a\x1d.ferry.ledger.v1.ReadResponse0\x01\x12G\n" +
+	"\x05Watch\x12\x1d.ferry.ledger.v1.WatchRequest\x1a\x1d.ferry.ledger.v1.ReadResponse0\x01\x12K\n" +
 	"\x06Status\x12\x1e.ferry.ledger.v1.StatusRequest\x1a\x1f.ferry.ledger.v1.StatusResponse0\x01B6Z4github.com/tallowmere/ferry/internal/ledger/ledgerv1b\x06proto3"
 
 var (
@@ -637,8 +602,8 @@ var file_internal_ledger_ledgerv1_ledger_proto_goTypes = []any{
 	(*Change)(nil),         // 3: ferry.ledger.v1.Change
 	(*WriteRequest)(nil),   // 4: ferry.ledger.v1.WriteRequest
 	(*WriteResponse)(nil),  // 5: ferry.ledger.v1.WriteResponse
-	(*WatchRequest)(nil),   // 6: ferry.ledger.v1.WatchRequest
-	(*WatchResponse)(nil),  // 7: ferry.ledger.v1.WatchResponse
+	(*ListRequest)(nil),    // 6: ferry.ledger.v1.ListRequest
+	(*WatchRequest)(nil),   // 7: ferry.ledger.v1.WatchRequest
 	(*StatusRequest)(nil),  // 8: ferry.ledger.v1.StatusRequest
 	(*StatusResponse)(nil), // 9: ferry.ledger.v1.StatusResponse
 }
@@ -647,20 +612,21 @@ var file_internal_ledger_ledgerv1_ledger_proto_depIdxs = []int32{
 	0, // 1: ferry.ledger.v1.Change.old:type_name -> ferry.ledger.v1.Record
 	3, // 2: ferry.ledger.v1.WriteRequest.changes:type_name -> ferry.ledger.v1.Change
 	2, // 3: ferry.ledger.v1.WriteResponse.found:type_name -> ferry.ledger.v1.ReadResponse
-	0, // 4: ferry.ledger.v1.WatchResponse.records:type_name -> ferry.ledger.v1.Record
-	1, // 5: ferry.ledger.v1.Ledger.Read:input_type -> ferry.ledger.v1.ReadRequest
-	4, // 6: ferry.ledger.v1.Ledger.Write:input_type -> ferry.ledger.v1.WriteRequest
-	6, // 7: ferry.ledger.v1.Ledger.Watch:input_type -> ferry.ledger.v1.WatchRequest
+	1, // 4: ferry.ledger.v1.Ledger.Read:input_type -> ferry.ledger.v1.ReadRequest
+	4, // 5: ferry.ledger.v1.Ledger.Write:input_type -> ferry.ledger.v1.WriteRequest
+	6, // 6: ferry.ledger.v1.Ledger.List:input_type -> ferry.ledger.v1.ListRequest
+	7, // 7: ferry.ledger.v1.Ledger.Watch:input_type -> ferry.ledger.v1.WatchRequest
 	8, // 8: ferry.ledger.v1.Ledger.Status:input_type -> ferry.ledger.v1.StatusRequest
 	2, // 9: ferry.ledger.v1.Ledger.Read:output_type -> ferry.ledger.v1.ReadResponse
 	5, // 10: ferry.ledger.v1.Ledger.Write:output_type -> ferry.ledger.v1.WriteResponse
-	7, // 11: ferry.ledger.v1.Ledger.Watch:output_type -> ferry.ledger.v1.WatchResponse
-	9, // 12: ferry.ledger.v1.Ledger.Status:output_type -> ferry.ledger.v1.StatusResponse
-	9, // [9:13] is the sub-list for method output_type
-	5, // [5:9] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 11: ferry.ledger.v1.Ledger.List:output_type -> ferry.ledger.v1.ReadResponse
+	2, // 12: ferry.ledger.v1.Ledger.Watch:output_type -> ferry.ledger.v1.ReadResponse
+	9, // 13: ferry.ledger.v1.Ledger.Status:output_type -> ferry.ledger.v1.StatusResponse
+	9, // [9:14] is the sub-list for method output_type
+	4, // [4:9] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_ledgerv1_ledger_proto_init() }

@@ -12,8 +12,8 @@ import (
 // pageSize is how many records a scan reads at a time: a megabyte or two of VMs.
 const pageSize = 4096
 
-// afterAll sorts after every key: keys are UTF-8, in which no byte is 0xff.
-const afterAll = "\xff"
+// AfterAll sorts after every key: keys are UTF-8, in which no byte is 0xff.
+const AfterAll = "\xff"
 
 // Read is a linearizable read of the records at keys.
 func (r *Replica) Read(ctx context.Context, keys []string) (*ledgerv1.ReadResponse, error) {
@@ -104,7 +104,7 @@ func RecordOf(kv *mvccpb.KeyValue) *ledgerv1.Record {
 // Scan passes on the records under a prefix as they were at a revision, in key
 // order, a page at a time.
 func (r *Replica) Scan(ctx context.Context, prefix string, revision int64, each func([]*ledgerv1.Record) error) error {
-	req := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(prefix + afterAll), Revision: revision, Limit: pageSize, Serializable: true}
+	req := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(prefix + AfterAll), Revision: revision, Limit: pageSize, Serializable: true}
 	for {
 		resp, err := r.Range(ctx, req)
 		if err != nil {

@@ -76,7 +76,7 @@ func (d Disk) Records(ctx context.Context) (records []*ledgerv1.Record, err erro
 	if err := log.apply(ctx, kv, applied); err != nil {
 		return nil, fmt.Errorf("apply the log in %s: %w", dir, err)
 	}
-	all, _, err := txn.Range(ctx, zap.NewNop(), kv, &pb.RangeRequest{RangeEnd: []byte(afterAll)}, false)
+	all, _, err := txn.Range(ctx, zap.NewNop(), kv, &pb.RangeRequest{RangeEnd: []byte(AfterAll)}, false)
 	for _, kv := range all.GetKvs() {
 		records = append(records, RecordOf(kv))
 	}

@@ -1,0 +1,60 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+)
+
+// A bulletin is the member's status, and word of when there is a newer one.
+type bulletin struct {
+	status     *ledgerv1.StatusResponse
+	superseded chan struct{}
+}
+
+// publish tells every client of a change in the member's status.
+func (m *member) publish(status *ledgerv1.StatusResponse) {
+	old := m.bulletin.Load()
+	if old != nil && proto.Equal(old.status, status) {
+		return
+	}
+	if err := ledger.Distrust(m.Identity, status.Revoked); err != nil {
+		m.Log.Error("cannot read the revocations", "error", err)
+	}
+	m.bulletin.Store(&bulletin{status, make(chan struct{})})
+	if old != nil {
+		close(old.superseded)
+	}
+}
+
+// announce keeps the bulletin current until ctx ends. Thousands of clients
+// follow it, so they must not each poll.
+func (m *member) announce(ctx context.Context) {
+	for tick := time.Tick(busyRound); ctx.Err() == nil; <-tick {
+		status := new(ledgerv1.StatusResponse)
+		if self, r := m.state(); self.Serving() {
+			status.Leader, status.Incarnation = self.Leads, self.Cluster.Incarnation
+			status.Revoked = r.Peek(ctx, ledgerv1.RevokedKey)
+		}
+		m.publish(status)
+	}
+}
+
+func (s service) Status(ctx context.Context, _ *connect.Request[ledgerv1.StatusRequest], stream *connect.ServerStream[ledgerv1.StatusResponse]) error {
+	for {
+		latest := s.bulletin.Load()
+		if err := stream.Send(latest.status); err != nil {
+			return err
+		}
+		select {
+		case <-latest.superseded:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
