@@ -111,7 +111,11 @@ const (
 
 // AppendOpen appends the OPEN of s.
 func AppendOpen(b []byte, s Speaker) ([]byte, error) {
-	capabilities := []bgp.ParameterCapabilityInterface{bgp.NewCapMultiProtocol(bgp.RF_EVPN), bgp.NewCapFourOctetASNumber(AS)}
+	capabilities := []bgp.ParameterCapabilityInterface{
+		bgp.NewCapMultiProtocol(bgp.RF_EVPN),
+		bgp.NewCapFourOctetASNumber(AS),
+		bgp.NewCapGracefulRestart(false, false, 0, nil), // with no families, it only asks for End-of-RIB
+	}
 	if s.Ferry {
 		value := append([]byte(ferryMagic), 0)
 		if s.Standby {
