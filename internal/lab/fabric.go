@@ -31,6 +31,7 @@ func (l *lab) registerCrowd(ctx context.Context) error {
 		return nil
 	}
 	l.progress.say("registering %d endpoints and %d routes", f.Endpoints, f.Routes)
+	whileUp := ctx
 	ctx, cancel := context.WithTimeout(ctx, bootPatience)
 	defer cancel()
 	incarnation, err := l.ledger.Incarnation(ctx)
@@ -44,7 +45,19 @@ func (l *lab) registerCrowd(ctx context.Context) error {
 	if err := l.ledger.Create(ctx, l.extras.fillers...); err != nil {
 		return fmt.Errorf("register the extra routes: %w", err)
 	}
+	go l.keepCrowdRegistered(whileUp, incarnation)
 	return nil
+}
+
+// keepCrowdRegistered does for the extras what an agent does for its host when
+// the store may have forgotten it.
+func (l *lab) keepCrowdRegistered(ctx context.Context, known string) {
+	for ctx.Err() == nil {
+		next, err := l.ledger.NextIncarnation(ctx, known)
+		if err == nil && l.ledger.RegisterHost(ctx, l.extras.hosts...) == nil {
+			known = next
+		}
+	}
 }
 
 // outliveTheStore tells each new incarnation of the store of what no agent will:

@@ -113,6 +113,7 @@ func updateOf(resp *ledgerv1.ReadResponse, reset bool) Update {
 	for _, record := range resp.Records {
 		latest[record.Key] = record
 	}
+	var vms, hosts, tombstones []*ledgerv1.Record
 	for _, record := range resp.Records {
 		if latest[record.Key] != record {
 			continue
@@ -122,24 +123,40 @@ func updateOf(resp *ledgerv1.ReadResponse, reset bool) Update {
 		case table+"/" == ledgerv1.VMPrefix && gone:
 			u.DeletedVMs = append(u.DeletedVMs, name)
 		case table+"/" == ledgerv1.VMPrefix:
-			u.VMs = appendDecoded(u.VMs, record)
+			vms = append(vms, record)
 		case table+"/" == ledgerv1.HostPrefix && gone:
 			u.RemovedHosts = append(u.RemovedHosts, name)
 		case table+"/" == ledgerv1.HostPrefix:
-			u.Hosts = appendDecoded(u.Hosts, record)
+			hosts = append(hosts, record)
 		case !gone:
-			u.Tombstones = appendDecoded(u.Tombstones, record)
+			tombstones = append(tombstones, record)
 		}
 	}
+	u.VMs, u.Hosts, u.Tombstones = decodeAll[fleet.VM](vms), decodeAll[fleet.Host](hosts), decodeAll[Tombstone](tombstones)
 	return u
 }
 
-// appendDecoded passes over a damaged record, which must not hide the others.
-func appendDecoded[T any](list []T, record *ledgerv1.Record) []T {
-	t, err := decode[T](record.Key, record.Value)
-	if err != nil {
-		slog.Error("ignoring a record", "error", err)
-		return list
+// decodeAll uses many cores, since a restarted reflector serves nobody until it
+// has read a snapshot. It passes over a damaged record, which must not hide the others.
+func decodeAll[T any](records []*ledgerv1.Record) []T {
+	const share = 8192
+	all, errs := make([]T, len(records)), make([]error, len(records))
+	var decoders sync.WaitGroup
+	for first := 0; first < len(records); first += share {
+		decoders.Go(func() {
+			for i := first; i < min(first+share, len(records)); i++ {
+				all[i], errs[i] = decode[T](records[i].Key, records[i].Value)
+			}
+		})
 	}
-	return append(list, t)
+	decoders.Wait()
+	whole := all[:0]
+	for i, err := range errs {
+		if err != nil {
+			slog.Error("ignoring a record", "error", err)
+		} else {
+			whole = append(whole, all[i])
+		}
+	}
+	return whole
 }

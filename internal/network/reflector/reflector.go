@@ -13,10 +13,8 @@ package reflector
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
-	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -30,7 +28,6 @@ import (
 	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
-	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
@@ -56,10 +53,10 @@ type Config struct {
 
 // A Reflector is safe for concurrent use.
 type Reflector struct {
-	config  Config
-	mirror  *ledger.Mirror
-	metrics *metrics
-	serving atomic.Bool
+	config   Config
+	mirror   *ledger.Mirror
+	metrics  *metrics
+	caughtUp chan struct{} // closed once the mirror has the whole ledger
 
 	mu       sync.Mutex
 	registry registry
@@ -82,6 +79,7 @@ type Reflector struct {
 func New(config Config) *Reflector {
 	r := &Reflector{
 		config:    config,
+		caughtUp:  make(chan struct{}),
 		registry:  newRegistry(),
 		routes:    routes{cluster: config.Addr},
 		peers:     make(map[netip.Addr]*peer),
@@ -97,20 +95,30 @@ func New(config Config) *Reflector {
 
 // Ready says why the reflector does not serve yet, or is nil.
 func (r *Reflector) Ready() error {
-	if !r.serving.Load() {
+	select {
+	case <-r.caughtUp:
+		return nil
+	default:
 		return errors.New("the reflector is waiting for the ledger; check that the store is up")
 	}
-	return nil
 }
 
 // Run serves until ctx ends.
 func (r *Reflector) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { r.mirror.Run(ctx); return nil })
-	g.Go(func() error { r.resolve(ctx); return nil })
-	g.Go(func() error { return r.serveLag(ctx) })
+	start := func(f func(context.Context)) { g.Go(func() error { f(ctx); return nil }) }
+	start(r.mirror.Run)
+	start(r.resolve)
 	for _, l := range r.lanes {
-		g.Go(func() error { r.sweep(ctx, l); return nil })
+		start(func(ctx context.Context) { r.sweep(ctx, l) })
+	}
+	g.Go(func() error { return r.serveLag(ctx) })
+
+	// The ports open at once, so that thousands of handshakes are done while the
+	// ledger is being read. It is admit that waits.
+	g.Go(func() error { return r.listen(ctx, fleet.RoutePort, r.config.Identity.ServerTLS(), nil) })
+	if len(r.config.Keys) > 0 {
+		g.Go(func() error { return r.listen(ctx, evpn.Port, nil, r.config.Keys) })
 	}
 	g.Go(func() error {
 		for r.mirror.Sync(ctx) != nil {
@@ -118,74 +126,11 @@ func (r *Reflector) Run(ctx context.Context) error {
 				return nil
 			}
 		}
-		return r.open(ctx, g)
+		close(r.caughtUp)
+		r.config.Log.Info("caught up with the ledger; serving")
+		return r.joinMesh(ctx)
 	})
 	return g.Wait()
-}
-
-func (r *Reflector) open(ctx context.Context, g *errgroup.Group) error {
-	listen := func(port uint16, secure *tls.Config, keys map[netip.Addr]string) error {
-		listener, err := session.Listen(ctx, netip.AddrPortFrom(r.config.Addr, port), keys)
-		if err == nil {
-			g.Go(func() error { r.accept(ctx, listener, secure); return nil })
-		}
-		return err
-	}
-	if len(r.config.Keys) > 0 {
-		if err := listen(evpn.Port, nil, r.config.Keys); err != nil {
-			return err
-		}
-	}
-	if err := listen(fleet.RoutePort, r.config.Identity.ServerTLS(), nil); err != nil {
-		return err
-	}
-	r.serving.Store(true)
-	r.config.Log.Info("caught up with the ledger; serving")
-	return r.joinMesh(ctx)
-}
-
-func (r *Reflector) accept(ctx context.Context, listener *net.TCPListener, secure *tls.Config) {
-	context.AfterFunc(ctx, func() { listener.Close() })
-	var peers sync.WaitGroup
-	defer peers.Wait()
-	for ctx.Err() == nil {
-		conn, err := listener.AcceptTCP()
-		if err != nil {
-			if sleep(ctx, 100*time.Millisecond) {
-				r.config.Log.Error("cannot accept a session; a reflector needs an open file for each endpoint", "error", err)
-			}
-			continue
-		}
-		peers.Go(func() {
-			s, err := session.Accept(ctx, evpn.Speaker{ID: r.config.Addr, Ferry: true}, conn, secure, r.admit)
-			if err != nil {
-				r.metrics.refused.Inc()
-				r.config.Log.Debug("no session", "from", conn.RemoteAddr(), "error", err)
-				return
-			}
-			r.serve(s)
-		})
-	}
-}
-
-// admit lets in reflectors, and registered hosts that have proved who they are.
-func (r *Reflector) admit(s *session.Session) error {
-	if s.Peer.Role == pki.Reflector {
-		return nil
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	switch {
-	case s.Peer.Role == pki.Host && r.registry.hosts[s.Peer.Name] == s.Addr:
-		return nil
-	case s.Peer != pki.Peer{}:
-		return evpn.Rejected("%s is not a host that is registered at %s", s.Peer, s.Addr)
-	case r.config.Keys[s.Addr] == "":
-		return evpn.Rejected("%s has no key in the reflector's --peer-keys", s.Addr)
-	case !r.registry.registered(s.Addr):
-		return evpn.Rejected("%s is not registered; run: ferry host add NAME --addr %[1]s", s.Addr)
-	}
-	return nil
 }
 
 // follow takes in a change to the ledger.

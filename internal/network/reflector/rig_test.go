@@ -92,7 +92,10 @@ func (r *rig) reflector(config Config) server {
 			r.Error(err)
 		}
 	})
-	r.eventually("the reflector serves", func() bool { return s.Ready() == nil })
+	r.eventually("the reflector serves", func() bool {
+		conn, err := net.Dial("tcp", netip.AddrPortFrom(s.addr, fleet.RoutePort).String())
+		return err == nil && conn.Close() == nil && s.Ready() == nil
+	})
 	return s
 }
 

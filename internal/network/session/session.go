@@ -32,7 +32,7 @@ const (
 
 	// connectTimeout is short because a SYN that met a cut is repeated ever more
 	// slowly, and a new attempt is not.
-	connectTimeout = time.Second
+	connectTimeout = 400 * time.Millisecond
 
 	farewellTimeout = 100 * time.Millisecond
 )
@@ -50,8 +50,8 @@ type Session struct {
 	ctx context.Context
 	end context.CancelCauseFunc
 
-	sending sync.Mutex // held until the kernel has taken the last byte
-	heard   atomic.Bool
+	sending      sync.Mutex  // held until the kernel has taken the last byte
+	heard, spoke atomic.Bool // since the last beat
 
 	// Only the receiving goroutine uses these. unread is a part of buffer.
 	buffer, unread []byte
@@ -166,8 +166,9 @@ func (s *Session) exchange(message []byte, answer evpn.Type) ([]byte, error) {
 	return m.Body, err
 }
 
-// beat sends a keepalive and sets up the next. It counts silent beats instead
-// of reading a clock, so a process that was itself frozen blames no peer.
+// beat sends a keepalive, unless something else was sent, and sets up the next.
+// It counts silent beats instead of reading a clock, so a process that was itself
+// frozen blames no peer.
 func (s *Session) beat(silent int) {
 	time.AfterFunc(s.hold/beats, func() {
 		if silent++; s.heard.Swap(false) {
@@ -177,7 +178,10 @@ func (s *Session) beat(silent int) {
 			s.End(evpn.ErrSilent)
 		}
 		if s.ctx.Err() == nil {
-			s.Offer(evpn.AppendKeepalive(nil))
+			if !s.spoke.Load() {
+				s.Offer(evpn.AppendKeepalive(nil))
+			}
+			s.spoke.Store(false)
 			s.beat(silent)
 		}
 	})
@@ -256,6 +260,9 @@ func (s *Session) Offer(messages []byte) bool {
 
 // start reports whether there is nothing left for finish to do.
 func (s *Session) start(messages []byte) bool {
+	if len(messages) > 0 {
+		s.spoke.Store(true)
+	}
 	if _, err := s.conn.Write(messages); err != nil {
 		s.End(err)
 		return true

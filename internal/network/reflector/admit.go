@@ -1,0 +1,68 @@
+package reflector
+
+import (
+	"context"
+	"crypto/tls"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/network/session"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// listen serves the sessions of one port until ctx ends.
+func (r *Reflector) listen(ctx context.Context, port uint16, secure *tls.Config, keys map[netip.Addr]string) error {
+	listener, err := session.Listen(ctx, netip.AddrPortFrom(r.config.Addr, port), keys)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	var peers sync.WaitGroup
+	defer peers.Wait()
+	for ctx.Err() == nil {
+		conn, err := listener.AcceptTCP()
+		if err != nil {
+			if sleep(ctx, 100*time.Millisecond) {
+				r.config.Log.Error("cannot accept a session; a reflector needs an open file for each endpoint", "error", err)
+			}
+			continue
+		}
+		peers.Go(func() {
+			s, err := session.Accept(ctx, evpn.Speaker{ID: r.config.Addr, Ferry: true}, conn, secure, r.admit)
+			if err != nil {
+				r.metrics.refused.Inc()
+				r.config.Log.Debug("no session", "from", conn.RemoteAddr(), "error", err)
+				return
+			}
+			r.serve(s)
+		})
+	}
+	return nil
+}
+
+// admit lets in reflectors, and registered hosts that have proved who they are.
+func (r *Reflector) admit(s *session.Session) error {
+	select {
+	case <-r.caughtUp:
+	case <-s.Done():
+		return s.Err()
+	}
+	if s.Peer.Role == pki.Reflector {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case s.Peer.Role == pki.Host && r.registry.hosts[s.Peer.Name] == s.Addr:
+		return nil
+	case s.Peer != pki.Peer{}:
+		return evpn.Rejected("%s is not a host that is registered at %s", s.Peer, s.Addr)
+	case r.config.Keys[s.Addr] == "":
+		return evpn.Rejected("%s has no key in the reflector's --peer-keys", s.Addr)
+	case !r.registry.registered(s.Addr):
+		return evpn.Rejected("%s is not registered; run: ferry host add NAME --addr %[1]s", s.Addr)
+	}
+	return nil
+}
