@@ -45,11 +45,14 @@ type cable struct {
 }
 
 // connect lays an unshaped cable from below's NIC to a new port of above.
-func connect(below, above *Namespace, portName string, mtu int) (*cable, error) {
+func connect(below, above *Namespace, portName string, mtu int, steer bool) (*cable, error) {
 	// Whichever CPU runs a port's queue would also deliver its packets, which
 	// reorders flows and makes a tenant's one write carry everybody's bulk.
 	// Receive packet steering gives each flow a CPU, as a real NIC does.
-	steering := "core/rps_default_mask=" + cpuMask()
+	steering := "core/rps_default_mask=0"
+	if steer {
+		steering = "core/rps_default_mask=" + cpuMask()
+	}
 	if err := errors.Join(below.set(steering), above.set(steering)); err != nil {
 		return nil, fmt.Errorf("turn on receive packet steering: %w", err)
 	}
