@@ -34,6 +34,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/priority"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
@@ -93,6 +94,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	// A copy keeps several goroutines busy, and Go would let them hold up a
 	// handover for 10ms at a time. With threads to spare, the kernel decides.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 16))
+	priority.Prompt()
 
 	group, ctx := errgroup.WithContext(ctx)
 	a, err := open(ctx, node, config)

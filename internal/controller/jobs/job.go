@@ -92,7 +92,7 @@ type task struct {
 	version  int                // the job's, when this last changed
 
 	profiled  bool
-	troubled  bool // it has failed in company, and is to have its path to itself
+	troubled  bool              // it has failed in company, and is to have its path to itself
 	obstacles map[string]string // hosts that cannot run the VM, and why
 	notBefore time.Time
 	failures  int       // attempts that ended badly by themselves

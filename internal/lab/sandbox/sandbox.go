@@ -91,7 +91,9 @@ func Self(args ...string) *exec.Cmd {
 	if _, err := os.Lstat(path); err != nil {
 		path = selfExe
 	}
-	return &exec.Cmd{Path: path, Args: append([]string{"ferry"}, args...)}
+	// Each stands for a machine. In one session, the kernel's autogroups would give
+	// them all together the CPU weight of a single VM.
+	return &exec.Cmd{Path: path, Args: append([]string{"ferry"}, args...), SysProcAttr: &syscall.SysProcAttr{Setsid: true}}
 }
 
 // Inside, the binary is run through a link, so that top calls it ferry and not exe.

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/lab/record"
-	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/priority"
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
 
@@ -108,7 +108,7 @@ func (c *client) run(notices <-chan notice, ready io.Writer) {
 	if c.prober {
 		// A real client has a machine to itself. One that waited for a core here
 		// would report a silence that no VM kept.
-		hypervisor.Hurry()
+		priority.Hurry()
 	}
 	runtime.GOMAXPROCS(2) // this loop keeps one, even as it sleeps
 	start := time.Now()

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -64,24 +63,3 @@ func GuestID() int {
 	}
 	return firstGuestID + os.Getpid()
 }
-
-// Hurry puts every thread of this process, and those that they start, ahead of
-// all ordinary work. Without the privilege it does nothing, and pauses on a
-// busy host are longer.
-func Hurry() {
-	// Twice, for a thread that was being born during the first pass.
-	for range 2 {
-		threads, _ := os.ReadDir("/proc/self/task")
-		for _, thread := range threads {
-			if id, err := strconv.Atoi(thread.Name()); err == nil {
-				HurryThread(id)
-			}
-		}
-	}
-}
-
-// HurryThread is Hurry for one thread: the caller's, if id is 0.
-func HurryThread(id int) { unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: 1}, 0) }
-
-// Yield returns the calling thread to ordinary priority, for long work.
-func Yield() { unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL}, 0) }

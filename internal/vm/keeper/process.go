@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/priority"
 	"github.com/tallowmere/ferry/internal/vm/channel"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -42,9 +43,9 @@ func keep() {
 		return
 	}
 
-	hypervisor.Hurry()
+	priority.Hurry()
 	k.serve()
-	hypervisor.Yield()
+	priority.Yield()
 
 	k.driver.Process().Wait()
 	if k.destroyed {

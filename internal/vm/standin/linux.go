@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/priority"
 	"github.com/tallowmere/ferry/internal/vm/standin/guest"
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
@@ -43,7 +43,7 @@ func RunOnLinux(name string, w fleet.Workload, size fleet.Bytes) error {
 	m.startWriters()
 	m.resume()
 	runtime.LockOSThread()
-	hypervisor.HurryThread(0)
+	priority.HurryThread(0)
 	pin()
 	for {
 		m.answerDatagram(uintptr(socket))

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/priority"
 	"github.com/tallowmere/ferry/internal/vm/channel"
-	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/standin/guest"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
@@ -142,7 +142,7 @@ func (m *machine) startWriters() {
 // write runs until the process ends.
 func (m *machine) write(i int) {
 	runtime.LockOSThread()
-	hypervisor.Yield()
+	priority.Yield()
 	pin()
 	for !m.open.Load() {
 		sleepWhileFalse(&m.open)

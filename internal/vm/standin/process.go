@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/priority"
 	"github.com/tallowmere/ferry/internal/vm/channel"
-	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 	"github.com/tallowmere/ferry/internal/vm/standin/guest"
 	"github.com/tallowmere/ferry/internal/vm/witness"
@@ -74,7 +74,7 @@ func powerOn(keeper *channel.Conn) (*machine, error) {
 		runtime.GOMAXPROCS(runtime.NumCPU())
 		m.guest.Boot(func(pages []byte) { unix.Madvise(pages, unix.MADV_POPULATE_WRITE) })
 	}
-	hypervisor.Hurry()
+	priority.Hurry()
 	if err := become(b.User); err != nil {
 		return nil, fmt.Errorf("become user %d: %w", b.User, err)
 	}

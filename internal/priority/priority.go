@@ -1,0 +1,55 @@
+// Package priority says how soon the kernel should run a thread that wakes.
+//
+// A paused VM waits for a dozen wakings in a row, in its keepers, its agents and
+// the store. On a busy host each could wait out another thread's time slice.
+// Every call does what the kernel and the caller's privileges allow, since only
+// speed depends on it.
+package priority
+
+import (
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Hurry puts every thread of this process, and those that they start, ahead of
+// all ordinary work. It is for a process that only ever works briefly.
+func Hurry() { eachThread(HurryThread) }
+
+// HurryThread is Hurry for one thread: the caller's, if id is 0.
+func HurryThread(id int) {
+	unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: 1}, 0)
+}
+
+// Prompt gives this process a large weight and short time slices, so that it
+// runs soon after it wakes. It is for a daemon that also does long work, which
+// must not starve the VMs beside it.
+func Prompt() {
+	const nice, slice = -10, 500 * time.Microsecond
+
+	// With autogroups, niceness counts only within a session. Leave alone a
+	// session that is somebody else's.
+	if session, _ := unix.Getsid(0); session == os.Getpid() {
+		os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(nice)), 0)
+	}
+	eachThread(func(id int) {
+		unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: nice, Runtime: uint64(slice)}, 0)
+	})
+}
+
+// Yield returns the calling thread to ordinary priority, for long work.
+func Yield() { unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL}, 0) }
+
+// eachThread goes round twice, for a thread that was being born the first time.
+func eachThread(do func(id int)) {
+	for range 2 {
+		threads, _ := os.ReadDir("/proc/self/task")
+		for _, thread := range threads {
+			if id, err := strconv.Atoi(thread.Name()); err == nil {
+				do(id)
+			}
+		}
+	}
+}
