@@ -34,6 +34,10 @@ func (m *member) registerMetrics() {
 	flag("ferry_store_serving", "1 while this member votes in a cluster that has a leader.", roster.Report.Serving)
 	flag("ferry_store_leader", "1 while this member leads.", func(r roster.Report) bool { return r.Leads && r.Serving() })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "ferry_store_sync_seconds",
+		Help: "What this member's log has taken to sync, of late. A leader that is slow hands over the lead.",
+	}, func() float64 { return m.report().Sync.Seconds() })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ferry_store_incarnation_start_time_seconds",
 		Help: "When this member's incarnation was founded; 0 while it has none.",
 	}, func() float64 { return float64(m.report().Cluster.Epoch) / 1e3 })

@@ -47,6 +47,7 @@ type member struct {
 	members []netip.Addr
 	disk    replica.Disk
 	peers   *http.Client
+	pace    replica.Pace
 	metrics metrics
 
 	bulletin atomic.Pointer[bulletin]
@@ -99,6 +100,7 @@ func (m *member) keepPlace(ctx context.Context) error {
 		if err := m.mature(); err != nil {
 			return err
 		}
+		m.update(func() { m.self.Sync = m.pace.Measure() })
 		self := m.report()
 		others := m.poll(ctx)
 		step := m.next(self, others)
