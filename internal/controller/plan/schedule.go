@@ -43,7 +43,8 @@ type flow struct {
 
 	// What the schedule decides.
 	starts   bool
-	critical bool
+	critical bool // one of its hosts' links has no time to spare
+	yields   bool // it cannot use its share, and others could
 	next     Share
 	taken    fleet.Rate // of its links; less than its share if it will not use that
 }

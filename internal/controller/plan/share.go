@@ -16,6 +16,9 @@ const (
 	// leastShare is the least part of its path that is worth beginning a move on.
 	leastShare = 0.1
 
+	// A flow that achieves less than this part of its share has stalled.
+	stalled = 0.05
+
 	// mostUsers bounds the copies in flight at a host, and so the memory that
 	// is held twice, when some wait or slow ones leave its link looking empty.
 	mostUsers = 4
@@ -73,7 +76,13 @@ func byClaim(a, b *flow) int {
 // shareAmong gives what is left of the links to the flows of one rank.
 func (s *schedule) shareAmong(flows []*flow) {
 	var busiest float64
+	lagging := 0 // less those that keep up
 	for _, f := range flows {
+		if f.Lags > 0 {
+			lagging++
+		} else if f.Share.Rate > 0 {
+			lagging--
+		}
 		busiest = max(busiest, f.path.busyFor(0))
 		// A demanding flow stops others, so it has to be ready to use what they leave.
 		claims := f.begun() && !f.demanding() || f.demanding() && f.Stage >= Ready
@@ -84,6 +93,9 @@ func (s *schedule) shareAmong(flows []*flow) {
 
 	for _, f := range flows {
 		f.critical = max(f.from.out.busyFor(0), f.to.in.busyFor(0)) >= critical*busiest
+		// What one slow flow leaves, others can use. If most are slow the cause is
+		// one that they share, and more flows would only lengthen the pauses.
+		f.yields = f.Lags > 0 && !f.demanding() && (lagging <= 0 || f.Lags < stalled*f.Share.Rate)
 	}
 	slices.SortStableFunc(flows, func(a, b *flow) int {
 		return cmp.Or(
@@ -178,7 +190,7 @@ func (f *flow) topUp(more fleet.Rate) {
 		return // and otherwise it sends its cold pages, and waits
 	}
 
-	if uses := max(f.Lags*overbooking, f.taken); f.Lags > 0 && uses < offer && !f.demanding() {
+	if uses := max(f.Lags*overbooking, f.taken); f.yields && uses < offer {
 		f.take(uses) // others may have the rest, and it may too if it recovers
 		f.next.Rate = offer
 	} else {
