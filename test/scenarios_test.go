@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -65,6 +66,17 @@ steps: [{drain: r0}, {power_off: r0}, {undrain: r0}, {move: web, to: r0}, {drain
 	}
 	for name, story := range stories {
 		t.Run(name, func(t *testing.T) { newLab(t, smallRack+story).run() })
+	}
+}
+
+func TestAMoveEndsWithNobodyToAsk(t *testing.T) {
+	t.Parallel()
+	for _, target := range []string{"controllers", "store"} {
+		t.Run(target, func(t *testing.T) {
+			newLab(t, smallRack+fmt.Sprintf(`
+steps: [{move: web-0, to: r1h0, expect: [committed, aborted]}]
+faults: [{when: {phase: paused}, do: crash, target: %s}]`, target)).run()
+		})
 	}
 }
 

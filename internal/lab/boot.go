@@ -40,6 +40,10 @@ type lab struct {
 	fail     context.CancelCauseFunc // ends the lab, which cannot go on
 	recorder *recorder               // nil in a lab that only stays up
 
+	// governed ends when faults have left no controller that could ever lead.
+	governed context.Context
+	ungovern context.CancelFunc
+
 	// These are nil on one machine.
 	outside *wiring.Namespace // the machine's own
 	peers   []*parts.Peer     // of part 0, all the others; of another, part 0
@@ -57,6 +61,7 @@ type lab struct {
 
 func newLab(c Config, fail context.CancelCauseFunc) (*lab, error) {
 	l := &lab{Config: c, layout: layOut(c), progress: newProgress(c.Quiet), fail: fail}
+	l.governed, l.ungovern = context.WithCancel(context.Background())
 	return l, os.MkdirAll(LogDir(c.Dir), 0o755)
 }
 

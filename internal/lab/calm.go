@@ -30,21 +30,24 @@ type stocktaking struct {
 	// settling is false if a lasting fault has hold of the store, so that there
 	// may be no way to learn how a move ended.
 	settling bool
+	governed bool // nor has any of a controller
 }
 
 // A holding is what is on one host.
 type holding struct {
-	copies []*agentv1.Copy
-	taps   int
+	copies   []*agentv1.Copy
+	taps     int
+	external []string
 }
 
-// awaitCalm waits for the last moves to be cleared away, and lists what never is.
-func (l *lab) awaitCalm(ctx context.Context, harmed []string) (leaks []string) {
+// awaitCalm waits for the last moves to be cleared away and for the clients of
+// rebooted hosts to be connected again, and lists what never is.
+func (l *lab) awaitCalm(ctx context.Context, harmed []string, clients []*port) (leaks []string) {
 	ctx, cancel := context.WithTimeout(ctx, calmPatience)
 	defer cancel()
 	err := await(ctx, func() error {
 		stock, err := l.takeStock(ctx, harmed)
-		if leaks := stock.leaks(); err == nil && len(leaks) > 0 {
+		if leaks := append(stock.leaks(), stock.unplugged(clients)...); err == nil && len(leaks) > 0 {
 			err = errors.New(strings.Join(leaks, "\n"))
 		}
 		return err
@@ -92,7 +95,7 @@ func (l *lab) takeStock(ctx context.Context, harmed []string) (stocktaking, erro
 		}
 		stock.hosts[host.Name] = held
 	}
-	if !stock.settling || !sound(l.controllers) {
+	if stock.governed = stock.settling && sound(l.controllers); !stock.governed {
 		return stock, nil
 	}
 	jobs, err := l.api.ListJobs(ctx, &ferryv1.ListJobsRequest{})
@@ -112,7 +115,13 @@ func (l *lab) holdingOf(ctx context.Context, host *machine) (held holding, err e
 	if err != nil {
 		return held, err
 	}
-	held.copies = slices.DeleteFunc(status.Copies, func(c *agentv1.Copy) bool { return c.Memory == 0 })
+	for _, c := range status.Copies {
+		if c.Memory == 0 {
+			held.external = append(held.external, c.Vm)
+		} else {
+			held.copies = append(held.copies, c)
+		}
+	}
 	held.taps, err = host.countTAPs()
 	return held, err
 }
@@ -158,4 +167,13 @@ func (s stocktaking) leaks() (leaks []string) {
 		leaks = append(leaks, fmt.Sprintf("job %s has not ended, and keeps its bookings", job))
 	}
 	return leaks
+}
+
+func (s stocktaking) unplugged(clients []*port) (faults []string) {
+	for _, p := range clients {
+		if held, asked := s.hosts[p.host.Name]; asked && s.governed && !slices.Contains(held.external, p.spec.Name) {
+			faults = append(faults, fmt.Sprintf("%s has not connected its client %s again", p.host.Name, p.spec.Name))
+		}
+	}
+	return faults
 }

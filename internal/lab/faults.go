@@ -34,10 +34,14 @@ type faults struct {
 	ctx    context.Context // nil before the first step, and after the last
 	seen   []int           // by fault: how often its phase has passed
 	struck map[string]int  // by node: the faults that have hold of it
+	gone   map[string]bool // the nodes that will never serve again
 }
 
 func newFaults(l *lab) *faults {
-	return &faults{lab: l, harms: harms{lab: l, slowed: map[string][]fleet.Rate{}}, seen: make([]int, len(l.Scenario.Faults)), struck: map[string]int{}}
+	return &faults{
+		lab: l, harms: harms{lab: l, slowed: map[string][]fleet.Rate{}},
+		seen: make([]int, len(l.Scenario.Faults)), struck: map[string]int{}, gone: map[string]bool{},
+	}
 }
 
 // heldPhases are those at which agents wait for the lab. A wait in the pause
@@ -157,6 +161,7 @@ func (f *faults) fire(ctx context.Context, index int, dice *rand.Rand, cause tra
 		if err == nil {
 			err = blow.finish()
 		}
+		f.noteEnd(fault, entry.Nodes)
 		if err == nil && fault.For > 0 && sleep(ctx, time.Until(entry.Start.Add(fault.For))) {
 			err = blow.undo()
 			f.awaitRecovery(ctx, fault, entry.Nodes)

@@ -86,7 +86,7 @@ func TestOutcomeOfAMoveStep(t *testing.T) {
 
 func TestLeaks(t *testing.T) {
 	holds := func(gate fleet.Gate, inDoubt bool, taps int) map[string]holding {
-		return map[string]holding{"A": {[]*agentv1.Copy{{Vm: "db", Gate: string(gate), InDoubt: inDoubt}}, taps}}
+		return map[string]holding{"A": {copies: []*agentv1.Copy{{Vm: "db", Gate: string(gate), InDoubt: inDoubt}}, taps: taps}}
 	}
 	moving := func(state fleet.MoveState) map[string]fleet.VM {
 		return map[string]fleet.VM{"db": {Move: fleet.Move{From: "A", To: "B", State: state}}}

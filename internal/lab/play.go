@@ -15,8 +15,13 @@ import (
 	"github.com/tallowmere/ferry/internal/page"
 )
 
-// afterMove is how long a VM is watched closely once its move has ended.
-const afterMove = time.Second
+const (
+	// afterMove is how long a VM is watched closely once its move has ended.
+	afterMove = time.Second
+
+	// afterCalm gives a client that has just been reconnected time to be answered.
+	afterCalm = 200 * time.Millisecond
+)
 
 // run boots the fleet, plays the scenario under its traffic, and completes the
 // record.
@@ -50,11 +55,11 @@ func (l *lab) run(ctx context.Context) (err error) {
 	span := record.Span{Start: time.Now()}
 	l.play(ctx, span.Start, faults)
 	played := time.Now()
-	leaks := l.awaitCalm(ctx, faults.lasting())
+	leaks := l.awaitCalm(ctx, faults.lasting(), ports)
 	if len(l.Scenario.Faults) > 0 {
 		l.watchRecovery(ctx, played, faults.lasting())
 	}
-	if !sleep(ctx, time.Until(l.recorder.lastMoveEnded().Add(afterMove))) {
+	if !sleep(ctx, max(afterCalm, time.Until(l.recorder.lastMoveEnded().Add(afterMove)))) {
 		return context.Cause(ctx)
 	}
 	span.End = time.Now()
@@ -68,6 +73,9 @@ func (l *lab) run(ctx context.Context) (err error) {
 // savePage keeps the controller's pictures of the run. They are no part of the
 // record, and a scenario may well end with no controller to ask.
 func (l *lab) savePage(ctx context.Context) {
+	if l.governed.Err() != nil {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	path := cmp.Or(l.Page, filepath.Join(l.Dir, pageFile))

@@ -47,8 +47,9 @@ type recorder struct {
 	observer net.Listener
 
 	mu        sync.Mutex
-	vms       map[string]fleet.VM // those of the Setup, as the ledger last had them
-	lastEnded time.Time
+	vms       map[string]fleet.VM    // those of the Setup, as the ledger last had them
+	sources   map[string]trace.Event // by VM: the last that a source of its moves said
+	lastEvent time.Time
 }
 
 func newRecorder(l *lab) (*recorder, error) {
@@ -57,7 +58,7 @@ func newRecorder(l *lab) (*recorder, error) {
 		return nil, err
 	}
 	log, err := record.Create(l.Record)
-	return &recorder{Log: log, lab: l, observer: observer, vms: map[string]fleet.VM{}}, err
+	return &recorder{Log: log, lab: l, observer: observer, vms: map[string]fleet.VM{}, sources: map[string]trace.Event{}}, err
 }
 
 // observe takes up the agents' connections. One that holds its move is let go as
@@ -103,13 +104,24 @@ func (r *recorder) spread(news parts.News) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.lastEnded = time.Now()
+	r.lastEvent = time.Now()
+	for _, e := range news.Events {
+		if e.Host == e.Move.From {
+			r.sources[e.VM] = e
+		}
+	}
+}
+
+func (r *recorder) lastFromSource(vm string) trace.Event {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.sources[vm]
 }
 
 func (r *recorder) lastMoveEnded() time.Time {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.lastEnded
+	return r.lastEvent
 }
 
 // begin logs the fleet as it stands, and follows it from here on.

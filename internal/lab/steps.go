@@ -35,24 +35,18 @@ func (l *lab) playStep(ctx context.Context, index int, step scenario.Step) {
 	l.recorder.readLinks()
 	played := record.Step{Index: index, Start: time.Now(), Outcome: scenario.Done}
 
-	var err error
-	switch step.Verb {
-	case scenario.Drain:
-		err = l.order(ctx, &played, step, &ferryv1.Order{Drain: step.Subject, Partial: step.Partial})
-	case scenario.Move:
-		err = l.order(ctx, &played, step, &ferryv1.Order{Move: l.Scenario.Members(step.Subject), To: step.To})
-	case scenario.Bounce:
-		err = l.bounce(ctx, &played, step)
-	case scenario.Wait:
-		sleep(ctx, step.Wait)
-	case scenario.Recover:
-		err = each(l.Scenario.Members(step.Subject), func(vm string) error { return l.recoverVM(ctx, vm, step) })
-	case scenario.PowerOff:
-		err = l.powerOff(ctx, step)
-	case scenario.Undrain:
-		err = l.undrain(ctx, step)
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	if step.Verb != scenario.Wait {
+		defer context.AfterFunc(l.governed, stop)()
 	}
+	err := l.act(asking, &played, step)
 	played.End = time.Now()
+	if err != nil && l.governed.Err() != nil {
+		if err = errUngoverned; step.Verb == scenario.Move {
+			err = l.askTheSources(ctx, &played, step)
+		}
+	}
 	if err != nil {
 		played.Outcome, played.Reason = scenario.Failed, err.Error()
 		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
@@ -62,6 +56,26 @@ func (l *lab) playStep(ctx context.Context, index int, step scenario.Step) {
 	}
 	l.recorder.readLinks()
 	l.recorder.Add(record.Entry{Step: &played})
+}
+
+func (l *lab) act(ctx context.Context, played *record.Step, step scenario.Step) (err error) {
+	switch step.Verb {
+	case scenario.Drain:
+		err = l.order(ctx, played, step, &ferryv1.Order{Drain: step.Subject, Partial: step.Partial})
+	case scenario.Move:
+		err = l.order(ctx, played, step, &ferryv1.Order{Move: l.Scenario.Members(step.Subject), To: step.To})
+	case scenario.Bounce:
+		err = l.bounce(ctx, played, step)
+	case scenario.Wait:
+		sleep(ctx, step.Wait)
+	case scenario.Recover:
+		err = each(l.Scenario.Members(step.Subject), func(vm string) error { return l.recoverVM(ctx, vm, step) })
+	case scenario.PowerOff:
+		err = l.powerOff(ctx, step)
+	case scenario.Undrain:
+		err = l.undrain(ctx, step)
+	}
+	return err
 }
 
 func (l *lab) order(ctx context.Context, played *record.Step, step scenario.Step, order *ferryv1.Order) error {
@@ -88,18 +102,24 @@ func (l *lab) order(ctx context.Context, played *record.Step, step scenario.Step
 func resultsOf(job *ferryv1.Job) []record.Result {
 	var results []record.Result
 	for _, move := range job.Moves {
-		outcome := scenario.Outcome(move.State)
-		switch {
-		case job.Outcome == ferryv1.Refused:
+		outcome := outcomeOf(move.State)
+		if job.Outcome == ferryv1.Refused {
 			outcome = scenario.Refused
-		case move.State == ferryv1.InDoubt:
-			outcome = scenario.Committed // ownership has passed, whatever became of the destination
-		case move.State == ferryv1.Lost:
-			outcome = scenario.Failed
 		}
 		results = append(results, record.Result{VM: move.Vm, Outcome: outcome, Reason: move.Reason})
 	}
 	return results
+}
+
+// outcomeOf puts the end of a move in a scenario's words.
+func outcomeOf(state string) scenario.Outcome {
+	switch state {
+	case ferryv1.InDoubt:
+		return scenario.Committed // ownership has passed, whatever became of the destination
+	case ferryv1.Lost:
+		return scenario.Failed
+	}
+	return scenario.Outcome(state)
 }
 
 // summary is the outcome of many moves: committed only if they all were.

@@ -39,6 +39,11 @@ func (l *lab) createVMs(ctx context.Context) ([]fleet.VM, error) {
 	if _, err := l.api.CreateVMs(ctx, &request); err != nil {
 		return nil, fmt.Errorf("boot the VMs: %w", err)
 	}
+	if l.controlAt == controlHost { // it has no room anyway, but refusals would name it
+		if _, err := l.api.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: []string{controlHost}, Cordoned: new(true)}); err != nil {
+			return nil, err
+		}
+	}
 	vms := make([]fleet.VM, len(request.Vms))
 	for i, vm := range request.Vms {
 		entry, err := l.ledger.VM(ctx, vm.Spec.Name)

@@ -139,7 +139,9 @@ func Replug(guest, host *Namespace, name string, nic fleet.NIC) error {
 	if err := plug(guest, host, name, nic); err != nil {
 		return fmt.Errorf("plug %s back into its host: %w", name, err)
 	}
-	return nil
+	// Its ARP goes unanswered until the agent has attached it, and would then wait
+	// out the usual second.
+	return guest.set("ipv4/neigh/" + nicName + "/retrans_time_ms=20")
 }
 
 func plug(guest, host *Namespace, name string, nic fleet.NIC) error {

@@ -1,0 +1,46 @@
+# Landing faults, and what they found
+
+**Problem.** The phases of a handover are a millisecond or two apart. A fault that is fired on seeing a phase lands on a later
+one. Holding the move makes it exact, but the hold is inside the pause, and so inside the silence that is being judged.
+
+**What was built.** Agents wait for the lab only at phases that the scenario names. During the hold the lab does only
+what makes the fault certain, and the rest afterwards:
+
+| fault | in the hold | afterwards |
+| --- | --- | --- |
+| `kill`, `freeze` | SIGSTOP, and wait until every thread has stopped | SIGKILL |
+| `crash`, `wipe`, `rewind` | drop its packets at its switch | stop all its processes, unplug it, kill them, change its disk |
+| `cut`, `slow`, `lag` | all of it | |
+
+If the held agent is itself the one to lose power, everything is done first. Leaders are looked up beforehand.
+The order of a power cut matters. A keeper that sees its agent die resumes its VM, and a process that dies with its link
+up closes its connections. Neither happens when the power goes.
+
+**The matrix** has 57 rows, each one fault on one target, and each row is one lab in which the fault lands on all six phases in
+turn. After each, the VM must move again, which shows that nothing of the last move is left in its way. The first version gave every
+phase its own two hosts: 20 agents a lab, 16 labs at once. On a machine that was busy besides, it was still running
+after four minutes, with over a hundred threads waiting for the kernel's one network configuration lock. Rows now have four hosts,
+unless their sources lose power, and take 24 to 39 s, or 67 s where a VM is left in doubt.
+
+**The soak** overlaps faults, which the matrix does not. No round has broken a safety promise. What rounds did find was
+lost packets, and each finding is now a test:
+
+| what was lost | why | cure |
+| --- | --- | --- |
+| up to 190 ms of traffic in a move that aborted, with no fault but a slow commit | The source recalled a move whose commit was late, then saw the commit land, and redirected to the copy that its recall had destroyed. | Redirect only on the destination's word, or on *settled*. |
+| all of a client's traffic, for good | Its host rebooted while the whole store restarted. Its record was stale, and nobody boots from a stale record. | An external VM never moves, so its stale record is as good as a fresh one. |
+| every route, at the extra endpoints | A wiped store forgot them, and reflectors that restarted then turned them away. Real hosts register again by themselves. | The lab does so for them. |
+
+A plain `ping` found one more, which the scenarios' own clients had hidden. A VM that moved to an *empty* host lost its first three
+replies: the client's host accepted tunnelled packets only from hosts that it had a route to. Agents now accept them from
+every registered host.
+
+**What is not a bug.**
+
+- `recover` after a crash at `resumed` undoes writes that the VM had confirmed. The judge fails that, rightly. So the matrix
+  recovers only after a crash at `committed`, and the soak never does.
+- While every reflector is down, a client still sends to the old host. If that is cut off too, nothing can deliver its packets.
+  A strict run fails on it, and `--judge safety` reports it.
+
+**Known and left.** If a commit is slower than the source's patience *and* the destination's packets to the source are cut, the
+destination destroys its copy and cannot say so. The VM stays paused until the cut heals: 690 ms, in the one round that showed it.
