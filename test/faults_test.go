@@ -62,7 +62,7 @@ func (m mishap) mayLose(phase trace.Phase) bool {
 // story has the mishap strike one move at each phase. After each, the VM must
 // move on to a refuge if it has a right to live, which it can only if nothing of
 // the first move is left in its way.
-func (m mishap) story() string {
+func (m mishap) story(vm, host string) string {
 	const destination, refuge, clients = "r0h0", "r1h0", "r2h0"
 	racks := 4
 	var vms, traffic, steps, faults strings.Builder
@@ -70,7 +70,7 @@ func (m mishap) story() string {
 		if i > 0 && m.do.CutsPower() && m.target == scenario.Source {
 			racks++ // the last source took its VMs with it
 		}
-		fmt.Fprintf(&vms, "  - {group: %s, at: r%d, memory: 16MiB, dirty: {rate: 5MB/s}}\n", phase, racks-1)
+		fmt.Fprintf(&vms, "  - {group: %s, at: r%d, %s}\n", phase, racks-1, vm)
 		fmt.Fprintf(&traffic, "  - {to: %s, from: %s, rate: 100}\n", phase, clients)
 
 		fmt.Fprintf(&steps, "  - {move: %s, to: %s, deadline: 30s, expect: any}\n  - wait: 3s\n", phase, destination)
@@ -90,14 +90,15 @@ func (m mishap) story() string {
 		}
 		faults.WriteString("}\n")
 	}
-	return fmt.Sprintf("fleet: {racks: %d, hosts_per_rack: 1, host_memory: 256MiB, host_link: 2Gbit}\nvms:\n%straffic:\n%ssteps:\n%sfaults:\n%s",
-		racks, &vms, &traffic, &steps, &faults)
+	return fmt.Sprintf("fleet: {racks: %d, hosts_per_rack: 1, %s}\nvms:\n%straffic:\n%ssteps:\n%sfaults:\n%s",
+		racks, host, &vms, &traffic, &steps, &faults)
 }
 
 // TestFaultMatrix lands every fault on every target at every phase.
 func TestFaultMatrix(t *testing.T) {
 	t.Parallel()
+	const vm, host = "memory: 16MiB, dirty: {rate: 5MB/s}", "host_memory: 256MiB, host_link: 2Gbit"
 	for _, m := range mishaps() {
-		t.Run(m.fault().String(), func(t *testing.T) { newLab(t, m.story()).run() })
+		t.Run(m.fault().String(), func(t *testing.T) { newLab(t, m.story(vm, host)).run() })
 	}
 }

@@ -97,7 +97,7 @@ func (c Config) needs() Resources {
 	for _, vm := range c.Scenario.VMs() {
 		if slices.Contains(here, vm.Host) {
 			need.Memory += resident(vm.Group) + overhead(vm.Group)
-			need.Cores += float64(vm.Group.Dirty.Rate / writesPerCore)
+			need.Cores += cores(vm.Group)
 		}
 	}
 	return need

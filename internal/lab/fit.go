@@ -48,12 +48,19 @@ func needsOf(s *scenario.Scenario, played bool) Resources {
 		fleet.Bytes(f.Endpoints)*(perEndpoint+routes*perRouteCopy)
 	for _, vm := range s.VMs() {
 		need.Memory += resident(vm.Group) + overhead(vm.Group)
-		need.Cores += float64(vm.Group.Dirty.Rate / writesPerCore)
+		need.Cores += cores(vm.Group)
 	}
 	if played {
 		need.Memory += doubled(s)
 	}
 	return need
+}
+
+func cores(g *scenario.Group) float64 {
+	if g.Hypervisor == fleet.QEMU {
+		return 0.05 + 2*float64(g.Dirty.Rate/writesPerCore)
+	}
+	return float64(g.Dirty.Rate / writesPerCore)
 }
 
 func overhead(g *scenario.Group) fleet.Bytes {

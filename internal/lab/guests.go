@@ -36,13 +36,26 @@ func checkGuests(s *scenario.Scenario) error {
 	return linux.Check()
 }
 
-// buildGuest makes the image that every QEMU guest boots, if there are any.
+// buildGuest makes the image that every QEMU guest boots, and their disks.
 func (l *lab) buildGuest() (err error) {
 	if !hasGuests(l.Scenario) {
 		return nil
 	}
 	l.image, err = linux.Recipe{Ferry: fmt.Sprintf("/proc/%d/exe", os.Getpid())}.Build(filepath.Join(sandbox.RunDir, "initrd"))
+	for _, vm := range l.Scenario.VMs() {
+		if vm.Group.Disk {
+			err = cmp.Or(err, os.WriteFile(diskOf(vm), make([]byte, fleet.MiB), 0o600))
+		}
+	}
 	return err
+}
+
+// diskOf stands for shared storage: every host sees it, and no fault touches it.
+func diskOf(vm scenario.VM) string {
+	if !vm.Group.Disk {
+		return ""
+	}
+	return filepath.Join(sandbox.RunDir, vm.Name+".disk")
 }
 
 // awaitGuests returns when Linux has booted in every QEMU guest, and answers.

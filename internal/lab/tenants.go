@@ -65,6 +65,7 @@ func (l *lab) specOf(vm scenario.VM) fleet.Spec {
 	}
 	if g.Hypervisor == fleet.QEMU {
 		spec.Guest = l.image.Guest(vm.Name, spec.Workload)
+		spec.Guest.Disk = diskOf(vm)
 	}
 	return spec
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"os"
 
 	"golang.org/x/sys/unix"
 
@@ -61,5 +62,9 @@ func Init(encoded string) error {
 		return err
 	}
 	free := fleet.Bytes(info.Freeram) * fleet.Bytes(info.Unit)
-	return standin.RunOnLinux(o.Name, o.Workload, (free-spare-free/64)/fleet.MiB*fleet.MiB)
+	disk := "/dev/vda"
+	if _, err := os.Stat(disk); err != nil {
+		disk = ""
+	}
+	return standin.RunOnLinux(o.Name, o.Workload, (free-spare-free/64)/fleet.MiB*fleet.MiB, disk)
 }

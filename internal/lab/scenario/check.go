@@ -84,6 +84,8 @@ func (s *Scenario) checkGroup(i int) error {
 		return fmt.Errorf("group %s is at no rack or host", g.Name)
 	case g.Memory%fleet.PageSize != 0:
 		return fmt.Errorf("the memory of group %s is not a whole number of %d-byte pages", g.Name, fleet.PageSize)
+	case g.Disk && g.Hypervisor != fleet.QEMU:
+		return fmt.Errorf("group %s has a disk, which needs hypervisor: qemu", g.Name)
 	case g.Fill.Zero+g.Fill.Text > 1+1e-9:
 		return fmt.Errorf("the shares in group %s's fill add up to more than 1", g.Name)
 	case g.Dirty.Burst.For > g.Dirty.Burst.Every:

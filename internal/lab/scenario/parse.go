@@ -104,6 +104,7 @@ func readGroup(g *Group) reader {
 			"memory":     size(&g.Memory),
 			"tenant":     text(&g.Tenant),
 			"hypervisor": oneOf(&g.Hypervisor, fleet.Standin, fleet.QEMU),
+			"disk":       flag(&g.Disk),
 			"fill":       mapping(keys{"zero": share(&g.Fill.Zero), "text": share(&g.Fill.Text)}),
 			"dirty":      readDirty(&g.Dirty),
 			"policy": mapping(keys{

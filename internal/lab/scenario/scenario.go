@@ -49,6 +49,7 @@ type Group struct {
 	Memory     fleet.Bytes      `json:"memory"`
 	Tenant     string           `json:"tenant"`
 	Hypervisor fleet.Hypervisor `json:"hypervisor"`
+	Disk       bool             `json:"disk,omitzero"` // the guest keeps its clients' writes on one
 	Fill       fleet.Fill       `json:"fill,omitzero"`
 	Dirty      fleet.Dirty      `json:"dirty,omitzero"`
 	Policy     fleet.Policy     `json:"policy"`

@@ -87,6 +87,11 @@ func New(memory []byte, name string, w fleet.Workload) *Guest {
 // SavedClock is where a hypervisor keeps the guest's time during a pause.
 func (g *Guest) SavedClock() *Clock { return &g.state.clock }
 
+// Registers is the memory of the service's registers, for a guest that keeps them on a disk.
+func (g *Guest) Registers() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(&g.state.registers)), unsafe.Sizeof(g.state.registers))
+}
+
 // Answer turns a request into its reply, in place, and reports whether it was
 // one. It may run beside the writers, but not beside itself.
 func (g *Guest) Answer(message []byte, now Clock) bool {
