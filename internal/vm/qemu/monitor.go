@@ -64,7 +64,7 @@ func NewMonitor(socket *os.File, hear func(Event)) (*Monitor, error) {
 	m := &Monitor{socket: socket, hear: hear, unread: make([]byte, 0, maxLine)}
 	for {
 		// Starting takes as long as it takes: a command now could be lost.
-		if _, err := m.next(); !errors.Is(err, errSilent) {
+		if _, err := m.next(); !errors.Is(err, ErrSilent) {
 			if err != nil {
 				return nil, err
 			}
@@ -127,7 +127,8 @@ func (m *Monitor) send(c Command) error {
 }
 
 var (
-	errSilent = errors.New("QEMU does not answer; see whether its process is stopped, or waits for its disk")
+	// ErrSilent means that QEMU has said nothing for hypervisor.Patience. It may yet.
+	ErrSilent = errors.New("QEMU does not answer; see whether its process is stopped, or waits for its disk")
 	errEnded  = errors.New("QEMU has ended")
 )
 
@@ -135,7 +136,7 @@ func (m *Monitor) next() (msg message, err error) {
 	end := bytes.IndexByte(m.unread, '\n')
 	for ; end < 0; end = bytes.IndexByte(m.unread, '\n') {
 		if !hypervisor.AwaitAnswer(int(m.socket.Fd())) {
-			return msg, errSilent
+			return msg, ErrSilent
 		}
 		n, _ := m.socket.Read(m.unread[len(m.unread):maxLine])
 		if n == 0 {

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/lab/linux"
+	"github.com/tallowmere/ferry/internal/lab/qemubench"
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
+)
+
+func init() {
+	benchmarks = append(benchmarks, benchQEMUCommand)
+	verbs = append(verbs, benchQEMUInsideCommand)
+}
+
+func benchQEMUCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "qemu [CASE...]",
+		Short: "Compare Ferry with QEMU's own live migration",
+		Long: `Move the same Linux guests over the same 10Gbit link, with Ferry and with QEMU's
+own migration in several tunings, in turn.
+
+  quiet  1GiB, writing nothing
+  busy   1GiB, writing 900MB/s
+  eight  8 guests of 512MiB, each writing 900MB/s
+
+With no case it runs them all, which takes root, 24 cores, 12GiB and 20 minutes.`,
+		Example:   "  ferry bench qemu busy --only 'ferry|5ms' --runs 1",
+		ValidArgs: []string{"quiet", "busy", "eight"},
+		Args:      cobra.OnlyValidArgs,
+	}
+	runs := cmd.Flags().Int("runs", 3, "how many times each contender runs each case")
+	limit := cmd.Flags().Duration("limit", time.Minute, "when to give up on moves that have not ended")
+	asJSON := cmd.Flags().Bool("json", false, "print each run as a line of JSON")
+	only := new(regexp.Regexp)
+	cmd.Flags().TextVar(only, "only", regexp.MustCompile(""), "only the contenders whose names match this `pattern`")
+
+	cmd.RunE = func(cmd *cobra.Command, chosen []string) error {
+		dir, err := filepath.Abs(filepath.Join(client.LabDir(), "bench"))
+		if err := errors.Join(err, linux.Check(), os.MkdirAll(dir, 0o755)); err != nil {
+			return badInput(err)
+		}
+		var trials []qemubench.Trial
+		for _, c := range slices.Repeat(qemubench.Cases, max(*runs, 0)) {
+			if len(chosen) == 0 || slices.Contains(chosen, c.Name) {
+				trials = append(trials, c.Trials(newSeed(), *limit, dir)...)
+			}
+		}
+		trials = slices.DeleteFunc(trials, func(t qemubench.Trial) bool { return !only.MatchString(t.Contender()) })
+		if err := compare(cmd, trials, *asJSON); err != nil {
+			return labExit(err) // its logs stay
+		}
+		return os.RemoveAll(dir)
+	}
+	return cmd
+}
+
+func compare(cmd *cobra.Command, trials []qemubench.Trial, asJSON bool) error {
+	var results []qemubench.Result
+	for i, trial := range trials {
+		cmd.PrintErrf("%d of %d: %s, %s\n", i+1, len(trials), trial.Case.Name, trial.Contender())
+		result, err := trial.Run(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if results = append(results, result); asJSON {
+			json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+		}
+	}
+	if !asJSON {
+		fmt.Fprint(cmd.OutOrStdout(), qemubench.Table(results))
+	}
+	return nil
+}
+
+func benchQEMUInsideCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    qemubench.InsideVerb + " DIR",
+		Short:  "Be one of QEMU's runs in `ferry bench qemu`, within the namespaces that it has made",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if _, err := sandbox.Enter(args[0]); err != nil {
+				return badInput(err)
+			}
+			var trial qemubench.Trial
+			if err := json.NewDecoder(cmd.InOrStdin()).Decode(&trial); err != nil {
+				return err
+			}
+			return qemubench.Inside(cmd.Context(), trial)
+		},
+	}
+}

@@ -1,0 +1,152 @@
+// Package qemubench compares Ferry with QEMU's own live migration.
+//
+// Both move the same freshly booted Linux guests over the same shaped link, are
+// probed by the same client, and are measured by the same code from its record.
+// Ferry's side is an ordinary run of the lab. QEMU's is built in rival.go.
+package qemubench
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/lab"
+	"github.com/tallowmere/ferry/internal/lab/judge"
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+)
+
+// InsideVerb is the hidden verb that must call Inside.
+const InsideVerb = "bench-qemu-inside"
+
+// A Case is some guests that all leave one host for another.
+type Case struct {
+	Name   string
+	Count  int
+	Memory string
+	Rate   string
+	Rivals []Tuning
+}
+
+// A Tuning is one way to use QEMU's migration. Its cap on bandwidth is always
+// lifted, as libvirt does.
+type Tuning struct {
+	DowntimeLimit int // in milliseconds; zero for the default, 300
+	AutoConverge  bool
+	Multifd       bool
+	InTurn        bool // one guest at a time, and not all at once
+}
+
+var (
+	alone = []Tuning{
+		{},
+		{DowntimeLimit: 20, AutoConverge: true},
+		{DowntimeLimit: 5, AutoConverge: true},
+		{DowntimeLimit: 5, AutoConverge: true, Multifd: true},
+	}
+	together = []Tuning{
+		{},
+		{DowntimeLimit: 20, AutoConverge: true},
+		{DowntimeLimit: 20, AutoConverge: true, Multifd: true},
+		{InTurn: true},
+		{DowntimeLimit: 20, AutoConverge: true, InTurn: true},
+		{DowntimeLimit: 5, AutoConverge: true, InTurn: true},
+		{DowntimeLimit: 20, AutoConverge: true, Multifd: true, InTurn: true},
+	}
+
+	// Cases are what is compared.
+	Cases = []Case{
+		{"quiet", 1, "1GiB", "0MB/s", alone},
+		{"busy", 1, "1GiB", "900MB/s", alone},
+		{"eight", 8, "512MiB", "900MB/s", together},
+	}
+)
+
+func (t Tuning) String() string {
+	s := "qemu"
+	if t.DowntimeLimit > 0 {
+		s += fmt.Sprintf(" %dms", t.DowntimeLimit)
+	}
+	if t.AutoConverge {
+		s += " converge"
+	}
+	if t.Multifd {
+		s += " multifd"
+	}
+	if t.InTurn {
+		s += " in-turn"
+	}
+	return s
+}
+
+// A Trial is one contender's attempt at one case.
+type Trial struct {
+	Case  Case
+	Rival *Tuning // nil for Ferry
+	Seed  uint64
+	Limit time.Duration // after which the moves are given up
+	Dir   string
+}
+
+// Trials lists a case's contenders, Ferry first.
+func (c Case) Trials(seed uint64, limit time.Duration, dir string) []Trial {
+	trials := []Trial{{c, nil, seed, limit, dir}}
+	for _, rival := range c.Rivals {
+		trials = append(trials, Trial{c, &rival, seed, limit, dir})
+	}
+	return trials
+}
+
+// Contender names who is on trial.
+func (t Trial) Contender() string {
+	if t.Rival == nil {
+		return "ferry"
+	}
+	return t.Rival.String()
+}
+
+// warmUp lets the emulator translate the guests' code before anything is measured.
+const warmUp = time.Second
+
+func (t Trial) scenario() (*scenario.Scenario, error) {
+	return scenario.Parse(fmt.Appendf(nil, `
+name: %s
+seed: %d
+fleet: {racks: 2, hosts_per_rack: 1, host_memory: 8GiB, host_link: 10Gbit}
+vms: [{group: guest, count: %d, at: r0h0, memory: %s, hypervisor: qemu, dirty: {rate: %s}}]
+steps: [{at: %v, move: guest, to: r1h0, deadline: %v, expect: any}]
+`, t.Case.Name, t.Seed, t.Case.Count, t.Case.Memory, t.Case.Rate, warmUp, t.Limit))
+}
+
+// Run boots the guests, has them moved, and says what their client saw.
+func (t Trial) Run(ctx context.Context) (Result, error) {
+	s, err := t.scenario()
+	if err != nil {
+		return Result{}, err
+	}
+	dir := lab.RecordDir(t.Dir)
+	if t.Rival == nil {
+		err = lab.Run(ctx, lab.Config{Dir: t.Dir, Scenario: s, Record: dir, Quiet: true})
+	} else {
+		input, _ := json.Marshal(t)
+		_, err = sandbox.Start(ctx, []string{InsideVerb, t.Dir}, bytes.NewReader(input))
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	run, err := record.Load(dir)
+	if err != nil {
+		return Result{}, err
+	}
+	if t.Rival == nil {
+		if report := judge.Judge(run, judge.Options{SafetyOnly: true}); !report.Passed() {
+			return Result{}, fmt.Errorf("a promise was broken:\n%s", report.Table())
+		}
+	}
+	result := measure(run)
+	result.Case, result.Contender = t.Case.Name, t.Contender()
+	return result, nil
+}

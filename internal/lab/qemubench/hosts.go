@@ -1,0 +1,91 @@
+package qemubench
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
+	"github.com/tallowmere/ferry/internal/lab/wiring"
+)
+
+var destinationAddr = netip.MustParseAddr("10.2.0.1")
+
+// hosts is the lab's wiring with no Ferry on it. The tenant's network is the
+// usual one for plain QEMU: Linux bridges and VXLAN that flood and learn.
+type hosts struct {
+	network                     *wiring.Network
+	source, destination, client *host
+	tenant                      *wiring.Namespace // at client
+}
+
+type host struct {
+	wiring.Node
+	ns     *wiring.Namespace
+	bridge *netlink.Bridge
+}
+
+func nic(i int) fleet.NIC {
+	return fleet.NIC{MAC: fleet.MAC{2, 0, 0, 0, 0, byte(i)}, IP: netip.AddrFrom4([4]byte{100, 64, 0, byte(i)})}
+}
+
+func buildHosts(link fleet.Rate) (h *hosts, err error) {
+	h = &hosts{
+		source:      &host{Node: wiring.Node{Name: "r0h0", Rack: "r0", Addr: netip.MustParseAddr("10.1.0.1"), Link: link}},
+		destination: &host{Node: wiring.Node{Name: "r1h0", Rack: "r1", Addr: destinationAddr, Link: link}},
+		client:      &host{Node: wiring.Node{Name: "probe", Addr: netip.MustParseAddr("10.0.4.1")}},
+	}
+	plan := wiring.Plan{
+		Racks:  []wiring.Rack{{Name: "r0", Uplink: link}, {Name: "r1", Uplink: link}},
+		Nodes:  []wiring.Node{h.source.Node, h.destination.Node, h.client.Node},
+		Switch: func(name string) *exec.Cmd { return sandbox.Self("lab-switch", name) },
+	}
+	if h.network, err = wiring.Build(plan); err != nil {
+		return nil, err
+	}
+	for _, host := range []*host{h.source, h.destination, h.client} {
+		if host.ns, err = h.network.Namespace(host.Name); err != nil {
+			return nil, err
+		}
+		if err := host.ns.Do(func() error { return host.join(plan.Nodes) }); err != nil {
+			return nil, err
+		}
+	}
+	if h.tenant, err = wiring.Plug(h.client.ns, "port", nic(200)); err != nil {
+		return nil, err
+	}
+	return h, h.client.ns.Do(func() error { return h.client.attach(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "port"}}) })
+}
+
+func (h *host) join(peers []wiring.Node) error {
+	h.bridge = &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: "tenant"}}
+	tunnel := &netlink.Vxlan{LinkAttrs: netlink.LinkAttrs{Name: "tunnel"}, VxlanId: 1, SrcAddr: h.Addr.AsSlice(), Port: 4789, Learning: true}
+	err := errors.Join(netlink.LinkAdd(h.bridge), netlink.LinkSetUp(h.bridge), netlink.LinkAdd(tunnel), h.attach(tunnel))
+	for _, peer := range peers {
+		if peer.Name != h.Name {
+			err = errors.Join(err, netlink.NeighAppend(&netlink.Neigh{
+				LinkIndex: tunnel.Index, Family: unix.AF_BRIDGE, State: netlink.NUD_PERMANENT, Flags: netlink.NTF_SELF,
+				IP: peer.Addr.AsSlice(), HardwareAddr: make(net.HardwareAddr, 6), // where to flood
+			}))
+		}
+	}
+	return err
+}
+
+func (h *host) attach(link netlink.Link) error {
+	return errors.Join(netlink.LinkSetMaster(link, h.bridge), netlink.LinkSetUp(link))
+}
+
+func (h *host) newTAP(name string) (*os.File, error) {
+	tap := &netlink.Tuntap{LinkAttrs: netlink.LinkAttrs{Name: name}, Mode: netlink.TUNTAP_MODE_TAP, Flags: netlink.TUNTAP_NO_PI, NonPersist: true, Queues: 1}
+	if err := h.ns.Do(func() error { return errors.Join(netlink.LinkAdd(tap), h.attach(tap)) }); err != nil {
+		return nil, err
+	}
+	return tap.Fds[0], nil
+}

@@ -1,0 +1,186 @@
+package qemubench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab"
+	"github.com/tallowmere/ferry/internal/lab/linux"
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/lab/traffic"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/qemu"
+)
+
+// A guest is two plain QEMUs. The second waits from the start, so the time to
+// launch it, which Ferry's figures include, is not counted against QEMU.
+type guest struct {
+	spec     fleet.Spec
+	port     int
+	from, to *qemu.Monitor
+	arrived  bool
+}
+
+// Inside is a rival's trial, within the sandbox that Run has made. It leaves a
+// record like a lab's, and takes nothing down: the sandbox does.
+func Inside(ctx context.Context, t Trial) error {
+	s, err := t.scenario()
+	if err != nil {
+		return err
+	}
+	dir := lab.RecordDir(t.Dir)
+	log, err := record.Create(dir)
+	if err != nil {
+		return err
+	}
+	hosts, err := buildHosts(s.Fleet.HostLink)
+	if err != nil {
+		return err
+	}
+	setup := record.Setup{Scenario: s}
+	guests, err := bootAll(s, hosts, *t.Rival)
+	if err != nil {
+		return err
+	}
+	for _, g := range guests {
+		setup.VMs = append(setup.VMs, fleet.VM{Spec: g.spec})
+	}
+
+	var clients traffic.Group
+	prober := traffic.Plan(setup, []string{hosts.client.Name})[0]
+	prober.Record = dir
+	if err := clients.Start(prober, sandbox.Self("lab-client"), hosts.tenant.Start); err != nil {
+		return err
+	}
+	span := record.Span{Start: time.Now()}
+	time.Sleep(warmUp)
+	step, err := t.moveAll(ctx, guests, &clients)
+	time.Sleep(afterwards)
+	span.End = time.Now()
+
+	log.Add(record.Entry{Setup: &setup})
+	log.Add(record.Entry{Step: &step})
+	log.Add(record.Entry{Span: &span})
+	return errors.Join(err, clients.Stop(), log.Close())
+}
+
+func bootAll(s *scenario.Scenario, h *hosts, tuning Tuning) (guests []*guest, err error) {
+	image, err := linux.Recipe{Ferry: fmt.Sprintf("/proc/%d/exe", os.Getpid())}.Build(filepath.Join(sandbox.RunDir, "initrd"))
+	if err != nil {
+		return nil, err
+	}
+	for i, vm := range s.VMs() {
+		g := &guest{port: 4000 + i, spec: fleet.Spec{
+			Name: vm.Name, NIC: nic(1 + i), Memory: vm.Group.Memory, Policy: vm.Group.Policy,
+			Guest: image.Guest(vm.Name, fleet.Workload{Seed: s.Seed, Dirty: vm.Group.Dirty}),
+		}}
+		g.spec.Guest.Accelerator = qemu.Accelerator()
+		if err := g.boot(h, tuning); err != nil {
+			return nil, fmt.Errorf("boot %s: %w", vm.Name, err)
+		}
+		guests = append(guests, g)
+	}
+	return guests, nil
+}
+
+func (g *guest) boot(h *hosts, tuning Tuning) (err error) {
+	if g.from, err = g.start(h.source, tuning); err != nil {
+		return err
+	}
+	if g.to, err = g.start(h.destination, tuning, "-incoming", "defer"); err != nil {
+		return err
+	}
+	listen := qemu.Command{Name: "migrate-incoming", Arguments: g.uri()}
+	// To a QEMU that awaits a migration, this means "as soon as it has come".
+	run := qemu.Command{Name: "cont"}
+	return errors.Join(g.to.Run(listen, run), g.from.Run(run))
+}
+
+func (g *guest) uri() qemu.Object {
+	return qemu.Object{"uri": "tcp:" + netip.AddrPortFrom(destinationAddr, uint16(g.port)).String()}
+}
+
+// start gives QEMU what it likes best: private memory in huge pages, and the TAP itself.
+func (g *guest) start(h *host, tuning Tuning, more ...string) (*qemu.Monitor, error) {
+	c := qemu.NewCommandLine(g.spec)
+	tap, noTAP := h.newTAP(g.spec.Name)
+	socket, noMonitor := c.AddMonitor()
+	if err := errors.Join(c.Ready(), noTAP, noMonitor); err != nil {
+		return nil, err
+	}
+	c.Add("-object", fmt.Sprintf("memory-backend-ram,id=ram,size=%d", g.spec.Memory), "-netdev", fmt.Sprintf("tap,id=net,fd=%d", c.Pass(tap)))
+	c.Add(more...)
+	c.Stderr = os.Stderr
+	err := h.ns.Start(c.Cmd)
+	channel.CloseAll(c.ExtraFiles)
+	if err != nil {
+		return nil, err
+	}
+	monitor, err := qemu.NewMonitor(socket, func(e qemu.Event) { g.arrived = g.arrived || e.Name == "RESUME" && h.Addr == destinationAddr })
+	if err != nil {
+		return nil, err
+	}
+	return monitor, monitor.Run(
+		qemu.Command{Name: "migrate-set-capabilities", Arguments: qemu.Object{"capabilities": []qemu.Object{
+			{"capability": "auto-converge", "state": tuning.AutoConverge},
+			{"capability": "multifd", "state": tuning.Multifd},
+		}}},
+		qemu.Command{Name: "migrate-set-parameters", Arguments: qemu.Object{
+			"downtime-limit": cmp.Or(tuning.DowntimeLimit, 300), "max-bandwidth": 1 << 40, "multifd-channels": 4,
+		}},
+	)
+}
+
+func (t Trial) moveAll(ctx context.Context, guests []*guest, clients *traffic.Group) (record.Step, error) {
+	ctx, cancel := context.WithTimeout(ctx, t.Limit)
+	defer cancel()
+	step := record.Step{Start: time.Now()}
+	var moves errgroup.Group
+	if t.Rival.InTurn {
+		moves.SetLimit(1)
+	}
+	for _, g := range guests {
+		moves.Go(func() error {
+			clients.Observe(trace.Event{VM: g.spec.Name, Phase: trace.Copying})
+			defer clients.Observe(trace.Event{VM: g.spec.Name, Phase: trace.Ended})
+			return g.move(ctx)
+		})
+	}
+	err := moves.Wait()
+	step.End = time.Now()
+	for _, g := range guests {
+		if g.arrived {
+			step.Results = append(step.Results, record.Result{VM: g.spec.Name, Outcome: scenario.Committed})
+		}
+	}
+	return step, err
+}
+
+// move returns when the guest runs on the destination, or has been given up.
+func (g *guest) move(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	if err := g.from.Run(qemu.Command{Name: "migrate", Arguments: g.uri()}); err != nil {
+		return err
+	}
+	for !g.arrived && ctx.Err() == nil {
+		// The monitor loses patience every few seconds, which lets us look at ctx.
+		if err := g.to.Await(func() bool { return g.arrived }); err != nil && !errors.Is(err, qemu.ErrSilent) {
+			return fmt.Errorf("migrate %s: %w", g.spec.Name, err)
+		}
+	}
+	return nil
+}
