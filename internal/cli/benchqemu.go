@@ -68,11 +68,12 @@ With no case it runs them all, which takes root, 24 cores, 12GiB and 20 minutes.
 func compare(cmd *cobra.Command, trials []qemubench.Trial, asJSON bool) error {
 	var results []qemubench.Result
 	for i, trial := range trials {
-		cmd.PrintErrf("%d of %d: %s, %s\n", i+1, len(trials), trial.Case.Name, trial.Contender())
+		cmd.PrintErrf("%d of %d: %s, %s: ", i+1, len(trials), trial.Case.Name, trial.Contender())
 		result, err := trial.Run(cmd.Context())
 		if err != nil {
 			return err
 		}
+		cmd.PrintErrf("%d moved in %.1fs, silent up to %.0fms\n", result.Moved, result.Seconds, slices.Max(result.Silences))
 		if results = append(results, result); asJSON {
 			json.NewEncoder(cmd.OutOrStdout()).Encode(result)
 		}

@@ -5,8 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-
-	"golang.org/x/sys/unix"
+	"strings"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/standin"
@@ -26,7 +25,7 @@ const (
 	// is the harder case for tracking its writes.
 	kernelOptions = "console=ttyS0 quiet pti=off mitigations=off tsc=reliable no_timer_check rootfstype=ramfs " +
 		"ipv6.disable=1 lsm=capability audit=0 psi=0 cgroup_disable=memory,cpu,io noautogroup nowatchdog " +
-		"cryptomgr.notests init_on_alloc=0 hardened_usercopy=off randomize_kstack_offset=off"
+		"transparent_hugepage=never cryptomgr.notests init_on_alloc=0 hardened_usercopy=off randomize_kstack_offset=off"
 
 	// spare is the memory left to the kernel, for packets and page tables.
 	spare = 24 * fleet.MiB
@@ -57,14 +56,23 @@ func Init(encoded string) error {
 	if err != nil {
 		return fmt.Errorf("read the workload on the kernel's command line: %w", err)
 	}
-	var info unix.Sysinfo_t
-	if err := unix.Sysinfo(&info); err != nil {
+	available, err := availableMemory()
+	if err != nil {
 		return err
 	}
-	free := fleet.Bytes(info.Freeram) * fleet.Bytes(info.Unit)
 	disk := "/dev/vda"
 	if _, err := os.Stat(disk); err != nil {
 		disk = ""
 	}
-	return standin.RunOnLinux(o.Name, o.Workload, (free-spare-free/64)/fleet.MiB*fleet.MiB, disk)
+	return standin.RunOnLinux(o.Name, o.Workload, (available-spare-available/128)/fleet.MiB*fleet.MiB, disk)
+}
+
+func availableMemory() (fleet.Bytes, error) {
+	var kib fleet.Bytes
+	info, err := os.ReadFile("/proc/meminfo")
+	if err == nil {
+		_, after, _ := strings.Cut(string(info), "MemAvailable:")
+		_, err = fmt.Sscan(after, &kib)
+	}
+	return kib * fleet.KiB, err
 }

@@ -86,10 +86,10 @@ func (r *relay) feed() bool {
 	const burst = 32 // then it is the other direction's turn
 	for range burst {
 		n, err := unix.Preadv2(r.tap, [][]byte{r.frame[:]}, -1, unix.RWF_NOWAIT)
-		if err == unix.EBADFD {
+		if err == unix.EAGAIN {
+			break
+		} else if n <= 0 {
 			r.tap = -1 // its interface was deleted; run on without a network
-		}
-		if n <= 0 {
 			break
 		}
 		if _, err := unix.Write(r.ours, r.frame[:n]); err == unix.EAGAIN {

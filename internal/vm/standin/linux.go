@@ -22,14 +22,21 @@ type program struct {
 	socket int
 	disk   int    // -1 if there is none
 	sector []byte // aligned, as O_DIRECT needs
+	batch  [64]datagram
+}
+
+type datagram struct {
+	client unix.RawSockaddrInet4
+	size   uintptr
+	data   [service.MaxSize]byte
 }
 
 // RunOnLinux runs the stand-in's guest as an ordinary program, so that a real VM
 // can be judged as a stand-in is. It needs RuntimeSettings in its environment,
 // and returns only errors.
 //
-// With a disk, the registers are read from it for each request and written to
-// it before each reply, so clients notice a write that the disk has lost.
+// With a disk, the registers are read from it before requests are answered, and
+// written to it before the replies go, so clients notice a write that the disk has lost.
 func RunOnLinux(name string, w fleet.Workload, size fleet.Bytes, disk string) (err error) {
 	if err := guest.Check(w, size); err != nil {
 		return err
@@ -56,7 +63,7 @@ func RunOnLinux(name string, w fleet.Workload, size fleet.Bytes, disk string) (e
 	priority.HurryThread(0)
 	pin()
 	for {
-		p.answerDatagram()
+		p.serve()
 	}
 }
 
@@ -71,29 +78,55 @@ func listen() (socket int, err error) {
 	return socket, unix.Bind(socket, &unix.SockaddrInet4{Port: service.Port})
 }
 
-func (p *program) answerDatagram() {
-	var client unix.RawSockaddrInet4
-	length := uint32(unix.SizeofSockaddrInet4)
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(p.socket), uintptr(unsafe.Pointer(&p.frame)), uintptr(len(p.frame)), 0,
-		uintptr(unsafe.Pointer(&client)), uintptr(unsafe.Pointer(&length)))
-	if errno == 0 && p.serve(p.frame[:n]) {
-		unix.RawSyscall6(unix.SYS_SENDTO, uintptr(p.socket), uintptr(unsafe.Pointer(&p.frame)), n, 0, uintptr(unsafe.Pointer(&client)), uintptr(length))
+// serve answers one request or, with a disk, all that wait: they share its delay.
+func (p *program) serve() {
+	n := 0
+	for flags := uintptr(0); n < len(p.batch) && (n == 0 || p.disk >= 0) && p.receive(&p.batch[n], flags); n++ {
+		flags = unix.MSG_DONTWAIT
+	}
+	if !p.load() {
+		return
+	}
+	batch := p.batch[:n]
+	for i := range batch {
+		if d := &batch[i]; !p.guest.Answer(d.data[:d.size], p.clock(time.Now())) {
+			d.size = 0
+		}
+	}
+	if !p.store() {
+		return
+	}
+	for i := range batch {
+		if d := &batch[i]; d.size > 0 {
+			unix.RawSyscall6(unix.SYS_SENDTO, uintptr(p.socket), uintptr(unsafe.Pointer(&d.data)), d.size, 0, uintptr(unsafe.Pointer(&d.client)), unix.SizeofSockaddrInet4)
+		}
 	}
 }
 
-func (p *program) serve(message []byte) bool {
+func (p *program) receive(d *datagram, flags uintptr) bool {
+	length := uint32(unix.SizeofSockaddrInet4)
+	size, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(p.socket), uintptr(unsafe.Pointer(&d.data)), service.MaxSize, flags,
+		uintptr(unsafe.Pointer(&d.client)), uintptr(unsafe.Pointer(&length)))
+	d.size = size
+	return errno == 0
+}
+
+func (p *program) load() bool {
 	if p.disk < 0 {
-		return p.guest.Answer(message, p.clock(time.Now()))
+		return true
 	}
-	registers := p.guest.Registers()
 	if !p.moveSector(unix.SYS_PREAD64) {
 		return false
 	}
-	copy(registers, p.sector)
-	if answered := p.guest.Answer(message, p.clock(time.Now())); bytes.HasPrefix(p.sector, registers) {
-		return answered
+	copy(p.guest.Registers(), p.sector)
+	return true
+}
+
+func (p *program) store() bool {
+	if p.disk < 0 || bytes.HasPrefix(p.sector, p.guest.Registers()) {
+		return true
 	}
-	copy(p.sector, registers)
+	copy(p.sector, p.guest.Registers())
 	return p.moveSector(unix.SYS_PWRITE64)
 }
 

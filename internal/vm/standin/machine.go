@@ -117,10 +117,10 @@ func (m *machine) clock(now time.Time) guest.Clock {
 // answer takes one frame from the TAP, if one is there.
 func (m *machine) answer() {
 	n, errno := transfer(unix.SYS_PREADV2, m.tap, m.frame[:])
-	if errno == unix.EBADFD {
+	if errno == unix.EAGAIN {
+		return
+	} else if n <= 0 {
 		m.tap = -1 // its interface was deleted; run on without a network
-	}
-	if errno != 0 {
 		return
 	}
 	now := time.Now()
