@@ -16,7 +16,10 @@ import (
 
 // Hurry puts every thread of this process, and those that they start, ahead of
 // all ordinary work. It is for a process that only ever works briefly.
-func Hurry() { eachThread(HurryThread) }
+func Hurry() { HurryProcess(os.Getpid()) }
+
+// HurryProcess is Hurry for another process.
+func HurryProcess(pid int) { eachThread(pid, HurryThread) }
 
 // HurryThread is Hurry for one thread: the caller's, if id is 0.
 func HurryThread(id int) {
@@ -34,18 +37,23 @@ func Prompt() {
 	if session, _ := unix.Getsid(0); session == os.Getpid() {
 		os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(nice)), 0)
 	}
-	eachThread(func(id int) {
+	eachThread(os.Getpid(), func(id int) {
 		unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: nice, Runtime: uint64(slice)}, 0)
 	})
 }
 
 // Yield returns the calling thread to ordinary priority, for long work.
-func Yield() { unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_NORMAL}, 0) }
+func Yield() { yield(0) }
+
+// YieldProcess undoes HurryProcess.
+func YieldProcess(pid int) { eachThread(pid, yield) }
+
+func yield(id int) { unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL}, 0) }
 
 // eachThread goes round twice, for a thread that was being born the first time.
-func eachThread(do func(id int)) {
+func eachThread(pid int, do func(id int)) {
 	for range 2 {
-		threads, _ := os.ReadDir("/proc/self/task")
+		threads, _ := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task")
 		for _, thread := range threads {
 			if id, err := strconv.Atoi(thread.Name()); err == nil {
 				do(id)

@@ -6,8 +6,11 @@
 package hypervisor
 
 import (
+	"fmt"
 	"os"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/channel"
@@ -33,14 +36,24 @@ type Driver interface {
 	Pause() error
 	Resume() error
 
-	// SaveDevices writes all that a paused guest has besides its memory.
-	SaveDevices(to *os.File) error
+	// SaveDevices returns all that a paused guest has besides its memory, in a
+	// file that the caller closes.
+	SaveDevices() (*os.File, error)
 
 	// LoadDevices reads that into a staged copy whose memory is complete.
 	LoadDevices(from *os.File) error
 
 	// Steal is told of each stall just before it ends, as KVM is of steal time.
 	Steal(time.Duration)
+}
+
+// NewStateFile returns an empty file in memory, for device state.
+func NewStateFile() (*os.File, error) {
+	fd, err := unix.MemfdCreate("devices", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("make room for device state: %w", err)
+	}
+	return os.NewFile(uintptr(fd), "devices"), nil
 }
 
 // Patience is how long a driver waits for its hypervisor to answer.

@@ -21,6 +21,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -87,6 +88,9 @@ func (c *Copy) Throttle(share float64, lease time.Duration) error {
 	return c.do(request{Op: opThrottle, Share: share, For: lease})
 }
 
+// maxDevices is a hundred times what QEMU needs.
+const maxDevices = 32 << 20
+
 // SaveDevices returns all that a paused VM has besides its memory. It changes
 // no memory, so it may overlap the last pages.
 func (c *Copy) SaveDevices() ([]byte, error) {
@@ -98,7 +102,13 @@ func (c *Copy) SaveDevices() ([]byte, error) {
 		return nil, err
 	}
 	defer channel.CloseAll(files)
-	return io.ReadAll(files[0])
+	size, err := files[0].Seek(0, io.SeekEnd)
+	if err != nil || size > maxDevices {
+		return nil, fmt.Errorf("save %s: its devices take %d bytes: %v", c.spec.Name, size, err)
+	}
+	state := make([]byte, size)
+	_, err = files[0].ReadAt(state, 0)
+	return state, err
 }
 
 // LoadDevices gives a staged copy what SaveDevices returned. Call it once,
@@ -107,7 +117,7 @@ func (c *Copy) LoadDevices(state []byte) error {
 	if !hasDevices(c.spec) {
 		return nil
 	}
-	file, err := scratchFile()
+	file, err := hypervisor.NewStateFile()
 	if err != nil {
 		return err
 	}
@@ -172,12 +182,4 @@ func (c *Copy) call(q request, files ...*os.File) (r reply, passed []*os.File, e
 		return r, nil, fmt.Errorf("%s %s: %w", q.Op, c.spec.Name, err)
 	}
 	return r, passed, nil
-}
-
-func scratchFile() (*os.File, error) {
-	fd, err := unix.MemfdCreate("devices", unix.MFD_CLOEXEC)
-	if err != nil {
-		return nil, fmt.Errorf("make room for device state: %w", err)
-	}
-	return os.NewFile(uintptr(fd), "devices"), nil
 }

@@ -179,15 +179,8 @@ func (k *keeper) save() ([]*os.File, error) {
 	if k.gate.state != fleet.Paused && k.gate.state != fleet.Released {
 		return nil, ErrNotPaused
 	}
-	file, err := scratchFile()
+	file, err := k.driver.SaveDevices()
 	if err != nil {
-		return nil, err
-	}
-	if err = k.driver.SaveDevices(file); err == nil {
-		_, err = file.Seek(0, 0)
-	}
-	if err != nil {
-		file.Close()
 		return nil, err
 	}
 	return []*os.File{file}, nil

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -93,16 +96,13 @@ func TestQEMUCarriesOnFromMemoryAndDevices(t *testing.T) {
 	}
 }
 
-func TestQEMUNeverResumesByItself(t *testing.T) {
+func TestAReleasedQEMUWaitsOutAFailedDestination(t *testing.T) {
 	spec := counting(t)
 	source, destination := start(t, spec, false), start(t, spec, true)
 	source.wantCounting()
 	devices := handOver(source, destination)
 	if err := destination.LoadDevices(devices[:len(devices)/2]); err == nil {
 		t.Error("loaded half of the device state")
-	}
-	if _, err := source.SaveDevices(); err == nil {
-		t.Error("a second migration did not fail, so this tests nothing")
 	}
 	must(t, unix.Kill(source.Memory().Pid, unix.SIGCONT))
 	source.Close()
@@ -112,6 +112,34 @@ func TestQEMUNeverResumesByItself(t *testing.T) {
 	must(t, destination.Destroy())
 	must(t, source.Resume(nil))
 	source.wantCounting()
+}
+
+func TestQEMUStaysPausedWhenItsMigrationFails(t *testing.T) {
+	r := start(t, counting(t), false)
+	r.wantCounting()
+	must(t, r.Pause(time.Hour))
+	r.leaveNoRoomForDevices()
+	if _, err := r.SaveDevices(); err == nil || !strings.Contains(err.Error(), "has failed") {
+		t.Fatalf("with no room for its stream, the migration gave %v", err)
+	}
+	r.wantStill()
+	must(t, r.Resume(nil))
+	r.wantCounting()
+}
+
+// leaveNoRoomForDevices moves QEMU's stream to near the end of the largest file.
+func (r *rig) leaveNoRoomForDevices() {
+	process, err := unix.PidfdOpen(r.Memory().Pid, 0)
+	must(r, err)
+	defer unix.Close(process)
+	for fd := range 100 {
+		if name, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", r.Memory().Pid, fd)); strings.Contains(name, "memfd:devices") {
+			stream, err := unix.PidfdGetfd(process, fd, 0)
+			must(r, err)
+			unix.Seek(stream, math.MaxInt64-100<<10, io.SeekStart)
+			unix.Close(stream)
+		}
+	}
 }
 
 func TestQEMUIsResumedByTheWatchdog(t *testing.T) {

@@ -9,9 +9,11 @@ package qemu
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/priority"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
@@ -22,7 +24,8 @@ type driver struct {
 	relay   *relay
 	witness *witness.Writer
 
-	empty bool // staged, and waiting for its devices
+	stream *os.File // which QEMU holds for its next migration; nil once that has begun
+	empty  bool     // staged, and waiting for its devices
 
 	// What QEMU's events have said.
 	stopped   time.Time // zero while the guest runs
@@ -57,6 +60,7 @@ func (d *driver) Pause() error {
 		// Such a guest could be woken by an alarm, with nobody's consent.
 		return errors.New("the guest is asleep, or QEMU has halted it; wake it before moving it")
 	}
+	priority.HurryProcess(d.process.Pid) // only while stopped, when the guest cannot hog a core
 	d.relay.flush()
 	d.witness.Paused(d.stopped)
 	return nil
@@ -73,43 +77,80 @@ func (d *driver) Resume() error {
 			return err
 		}
 	}
-	return d.relay.start(func() error {
-		// QEMU refuses for a moment after a migration, and for as long as a copy
-		// that is being destroyed still has the disk locked.
-		for deadline := time.Now().Add(hypervisor.Patience); ; {
-			if err := d.monitor.Run(Command{Name: "cont"}); !errors.As(err, new(Refusal)) || time.Now().After(deadline) {
-				return err
-			}
-		}
-	})
-}
-
-// SaveDevices writes the frames that the guest had yet to take, and then QEMU's
-// migration stream. That ends with the disk flushed and unlocked.
-func (d *driver) SaveDevices(to *os.File) error {
-	if _, err := to.Write(appendFrames(nil, d.relay.held)); err != nil {
+	priority.YieldProcess(d.process.Pid)
+	if err := d.relay.start(d.cont); err != nil {
 		return err
 	}
-	return d.migrate("migrate", to)
-}
-
-func (d *driver) LoadDevices(from *os.File) (err error) {
-	if d.relay.held, err = readFrames(from); err != nil {
-		return fmt.Errorf("read device state: %w", err)
-	}
-	if err := d.migrate("migrate-incoming", from); err != nil {
-		return err
-	}
-	d.empty = false
+	d.prepareStream() // the guest runs, whatever comes of this; SaveDevices tries again
 	return nil
 }
 
-func (d *driver) migrate(verb string, stream *os.File) error {
+// cont is refused for a moment after a migration, and for as long as a copy that
+// is being destroyed still has the disk locked.
+func (d *driver) cont() error {
+	for deadline := time.Now().Add(hypervisor.Patience); ; {
+		if err := d.monitor.Run(Command{Name: "cont"}); !errors.As(err, new(Refusal)) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// prepareStream gives QEMU the file for its next migration now, and not in a pause.
+func (d *driver) prepareStream() error {
+	if d.stream != nil {
+		return nil
+	}
+	stream, err := hypervisor.NewStateFile()
+	if err != nil {
+		return err
+	}
+	if err := d.monitor.Run(Command{Name: "getfd", Arguments: Object{"fdname": "devices"}, File: stream}); err != nil {
+		stream.Close()
+		return err
+	}
+	d.stream = stream
+	return nil
+}
+
+// SaveDevices returns the frames that the guest had yet to take, and then QEMU's
+// migration stream. That ends with the disk flushed and unlocked.
+func (d *driver) SaveDevices() (*os.File, error) {
+	if err := d.prepareStream(); err != nil {
+		return nil, err
+	}
+	stream := d.stream
+	d.stream = nil
+	_, err := stream.Write(appendFrames(nil, d.relay.held))
+	if err == nil {
+		err = d.migrate("migrate")
+	}
+	if err != nil {
+		stream.Close()
+		return nil, err
+	}
+	return stream, nil
+}
+
+func (d *driver) LoadDevices(from *os.File) (err error) {
+	stream := d.stream
+	if d.stream = nil; stream == nil {
+		return errors.New("its devices have been loaded already")
+	}
+	defer stream.Close()
+	if d.relay.held, err = readFrames(from); err == nil {
+		_, err = io.Copy(io.NewOffsetWriter(stream, 0), from)
+	}
+	if err != nil {
+		return fmt.Errorf("read device state: %w", err)
+	}
+	err = d.migrate("migrate-incoming")
+	d.empty = err != nil
+	return err
+}
+
+func (d *driver) migrate(verb string) error {
 	d.migration = "setup"
-	err := d.monitor.Run(
-		Command{Name: "getfd", Arguments: Object{"fdname": "devices"}, File: stream},
-		Command{Name: verb, Arguments: Object{"uri": "fd:devices"}},
-	)
+	err := d.monitor.Run(Command{Name: verb, Arguments: Object{"uri": "fd:devices"}})
 	if errors.As(err, new(Refusal)) {
 		d.migration = "failed"
 	}

@@ -2,6 +2,7 @@ package qemu
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/priority"
 	"github.com/tallowmere/ferry/internal/vm/channel"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/witness"
@@ -66,10 +68,18 @@ func (d *driver) start(m hypervisor.Machine, complaints *os.File) error {
 		// The guest's place is announced by its route, so QEMU need not broadcast it.
 		Command{Name: "migrate-set-parameters", Arguments: Object{"announce-rounds": 0, "max-bandwidth": 1 << 40}},
 	)
+	if err := cmp.Or(err, d.prepareStream()); err != nil {
+		return err
+	}
+	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", d.process.Pid))
 	if err != nil {
 		return err
 	}
-	d.process.Base, err = findMemory(d.process.Pid)
+	if m.Staged {
+		d.allocateCodeBuffers(string(maps), m.Spec.Guest.CPUs)
+	}
+	priority.HurryProcess(d.process.Pid) // only while stopped, when the guest cannot hog a core
+	d.process.Base, err = findMemory(string(maps))
 	return err
 }
 
@@ -138,16 +148,33 @@ func newLog(name string) (*os.File, error) {
 }
 
 // findMemory returns where QEMU has mapped the start of the guest's memory.
-func findMemory(pid int) (uintptr, error) {
-	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
-	if err != nil {
-		return 0, err
-	}
-	for line := range strings.Lines(string(maps)) {
+func findMemory(maps string) (uintptr, error) {
+	for line := range strings.Lines(maps) {
 		if start, _, _ := strings.Cut(line, "-"); strings.Contains(line, "/memfd:"+hypervisor.MemoryName) {
 			base, err := strconv.ParseUint(start, 16, 64)
 			return uintptr(base), err
 		}
 	}
 	return 0, errors.New("it has not mapped the guest's memory")
+}
+
+// allocateCodeBuffers spares an emulator's first translations their page faults.
+// Each CPU has a buffer of its own, writable and executable; KVM has none. The
+// buffers are not in use yet, so each byte touched is written back as it was.
+func (d *driver) allocateCodeBuffers(maps string, cpus int) {
+	const needed = 6 << 20
+	mem, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", d.process.Pid), os.O_RDWR, 0)
+	if err != nil {
+		return
+	}
+	defer mem.Close()
+	for line := range strings.Lines(maps) {
+		var start, end int64
+		if _, err := fmt.Sscanf(line, "%x-%x rwxp", &start, &end); err == nil && cpus > 0 {
+			cpus--
+			code := make([]byte, min(needed, end-start))
+			n, _ := mem.ReadAt(code, start)
+			mem.WriteAt(code[:n], start)
+		}
+	}
 }

@@ -92,12 +92,12 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	return &driver{process: process, conn: conn, stolen: stolen}, nil
 }
 
-func (d *driver) Process() *hypervisor.Process { return d.process }
-func (d *driver) Pause() error                 { return d.order(false) }
-func (d *driver) Resume() error                { return d.order(true) }
-func (d *driver) SaveDevices(*os.File) error   { return nil }
-func (d *driver) LoadDevices(*os.File) error   { return nil }
-func (d *driver) Steal(stall time.Duration)    { d.stolen.Add(int64(stall)) }
+func (d *driver) Process() *hypervisor.Process   { return d.process }
+func (d *driver) Pause() error                   { return d.order(false) }
+func (d *driver) Resume() error                  { return d.order(true) }
+func (d *driver) SaveDevices() (*os.File, error) { return hypervisor.NewStateFile() }
+func (d *driver) LoadDevices(*os.File) error     { return nil }
+func (d *driver) Steal(stall time.Duration)      { d.stolen.Add(int64(stall)) }
 
 func (d *driver) order(run bool) error {
 	d.sent++
