@@ -198,13 +198,12 @@ func (r *rig) startOne(n *node) (err error) {
 	return ns.Start(n.cmd)
 }
 
-// frrConfig puts every endpoint in one update group, with no delay that can be
-// turned off and the largest batches that bgpd allows.
-const frrConfig = `log stdout warnings
+// frrConfig puts every endpoint in one update group, with no advertisement delay
+// and the largest batches that bgpd allows.
+const frrConfig = `log stdout critical
 router bgp %[1]d
  bgp router-id %[2]s
  no bgp default ipv4-unicast
- coalesce-time 0
  write-quanta 64
  read-quanta 10
  neighbor hosts peer-group

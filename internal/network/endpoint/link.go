@@ -23,6 +23,9 @@ const (
 	lastRetry  = 400 * time.Millisecond
 )
 
+// plainHold is BGP's usual hold time. Other reflectors need it when they are busy.
+const plainHold = 180 * time.Second
+
 // A link is an endpoint's connection to one reflector, over session after session.
 type link struct {
 	*Endpoint
@@ -65,10 +68,10 @@ func (l *link) run(ctx context.Context) {
 }
 
 func (l *link) dial(ctx context.Context) (*session.Session, error) {
-	local := evpn.Speaker{ID: l.config.Addr, Ferry: true, Standby: l.standby}
 	if l.config.Identity == nil {
-		return session.Dial(ctx, local, netip.AddrPortFrom(l.reflector, evpn.Port), nil)
+		return session.Dial(ctx, evpn.Speaker{ID: l.config.Addr, Hold: plainHold}, netip.AddrPortFrom(l.reflector, evpn.Port), nil)
 	}
+	local := evpn.Speaker{ID: l.config.Addr, Ferry: true, Standby: l.standby}
 	return session.Dial(ctx, local, netip.AddrPortFrom(l.reflector, fleet.RoutePort), l.config.Identity.ClientTLS(pki.Reflector, ""))
 }
 

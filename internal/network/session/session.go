@@ -8,6 +8,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,8 +24,9 @@ import (
 )
 
 const (
-	// Hold is how long a peer may be silent, or refuse to read. Forwarding does not
-	// depend on sessions, so this decides only how soon one is replaced.
+	// Hold is how long a peer may be silent, or refuse to read, unless the local
+	// Speaker says otherwise. Forwarding does not depend on sessions, so this decides
+	// only how soon one is replaced.
 	Hold = 9 * time.Second
 
 	// beats is the number of keepalives in a hold time (RFC 4271, section 10).
@@ -101,7 +103,7 @@ func newSession(ctx context.Context, tcp *net.TCPConn) (*Session, error) {
 	if err != nil {
 		return nil, errors.Join(err, tcp.Close())
 	}
-	s := &Session{wire: w, conn: w, hold: Hold, buffer: make([]byte, evpn.MaxSize)}
+	s := &Session{wire: w, conn: w, buffer: make([]byte, evpn.MaxSize)}
 	s.Addr = tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	context.AfterFunc(s.ctx, s.hangUp)
@@ -109,7 +111,8 @@ func newSession(ctx context.Context, tcp *net.TCPConn) (*Session, error) {
 }
 
 func (s *Session) establish(local evpn.Speaker, admit func(*Session) error) (*Session, error) {
-	late := time.AfterFunc(Hold, func() { s.End(evpn.ErrSilent) })
+	s.hold = cmp.Or(local.Hold, Hold)
+	late := time.AfterFunc(s.hold, func() { s.End(evpn.ErrSilent) })
 	defer late.Stop()
 	err := s.handshake()
 	if err == nil {
@@ -138,7 +141,7 @@ func (s *Session) handshake() error {
 
 // greet goes through the states OpenSent and OpenConfirm.
 func (s *Session) greet(local evpn.Speaker) error {
-	local.Hold = Hold
+	local.Hold = s.hold
 	open, err := evpn.AppendOpen(nil, local)
 	if err != nil {
 		return err
@@ -150,7 +153,7 @@ func (s *Session) greet(local evpn.Speaker) error {
 	if s.Speaker, err = evpn.DecodeOpen(body); err != nil {
 		return err
 	}
-	s.hold = min(Hold, s.Speaker.Hold)
+	s.hold = min(s.hold, s.Speaker.Hold)
 	_, err = s.exchange(evpn.AppendKeepalive(nil), evpn.Keepalive)
 	return err
 }
