@@ -39,10 +39,6 @@ const (
 	heartbeat       = 30 * time.Millisecond
 	electionTimeout = 300 * time.Millisecond
 
-	// flushEvery is how often the database catches up with the log, which alone
-	// makes a write durable. Writes wait while it does, so it is done seldom.
-	flushEvery = 5 * time.Second
-
 	// MaxWriteBytes bounds one write: a full batch of large VM records.
 	MaxWriteBytes = 4 << 20
 )
@@ -116,7 +112,6 @@ func tuned() *embed.Config {
 	config.MaxLearners = 4
 	config.MaxRequestBytes = 2 * MaxWriteBytes
 	config.QuotaBackendBytes = int64(8 * fleet.GiB)
-	config.BackendBatchInterval = flushEvery
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "1h"
 
 	// etcd warns of each failed try to reach a peer. Only its last words matter.
