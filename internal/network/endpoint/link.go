@@ -16,7 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
-// The wait before connecting again doubles from one of these to the other. Half
+// The time from one attempt to the next doubles from one of these to the other. Half
 // of it is left to chance, since thousands lose a reflector at the same moment.
 const (
 	firstRetry = 50 * time.Millisecond
@@ -48,6 +48,7 @@ func newLink(e *Endpoint, reflector netip.Addr, standby bool) *link {
 func (l *link) run(ctx context.Context) {
 	retry := firstRetry
 	for logged := false; ; retry = min(2*retry, lastRetry) {
+		again := time.After(retry/2 + rand.N(retry/2))
 		s, err := l.dial(ctx)
 		if err == nil {
 			err = l.serve(s)
@@ -62,7 +63,7 @@ func (l *link) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(retry/2 + rand.N(retry/2)):
+		case <-again:
 		}
 	}
 }

@@ -2,8 +2,8 @@
 //
 // A route is passed on only if the ledger bears it out, and only if it is newer
 // than every route before it. It is encoded once, into a log that all peers
-// share, and no peer can delay another. The ledger is mirrored, so a store that
-// is slow or down holds up no route. A reflector keeps nothing on
+// share, and no peer can delay another. The ledger is mirrored, never asked, so
+// a store that is slow or down holds up no route. A reflector keeps nothing on
 // disk: it takes from the ledger every location that is settled, and serves
 // nobody until it has.
 //
@@ -71,7 +71,6 @@ type Reflector struct {
 
 	lanes     []*lane
 	downloads chan struct{} // a token for each that is under way
-	doubts    chan string   // VMs for resolve; when it is full they wait for the mirror
 	auditing  sync.Mutex
 }
 
@@ -85,7 +84,6 @@ func New(config Config) *Reflector {
 		peers:     make(map[netip.Addr]*peer),
 		lanes:     newLanes(),
 		downloads: make(chan struct{}, maxDownloads),
-		doubts:    make(chan string, 64),
 	}
 	r.log.Store(newLog())
 	r.mirror = config.Ledger.Mirror(r.follow)
@@ -108,7 +106,6 @@ func (r *Reflector) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	start := func(f func(context.Context)) { g.Go(func() error { f(ctx); return nil }) }
 	start(r.mirror.Run)
-	start(r.resolve)
 	for _, l := range r.lanes {
 		start(func(ctx context.Context) { r.sweep(ctx, l) })
 	}
@@ -160,31 +157,9 @@ func (r *Reflector) hear(from netip.Addr, claims []location.Route) {
 		r.metrics.claims.WithLabelValues(string(verdict)).Inc()
 		if verdict == accepted {
 			facts = append(facts, claim)
-		} else if rec, known := r.registry.vms[claim.Key]; known && verdict == parked {
-			select {
-			case r.doubts <- rec.name:
-			default:
-			}
 		}
 	}
 	r.publish(facts)
-}
-
-// resolve asks the store about parked routes, one at a time. The mirror would
-// get there too, but takes half a second to give up on a member that has frozen.
-func (r *Reflector) resolve(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case name := <-r.doubts:
-			if entry, err := r.config.Ledger.VM(ctx, name); err == nil && entry.Exists {
-				r.mu.Lock()
-				r.publish(r.registry.unpark(recordOf(entry.VM, entry.Incarnation)))
-				r.mu.Unlock()
-			}
-		}
-	}
 }
 
 // publish sends every peer those facts that are new. The caller holds mu.

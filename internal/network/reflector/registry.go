@@ -89,9 +89,7 @@ func (g *registry) update(u ledger.Update) (facts []location.Route, removed []ne
 		}
 	}
 	for key := range g.parked {
-		if rec, known := g.vms[key]; known {
-			facts = append(facts, g.unpark(rec)...)
-		}
+		facts = append(facts, g.unpark(key)...)
 	}
 	return facts, removed
 }
@@ -152,7 +150,7 @@ func (g *registry) hear(from netip.Addr, claim location.Route) verdict {
 	if claim.Host != from {
 		return rejected
 	}
-	v := g.judge(claim, g.vms[claim.Key])
+	v := g.judge(claim)
 	if v != parked {
 		return v
 	}
@@ -173,8 +171,8 @@ func (g *registry) hear(from netip.Addr, claim location.Route) verdict {
 // opened a whole copy earlier, so the mirror has it, and the route need not
 // wait for the store. The worst that a lying destination can do is to be one
 // sequence ahead, for a VM that it was being given anyway; an audit repairs that.
-func (g *registry) judge(claim location.Route, rec record) verdict {
-	switch {
+func (g *registry) judge(claim location.Route) verdict {
+	switch rec := g.vms[claim.Key]; {
 	case rec.host != "" && claim == location.At(rec.nic, g.hosts[rec.host], rec.sequence):
 		return accepted
 	case rec.next != "" && claim == location.At(rec.nic, g.hosts[rec.next], rec.sequence+1):
@@ -186,10 +184,9 @@ func (g *registry) judge(claim location.Route, rec record) verdict {
 }
 
 // unpark judges one VM's parked claims again, and returns those that were true.
-func (g *registry) unpark(rec record) (facts []location.Route) {
-	key := location.KeyOf(rec.nic)
+func (g *registry) unpark(key location.Key) (facts []location.Route) {
 	for from, claim := range g.parked[key] {
-		v := g.judge(claim, rec)
+		v := g.judge(claim)
 		if v == accepted {
 			facts = append(facts, claim)
 		}
