@@ -1,0 +1,48 @@
+# The gate
+
+**The problem.** "One running copy" rests on a source that stays stopped once it has let go, and "never lost" on one that
+runs again if its agent dies before that. Both must hold when the agent is killed or frozen at any instruction. The gate
+also sits inside the silence three times: pause, release, resume. Figures are from 32 vCPUs with light other work.
+
+## A process of its own, with one goroutine
+
+The gate cannot live in the agent, which may die, nor in the hypervisor, which for QEMU is not ours. So each copy has a
+keeper. It does everything in turn on one goroutine, and that is the whole argument for atomicity: a release and the
+watchdog cannot both win, because each is a few lines of `gate.go` that run one after the other. The test steers the
+watchdog's length until it races the release on whatever machine it runs on, and wants 100 wins for each side.
+
+Three things that we saw only when writing the stories down:
+
+- **A new agent's connection goes before the old one's unread requests.** Otherwise the new agent is told `staged`, and
+  then a `resume` that the dead one left in the socket makes that untrue.
+- **The keeper may never wait for its agent.** On a stream socket, handing 350 kB of device state to a frozen agent
+  would block the watchdog that exists for that very case. Messages are datagrams that are sent without waiting, and
+  device state goes as a file.
+- **The gate opens before the hypervisor is told.** If the answer is lost, the VM may be running, and the gate must not
+  say less. At first a slow answer to `resume` was an error, and the agent destroyed the copy: a hypervisor stopped for two
+  seconds would have cost the VM its last copy. Now the keeper says it again until the VM runs.
+
+## Pausing is a message, and stalling is a signal
+
+SIGSTOP stops a process in 0.1 ms, but anybody's SIGCONT undoes it, and thawing a frozen host sends one to everything. So
+a pause is the hypervisor's own: a message to the stand-in, `stop` to QEMU. Throttling does use SIGSTOP and SIGCONT,
+since there a stray signal only cuts one stall short. Each stall is paid for by a run in proportion to how long it really
+lasted, so a keeper that wakes late never takes a VM past its share: asked for 0.7, VMs lost 0.68 to 0.69.
+
+## What it costs
+
+`go test -bench Pause ./internal/vm/keeper`, on a VM writing 900 MB/s. Each step starts after 3 ms of sleep, as it does
+in a move; back to back they would look far better than they are. Medians, as the agent sees them, in µs:
+
+| | pause | release | resume |
+| --- | --- | --- | --- |
+| First version | 432 | 197 | 432 |
+| The stand-in kept clear of Go's scheduler (`stand-in.md`) | 297 to 310 | 162 to 164 | 319 to 324 |
+| And whoever waits for an answer spins for up to 400 µs | 227 to 242 | 102 to 112 | 223 to 244 |
+
+We had aimed at 100 µs each, and missed. On this virtual machine it takes about 80 µs to wake an idle core, and a pause
+must wake two. About half of each figure is outside the silence. Keepers run at real-time priority, so a busy host adds little.
+
+A keeper and a stand-in are the `ferry` binary again. They take over in a package's `init`, when 203 of its 316 packages
+have been set up, which took 5 ms of the 24 ms that all of them did (one run, on a busy machine). It also means that any
+test binary can launch a real keeper. From a test binary, a staged copy is ready in 7.7 ms.
