@@ -182,3 +182,10 @@ func TestAHostWithoutTheGuestsDiskRefusesIt(t *testing.T) {
 	must(t, os.Rename(disk+".away", disk))
 	l.ferry("move", "guest", "--to", "r1h0")
 }
+
+func TestTheComparisonWithQEMURuns(t *testing.T) {
+	table := newLab(t, "fleet: {racks: 1, hosts_per_rack: 1, host_memory: 1GiB}").ferry("bench", "qemu", "quiet", "--runs", "1", "--only", "^qemu$")
+	if !strings.Contains(table, "1/1") {
+		t.Error(table)
+	}
+}

@@ -111,6 +111,7 @@ func (r *resident) profile() error {
 	defer tracker.Close()
 	profile, err := pages.Profile(r.vm.Memory(), tracker)
 	if err == nil {
+		profile.Devices = keeper.DeviceTime(r.spec)
 		r.set(func(s *state) { s.profile = profile })
 	}
 	return err

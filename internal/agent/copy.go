@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -47,7 +48,7 @@ func (o *outgoing) copy(opened handover.Record, lanes []*stream.Conn) error {
 	if err := c.cold(); err != nil {
 		return err
 	}
-	rule := precopy.NewStopRule(o.spec.Policy)
+	rule := precopy.NewStopRule(o.spec.Policy, keeper.DeviceTime(o.spec))
 	forecast := precopy.Estimate(o.plan.profile, o.spec.Policy, o.plan.path*precopy.Goodput)
 	if c.throttled = forecast.Slowdown > 0; c.throttled {
 		rule.Throttled()

@@ -120,7 +120,7 @@ func simulate(p Profile, policy fleet.Policy, rate fleet.Rate, slowdown float64)
 			left += p.Written(ran-at) / parts
 		}
 		last := f.Pause
-		f.Pause = pauseFor(left, p.Memory, rate)
+		f.Pause = p.Devices + pauseFor(left, p.Memory, rate)
 		if f.Fits = f.Pause <= pauseLimit(policy); f.Fits && !worthAnotherRound(last, f.Pause) {
 			f.Hot += left
 			f.Time += f.Pause

@@ -67,7 +67,7 @@ func TestStopRule(t *testing.T) {
 		{"unless it may not be", 0, []float64{500, 500, 500, 500}, GiveUp},
 	}
 	for _, test := range tests {
-		rule := NewStopRule(policy(test.maxSlowdown))
+		rule := NewStopRule(policy(test.maxSlowdown), 0)
 		for i, ms := range test.passes {
 			want := Again
 			if i == len(test.passes)-1 {

@@ -25,6 +25,9 @@ type Profile struct {
 	// Changed is the share of a written page's bytes that differ afterwards, or
 	// zero if that was not seen.
 	Changed float64
+
+	// Devices is what saving and loading its device state adds to a pause.
+	Devices time.Duration
 }
 
 // A Point says how much distinct memory a VM writes within some time.

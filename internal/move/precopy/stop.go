@@ -44,6 +44,7 @@ const (
 // many pages. The rule needs no model of any of them.
 type StopRule struct {
 	policy    fleet.Policy
+	fixed     time.Duration // the part of a pause that no pass rehearses
 	throttled bool
 	calledOff int
 
@@ -52,9 +53,10 @@ type StopRule struct {
 	stale     int           // how many of them
 }
 
-// NewStopRule returns the rule for a VM with the given policy.
-func NewStopRule(policy fleet.Policy) *StopRule {
-	return &StopRule{policy: policy, best: fleet.Forever}
+// NewStopRule returns the rule for a VM with the given policy, whose device state
+// takes that long to carry.
+func NewStopRule(policy fleet.Policy, devices time.Duration) *StopRule {
+	return &StopRule{policy: policy, fixed: handoverCost + devices, best: fleet.Forever}
 }
 
 // After takes the time of one more pass.
@@ -69,7 +71,7 @@ func (r *StopRule) After(took time.Duration) Verdict {
 	// A slow pass leaves more pages dirty, so it is the worst moment to pause.
 	// Wait for one near the best, and be less choosy the longer that takes.
 	nearBest := took <= r.best+r.best*time.Duration(r.stale)/8
-	fits := handoverCost+took <= pauseLimit(r.policy)
+	fits := r.fixed+took <= pauseLimit(r.policy)
 	switch {
 	case r.calledOff >= maxCalledOff:
 		return GiveUp
@@ -99,5 +101,5 @@ func (r *StopRule) Reason() error {
 		return fmt.Errorf("%d pauses in a row could not send the last pages within %v, and were called off", r.calledOff, Watchdog(r.policy))
 	}
 	return fmt.Errorf("it writes as fast as the path carries: its pause would have taken %v, and its max_silence of %v allows %v",
-		(handoverCost + r.best).Round(time.Millisecond), r.policy.MaxSilence, pauseLimit(r.policy))
+		(r.fixed + r.best).Round(time.Millisecond), r.policy.MaxSilence, pauseLimit(r.policy))
 }

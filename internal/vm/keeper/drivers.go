@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
@@ -23,8 +24,16 @@ func Admit(spec fleet.Spec) error {
 	return fmt.Errorf("%s needs the hypervisor %q, which this agent does not have", spec.Name, spec.Hypervisor)
 }
 
+// DeviceTime is about how long SaveDevices and LoadDevices take together.
+func DeviceTime(spec fleet.Spec) time.Duration {
+	if spec.Hypervisor == fleet.QEMU {
+		return 8 * time.Millisecond // BenchmarkQEMUHandover
+	}
+	return 0
+}
+
 // hasDevices spares a pause two calls that would carry nothing.
-func hasDevices(spec fleet.Spec) bool { return spec.Hypervisor != fleet.Standin }
+func hasDevices(spec fleet.Spec) bool { return DeviceTime(spec) > 0 }
 
 func startHypervisor(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if m.Spec.Hypervisor == fleet.QEMU {
