@@ -7,6 +7,7 @@ import (
 	"net/netip"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 )
 
@@ -88,11 +89,29 @@ func (n *Network) openTrunk(b *box) error {
 	if b.trunk, err = b.ns.netlink.LinkByName(attrs.Name); err != nil {
 		return err
 	}
-	err = b.ns.bringUp(b.trunk)
+	err = errors.Join(b.ns.Do(func() error { return alwaysWrap(b.trunk) }), b.ns.bringUp(b.trunk))
 	for part, prefixes := range away {
 		err = errors.Join(err, b.routeOverTrunk(piece{part, b.number}, parts.Addrs[part], prefixes))
 	}
 	return err
+}
+
+// alwaysWrap lets two parts share a machine, each with an address of its own. The
+// kernel's short cut between local tunnels does not work across namespaces, and
+// the netlink package has no word for turning it off.
+func alwaysWrap(trunk netlink.Link) error {
+	request := nl.NewNetlinkRequest(unix.RTM_NEWLINK, unix.NLM_F_ACK)
+	link := nl.NewIfInfomsg(unix.AF_UNSPEC)
+	link.Index = int32(trunk.Attrs().Index)
+	info := nl.NewRtAttr(unix.IFLA_LINKINFO, nil)
+	info.AddRtAttr(nl.IFLA_INFO_KIND, nl.NonZeroTerminated(trunk.Type()))
+	info.AddRtAttr(nl.IFLA_INFO_DATA, nil).AddRtAttr(unix.IFLA_VXLAN_LOCALBYPASS, nl.Uint8Attr(0))
+	request.AddData(link)
+	request.AddData(info)
+	if _, err := request.Execute(unix.NETLINK_ROUTE, 0); err != nil {
+		return fmt.Errorf("turn off the trunk's local bypass: %w", err)
+	}
+	return nil
 }
 
 func (b *box) routeOverTrunk(to piece, machine netip.Addr, prefixes []netip.Prefix) error {

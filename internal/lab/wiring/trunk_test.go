@@ -64,3 +64,16 @@ func TestOnlyTrafficBetweenRacksUsesASplitUplink(t *testing.T) {
 		}
 	}
 }
+
+func TestPartsCanShareAMachine(t *testing.T) {
+	machine, err := NewNamespace()
+	check(t, err)
+	t.Cleanup(func() { machine.Close() })
+	plan := testPlan(fleet.Gbit, fleet.Gbit)
+	plan.Nodes[1].Part, plan.Nodes[2].Part = 1, 1
+	plan.Parts = Parts{Addrs: []netip.Addr{netip.MustParseAddr("127.0.0.1"), netip.MustParseAddr("127.0.0.2")}, Outside: machine}
+	bed := newTestbed(t, plan)
+	plan.Parts.Self = 1
+	bed.others = append(bed.others, newTestbed(t, plan).Network)
+	bed.expectLost("")
+}
