@@ -1,0 +1,68 @@
+package lab
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/lab/crowd"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+)
+
+func dealt(t *testing.T, text string, machines int) layout {
+	s, err := scenario.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return layOut(Config{Scenario: s, Record: "record", Peers: make([]netip.Addr, machines)})
+}
+
+func TestDeal(t *testing.T) {
+	const fleet = `fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB}`
+	tests := []struct {
+		name          string
+		machines      int
+		hosts, stores string // their parts
+	}{
+		{"one machine has everything", 1, "0 0 0 0", "0 0 0"},
+		{"two have a rack each", 2, "0 0 1 1", "1 0 1"},
+		{"one for each host", 4, "0 1 2 3", "1 2 3"},
+		{"a spare one takes all the services", 5, "1 2 3 4", "0 0 0"},
+		{"enough to keep the store's members apart", 8, "4 5 6 7", "1 2 3"},
+	}
+	partsOf := func(nodes []node) string {
+		var parts []string
+		for _, n := range nodes {
+			parts = append(parts, fmt.Sprint(n.Part))
+		}
+		return strings.Join(parts, " ")
+	}
+	for _, tt := range tests {
+		lay := dealt(t, fleet, tt.machines)
+		if hosts, stores := partsOf(lay.hosts[:4]), partsOf(lay.stores); hosts != tt.hosts || stores != tt.stores {
+			t.Errorf("%s: hosts on %s and stores on %s, want %s and %s", tt.name, hosts, stores, tt.hosts, tt.stores)
+		}
+	}
+}
+
+func TestEveryEndpointIsInOneCrowdAndNoMachineHasTwo(t *testing.T) {
+	for _, extra := range []int{1, 511, 512, 513, 3920} {
+		for _, machines := range []int{1, 2, 3, 7, 30} {
+			lay := dealt(t, fmt.Sprintf("fleet: {racks: 1, hosts_per_rack: 2, host_memory: 1GiB, endpoints: %d}", 2+extra), machines)
+			for _, member := range crowd.Hosts(extra) {
+				if in := slices.DeleteFunc(slices.Clone(lay.crowds), func(n node) bool { return !n.Block.Contains(member.Addr) }); len(in) != 1 {
+					t.Fatalf("%d on %d machines: %s is in %v", extra, machines, member.Addr, names(in))
+				}
+			}
+			taken := map[int]bool{}
+			for _, n := range lay.crowds {
+				taken[n.Part] = true
+			}
+			if len(taken) != len(lay.crowds) {
+				t.Errorf("%d on %d machines: %d crowds are on %d of them", extra, machines, len(lay.crowds), len(taken))
+			}
+		}
+	}
+}
