@@ -32,7 +32,7 @@ var plantedBugs = []struct {
 	},
 	{
 		"delete on committed",
-		plant{"move/handover/source.go", "case state == fleet.Committed:", "case state == fleet.Committed: s.stage = Gone; return []Action{Destroy{}}"},
+		plant{"move/handover/source.go", "return []Action{Tell{Release}}", "s.stage = Gone; return []Action{Tell{Release}, Destroy{}}"},
 		oneMove + `faults: [{when: {vm: db-0, phase: committed}, do: crash, target: destination, for: 300ms}]`,
 		judge.NeverLost, "the source's copy is gone",
 	},
@@ -59,9 +59,9 @@ faults: [{when: {at: 0s}, do: lag, target: reflector, by: 3s}]`,
 	},
 	{
 		"advertise before commit",
-		plant{"move/handover/destination.go", "d.stage = Committing", "d.stage = Committing; return append([]Action{Advertise{d.label.Sequence}}, d.commit()...)"},
+		plant{"move/handover/destination.go", "return []Action{Tell{Whole}}", "return []Action{Advertise{d.label.Sequence}, Tell{Whole}}"},
 		`steps: [{move: db-0, to: r1h0, deadline: 20s, expect: any}]
-faults: [{when: {vm: db-0, phase: transferred}, do: cut, target: destination, from: store, for: 1s}]`,
+faults: [{when: {vm: db-0, phase: transferred}, do: cut, target: destination, from: source, for: 1s}]`,
 		judge.SequenceOrder, "took a route",
 	},
 	{

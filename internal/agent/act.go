@@ -34,6 +34,8 @@ func (r *resident) act(action handover.Action, in inbox) error {
 		go func() { saw(r.swap(r.ctx, action.Old, action.New)) }()
 	case handover.Read:
 		go func() { saw(r.read(r.ctx, r.spec.Name)) }()
+	case handover.Commit:
+		return r.vm.Relabel(label{Label: action.Label}.bytes())
 	case handover.Resume:
 		if err := r.port.Deliver(); err != nil {
 			r.log.Error("cannot deliver the VM's packets", "error", err)

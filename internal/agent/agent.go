@@ -182,8 +182,8 @@ func (a *agent) followStore() error {
 		known = next
 		a.incarnation.Store(known)
 		for _, r := range a.roster.all() {
-			// A move that was opened before can never commit. One that is waiting for
-			// its turn would not find that out, and would keep its VM from the ledger.
+			// The ledger may have forgotten a move that was opened before. One that is
+			// waiting for its turn would keep its VM from claiming its record.
 			if now := r.state(); now.moving != nil && now.gate == fleet.Running && now.label.Incarnation != known {
 				now.moving.giveUp(errors.New("the store has been restored since the move began"))
 			}

@@ -14,9 +14,6 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
-// recalled is the reason for Destroyed when the source asked for it.
-const recalled = "it was recalled"
-
 // An arrival is one move, on its destination: the shell around
 // handover.Destination. Its resident's goroutine runs it.
 type arrival struct {
@@ -27,9 +24,8 @@ type arrival struct {
 	inbox       inbox
 	words       chan word
 
-	link    *stream.Link   // on which the source last spoke
-	last    stream.Message // that came with Release
-	checked time.Time
+	link    *stream.Link          // on which the source last spoke
+	last    stream.Message        // that came with Prepare
 	trouble atomic.Pointer[error] // the first thing that went wrong
 }
 
@@ -45,30 +41,30 @@ func (r *resident) newArrival(d handover.Destination) *arrival {
 // run feeds the destination its events until the copy runs or is destroyed.
 func (a *arrival) run() {
 	defer close(a.inbox.closed)
-	retry := time.NewTicker(retryEvery)
-	defer retry.Stop()
+	overdue := time.NewTimer(fleet.Forever)
+	defer overdue.Stop()
+	if a.destination.Stage() == handover.Adopted {
+		overdue.Reset(0)
+	}
 
 	var err error
-	if a.destination.Stage() == handover.Adopted {
-		err = a.step(handover.Overdue{})
-	}
 	for err == nil && a.state().gate == fleet.Staged {
 		select {
 		case w := <-a.words:
-			if a.link = w.link; w.Word == handover.Release {
+			if a.link = w.link; w.Word == handover.Prepare {
 				a.last = w.Message
-			} else if w.Word == handover.Recall {
-				a.note(errors.New(recalled))
+				overdue.Reset(w.Within)
 			}
 			err = a.step(handover.Heard{Word: w.Word})
 		case e := <-a.inbox.events:
 			err = a.step(e)
-		case <-retry.C:
-			if a.destination.Stage() != handover.Receiving {
-				err = a.step(handover.Overdue{})
-			}
+		case <-overdue.C:
+			overdue.Reset(retryEvery)
+			a.note(errors.New("the source did not let go in time"))
+			err = a.step(handover.Overdue{})
 		case <-a.vm.Gone():
-			err = a.step(handover.Heard{Word: handover.Recall})
+			a.note(errors.New("its copy died"))
+			err = a.step(handover.Checked{Whole: false})
 		case <-a.ctx.Done():
 			return
 		}
@@ -93,23 +89,18 @@ func (a *arrival) do(action handover.Action) error {
 		go a.check(a.last)
 		return nil
 	case handover.Tell:
-		if action.Word == handover.Owned {
-			a.passed(a.move, trace.Event{Phase: trace.Committed})
-		}
 		a.tell(action.Word)
 		if action.Word == handover.Resumed {
 			a.passed(a.move, trace.Event{Phase: trace.Resumed})
 		}
 		return nil
-	case handover.Swap:
-		if a.checked.IsZero() {
-			a.checked = time.Now()
-		}
 	}
 	if err := a.act(action, a.inbox); err != nil {
 		return err
 	}
 	switch action.(type) {
+	case handover.Commit:
+		a.passed(a.move, trace.Event{Phase: trace.Committed})
 	case handover.Advertise:
 		a.passed(a.move, trace.Event{Phase: trace.Advertised})
 	case handover.Destroy:
@@ -125,7 +116,7 @@ func (a *arrival) check(last stream.Message) {
 		err = fmt.Errorf("the pages that landed have digest %x, and those sent %x", digest, last.Digest)
 		a.log.Error("a copy is not identical", "move", a.move.ID, "error", err)
 	}
-	if err == nil {
+	if err == nil && len(last.Devices) > 0 {
 		err = a.vm.LoadDevices(last.Devices)
 	}
 	if err == nil {
@@ -139,9 +130,6 @@ func (a *arrival) tell(w handover.Word) {
 	m := stream.Message{Word: w}
 	if trouble := a.trouble.Load(); w == handover.Destroyed && trouble != nil {
 		m.Reason = (*trouble).Error()
-	}
-	if w == handover.Owned && !a.checked.IsZero() {
-		m.Commit = time.Since(a.checked)
 	}
 	if a.link != nil {
 		a.link.Send(m)
@@ -186,9 +174,8 @@ func (a *arrival) carry(lane *stream.Conn) {
 	}
 }
 
-// hangUp notes that the source's first link has ended. If it had let go by then,
-// its last pages may still be on their way.
+// hangUp notes that the source's first link has ended.
 func (a *arrival) hangUp() {
-	time.AfterFunc(time.Second, func() { a.pages.Fail(errors.New("the source went away")) })
+	a.pages.Fail(errors.New("the source went away"))
 	a.inbox.post(handover.Overdue{})
 }

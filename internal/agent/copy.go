@@ -249,8 +249,8 @@ func (c *copier) unthrottle() {
 	}
 }
 
-// pause stops the VM, sends what is left of it, and lets go if that was quick
-// enough. If not, the pause is called off: the VM runs, and the move is open.
+// pause stops the VM, sends what is left of it, and hands it over if that was
+// quick enough. If not, the pause is called off: the VM runs, and the move is open.
 func (c *copier) pause(opened handover.Record) (calledOff bool, err error) {
 	if time.Until(c.plan.deadline) < precopy.Closing(c.spec.Memory, c.spec.Policy) {
 		return false, errors.New("its deadline came before its pause")
@@ -271,15 +271,16 @@ func (c *copier) pause(opened handover.Record) (calledOff bool, err error) {
 	saving.Go(func() { devices, unsaved = c.vm.SaveDevices() })
 	err = c.sender.Last(c.copying)
 	saving.Wait()
-	if err != nil || unsaved != nil {
-		c.log.Warn("the pause is called off", "move", c.move.ID, "error", errors.Join(err, unsaved))
+	if took := time.Since(began); err != nil || unsaved != nil || took > precopy.Watchdog(c.spec.Policy) {
 		c.vm.Resume(c.state().label.bytes()) // it was never released
+		c.log.Warn("the pause is called off", "move", c.move.ID, "after", took, "error", errors.Join(err, unsaved))
 		return err == nil, err
 	}
 	c.report.Sent, c.report.Digest = c.sender.Sent(), c.sender.Digest()
 	c.report.Pause.Sent = c.report.Sent - before
 	c.report.Pause.Pages = time.Since(began) - c.report.Pause.Stop
 
-	last := stream.Message{Passes: c.sender.Passes(), Digest: c.report.Digest, Devices: devices}
-	return c.release(handover.NewSource(opened), last, began) == handover.CalledOff, nil
+	within := precopy.Overdue(c.spec.Policy) - time.Since(began)
+	c.release(handover.NewSource(opened), stream.Message{Passes: c.sender.Passes(), Digest: c.report.Digest, Within: within, Devices: devices}, began)
+	return false, nil
 }

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// A source that has let go asks again after firstRetry, and then half as
-	// often each time, down to lastRetry.
-	firstRetry = 4 * time.Millisecond
+	// A source that has let go asks again after firstRetry, and then a little
+	// less often each time, down to lastRetry.
+	firstRetry = 2 * time.Millisecond
 	lastRetry  = 250 * time.Millisecond
 
 	// A VM is shown as in doubt when its destination has been silent for
@@ -45,12 +45,13 @@ type releaser struct {
 	*outgoing
 	source handover.Source
 	inbox  inbox
-	last   stream.Message // what goes with Release
+	last   stream.Message // what goes with Prepare
 
 	paused     time.Time
 	heard      time.Time // from the destination, or when waiting began
 	redirected time.Time
-	why        string // the destination destroyed its copy
+	vanished   time.Time // the ledger, read again since, may yet say that the VM settled
+	why        string    // the destination destroyed its copy
 }
 
 // carryOn finishes the handover of a copy that an earlier agent had released.
@@ -63,13 +64,13 @@ func (o *outgoing) carryOn(l label) {
 }
 
 // release runs the source's side of the handover, of a VM that was paused at the
-// given time, and ends the move unless the pause is called off.
-func (o *outgoing) release(source handover.Source, last stream.Message, paused time.Time) handover.SourceStage {
+// given time, and ends the move.
+func (o *outgoing) release(source handover.Source, last stream.Message, paused time.Time) {
 	r := &releaser{outgoing: o, source: source, inbox: newInbox(), last: last, paused: paused, heard: time.Now()}
 	defer close(r.inbox.closed)
 
 	err := r.step(handover.Sent{})
-	if err == nil && r.source.Stage() == handover.Waiting {
+	if err == nil {
 		o.gauge.enter(agentv1.Progress_STAGE_HANDED)
 		err = r.wait()
 	}
@@ -84,7 +85,6 @@ func (o *outgoing) release(source handover.Source, last stream.Message, paused t
 	case stage == handover.Gone:
 		o.end(trace.Moved, nil) // unless retire has
 	}
-	return r.source.Stage()
 }
 
 // wait feeds the source its events until it knows where the VM is.
@@ -92,7 +92,7 @@ func (r *releaser) wait() (err error) {
 	overdue := time.NewTimer(time.Until(r.paused.Add(precopy.Overdue(r.spec.Policy))))
 	defer overdue.Stop()
 	var hungUp *stream.Link
-	for retry := firstRetry; err == nil && r.source.Stage() == handover.Waiting; {
+	for retry := firstRetry; err == nil && r.source.Stage() <= handover.Waiting; {
 		in := r.link.In
 		if r.link == hungUp {
 			in = nil
@@ -108,7 +108,7 @@ func (r *releaser) wait() (err error) {
 			err = r.step(e)
 		case <-overdue.C:
 			overdue.Reset(retry)
-			retry = min(2*retry, lastRetry)
+			retry = min(retry*5/4, lastRetry)
 			err = r.step(handover.Overdue{})
 			r.doubt()
 		case ruling := <-r.rulings:
@@ -122,9 +122,13 @@ func (r *releaser) wait() (err error) {
 
 func (r *releaser) hear(m stream.Message) error {
 	r.heard, r.why = time.Now(), m.Reason
-	r.report.Pause.Commit = max(r.report.Pause.Commit, m.Commit)
-	if m.Word == handover.Resumed {
+	switch pause := &r.report.Pause; {
+	case m.Word == handover.Owned && !r.paused.IsZero():
+		pause.Commit = time.Since(r.paused) - pause.Stop - pause.Pages
+	case m.Word == handover.Resumed:
 		r.runsAgain()
+	case m.Word == handover.Unknown && r.vanished.IsZero():
+		r.vanished = r.heard
 	}
 	return r.step(handover.Heard{Word: m.Word})
 }
@@ -175,7 +179,7 @@ func (r *releaser) letGo(l label) error {
 
 func (r *releaser) tell(word handover.Word) {
 	m := stream.Message{Word: word}
-	if word == handover.Release {
+	if word == handover.Prepare {
 		m, m.Word = r.last, word
 	} else if r.link.Broken().Err() != nil {
 		r.link = r.call(stream.Ask)
@@ -218,10 +222,10 @@ func (r *releaser) retire() (err error) {
 // doubt tells the operator when only they can say where the VM is.
 func (r *releaser) doubt() {
 	silent := time.Since(r.heard)
-	inDoubt := r.source.Undecidable() && (r.source.Vanished() || silent > doubtAfter)
+	inDoubt := r.source.Stage() == handover.Waiting && (r.source.Vanished() || silent > doubtAfter)
 	r.set(func(s *state) { s.inDoubt = inDoubt })
-	late := !r.plan.deadline.IsZero() && time.Now().After(r.plan.deadline) && silent > doubtAfter
-	if late || inDoubt && (r.source.Vanished() || silent > reportAfter) {
+	late := !r.plan.deadline.IsZero() && time.Now().After(r.plan.deadline)
+	if inDoubt && (late || silent > reportAfter || r.source.Vanished() && time.Since(r.vanished) > lastRetry) {
 		if r.report.Frozen == 0 { // the other copy may have run, so it is owed the check
 			r.report.Frozen, _ = pages.Digest(r.ctx, r.vm.Memory())
 		}
@@ -254,11 +258,8 @@ func (o *outgoing) rule(ctx context.Context, r ruling) error {
 }
 
 func (r *releaser) takenBack() error {
-	switch {
-	case r.why == recalled:
-		return fmt.Errorf("its commit took longer than %v, so it was taken back", precopy.Overdue(r.spec.Policy))
-	case r.why != "":
+	if r.why != "" {
 		return fmt.Errorf("%s gave it up: %s", r.move.To, r.why)
 	}
-	return fmt.Errorf("%s did not commit within %v, so it was taken back", r.move.To, precopy.Overdue(r.spec.Policy))
+	return fmt.Errorf("%s did not take it over within %v, so it was taken back", r.move.To, precopy.Watchdog(r.spec.Policy))
 }

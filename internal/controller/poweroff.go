@@ -108,7 +108,7 @@ func needed(host string, held *agentv1.Copy, vm fleet.VM, incarnation string) *f
 	blocker := func(reason, cure string) *ferryv1.Blocker {
 		return &ferryv1.Blocker{Kind: "copy", Subject: held.Vm, Reason: fmt.Sprintf(reason, held.Vm, host), Cure: cure}
 	}
-	settledElsewhere := vm.Incarnation == incarnation && vm.Sequence > held.Sequence && inventory.Home(vm) != host
+	settledElsewhere := vm.Incarnation == incarnation && vm.Sequence > held.Sequence && vm.Host != host
 	switch gate := fleet.Gate(held.Gate); {
 	case vm.Hypervisor == fleet.External:
 		return nil // Ferry cannot move it, so it is the operator's to think of
@@ -129,10 +129,7 @@ func needed(host string, held *agentv1.Copy, vm fleet.VM, incarnation string) *f
 // go dark.
 func (c *Controller) movedRoutes() (routes []location.Route) {
 	for _, vm := range c.fleet.VMs(func(vm fleet.VM) bool { return vm.Move != (fleet.Move{}) }) {
-		if vm.Move.State == fleet.Committed {
-			vm.Sequence-- // the new route may never be advertised
-		}
-		if home, known := c.fleet.Host(inventory.Home(vm)); known {
+		if home, known := c.fleet.Host(vm.Host); known {
 			routes = append(routes, location.At(vm.NIC, home.Addr, vm.Sequence))
 		}
 	}

@@ -18,7 +18,6 @@ func TestWhichCopiesMayLosePower(t *testing.T) {
 		needed bool
 	}{
 		{"its move has settled", fleet.Released, record("B", 2, fleet.Settled, "now"), false},
-		{"committed alone does not say where it runs", fleet.Released, record("B", 2, fleet.Committed, "now"), true},
 		{"its move is still open", fleet.Released, record("A", 1, fleet.Open, "now"), true},
 		{"it is being taken back", fleet.Released, record("A", 3, fleet.Aborted, "now"), true},
 		{"the record is from a backup", fleet.Released, record("B", 2, fleet.Settled, "before"), true},

@@ -9,7 +9,6 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
-	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 )
@@ -33,7 +32,7 @@ func (c *Controller) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (
 	}
 	response := &ferryv1.ListVMsResponse{}
 	for _, vm := range vms {
-		if (req.At == "" || there[inventory.Home(vm)]) && (req.Tenant == "" || vm.Tenant == req.Tenant) {
+		if (req.At == "" || there[vm.Host]) && (req.Tenant == "" || vm.Tenant == req.Tenant) {
 			response.Vms = append(response.Vms, c.describeVM(vm))
 		}
 	}
@@ -44,7 +43,6 @@ func (c *Controller) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (
 // alone does not say where it runs.
 func (c *Controller) describeVM(vm fleet.VM) *ferryv1.VM {
 	described := ferryv1.VMOf(vm, c.fleet.State(vm))
-	described.Host = inventory.Home(vm)
 	return described
 }
 
@@ -149,7 +147,6 @@ func (c *Controller) setPolicy(ctx context.Context, entry ledger.Entry, change *
 			return vm, errorf(connect.CodeNotFound, "%s has just been deleted", name)
 		}
 		if vm.Move.UnderWay() {
-			// The move's commit compares the whole record, and would fail inside the pause.
 			return vm, errorf(connect.CodeFailedPrecondition, "%s is moving under its old policy; repeat this when the move has ended", name)
 		}
 		if vm.Policy, err = change.Apply(vm.Policy); err != nil {
@@ -170,7 +167,7 @@ func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMReques
 	if !known {
 		return nil, errorf(connect.CodeNotFound, "no VM is named %q; see `ferry vm list`", req.Name)
 	}
-	source := inventory.Home(vm)
+	source := vm.Host
 	agent, err := c.fleet.Agent(source)
 	if err != nil {
 		return nil, err

@@ -46,8 +46,8 @@ type Host struct {
 type VM struct {
 	Spec
 
-	// Host owns the VM. While Move is Committed and not yet Settled, that does
-	// not say where the VM runs: the source may still take it back.
+	// Host owns the VM. While Move is Open that does not say where the VM runs:
+	// the destination writes the record only after it has resumed the VM.
 	Host string `json:"host"`
 
 	// Sequence is the ownership epoch, and the mobility sequence of the VM's
@@ -73,16 +73,15 @@ type Move struct {
 // MoveState is how far the ledger knows a move to have come.
 type MoveState string
 
-// A move goes from Open through Committed to Settled, or ends Aborted.
+// A move goes from Open to Settled or to Aborted.
 const (
-	Open      MoveState = "open"      // copying; the source owns the VM
-	Committed MoveState = "committed" // the destination may resume it
-	Settled   MoveState = "settled"   // it has; the source may delete its copy
-	Aborted   MoveState = "aborted"   // the source keeps it
+	Open    MoveState = "open"    // the two hosts may hand the VM over, at Sequence + 1
+	Settled MoveState = "settled" // they have; the source may delete its copy
+	Aborted MoveState = "aborted" // the source keeps it
 )
 
 // UnderWay reports whether the move has begun and not yet ended.
-func (m Move) UnderWay() bool { return m.State == Open || m.State == Committed }
+func (m Move) UnderWay() bool { return m.State == Open }
 
 // A Gate says whether one copy of a VM may run. Only Running lets it.
 type Gate string

@@ -97,7 +97,7 @@ func TestLeaks(t *testing.T) {
 		want  []string
 	}{
 		{"a move that aborted", stocktaking{records: moving(fleet.Aborted), hosts: holds(fleet.Running, false, 1), settling: true}, nil},
-		{"a VM in doubt", stocktaking{records: moving(fleet.Committed), hosts: holds(fleet.Released, true, 1), settling: true}, nil},
+		{"a VM in doubt", stocktaking{records: moving(fleet.Open), hosts: holds(fleet.Released, true, 1), settling: true}, nil},
 		{"no store to settle with", stocktaking{records: moving(fleet.Open), hosts: holds(fleet.Released, false, 1)}, nil},
 		{"a source that is gone for good", stocktaking{records: moving(fleet.Open), harmed: []string{"A"}, settling: true}, nil},
 		{"a VM that died with its source", stocktaking{records: moving(fleet.Open), settling: true}, nil},

@@ -188,7 +188,7 @@ func (inv *Inventory) Booting(names ...string) (done func()) {
 				delete(inv.booting, name)
 			}
 			if vm, known := inv.vms[name]; known {
-				inv.host(Home(vm)).vms[name] = time.Now()
+				inv.host(vm.Host).vms[name] = time.Now()
 			}
 		}
 	}
@@ -204,7 +204,7 @@ func (inv *Inventory) State(vm fleet.VM) string {
 }
 
 func (inv *Inventory) state(vm fleet.VM) string {
-	h := inv.hosts[Home(vm)]
+	h := inv.hosts[vm.Host]
 	if h == nil {
 		return ferryv1.Unknown
 	}
@@ -225,7 +225,7 @@ func (inv *Inventory) state(vm fleet.VM) string {
 
 // speaksOf reports whether the host has answered since the VM's record last changed.
 func (inv *Inventory) speaksOf(h *host, vm fleet.VM) bool {
-	return h != nil && !h.report.Silent() && h.report.Incarnation == inv.incarnation && h.report.Asked.After(inv.hosts[Home(vm)].vms[vm.Name])
+	return h != nil && !h.report.Silent() && h.report.Incarnation == inv.incarnation && h.report.Asked.After(inv.hosts[vm.Host].vms[vm.Name])
 }
 
 // lacks reports whether the host is known to hold no copy of the VM.

@@ -134,27 +134,19 @@ func (inv *Inventory) host(name string) *host {
 	return inv.hosts[name]
 }
 
-// Home is the host at which a VM counts: its source until its move has settled.
-func Home(vm fleet.VM) string {
-	if vm.Move.UnderWay() {
-		return vm.Move.From
-	}
-	return vm.Host
-}
-
 func (inv *Inventory) add(vm fleet.VM) {
 	inv.vms[vm.Name] = vm
 	if vm.Move.UnderWay() {
 		inv.underWay[vm.Name] = true
 	}
-	h := inv.host(Home(vm))
+	h := inv.host(vm.Host)
 	h.vms[vm.Name] = time.Now()
 	h.count(vm.Spec, 1)
 }
 
 func (inv *Inventory) remove(name string) {
 	if vm, known := inv.vms[name]; known {
-		h := inv.host(Home(vm))
+		h := inv.host(vm.Host)
 		h.count(vm.Spec, -1)
 		delete(h.vms, name)
 		delete(inv.vms, name)

@@ -236,7 +236,6 @@ func (s *stage) play(a *act, vm string, move fleet.Move, gate chan struct{}) {
 		s.edit(vm, func(v *fleet.VM) { v.Host, v.Sequence, v.Move.State = move.To, v.Sequence+1, fleet.Settled })
 	case abort.Outcome == trace.InDoubt:
 		a.report = *abort
-		s.edit(vm, func(v *fleet.VM) { v.Host, v.Sequence, v.Move.State = move.To, v.Sequence+1, fleet.Committed })
 	default:
 		a.report = *abort
 		s.edit(vm, func(v *fleet.VM) { v.Move.State = fleet.Aborted })

@@ -101,7 +101,7 @@ func (j *job) gather(s snapshot) {
 	}
 	var found []string
 	for name, vm := range s.VMs {
-		if vm.State == ferryv1.Lost || !s.in(inventory.Home(vm.VM), j.order.Drain) {
+		if vm.State == ferryv1.Lost || !s.in(vm.Host, j.order.Drain) {
 			continue
 		}
 		switch t := j.byVM[name]; {
@@ -114,7 +114,7 @@ func (j *job) gather(s snapshot) {
 	}
 	slices.Sort(found)
 	for _, name := range found {
-		j.add(s.VMs[name].Spec, inventory.Home(s.VMs[name].VM))
+		j.add(s.VMs[name].Spec, s.VMs[name].Host)
 	}
 }
 
@@ -159,7 +159,7 @@ func (r *Runner) booked(s snapshot) (tasks []*task) {
 	counts := func(t *task) bool {
 		vm, exists := s.VMs[t.VM.Name]
 		// Once its move has settled a VM counts at its destination by itself.
-		return exists && vm.State != ferryv1.Lost && !t.attempt.isVoid() && inventory.Home(vm.VM) == t.From && s.Fleet[t.From] != nil && (t.To == "" || s.Fleet[t.To] != nil)
+		return exists && vm.State != ferryv1.Lost && !t.attempt.isVoid() && vm.Host == t.From && s.Fleet[t.From] != nil && (t.To == "" || s.Fleet[t.To] != nil)
 	}
 	for _, j := range r.running {
 		for _, t := range j.tasks {

@@ -104,8 +104,8 @@ func (a *attempt) likelyEnd(vm inventory.VM) ending {
 		return ending{ferryv1.Lost, fmt.Sprintf("neither %s nor %s holds a copy of it", a.From, a.To)}
 	case a.report != nil && a.report.Outcome != trace.Moved:
 		return ending{string(a.report.Outcome), a.report.Reason}
-	case recorded && vm.Move.State == fleet.Committed:
-		return ending{ferryv1.InDoubt, a.To + " has taken it over, and has not said that it runs"}
+	case recorded && vm.State == ferryv1.InDoubt:
+		return ending{ferryv1.InDoubt, a.From + " has let go of it, and " + a.To + " has not said that it runs"}
 	}
 	return ending{ferryv1.Aborted, a.From + " has not said how the move ended"}
 }

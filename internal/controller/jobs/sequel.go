@@ -6,7 +6,6 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 )
 
@@ -61,8 +60,8 @@ func (r *Runner) recall(j *job) {
 	history := r.newestFirst()
 	for _, h := range r.fleet.Hosts(j.order.ReturnTo) {
 		for _, name := range drainedFrom(h.Name, history) {
-			if vm, exists := r.fleet.VM(name); exists && j.byVM[name] == nil && !r.within(inventory.Home(vm), j.order.ReturnTo) {
-				j.add(vm.Spec, inventory.Home(vm)).Within = h.Name
+			if vm, exists := r.fleet.VM(name); exists && j.byVM[name] == nil && !r.within(vm.Host, j.order.ReturnTo) {
+				j.add(vm.Spec, vm.Host).Within = h.Name
 			}
 		}
 	}

@@ -16,7 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -160,7 +159,7 @@ func (r *Runner) resolve(j *job) error {
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("no VM or group is named %q; see `ferry vm list`", name))
 		}
 		for _, vm := range slices.DeleteFunc(vms, func(vm fleet.VM) bool { return j.byVM[vm.Name] != nil }) {
-			j.add(vm.Spec, inventory.Home(vm))
+			j.add(vm.Spec, vm.Host)
 		}
 	}
 	return nil

@@ -13,7 +13,6 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
-	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -147,7 +146,7 @@ func (r *Runner) triage(j *job, s snapshot) (wanted []*task, unfit []plan.Blocke
 	for _, t := range j.tasks {
 		t.To, t.Barred = "", t.obstacles
 		vm, ahead, moving := s.VMs[t.VM.Name], acting[t.VM.Name], r.moving[t.VM.Name]
-		here := s.Fleet[inventory.Home(vm.VM)]
+		here := s.Fleet[vm.Host]
 		waits := ahead != nil && !j.overtakes(ahead.job) || moving != nil && (moving.Stage == plan.Handed || j.drains() && moving.Sent > 0)
 		if b, stuck := unmovable(t, vm.State); stuck {
 			unfit = append(unfit, b)

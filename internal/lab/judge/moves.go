@@ -23,7 +23,7 @@ type move struct {
 	phases   map[trace.Phase]int64 // when each was last passed
 	report   *trace.Report
 	landed   uint64 // the destination's digest
-	granted  bool   // the ledger gave the VM to the destination, if only for a while
+	granted  bool   // ownership passed to the destination, or may have
 	sequence uint32 // that it did so with
 	resumed  int64  // when the destination's copy began to run; never if it did not
 
@@ -68,11 +68,14 @@ func (m *move) noteEvent(e trace.Event) {
 	m.phases[e.Phase] = e.At.UnixNano()
 	switch e.Phase {
 	case trace.Transferred:
-		m.landed = e.Digest
+		m.landed, m.sequence = e.Digest, e.Sequence
 	case trace.Committed:
 		m.granted, m.sequence = true, e.Sequence
 	case trace.Ended:
 		m.to, m.report = e.At.UnixNano(), e.Report
+		// A destination that has said that it is whole may die before it hears that
+		// the source has let go, and nobody can tell that from a commit.
+		m.granted = m.granted || e.Report != nil && e.Report.Outcome == trace.InDoubt && m.landed != 0
 	}
 }
 

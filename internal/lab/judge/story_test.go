@@ -77,7 +77,7 @@ func newStory(t *testing.T) *story {
 	s.pass(2000, trace.Paused)
 	s.pass(2002, trace.Transferred).Digest = 42
 	s.pass(2004, trace.Committed).Sequence = 2
-	s.ledger(2004, "r1h0", 2, fleet.Committed)
+
 	s.pass(2005, trace.Resumed)
 	s.ledger(2008, "r1h0", 2, fleet.Settled)
 	s.pass(2100, trace.Ended).Report = &trace.Report{Outcome: trace.Moved, Sequence: 2, Digest: 42, Frozen: 42}

@@ -8,8 +8,8 @@ import (
 )
 
 // restoreJump lifts a sequence clear of any that a restored store has
-// forgotten. Those are at most a few above the running copy's own: a commit that
-// never resumed, and the reclaim after it.
+// forgotten. Those are at most a few above the running copy's own: one set aside
+// for a destination, and a recovery's.
 const restoreJump = 1000
 
 // ErrDeleted means that an operator deleted the VM while its host could not be
@@ -21,9 +21,8 @@ var ErrDeleted = errors.New("the ledger says that it was deleted")
 // then takes the record's sequence for its own.
 //
 // A running copy is the truth and the ledger follows it. That one rule settles
-// a move, aborts one, takes a VM back from a commit that landed late, and
-// repairs a restored store. An error means that the ledger cannot follow; the
-// VM is never killed for that.
+// a move, aborts one, and repairs a restored store. An error means that the
+// ledger cannot follow; the VM is never killed for that.
 func Claim(r Record, spec fleet.Spec, label Label, host string) (fleet.VM, error) {
 	vm := r.VM
 	switch {
@@ -41,8 +40,9 @@ func Claim(r Record, spec fleet.Spec, label Label, host string) (fleet.VM, error
 			vm.Move = ended(vm.Move, host)
 		}
 		return vm, nil
-	case label.stateIn(r) == fleet.Committed:
-		return takeOver(r, label, host), nil
+	case label.stateIn(r) == fleet.Open && vm.Move.To == host:
+		vm.Host, vm.Sequence, vm.Move = host, label.Sequence, ended(vm.Move, host)
+		return vm, nil
 	}
 	return vm, fmt.Errorf("the ledger gives it to %s at sequence %d; was this host declared fenced while it ran?", vm.Host, vm.Sequence)
 }
@@ -54,8 +54,8 @@ func (l Label) Agree(r Record) Label {
 	return l
 }
 
-// Open returns the record with a move opened, for the owner to swap in. The
-// record must be one in which Claim has nothing to change.
+// Open returns the record with a move opened, for the owner to swap in. That sets
+// the next sequence aside for the destination. The record must be one in which Claim has nothing to change.
 func Open(r Record, id, to string) fleet.VM {
 	vm := r.VM
 	vm.Move = fleet.Move{ID: id, From: vm.Host, To: to, State: fleet.Open}
@@ -85,7 +85,7 @@ func MayBoot(r Record, spec fleet.Spec, host string) bool {
 // takeOver gives the VM to host, at a sequence that no other host can have used.
 func takeOver(r Record, label Label, host string) fleet.VM {
 	vm := r.VM
-	vm.Sequence = max(vm.Sequence, label.Sequence) + 1
+	vm.Sequence = max(vm.Sequence, label.Sequence) + 2 // the next was set aside for a destination
 	if r.stale() {
 		vm.Sequence += restoreJump
 	}

@@ -22,17 +22,16 @@ func TestClaim(t *testing.T) {
 		record   Record
 		want     string
 	}{
-		{"a destination settles", "B", 6, record("B", 6, fleet.Committed, "x", "x"), "B@6 settled"},
+		{"a destination settles", "B", 6, record("A", 5, fleet.Open, "x", "x"), "B@6 settled"},
 		{"a source aborts", "A", 5, record("A", 5, fleet.Open, "x", "x"), "A@5 aborted"},
-		{"a source takes it back from a late commit", "A", 5, record("B", 6, fleet.Committed, "x", "x"), "A@7 aborted"},
-		{"a restored store is overruled", "B", 6, record("A", 5, fleet.Open, "x", "y"), "B@1007 settled"},
-		{"a wiped store is filled in", "B", 6, Record{Incarnation: "y"}, "B@1007 settled"},
+		{"a restored store is overruled", "B", 6, record("A", 5, fleet.Open, "x", "y"), "B@1008 settled"},
+		{"a wiped store is filled in", "B", 6, Record{Incarnation: "y"}, "B@1008 settled"},
 		{"a deleted VM stays deleted", "B", 6, Record{Incarnation: "x"}, "error"},
 		{"a namesake is left alone", "B", 6, namesake, "error"},
 		{"so is a VM recovered elsewhere", "B", 6, record("A", 7, fleet.Aborted, "x", "x"), "error"},
 	}
 	for _, test := range tests {
-		label := Label{test.sequence, "x", fleet.Move{ID: "m", From: "A", To: "B"}}
+		label := Label{Sequence: test.sequence, Incarnation: "x", Move: fleet.Move{ID: "m", From: "A", To: "B"}}
 		vm, err := Claim(test.record, mine, label, test.host)
 		got := fmt.Sprintf("%s@%d %s", vm.Host, vm.Sequence, vm.Move.State)
 		if err != nil {

@@ -5,12 +5,11 @@ import "github.com/tallowmere/ferry/internal/fleet"
 // A Destination is the side of a move that takes the VM, until its copy runs
 // or is destroyed. [Answer] speaks for it after that.
 //
-// It resumes the VM only on proof of its own commit. Until then it may always
-// destroy its copy, whatever the ledger is about to say, because the source
-// keeps its own until the move has settled.
+// It resumes the VM only once it has heard that the source has let go. Until it
+// has committed it may always destroy its copy, because the source keeps its own.
 type Destination struct {
 	label  Label
-	record Record // the last one seen
+	record Record // in which the move is open
 	stage  DestinationStage
 }
 
@@ -18,11 +17,11 @@ type Destination struct {
 type DestinationStage int
 
 const (
-	Receiving  DestinationStage = iota
-	Checking                    // the source has let go
-	Committing                  // the copy is whole
-	Adopted                     // the agent has restarted, and does not know whether it is
-	Arrived                     // the VM runs here
+	Receiving DestinationStage = iota
+	Checking                   // the last pages are on their way
+	Ready                      // it has said Whole, so the source may have let go
+	Adopted                    // the agent has restarted
+	Arrived                    // the VM runs here
 	Discarded
 )
 
@@ -54,65 +53,62 @@ func (d *Destination) Step(e Event) []Action {
 		if !e.Whole {
 			return d.discard()
 		}
-		d.stage = Committing
-		return d.commit()
+		d.stage = Ready
+		return []Action{Tell{Whole}}
 	case Saw:
 		return d.saw(e.Record)
 	case Overdue:
-		switch d.stage {
-		case Receiving:
-			return d.discard()
-		case Committing:
-			return d.commit()
-		case Adopted:
+		if d.stage == Adopted {
 			return []Action{Read{}}
 		}
+		return d.discard()
 	}
 	return nil
 }
 
 func (d *Destination) heard(w Word) []Action {
 	switch {
-	case w == Release && d.stage == Receiving:
+	case w == Prepare && d.stage == Receiving:
 		d.stage = Checking
 		return []Action{Check{}}
-	case w == Recall:
-		return d.discard()
-	case w == Yours:
+	case w == Release && d.stage >= Ready:
 		return d.arrive()
 	}
 	return nil
 }
 
+// saw decides for an adopted copy. A commit is reason enough to resume; looking
+// at the ledger too guards against an operator who has recovered the VM meanwhile.
 func (d *Destination) saw(r Record) []Action {
-	switch {
-	case d.label.stateIn(r) == fleet.Committed:
+	overruled := d.label.stateIn(r) == fleet.Aborted || r.VM.Sequence >= d.label.Sequence
+	if d.label.Committed && !overruled {
 		return d.arrive()
-	case d.stage != Committing || !d.label.openIn(r):
-		return d.discard()
-	case r != d.record: // its policy was changed meanwhile
-		d.record = r
-		return d.commit()
 	}
-	return nil
+	d.record = r
+	return d.discard()
 }
 
-func (d *Destination) commit() []Action {
-	vm := d.record.VM
-	vm.Host, vm.Sequence, vm.Move.State = d.label.Move.To, d.label.Sequence, fleet.Committed
-	return []Action{Swap{d.record, vm}}
-}
-
-// arrive tells the source first: its waiting packets travel while the VM wakes.
+// arrive tells the source before it resumes: the waiting packets travel while
+// the VM wakes.
 func (d *Destination) arrive() []Action {
 	d.stage = Arrived
-	return []Action{Tell{Owned}, Resume{d.label}, Tell{Resumed}, Advertise{d.label.Sequence}}
+	committed, running := d.label, d.label
+	committed.Committed, running.Committed = true, false
+	return []Action{Commit{committed}, Tell{Owned}, Resume{running}, Tell{Resumed}, Advertise{running.Sequence}}
 }
 
-// discard destroys first: the source resumes on the word.
+// discard destroys the copy before it says so, since the source resumes on the
+// word. A source that may have let go is told through the ledger too, in case it
+// is the link between them that has failed.
 func (d *Destination) discard() []Action {
+	actions := []Action{Destroy{}, Tell{Destroyed}}
+	if d.stage >= Ready && d.label.stateIn(d.record) == fleet.Open {
+		vm := d.record.VM
+		vm.Move.State = fleet.Aborted
+		actions = append(actions, Swap{d.record, vm})
+	}
 	d.stage = Discarded
-	return []Action{Destroy{}, Tell{Destroyed}}
+	return actions
 }
 
 // Answer is what a host says about a move for which it has no staged copy.

@@ -27,8 +27,7 @@ var deep = flag.Bool("deep", false, "explore with one more fault, which takes ma
 // watchdog are unlimited, and are not counted as faults.
 func TestEveryHistory(t *testing.T) {
 	for _, b := range []bounds{
-		{moves: 3, faults: 1}, // a move, its retry, and the move back
-		{moves: 2, faults: 1, restores: true},
+		{moves: 3, faults: 1, restores: true}, // a move, its retry, and the move back
 		{moves: 1, faults: 2, restores: true},
 	} {
 		if *deep {
@@ -57,14 +56,14 @@ func TestTheExplorationCanFail(t *testing.T) {
 			return decided
 		}},
 		{"delete on committed", "before the move had settled", func(s *Source, _ Event, decided []Action) []Action {
-			if s.committed && s.stage == Waiting {
+			if s.redirected && s.stage == Waiting {
 				s.stage = Gone
 				return []Action{Destroy{}}
 			}
 			return decided
 		}},
 		{"release before letting go", "two copies run", func(_ *Source, e Event, decided []Action) []Action {
-			if e == (Sent{}) {
+			if e == (Heard{Whole}) {
 				return append([]Action{Tell{Release}}, decided...)
 			}
 			return decided
@@ -269,7 +268,7 @@ func (s *stepper) handover(i int) {
 	nothing := func(*host) {}
 	feed(Overdue{}, nothing)
 	for n, word := range words {
-		if fromSource := n < 3; s.from.said[h.move]&(1<<n) != 0 && fromSource == (h.role == arriving) {
+		if fromSource := n < 2; s.from.said[h.move]&(1<<n) != 0 && fromSource == (h.role == arriving) {
 			feed(Heard{word}, nothing)
 		}
 	}
@@ -301,7 +300,7 @@ func (s *stepper) operator(i int) {
 // answers is host i asked about a move for which it has no staged copy.
 func (s *stepper) answers(i int) {
 	h, other := s.from.hosts[i], s.from.hosts[1-i]
-	if other.role == releasing && !h.in(other.move) && s.from.said[other.move]&0b111 != 0 {
+	if other.role == releasing && !h.in(other.move) && s.from.said[other.move]&0b11 != 0 {
 		ran := h.gate == fleet.Running && moveNumber(h.label.value().Move.ID) == other.move
 		word := Answer(ran, h.discarded&(1<<other.move) != 0)
 		s.step(true, i, Tell{word}, func(w *world) { w.say(other.move, word) })
@@ -323,7 +322,8 @@ func (s *stepper) faults() {
 			other := w.hosts[1-i]
 			unsettled := other.gate == fleet.Released && w.settled <= other.label.value().Sequence
 			runs := other.gate == fleet.Running || other.gate == fleet.Paused
-			w.lost = w.lost || h.gate != "" && h.gate != fleet.Staged && !runs && !unsettled
+			committed := other.label.value().Committed
+			w.lost = w.lost || h.gate != "" && h.gate != fleet.Staged && !runs && !unsettled && !committed || h.gate != "" && other.gate == ""
 			w.hosts[i], w.blind = host{}, true
 		})
 	}

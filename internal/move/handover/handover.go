@@ -5,14 +5,17 @@
 // No clock, lease or host disk takes part in that. The exchange, when all goes
 // well:
 //
-//	source                      destination                 ledger
-//	pause, last pages ────────►                             open
-//	let go (gate: released)
-//	Release ──────────────────► check the digest
-//	                            swap ─────────────────────► committed, sequence + 1
-//	redirect packets ◄── Owned  resume, advertise
-//	                            Claim ────────────────────► settled
-//	delete its copy ◄── Settled
+//	source                        destination                ledger
+//	                                                         open: sequence + 1 is set aside
+//	pause, last pages, Prepare ─► check the digest
+//	let go (gate: released) ◄──── Whole
+//	Release ────────────────────► commit, in its keeper
+//	redirect packets ◄─────────── Owned; resume, advertise
+//	                              Claim ───────────────────► settled, sequence + 1
+//	delete its copy ◄──────────── Settled
+//
+// The ledger is not on the path of the pause. It names the move beforehand,
+// records it afterwards, and carries the outcome when the hosts cannot talk.
 //
 // [Source] and [Destination] take events and return actions. [Claim] is the one
 // rule for a copy that runs. None of them does I/O, so a test can lose, delay
@@ -34,6 +37,9 @@ type Label struct {
 	// Move is the last move that the copy took part in. Its State is unset: only
 	// the ledger knows that.
 	Move fleet.Move `json:"move,omitzero"`
+
+	// Committed is set on a staged copy whose source has let go.
+	Committed bool `json:"committed,omitzero"`
 }
 
 // A Record is what the ledger said about the VM at some time.
@@ -52,14 +58,14 @@ type Word string
 
 // What a source says.
 const (
+	Prepare Word = "prepare" // those were the last pages
 	Release Word = "release" // I have let go
-	Recall  Word = "recall"  // destroy your copy unless it has run, and say which
-	Yours   Word = "yours"   // the ledger has your commit
 )
 
 // What a destination says.
 const (
-	Owned     Word = "owned"     // I have committed, and am about to resume
+	Whole     Word = "whole"     // I hold every byte, and can run it
+	Owned     Word = "owned"     // I have committed, and am about to
 	Resumed   Word = "resumed"   // my copy has run
 	Settled   Word = "settled"   // and the ledger knows
 	Destroyed Word = "destroyed" // my copy never ran, and is gone
@@ -126,6 +132,9 @@ type (
 	// Check waits for the last pages, compares digests and loads device state.
 	Check struct{}
 
+	// Commit relabels a staged copy, so that the next agent would resume it too.
+	Commit struct{ Label Label }
+
 	// Resume delivers the VM's packets here, and opens the gate.
 	Resume struct{ Label Label }
 
@@ -142,6 +151,7 @@ func (Read) action()      {}
 func (LetGo) action()     {}
 func (Redirect) action()  {}
 func (Check) action()     {}
+func (Commit) action()    {}
 func (Resume) action()    {}
 func (Advertise) action() {}
 func (Destroy) action()   {}
@@ -160,10 +170,4 @@ func (l Label) stateIn(r Record) fleet.MoveState {
 		return ""
 	}
 	return r.VM.Move.State
-}
-
-// openIn reports whether the ledger can still decide the label's move. After a
-// restore it cannot: "open" might be hiding a commit or an abort.
-func (l Label) openIn(r Record) bool {
-	return l.stateIn(r) == fleet.Open && r.Incarnation == l.Incarnation
 }

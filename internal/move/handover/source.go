@@ -7,18 +7,17 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// A Source is the side of a move that gives the VM up, from its pause on.
+// A Source is the side of a move that gives the VM up, from its last page on.
 //
-// Once it has let go it resumes the VM only on proof that the other copy will
-// never run: the ledger says aborted, or the destination says Destroyed. Silence
-// proves nothing, however long.
+// Until it lets go it may resume the VM whenever it likes. After that it does so
+// only on proof that the other copy will never run: the destination says
+// Destroyed, or the ledger says aborted. Silence proves nothing, however long.
 type Source struct {
 	spec   fleet.Spec
 	label  Label
 	record Record // the last one seen
 	stage  SourceStage
 
-	committed  bool // the ledger or the destination has said so
 	redirected bool
 	vanished   bool // the destination has said Unknown
 }
@@ -27,11 +26,10 @@ type Source struct {
 type SourceStage int
 
 const (
-	Pausing   SourceStage = iota
-	Waiting               // it has let go
-	CalledOff             // the watchdog resumed the VM first; the move is still open
-	TakenBack             // the VM runs here again, and the move is over
-	Gone                  // the VM has settled elsewhere
+	Holding   SourceStage = iota // the VM is paused, and still the source's
+	Waiting                      // it has let go
+	TakenBack                    // the VM runs here again, and the move is over
+	Gone                         // the VM has settled elsewhere
 )
 
 // NewSource begins the handover of a paused VM whose move is open in the record.
@@ -47,41 +45,33 @@ func AdoptSource(spec fleet.Spec, label Label) Source {
 // Stage says where the source stands.
 func (s Source) Stage() SourceStage { return s.stage }
 
-// Undecidable reports whether the ledger is known to be no help: only the
-// destination, or else an operator, can say where the VM is.
-func (s Source) Undecidable() bool {
-	return s.stage == Waiting && s.record.Incarnation != "" && !s.label.openIn(s.record)
-}
-
 // Vanished reports whether the destination has come back without its copy.
 func (s Source) Vanished() bool { return s.vanished }
 
 // Step takes one event, and returns what to do about it.
 func (s *Source) Step(e Event) []Action {
 	switch s.stage {
-	case Pausing:
-		return s.pausing(e)
+	case Holding:
+		return s.holding(e)
 	case Waiting:
 		return s.waiting(e)
 	}
 	return nil
 }
 
-func (s *Source) pausing(e Event) []Action {
-	switch e := e.(type) {
-	case Sent:
+func (s *Source) holding(e Event) []Action {
+	switch e {
+	case Sent{}:
+		return []Action{Tell{Prepare}}
+	case Heard{Whole}:
 		return []Action{LetGo{s.label}}
-	case LetGone:
-		if !e.Won {
-			s.stage = CalledOff
-			return nil
-		}
+	case LetGone{Won: true}:
 		// The point of no return. The gate is shut before the word leaves, so
 		// whatever happens to this agent, both copies cannot run.
 		s.stage = Waiting
 		return []Action{Tell{Release}}
 	}
-	return nil
+	return s.takeBack()
 }
 
 func (s *Source) waiting(e Event) []Action {
@@ -91,12 +81,8 @@ func (s *Source) waiting(e Event) []Action {
 	case Saw:
 		return s.saw(e.Record)
 	case Overdue:
-		if s.committed {
-			return []Action{Tell{Yours}, s.consult()}
-		}
-		// Two ways out at once, so that neither a dead destination nor a store
-		// without a leader holds the VM.
-		return []Action{Tell{Recall}, s.consult()}
+		// Ask both, so that losing either the link or the store holds nobody up.
+		return []Action{Tell{Release}, s.consult()}
 	}
 	return nil
 }
@@ -104,40 +90,31 @@ func (s *Source) waiting(e Event) []Action {
 func (s *Source) heard(w Word) []Action {
 	switch w {
 	case Owned, Resumed:
-		s.committed = true
+		// Not yet a reason to delete: if that host loses power now, this copy is
+		// the only one.
 		return s.redirect()
 	case Settled:
 		s.stage = Gone
 		return append(s.redirect(), Destroy{})
 	case Destroyed:
-		// Its commit may yet land. Claim then takes the VM back above it.
 		return s.takeBack()
 	case Unknown:
 		s.vanished = true
-		return []Action{s.consult()}
 	}
 	return nil
 }
 
 func (s *Source) saw(r Record) []Action {
-	news := r != s.record
 	s.record = r
-	switch state := s.label.stateIn(r); {
-	case state == fleet.Aborted:
+	switch {
+	case s.label.stateIn(r) == fleet.Aborted:
 		// A recovery has raised the sequence above the destination's.
 		s.label.Sequence = max(s.label.Sequence, r.VM.Sequence)
 		return s.takeBack()
-	case state == fleet.Committed:
-		// Not yet a reason to redirect: a Recall may be about to win, and the
-		// waiting packets would go to a copy that is destroyed. Nor to delete:
-		// this copy may be the only one.
-		s.committed = true
 	case r.Exists && r.VM.Sequence > s.label.Sequence:
 		// Settled, or moved on since: a later copy has run.
 		s.stage = Gone
 		return []Action{Redirect{r.VM.Host, r.VM.Sequence}, Destroy{}}
-	case news:
-		return []Action{s.consult()}
 	}
 	return nil
 }
@@ -155,25 +132,16 @@ func (s *Source) redirect() []Action {
 	return []Action{Redirect{s.label.Move.To, s.label.Sequence + 1}}
 }
 
-// consult is what to ask of the ledger next.
+// consult reads the ledger. If a restore has lost the move, it puts that back as
+// it was, and still stale, so that an operator can find this copy and a running
+// one can overrule it.
 func (s *Source) consult() Action {
-	switch r := s.record; {
-	case s.label.openIn(r): // race the destination's commit
-		vm := r.VM
-		vm.Move.State = fleet.Aborted
+	if r := s.record; r.Incarnation != "" && r.stale() && s.label.stateIn(r) == "" {
+		vm := fleet.VM{Spec: s.spec, Host: s.label.Move.From, Sequence: s.label.Sequence, Incarnation: s.label.Incarnation, Move: s.label.Move}
+		vm.Move.State = fleet.Open
 		return Swap{r, vm}
-	case r.Incarnation != "" && r.stale() && s.label.stateIn(r) == "":
-		// A restore has lost the move. Put it back as it was, and still stale, so
-		// that an operator can find this copy and a running one can overrule it.
-		return Swap{r, s.asOpened()}
 	}
 	return Read{}
-}
-
-func (s *Source) asOpened() fleet.VM {
-	vm := fleet.VM{Spec: s.spec, Host: s.label.Move.From, Sequence: s.label.Sequence, Incarnation: s.label.Incarnation, Move: s.label.Move}
-	vm.Move.State = fleet.Open
-	return vm
 }
 
 // Recover is an operator's order to run this copy although the other may have
@@ -181,8 +149,8 @@ func (s *Source) asOpened() fleet.VM {
 func (s *Source) Recover(fenced bool) ([]Action, error) {
 	to := s.label.Move.To
 	switch {
-	case !s.Undecidable() || s.label.stateIn(s.record) == "":
-		return nil, errors.New("it is not in doubt: its move can still end by itself once the store answers")
+	case s.stage != Waiting || s.label.stateIn(s.record) != fleet.Open:
+		return nil, errors.New("its source has not heard from the store; try again once it has")
 	case !fenced && s.record.stale():
 		return nil, fmt.Errorf("the store was restored during its move, so it may have run on %s and moved on; once every host has reported or is powered off, pass --fenced", to)
 	case !fenced && !s.vanished:

@@ -52,7 +52,7 @@ type host struct {
 	opened      interned[Record]
 	source      interned[Source]
 	destination interned[Destination]
-	todo        [4]interned[Action]
+	todo        [5]interned[Action]
 	asked       bool             // the store, in this role
 	answer      interned[Record] // from the store, and late
 	checking    bool
@@ -71,7 +71,7 @@ const (
 var (
 	spec      = fleet.Spec{Name: "db-0", NIC: fleet.NIC{VNI: 1}}
 	hostNames = [2]string{"A", "B"}
-	words     = []Word{Release, Recall, Yours, Owned, Resumed, Settled, Destroyed, Unknown}
+	words     = []Word{Prepare, Release, Whole, Owned, Resumed, Settled, Destroyed, Unknown}
 )
 
 func newWorld() world {
@@ -124,7 +124,7 @@ func (h *host) queue(actions []Action) {
 func (w *world) act(i int) {
 	h := &w.hosts[i]
 	action := h.todo[0].value()
-	h.todo = [4]interned[Action]{h.todo[1], h.todo[2], h.todo[3]}
+	h.todo = [5]interned[Action]{h.todo[1], h.todo[2], h.todo[3], h.todo[4]}
 	switch action := action.(type) {
 	case Tell:
 		w.say(h.move, action.Word)
@@ -141,6 +141,8 @@ func (w *world) act(i int) {
 			h.gate, h.label = fleet.Released, intern(action.Label)
 		}
 		w.feed(i, LetGone{won}, nil)
+	case Commit:
+		h.label = intern(action.Label)
 	case Resume:
 		h.label = intern(action.Label)
 		w.run(i)
@@ -242,11 +244,7 @@ func (w *world) tidy() {
 		if h.todo[0] != 0 {
 			continue
 		}
-		stage := h.source.value().Stage()
-		switch {
-		case h.role == releasing && stage == CalledOff:
-			h.role, h.source = copying, 0
-		case h.role == releasing && stage > CalledOff, h.role == arriving && h.destination.value().Stage() >= Arrived:
+		if h.role == releasing && h.source.value().Stage() > Waiting || h.role == arriving && h.destination.value().Stage() >= Arrived {
 			*h = host{gate: h.gate, label: h.label, fresh: h.fresh, discarded: h.discarded}
 		}
 	}
@@ -263,7 +261,7 @@ func (w *world) tidy() {
 // later, or to die first, looks the same as a message that is late or lost.
 func onlySends(action Action) bool {
 	switch action.(type) {
-	case LetGo, Resume, Advertise, Destroy:
+	case LetGo, Commit, Resume, Advertise, Destroy:
 		return false
 	}
 	return true

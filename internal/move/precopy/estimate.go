@@ -12,8 +12,8 @@ const Goodput = 0.985
 
 const (
 	// handoverCost is the part of a pause that does not depend on memory:
-	// stopping, the ledger's commit, resuming.
-	handoverCost = 4 * time.Millisecond
+	// stopping, the hosts' few words, resuming.
+	handoverCost = 3 * time.Millisecond
 
 	// scanCostPerGiB is what finding the last dirty pages adds to it.
 	scanCostPerGiB = 100 * time.Microsecond

@@ -23,8 +23,9 @@ const (
 // Watchdog is how long a VM may stay paused before its source has let go.
 func Watchdog(policy fleet.Policy) time.Duration { return pauseLimit(policy) }
 
-// Overdue is how long after the pause began a source that has let go starts to
-// take the VM back. What is left of max_silence is for one swap and a resume.
+// Overdue is how long after the pause began the two hosts stop counting on each
+// other. What is left of max_silence is for a word through the ledger, and a
+// resume.
 func Overdue(policy fleet.Policy) time.Duration { return policy.MaxSilence * 6 / 10 }
 
 // A Verdict is what to do after a pass.

@@ -20,13 +20,11 @@ type Message struct {
 	Word   handover.Word `json:"word,omitzero"`
 	Reason string        `json:"reason,omitzero"` // for a refusal, or for Destroyed
 
-	// With Release:
-	Passes  int    `json:"passes,omitzero"` // how many the lanes have carried
-	Digest  uint64 `json:"digest,omitzero"`
-	Devices []byte `json:"-"`
-
-	// With Owned: how long the ledger's swap took.
-	Commit time.Duration `json:"commit,omitzero"`
+	// With Prepare:
+	Passes  int           `json:"passes,omitzero"` // how many the lanes have carried
+	Digest  uint64        `json:"digest,omitzero"`
+	Within  time.Duration `json:"within,omitzero"` // how long to wait for Release
+	Devices []byte        `json:"-"`
 }
 
 const (

@@ -86,7 +86,7 @@ type Round struct {
 type Pause struct {
 	Stop   time.Duration `json:"stop"`   // until the VM stood still
 	Pages  time.Duration `json:"pages"`  // finding and sending the last pages and device state
-	Commit time.Duration `json:"commit"` // the ledger's swap, as the destination timed it
+	Commit time.Duration `json:"commit"` // their check, letting go, and the destination's commit
 	Total  time.Duration `json:"total"`  // until the source heard that the VM ran again
 	Sent   fleet.Bytes   `json:"sent"`
 }

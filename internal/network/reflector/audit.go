@@ -190,7 +190,8 @@ func (r *Reflector) conclude(a *audit) *reflectorv1.AuditResponse {
 	for d, endpoints := range a.found {
 		rec, known := r.registry.vms[d.key]
 		want, firm := r.registry.fact(rec)
-		if known && (!firm || want != a.want[d.key]) {
+		unsettled := rec.next != "" && d.has.Sequence == rec.sequence+1
+		if known && (!firm || unsettled || want != a.want[d.key]) {
 			continue
 		}
 		found := &reflectorv1.Difference{Vm: rec.name, Endpoints: numbersOf(endpoints)}

@@ -254,8 +254,7 @@ func TestAnAuditFindsAndMendsWhatDiffers(t *testing.T) {
 	r.check(b.Advertise(lie))
 	a.awaits(lie)
 	r.write(poisoned) // the move is given up
-	moving.Host, moving.Sequence, moving.Move.State = "b", 2, fleet.Committed
-	r.check(b.Learn(r.route(r.write(moving))))
+	r.check(b.Learn(r.open(moving, "b")))
 
 	if got, want := audit(), []string{"vm1 [a] ahead:false", "vm2 [a b] ahead:true", "[dead]"}; !slices.Equal(got, want) {
 		t.Errorf("the audit found %q, want %q", got, want)

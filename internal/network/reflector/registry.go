@@ -35,8 +35,8 @@ type record struct {
 	sequence uint32
 	next     string // the destination of an open move
 
-	// firm means that the VM is at host. It is not while a commit may yet be
-	// taken back, or if the record is from before the store lost writes.
+	// firm means that host has the VM, or redirects to where it has just gone.
+	// It is not if the record is from before the store lost writes.
 	firm bool
 }
 
@@ -83,10 +83,6 @@ func (g *registry) update(u ledger.Update) (facts []location.Route, removed []ne
 			continue
 		}
 		note(recordOf(vm, u.Incarnation))
-		// Until the destination speaks, the source's route stands. It redirects if need be.
-		if from := g.hosts[vm.Move.From]; vm.Move.State == fleet.Committed && vm.Incarnation == u.Incarnation && from.Is4() {
-			facts = append(facts, location.At(vm.NIC, from, vm.Sequence-1))
-		}
 	}
 	for key := range g.parked {
 		facts = append(facts, g.unpark(key)...)
@@ -97,7 +93,7 @@ func (g *registry) update(u ledger.Update) (facts []location.Route, removed []ne
 func recordOf(vm fleet.VM, incarnation string) record {
 	rec := record{name: vm.Name, nic: vm.NIC, host: vm.Host, sequence: vm.Sequence}
 	// What never moves cannot have moved in a write that was lost.
-	rec.firm = vm.Move.State != fleet.Committed && (vm.Incarnation == incarnation || vm.Hypervisor == fleet.External)
+	rec.firm = vm.Incarnation == incarnation || vm.Hypervisor == fleet.External
 	if vm.Move.State == fleet.Open {
 		rec.next = vm.Move.To
 	}

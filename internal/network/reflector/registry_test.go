@@ -31,10 +31,8 @@ func registryOfThree() registry {
 func TestWhichRoutesTheLedgerBearsOut(t *testing.T) {
 	tests := []struct{ name, story, want string }{
 		{"a settled record is a route", "A 1 settled", "A@1"},
-		{"a commit is not, since it may be taken back", "B 2 committed", ""},
-		{"so the source's route stands", "B 2 committed A", "A@1"},
-		{"until the destination says so", "B 2 committed, B 2 says", "B@2"},
-		{"the route need not wait for the commit to be mirrored", "A 1 open B, B 2 says", "A@1 B@2"},
+		{"the source's stands while a move is open", "A 1 open B", "A@1"},
+		{"until the destination speaks, which it does before it settles", "A 1 open B, B 2 says", "A@1 B@2"},
 		{"a mirror that is behind only delays it", "A 1 settled, B 2 says, A 1 open B", "A@1 A@1 B@2"},
 		{"a route that the mirror overtakes is dropped", "A 1 settled, B 2 says, A 3 settled, A 3 open B", "A@1 A@3 A@3"},
 		{"a host cannot claim another's VM", "A 1 open B, C 2 says, C 1 says", "A@1"},
@@ -45,7 +43,7 @@ func TestWhichRoutesTheLedgerBearsOut(t *testing.T) {
 		{"nor bring back a deleted one", "A 2 deleted, A 1 says, A 2 says, A 3 says", "-@2"},
 		{"a MAC can be used again", "A 2 deleted, B 3 settled", "-@2 B@3"},
 		{"a restored store's record waits for its host", "A 1 restored, B 2 says, A 1 says", "A@1"},
-		{"whose claim then jumps", "A 1 restored, B 900 says, B 900 committed", "B@900"},
+		{"whose claim then jumps", "A 1 restored, B 900 says, B 900 settled", "B@900 B@900"},
 	}
 	for _, tt := range tests {
 		g := registryOfThree()

@@ -219,8 +219,8 @@ func (r *rig) dial(s server, local evpn.Speaker, id *pki.Identity) (*session.Ses
 // It advertises a VM of which the ledger, by itself, would not tell.
 func (r *rig) barrier(name string, s *session.Session, h *host) {
 	vm := r.newVM(name)
-	vm.Move.State = fleet.Committed
-	marker := r.route(r.write(vm))
+	r.write(vm)
+	marker := r.open(vm, name)
 	r.check(s.Send(evpn.AppendRoutes(nil, []location.Route{marker}, netip.Addr{})))
 	h.awaits(marker)
 }

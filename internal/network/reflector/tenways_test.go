@@ -21,7 +21,7 @@ import (
 // codec and each with a route distinguisher of its own.
 //
 //	B opens     the ledger opens a move to B      B says 6 [HOW]   B advertises
-//	B owns 6    the ledger commits it, unsettled  B withdraws      plainly
+//	B owns 6    the ledger settles it             B withdraws      plainly
 //	B drops     its session ends                  reboot           the reflector returns empty
 func TestNoOlderSequenceWins(t *testing.T) {
 	const moved = "B opens, B owns 6, B says 6, "
@@ -90,7 +90,7 @@ func (s *stage) play(step string) {
 	case "opens":
 		s.open(s.vm, who)
 	case "owns":
-		s.vm.Host, s.vm.Sequence, s.vm.Move.State = who, sequence, fleet.Committed
+		s.vm.Host, s.vm.Sequence, s.vm.Move.State = who, sequence, fleet.Settled
 		s.write(s.vm)
 	case "drops":
 		s.sessions[who].End(nil)
