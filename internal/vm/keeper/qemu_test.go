@@ -171,6 +171,24 @@ func TestAPausedQEMUTakesNoFrame(t *testing.T) {
 	}
 }
 
+// The counting guest never has room for a frame, so QEMU keeps the first.
+func TestFramesThatAGuestHasNotReceivedGoWithItsDevices(t *testing.T) {
+	r := start(t, counting(t), false)
+	for range 3 {
+		r.send(0x1122334455667788)
+	}
+	for range 4 {
+		r.eventually("the TAP is empty", func() bool { return !channel.Await(channel.Descriptor(r.TAP()), time.Now()) })
+		r.wantCounting()
+		must(t, r.Pause(time.Hour))
+		devices, err := r.SaveDevices()
+		if n := bytes.Count(devices, []byte("\x11\x22\x33\x44\x55\x66\x77\x88")); n != 3 {
+			t.Fatalf("%d frames of 3 were saved, %v", n, err)
+		}
+		must(t, r.Resume(nil))
+	}
+}
+
 func TestGuestsThatAHostRefuses(t *testing.T) {
 	tests := []struct {
 		want string

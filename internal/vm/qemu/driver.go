@@ -52,8 +52,11 @@ func (d *driver) hear(e Event) {
 }
 
 func (d *driver) Pause() error {
-	d.relay.stop()
-	if err := d.monitor.Run(Command{Name: "stop"}); err != nil {
+	run := func(name string) func() error {
+		return func() error { return d.monitor.Run(Command{Name: name}) }
+	}
+	// By the time of a second answer, QEMU has read all that it is going to.
+	if err := d.relay.stop(run("stop"), run("query-status")); err != nil {
 		return err
 	}
 	if d.stopped.IsZero() {
@@ -61,7 +64,6 @@ func (d *driver) Pause() error {
 		return errors.New("the guest is asleep, or QEMU has halted it; wake it before moving it")
 	}
 	priority.HurryProcess(d.process.Pid) // only while stopped, when the guest cannot hog a core
-	d.relay.flush()
 	d.witness.Paused(d.stopped)
 	return nil
 }

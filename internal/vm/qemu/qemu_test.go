@@ -48,7 +48,8 @@ func TestFramesThatTheGuestHadNotTakenFollowIt(t *testing.T) {
 			source.mu.Unlock()
 		}
 	}
-	source.stop()
+	nothing := func() error { return nil }
+	must(t, source.stop(nothing, nothing))
 	if channel.Await(source.theirs, time.Now()) {
 		t.Error("a frame is left for the stopped QEMU to take")
 	}

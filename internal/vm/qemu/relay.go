@@ -1,9 +1,6 @@
 package qemu
 
 import (
-	"encoding/binary"
-	"errors"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -18,8 +15,10 @@ import (
 const (
 	maxFrame = 16 << 10
 
-	// maxHeld is more frames than the socket's buffer can hold.
-	maxHeld = 4096
+	// maxHeld is more frames than fit in the socket to QEMU, whose buffer is twice
+	// socketBuffer and charges over 512 bytes for each.
+	maxHeld      = 512
+	socketBuffer = 100 << 10
 
 	// heartbeat keeps the witness current while the guest sends nothing.
 	heartbeat = 20 * time.Millisecond
@@ -29,7 +28,7 @@ const (
 //
 // QEMU is not given the TAP itself, because a stopped QEMU still takes one frame
 // from its network, and that frame would be lost with the source's copy. Behind
-// the relay it finds none to take.
+// the relay it finds none to take: see pause.go.
 type relay struct {
 	tap          int
 	ours, theirs int // the ends of QEMU's datagram socket
@@ -40,6 +39,9 @@ type relay struct {
 	open  bool
 	held  [][]byte // taken from the TAP, and not yet by QEMU; oldest first
 	frame [maxFrame]byte
+
+	sent   int             // frames that QEMU has taken, or that wait in its socket
+	recent [maxHeld][]byte // the last of them, by their number
 }
 
 func newRelay(tap int, w *witness.Writer) (*relay, error) {
@@ -47,6 +49,7 @@ func newRelay(tap int, w *witness.Writer) (*relay, error) {
 	if err != nil {
 		return nil, err
 	}
+	unix.SetsockoptInt(ends[0], unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer)
 	// What the guest sends must never wait inside QEMU, where a pause would drop it.
 	unix.SetsockoptInt(ends[1], unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 4<<20)
 	bell, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
@@ -59,7 +62,7 @@ func (r *relay) run() {
 		fds[0], fds[1], fds[2] = channel.Readable(r.bell), channel.Readable(r.ours), channel.Readable(-1)
 		wait := fleet.Forever
 		r.mu.Lock()
-		r.flushLocked()
+		r.flush()
 		if r.open {
 			r.witness.Beat(time.Now())
 			if wait = heartbeat; r.feed() {
@@ -79,7 +82,7 @@ func (r *relay) run() {
 // When it has none, frames wait in the TAP.
 func (r *relay) feed() bool {
 	for ; len(r.held) > 0; r.held = r.held[1:] {
-		if _, err := unix.Write(r.ours, r.held[0]); err == unix.EAGAIN {
+		if !r.send(r.held[0]) {
 			return false
 		}
 	}
@@ -92,7 +95,7 @@ func (r *relay) feed() bool {
 			r.tap = -1 // its interface was deleted; run on without a network
 			break
 		}
-		if _, err := unix.Write(r.ours, r.frame[:n]); err == unix.EAGAIN {
+		if !r.send(r.frame[:n]) {
 			r.held = append(r.held, slices.Clone(r.frame[:n]))
 			return false
 		}
@@ -100,15 +103,20 @@ func (r *relay) feed() bool {
 	return true
 }
 
-// flush passes on all that the guest has sent.
-func (r *relay) flush() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.flushLocked()
+// send reports whether the socket had room for a frame.
+func (r *relay) send(frame []byte) bool {
+	if _, err := unix.Write(r.ours, frame); err != nil {
+		return err != unix.EAGAIN
+	}
+	slot := &r.recent[r.sent%maxHeld]
+	*slot = append((*slot)[:0], frame...)
+	r.sent++
+	return true
 }
 
-func (r *relay) flushLocked() {
-	for range maxHeld {
+// flush passes on what the guest has sent: up to all that its socket can hold.
+func (r *relay) flush() {
+	for range 16 << 10 {
 		n, err := unix.Read(r.ours, r.frame[:])
 		if err != nil {
 			return
@@ -116,58 +124,4 @@ func (r *relay) flushLocked() {
 		r.witness.Beat(time.Now()) // whatever the gate says
 		unix.Write(r.tap, r.frame[:n])
 	}
-}
-
-// stop leaves the TAP alone from now on, and takes back what QEMU has not read.
-func (r *relay) stop() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.open = false
-	var unread [][]byte
-	for {
-		n, err := unix.Read(r.theirs, r.frame[:])
-		if err != nil {
-			break
-		}
-		unread = append(unread, slices.Clone(r.frame[:n]))
-	}
-	r.held = append(unread, r.held...)
-}
-
-// start resumes the guest and then its frames. None passes meanwhile, so the
-// witness hears of the resume before the guest's first word.
-func (r *relay) start(resume func() error) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if err := resume(); err != nil {
-		return err
-	}
-	r.open = true
-	r.feed()
-	_, err := unix.Write(r.bell, binary.NativeEndian.AppendUint64(nil, 1))
-	return err
-}
-
-// appendFrames writes each frame after its length, and then a length of zero.
-func appendFrames(b []byte, frames [][]byte) []byte {
-	for _, frame := range frames {
-		b = append(binary.BigEndian.AppendUint16(b, uint16(len(frame))), frame...)
-	}
-	return append(b, 0, 0)
-}
-
-// readFrames reads what appendFrames wrote, and not a byte more.
-func readFrames(from io.Reader) (frames [][]byte, err error) {
-	for len(frames) <= maxHeld {
-		var length uint16
-		if err := binary.Read(from, binary.BigEndian, &length); err != nil || length == 0 {
-			return frames, err
-		}
-		frame := make([]byte, length)
-		if _, err := io.ReadFull(from, frame); err != nil {
-			return nil, err
-		}
-		frames = append(frames, frame)
-	}
-	return nil, errors.New("it has too many frames")
 }
