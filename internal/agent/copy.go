@@ -65,9 +65,6 @@ func (o *outgoing) copy(opened handover.Record, lanes []*stream.Conn) error {
 		// Let the VM answer what has queued up, so that two pauses are not
 		// heard as one.
 		time.Sleep(o.spec.Policy.MaxSilence)
-		if err := c.sender.Drain(); err != nil {
-			return err
-		}
 	}
 }
 
@@ -83,7 +80,10 @@ func (c *copier) cold() error {
 	_, err := c.round(func(ctx context.Context) error {
 		return c.sender.Cold(ctx, func() { c.passed(c.move, trace.Event{Phase: trace.Copying}) })
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return c.sender.Drain(0) // or hot pages would overtake these
 }
 
 // hot makes passes until the stop rule says that it is time to pause.
@@ -111,12 +111,12 @@ func (c *copier) hot(rule *precopy.StopRule) error {
 	}
 }
 
-// round is one pass, timed until its last page has been stored.
+// round is one pass, which ends when it is sent and the one before is stored.
 func (c *copier) round(pass func(context.Context) error) (time.Duration, error) {
 	began, before := time.Now(), c.sender.Sent()
 	err := pass(c.copying)
 	if err == nil {
-		err = c.sender.Drain()
+		err = c.sender.Drain(1)
 	}
 	round := trace.Round{Sent: c.sender.Sent() - before, Took: time.Since(began)}
 	c.report.Sent = c.sender.Sent()
@@ -256,7 +256,6 @@ func (c *copier) pause(opened handover.Record) (calledOff bool, err error) {
 		return false, errors.New("its deadline came before its pause")
 	}
 	c.stopSteering()
-	c.mark(stream.Urgent)
 	c.report.Pauses++
 	began, before := time.Now(), c.sender.Sent()
 	if err := c.vm.Pause(precopy.Watchdog(c.spec.Policy)); err != nil {

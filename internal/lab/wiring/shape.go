@@ -18,7 +18,7 @@ const queuePackets = 30000
 
 // A port has three queues. Each is served only while those before it are empty.
 const (
-	urgent = iota // all that is not marked: tenants, control, BGP, a move's last pages
+	urgent = iota // all that is not marked: tenants, control, BGP
 	hot
 	bulk
 )

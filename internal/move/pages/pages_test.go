@@ -94,7 +94,7 @@ func (p *pair) move(t *testing.T, paused func()) uint64 {
 	defer p.sender.Close()
 	for range 3 {
 		check(t, p.sender.Hot(t.Context()))
-		check(t, p.sender.Drain())
+		check(t, p.sender.Drain(1))
 	}
 	check(t, p.from.Pause(time.Hour))
 	paused()

@@ -96,15 +96,16 @@ func (s *Sender) Hot(ctx context.Context) error { return s.pass(ctx, true, (*sen
 // Last is Hot at full speed, for a paused VM.
 func (s *Sender) Last(ctx context.Context) error { return s.pass(ctx, false, (*sendLane).addWritten) }
 
-// Drain waits until the destination has stored every page that was sent.
-func (s *Sender) Drain() error {
-	answers := make([]byte, s.passes-s.drained)
+// Drain waits until the destination has stored every pass but the latest few.
+// Leaving one in flight keeps the link busy while the next is being scanned.
+func (s *Sender) Drain(but int) error {
+	answers := make([]byte, max(s.passes-but-s.drained, 0))
 	for _, l := range s.lanes {
 		if _, err := io.ReadFull(l.conn, answers); err != nil {
 			return &PeerError{err}
 		}
 	}
-	s.drained = s.passes
+	s.drained += len(answers)
 	return nil
 }
 

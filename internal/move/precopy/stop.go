@@ -40,9 +40,8 @@ const (
 
 // A StopRule decides when the hot passes of one move end.
 //
-// Each pass is timed until the destination has stored its last page, so it is a
-// rehearsal of the pause: the same scan, sockets and queues, with at least as
-// many pages. The rule needs no model of any of them.
+// Each pass is a rehearsal of the pause: the same scan, sockets and queues, with
+// at least as many pages. So the rule needs no model of any of them.
 type StopRule struct {
 	policy    fleet.Policy
 	fixed     time.Duration // the part of a pause that no pass rehearses

@@ -10,14 +10,13 @@ import (
 )
 
 // A Class is a DSCP mark, as a TOS byte. Switches that honour the marks let
-// tenants and last pages pass a move's bulk. Without that a move still works,
+// tenants pass hot pages, and those pass bulk. Without that a move still works,
 // and a queue that Tune keeps short costs them a millisecond or two.
 type Class int
 
 const (
-	Bulk   Class = 0x20 // CS1
-	Hot    Class = 0x28 // AF11
-	Urgent Class = 0    // with tenants' packets
+	Bulk Class = 0x20 // CS1: a first pass
+	Hot  Class = 0x28 // AF11: all later ones, and the last
 )
 
 // tcpRTOMin is TCP_RTO_MIN_US, which Linux has had since 6.15.
