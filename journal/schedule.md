@@ -23,7 +23,7 @@ links and not cores set the pace; rack-slice also has a tenth of its requests.
 | sixteen-writers, bound 8.6 s | 0, 1, 0 of 16 moved in 30 s | 2.09, 2.13, 6 of 16\* | **1.97**, 7 of 16\*, 2.96\* |
 | [hot-and-cold](../scenarios/hot-and-cold.yaml), bound 5.7 s | 2.08\*, 1.74, 2.51\* | 2.01, 2.01, 2.06\* | **1.27**, 2.29\*, 1.32\* |
 
-\* The machine's own host was overloaded: a VM that stayed was silent for up to 33 ms. So it was for the one rack-slice run
+\* The machine's own host was overloaded: a VM that stayed was silent for up to 37 ms. So it was for the one rack-slice run
 of equal shares, and for two of its three runs of the writers. The third was quiet, and moved one VM.
 
 The estimates for rack-slice were 18.6, 18.6 and 18.5 s, and the drains took 18.6, 18.7 and 18.7 s. Sharing by need costs
