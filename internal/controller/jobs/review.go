@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -104,8 +105,8 @@ func (a *attempt) likelyEnd(vm inventory.VM) ending {
 		return ending{ferryv1.Lost, fmt.Sprintf("neither %s nor %s holds a copy of it", a.From, a.To)}
 	case a.report != nil && a.report.Outcome != trace.Moved:
 		return ending{string(a.report.Outcome), a.report.Reason}
-	case recorded && vm.State == ferryv1.InDoubt:
-		return ending{ferryv1.InDoubt, a.From + " has let go of it, and " + a.To + " has not said that it runs"}
+	case recorded && (vm.State == ferryv1.InDoubt || a.progress.GetStage() == agentv1.Progress_STAGE_HANDED):
+		return ending{ferryv1.InDoubt, a.From + " has let go of it, and " + a.To + " has not told the ledger that it runs"}
 	}
 	return ending{ferryv1.Aborted, a.From + " has not said how the move ended"}
 }
@@ -192,8 +193,8 @@ func (r *Runner) retry(t *task, a *attempt, report trace.Report, now time.Time) 
 		r.shun(route{a.From, a.To}, shunFailed, "the last move there failed: "+report.Reason, now)
 		backoff = 0
 	case !report.DestinationFailed && a.report != nil && report.Sent > 0 && t.failures > 1:
-		// Once may be a slow commit. Twice is the VM, or the company that it keeps
-		// on the links.
+		// Once may be a burst. Twice is the VM, or the company that it keeps on
+		// the links.
 		t.profiled, t.troubled = false, true
 		delete(r.profiles, t.VM.Name)
 	}

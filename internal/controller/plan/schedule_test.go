@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -69,6 +70,68 @@ func TestScheduleKeepsTheBottleneckFull(t *testing.T) {
 			}
 			if v.Bottleneck != test.bottleneck {
 				t.Errorf("the bottleneck is %s, want %s", v.Bottleneck, test.bottleneck)
+			}
+		})
+	}
+}
+
+func TestShares(t *testing.T) {
+	web := quiet("web", gib)
+	type flow struct {
+		kind  kind
+		from  string
+		stage Stage
+		was   fleet.Rate // its share so far
+		lags  fleet.Rate
+		want  string // its next share in Gbit, and ! if it may finish
+	}
+	const link = 10 * fleet.Gbit
+	tests := []struct {
+		name  string
+		flows []flow // behind an uplink of 13Gbit
+	}{
+		{"one leads, and one fills the uplink and a quarter more", []flow{
+			{web, "r0h0", Cold, link, 0, "10!"}, {web, "r0h1", Ready, 0, 0, "6!"}, {web, "r0h2", Ready, 0, 0, "0"}}},
+		{"writers take turns", []flow{
+			{writer, "r0h0", Hot, link, 0, "10!"}, {writer, "r0h1", Ready, 0, 0, "0"}}},
+		{"a cold pass waits for a writer on its link", []flow{
+			{web, "r0h0", Cold, link, 0, "0"}, {writer, "r0h0", Ready, 0, 0, "10!"}}},
+		{"but not for one that is still being set up", []flow{
+			{web, "r0h0", Cold, link, 0, "10!"}, {writer, "r0h0", Staging, 0, 0, "0"}}},
+		{"last passes are not interrupted", []flow{
+			{web, "r0h0", Hot, link, 0, "10!"}, {writer, "r0h0", Ready, 0, 0, "0"}}},
+		{"the next move begins beside them", []flow{
+			{web, "r0h0", Hot, link, 0, "10!"}, {web, "r0h0", Ready, 0, 0, "10!"}}},
+		{"a move that has been handed over holds no link", []flow{
+			{writer, "r0h0", Handed, 0, 0, "0"}, {writer, "r0h0", Ready, 0, 0, "10!"}}},
+		{"a stalled move leaves the uplink to others", []flow{
+			{web, "r0h0", Cold, link, 1, "10!"}, {web, "r0h1", Ready, 0, 0, "10!"}}},
+		{"if all are slow, no more begin", []flow{
+			{web, "r0h0", Cold, link, link / 4, "10!"}, {web, "r0h1", Cold, link / 2, link / 8, "6!"}, {web, "r0h2", Ready, 0, 0, "0"}}},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			w := newWorld(2, 4, 16*gib, 13*fleet.Gbit)
+			for i, f := range test.flows {
+				w.drain(w.run(f.kind, 1, f.from))
+				m := w.moves[i]
+				m.To, m.Stage, m.Share, m.Lags = fmt.Sprint("r1h", i), f.stage, Share{f.was, f.was > 0}, f.lags
+			}
+			// With so much still to come, no host's own link is critical.
+			for _, m := range w.run(web, 12, hostsOf("r0", 4)...) {
+				m.To, m.Held, w.moves = "r1"+m.From[2:], true, append(w.moves, m)
+			}
+			for _, g := range Schedule(w.Fleet, w.moves) {
+				g.Move.Share = g.Share
+			}
+			for i, f := range test.flows {
+				got := fmt.Sprintf("%.0f", w.moves[i].Share.Rate/fleet.Gbit)
+				if w.moves[i].Share.Finish {
+					got += "!"
+				}
+				if got != f.want {
+					t.Errorf("move %d gets %s, want %s", i, got, f.want)
+				}
 			}
 		})
 	}

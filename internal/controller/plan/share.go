@@ -36,10 +36,13 @@ const (
 func (s *schedule) share() {
 	var flows []*flow
 	for _, f := range s.flows {
-		if f.starts || f.Stage != Queued && f.Stage != Handed && (f.begun() || !f.Job.Paused) {
-			if flows = append(flows, f); f.begun() {
-				f.count()
-			}
+		switch {
+		case f.Stage == Handed:
+		case f.begun():
+			f.count()
+			flows = append(flows, f)
+		case f.starts || f.Stage != Queued && !f.Job.Paused:
+			flows = append(flows, f)
 		}
 	}
 	// Hot passes are not interrupted for any job: they are nearly done, and
@@ -75,15 +78,7 @@ func byClaim(a, b *flow) int {
 
 // shareAmong gives what is left of the links to the flows of one rank.
 func (s *schedule) shareAmong(flows []*flow) {
-	var busiest float64
-	lagging := 0 // less those that keep up
 	for _, f := range flows {
-		if f.Lags > 0 {
-			lagging++
-		} else if f.Share.Rate > 0 {
-			lagging--
-		}
-		busiest = max(busiest, f.path.busyFor(0))
 		// A demanding flow stops others, so it has to be ready to use what they leave.
 		claims := f.begun() && !f.demanding() || f.demanding() && f.Stage >= Ready
 		if claims && !f.next.Finish && f.path.free() >= f.need() {
@@ -91,23 +86,8 @@ func (s *schedule) shareAmong(flows []*flow) {
 		}
 	}
 
-	for _, f := range flows {
-		f.critical = max(f.from.out.busyFor(0), f.to.in.busyFor(0)) >= critical*busiest
-		// What one slow flow leaves, others can use. If most are slow the cause is
-		// one that they share, and more flows would only lengthen the pauses.
-		f.yields = f.Lags > 0 && !f.demanding() && (lagging <= 0 || f.Lags < stalled*f.Share.Rate)
-	}
-	slices.SortStableFunc(flows, func(a, b *flow) int {
-		return cmp.Or(
-			first(a.next.Finish && a.demanding(), b.next.Finish && b.demanding()),
-			first(a.Stage == Hot, b.Stage == Hot),
-			first(a.critical, b.critical),
-			first(a.begun(), b.begun()),
-			first(a.Stage == Ready, b.Stage == Ready),
-			cmp.Compare(b.heat(), a.heat()),
-			cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)),
-		)
-	})
+	assess(flows)
+	slices.SortStableFunc(flows, byUrgency)
 	for _, f := range flows {
 		if f.topUp(f.path.free()); f.critical && f.taken > 0 {
 			f.path[sourceUplink].tighten()
@@ -126,6 +106,42 @@ func (s *schedule) shareAmong(flows []*flow) {
 			f.path.tighten()
 		}
 	}
+}
+
+// assess finds the flows that are critical, and those that yield.
+func assess(flows []*flow) {
+	var (
+		busiest          float64
+		sending, lagging int
+	)
+	for _, f := range flows {
+		busiest = max(busiest, f.path.busyFor(0))
+		if f.Share.Rate > 0 {
+			sending++
+		}
+		if f.Lags > 0 {
+			lagging++
+		}
+	}
+	for _, f := range flows {
+		f.critical = max(f.from.out.busyFor(0), f.to.in.busyFor(0)) >= critical*busiest
+		// What one slow flow leaves, others can use. If most are slow the cause is
+		// one that they share, and more flows would only lengthen the pauses.
+		f.yields = f.Lags > 0 && !f.demanding() && (lagging <= sending/2 || f.Lags < stalled*f.Share.Rate)
+	}
+}
+
+// byUrgency orders flows by their claim to more than they need.
+func byUrgency(a, b *flow) int {
+	return cmp.Or(
+		first(a.next.Finish && a.demanding(), b.next.Finish && b.demanding()),
+		first(a.Stage == Hot, b.Stage == Hot),
+		first(a.critical, b.critical),
+		first(a.begun(), b.begun()),
+		first(a.Stage == Ready, b.Stage == Ready),
+		cmp.Compare(b.heat(), a.heat()),
+		cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)),
+	)
 }
 
 // heat is how much a flow that has begun gains from a higher rate.

@@ -7,7 +7,8 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// What a move takes besides sending, as measured on the lab.
+// Roughly what a move takes besides sending. Only the last move of a job adds
+// these to its time.
 const (
 	stagingTime = 20 * time.Millisecond // opening the move, and launching an empty copy
 	settleTime  = 20 * time.Millisecond // from the last page until the ledger says settled

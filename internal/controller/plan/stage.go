@@ -62,6 +62,9 @@ func (s *schedule) nextOf(l *lane) (next *flow) {
 			continue
 		}
 		drawbacks := 0
+		if f.Alone {
+			drawbacks += 4 // it may well fail again, and must not keep the others waiting
+		}
 		if demanding && f.demanding() {
 			drawbacks += 2
 		}
