@@ -37,10 +37,11 @@ Three details carry weight:
 
 | found by | fault | cure |
 | --- | --- | --- |
-| the first stories on real processes | Stories of 1 s took 7 to 45 s. Two etcds that join at once each wait 5 s for the other's version, and a newcomer's first proposal is sometimes lost, for another 5 s. | Seat one at a time. Judge "caught up" by the applied index. |
+| the first stories on real processes | Stories of 1 s took 7 to 45 s. Two etcds that join at once each wait 5 s for the other's version, and a newcomer's first proposal is sometimes lost, for another 5 s. | Seat one at a time. Judge "caught up" by the log. |
 | "the leader dies while a member rejoins" | It hung for good. A learner never stands for election, so it believes in a dead leader for ever. | A learner goes by the others' reports. |
 | the model, seed 27 | With five members, a founder that left early stranded voters that had a leader, no majority, and nobody willing to join them. | They count as founders until there is a majority. |
 | random faults on real processes, 2 of 120 stories | `panic: removed all voters`. I read a stopped replica by starting it with etcd's `ForceNewCluster` (da4404b), which a learner's disk cannot survive. It also appended to the log, so a disk ranked higher for having been read. | Apply the log to a copy of the database, with no Raft (c57f025). |
+| the snapshot story on two cores, 6 of 7 runs | A member that got everything in one snapshot never caught up in an idle store: etcd leaves its applied index at zero until the next entry. | Wait on what a snapshot does advance. |
 
 ## Evidence
 

@@ -130,15 +130,15 @@ func TestOnlyMembersReachRaft(t *testing.T) {
 	}
 }
 
-// Enough is written for etcd to take a snapshot and drop its log, so the member
-// that rejoins is sent a database. Its disk is then the only one.
+// Enough is written for etcd to drop the start of its log, so the member that
+// rejoins is sent a database. Its disk is then the only one.
 func TestStoreBeginsAgainFromASnapshot(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	order := c.settle()
 	c.kill(order[2])
 	incarnation := must(c.ledger.Incarnation(t.Context()))
-	const writers, each = 100, 105
+	const writers, each = 50, 110
 	var wg sync.WaitGroup
 	for i := range writers {
 		wg.Go(func() {

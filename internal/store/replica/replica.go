@@ -48,7 +48,7 @@ type Replica struct {
 	*etcdserver.EtcdServer
 	Cluster  roster.Cluster
 	etcd     *embed.Etcd
-	seatedAt uint64
+	caughtUp <-chan struct{}
 }
 
 // Found starts a cluster of one seat that holds the records.
@@ -72,7 +72,8 @@ func (d Disk) Join(self roster.Seat, leader roster.Report) (*Replica, error) {
 	config.ClusterState = embed.ClusterStateFlagExisting
 	r, err := start(config, leader.Cluster)
 	if err == nil {
-		r.seatedAt = leader.Committed
+		// Not AppliedIndex, which stays at zero when all comes in one snapshot.
+		r.caughtUp = r.ApplyWait(leader.Committed)
 	}
 	return r, err
 }
@@ -156,12 +157,14 @@ func (r *Replica) Close() { r.etcd.Close() }
 
 // CaughtUp reports whether the replica has applied all that was written before
 // it was given its seat.
-func (r *Replica) CaughtUp() bool { return r.AppliedIndex() >= r.seatedAt }
+func (r *Replica) CaughtUp() bool { return closed(r.caughtUp) }
 
 // Stopped reports whether etcd has ended, as it does when its seat is retired.
-func (r *Replica) Stopped() bool {
+func (r *Replica) Stopped() bool { return closed(r.StoppingNotify()) }
+
+func closed(c <-chan struct{}) bool {
 	select {
-	case <-r.StoppingNotify():
+	case <-c:
 		return true
 	default:
 		return false
