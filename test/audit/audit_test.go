@@ -1,0 +1,251 @@
+package audit
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	seed  = flag.Uint64("seed", 1, "picks the VMs, their destinations and the drawn faults")
+	drawn = flag.Int("drawn", 3, "how many episodes to draw, after the written ones")
+	only  = flag.String("only", "", "play this episode, such as 'move: committed crash destination 1s', for the written ones")
+)
+
+// An episode is "ORDER: FAULT, FAULT, ...". It starts and ends with the fleet at
+// rest. The order is one move, three at once, or a drain.
+var written = []string{
+	"moves:",
+	"drain:",
+	"moves: paused wipe store0 500ms",
+	"drain: copying kill controller0 500ms, transferred rewind reflector1 500ms",
+	"move: paused freeze source 700ms",
+	"move: transferred kill source 300ms, committed kill destination 600ms",
+	"move: transferred part destination 1s, transferred freeze store 500ms",
+	"move: committed freeze-all destination 3s, +2500ms recover source 0s",
+	"move: committed crash source 300ms",
+	"move: resumed kill-keeper destination 0s",
+	"move: advertised wipe destination 300ms",
+	"move: committed rewind store 300ms, committed kill source 1s",
+	"drain: resumed wipe store&reflector 300ms",
+}
+
+var (
+	places = []string{"r0h0", "r0h1", "r1h0", "r1h1"} // rack r2 has the client, and no room for VMs
+	harms  = []string{"kill", "freeze", "cut", "mute", "part", "crash", "wipe", "rewind"}
+	others = []string{"store0", "store1", "store2", "store0&store1", "store", "store", "controller0", "controller1", "controller", "reflector0", "reflector", "store&controller"}
+)
+
+// draw makes up an episode with up to four faults, which mostly overlap.
+func draw(r *rand.Rand) string {
+	pick := func(from ...string) string { return from[r.IntN(len(from))] }
+	var faults []string
+	for i := range 1 + r.IntN(4) {
+		when, harm, target := pick(phases...), pick(harms...), pick(others...)
+		if r.IntN(3) == 0 {
+			when = fmt.Sprint(strings.Repeat("+", min(i, 1)), r.IntN(500), "ms")
+		}
+		if r.IntN(2) == 0 {
+			harm = pick(harm, harm, "kill", pick("freeze-all", "freeze-keeper", "kill-keeper", "recover"))
+			target = pick("source", "destination", "source", "destination", pick(places...))
+		}
+		faults = append(faults, fmt.Sprintf("%s %s %s %s", when, harm, target, pick("10ms", "200ms", "600ms", "1500ms", "3s")))
+	}
+	return pick("move", "moves", "drain") + ": " + strings.Join(faults, ", ")
+}
+
+type audit struct {
+	*site
+	t      *testing.T
+	random *rand.Rand
+	watch  *watch
+	client *client
+	storm  atomic.Pointer[storm]
+
+	everyVM []*vm
+	created int
+	faults  atomic.Int32
+	states  map[string]int // how many moves ended in each
+	calms   []calm
+}
+
+// A calm is an episode whose faults excuse no loss.
+type calm struct {
+	from, to time.Time
+	moved    map[string]bool
+}
+
+func TestAudit(t *testing.T) {
+	a := begin(t)
+	defer a.judgeClient()
+	episodes := slices.Clone(written)
+	if *only != "" {
+		episodes = strings.Split(*only, ";")
+	}
+	for range *drawn {
+		episodes = append(episodes, draw(a.random))
+	}
+	for i, episode := range append(episodes, "moves:") {
+		if i%20 == 0 {
+			for _, n := range a.nodes {
+				n.backUp()
+			}
+		}
+		t.Logf("%d. %s", i, episode)
+		if a.play(episode); t.Failed() {
+			return
+		}
+	}
+	if a.watch.compared == 0 {
+		t.Error("no two memories were ever compared")
+	}
+}
+
+// begin restarts the agents so that they report to the audit, and boots its VMs.
+func begin(t *testing.T) *audit {
+	a := &audit{site: survey(), t: t, random: rand.New(rand.NewPCG(*seed, 0)), states: map[string]int{}}
+	must(ferry(nil, "vm", "delete", "first-0"))
+	a.storm.Store(a.newStorm(nil, move{}))
+	socket := filepath.Join(home, "observer")
+	listener := get(net.Listen("unix", socket))
+	go func() {
+		for {
+			go a.observe(get(listener.Accept()))
+		}
+	}()
+	hosts := slices.Concat(a.all("r0"), a.all("r1"), a.all("r2"))
+	a.watch, a.client = newWatch(t, hosts), newClient(t, "r2h0")
+	for _, n := range hosts {
+		n.kill()
+		n.args = append(n.args, "--observer", socket, "--hold", strings.Join(phases, ","))
+		if !slices.Contains(places, n.name) {
+			*n.flag("memory") = "0KiB"
+		}
+		n.start()
+	}
+	for _, host := range slices.Concat(places, places[:2]) {
+		a.create(host, "500ms")
+	}
+	a.rest()
+	return a
+}
+
+func (a *audit) names() (names []string) {
+	a.watch.look(func() { names = slices.Sorted(maps.Keys(a.watch.vms)) })
+	return names
+}
+
+// orders picks what to ask for. The first VM is the one that timed faults follow.
+func (a *audit) orders(kind string) (orders [][]string, first move) {
+	names := a.names()
+	a.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	for i, name := range names[:map[string]int{"move": 1, "moves": 3, "drain": 1}[kind]] {
+		m := move{VM: name}
+		a.watch.look(func() { m.From = a.watch.vms[name].owner.host.name })
+		m.To = places[(slices.Index(places, m.From)+1+a.random.IntN(len(places)-1))%len(places)]
+		if orders = append(orders, []string{"move", m.VM, "--to", m.To}); i == 0 {
+			first = m
+		}
+	}
+	if kind == "drain" {
+		orders = [][]string{{"drain", first.From[:len("r0")]}}
+	}
+	return orders, first
+}
+
+func (a *audit) play(episode string) {
+	kind, faults, _ := strings.Cut(episode, ":")
+	orders, first := a.orders(kind)
+	span := calm{from: time.Now(), moved: map[string]bool{}}
+	storm := a.newStorm(parseFaults(faults), first)
+	a.storm.Store(storm)
+	answers := make([]answer, len(orders))
+	var asking sync.WaitGroup
+	for i, order := range orders {
+		asking.Go(func() { answers[i] = a.order(order...) })
+	}
+	asking.Wait()
+	storm.end()
+	span.to = time.Now()
+	a.rest()
+	for _, rack := range []string{"r0", "r1"} { // a rewound store may bring back either's cordon
+		a.await(func() error { return ferry(nil, "undrain", rack) })
+	}
+
+	a.watch.look(func() {
+		for _, said := range answers {
+			a.checkAtRest(said, excusesNothing(faults), span.moved)
+		}
+		for _, v := range a.watch.vms {
+			v.struck, v.mayBeLost, v.owner = false, false, v.copies[0]
+		}
+	})
+	if excusesNothing(faults) {
+		a.calms = append(a.calms, span)
+	}
+}
+
+// excusesNothing reports whether the faults take no more than one store member,
+// one controller and one reflector.
+func excusesNothing(faults string) bool {
+	struck := map[string]bool{}
+	for line := range strings.SplitSeq(faults, ",") {
+		if words := strings.Fields(line); len(words) > 0 {
+			role := strings.TrimRight(words[2], "012")
+			if role == words[2] || struck[role] || !slices.Contains(others, role) {
+				return false
+			}
+			struck[role] = true
+		}
+	}
+	return true
+}
+
+func (a *audit) checkAtRest(said answer, mustMove bool, moved map[string]bool) {
+	for _, m := range said.Moves {
+		a.states[m.State]++
+		moved[m.VM] = true
+		v := a.watch.vms[m.VM]
+		if v != nil && (m.State == "aborted" || m.State == "refused") && !v.runsIn(m.From) {
+			a.t.Errorf("wrong answer: the move of %s from %s is said to be %s (%s), and it is on %s", m.VM, m.From, m.State, m.Reason, v.owner.host.name)
+		}
+		if v != nil && mustMove && m.State != "committed" {
+			a.t.Errorf("the move of %s is %s (%s), with no fault to excuse that", m.VM, m.State, m.Reason)
+		}
+	}
+}
+
+// judgeClient checks all that the client has heard, and sums the audit up.
+func (a *audit) judgeClient() {
+	const mostLost = int(50*time.Millisecond/askEvery) - 1
+	histories := a.client.histories()
+	var sent, calmSent, calmLost, recovered int
+	for _, v := range a.everyVM {
+		history := histories[v.name]
+		sent, recovered = sent+len(history), recovered+len(v.recoveries)
+		if err := oneCounter(history, v.recoveries); err != nil {
+			a.t.Errorf("%s: %v", v.name, err)
+		}
+		for _, span := range a.calms {
+			during := slices.DeleteFunc(slices.Clone(history), func(r request) bool { return r.sent.Before(span.from) || r.sent.After(span.to) })
+			calmSent += len(during)
+			lost := slices.DeleteFunc(during, func(r request) bool { return r.values != nil })
+			if calmLost += len(lost); len(lost) > mostLost || len(lost) > 0 && !span.moved[v.name] {
+				a.t.Errorf("loss: %d requests to %s had no reply, from %s", len(lost), v.name, clock(lost[0].sent))
+			}
+		}
+	}
+	a.watch.look(func() {
+		a.t.Logf("seed %d: %d faults; moves %v; %d memories compared; %d VMs died with their hosts, %d were recovered; %d requests; %d of %d lost where nothing excuses it",
+			*seed, a.faults.Load(), a.states, a.watch.compared, len(a.everyVM)-len(a.watch.vms), recovered, sent, calmLost, calmSent)
+	})
+}

@@ -1,0 +1,170 @@
+package audit
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
+)
+
+const askEvery = 5 * time.Millisecond
+
+// A client asks every VM to add one to a counter in its memory, open loop, and
+// records what it hears.
+type client struct {
+	conn *net.UDPConn
+
+	mu       sync.Mutex
+	asking   map[string]netip.Addr
+	requests []*request           // by id
+	heard    map[string]time.Time // when the last request that each VM has answered was sent
+}
+
+type request struct {
+	vm             string
+	sent, answered time.Time
+	values         []uint64 // of the counter, in each reply
+}
+
+func newClient(t *testing.T, host string) *client {
+	port := exec.CommandContext(t.Context(), filepath.Join(home, "ferry"), "lab", "exec", "--host", host, "--", "sh", "-c", "echo; exec sleep infinity")
+	port.Stderr = os.Stderr
+	ready := get(port.StdoutPipe())
+	must(port.Start())
+	get(bufio.NewReader(ready).ReadString('\n'))
+
+	c := &client{asking: map[string]netip.Addr{}, heard: map[string]time.Time{}}
+	inside(get(netns.GetFromPid(port.Process.Pid)), func() { c.conn = get(net.ListenUDP("udp4", nil)) })
+	must(get(c.conn.SyscallConn()).Control(func(fd uintptr) {
+		// A client that loses its CPU must not itself lose replies.
+		must(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 64<<20))
+		must(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 64<<20))
+	}))
+	go c.listen()
+	go func() {
+		for tick := time.Tick(askEvery); t.Context().Err() == nil; <-tick {
+			c.ask()
+		}
+		c.conn.Close()
+	}()
+	return c
+}
+
+// follow starts to ask a VM, or stops if it has no address.
+func (c *client) follow(vm string, ip netip.Addr) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.asking[vm] = ip
+	maps.DeleteFunc(c.asking, func(_ string, ip netip.Addr) bool { return !ip.IsValid() })
+}
+
+func (c *client) ask() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for vm, ip := range c.asking {
+		message := [44]byte{'F', 'Q', 2, 0, 19: 1} // add 1 to register 0
+		binary.BigEndian.PutUint64(message[4:], uint64(len(c.requests)))
+		c.requests = append(c.requests, &request{vm: vm, sent: time.Now()})
+		c.conn.WriteToUDPAddrPort(message[:], netip.AddrPortFrom(ip, 7777))
+	}
+}
+
+func (c *client) listen() {
+	for reply := make([]byte, 44); ; {
+		if _, err := c.conn.Read(reply); err != nil {
+			return
+		}
+		c.mu.Lock()
+		r := c.requests[binary.BigEndian.Uint64(reply[4:])]
+		r.answered, r.values = time.Now(), append(r.values, binary.BigEndian.Uint64(reply[12:]))
+		c.heard[r.vm] = r.sent
+		c.mu.Unlock()
+	}
+}
+
+func (c *client) heardSince(vm string, since time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.heard[vm].After(since)
+}
+
+// histories returns each VM's requests, in the order in which they were sent.
+func (c *client) histories() map[string][]request {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	all := map[string][]request{}
+	for _, r := range c.requests {
+		all[r.vm] = append(all[r.vm], *r)
+	}
+	return all
+}
+
+// oneCounter checks that the replies are those of a single counter. It may go
+// back once after each time at which an operator recovered the VM.
+func oneCounter(history []request, recoveries []time.Time) error {
+	replies := slices.DeleteFunc(slices.Clone(history), func(r request) bool { return r.values == nil })
+	slices.SortStableFunc(replies, func(a, b request) int { return a.answered.Compare(b.answered) })
+	var records []request // each with a higher value than any heard before it
+	seen := map[uint64]bool{}
+	for _, r := range replies {
+		value := r.values[0]
+		asked, _ := slices.BinarySearchFunc(history, r.answered, func(q request, at time.Time) int { return q.sent.Compare(at) })
+		known, _ := slices.BinarySearchFunc(records, r.sent, func(q request, at time.Time) int { return q.answered.Compare(at) })
+		switch undone := seen[value] || known > 0 && value <= records[known-1].values[0]; {
+		case len(r.values) > 1 || value > uint64(asked):
+			return fmt.Errorf("at %s a write was repeated: %d were asked for, and one was answered %v", clock(r.answered), asked, r.values)
+		case undone && (len(recoveries) == 0 || recoveries[0].After(r.answered)):
+			return fmt.Errorf("at %s a confirmed write was undone: the counter said %d, after %d", clock(r.answered), value, records[len(records)-1].values[0])
+		case undone:
+			recoveries, records, seen = recoveries[1:], nil, map[uint64]bool{}
+		}
+		if seen[value] = true; records == nil || value > records[len(records)-1].values[0] {
+			records = append(records, r)
+		}
+	}
+	return nil
+}
+
+func clock(t time.Time) string { return t.Format("15:04:05.000") }
+
+func TestTheCounterCheck(t *testing.T) {
+	type exchange struct{ sent, answered, value int64 }
+	for _, story := range []struct {
+		name       string
+		exchanges  []exchange
+		recoveries []time.Time
+		holds      bool
+	}{
+		{"a reply is lost", []exchange{{1, 2, 1}, {3, 0, 0}, {5, 6, 3}}, nil, true},
+		{"two requests cross", []exchange{{1, 4, 2}, {2, 5, 1}}, nil, true},
+		{"two copies answer", []exchange{{1, 4, 1}, {2, 5, 1}}, nil, false},
+		{"a write is undone", []exchange{{1, 0, 0}, {2, 3, 2}, {4, 5, 1}}, nil, false},
+		{"by an operator", []exchange{{1, 0, 0}, {2, 3, 2}, {4, 5, 1}}, []time.Time{time.Unix(4, 0)}, true},
+		{"before the operator asked", []exchange{{1, 0, 0}, {2, 3, 2}, {4, 5, 1}}, []time.Time{time.Unix(9, 0)}, false},
+		{"a write is repeated", []exchange{{1, 2, 1}, {3, 4, 3}}, nil, false},
+	} {
+		var history []request
+		for _, e := range story.exchanges {
+			r := request{sent: time.Unix(e.sent, 0), answered: time.Unix(e.answered, 0)}
+			if e.answered > 0 {
+				r.values = []uint64{uint64(e.value)}
+			}
+			history = append(history, r)
+		}
+		if err := oneCounter(history, story.recoveries); story.holds != (err == nil) {
+			t.Errorf("%s: %v", story.name, err)
+		}
+	}
+}

@@ -1,0 +1,195 @@
+package audit
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
+)
+
+// A process is one of the lab's, as /proc shows it.
+type process struct {
+	pid  int
+	args []string
+	net  string // names its network namespace
+}
+
+func processes() (all []process) {
+	for _, entry := range get(os.ReadDir("/proc")) {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil {
+			continue
+		}
+		line, _ := os.ReadFile(procPath(pid, "cmdline"))
+		space, _ := os.Readlink(procPath(pid, "ns/net"))
+		if args := strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00"); len(args) > 1 && space != "" {
+			all = append(all, process{pid, args, space})
+		}
+	}
+	return all
+}
+
+func procPath(pid int, file string) string { return fmt.Sprintf("/proc/%d/%s", pid, file) }
+
+// procNumber reads a line such as "PPid: 7". It fails once the process is gone.
+func procNumber(pid int, file, key string) (n int, ok bool) {
+	text, _ := os.ReadFile(procPath(pid, file))
+	_, rest, _ := strings.Cut(string(text), key+":")
+	_, err := fmt.Sscan(rest, &n)
+	return n, err == nil
+}
+
+// A node is a machine with one daemon.
+type node struct {
+	process
+	name  string
+	space netns.NsHandle
+	busy  sync.Mutex // held while a fault has its processes
+}
+
+func (n *node) role() string { return n.args[1] }
+
+func (n *node) flag(name string) *string { return &n.args[slices.Index(n.args, "--"+name)+1] }
+
+// inside calls f in a network namespace.
+func inside(space netns.NsHandle, f func()) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	own := get(netns.Get())
+	defer own.Close()
+	must(netns.Set(space))
+	f()
+	must(netns.Set(own))
+}
+
+func (n *node) log() *os.File {
+	return get(os.OpenFile(filepath.Join(home, "lab", "logs", n.name+".log"), os.O_WRONLY|os.O_APPEND, 0))
+}
+
+func (n *node) start() {
+	log := n.log()
+	defer log.Close()
+	cmd := exec.Command(filepath.Join(home, "ferry"), n.args[1:]...)
+	cmd.Stdout, cmd.Stderr = log, log
+	inside(n.space, func() { must(cmd.Start()) })
+	n.pid = cmd.Process.Pid
+	go cmd.Wait()
+}
+
+// kill returns when the daemon has been reaped.
+func (n *node) kill() {
+	for unix.Kill(n.pid, unix.SIGKILL) == nil {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// guests lists the node's keepers and hypervisors.
+func (n *node) guests() (pids []int) {
+	for _, p := range processes() {
+		if p.net == n.net && strings.HasPrefix(p.args[0], "ferry-") {
+			pids = append(pids, p.pid)
+		}
+	}
+	return pids
+}
+
+func signal(sig unix.Signal, pids ...int) {
+	for _, pid := range pids {
+		unix.Kill(pid, sig)
+	}
+}
+
+// forget clears what a host keeps only for as long as it has power.
+func (n *node) forget() {
+	links := get(netlink.NewHandleAt(n.space))
+	defer links.Close()
+	if tunnel, err := links.LinkByName("ferry0"); err == nil {
+		must(links.LinkDel(tunnel))
+	}
+	must(os.RemoveAll(*n.flag("run")))
+}
+
+func (n *node) disk() string   { return *n.flag("data") }
+func (n *node) backup() string { return n.disk() + ".old" }
+
+func (n *node) backUp() {
+	must(os.MkdirAll(n.disk(), 0o700))
+	signal(unix.SIGSTOP, n.pid)
+	defer signal(unix.SIGCONT, n.pid)
+	replace(n.backup(), n.disk())
+}
+
+func replace(dir, with string) {
+	must(os.RemoveAll(dir))
+	must(exec.Command("cp", "-a", "--sparse=always", with, dir).Run())
+}
+
+// A site is all the nodes, and the switches between them.
+type site struct {
+	nodes    map[string]*node
+	switches []*netlink.Handle
+	cuts     atomic.Int32
+}
+
+func survey() *site {
+	s := &site{nodes: map[string]*node{}}
+	for _, p := range processes() {
+		switch p.args[1] {
+		case "lab-switch":
+			s.switches = append(s.switches, get(netlink.NewHandleAt(get(netns.GetFromPid(p.pid)))))
+		case "agent", "store", "controller", "reflector":
+			n := &node{process: p, space: get(netns.GetFromPid(p.pid))}
+			n.name = *n.flag("name")
+			s.nodes[n.name] = n
+		}
+	}
+	return s
+}
+
+// all lists the nodes whose names begin so, by name.
+func (s *site) all(prefix string) (nodes []*node) {
+	for name, n := range s.nodes {
+		if strings.HasPrefix(name, prefix) {
+			nodes = append(nodes, n)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b *node) int { return strings.Compare(a.name, b.name) })
+	return nodes
+}
+
+// drop has every switch discard what one node sends to another. Nil is any node.
+func (s *site) drop(from, to *node) (heal func()) {
+	prefix := func(n *node) *net.IPNet {
+		if n == nil {
+			return nil
+		}
+		return &net.IPNet{IP: net.ParseIP(*n.flag("addr")).To4(), Mask: net.CIDRMask(32, 32)}
+	}
+	rule := netlink.NewRule()
+	rule.Priority, rule.Type, rule.Src, rule.Dst = int(s.cuts.Add(1)), unix.FR_ACT_BLACKHOLE, prefix(from), prefix(to)
+	for _, at := range s.switches {
+		must(at.RuleAdd(rule))
+	}
+	return func() {
+		for _, at := range s.switches {
+			must(at.RuleDel(rule))
+		}
+	}
+}
+
+func (s *site) cut(a, b *node) (heal func()) {
+	there, back := s.drop(a, b), s.drop(b, a)
+	return func() { there(); back() }
+}

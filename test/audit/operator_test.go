@@ -1,0 +1,167 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// patience is how long anything may take. It only turns a hang into a failure.
+const patience = time.Minute
+
+// ferry runs a command, and decodes what it prints into result unless that is nil.
+// Then the exit code is left to the caller, who has the outcome.
+func ferry(result any, args ...string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
+	defer cancel()
+	var stderr strings.Builder
+	cmd := exec.CommandContext(ctx, filepath.Join(home, "ferry"), append(args, "--json")...)
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if result != nil {
+		err = json.Unmarshal(out, result)
+	}
+	if err != nil {
+		return fmt.Errorf("ferry %s: %w\n%s", strings.Join(args, " "), err, &stderr)
+	}
+	return nil
+}
+
+// await ends the audit unless check passes before long.
+func (a *audit) await(check func() error) {
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		if err := check(); err == nil {
+			return
+		} else if time.Since(began) > patience {
+			a.t.Fatalf("%v after the last fault ended: %v", patience, err)
+		}
+	}
+}
+
+// create boots a VM at an address that no other has had.
+func (a *audit) create(host, maxSilence string) {
+	a.created++
+	v := &vm{name: fmt.Sprint("vm", a.created), ip: netip.AddrFrom4([4]byte{100, 64, byte(100 + a.created>>8), byte(a.created)})}
+	a.watch.look(func() { a.watch.vms[v.name] = v })
+	a.await(func() error {
+		return ferry(nil, "vm", "create", v.name, "--at", host, "--ip", v.ip.String(), "--memory", fmt.Sprint(vmMemory>>20, "MiB"), "--dirty-rate", "2MB/s", "--max-silence", maxSilence)
+	})
+	a.client.follow(v.name, v.ip)
+	a.everyVM = append(a.everyVM, v)
+}
+
+// recover asks for an in-doubt VM, and vouches for nothing. So it is always safe.
+func (a *audit) recover(name string, flags ...string) error {
+	a.watch.look(a.watch.vms[name].recovering)
+	return ferry(nil, append([]string{"recover", name}, flags...)...)
+}
+
+// An answer is what a move or a drain says when it has ended.
+type answer struct {
+	Outcome  string
+	Moves    []struct{ VM, From, To, State, Reason string }
+	PowerOff struct{ Safe bool } `json:"power_off"`
+}
+
+// order gives one, and checks what of its answer must be true at once.
+func (a *audit) order(args ...string) (said answer) {
+	if err := ferry(&said, append(args, "--deadline", "20s")...); err != nil {
+		a.t.Errorf("no outcome: %v", err)
+	}
+	a.t.Logf("  %s %s: %+v", clock(time.Now()), strings.Join(args, " "), said)
+	a.watch.look(func() {
+		a.watch.readTables()
+		for _, m := range said.Moves {
+			switch v := a.watch.vms[m.VM]; {
+			case v == nil: // a rewound store has brought back its record
+			case m.State == "committed" && !v.runsIn(m.To) && !v.struck:
+				a.t.Errorf("wrong answer: %s is said to have moved to %s, and is on %s", m.VM, m.To, v.owner.host.name)
+			case m.State == "lost" && !v.mayBeLost:
+				a.t.Errorf("wrong answer: %s is said to be lost (%s), and is on %s", m.VM, m.Reason, v.owner.host.name)
+			}
+		}
+		for _, v := range a.watch.vms {
+			if said.Outcome == "drained" && v.runsIn(args[1]) {
+				a.t.Errorf("wrong answer: %s is said to be drained (safe to power off: %t), and %s runs there", args[1], said.PowerOff.Safe, v.name)
+			}
+			if said.PowerOff.Safe && len(v.copies) > 0 {
+				a.noneForwardsTo(args[1], v)
+			}
+		}
+	})
+	return said
+}
+
+func (a *audit) noneForwardsTo(place string, v *vm) {
+	for host, table := range a.watch.tables {
+		via := table.routes[v.ip].Host.String()
+		if slices.ContainsFunc(a.all(place), func(n *node) bool { return *n.flag("addr") == via }) {
+			a.t.Errorf("wrong answer: %s is said to be safe to power off, and %s still sends the packets of %s there", place, host.name, v.name)
+		}
+	}
+}
+
+type listed struct {
+	Name, Host, State string
+	Sequence          uint32
+}
+
+// rest waits until each VM has one copy, which answers, and is where the list
+// and every host's table say. It does what the runbook says of the others.
+func (a *audit) rest() {
+	since := time.Now()
+	a.await(func() error {
+		var list []listed
+		if err := ferry(&list, "vm", "list"); err != nil {
+			return err
+		}
+		var unrest error
+		for _, name := range a.names() {
+			said := listed{Name: name, State: "absent"}
+			if i := slices.IndexFunc(list, func(l listed) bool { return l.Name == name }); i >= 0 {
+				said = list[i]
+			}
+			unrest = errors.Join(unrest, a.tend(said, since))
+		}
+		return unrest
+	})
+}
+
+func (a *audit) tend(said listed, since time.Time) (err error) {
+	var v vm
+	a.watch.look(func() {
+		switch v = *a.watch.vms[said.Name]; {
+		case said.State != "running" || len(v.copies) != 1 || !v.runsIn(said.Host):
+			err = fmt.Errorf("%s is listed as %s on %s, and has %d copies", v.name, said.State, said.Host, len(v.copies))
+		case !a.client.heardSince(v.name, since):
+			err = fmt.Errorf("%s does not answer", v.name)
+		default:
+			err = a.watch.routed(&v, said.Sequence)
+		}
+	})
+	switch gone := said.State == "lost" || said.State == "absent"; {
+	case said.State == "in-doubt" && len(v.copies) == 1:
+		if a.recover(v.name) != nil {
+			a.recover(v.name, "--fenced") // /proc has shown that there is no other copy
+		}
+	case gone && len(v.copies) == 0:
+		if !v.mayBeLost {
+			a.t.Errorf("never lost: %s has no copy left", v.name)
+		}
+		if ferry(nil, "vm", "delete", v.name) == nil {
+			a.client.follow(v.name, netip.Addr{})
+			a.watch.look(func() { delete(a.watch.vms, v.name) })
+			a.create(v.owner.host.name, "500ms")
+		}
+	case said.State == "lost" && !v.struck:
+		a.t.Errorf("wrong answer: %s is listed as lost, and runs on %s", v.name, v.owner.host.name)
+	}
+	return err
+}

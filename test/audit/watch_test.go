@@ -1,0 +1,237 @@
+package audit
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/network/forwarder"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+const vmMemory = 4 << 20
+
+// A vm is what the audit has seen of one.
+type vm struct {
+	name   string
+	ip     netip.Addr
+	copies []*replica // those alive, oldest first
+	owner  *replica   // the last to be committed, or to answer
+
+	handing    bool // its move is held between the commit and the settling
+	struck     bool // the audit has killed a copy since the fleet was last at rest
+	mayBeLost  bool // and the promise yields to that
+	recoveries []time.Time
+}
+
+// A replica is one copy of a VM: a hypervisor's process.
+type replica struct {
+	pid, keeper int
+	host        *node
+	written     int // bytes, which are all frames that the guest has sent
+	answered    bool
+	still       []byte // its memory, from when a later copy first answered
+}
+
+// memory is nil if the copy has gone.
+func (r *replica) memory() []byte {
+	files, _ := filepath.Glob(procPath(r.keeper, "fd/*"))
+	for _, file := range files {
+		if info, err := os.Stat(file); err == nil && info.Size() == vmMemory {
+			if memory, err := os.ReadFile(file); err == nil && r.alive() { // else it may have been freed meanwhile
+				return memory
+			}
+		}
+	}
+	return nil
+}
+
+func (r *replica) alive() bool {
+	_, err := os.Readlink(procPath(r.pid, "ns/net")) // a zombie has none
+	return err == nil
+}
+
+// sentFrame reports whether the guest has, since it was last asked.
+func (r *replica) sentFrame() bool {
+	const smallestFrame = 42
+	written, ok := procNumber(r.pid, "io", "wchar")
+	if !ok {
+		return false
+	}
+	before := r.written
+	r.written = written
+	return written-before >= smallestFrame
+}
+
+// A watch follows every copy of every VM, and every host's routes.
+type watch struct {
+	t     *testing.T
+	hosts []*node
+
+	mu       sync.Mutex
+	vms      map[string]*vm
+	tables   map[*node]*table
+	issued   map[grant]netip.Addr
+	compared int // memories
+}
+
+type table struct {
+	*forwarder.Table
+	routes map[netip.Addr]location.Route
+}
+
+type grant struct {
+	vm       netip.Addr
+	sequence uint32
+}
+
+func newWatch(t *testing.T, hosts []*node) *watch {
+	w := &watch{t: t, hosts: hosts, vms: map[string]*vm{}, tables: map[*node]*table{}, issued: map[grant]netip.Addr{}}
+	var looking sync.WaitGroup
+	t.Cleanup(looking.Wait)
+	looking.Go(func() {
+		for tick := time.Tick(10 * time.Millisecond); t.Context().Err() == nil; <-tick {
+			w.look(w.readTables)
+		}
+	})
+	return w
+}
+
+// look brings the copies up to date, and calls f before anything else does.
+func (w *watch) look(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, p := range processes() {
+		if v := w.vms[p.args[1]]; v != nil && p.args[0] == "ferry-standin" && !slices.ContainsFunc(v.copies, func(r *replica) bool { return r.pid == p.pid }) {
+			keeper, _ := procNumber(p.pid, "status", "PPid")
+			host := w.hosts[slices.IndexFunc(w.hosts, func(n *node) bool { return n.net == p.net })]
+			v.copies = append(v.copies, &replica{pid: p.pid, keeper: keeper, host: host})
+		}
+	}
+	for _, v := range w.vms {
+		v.copies = slices.DeleteFunc(v.copies, func(r *replica) bool { return !r.alive() })
+		w.oneRuns(v)
+	}
+	f()
+}
+
+// oneRuns checks that once a copy has answered, no earlier one sends a frame or
+// changes a byte.
+func (w *watch) oneRuns(v *vm) {
+	for i, r := range v.copies {
+		sent := r.sentFrame()
+		if r.still != nil {
+			if now := r.memory(); sent || now != nil && !bytes.Equal(now, r.still) {
+				w.t.Errorf("one copy: at %s %s ran on %s, after a later copy had", clock(time.Now()), v.name, r.host.name)
+				r.still = nil
+			}
+		} else if sent && !r.answered {
+			r.answered, v.owner = true, r
+			for _, earlier := range v.copies[:i] {
+				if earlier.answered {
+					earlier.sentFrame()
+					earlier.still = earlier.memory()
+				}
+			}
+		}
+	}
+}
+
+// on is the latest copy on a host, or nil.
+func (v *vm) on(host string) *replica {
+	for _, r := range slices.Backward(v.copies) {
+		if r.host.name == host {
+			return r
+		}
+	}
+	return nil
+}
+
+// committed compares the two copies of a move that is held at its commit.
+func (w *watch) committed(v *vm, from, to string) {
+	source, destination := v.on(from), v.on(to)
+	if destination == nil {
+		return
+	}
+	if v.owner = destination; source == nil {
+		return
+	}
+	if had, has := source.memory(), destination.memory(); had != nil && has != nil {
+		if w.compared++; !bytes.Equal(had, has) {
+			w.t.Errorf("identical memory: %s differs between %s and %s", v.name, from, to)
+		}
+	}
+}
+
+// dies notes that the audit is about to kill a copy. That may lose the VM only
+// if the copy's host owns it, and not while its source must still hold it whole.
+func (v *vm) dies(r *replica) {
+	if r == v.owner {
+		v.mayBeLost = v.mayBeLost || !v.handing || v.struck
+	} else if r.answered && !slices.Contains(v.copies, v.owner) {
+		v.mayBeLost = true
+	}
+	v.struck = true
+}
+
+// recovering allows a VM to go back in time, if its later copy has died.
+func (v *vm) recovering() {
+	if len(v.copies) == 1 && v.copies[0].answered && v.copies[0] != v.owner {
+		v.owner, v.copies[0].still, v.recoveries = v.copies[0], nil, append(v.recoveries, time.Now())
+	}
+}
+
+// readTables checks that no host's route goes back while it has power, and that
+// no sequence leads to two hosts.
+func (w *watch) readTables() {
+	for _, host := range w.hosts {
+		if w.tables[host] == nil {
+			inside(host.space, func() {
+				if kernel, err := forwarder.OpenTable(); err == nil {
+					w.tables[host] = &table{kernel, map[netip.Addr]location.Route{}}
+				}
+			})
+			continue
+		}
+		for _, route := range get(w.tables[host].Routes()) {
+			key, before := grant{route.IP, route.Sequence}, w.tables[host].routes[route.IP]
+			if other, known := w.issued[key]; known && other != route.Host || route.Sequence < before.Sequence {
+				w.t.Errorf("sequence order: at %s %s installed %s, after %s; that sequence has led to %s", clock(time.Now()), host.name, route, before, other)
+			}
+			w.issued[key], w.tables[host].routes[route.IP] = route.Host, route
+		}
+	}
+}
+
+// rebooted is called under look, as a host's table is destroyed.
+func (w *watch) rebooted(host *node) {
+	if w.tables[host] != nil {
+		w.tables[host].Close()
+		delete(w.tables, host)
+	}
+}
+
+// routed says which host does not forward to the VM's only copy, if one does not.
+func (w *watch) routed(v *vm, sequence uint32) error {
+	for _, host := range w.hosts {
+		if w.tables[host] == nil {
+			return fmt.Errorf("convergence: %s has no table", host.name)
+		}
+		if route := w.tables[host].routes[v.ip]; route.Sequence != sequence || route.Host.String() != *v.copies[0].host.flag("addr") {
+			return fmt.Errorf("convergence: %s is on %s at %d, and %s has %s", v.name, v.copies[0].host.name, sequence, host.name, route)
+		}
+	}
+	return nil
+}
+
+// runsIn reports whether the VM's owner is alive in a rack or on a host.
+func (v *vm) runsIn(place string) bool {
+	return slices.Contains(v.copies, v.owner) && strings.HasPrefix(v.owner.host.name, place)
+}
