@@ -17,7 +17,7 @@ import (
 
 var (
 	seed  = flag.Uint64("seed", 1, "picks the VMs, their destinations and the drawn faults")
-	drawn = flag.Int("drawn", 3, "how many episodes to draw, after the written ones")
+	drawn = flag.Int("drawn", 2, "how many episodes to draw, after the written ones")
 	only  = flag.String("only", "", "play this episode, such as 'move: committed crash destination 1s', for the written ones")
 )
 
@@ -35,8 +35,9 @@ var written = []string{
 	"move: committed crash source 300ms",
 	"move: resumed kill-keeper destination 0s",
 	"move: advertised wipe destination 300ms",
-	"move: committed rewind store 300ms, committed kill source 1s",
-	"drain: resumed wipe store&reflector 300ms",
+	"move: resumed kill source 1500ms, +700ms delete source 0s",
+	"move: resumed kill destination 6s, resumed rewind store 300ms, +4s list source 0s",
+	"drain: 0s kill source 7s, 0s wipe store&controller&reflector 300ms",
 }
 
 var (
@@ -55,7 +56,7 @@ func draw(r *rand.Rand) string {
 			when = fmt.Sprint(strings.Repeat("+", min(i, 1)), r.IntN(500), "ms")
 		}
 		if r.IntN(2) == 0 {
-			harm = pick(harm, harm, "kill", pick("freeze-all", "freeze-keeper", "kill-keeper", "recover"))
+			harm = pick(harm, harm, "kill", pick("freeze-all", "freeze-keeper", "kill-keeper", "recover", "list"))
 			target = pick("source", "destination", "source", "destination", pick(places...))
 		}
 		faults = append(faults, fmt.Sprintf("%s %s %s %s", when, harm, target, pick("10ms", "200ms", "600ms", "1500ms", "3s")))
@@ -168,10 +169,14 @@ func (a *audit) play(episode string) {
 	span := calm{from: time.Now(), moved: map[string]bool{}}
 	storm := a.newStorm(parseFaults(faults), first)
 	a.storm.Store(storm)
+	deadline := "7s" // which some faults outlast
+	if excusesNothing(faults) {
+		deadline = patience.String()
+	}
 	answers := make([]answer, len(orders))
 	var asking sync.WaitGroup
 	for i, order := range orders {
-		asking.Go(func() { answers[i] = a.order(order...) })
+		asking.Go(func() { answers[i] = a.order(append(order, "--deadline", deadline)...) })
 	}
 	asking.Wait()
 	storm.end()

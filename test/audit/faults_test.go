@@ -119,6 +119,11 @@ func (s *storm) harm(harm string, n *node, m move) (undo func()) {
 		return s.cut(n, s.nodes[m.From])
 	case "recover": // an impatient operator
 		return func() { s.recover(m.VM) }
+	case "delete":
+		s.watch.look(func() { s.watch.vms[m.VM].struck, s.watch.vms[m.VM].mayBeLost = true, true })
+		return func() { ferry(nil, "vm", "delete", m.VM) }
+	case "list":
+		return s.checkList
 	}
 	if !n.busy.TryLock() {
 		return func() {}

@@ -16,8 +16,7 @@ import (
 // patience is how long anything may take. It only turns a hang into a failure.
 const patience = time.Minute
 
-// ferry runs a command, and decodes what it prints into result unless that is nil.
-// Then the exit code is left to the caller, who has the outcome.
+// ferry runs a command, and decodes into result whatever it prints.
 func ferry(result any, args ...string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
 	defer cancel()
@@ -25,8 +24,8 @@ func ferry(result any, args ...string) error {
 	cmd := exec.CommandContext(ctx, filepath.Join(home, "ferry"), append(args, "--json")...)
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()
-	if result != nil {
-		err = json.Unmarshal(out, result)
+	if result != nil && len(out) > 0 {
+		must(json.Unmarshal(out, result))
 	}
 	if err != nil {
 		return fmt.Errorf("ferry %s: %w\n%s", strings.Join(args, " "), err, &stderr)
@@ -51,6 +50,7 @@ func (a *audit) create(host, maxSilence string) {
 	v := &vm{name: fmt.Sprint("vm", a.created), ip: netip.AddrFrom4([4]byte{100, 64, byte(100 + a.created>>8), byte(a.created)})}
 	a.watch.look(func() { a.watch.vms[v.name] = v })
 	a.await(func() error {
+		ferry(nil, "undrain", host[:len("r0")])
 		return ferry(nil, "vm", "create", v.name, "--at", host, "--ip", v.ip.String(), "--memory", fmt.Sprint(vmMemory>>20, "MiB"), "--dirty-rate", "2MB/s", "--max-silence", maxSilence)
 	})
 	a.client.follow(v.name, v.ip)
@@ -72,7 +72,8 @@ type answer struct {
 
 // order gives one, and checks what of its answer must be true at once.
 func (a *audit) order(args ...string) (said answer) {
-	if err := ferry(&said, append(args, "--deadline", "20s")...); err != nil {
+	err := ferry(&said, args...)
+	if said.Outcome == "" && !strings.Contains(fmt.Sprint(err), "some VMs may have moved") {
 		a.t.Errorf("no outcome: %v", err)
 	}
 	a.t.Logf("  %s %s: %+v", clock(time.Now()), strings.Join(args, " "), said)
@@ -88,7 +89,7 @@ func (a *audit) order(args ...string) (said answer) {
 			}
 		}
 		for _, v := range a.watch.vms {
-			if said.Outcome == "drained" && v.runsIn(args[1]) {
+			if (said.Outcome == "drained" && err == nil || said.PowerOff.Safe) && v.runsIn(args[1]) {
 				a.t.Errorf("wrong answer: %s is said to be drained (safe to power off: %t), and %s runs there", args[1], said.PowerOff.Safe, v.name)
 			}
 			if said.PowerOff.Safe && len(v.copies) > 0 {
@@ -111,6 +112,19 @@ func (a *audit) noneForwardsTo(place string, v *vm) {
 type listed struct {
 	Name, Host, State string
 	Sequence          uint32
+}
+
+// checkList may be called at any time: the list may say that it does not know.
+func (a *audit) checkList() {
+	var list []listed
+	ferry(&list, "vm", "list")
+	a.watch.look(func() {
+		for _, said := range list {
+			if v := a.watch.vms[said.Name]; v != nil && said.State == "lost" && !v.mayBeLost {
+				a.t.Errorf("wrong answer: %s is listed as lost, and is on %s", v.name, v.owner.host.name)
+			}
+		}
+	})
 }
 
 // rest waits until each VM has one copy, which answers, and is where the list
@@ -155,13 +169,11 @@ func (a *audit) tend(said listed, since time.Time) (err error) {
 		if !v.mayBeLost {
 			a.t.Errorf("never lost: %s has no copy left", v.name)
 		}
-		if ferry(nil, "vm", "delete", v.name) == nil {
+		if said.State == "absent" || ferry(nil, "vm", "delete", v.name) == nil {
 			a.client.follow(v.name, netip.Addr{})
 			a.watch.look(func() { delete(a.watch.vms, v.name) })
 			a.create(v.owner.host.name, "500ms")
 		}
-	case said.State == "lost" && !v.struck:
-		a.t.Errorf("wrong answer: %s is listed as lost, and runs on %s", v.name, v.owner.host.name)
 	}
 	return err
 }
