@@ -28,6 +28,7 @@ type scripted struct {
 	leading, frozen atomic.Bool
 	finish, deposed chan struct{}
 	die             context.CancelFunc
+	refusals        int // of its first orders
 
 	mu     sync.Mutex
 	orders []*ferryv1.Order
@@ -50,7 +51,15 @@ func (s *scripted) SubmitJob(_ context.Context, r *ferryv1.SubmitJobRequest) (*f
 	if r.Order.Drain != "r0" {
 		return nil, connect.NewError(connect.CodeNotFound, errors.New("no such rack"))
 	}
+	if len(s.orders) <= s.refusals {
+		return &ferryv1.SubmitJobResponse{Job: &ferryv1.Job{Order: r.Order, Outcome: ferryv1.Refused}}, nil
+	}
 	return &ferryv1.SubmitJobResponse{Job: &ferryv1.Job{Order: r.Order}}, nil
+}
+
+// GetJob answers as after a restore of the store.
+func (s *scripted) GetJob(context.Context, *ferryv1.GetJobRequest) (*ferryv1.GetJobResponse, error) {
+	return nil, connect.NewError(connect.CodeNotFound, errors.New("no such job"))
 }
 
 func (s *scripted) WatchJob(ctx context.Context, _ *ferryv1.WatchJobRequest, stream *connect.ServerStream[ferryv1.WatchJobResponse]) error {
@@ -115,6 +124,7 @@ func TestRunFollowsTheJobToTheNextLeader(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, first, second := twoControllers(t, 0)
 			first.leading.Store(true)
+			second.refusals = 2 // which a job that has begun must outwait
 			close(second.finish)
 			strike := sync.OnceFunc(func() { mishap(first); second.leading.Store(true) })
 

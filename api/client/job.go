@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -24,27 +25,61 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 	order = proto.CloneOf(order)
 	order.Id = cmp.Or(order.Id, NewJobID())
 	f := follower{progress: progress}
-	var accepted time.Time
-	err := c.atLeader(ctx, func(ctx context.Context, heard func()) error {
-		// A new leader nearly always has the job. It does not if the store was
-		// put back to an older state, and then the job starts again here with
-		// what is left of its time.
-		again := proto.CloneOf(order)
-		if !accepted.IsZero() {
-			deadline := cmp.Or(order.Deadline.AsDuration(), ferryv1.DefaultDeadline)
-			again.Deadline = durationpb.New(max(deadline-time.Since(accepted), time.Millisecond))
+	var due time.Time // once the order has been accepted
+	err := c.atLeader(ctx, func(ctx context.Context, heard func()) (err error) {
+		var job *ferryv1.Job
+		if due.IsZero() {
+			job, err = c.submit(ctx, order)
+		} else {
+			job, err = c.resubmit(ctx, order, due)
 		}
-		response, err := c.direct.SubmitJob(ctx, &ferryv1.SubmitJobRequest{Order: again})
 		if err != nil {
 			return err
 		}
-		accepted = cmp.Or(accepted, time.Now())
-		if f.replace(response.Job); f.job.Over() {
+		due = cmp.Or(due, time.Now().Add(cmp.Or(order.Deadline.AsDuration(), ferryv1.DefaultDeadline)))
+		if f.replace(job); f.job.Over() {
 			return nil
 		}
 		return f.watch(ctx, c.direct, order.Id, heard)
 	})
+	if errors.Is(err, errForgotten) {
+		return nil, err
+	}
 	return f.job, err
+}
+
+func (c *Client) submit(ctx context.Context, order *ferryv1.Order) (*ferryv1.Job, error) {
+	response, err := c.direct.SubmitJob(ctx, &ferryv1.SubmitJobRequest{Order: order})
+	return response.GetJob(), err
+}
+
+var errForgotten = errors.New("the store was restored, and has lost the job; some VMs may have moved (see `ferry vm list`)")
+
+// resubmit finds a job at a new leader, which nearly always has it. It does not
+// if the store was put back to an older state. Then the job starts again with
+// what is left of its time, once the hosts have said where its VMs are. It is
+// never refused, since that would say that nothing was changed.
+func (c *Client) resubmit(ctx context.Context, order *ferryv1.Order, due time.Time) (*ferryv1.Job, error) {
+	const hostsReportWithin = 30 * time.Second
+	if known, err := c.direct.GetJob(ctx, &ferryv1.GetJobRequest{Id: order.Id}); connect.CodeOf(err) != connect.CodeNotFound {
+		return known.GetJob(), err
+	}
+	again := proto.CloneOf(order)
+	again.DryRun = true // a refusal in earnest would use up the id
+	for began := time.Now(); ; {
+		again.Deadline = durationpb.New(max(time.Until(due), time.Millisecond))
+		job, err := c.submit(ctx, again)
+		switch unfit := job.GetOutcome() == ferryv1.Refused || connect.CodeOf(err) == connect.CodeNotFound; {
+		case !unfit && (err != nil || !again.DryRun):
+			return job, err
+		case !unfit:
+			again.DryRun = false
+		case !again.DryRun || time.Now().After(due) || time.Since(began) > hostsReportWithin:
+			return nil, errForgotten
+		default:
+			sleep(ctx, askEvery)
+		}
+	}
 }
 
 // Attach follows a job that is already known, as Run does.
