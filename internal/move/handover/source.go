@@ -107,6 +107,10 @@ func (s *Source) heard(w Word) []Action {
 func (s *Source) saw(r Record) []Action {
 	s.record = r
 	switch {
+	case !r.Exists && r.Incarnation == s.label.Incarnation, !r.stale() && r.VM.NIC != s.spec.NIC:
+		// An operator has deleted the VM, and may have used its name again.
+		s.stage = Gone
+		return []Action{Destroy{}}
 	case s.label.stateIn(r) == fleet.Aborted:
 		// A recovery has raised the sequence above the destination's.
 		s.label.Sequence = max(s.label.Sequence, r.VM.Sequence)

@@ -1,0 +1,28 @@
+package handover
+
+import (
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+func TestAReleasedCopyGoesOnlyWhenItsVMWasDeleted(t *testing.T) {
+	label := Label{Sequence: 5, Incarnation: "i", Move: fleet.Move{ID: "m", From: "A", To: "B"}}
+	namesake := fleet.VM{Host: "C", Sequence: 1, Incarnation: "i"}
+	namesake.VNI = 7
+	for _, story := range []struct {
+		name   string
+		record Record
+		want   SourceStage
+	}{
+		{"its record is gone", Record{Incarnation: "i"}, Gone},
+		{"another VM has its name", Record{namesake, true, "i"}, Gone},
+		{"a wiped store has only forgotten it", Record{Incarnation: "j"}, Waiting},
+		{"a rewound store has an earlier VM of that name", Record{namesake, true, "j"}, Waiting},
+	} {
+		source := AdoptSource(fleet.Spec{}, label)
+		if source.Step(Saw{story.record}); source.Stage() != story.want {
+			t.Errorf("%s: stage %d, want %d", story.name, source.Stage(), story.want)
+		}
+	}
+}
