@@ -30,6 +30,13 @@ func (r *resident) claim(ctx context.Context, above uint32) (handover.Record, er
 		if want.Sequence = max(want.Sequence, above+1); want == record.VM {
 			return record, r.agree(record)
 		}
+		// The source deletes its copy on this swap, so it must not speak for a
+		// hypervisor that died as it resumed.
+		if r.vm != nil {
+			if _, _, err := r.vm.State(); err != nil {
+				return record, err
+			}
+		}
 		record, err = r.swap(ctx, record, want)
 	}
 	return record, err
