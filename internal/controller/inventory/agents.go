@@ -174,7 +174,23 @@ func (inv *Inventory) unplugged(name string) (vms []fleet.VM) {
 // unsure reports whether the host may run VMs that the ledger does not show.
 func (inv *Inventory) unsure(h *host) bool {
 	answered := !h.report.Asked.IsZero() && !h.report.Silent()
-	return !h.Down && (h.forgotten || (answered || h.outlived) && h.report.Incarnation != inv.incarnation)
+	// A controller that started after the restore can tell it only by the records.
+	restored := h.outlived || len(inv.stale) > 0
+	return !h.Down && (h.forgotten || (answered || restored) && h.report.Incarnation != inv.incarnation)
+}
+
+// mayBeElsewhere reports whether the VM's record is from before a restore, and a
+// host that it may have moved to has yet to say what it runs.
+func (inv *Inventory) mayBeElsewhere(vm fleet.VM) bool {
+	if !inv.stale[vm.Name] {
+		return false
+	}
+	for _, h := range inv.hosts {
+		if h.Memory > 0 && inv.unsure(h) {
+			return true
+		}
+	}
+	return false
 }
 
 // Booting says that VMs are being started or deleted, until done is called. Their
@@ -213,7 +229,7 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.InDoubt
 	case inv.booting[vm.Name] > 0:
 		return ferryv1.Unknown
-	case inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.lacks(inv.hosts[vm.Move.To], vm)):
+	case inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.lacks(inv.hosts[vm.Move.To], vm)) && !inv.mayBeElsewhere(vm):
 		return ferryv1.Lost
 	case vm.Move.UnderWay():
 		return ferryv1.Moving

@@ -33,6 +33,7 @@ type Inventory struct {
 	incarnation string
 	vms         map[string]fleet.VM
 	underWay    map[string]bool // VMs whose move is open or committed
+	stale       map[string]bool // VMs that no host has vouched for under this incarnation
 	booting     map[string]int  // how many calls are starting each VM
 	hosts       map[string]*host
 }
@@ -61,7 +62,7 @@ type host struct {
 func New(store *ledger.Client, dial Dial) *Inventory {
 	inv := &Inventory{
 		dial: dial, changed: make(chan struct{}, 1),
-		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, booting: map[string]int{}, hosts: map[string]*host{},
+		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, hosts: map[string]*host{},
 	}
 	inv.mirror = store.Mirror(inv.apply)
 	return inv
@@ -117,6 +118,7 @@ func (inv *Inventory) reset(incarnation string) {
 	inv.incarnation = incarnation
 	clear(inv.vms)
 	clear(inv.underWay)
+	clear(inv.stale)
 	for name, h := range inv.hosts {
 		h.vms, h.used, h.groups = map[string]time.Time{}, 0, nil
 		if h.Memory == 0 || !restored && !h.forgotten {
@@ -139,6 +141,9 @@ func (inv *Inventory) add(vm fleet.VM) {
 	if vm.Move.UnderWay() {
 		inv.underWay[vm.Name] = true
 	}
+	if vm.Incarnation != inv.incarnation {
+		inv.stale[vm.Name] = true
+	}
 	h := inv.host(vm.Host)
 	h.vms[vm.Name] = time.Now()
 	h.count(vm.Spec, 1)
@@ -151,6 +156,7 @@ func (inv *Inventory) remove(name string) {
 		delete(h.vms, name)
 		delete(inv.vms, name)
 		delete(inv.underWay, name)
+		delete(inv.stale, name)
 	}
 }
 

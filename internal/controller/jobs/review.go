@@ -41,7 +41,7 @@ func (r *Runner) review(t, next *task, s snapshot, now time.Time) {
 	a, vm := t.attempt, s.VMs[t.VM.Name]
 	heardAll := a.report != nil || a.outOfTouch != nil
 	if heardAll && !(vm.Move.ID == a.ID && vm.Move.UnderWay()) {
-		r.close(t, a.account(vm.VM), now)
+		r.close(t, a.account(vm), now)
 		return
 	}
 	to, _ := r.fleet.Host(a.To)
@@ -128,7 +128,7 @@ func (r *Runner) despair(t *task, end ending, s snapshot, now time.Time) {
 
 // account is the source's report if the ledger agrees with it, or else one made
 // from the ledger.
-func (a *attempt) account(vm fleet.VM) trace.Report {
+func (a *attempt) account(vm inventory.VM) trace.Report {
 	report := trace.Report{Outcome: trace.Aborted, Started: a.started, Took: time.Since(a.started), Sent: fleet.Bytes(a.progress.GetSent())}
 	switch {
 	case a.report != nil:
@@ -137,6 +137,9 @@ func (a *attempt) account(vm fleet.VM) trace.Report {
 		report.Reason = a.From + "'s agent has restarted"
 	default:
 		report.Reason = fmt.Sprintf("%s does not answer: %v", a.From, a.outOfTouch)
+	}
+	if vm.Stale {
+		return report // the record may be of an earlier stay at the destination
 	}
 	if vm.Host == a.To {
 		report.Outcome, report.Reason, report.Sequence = trace.Moved, "", vm.Sequence
