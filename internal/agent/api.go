@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -80,6 +81,17 @@ func (a api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (*
 		status.Copies = append(status.Copies, c)
 	}
 	return reply(status, nil)
+}
+
+func (a api) NextHops(context.Context, *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {
+	routes, err := a.forwarder.Routes()
+	hops, seen := &agentv1.NextHopsResponse{}, map[netip.Addr]bool{}
+	for _, route := range routes {
+		if !seen[route.Host] {
+			seen[route.Host], hops.Addrs = true, append(hops.Addrs, route.Host.String())
+		}
+	}
+	return reply(hops, err)
 }
 
 func (a api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {

@@ -95,6 +95,9 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 	if slices.ContainsFunc(result.powerOff.GetBlockers(), func(b *ferryv1.Blocker) bool { return b.Kind == "copy" }) {
 		return fmt.Errorf("job %s drained %s, but it is no longer empty", job.Order.Id, job.Order.Drain)
 	}
+	if slices.ContainsFunc(result.powerOff.GetBlockers(), func(b *ferryv1.Blocker) bool { return b.Kind == "stranger" }) {
+		return fmt.Errorf("job %s drained only the hosts of %s that the store knows", job.Order.Id, job.Order.Drain)
+	}
 	if slices.ContainsFunc(job.Moves, (*ferryv1.Move).Damaged) {
 		return errors.New("a VM's memory was damaged as it moved; see the runbook")
 	}

@@ -21,6 +21,9 @@ const (
 	// twice what they are promised to need.
 	confirmWithin = time.Second
 
+	// nextHopsWithin is ample for a host to read 120,000 routes.
+	nextHopsWithin = 2 * time.Second
+
 	recheckEvery = 100 * time.Millisecond
 )
 
@@ -50,6 +53,7 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 		if err != nil {
 			return nil, err
 		}
+		blockers = append(blockers, c.strangers(ctx, req.Target)...)
 		_, laggards := c.laggards(ctx, c.movedRoutes())
 		for _, name := range laggards {
 			blockers = append(blockers, &ferryv1.Blocker{
@@ -96,6 +100,37 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 		}
 	}
 	return blockers, nil
+}
+
+// strangers finds the hosts that have VMs, going by the target's own routes, and
+// are not in the ledger. A wiped store knows only the hosts that have registered
+// since, and one that has not may stand in this very rack.
+func (c *Controller) strangers(ctx context.Context, target string) (blockers []*ferryv1.Blocker) {
+	ctx, cancel := context.WithTimeout(ctx, nextHopsWithin)
+	defer cancel()
+	known := map[string]bool{}
+	for _, h := range c.fleet.Hosts("") {
+		known[h.Addr.String()] = true
+	}
+	for _, h := range c.fleet.Hosts(target) {
+		agent, err := c.fleet.Agent(h.Name)
+		if err != nil || h.Memory == 0 || h.Report.Silent() {
+			continue
+		}
+		hops, err := agent.NextHops(ctx, connect.NewRequest(&agentv1.NextHopsRequest{}))
+		if err != nil {
+			return []*ferryv1.Blocker{{Kind: "host", Subject: h.Name, Reason: fmt.Sprintf("%s does not say where its routes lead: %v", h.Name, err), Cure: revive(h.Name)}}
+		}
+		for _, addr := range slices.DeleteFunc(hops.Msg.Addrs, func(addr string) bool { return known[addr] }) {
+			blockers = append(blockers, &ferryv1.Blocker{
+				Kind: "stranger", Subject: addr,
+				Reason: fmt.Sprintf("the store has forgotten the host at %s, which had VMs and may be in %s", addr, target),
+				Cure:   fmt.Sprintf("start its agent; or if it is gone for good, ferry host add NAME --addr %s, and ferry host down NAME", addr),
+			})
+		}
+		break // every host has the same routes
+	}
+	return blockers
 }
 
 func revive(host string) string {

@@ -519,7 +519,8 @@ type Blocker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What to group it by: `deadline`, `room`, `spread`, `policy`, `hypervisor`,
 	// `host` (cordoned, down or unreachable), `busy`, `copy` (a host still holds
-	// one) or `routes` (an endpoint has not confirmed them).
+	// one), `routes` (an endpoint has not confirmed them) or `stranger` (routes
+	// lead to a host that the store has forgotten).
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The VM or host. Empty: the whole job.
 	Subject string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`

@@ -40,6 +40,8 @@ const (
 	AgentServiceStopProcedure = "/ferry.agent.v1.AgentService/Stop"
 	// AgentServiceStatusProcedure is the fully-qualified name of the AgentService's Status RPC.
 	AgentServiceStatusProcedure = "/ferry.agent.v1.AgentService/Status"
+	// AgentServiceNextHopsProcedure is the fully-qualified name of the AgentService's NextHops RPC.
+	AgentServiceNextHopsProcedure = "/ferry.agent.v1.AgentService/NextHops"
 	// AgentServiceProfileProcedure is the fully-qualified name of the AgentService's Profile RPC.
 	AgentServiceProfileProcedure = "/ferry.agent.v1.AgentService/Profile"
 	// AgentServiceAdmitProcedure is the fully-qualified name of the AgentService's Admit RPC.
@@ -64,6 +66,8 @@ type AgentServiceClient interface {
 	Stop(context.Context, *connect.Request[StopRequest]) (*connect.Response[StopResponse], error)
 	// Status lists the copies that this host holds.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
+	// NextHops lists the addresses of the hosts that this one's routes lead to.
+	NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error)
 	// Profile watches VMs for about a quarter of a second and says how they write.
 	Profile(context.Context, *connect.Request[ProfileRequest]) (*connect.Response[ProfileResponse], error)
 	// Admit says why this host could not run a VM, before anything is copied.
@@ -108,6 +112,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceStatusProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("Status")),
+			connect.WithClientOptions(opts...),
+		),
+		nextHops: connect.NewClient[NextHopsRequest, NextHopsResponse](
+			httpClient,
+			baseURL+AgentServiceNextHopsProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("NextHops")),
 			connect.WithClientOptions(opts...),
 		),
 		profile: connect.NewClient[ProfileRequest, ProfileResponse](
@@ -160,6 +170,7 @@ type agentServiceClient struct {
 	start    *connect.Client[StartRequest, StartResponse]
 	stop     *connect.Client[StopRequest, StopResponse]
 	status   *connect.Client[StatusRequest, StatusResponse]
+	nextHops *connect.Client[NextHopsRequest, NextHopsResponse]
 	profile  *connect.Client[ProfileRequest, ProfileResponse]
 	admit    *connect.Client[AdmitRequest, AdmitResponse]
 	send     *connect.Client[SendRequest, Progress]
@@ -182,6 +193,11 @@ func (c *agentServiceClient) Stop(ctx context.Context, req *connect.Request[Stop
 // Status calls ferry.agent.v1.AgentService.Status.
 func (c *agentServiceClient) Status(ctx context.Context, req *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error) {
 	return c.status.CallUnary(ctx, req)
+}
+
+// NextHops calls ferry.agent.v1.AgentService.NextHops.
+func (c *agentServiceClient) NextHops(ctx context.Context, req *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error) {
+	return c.nextHops.CallUnary(ctx, req)
 }
 
 // Profile calls ferry.agent.v1.AgentService.Profile.
@@ -227,6 +243,8 @@ type AgentServiceHandler interface {
 	Stop(context.Context, *connect.Request[StopRequest]) (*connect.Response[StopResponse], error)
 	// Status lists the copies that this host holds.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
+	// NextHops lists the addresses of the hosts that this one's routes lead to.
+	NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error)
 	// Profile watches VMs for about a quarter of a second and says how they write.
 	Profile(context.Context, *connect.Request[ProfileRequest]) (*connect.Response[ProfileResponse], error)
 	// Admit says why this host could not run a VM, before anything is copied.
@@ -267,6 +285,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceStatusProcedure,
 		svc.Status,
 		connect.WithSchema(agentServiceMethods.ByName("Status")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceNextHopsHandler := connect.NewUnaryHandler(
+		AgentServiceNextHopsProcedure,
+		svc.NextHops,
+		connect.WithSchema(agentServiceMethods.ByName("NextHops")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceProfileHandler := connect.NewUnaryHandler(
@@ -319,6 +343,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceStopHandler.ServeHTTP(w, r)
 		case AgentServiceStatusProcedure:
 			agentServiceStatusHandler.ServeHTTP(w, r)
+		case AgentServiceNextHopsProcedure:
+			agentServiceNextHopsHandler.ServeHTTP(w, r)
 		case AgentServiceProfileProcedure:
 			agentServiceProfileHandler.ServeHTTP(w, r)
 		case AgentServiceAdmitProcedure:
@@ -352,6 +378,10 @@ func (UnimplementedAgentServiceHandler) Stop(context.Context, *connect.Request[S
 
 func (UnimplementedAgentServiceHandler) Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Status is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.NextHops is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Profile(context.Context, *connect.Request[ProfileRequest]) (*connect.Response[ProfileResponse], error) {

@@ -82,7 +82,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type StartRequest struct {
@@ -454,6 +454,86 @@ func (x *Copy) GetTo() string {
 	return ""
 }
 
+type NextHopsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NextHopsRequest) Reset() {
+	*x = NextHopsRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NextHopsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NextHopsRequest) ProtoMessage() {}
+
+func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NextHopsRequest.ProtoReflect.Descriptor instead.
+func (*NextHopsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{7}
+}
+
+type NextHopsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addrs         []string               `protobuf:"bytes,1,rep,name=addrs,proto3" json:"addrs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NextHopsResponse) Reset() {
+	*x = NextHopsResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NextHopsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NextHopsResponse) ProtoMessage() {}
+
+func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NextHopsResponse.ProtoReflect.Descriptor instead.
+func (*NextHopsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *NextHopsResponse) GetAddrs() []string {
+	if x != nil {
+		return x.Addrs
+	}
+	return nil
+}
+
 type ProfileRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vms           []string               `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
@@ -463,7 +543,7 @@ type ProfileRequest struct {
 
 func (x *ProfileRequest) Reset() {
 	*x = ProfileRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[7]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +555,7 @@ func (x *ProfileRequest) String() string {
 func (*ProfileRequest) ProtoMessage() {}
 
 func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[7]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +568,7 @@ func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileRequest.ProtoReflect.Descriptor instead.
 func (*ProfileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{7}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProfileRequest) GetVms() []string {
@@ -508,7 +588,7 @@ type ProfileResponse struct {
 
 func (x *ProfileResponse) Reset() {
 	*x = ProfileResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[8]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +600,7 @@ func (x *ProfileResponse) String() string {
 func (*ProfileResponse) ProtoMessage() {}
 
 func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[8]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +613,7 @@ func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileResponse.ProtoReflect.Descriptor instead.
 func (*ProfileResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{8}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProfileResponse) GetProfiles() map[string]*Profile {
@@ -556,7 +636,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[9]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +648,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[9]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +661,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{9}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Profile) GetMemory() int64 {
@@ -630,7 +710,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[10]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +722,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[10]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +735,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{10}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Written) GetWithinNs() int64 {
@@ -681,7 +761,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[11]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +773,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[11]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +786,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{11}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdmitRequest) GetVms() []string {
@@ -726,7 +806,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[12]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +818,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[12]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +831,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{12}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdmitResponse) GetObstacles() map[string]string {
@@ -780,7 +860,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[13]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +872,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[13]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +885,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{13}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -871,7 +951,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[14]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +963,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[14]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +976,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{14}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Share) GetRate() float64 {
@@ -931,7 +1011,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1023,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1036,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{15}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Progress) GetStage() Progress_Stage {
@@ -1012,7 +1092,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1104,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1117,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{16}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -1069,7 +1149,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1161,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1174,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 type CancelRequest struct {
@@ -1108,7 +1188,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1200,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1213,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -1165,7 +1245,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1257,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1270,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{19}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 type RecoverRequest struct {
@@ -1204,7 +1284,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1296,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1309,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -1255,7 +1335,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1347,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1360,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -1300,7 +1380,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1392,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1405,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -1351,7 +1431,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1443,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1456,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -1415,7 +1495,10 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04move\x18\x04 \x01(\tR\x04move\x12\x16\n" +
 	"\x06memory\x18\x05 \x01(\x03R\x06memory\x12\x19\n" +
 	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\x12\x0e\n" +
-	"\x02to\x18\a \x01(\tR\x02to\"\"\n" +
+	"\x02to\x18\a \x01(\tR\x02to\"\x11\n" +
+	"\x0fNextHopsRequest\"(\n" +
+	"\x10NextHopsResponse\x12\x14\n" +
+	"\x05addrs\x18\x01 \x03(\tR\x05addrs\"\"\n" +
 	"\x0eProfileRequest\x12\x10\n" +
 	"\x03vms\x18\x01 \x03(\tR\x03vms\"\xb2\x01\n" +
 	"\x0fProfileResponse\x12I\n" +
@@ -1487,11 +1570,12 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05above\x18\x02 \x01(\rR\x05above\".\n" +
 	"\x10ReassertResponse\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\rR\bsequence2\xdd\x05\n" +
+	"\bsequence\x18\x01 \x01(\rR\bsequence2\xac\x06\n" +
 	"\fAgentService\x12D\n" +
 	"\x05Start\x12\x1c.ferry.agent.v1.StartRequest\x1a\x1d.ferry.agent.v1.StartResponse\x12A\n" +
 	"\x04Stop\x12\x1b.ferry.agent.v1.StopRequest\x1a\x1c.ferry.agent.v1.StopResponse\x12G\n" +
-	"\x06Status\x12\x1d.ferry.agent.v1.StatusRequest\x1a\x1e.ferry.agent.v1.StatusResponse\x12J\n" +
+	"\x06Status\x12\x1d.ferry.agent.v1.StatusRequest\x1a\x1e.ferry.agent.v1.StatusResponse\x12M\n" +
+	"\bNextHops\x12\x1f.ferry.agent.v1.NextHopsRequest\x1a .ferry.agent.v1.NextHopsResponse\x12J\n" +
 	"\aProfile\x12\x1e.ferry.agent.v1.ProfileRequest\x1a\x1f.ferry.agent.v1.ProfileResponse\x12D\n" +
 	"\x05Admit\x12\x1c.ferry.agent.v1.AdmitRequest\x1a\x1d.ferry.agent.v1.AdmitResponse\x12?\n" +
 	"\x04Send\x12\x1b.ferry.agent.v1.SendRequest\x1a\x18.ferry.agent.v1.Progress0\x01\x12D\n" +
@@ -1513,7 +1597,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Progress_Stage)(0),      // 0: ferry.agent.v1.Progress.Stage
 	(*StartRequest)(nil),     // 1: ferry.agent.v1.StartRequest
@@ -1523,60 +1607,64 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*StatusRequest)(nil),    // 5: ferry.agent.v1.StatusRequest
 	(*StatusResponse)(nil),   // 6: ferry.agent.v1.StatusResponse
 	(*Copy)(nil),             // 7: ferry.agent.v1.Copy
-	(*ProfileRequest)(nil),   // 8: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),  // 9: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),          // 10: ferry.agent.v1.Profile
-	(*Written)(nil),          // 11: ferry.agent.v1.Written
-	(*AdmitRequest)(nil),     // 12: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),    // 13: ferry.agent.v1.AdmitResponse
-	(*SendRequest)(nil),      // 14: ferry.agent.v1.SendRequest
-	(*Share)(nil),            // 15: ferry.agent.v1.Share
-	(*Progress)(nil),         // 16: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),     // 17: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),    // 18: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),    // 19: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),   // 20: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),   // 21: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),  // 22: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),  // 23: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil), // 24: ferry.agent.v1.ReassertResponse
-	nil,                      // 25: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                      // 26: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                      // 27: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*NextHopsRequest)(nil),  // 8: ferry.agent.v1.NextHopsRequest
+	(*NextHopsResponse)(nil), // 9: ferry.agent.v1.NextHopsResponse
+	(*ProfileRequest)(nil),   // 10: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),  // 11: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),          // 12: ferry.agent.v1.Profile
+	(*Written)(nil),          // 13: ferry.agent.v1.Written
+	(*AdmitRequest)(nil),     // 14: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),    // 15: ferry.agent.v1.AdmitResponse
+	(*SendRequest)(nil),      // 16: ferry.agent.v1.SendRequest
+	(*Share)(nil),            // 17: ferry.agent.v1.Share
+	(*Progress)(nil),         // 18: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),     // 19: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),    // 20: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),    // 21: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),   // 22: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),   // 23: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),  // 24: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),  // 25: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil), // 26: ferry.agent.v1.ReassertResponse
+	nil,                      // 27: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                      // 28: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                      // 29: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	7,  // 0: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	25, // 1: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	26, // 2: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	11, // 3: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	27, // 4: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	15, // 5: ferry.agent.v1.SendRequest.share:type_name -> ferry.agent.v1.Share
-	10, // 6: ferry.agent.v1.SendRequest.profile:type_name -> ferry.agent.v1.Profile
+	27, // 1: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	28, // 2: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	13, // 3: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	29, // 4: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	17, // 5: ferry.agent.v1.SendRequest.share:type_name -> ferry.agent.v1.Share
+	12, // 6: ferry.agent.v1.SendRequest.profile:type_name -> ferry.agent.v1.Profile
 	0,  // 7: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Progress.Stage
-	15, // 8: ferry.agent.v1.GrantRequest.share:type_name -> ferry.agent.v1.Share
-	10, // 9: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	17, // 8: ferry.agent.v1.GrantRequest.share:type_name -> ferry.agent.v1.Share
+	12, // 9: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
 	1,  // 10: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
 	3,  // 11: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
 	5,  // 12: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	8,  // 13: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	12, // 14: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	14, // 15: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	17, // 16: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	19, // 17: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	21, // 18: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	23, // 19: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	2,  // 20: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	4,  // 21: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	6,  // 22: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	9,  // 23: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	13, // 24: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	16, // 25: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	18, // 26: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	20, // 27: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	22, // 28: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	24, // 29: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	20, // [20:30] is the sub-list for method output_type
-	10, // [10:20] is the sub-list for method input_type
+	8,  // 13: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	10, // 14: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	14, // 15: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	16, // 16: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	19, // 17: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	21, // 18: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	23, // 19: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	25, // 20: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	2,  // 21: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	4,  // 22: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	6,  // 23: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	9,  // 24: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	11, // 25: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	15, // 26: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	18, // 27: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	20, // 28: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	22, // 29: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	24, // 30: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	26, // 31: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	21, // [21:32] is the sub-list for method output_type
+	10, // [10:21] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1593,7 +1681,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
