@@ -112,41 +112,44 @@ func (o *outgoing) openAndCopy() error {
 }
 
 // open writes the move into the ledger, waiting out an election if need be.
+//
+// It never claims the record once it has tried to open it. A claim aborts an open
+// move, and one that landed late would have the source take back a VM that runs
+// on the destination.
 func (o *outgoing) open() (handover.Record, error) {
+	claimed, err := o.persist(func() (_ handover.Record, err error) {
+		if o.to, err = o.findHost(o.copying, o.move.To); err != nil {
+			return handover.Record{}, fmt.Errorf("%w: %w", errStore, err)
+		}
+		return o.claim(o.copying, 0)
+	})
+	if err != nil {
+		return claimed, err
+	}
+	if claimed.VM.Move.ID == o.move.ID {
+		return claimed, errors.New("the move had already ended")
+	}
+	opened, err := o.persist(func() (handover.Record, error) {
+		return o.swap(o.copying, claimed, handover.Open(claimed, o.move.ID, o.move.To))
+	})
+	if err == nil && !o.state().label.Opened(opened, o.move.ID) {
+		err = errors.New("its record changed while the move was being opened")
+	}
+	return opened, err
+}
+
+// persist repeats a call for as long as the store may only be electing a leader.
+func (o *outgoing) persist(call func() (handover.Record, error)) (handover.Record, error) {
 	for {
-		opened, err := o.tryOpen()
+		record, err := call()
 		if !errors.Is(err, errStore) || o.copying.Err() != nil {
-			return opened, o.blame(err)
+			return record, o.blame(err)
 		}
 		time.Sleep(retryEvery)
 		if time.Since(o.report.Started) > 2*storeTimeout {
-			return opened, err
-		}
-	}
-}
-
-func (o *outgoing) tryOpen() (record handover.Record, err error) {
-	if o.to, err = o.findHost(o.copying, o.move.To); err != nil {
-		return record, fmt.Errorf("%w: %w", errStore, err)
-	}
-	if record, err = o.read(o.copying, o.spec.Name); err != nil {
-		return record, err
-	}
-	if !o.state().label.Opened(record, o.move.ID) { // by a swap whose answer was lost
-		if record, err = o.claim(o.copying, 0); err != nil {
-			return record, err
-		}
-		if record.VM.Move.ID == o.move.ID {
-			return record, errors.New("the move had already ended")
-		}
-		if record, err = o.swap(o.copying, record, handover.Open(record, o.move.ID, o.move.To)); err != nil {
 			return record, err
 		}
 	}
-	if !o.state().label.Opened(record, o.move.ID) {
-		return record, fmt.Errorf("%w: the record changed while the move was being opened", errStore)
-	}
-	return record, nil
 }
 
 // offer has the destination stage a copy, and connects the lanes.
