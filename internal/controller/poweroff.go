@@ -47,13 +47,16 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 		return nil, err
 	}
 	for until := time.Now().Add(req.Wait.AsDuration()); ; time.Sleep(recheckEvery) {
+		// A host that registers from here on is not asked for its copies, and so
+		// must count as a stranger.
+		known := c.fleet.Hosts("")
 		// Copies first: only once they are gone does the ledger hold the routes
 		// that endpoints must confirm.
 		blockers, err := c.copiesAt(ctx, req.Target)
 		if err != nil {
 			return nil, err
 		}
-		blockers = append(blockers, c.strangers(ctx, req.Target)...)
+		blockers = append(blockers, c.strangers(ctx, req.Target, known)...)
 		_, laggards := c.laggards(ctx, c.movedRoutes())
 		for _, name := range laggards {
 			blockers = append(blockers, &ferryv1.Blocker{
@@ -105,11 +108,11 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 // strangers finds the hosts that have VMs, going by the target's own routes, and
 // are not in the ledger. A wiped store knows only the hosts that have registered
 // since, and one that has not may stand in this very rack.
-func (c *Controller) strangers(ctx context.Context, target string) (blockers []*ferryv1.Blocker) {
+func (c *Controller) strangers(ctx context.Context, target string, hosts []inventory.Host) (blockers []*ferryv1.Blocker) {
 	ctx, cancel := context.WithTimeout(ctx, nextHopsWithin)
 	defer cancel()
 	known := map[string]bool{}
-	for _, h := range c.fleet.Hosts("") {
+	for _, h := range hosts {
 		known[h.Addr.String()] = true
 	}
 	for _, h := range c.fleet.Hosts(target) {
