@@ -105,7 +105,7 @@ func copyAndPause(t *testing.T, source, destination *keeper.Copy) {
 	must(t, sender.Cold(t.Context(), func() {}))
 	for range 3 {
 		must(t, sender.Hot(t.Context()))
-		must(t, sender.Drain())
+		must(t, sender.Drain(0))
 	}
 	must(t, source.Pause(time.Hour))
 	must(t, sender.Last(t.Context()))
