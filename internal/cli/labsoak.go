@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -25,18 +26,18 @@ func labSoakCommand() *cobra.Command {
 	flags.Uint64Var(&config.Seed, "seed", 0, "of the first round; the others count on from it (default: a new one)")
 	flags.IntVar(&config.Moves, "moves", 5000, "go on until so many moves have been tried")
 	flags.IntVar(&config.Faults, "faults", 500, "and so many faults have struck")
-	flags.IntVar(&config.Labs, "labs", max(1, runtime.NumCPU()/4), "how many rounds to play at once")
+	flags.IntVar(&config.Labs, "labs", 0, "how many rounds to play at once (default: one for every four cores)")
 	replay := flags.Uint64("replay", 0, "play only the round with this `seed`")
 	asJSON := flags.Bool("json", false, "print the result as JSON, and no progress")
 	cmd.MarkFlagsMutuallyExclusive("seed", "replay")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if flags.Changed("replay") {
-			config = soak.Config{Seed: *replay}
+			config = soak.Config{Seed: *replay, Labs: 1}
 		} else if !flags.Changed("seed") {
 			config.Seed = newSeed()
 		}
-		config.Labs, config.Progress = max(config.Labs, 1), cmd.ErrOrStderr()
+		config.Labs, config.Progress = max(cmp.Or(config.Labs, runtime.NumCPU()/4), 1), cmd.ErrOrStderr()
 		if *asJSON {
 			config.Progress = io.Discard
 		}
