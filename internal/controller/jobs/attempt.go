@@ -31,9 +31,12 @@ type attempt struct {
 	progress *agentv1.Progress
 	granted  time.Time // when its share last rose
 	advanced time.Time // when it last sent anything
-	lagging  time.Time // since when it has been crawling; zero if it is not
 	cancel   string    // why it should be given up
 	untold   bool      // there is word for it, as soon as the source knows the move
+
+	// While it crawls: since when, and what it had sent by then.
+	crawling    time.Time
+	crawledFrom fleet.Bytes
 
 	// These are set only once the inventory shows all that the source had done.
 	report     *trace.Report

@@ -84,7 +84,7 @@ func (r *Runner) objection(t, next *task, s snapshot, now time.Time) string {
 	case to.Silent && t.Sent == 0:
 		// Once pages flow, the source is the better judge of that.
 		return a.To + " does not answer"
-	case unbegun && r.slow[a.To].since.After(a.started):
+	case r.slow[a.To].since.After(a.started) && t.Sent <= t.Cost().Bytes()/2:
 		return a.To + " has turned out to be slow"
 	case unbegun && now.Before(r.shunned[route{a.From, a.To}].until):
 		return r.shunned[route{a.From, a.To}].reason

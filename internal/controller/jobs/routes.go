@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/controller/plan"
@@ -55,8 +56,9 @@ func (r *Runner) barred(t *task, now time.Time) map[string]string {
 	return barred
 }
 
-// A suspicion is that a destination takes only so much. It may be the source
-// instead: a slow move does not say which of its links is to blame.
+// A suspicion is that a host's link carries only so much. A slow move does not
+// say which of its links is to blame, so a source suspects its destination first,
+// and itself if the next is as slow.
 type suspicion struct {
 	of    string
 	rate  fleet.Rate
@@ -71,14 +73,15 @@ func (r *Runner) gauge(t *task, now time.Time) {
 		t.Lags = max(rate, 1)
 	}
 	switch crawls := measurable && rate < crawlsBelow*t.Share.Rate; {
-	case crawls && a.lagging.IsZero():
-		a.lagging = now
+	case crawls && a.crawling.IsZero():
+		a.crawling, a.crawledFrom = now, t.Sent
 	case !crawls && (measurable || t.Stage > plan.Cold || t.Share.Rate == 0):
-		a.lagging = time.Time{}
+		a.crawling = time.Time{}
 	}
-	if suspect, open := r.suspected[t.From]; open && suspect.of != t.To && t.Stage == plan.Cold && rate > 3*suspect.rate+fleet.MBps {
-		r.convict(suspect, now)
-		delete(r.suspected, t.From)
+	if suspect, open := r.suspected[t.From]; open && suspect.of != t.To && rate > max(3*suspect.rate, crawlsBelow*t.Cost().Path) {
+		if delete(r.suspected, t.From); suspect.of != t.From {
+			r.convict(suspect, now)
+		}
 	}
 }
 
@@ -95,54 +98,59 @@ func (r *Runner) convict(s suspicion, now time.Time) {
 	}
 }
 
-// allowForSlowness takes what a slow host does not achieve off its link.
+// allowForSlowness gives a slow host the link that it seems to have.
 func (r *Runner) allowForSlowness(f plan.Fleet) {
 	for name, slow := range r.slow {
 		if time.Since(slow.since) > shunSlow {
 			delete(r.slow, name)
 		} else if h := f[name]; h != nil {
-			h.In = max(h.In, h.Link-slow.rate)
+			h.Link, h.In, h.Out = min(h.Link, max(slow.rate, fleet.Mbit)), 0, 0
 		}
 	}
 }
 
-// reroute calls back a move that crawls, if it has somewhere else to go. A source
-// tries that on one destination: if the next is as slow, the fault is its own.
+// reroute calls back a move that crawls, if another destination might be faster.
 func (r *Runner) reroute(t *task, s snapshot, now time.Time) {
 	a := t.attempt
 	// The more has been sent, the longer a slow spell is worth waiting out.
-	if a.lagging.IsZero() || now.Sub(a.lagging) < max(crawlsAfter, t.Cost().Path.Time(t.Sent)) || a.cancel != "" || t.Left < t.Sent/4 {
+	if a.crawling.IsZero() || now.Sub(a.crawling) < max(crawlsAfter, t.Cost().Path.Time(t.Sent)) || a.cancel != "" || t.Left < t.Sent/4 {
 		return
 	}
 	if suspect, tried := r.suspected[t.From]; tried && suspect.of != t.To {
 		delete(r.shunned, route{t.From, suspect.of})
-		return
-	}
-	for _, other := range r.moving {
-		if elsewhere := other.From != t.From && !s.in(other.To, s.Fleet[t.To].Rack); elsewhere && other.Stage == plan.Cold && !other.attempt.lagging.IsZero() {
-			return // a move that shares no destination crawls too, so another would not help
-		}
-	}
-	reason := fmt.Sprintf("the path to %s carries only %v", t.To, fleet.Rate(a.progress.GetRate()))
-	moves := plan.Clone(movesOf(r.booked(s)))
-	var again *plan.Move
-	for _, m := range moves {
-		if m.VM.Name == t.VM.Name {
-			again, m.Stage, m.Sent, m.Barred = m, plan.Queued, 0, r.barred(t, now)
-			m.Barred[t.To] = reason
-		}
-	}
-	if plan.Place(s.Fleet, moves); again == nil || again.To == "" {
-		a.lagging = now
+		r.suspected[t.From] = suspicion{t.From, suspect.rate, now}
 		return
 	}
 	suspect := suspicion{of: t.To, since: now}
 	for _, other := range r.moving {
-		if other.To == t.To && (other.Stage == plan.Cold || other.Stage == plan.Hot) {
-			suspect.rate += fleet.Rate(other.attempt.progress.GetRate())
+		switch b := other.attempt; {
+		case b.crawling.IsZero():
+		case b.To == t.To:
+			suspect.rate += (other.Sent - b.crawledFrom).Per(now.Sub(b.crawling))
+		case b.From != t.From && other.Stage == plan.Cold && !s.in(b.To, s.Fleet[t.To].Rack):
+			return // a move that has nothing to do with this one crawls too
 		}
+	}
+	reason := fmt.Sprintf("the path to %s carries only %v", t.To, suspect.rate)
+	if !r.hasElsewhere(t, s, now) {
+		a.crawling, a.crawledFrom = now, t.Sent
+		return
 	}
 	r.suspected[t.From] = suspect
 	r.shun(route{t.From, t.To}, shunSlow, reason, now)
 	a.abandon(reason)
+}
+
+// hasElsewhere reports whether another host would take the task's VM.
+func (r *Runner) hasElsewhere(t *task, s snapshot, now time.Time) bool {
+	tasks := r.booked(s)
+	i := slices.Index(tasks, t)
+	if i < 0 {
+		return false
+	}
+	moves := plan.Clone(movesOf(tasks))
+	moves[i].Stage, moves[i].Sent, moves[i].Barred = plan.Queued, 0, r.barred(t, now)
+	moves[i].Barred[t.To] = "it is slow"
+	plan.Place(s.Fleet, moves)
+	return moves[i].To != ""
 }
