@@ -70,7 +70,7 @@ that does not fit, it searches for any packing that does: best fit first, backin
 
 | scenario | found |
 | --- | --- |
-| [bad-destinations](../scenarios/bad-destinations.yaml) | A destination that crawls was retried again and again (3.0 times the bound, on a busy machine). Now a source tries one other; if that is fast, every plan allows for the slow one (1.5). |
+| [bad-destinations](../scenarios/bad-destinations.yaml) | A destination that crawls was retried again and again (3.0 times the bound, on a busy machine). Now a source tries one other; if that is fast, every plan allows for the slow one (1.2). |
 | [bursts](../scenarios/bursts.yaml) | A move that had been told to wait was taken for one that crawled. A VM that looks too hot is watched for 1.2 s before it is refused. The estimate is still 40% short here: a quarter of a second seldom sees a burst. |
 | [overlapping-drains](../scenarios/overlapping-drains.yaml) | A second drain's estimate left out the VMs that the first was moving for it. |
 | [musical-chairs](../scenarios/musical-chairs.yaml) | A move's patience ran from its first setback, so one that waited its turn was given up. |
