@@ -77,6 +77,10 @@ func TestAdmit(t *testing.T) {
 			w.Fleet["r1h0"].In = 5 * fleet.Gbit
 			w.move(w.run(writer, 1, "r0h0"), "r1h0")
 		}, blocked: "policy", says: "r1h0's link"},
+		{name: "but not against an uplink that it cannot be crossing", world: newWorld(2, 2, 8*gib, 10*fleet.Gbit), ask: func(w *world) {
+			w.Fleet["r0h1"].In, w.Fleet["r0h1"].Out = 5*fleet.Gbit, 5*fleet.Gbit
+			w.move(w.run(writer, 1, "r0h0"), "r1h0")
+		}, to: "r1h0"},
 		{name: "a deadline that cannot be met", world: newWorld(2, 2, 8*gib, fleet.Gbit), ask: func(w *world) {
 			w.job.Deadline = 10 * time.Second
 			w.drain(w.run(quiet("web", gib), 2, "r0h0"))

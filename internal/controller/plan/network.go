@@ -174,9 +174,10 @@ func (n *network) node(name string) *node {
 	r := n.racks[h.Rack]
 	if r.in == nil {
 		// Hosts do not say where their tenants' traffic goes. No more of it can
-		// cross the uplink than the rest of the fleet sends or receives.
-		r.in = n.link(h.Rack, "uplink", h.Uplink, min(r.tenants.in, n.tenants.out-r.tenants.out))
-		r.out = n.link(h.Rack, "uplink", h.Uplink, min(r.tenants.out, n.tenants.in-r.tenants.in))
+		// cross the uplink than the rest of the fleet sends or receives; and since
+		// perhaps none does, the guess never takes more than half.
+		r.in = n.link(h.Rack, "uplink", h.Uplink, min(r.tenants.in, n.tenants.out-r.tenants.out, h.Uplink/2))
+		r.out = n.link(h.Rack, "uplink", h.Uplink, min(r.tenants.out, n.tenants.in-r.tenants.in, h.Uplink/2))
 	}
 	n.nodes[name] = &node{
 		Host: h, rack: r, free: h.Memory - h.Used,
