@@ -3,8 +3,8 @@
 ## The problem
 
 Raft assumes that a voter remembers. A member that returns with an empty or rewound disk breaks that: it can vote twice
-in a term, or help elect a leader that lacks a confirmed write. For Ferry a lost write can be a lost `committed`, and
-then a source resumes a VM that also runs elsewhere. etcd does not guard against this, and a member cannot: a disk
+in a term, or help elect a leader that lacks a confirmed write. For Ferry a lost write can be a settled move, and
+then a sequence is used twice and a drain believes in a VM that has left. etcd does not guard against this, and a member cannot: a disk
 from an hour ago is just as well formed as the one it left. The lab restarts every member with the same command line,
 so nobody tells it either.
 

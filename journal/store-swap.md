@@ -1,6 +1,9 @@
-# The swap inside the pause
+# What a swap in the ledger costs
 
-Each move commits with one compare-and-swap while the VM is paused, so the store's tail is the tenant's silence.
+At first each move committed with one compare-and-swap while its VM was paused, so the store's tail was the tenant's
+silence. The handover has since become direct ([handover.md](handover.md)): a move makes one swap before its copy and
+one after its resume, and a paused VM waits on the store only when its two hosts cannot talk.
+
 `go test ./internal/store -run '^$' -bench Swap -benchtime 1500x` times it on three real members that hold 120,000 VMs,
 through the client, TLS and the disk, at about 150 swaps a second. The machine was shared throughout; the figures are
 from its quieter moments (load 3 to 8 on 32 cores), one run each unless two are given.
@@ -42,10 +45,11 @@ On separate machines, a member held to 50 IOPS cost nothing as a follower. As th
 30 ms, and every move was paused and taken back until the lead happened to change. The leader syncs its log on the
 goroutine that also reads its followers' answers, so a quorum without it does not help.
 
-Members now report how long their log takes to sync. A leader above 10 ms, and four times slower than a follower, hands
-over. With 40 ms injected into the leader's `fdatasync`, swaps took 45 to 64 ms for 8 swaps, about 0.6 s, and then what
-they had before (3 runs, busy machine). Nothing helps when a majority's disks are slow; past about 300 ms a sync,
-elections would begin to fail too. That was not tried.
+I had members report how long their log takes to sync, and a leader above 10 ms, and four times slower than a follower,
+hand over (6043c53). With 40 ms injected into the leader's `fdatasync`, swaps took 45 to 64 ms for 8 swaps, about 0.6 s,
+and then what they had before (3 runs, busy machine). It was removed when the commit left the pause: a slow leader now
+makes each move two syncs longer, and aborts none. Past about 300 ms a sync on a majority, elections would begin to
+fail. That was not tried.
 
 ## Mirrors
 

@@ -31,7 +31,7 @@ import (
 
 // How long a call waits for one member before it also asks the next.
 const (
-	hedgeUrgent   = 4 * time.Millisecond // just past what a healthy swap takes
+	hedgeUrgent   = 4 * time.Millisecond // just past a healthy swap; a paused VM waits on one if its hosts cannot talk
 	hedgeOrdinary = 50 * time.Millisecond
 	hedgeBulk     = time.Second
 )

@@ -169,15 +169,3 @@ func TestStoreBeginsAgainFromASnapshot(t *testing.T) {
 		}
 	}
 }
-
-// This fails if etcd renames the measure that a slow leader goes by.
-func TestMemberTimesItsDisk(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	startWriter(c)
-	for deadline := time.Now().Add(time.Minute); store.AskAll(t.Context(), c.http, c.addrs)[0].Sync == 0; time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("it reports no time")
-		}
-	}
-}

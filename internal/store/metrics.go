@@ -16,7 +16,7 @@ func (m *member) registerMetrics() {
 	factory := promauto.With(m.Metrics)
 	m.metrics.writes = factory.NewHistogram(prometheus.HistogramOpts{
 		Name:    "ferry_store_write_seconds",
-		Help:    "Time to make a write durable on a majority. One is inside each VM's pause.",
+		Help:    "Time to make a write durable on a majority. A move takes two.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),
 	})
 	m.metrics.denied = factory.NewCounter(prometheus.CounterOpts{
@@ -33,10 +33,6 @@ func (m *member) registerMetrics() {
 	}
 	flag("ferry_store_serving", "1 while this member votes in a cluster that has a leader.", roster.Report.Serving)
 	flag("ferry_store_leader", "1 while this member leads.", func(r roster.Report) bool { return r.Leads && r.Serving() })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "ferry_store_sync_seconds",
-		Help: "What this member's log has taken to sync, of late. A leader that is slow hands over the lead.",
-	}, func() float64 { return m.report().Sync.Seconds() })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ferry_store_incarnation_start_time_seconds",
 		Help: "When this member's incarnation was founded; 0 while it has none.",

@@ -104,10 +104,10 @@ func (e edit) permitted(caller pki.Peer, incarnation string) bool {
 // moving, and claim a running copy that the ledger has forgotten or is unsure
 // of. It can never give a VM to another host, or another address to a VM.
 func hostMayWrite(host string, old *fleet.VM, next fleet.VM, incarnation string) bool {
-	if old == nil || old.Incarnation != incarnation {
-		return next.Host == host
+	if next.Host == host && (old == nil || old.Incarnation != incarnation) {
+		return true
 	}
-	party := old.Host == host || old.Move.UnderWay() && (old.Move.From == host || old.Move.To == host)
+	party := old != nil && (old.Host == host || old.Move.UnderWay() && (old.Move.From == host || old.Move.To == host))
 	return party && next.Spec == old.Spec && (next.Host == host || next.Host == old.Host) && next.Sequence >= old.Sequence
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
-// record reads "a" (owned by a), "b a>b committed", and the suffixes "stale",
+// record reads "a" (owned by a), "b a>b settled", and the suffixes "stale",
 // "rewound" and "moved-tenant". The empty story is an absent record.
 func record(story string) []byte {
 	words := strings.Fields(story)
@@ -49,18 +49,19 @@ func TestWhatAHostMayDoToAVM(t *testing.T) {
 		allowed               bool
 	}{
 		{"the owner opens a move", "a", "a", "a a>b open", true},
-		{"the destination commits", "b", "a a>b open", "b a>b committed", true},
-		{"the source takes back a late commit", "a", "b a>b committed", "a a>b aborted", true},
+		{"the destination settles", "b", "a a>b open", "b a>b settled", true},
+		{"or aborts, having destroyed its copy", "b", "a a>b open", "a a>b aborted", true},
+		{"even after a restore", "b", "a a>b open stale", "a a>b aborted stale", true},
 		{"a host claims a stale record", "c", "a stale", "c", true},
 		{"a host writes a forgotten record", "c", "", "c", true},
 
 		{"a stranger takes a VM", "c", "a", "c", false},
 		{"or opens a move to itself", "c", "a", "a a>c open", false},
-		{"or commits another's move", "c", "a a>b open", "c a>b committed", false},
+		{"or settles another's move", "c", "a a>b open", "c a>b settled", false},
 		{"or gives a stale VM away", "c", "a stale", "b", false},
 		{"or invents a VM elsewhere", "c", "", "b", false},
 		{"the old source takes it back once it has settled", "a", "b a>b settled", "a a>b aborted", false},
-		{"the destination commits after the abort", "b", "a a>b aborted", "b a>b committed", false},
+		{"the destination settles after the abort", "b", "a a>b aborted", "b a>b settled", false},
 		{"the owner pushes its VM on another", "a", "a", "b", false},
 		{"or moves it into another tenant", "a", "a", "a moved-tenant", false},
 		{"or lowers its sequence", "a", "a", "a rewound", false},
@@ -103,7 +104,7 @@ func TestWhoMayWriteTheRest(t *testing.T) {
 }
 
 func FuzzVet(f *testing.F) {
-	seed, _ := proto.Marshal(write("vm/db", record("a a>b open"), record("b a>b committed")))
+	seed, _ := proto.Marshal(write("vm/db", record("a a>b open"), record("b a>b settled")))
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, wire []byte) {
 		var req ledgerv1.WriteRequest

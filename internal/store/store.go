@@ -25,7 +25,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/pki"
-	"github.com/tallowmere/ferry/internal/priority"
 	"github.com/tallowmere/ferry/internal/store/replica"
 	"github.com/tallowmere/ferry/internal/store/roster"
 )
@@ -47,7 +46,6 @@ type member struct {
 	members []netip.Addr
 	disk    replica.Disk
 	peers   *http.Client
-	pace    replica.Pace
 	metrics metrics
 
 	bulletin atomic.Pointer[bulletin]
@@ -60,7 +58,6 @@ type member struct {
 
 // Run is the member at node.Addr, until ctx ends.
 func Run(ctx context.Context, node *daemon.Node) error {
-	priority.Prompt() // a commit is inside a VM's pause
 	members := slices.Compact(slices.SortedFunc(slices.Values(node.Store), netip.Addr.Compare))
 	if !slices.Contains([]int{1, 3, 5}, len(members)) || !slices.Contains(members, node.Addr) {
 		return fmt.Errorf("--store must list 1, 3 or 5 members, with this one (%s) among them; it lists %v", node.Addr, members)
@@ -100,7 +97,6 @@ func (m *member) keepPlace(ctx context.Context) error {
 		if err := m.mature(); err != nil {
 			return err
 		}
-		m.update(func() { m.self.Sync = m.pace.Measure() })
 		self := m.report()
 		others := m.poll(ctx)
 		step := m.next(self, others)

@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 )
 
-// BenchmarkSwap times the write that is inside a VM's pause, on three members
+// BenchmarkSwap times the write that opens or settles a move, on three members
 // that hold 120,000 VMs, at about the rate of a busy drain.
 func BenchmarkSwap(b *testing.B) {
 	c := startCluster(b, 3)

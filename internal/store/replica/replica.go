@@ -201,8 +201,6 @@ func (r *Replica) Reseat(ctx context.Context, change roster.Change) (err error) 
 		err = errors.New("the seat has changed meanwhile")
 	case change.Edit == roster.Promote:
 		_, err = r.PromoteMember(ctx, uint64(members[i].ID))
-	case change.Edit == roster.Lead:
-		err = r.MoveLeader(ctx, uint64(r.MemberID()), uint64(members[i].ID))
 	default:
 		_, err = r.RemoveMember(ctx, uint64(members[i].ID))
 	}

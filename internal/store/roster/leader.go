@@ -1,9 +1,6 @@
 package roster
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 // An Edit is a kind of change to a cluster's seats.
 type Edit string
@@ -12,7 +9,6 @@ const (
 	Add     Edit = "add"
 	Promote Edit = "promote"
 	Retire  Edit = "retire"
-	Lead    Edit = "lead" // hand the lead to it
 )
 
 // A Change is one edit of one seat.
@@ -55,7 +51,7 @@ func Reseat(leader Report, others []Report) (Change, bool) {
 	if blocked || !Quorate(seats, n) {
 		return makeUpNumbers(leader, others)
 	}
-	return relieve(leader, others)
+	return Change{}, false
 }
 
 // makeUpNumbers gives a missing member a voter's seat that nobody will take.
@@ -80,21 +76,4 @@ func makeUpNumbers(leader Report, others []Report) (Change, bool) {
 		}
 	}
 	return Change{}, false
-}
-
-// slowSync is a third of what a VM's pause can spare for its commit.
-const slowSync = 10 * time.Millisecond
-
-// relieve hands the lead to another member, if the leader's disk is slow and
-// that member's is far quicker. A slow follower delays nothing, since a quorum
-// does without it; a slow leader delays every write, and so aborts every move.
-func relieve(leader Report, others []Report) (Change, bool) {
-	best := leader
-	for _, r := range others {
-		if r.Serving() && r.Cluster == leader.Cluster && r.Sync > 0 && r.Sync < best.Sync {
-			best = r
-		}
-	}
-	seat, seated := SeatOf(leader.Seats, best)
-	return Change{Lead, seat}, seated && leader.Sync >= max(slowSync, 4*best.Sync)
 }

@@ -23,7 +23,6 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
-	"time"
 )
 
 // A Stage is how far a member is from serving.
@@ -46,8 +45,7 @@ type Report struct {
 	Stage   Stage        `json:"stage"`
 	Disk    Position     `json:"disk,omitzero"` // as it was when it last waited
 
-	Sync    time.Duration `json:"sync,omitzero"`    // what its log has taken to sync, of late
-	Trouble string        `json:"trouble,omitzero"` // why it is not serving, for people
+	Trouble string `json:"trouble,omitzero"` // why it is not serving, for people
 
 	Cluster   Cluster `json:"cluster,omitzero"`
 	Seats     []Seat  `json:"seats,omitzero"`

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 )
 
 func addr(i int) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, 0, byte(i)}) }
@@ -87,27 +86,6 @@ func TestNext(t *testing.T) {
 		}
 		if got != test.want {
 			t.Errorf("%s (%s): got %s, because %s; want %s", test.name, test.story, got, step.Why, test.want)
-		}
-	}
-}
-
-func TestSlowLeaderHandsOver(t *testing.T) {
-	tests := []struct {
-		name  string
-		syncs [3]time.Duration // in milliseconds; the leader's first
-		want  int              // the next leader
-	}{
-		{"a slow disk gives way to the quickest", [3]time.Duration{40, 2, 1}, 2},
-		{"a quick one stays, though others are quicker", [3]time.Duration{8, 1, 1}, 0},
-		{"a slow follower does not matter", [3]time.Duration{1, 40, 1}, 0},
-		{"when all are slow, nothing is gained", [3]time.Duration{40, 20, 30}, 0},
-		{"a member that has not measured is not quick", [3]time.Duration{40, 0, 30}, 0},
-	}
-	for _, test := range tests {
-		leader, others := reports("V v v")
-		leader.Sync, others[0].Sync, others[1].Sync = test.syncs[0]*time.Millisecond, test.syncs[1]*time.Millisecond, test.syncs[2]*time.Millisecond
-		if change, ok := Reseat(leader, others); ok != (test.want != 0) || ok && change != (Change{Lead, leader.Seats[test.want]}) {
-			t.Errorf("%s: got %v, %v", test.name, change, ok)
 		}
 	}
 }
