@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -135,10 +136,11 @@ func (c *Crowd) await(ctx context.Context, goal goal) (fewest int, err error) {
 	return slices.Min(counts), nil
 }
 
-// Move has the host of each route advertise it, and the VM's last host withdraw.
-func (c *Crowd) Move(routes ...location.Route) {
+// Move has the host of each route advertise it at a given time, and the VM's
+// last host withdraw.
+func (c *Crowd) Move(at time.Time, routes ...location.Route) {
 	for _, p := range c.processes {
-		p.tell(order{Move: routes})
+		p.tell(order{At: at, Move: routes})
 	}
 }
 

@@ -29,6 +29,7 @@ type share struct {
 
 // An order is what a process is told after its share. Only Await is answered.
 type order struct {
+	At      time.Time        `json:",omitzero"`
 	Await   *goal            `json:",omitzero"`
 	Move    []location.Route `json:",omitzero"`
 	Harm    Harm             `json:",omitzero"`
@@ -75,6 +76,7 @@ func Serve(in io.Reader, out io.Writer) (err error) {
 		if orders.Decode(&o) != nil {
 			return nil
 		}
+		time.Sleep(time.Until(o.At))
 		h.move(o.Move)
 		h.harm(o.Harm, o.Members)
 		if o.Await != nil {

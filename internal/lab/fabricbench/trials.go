@@ -121,15 +121,16 @@ func (t *trial) steady(fault func() error) error {
 		due := start.Add(time.Duration(i) * time.Second / time.Duration(t.Rate))
 		time.Sleep(time.Until(due))
 		t.ordered = append(t.ordered, due)
-		t.crowd.Move(route)
+		t.crowd.Move(due, route)
 	}
 	time.Sleep(time.Second / 2) // so that the last ones are not slowed by being checked
 	return g.Wait()
 }
 
 func (t *trial) burst(moves int) error {
-	t.ordered = slices.Repeat([]time.Time{time.Now()}, moves)
-	t.crowd.Move(t.routes[:moves]...)
+	at := time.Now().Add(time.Second / 2) // once every process has read its orders
+	t.ordered = slices.Repeat([]time.Time{at}, moves)
+	t.crowd.Move(at, t.routes[:moves]...)
 	time.Sleep(2 * time.Second)
 	return nil
 }
