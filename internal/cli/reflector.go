@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/network/reflector"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/priority"
 )
 
 func init() { verbs = append(verbs, reflectorCommand) }
@@ -39,6 +40,7 @@ func reflectorCommand() *cobra.Command {
 		config.Ledger = ledger.Open(node.Identity, node.Store)
 		defer config.Ledger.Close()
 		r := reflector.New(config)
+		priority.Prompt()
 		node.Check(r.Ready)
 
 		g, ctx := errgroup.WithContext(ctx)

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/priority"
 )
 
 // A share is the part of the crowd that one process holds.
@@ -52,6 +53,7 @@ type hall struct {
 func Serve(in io.Reader, out io.Writer) (err error) {
 	// A move wakes every process at once. Each need not also wake every core.
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4))
+	priority.Prompt() // as an agent is
 
 	orders := json.NewDecoder(in)
 	var s share

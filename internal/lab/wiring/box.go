@@ -68,9 +68,9 @@ func (b *box) startSwitch(process *exec.Cmd) (err error) {
 
 // plugIn joins b to the switch above it.
 func (b *box) plugIn(mtu int) error {
-	// A node with a block stands for thousands of machines, and has no queue. To
-	// steer its packets would only cost an interrupt for each.
-	steer := b.node == nil || !b.node.Block.IsValid() || b.planned > 0
+	// A cable without a rate has no queue. To steer its packets would only cost an
+	// interrupt for each, which was a third of a reflector's time.
+	steer := b.planned > 0
 	c, err := connect(b.ns, b.above.ns, fmt.Sprint("port", b.number), mtu, steer)
 	if err != nil {
 		return err
