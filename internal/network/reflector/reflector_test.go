@@ -116,6 +116,13 @@ func TestOnlyRegisteredHostsMayPeer(t *testing.T) {
 	if err := conn.Receive(func(evpn.Message) error { return nil }); !strings.Contains(err.Error(), "no longer registered") {
 		t.Errorf("a removed host was told: %v", err)
 	}
+
+	conn, err = r.dial(s, evpn.Speaker{ID: b}, r.store.Identity(pki.Host, "b"))
+	r.check(err)
+	s.config.Identity.Distrust(pki.Revocations{"host b": 1})
+	if err := conn.Receive(func(evpn.Message) error { return nil }); !strings.Contains(err.Error(), "has been revoked") {
+		t.Errorf("a revoked host was told: %v", err)
+	}
 }
 
 func TestConfirmationNamesWhoeverLacksTheRoutes(t *testing.T) {
