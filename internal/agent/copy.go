@@ -206,48 +206,10 @@ func (c *copier) supervise() {
 	}
 }
 
-// throttle stalls the VM as the governor says, until unthrottle. Each order has
-// a short lease, so the VM runs free if this agent dies or freezes.
-func (c *copier) throttle() {
-	const every, lease = 10 * time.Millisecond, 100 * time.Millisecond
-	ctx, stop := context.WithCancel(c.copying)
-	var steering sync.WaitGroup
-	c.stopThrottle = func() { stop(); steering.Wait() }
-	steering.Go(func() {
-		governor := precopy.NewGovernor(c.plan.profile, c.spec.Policy)
-		tick := time.NewTicker(every)
-		defer tick.Stop()
-		for {
-			dirtied, err := c.tracker.Dirtied()
-			share := governor.Steer(precopy.Sample{At: time.Since(c.report.Started), Dirtied: dirtied, Sent: c.sender.Sent()})
-			if err != nil || c.vm.Throttle(share, lease) != nil {
-				return
-			}
-			c.report.Throttle = max(c.report.Throttle, share)
-			select {
-			case <-tick.C:
-			case <-ctx.Done():
-				return
-			}
-		}
-	})
-}
-
-// stopSteering leaves the last order to run out, or to be ended by a pause.
-func (c *copier) stopSteering() (wasSteering bool) {
-	if c.stopThrottle == nil {
-		return false
-	}
-	c.stopThrottle()
-	c.stopThrottle = nil
-	return true
-}
-
-func (c *copier) unthrottle() {
-	if c.stopSteering() {
-		c.vm.Throttle(0, 0)
-	}
-}
+// dear is a copy that is too long to risk. A handover that runs late loses the
+// whole copy, and a pause that is called off loses only one pass. So such a move
+// spends a round trip on seeing its last pages land before it hands over.
+const dear = 5 * time.Second
 
 // pause stops the VM, sends what is left of it, and hands it over if that was
 // quick enough. If not, the pause is called off: the VM runs, and the move is open.
@@ -268,7 +230,9 @@ func (c *copier) pause(opened handover.Record) (calledOff bool, err error) {
 	var saving sync.WaitGroup
 	var unsaved error
 	saving.Go(func() { devices, unsaved = c.vm.SaveDevices() })
-	err = c.sender.Last(c.copying)
+	if err = c.sender.Last(c.copying); err == nil && c.plan.path.Time(c.spec.Memory) > dear {
+		err = c.sender.Drain(0)
+	}
 	saving.Wait()
 	if took := time.Since(began); err != nil || unsaved != nil || took > precopy.Watchdog(c.spec.Policy) {
 		c.vm.Resume(c.state().label.bytes()) // it was never released

@@ -37,7 +37,7 @@ func newRoster(capacity fleet.Bytes) *roster {
 func (ro *roster) reserve(ctx context.Context, spec fleet.Spec, moving bool) error {
 	for {
 		ro.mu.Lock()
-		obstacle, passing := ro.obstacle(spec, moving)
+		passing, obstacle := ro.obstacle(spec, moving)
 		if obstacle == nil {
 			ro.hold(spec)
 		}
@@ -54,9 +54,10 @@ func (ro *roster) reserve(ctx context.Context, spec fleet.Spec, moving bool) err
 	}
 }
 
-func (ro *roster) obstacle(spec fleet.Spec, moving bool) (err error, passing bool) {
+// obstacle says why there is no place for the VM, and whether that may pass.
+func (ro *roster) obstacle(spec fleet.Spec, moving bool) (passing bool, err error) {
 	if _, taken := ro.places[spec.Name]; taken {
-		return fmt.Errorf("it still holds another copy of %s", spec.Name), true
+		return true, fmt.Errorf("it still holds another copy of %s", spec.Name)
 	}
 	staying := ro.used - ro.freeing
 	for _, p := range ro.places {
@@ -68,14 +69,14 @@ func (ro *roster) obstacle(spec fleet.Spec, moving bool) (err error, passing boo
 			staying -= p.spec.Memory // the staged copy of an aborted move leaves too
 		}
 		if moving && spec.Policy.Spread && spec.Group != "" && p.spec.Group == spec.Group && gate != fleet.Released {
-			return fmt.Errorf("it holds %s, and the VMs of %s are to be spread", p.spec.Name, spec.Group), gate == fleet.Staged
+			return gate == fleet.Staged, fmt.Errorf("it holds %s, and the VMs of %s are to be spread", p.spec.Name, spec.Group)
 		}
 	}
 	if ro.used+spec.Memory > ro.capacity {
-		return fmt.Errorf("%s needs %v, and it has %v free of %v", spec.Name, spec.Memory, max(ro.capacity-ro.used, 0), ro.capacity),
-			staying+spec.Memory <= ro.capacity
+		free := max(ro.capacity-ro.used, 0)
+		return staying+spec.Memory <= ro.capacity, fmt.Errorf("%s needs %v, and it has %v free of %v", spec.Name, spec.Memory, free, ro.capacity)
 	}
-	return nil, false
+	return false, nil
 }
 
 func (ro *roster) hold(spec fleet.Spec) *place {
