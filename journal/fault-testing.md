@@ -23,11 +23,11 @@ after four minutes, with over a hundred threads waiting for the kernel's one net
 unless their sources lose power, and take 24 to 39 s, or 67 s where a VM is left in doubt.
 
 **The soak** overlaps faults, which the matrix does not. No round has broken a safety promise. What rounds did find was
-lost packets, and each finding is now a test:
+lost packets, and each finding became a test:
 
 | what was lost | why | cure |
 | --- | --- | --- |
-| up to 190 ms of traffic in a move that aborted, with no fault but a slow commit | The source recalled a move whose commit was late, then saw the commit land, and redirected to the copy that its recall had destroyed. | Redirect only on the destination's word, or on *settled*. |
+| up to 190 ms of traffic in a move that aborted, with no fault but a slow commit | The source recalled a move whose commit was late, then saw the commit land, and redirected to the copy that its recall had destroyed. | Redirect only on the destination's word, or on *settled*. The recall has since gone, with the ledger's part in the pause ([handover.md](handover.md)). |
 | all of a client's traffic, for good | Its host rebooted while the whole store restarted. Its record was stale, and nobody boots from a stale record. | An external VM never moves, so its stale record is as good as a fresh one. |
 | every route, at the extra endpoints | A wiped store forgot them, and reflectors that restarted then turned them away. Real hosts register again by themselves. | The lab does so for them. |
 
@@ -41,6 +41,3 @@ every registered host.
   recovers only after a crash at `committed`, and the soak never does.
 - While every reflector is down, a client still sends to the old host. If that is cut off too, nothing can deliver its packets.
   A strict run fails on it, and `--judge safety` reports it.
-
-**Known and left.** If a commit is slower than the source's patience *and* the destination's packets to the source are cut, the
-destination destroys its copy and cannot say so. The VM stays paused until the cut heals: 690 ms, in the one round that showed it.
