@@ -48,7 +48,7 @@ Three details carry weight:
 - 19 stories on real processes (kill, wipe, rewind and freeze, of one, two and all), under a writer that checks that no
   incarnation answers after its successor, and that confirmed writes survive wherever a disk that held them does. Also
   a full disk, damaged disks, a restore, and a rejoin by snapshot.
-- Random kills and freezes of three and five members, 25 events a story: 350 stories since the last fix, on a heavily
+- Random kills and freezes of three and five members, 25 events a story: 430 stories since the panic was cured, on a
   loaded machine, with no confirmed write lost and no member stuck.
   `go test ./internal/store -run RandomFaults -seed 0 -seeds 200`.
 - The roster against a model of Raft, with cuts, wipes and stale reports: 50,000 random histories once, 400 in each
