@@ -36,7 +36,7 @@ link in order of priority, which makes a strict priority out of `htb`.
 | The same, bulk unmarked | CUBIC | 13.00 | 15 ms | **14 / 15 ms** |
 
 CUBIC fills a link that BBR leaves 2 to 3% short of, and pays with a queue that only bulk stands in. The last row is
-why bulk is marked, and why a move's last pages cannot share its connection.
+why bulk is marked, and why a move's lanes are drained and marked higher before its hot pages.
 
 Without receive packet steering the rates were the same and a tenant's round trip was shorter (0.14 / 0.33 ms on the
 first path), but TCP sent 785 segments again on a link that had dropped none, against 0 with it. The link was

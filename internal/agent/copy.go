@@ -20,9 +20,10 @@ import (
 // A copier takes a move from its first page to its last.
 type copier struct {
 	*outgoing
-	lanes   []*stream.Conn
-	tracker *memory.Tracker
-	sender  *pages.Sender
+	lanes    []*stream.Conn
+	tracker  *memory.Tracker
+	sender   *pages.Sender
+	forecast precopy.Forecast
 
 	throttled    bool   // the VM is to be throttled during hot passes
 	stopThrottle func() // nil unless it is now
@@ -49,16 +50,16 @@ func (o *outgoing) copy(opened handover.Record, lanes []*stream.Conn) error {
 		return err
 	}
 	rule := precopy.NewStopRule(o.spec.Policy, keeper.DeviceTime(o.spec))
-	forecast := precopy.Estimate(o.plan.profile, o.spec.Policy, o.plan.path*precopy.Goodput)
-	if c.throttled = forecast.Slowdown > 0; c.throttled {
+	c.forecast = precopy.Estimate(o.plan.profile, o.spec.Policy, o.plan.path*precopy.Goodput)
+	if c.throttled = c.forecast.Slowdown > 0; c.throttled {
 		rule.Throttled()
 	}
-	c.sender.UseDeltas(forecast.DeltaCache(o.plan.profile))
+	c.sender.UseDeltas(c.forecast.DeltaCache(o.plan.profile))
 	for {
 		if err := c.hot(rule); err != nil {
 			return err
 		}
-		if calledOff, err := c.pause(opened); !calledOff {
+		if calledOff, err := c.pause(opened, rule); !calledOff {
 			return err
 		}
 		rule.CalledOff()
@@ -206,14 +207,9 @@ func (c *copier) supervise() {
 	}
 }
 
-// dear is a copy that is too long to risk. A handover that runs late loses the
-// whole copy, and a pause that is called off loses only one pass. So such a move
-// spends a round trip on seeing its last pages land before it hands over.
-const dear = 5 * time.Second
-
 // pause stops the VM, sends what is left of it, and hands it over if that was
 // quick enough. If not, the pause is called off: the VM runs, and the move is open.
-func (c *copier) pause(opened handover.Record) (calledOff bool, err error) {
+func (c *copier) pause(opened handover.Record, rule *precopy.StopRule) (calledOff bool, err error) {
 	if time.Until(c.plan.deadline) < precopy.Closing(c.spec.Memory, c.spec.Policy) {
 		return false, errors.New("its deadline came before its pause")
 	}
@@ -230,7 +226,7 @@ func (c *copier) pause(opened handover.Record) (calledOff bool, err error) {
 	var saving sync.WaitGroup
 	var unsaved error
 	saving.Go(func() { devices, unsaved = c.vm.SaveDevices() })
-	if err = c.sender.Last(c.copying); err == nil && c.plan.path.Time(c.spec.Memory) > dear {
+	if err = c.sender.Last(c.copying); err == nil && rule.WaitsToLand(c.plan.path.Time(c.spec.Memory)) {
 		err = c.sender.Drain(0)
 	}
 	saving.Wait()

@@ -84,7 +84,7 @@ func TestGovernorKeepsThePolicy(t *testing.T) {
 	const natural, tick = 1800 * fleet.MBps, 10 * time.Millisecond
 	for _, catchUp := range []fleet.Rate{natural, 5000 * fleet.MBps} { // how fast it writes between stalls
 		for _, maxSlowdown := range []float64{0, 0.2, 0.7} {
-			g := NewGovernor(even(fleet.GiB, fleet.GiB, natural), policy(maxSlowdown))
+			g := NewGovernor(even(fleet.GiB, fleet.GiB, natural), policy(maxSlowdown), 0)
 			var s Sample
 			var stalled float64
 			for range 200 {

@@ -48,6 +48,7 @@ type StopRule struct {
 	throttled bool
 	calledOff int
 
+	last      time.Duration // the latest pass
 	best      time.Duration // the shortest pass so far
 	sinceBest time.Duration // spent on passes that came no closer
 	stale     int           // how many of them
@@ -61,7 +62,7 @@ func NewStopRule(policy fleet.Policy, devices time.Duration) *StopRule {
 
 // After takes the time of one more pass.
 func (r *StopRule) After(took time.Duration) Verdict {
-	if took < r.best*9/10 {
+	if r.last = took; took < r.best*9/10 {
 		r.best, r.sinceBest, r.stale = took, 0, 0
 	} else {
 		r.sinceBest += took
@@ -71,7 +72,8 @@ func (r *StopRule) After(took time.Duration) Verdict {
 	// A slow pass leaves more pages dirty, so it is the worst moment to pause.
 	// Wait for one near the best, and be less choosy the longer that takes.
 	nearBest := took <= r.best+r.best*time.Duration(r.stale)/8
-	fits := r.fixed+took <= pauseLimit(r.policy)
+	// Each pause that was called off has shown the rehearsals to be too hopeful.
+	fits := r.fixed+took+took*time.Duration(r.calledOff)/2 <= pauseLimit(r.policy)
 	switch {
 	case r.calledOff >= maxCalledOff:
 		return GiveUp
@@ -84,6 +86,14 @@ func (r *StopRule) After(took time.Duration) Verdict {
 	}
 	r.Throttled()
 	return Throttle
+}
+
+// WaitsToLand reports whether a move should spend a round trip of its pause on
+// seeing its last pages land. If they are late then, the pause is called off and
+// one pass is lost; later, the whole copy would be. That pays if the copy was
+// long, or the last pass was.
+func (r *StopRule) WaitsToLand(copyTime time.Duration) bool {
+	return copyTime > 5*time.Second || r.last > pauseLimit(r.policy)/4
 }
 
 // Throttled notes that the VM is throttled from now on.

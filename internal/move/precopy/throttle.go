@@ -20,6 +20,7 @@ const leastRun = 0.04
 type Governor struct {
 	policy  fleet.Policy
 	natural fleet.Rate // the fastest that the VM was seen to write
+	planned float64    // the least share to stall for
 	run     float64    // share of time
 
 	last              Sample
@@ -32,9 +33,11 @@ type Sample struct {
 	Dirtied, Sent fleet.Bytes
 }
 
-// NewGovernor returns the governor of a VM that is not yet stalled.
-func NewGovernor(p Profile, policy fleet.Policy) *Governor {
-	return &Governor{policy: policy, natural: p.WriteRate(), run: 1}
+// NewGovernor returns a governor that starts from the slowdown that the move's
+// forecast counts on. Steering alone would come to it late, since a VM whose
+// pages are mostly dirty dirties few.
+func NewGovernor(p Profile, policy fleet.Policy, planned float64) *Governor {
+	return &Governor{policy: policy, natural: p.WriteRate(), planned: planned, run: 1 - planned}
 }
 
 // Steer takes a sample every 10ms or so, and returns the share of time to stall
@@ -42,7 +45,7 @@ func NewGovernor(p Profile, policy fleet.Policy) *Governor {
 func (g *Governor) Steer(s Sample) float64 {
 	last := g.last
 	if g.last = s; last.At == 0 {
-		return 0
+		return g.planned
 	}
 	g.dirtying += ((s.Dirtied - last.Dirtied).Per(s.At-last.At) - g.dirtying) / 2
 	g.copying += ((s.Sent - last.Sent).Per(s.At-last.At) - g.copying) / 4
@@ -59,7 +62,7 @@ func (g *Governor) Steer(s Sample) float64 {
 	}
 	safeAnyway := max(towards(wanted), 1-allowed)
 	safeByRate := max(towards(max(wanted, floor)), leastRun)
-	g.run = min(safeAnyway, safeByRate, 1)
+	g.run = min(safeAnyway, safeByRate, 1-g.planned)
 	if allowed == 0 {
 		g.run = 1
 	}
