@@ -63,7 +63,7 @@ type scanArg struct {
 	inverted, mask, anyOf, report    uint64
 }
 
-type scanned struct{ start, end, categories uint64 }
+type scanned struct{ start, end, _ uint64 } // the last is its categories
 
 // Protect marks the span clean.
 func (t *Tracker) Protect(s Span) error {
