@@ -38,6 +38,11 @@ func (t *trial) gatherVMs() {
 	t.byName = map[string]*vm{}
 	for _, initial := range t.VMs {
 		v := &vm{VM: initial}
+		for _, g := range t.Scenario.Groups {
+			if g.Name == v.Group && v.Hypervisor == fleet.QEMU {
+				v.Workload.Fill = g.Fill // which only the guest was told
+			}
+		}
 		t.byName[v.Name] = v
 		if v.Name == t.Control {
 			t.control = v
