@@ -36,11 +36,12 @@ type orders struct {
 	Workload fleet.Workload
 }
 
-// Guest boots the image to run a workload, with a CPU for each of its writers.
+// Guest boots the image to run a workload, with a CPU for each of its writers
+// and one for its network.
 func (i Image) Guest(name string, w fleet.Workload) fleet.Guest {
 	text, _ := json.Marshal(orders{name, w}) // a scenario's numbers are finite
 	g := fleet.DefaultGuest
-	g.Kernel, g.Initrd, g.CPUs = i.Kernel, i.Initrd, max(1, guest.Writers(w.Dirty))
+	g.Kernel, g.Initrd, g.CPUs = i.Kernel, i.Initrd, 1+max(1, guest.Writers(w.Dirty))
 	g.Cmdline = kernelOptions + " workload=" + base64.RawURLEncoding.EncodeToString(text)
 	return g
 }

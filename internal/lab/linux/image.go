@@ -29,7 +29,8 @@ var modules = []string{
 }
 
 // initScript takes the modules, a recipe's script, and the runtime's settings.
-// The kernel passes the ip= that it does not understand as a variable.
+// The kernel passes the ip= that it does not understand as a variable. The last
+// CPU is kept for interrupts and the service, so that no reply waits for a writer.
 const initScript = `#!/bin/busybox sh
 /bin/busybox --install -s /bin
 mkdir -p /proc /sys /dev /tmp
@@ -38,7 +39,9 @@ for module in %s; do insmod $module; done
 ip link set lo up
 ifconfig eth0 $(echo $ip | cut -d: -f1) netmask $(echo $ip | cut -d: -f4) up
 %s
-exec env %s /bin/ferry ` + Verb + ` "$workload"
+last=$(($(nproc) - 1))
+for irq in /proc/irq/*/smp_affinity_list; do echo $last >$irq; done 2>/dev/null
+exec env %s taskset -c 0-$((last - 1)) /bin/ferry ` + Verb + ` "$workload"
 `
 
 // A Recipe says what goes into a guest.

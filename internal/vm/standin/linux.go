@@ -33,7 +33,7 @@ type datagram struct {
 
 // RunOnLinux runs the stand-in's guest as an ordinary program, so that a real VM
 // can be judged as a stand-in is. It needs RuntimeSettings in its environment,
-// and returns only errors.
+// and returns only errors. It answers on the CPU after those that it was given.
 //
 // With a disk, the registers are read from it before requests are answered, and
 // written to it before the replies go, so clients notice a write that the disk has lost.
@@ -61,6 +61,9 @@ func RunOnLinux(name string, w fleet.Workload, size fleet.Bytes, disk string) (e
 	p.resume()
 	runtime.LockOSThread()
 	priority.HurryThread(0)
+	var spare unix.CPUSet
+	spare.Set(runtime.NumCPU())
+	unix.SchedSetaffinity(0, &spare) // if there is one
 	pin()
 	for {
 		p.serve()
