@@ -42,6 +42,7 @@ func (l *lab) buildGuest() (err error) {
 		return nil
 	}
 	l.image, err = linux.Recipe{Ferry: fmt.Sprintf("/proc/%d/exe", os.Getpid())}.Build(filepath.Join(sandbox.RunDir, "initrd"))
+	l.image.Isolated = l.IsolatedGuests
 	for _, vm := range l.Scenario.VMs() {
 		if vm.Group.Disk {
 			err = cmp.Or(err, os.WriteFile(diskOf(vm), make([]byte, fleet.MiB), 0o600))

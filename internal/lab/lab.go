@@ -32,11 +32,12 @@ const InsideVerb = "lab-inside"
 
 // A Config says which lab to start, and where.
 type Config struct {
-	Dir      string             // for its disks and logs; one lab at a time can use it
-	Scenario *scenario.Scenario // as it is to be played: scaled, and with its Seed
-	Record   string             // where a run writes its record; empty for a lab that only stays up
-	Page     string             // where a run saves the controller's web page; empty for the usual place
-	Quiet    bool               // show no progress
+	Dir            string             // for its disks and logs; one lab at a time can use it
+	Scenario       *scenario.Scenario // as it is to be played: scaled, and with its Seed
+	Record         string             // where a run writes its record; empty for a lab that only stays up
+	Page           string             // where a run saves the controller's web page; empty for the usual place
+	IsolatedGuests bool               // see linux.Image
+	Quiet          bool               // show no progress
 
 	// Peers are the machines of a run that is spread over several, and Part is
 	// this one's place among them.

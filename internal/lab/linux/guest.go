@@ -21,9 +21,8 @@ const (
 
 	// kernelOptions leave out what the guest has no use for: an emulator has to
 	// translate all the code between a request and its reply again after each
-	// move. Without page table isolation the guest seldom flushes its TLB, which
-	// is the harder case for tracking its writes.
-	kernelOptions = "console=ttyS0 quiet pti=off mitigations=off tsc=reliable no_timer_check rootfstype=ramfs " +
+	// move.
+	kernelOptions = "console=ttyS0 quiet tsc=reliable no_timer_check rootfstype=ramfs " +
 		"ipv6.disable=1 lsm=capability audit=0 psi=0 cgroup_disable=memory,cpu,io noautogroup nowatchdog " +
 		"transparent_hugepage=never cryptomgr.notests init_on_alloc=0 hardened_usercopy=off randomize_kstack_offset=off"
 
@@ -42,7 +41,11 @@ func (i Image) Guest(name string, w fleet.Workload) fleet.Guest {
 	text, _ := json.Marshal(orders{name, w}) // a scenario's numbers are finite
 	g := fleet.DefaultGuest
 	g.Kernel, g.Initrd, g.CPUs = i.Kernel, i.Initrd, 1+max(1, guest.Writers(w.Dirty))
-	g.Cmdline = kernelOptions + " workload=" + base64.RawURLEncoding.EncodeToString(text)
+	isolation := " pti=off mitigations=off"
+	if i.Isolated {
+		isolation = " pti=on"
+	}
+	g.Cmdline = kernelOptions + isolation + " workload=" + base64.RawURLEncoding.EncodeToString(text)
 	return g
 }
 

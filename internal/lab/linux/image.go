@@ -52,7 +52,13 @@ type Recipe struct {
 }
 
 // An Image is a guest that is ready to boot.
-type Image struct{ Kernel, Initrd string }
+type Image struct {
+	Kernel, Initrd string
+
+	// Isolated turns page table isolation on. Without it the guest seldom flushes
+	// its TLB, which is the harder case for tracking its writes.
+	Isolated bool
+}
 
 // Check says what this machine lacks to make and run the guest, or returns nil.
 func Check() error {
@@ -108,5 +114,5 @@ func (r Recipe) Build(path string) (Image, error) {
 	if err != nil {
 		return Image{}, fmt.Errorf("make the Linux guest: %w", err)
 	}
-	return Image{kernel, path}, nil
+	return Image{Kernel: kernel, Initrd: path}, nil
 }

@@ -108,6 +108,10 @@ func (t Trial) Contender() string {
 	return t.Rival.String()
 }
 
+// isolated is for QEMU's sake. Under emulation its migration misses writes of a
+// guest that seldom flushes its TLB, and the guest crashes on arriving.
+const isolated = true
+
 // warmUp lets the emulator translate the guests' code before anything is measured.
 const warmUp = time.Second
 
@@ -129,7 +133,7 @@ func (t Trial) Run(ctx context.Context) (Result, error) {
 	}
 	dir := lab.RecordDir(t.Dir)
 	if t.Rival == nil {
-		err = lab.Run(ctx, lab.Config{Dir: t.Dir, Scenario: s, Record: dir, Quiet: true})
+		err = lab.Run(ctx, lab.Config{Dir: t.Dir, Scenario: s, Record: dir, Quiet: true, IsolatedGuests: isolated})
 	} else {
 		input, _ := json.Marshal(t)
 		_, err = sandbox.Start(ctx, []string{InsideVerb, t.Dir}, bytes.NewReader(input))

@@ -81,6 +81,7 @@ func bootAll(s *scenario.Scenario, h *hosts, tuning Tuning) (guests []*guest, er
 	if err != nil {
 		return nil, err
 	}
+	image.Isolated = isolated
 	for i, vm := range s.VMs() {
 		g := &guest{port: 4000 + i, spec: fleet.Spec{
 			Name: vm.Name, NIC: nic(1 + i), Memory: vm.Group.Memory, Policy: vm.Group.Policy,
@@ -122,7 +123,7 @@ func (g *guest) start(h *host, tuning Tuning, more ...string) (*qemu.Monitor, er
 	}
 	c.Add("-object", fmt.Sprintf("memory-backend-ram,id=ram,size=%d", g.spec.Memory), "-netdev", fmt.Sprintf("tap,id=net,fd=%d", c.Pass(tap)))
 	c.Add(more...)
-	c.Stderr = os.Stderr
+	c.Stdout, c.Stderr = os.Stderr, os.Stderr // a guest that crashes says so
 	err := h.ns.Start(c.Cmd)
 	channel.CloseAll(c.ExtraFiles)
 	if err != nil {

@@ -71,15 +71,8 @@ func (d *driver) start(m hypervisor.Machine, complaints *os.File) error {
 	if err := cmp.Or(err, d.prepareStream()); err != nil {
 		return err
 	}
-	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", d.process.Pid))
-	if err != nil {
-		return err
-	}
-	if m.Staged {
-		d.allocateCodeBuffers(string(maps), m.Spec.Guest.CPUs)
-	}
 	priority.HurryProcess(d.process.Pid) // only while stopped, when the guest cannot hog a core
-	d.process.Base, err = findMemory(string(maps))
+	d.process.Base, err = findMemory(d.process.Pid)
 	return err
 }
 
@@ -148,33 +141,16 @@ func newLog(name string) (*os.File, error) {
 }
 
 // findMemory returns where QEMU has mapped the start of the guest's memory.
-func findMemory(maps string) (uintptr, error) {
-	for line := range strings.Lines(maps) {
+func findMemory(pid int) (uintptr, error) {
+	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
+	if err != nil {
+		return 0, err
+	}
+	for line := range strings.Lines(string(maps)) {
 		if start, _, _ := strings.Cut(line, "-"); strings.Contains(line, "/memfd:"+hypervisor.MemoryName) {
 			base, err := strconv.ParseUint(start, 16, 64)
 			return uintptr(base), err
 		}
 	}
 	return 0, errors.New("it has not mapped the guest's memory")
-}
-
-// allocateCodeBuffers spares an emulator's first translations their page faults.
-// Each CPU has a buffer of its own, writable and executable; KVM has none. The
-// buffers are not in use yet, so each byte touched is written back as it was.
-func (d *driver) allocateCodeBuffers(maps string, cpus int) {
-	const needed = 6 << 20
-	mem, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", d.process.Pid), os.O_RDWR, 0)
-	if err != nil {
-		return
-	}
-	defer mem.Close()
-	for line := range strings.Lines(maps) {
-		var start, end int64
-		if _, err := fmt.Sscanf(line, "%x-%x rwxp", &start, &end); err == nil && cpus > 0 {
-			cpus--
-			code := make([]byte, min(needed, end-start))
-			n, _ := mem.ReadAt(code, start)
-			mem.WriteAt(code[:n], start)
-		}
-	}
 }
