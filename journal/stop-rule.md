@@ -1,0 +1,46 @@
+# When to pause, and when to throttle
+
+## The problem
+
+QEMU pauses when the dirty bytes, over the last measured rate, fit a limit. That leaves out the scan, the queues, the
+destination and the scheduler, which here are most of a pause. And it pauses at the first moment that fits, when a few
+more passes would make the pause five times shorter.
+
+## The rule
+
+A hot pass is a rehearsal of the pause: the same scan, sockets and queues, with at least as many pages. So the rule
+looks only at how long passes take. It goes on while they shrink, and pauses after one of 0.7 ms, or once two in a row
+have not been a tenth better than the best, provided that the latest is near the best. A slow pass leaves more pages
+dirty, so "no longer shrinking" alone would pause at the worst moment. The keeper's watchdog enforces the limit.
+
+**Waiting for each pass to land was wrong.** It made the rehearsal exact, but left the link idle for a millisecond or
+two between passes, and a VM at 900 MB/s turns that into a floor that no pass gets under. One pass is now left in
+flight. `sixteen-writers`, one run each, on 24 cores of a shared machine:
+
+| | last pages, p50 / worst | silence, p50 / worst | times the wire bound |
+| --- | --- | --- | --- |
+| every pass lands first | 4.1 / 6.1 ms | 7.0 / 12.8 ms | 2.32 |
+| one in flight (fecc769) | 1.8 / 3.6 ms | 5.7 / 8.3 ms | 2.29 |
+
+That also ended a class of its own for the last pages, since a mark cannot change while packets are queued. They go
+with the hot pages, ahead of bulk and behind tenants, exactly as rehearsed.
+
+## The throttle
+
+Stalls of about a millisecond, ordered by the agent on a lease of 100 ms and carried out by the keeper. It is used only
+if the forecast says that nothing else converges, or passes have not shrunk for 1.5 s, which outlasts a burst.
+
+A VM that catches up between stalls loses far less than the share for which it is stalled. So the governor steers by
+the rate at which the VM dirties clean pages, read from its page faults every 10 ms. That is a lower bound on its
+writing, so while it is above the policy's floor, more stalling is safe.
+
+The first version only steered, and the guess was that this would be gentlest. It was slow: a VM whose pages are
+mostly dirty dirties few, so the throttle came late, and `patient-0` of `faster-than-the-link` took 3.2 s against a
+forecast of 2.1 s. A move admitted on that forecast would be aborted at its deadline. The governor now starts from the
+slowdown that the forecast assumed.
+
+## The profile
+
+A sixteenth of the memory is protected once and watched for 256 ms, which gives five points of the working-set curve.
+A pass of a large VM takes a hundred times as long, so the curve is extended: as a power law, on the scale on which an
+even writer is a straight line. A burst that does not fall in those 256 ms is not seen, and is left to the rule above.
