@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/ferry/internal/enroll"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/pki/enroll"
 )
 
 func init() { verbs = append(verbs, tokenCommand, renewCommand, revokeCommand) }

@@ -10,11 +10,11 @@ import (
 
 	"github.com/tallowmere/ferry/internal/controller"
 	"github.com/tallowmere/ferry/internal/daemon"
-	"github.com/tallowmere/ferry/internal/enroll"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/network/reflector"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/pki/enroll"
 )
 
 func init() { verbs = append(verbs, controllerCommand) }

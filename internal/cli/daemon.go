@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/ferry/internal/daemon"
-	"github.com/tallowmere/ferry/internal/enroll"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/pki/enroll"
 )
 
 // asDaemon gives cmd the flags that all daemons share, and has it call run. Any

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/ferry/internal/doctor"
 	"github.com/tallowmere/ferry/internal/install"
+	"github.com/tallowmere/ferry/internal/install/doctor"
 )
 
 func init() { verbs = append(verbs, doctorCommand) }

@@ -15,10 +15,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/ferry/api/client"
-	"github.com/tallowmere/ferry/internal/enroll"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/install"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/pki/enroll"
 )
 
 func init() { verbs = append(verbs, joinCommand) }

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/ferry/internal/page"
+	"github.com/tallowmere/ferry/internal/controller/page"
 )
 
 func init() { verbs = append(verbs, pageCommand) }

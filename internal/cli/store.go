@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/ferry/internal/daemon"
-	"github.com/tallowmere/ferry/internal/durable"
 	"github.com/tallowmere/ferry/internal/install"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store"
+	"github.com/tallowmere/ferry/internal/util/durable"
 )
 
 func init() { verbs = append(verbs, storeCommand) }

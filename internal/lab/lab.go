@@ -22,7 +22,7 @@ import (
 	"net/netip"
 	"os"
 
-	"github.com/tallowmere/ferry/internal/doctor"
+	"github.com/tallowmere/ferry/internal/install/doctor"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 )

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/controller/page"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
-	"github.com/tallowmere/ferry/internal/page"
 )
 
 const (

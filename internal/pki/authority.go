@@ -17,7 +17,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/durable"
+	"github.com/tallowmere/ferry/internal/util/durable"
 )
 
 // AuthorityKeyFile holds the authority's own certificate and key.

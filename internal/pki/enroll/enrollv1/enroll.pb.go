@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: internal/enroll/enrollv1/enroll.proto
+// source: internal/pki/enroll/enrollv1/enroll.proto
 
 package enrollv1
 
@@ -33,7 +33,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[0]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +45,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[0]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +58,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{0}
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *InviteRequest) GetRole() string {
@@ -92,7 +92,7 @@ type InviteResponse struct {
 
 func (x *InviteResponse) Reset() {
 	*x = InviteResponse{}
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[1]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -104,7 +104,7 @@ func (x *InviteResponse) String() string {
 func (*InviteResponse) ProtoMessage() {}
 
 func (x *InviteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[1]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -117,7 +117,7 @@ func (x *InviteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteResponse.ProtoReflect.Descriptor instead.
 func (*InviteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{1}
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *InviteResponse) GetSecret() string {
@@ -146,7 +146,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[2]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +158,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[2]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +171,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{2}
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *JoinRequest) GetSecret() string {
@@ -214,7 +214,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[3]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +226,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[3]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +239,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{3}
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *JoinResponse) GetCertificate() *Certificate {
@@ -279,7 +279,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[4]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +291,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[4]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +304,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_internal_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{4}
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RenewRequest) GetPublicKey() []byte {
@@ -324,7 +324,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[5]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +336,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[5]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +349,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_internal_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{5}
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Certificate) GetHolder() []byte {
@@ -376,7 +376,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[6]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +388,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[6]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +401,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{6}
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RevokeRequest) GetRole() string {
@@ -426,7 +426,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[7]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +438,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_enroll_enrollv1_enroll_proto_msgTypes[7]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,14 +451,14 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{7}
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{7}
 }
 
-var File_internal_enroll_enrollv1_enroll_proto protoreflect.FileDescriptor
+var File_internal_pki_enroll_enrollv1_enroll_proto protoreflect.FileDescriptor
 
-const file_internal_enroll_enrollv1_enroll_proto_rawDesc = "" +
+const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"\n" +
-	"%internal/enroll/enrollv1/enroll.proto\x12\x0fferry.enroll.v1\x1a\x1egoogle/protobuf/duration.proto\"n\n" +
+	")internal/pki/enroll/enrollv1/enroll.proto\x12\x0fferry.enroll.v1\x1a\x1egoogle/protobuf/duration.proto\"n\n" +
 	"\rInviteRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x125\n" +
@@ -493,22 +493,22 @@ const file_internal_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"\x06Invite\x12\x1e.ferry.enroll.v1.InviteRequest\x1a\x1f.ferry.enroll.v1.InviteResponse\x12C\n" +
 	"\x04Join\x12\x1c.ferry.enroll.v1.JoinRequest\x1a\x1d.ferry.enroll.v1.JoinResponse\x12D\n" +
 	"\x05Renew\x12\x1d.ferry.enroll.v1.RenewRequest\x1a\x1c.ferry.enroll.v1.Certificate\x12I\n" +
-	"\x06Revoke\x12\x1e.ferry.enroll.v1.RevokeRequest\x1a\x1f.ferry.enroll.v1.RevokeResponseB6Z4github.com/tallowmere/ferry/internal/enroll/enrollv1b\x06proto3"
+	"\x06Revoke\x12\x1e.ferry.enroll.v1.RevokeRequest\x1a\x1f.ferry.enroll.v1.RevokeResponseB:Z8github.com/tallowmere/ferry/internal/pki/enroll/enrollv1b\x06proto3"
 
 var (
-	file_internal_enroll_enrollv1_enroll_proto_rawDescOnce sync.Once
-	file_internal_enroll_enrollv1_enroll_proto_rawDescData []byte
+	file_internal_pki_enroll_enrollv1_enroll_proto_rawDescOnce sync.Once
+	file_internal_pki_enroll_enrollv1_enroll_proto_rawDescData []byte
 )
 
-func file_internal_enroll_enrollv1_enroll_proto_rawDescGZIP() []byte {
-	file_internal_enroll_enrollv1_enroll_proto_rawDescOnce.Do(func() {
-		file_internal_enroll_enrollv1_enroll_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_enroll_enrollv1_enroll_proto_rawDesc), len(file_internal_enroll_enrollv1_enroll_proto_rawDesc)))
+func file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP() []byte {
+	file_internal_pki_enroll_enrollv1_enroll_proto_rawDescOnce.Do(func() {
+		file_internal_pki_enroll_enrollv1_enroll_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc), len(file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc)))
 	})
-	return file_internal_enroll_enrollv1_enroll_proto_rawDescData
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescData
 }
 
-var file_internal_enroll_enrollv1_enroll_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
-var file_internal_enroll_enrollv1_enroll_proto_goTypes = []any{
+var file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_pki_enroll_enrollv1_enroll_proto_goTypes = []any{
 	(*InviteRequest)(nil),       // 0: ferry.enroll.v1.InviteRequest
 	(*InviteResponse)(nil),      // 1: ferry.enroll.v1.InviteResponse
 	(*JoinRequest)(nil),         // 2: ferry.enroll.v1.JoinRequest
@@ -519,7 +519,7 @@ var file_internal_enroll_enrollv1_enroll_proto_goTypes = []any{
 	(*RevokeResponse)(nil),      // 7: ferry.enroll.v1.RevokeResponse
 	(*durationpb.Duration)(nil), // 8: google.protobuf.Duration
 }
-var file_internal_enroll_enrollv1_enroll_proto_depIdxs = []int32{
+var file_internal_pki_enroll_enrollv1_enroll_proto_depIdxs = []int32{
 	8, // 0: ferry.enroll.v1.InviteRequest.lifetime:type_name -> google.protobuf.Duration
 	5, // 1: ferry.enroll.v1.JoinResponse.certificate:type_name -> ferry.enroll.v1.Certificate
 	0, // 2: ferry.enroll.v1.Enroll.Invite:input_type -> ferry.enroll.v1.InviteRequest
@@ -537,26 +537,26 @@ var file_internal_enroll_enrollv1_enroll_proto_depIdxs = []int32{
 	0, // [0:2] is the sub-list for field type_name
 }
 
-func init() { file_internal_enroll_enrollv1_enroll_proto_init() }
-func file_internal_enroll_enrollv1_enroll_proto_init() {
-	if File_internal_enroll_enrollv1_enroll_proto != nil {
+func init() { file_internal_pki_enroll_enrollv1_enroll_proto_init() }
+func file_internal_pki_enroll_enrollv1_enroll_proto_init() {
+	if File_internal_pki_enroll_enrollv1_enroll_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_enroll_enrollv1_enroll_proto_rawDesc), len(file_internal_enroll_enrollv1_enroll_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc), len(file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_internal_enroll_enrollv1_enroll_proto_goTypes,
-		DependencyIndexes: file_internal_enroll_enrollv1_enroll_proto_depIdxs,
-		MessageInfos:      file_internal_enroll_enrollv1_enroll_proto_msgTypes,
+		GoTypes:           file_internal_pki_enroll_enrollv1_enroll_proto_goTypes,
+		DependencyIndexes: file_internal_pki_enroll_enrollv1_enroll_proto_depIdxs,
+		MessageInfos:      file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes,
 	}.Build()
-	File_internal_enroll_enrollv1_enroll_proto = out.File
-	file_internal_enroll_enrollv1_enroll_proto_goTypes = nil
-	file_internal_enroll_enrollv1_enroll_proto_depIdxs = nil
+	File_internal_pki_enroll_enrollv1_enroll_proto = out.File
+	file_internal_pki_enroll_enrollv1_enroll_proto_goTypes = nil
+	file_internal_pki_enroll_enrollv1_enroll_proto_depIdxs = nil
 }

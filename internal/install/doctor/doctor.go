@@ -19,9 +19,9 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/daemon"
-	"github.com/tallowmere/ferry/internal/enroll"
 	"github.com/tallowmere/ferry/internal/install"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/pki/enroll"
 	"github.com/tallowmere/ferry/internal/store"
 )
 

@@ -12,10 +12,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/daemon"
-	"github.com/tallowmere/ferry/internal/enroll/enrollv1"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/pki/enroll/enrollv1"
 	"github.com/tallowmere/ferry/internal/store/storetest"
 )
 
