@@ -189,7 +189,7 @@ func (t *trial) fabricExcuses(m *move, during span) []excuse {
 	)
 	// A host that comes back without the VM has nothing to advertise.
 	if f := t.powerLoss(m.To, span{m.resumed, m.vm.runsAgain(m.resumed)}); f != nil && !f.planned {
-		excuses = append(excuses, excuse{span{f.from, m.vm.runsAgain(f.from)}, f, "the new host's service was dead or frozen, or could reach no reflector"})
+		excuses = append(excuses, excuse{span{f.from, m.vm.runsAgain(m.resumed)}, f, "the new host's service was dead or frozen, or could reach no reflector"})
 	}
 	return excuses
 }

@@ -165,10 +165,22 @@ func (t *trial) cannotReachStore(e era, host string) *fault {
 	return atLeast((len(t.Stores)+1)/2, t.Stores, func(member string) *fault { return e.cannotReach(host, member) })
 }
 
+// dyingTime is how long the lab may take to stop a machine that it has cut off.
+// A gate can still open meanwhile, and the copy behind it dies with the rest.
+const dyingTime = second / 4
+
+// dying is that time, for a power cut. It ends before the machine can be back.
+func (f *fault) dying() span {
+	if f.For > 0 {
+		return span{f.from, f.from + min(dyingTime, int64(f.For))}
+	}
+	return span{f.from, f.from + dyingTime}
+}
+
 // powerLoss is the first fault to cut a host's power during a span, or nil.
 func (t *trial) powerLoss(host string, during span) *fault {
 	for _, f := range t.faults {
-		if f.cutsPowerOf(host) && during.holds(f.from) {
+		if f.cutsPowerOf(host) && (during.holds(f.from) || f.dying().holds(during.from)) {
 			return f
 		}
 	}

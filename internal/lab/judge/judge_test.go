@@ -196,6 +196,12 @@ func TestExcuses(t *testing.T) {
 			s.stopAfter(2004)
 			s.holds("r0h0", inDoubt)
 		}},
+		{"likewise if the gate opened as the power was going", "convergence excused, loss excused, silence excused", func(s *story) {
+			s.fault(2004, 3000, "crash r1h0")
+			s.stopAfter(2004)
+			s.dies("r1h0", 2005, 2015)
+			s.holds("r0h0", inDoubt)
+		}},
 		{"or has deleted its copy", "never_lost broken, loss excused, silence excused", func(s *story) {
 			s.fault(2004, 3000, "crash r1h0 at committed")
 			s.stopAfter(2004)
