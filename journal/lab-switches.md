@@ -40,7 +40,8 @@ why bulk is marked, and why a move's lanes are drained and marked higher before 
 
 Without receive packet steering the rates were the same and a tenant's round trip was shorter (0.14 / 0.33 ms on the
 first path), but TCP sent 785 segments again on a link that had dropped none, against 0 with it. The link was
-reordering. A lab that counts reordered packets cannot make its own, so steering stays.
+reordering. A lab that counts reordered packets cannot make its own, so steering stays, on every
+cable that has a rate.
 
 ## What is unlike real hardware
 

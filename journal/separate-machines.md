@@ -44,7 +44,7 @@ the longest:
 The longest gaps are close to multiples of 500 ms and recur on a few hosts. In those that we looked at, the machine was
 mostly idle and reported no stolen time, and some VMs there also stopped writing, which is the slowdown that was missed. That
 looks like one vCPU that is not woken. **We did not establish the cause**, and a run on real hardware is needed to clear
-Ferry of it. The 27 aborts were all of moves that found their path slow or silent, and each VM moved later.
+Ferry of it. The 27 aborts were all of moves that found their path slow, silent or broken, and each VM moved later.
 
 | The busiest machine with | cores: median | peak over 10 s | memory |
 | --- | --- | --- | --- |
@@ -63,7 +63,7 @@ Those include the tunnel. The records came to 2.7 GiB, and the judge took 122 s 
 Forty machines share it, and it may not be funnelled through one. Equal fixed shares would be a different network: a VM
 that needs 290 Mb/s could never move. We built the other two ways, and ran each on 3 + 3 hosts behind 400 Mb/s:
 
-| | the machines' network caps it (8d63f05) | the lab does (3cd3052) |
+| | the machines' network caps it (f72fa7e) | the lab does (3cd3052) |
 | --- | --- | --- |
 | Requests lost | 675 | 0 |
 | Longest pause | 22.5 ms, and one move aborted for want of a shorter | 10.6 ms |
@@ -77,7 +77,7 @@ packets**. There, give drains a bandwidth cap below the uplink's rate.
 
 Now each machine shapes its own piece of the uplink, and part 0 sets one ceiling for hot pages and one for bulk, 20 times
 a second, from the pieces' counters. Over spans of 5 to 9 s early in the full rack's drain, the uplink of 5,320 Mb/s
-carried from 5,274 to 5,340.
+carried from 5,208 to 5,340.
 
 ## Clocks
 
@@ -100,8 +100,15 @@ reflector, each in the middle of a handover. In every run below, promises 1 to 3
 | Done to 10 machines from outside: a partition from the store, a one-way cut, a paused source, a paused destination | 60 s | The judge knows nothing of these, so it excused no silence or loss |
 
 Each run of the file also broke `silence` with gaps of about 260 ms in VMs that were not paused. In the two runs where we
-looked, the same VMs answered other machines throughout.
+looked, the same VMs answered other clients meanwhile.
 
 The lab's `crash` keeps writes that were never synced, and a part cannot outlive a real power cut. So we cut the power of
 three bare store members, dropping such writes: each in turn, and then all three. Of 10,184 confirmed writes none was lost.
 Service stopped for 0.5 s when the leader went.
+
+## The soak, on idle machines
+
+With the direct handover (ddbc11f), eight machines played 5,828 moves under 730 faults from seeds 8000 on. Two rounds, 8043
+and 8062, failed `never_lost`, and both times the judge was wrong. The lab takes 10 to 25 ms to stop a machine that it has
+cut off. A gate opened in that time, the copy died with its host, and the judge looked only for power cuts that began after
+the copy's last start. It now counts one that is still taking effect. Both records pass, and the case is one of its tests.
