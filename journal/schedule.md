@@ -13,7 +13,8 @@ checked, so they cannot simply be taken in turns either.
 
 Alternating runs on a separate machine of 32 vCPUs, with TLS and random memory. Times are over the wire bound. The first
 two scenarios are the public ones with a quarter of the memory and no extra endpoints, at `--scale 0.4` and `0.2`, so that
-links and not cores set the pace; rack-slice also has a tenth of its requests.
+links and not cores set the pace; rack-slice also has a tenth of its requests. These runs predate the direct
+handover, so each pause still includes the ledger's commit.
 
 | | equal shares | one at a time | by need |
 | --- | --- | --- | --- |
@@ -71,10 +72,25 @@ that does not fit, it searches for any packing that does: best fit first, backin
 | scenario | found |
 | --- | --- |
 | [bad-destinations](../scenarios/bad-destinations.yaml) | A destination that crawls was retried again and again (3.0 times the bound, on a busy machine). Now a source tries one other; if that is fast, every plan allows for the slow one (1.2). |
-| [bursts](../scenarios/bursts.yaml) | A move that had been told to wait was taken for one that crawled. A VM that looks too hot is watched for 1.2 s before it is refused. The estimate is still 40% short here: a quarter of a second seldom sees a burst. |
+| [bursts](../scenarios/bursts.yaml) | A move that had been told to wait was taken for one that crawled. A VM that looks too hot is watched for 1.2 s before it is refused. The estimate is still 15 to 50% short here: a quarter of a second seldom sees a burst. |
 | [overlapping-drains](../scenarios/overlapping-drains.yaml) | A second drain's estimate left out the VMs that the first was moving for it. |
 | [musical-chairs](../scenarios/musical-chairs.yaml) | A move's patience ran from its first setback, so one that waited its turn was given up. |
 | a store that goes back in time | A staged move that the ledger no longer had held its VM until its deadline. |
+
+One run of each on a busy machine, with the estimate in brackets. Silences there were the machine's, and are not given.
+
+| lopsided-hosts | exact-fit | swarm | drift | hot-and-cold | bad-destinations | busy-links | bursts |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7.0 s (6.9) | 3.4 s (3.3) | 3.0 s (2.9) | 7.8 s (7.8) | 7.3 s (7.1) | 10.9 s (9.1) | 7.8 s (7.7) | 6.5 s (5.2) |
+| 1.08 | 1.15 | 1.19 | 1.20 | 1.27 | 1.27 | 1.45 | 1.51 |
+
+[rack-slice-faults](../scenarios/rack-slice-faults.yaml), cut down as rack-slice was above, drained in 1.21 times its
+bound with a destination crashed and both leaders killed (one run, on a busy machine, where VMs that were not paused
+stalled for up to 133 ms and so failed it on silence).
+
+Planning 1,200 VMs onto 3,960 hosts, simulation included, takes 0.49 to 0.65 s on one core of a busy machine
+(`go test ./internal/controller/plan -bench .`), and took up to 1.9 s when that core was shared. Two fifths is the
+simulator, and a third is weighing every host for every VM.
 
 ## What it still does badly
 
