@@ -17,7 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store"
-	"github.com/tallowmere/ferry/internal/util/durable"
+	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
 func init() { verbs = append(verbs, storeCommand) }

@@ -17,7 +17,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/util/durable"
+	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
 // AuthorityKeyFile holds the authority's own certificate and key.

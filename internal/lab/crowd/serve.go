@@ -16,7 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/pki"
-	"github.com/tallowmere/ferry/internal/util/priority"
+	"github.com/tallowmere/ferry/internal/system/priority"
 )
 
 // A share is the part of the crowd that one process holds.

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/util/durable"
+	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/util/priority"
+	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
