@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 const (
@@ -94,7 +95,7 @@ func (c *Client) atLeader(ctx context.Context, call func(ctx context.Context, he
 		} else if c.config.Patience > 0 && time.Since(failingSince) > c.config.Patience {
 			return err
 		}
-		sleep(ctx, askEvery)
+		wait.For(ctx, askEvery)
 	}
 }
 
@@ -112,7 +113,7 @@ func (c *Client) whileLeading(ctx context.Context, leader netip.Addr, call func(
 	for _, rival := range c.config.Controllers {
 		if rival != leader {
 			go func() {
-				if sleep(ctx, askEvery) && c.awaitLead(ctx, rival) == nil {
+				if wait.For(ctx, askEvery) && c.awaitLead(ctx, rival) == nil {
 					cancel()
 				}
 			}()
@@ -171,7 +172,7 @@ func (c *Client) awaitLead(ctx context.Context, controller netip.Addr) error {
 		case !impatient:
 			excuse = err
 		}
-		if !sleep(ctx, askEvery) {
+		if !wait.For(ctx, askEvery) {
 			return excuse
 		}
 	}
@@ -200,14 +201,4 @@ func (s steered) Do(r *http.Request) (*http.Response, error) {
 		r.URL.Host = r.Host
 	}
 	return s.Client.Do(r)
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

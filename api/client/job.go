@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // NewJobID makes an id that is short enough to type: 40 random bits.
@@ -77,7 +78,7 @@ func (c *Client) resubmit(ctx context.Context, order *ferryv1.Order, due time.Ti
 		case !again.DryRun || time.Now().After(due) || time.Since(began) > hostsReportWithin:
 			return nil, errForgotten
 		default:
-			sleep(ctx, askEvery)
+			wait.For(ctx, askEvery)
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
@@ -123,12 +124,7 @@ func (r *resident) live() {
 	}
 }
 
-func (r *resident) nudge() {
-	select {
-	case r.nudged <- struct{}{}:
-	default:
-	}
-}
+func (r *resident) nudge() { wait.Wake(r.nudged) }
 
 // order has live run f, once the VM runs here and is in no move.
 func (r *resident) order(ctx context.Context, f func() error) error {

@@ -14,6 +14,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // calmPatience is how long the fleet has to tidy up after the last step and the
@@ -72,7 +73,7 @@ func (l *lab) watchRecovery(ctx context.Context, played time.Time, harmed []stri
 			return err
 		})
 	}
-	sleep(ctx, time.Until(played.Add(afterMove)))
+	wait.For(ctx, time.Until(played.Add(afterMove)))
 }
 
 func (l *lab) isPowered(endpoint *ferryv1.Laggard) bool {

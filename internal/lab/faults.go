@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // recoveryPatience is how long a fault waits for its target to serve again. One
@@ -99,13 +100,13 @@ func (f *faults) schedule(ctx, stepping context.Context, start time.Time) {
 		case when.Phase != "":
 		case when.Every > 0:
 			f.active.Go(func() {
-				for next := start.Add(when.Every); sleep(stepping, time.Until(next)); next = next.Add(when.Every) {
+				for next := start.Add(when.Every); wait.For(stepping, time.Until(next)); next = next.Add(when.Every) {
 					f.fire(ctx, i, dice, trace.Event{})
 				}
 			})
 		default:
 			f.active.Go(func() {
-				if sleep(ctx, time.Until(start.Add(when.At))) {
+				if wait.For(ctx, time.Until(start.Add(when.At))) {
 					f.fire(ctx, i, dice, trace.Event{})
 				}
 			})
@@ -162,7 +163,7 @@ func (f *faults) fire(ctx context.Context, index int, dice *rand.Rand, cause tra
 			err = blow.finish()
 		}
 		f.noteEnd(fault, entry.Nodes)
-		if err == nil && fault.For > 0 && sleep(ctx, time.Until(entry.Start.Add(fault.For))) {
+		if err == nil && fault.For > 0 && wait.For(ctx, time.Until(entry.Start.Add(fault.For))) {
 			err = blow.undo()
 			f.awaitRecovery(ctx, fault, entry.Nodes)
 			f.count(entry.Nodes, -1)

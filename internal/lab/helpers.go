@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // await calls check until it passes. If ctx ends first, it returns what check
@@ -24,19 +26,10 @@ func await(ctx context.Context, check func() error) (last error) {
 		if ctx.Err() == nil || last == nil {
 			last = err
 		}
-		if !sleep(ctx, pause) {
+		if !wait.For(ctx, pause) {
 			return last
 		}
 	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }
 
 // each calls f for all the items at once.

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/wiring"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // On several machines, part 0 plays the scenario just as it would alone. Whatever
@@ -182,7 +183,7 @@ func (l *lab) lead(ctx context.Context, vms []fleet.VM, onPhase func(trace.Event
 	l.relay(ctx)
 	l.shareUplinks(ctx)
 	go func() {
-		for sleep(ctx, clocksEvery) {
+		for wait.For(ctx, clocksEvery) {
 			if err := l.measureClocks(); err != nil {
 				l.fail(err)
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 const (
@@ -60,7 +61,7 @@ func (l *lab) run(ctx context.Context) (err error) {
 	if len(l.Scenario.Faults) > 0 {
 		l.watchRecovery(ctx, played, faults.lasting())
 	}
-	if !sleep(ctx, max(afterCalm, time.Until(l.recorder.lastMoveEnded().Add(afterMove)))) {
+	if !wait.For(ctx, max(afterCalm, time.Until(l.recorder.lastMoveEnded().Add(afterMove)))) {
 		return context.Cause(ctx)
 	}
 	span.End = time.Now()
@@ -100,7 +101,7 @@ func (l *lab) play(ctx context.Context, start time.Time, faults *faults) {
 		steps.Go(func() {
 			defer close(ended)
 			if step.Timed {
-				sleep(ctx, time.Until(start.Add(step.At)))
+				wait.For(ctx, time.Until(start.Add(step.At)))
 			} else {
 				<-before
 			}

@@ -26,6 +26,7 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // observerSocket is where agents report their moves' phases.
@@ -139,7 +140,7 @@ func (r *recorder) begin(ctx context.Context, vms []fleet.VM) (setup record.Setu
 	}
 	r.Add(record.Entry{Setup: &setup})
 	go func() {
-		for sleep(ctx, linksEvery) {
+		for wait.For(ctx, linksEvery) {
 			r.readLinks()
 		}
 	}()

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 const (
@@ -67,7 +68,7 @@ func (l *lab) act(ctx context.Context, played *record.Step, step scenario.Step) 
 	case scenario.Bounce:
 		err = l.bounce(ctx, played, step)
 	case scenario.Wait:
-		sleep(ctx, step.Wait)
+		wait.For(ctx, step.Wait)
 	case scenario.Recover:
 		err = each(l.Scenario.Members(step.Subject), func(vm string) error { return l.recoverVM(ctx, vm, step) })
 	case scenario.PowerOff:
@@ -155,7 +156,7 @@ func (l *lab) bounce(ctx context.Context, played *record.Step, step scenario.Ste
 			show.Outcome(&words, job)
 			played.Reason = fmt.Sprintf("move %d: %s", n, strings.TrimSpace(words.String()))
 			l.progress.say("%v: %s", step, played.Reason)
-			sleep(ctx, breather)
+			wait.For(ctx, breather)
 		}
 		if !step.Expects(outcome) {
 			break

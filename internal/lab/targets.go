@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // resolve names the nodes, or the rack, that a target stands for just now. It
@@ -74,7 +75,7 @@ func (f *faults) followLeader(ctx context.Context) error {
 		return err
 	}
 	go func() {
-		for sleep(ctx, 50*time.Millisecond) {
+		for wait.For(ctx, 50*time.Millisecond) {
 			look()
 		}
 	}()

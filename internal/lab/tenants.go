@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // createVMs boots the scenario's VMs and the control, and returns their records.
@@ -121,7 +122,7 @@ func (l *lab) announce(ctx context.Context, p *port) (vni uint32, err error) {
 // restorePort announces a port again if both the store and its host have
 // forgotten it. Its agent is given time to claim it first.
 func (l *lab) restorePort(ctx context.Context, p *port) {
-	sleep(ctx, 2*time.Second)
+	wait.For(ctx, 2*time.Second)
 	await(ctx, func() error {
 		entry, err := l.ledger.VM(ctx, p.spec.Name)
 		if err == nil && !entry.Exists {

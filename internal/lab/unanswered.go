@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // errUngoverned ends the wait for an answer that can never come.
@@ -42,7 +43,7 @@ func (f *faults) noteEnd(fault scenario.Fault, nodes []string) {
 // answer. Its moves go on without one, and their sources say how they ended.
 func (l *lab) askTheSources(ctx context.Context, played *record.Step, step scenario.Step) error {
 	played.End, played.Reason = time.Now(), errUngoverned.Error()
-	sleep(ctx, afterMove) // one that was being set up may yet begin
+	wait.For(ctx, afterMove) // one that was being set up may yet begin
 	for _, vm := range l.Scenario.Members(step.Subject) {
 		var last trace.Event
 		err := await(ctx, func() error {

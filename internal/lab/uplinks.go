@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A Share is an order to one piece of an uplink that is on several machines.
@@ -28,7 +29,7 @@ func (l *lab) shareUplinks(ctx context.Context) {
 
 func (l *lab) arbitrate(ctx context.Context, index int) error {
 	var arbiter wiring.Arbiter
-	for last := time.Now(); sleep(ctx, wiring.ShareEvery); {
+	for last := time.Now(); wait.For(ctx, wiring.ShareEvery); {
 		split := l.net.Splits()[index] // a fault may have changed its rate
 		elapsed := time.Since(last)
 		last = last.Add(elapsed)

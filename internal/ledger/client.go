@@ -27,6 +27,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // How long a call waits for one member before it also asks the next.
@@ -115,7 +116,7 @@ func ask[Req, Resp any](ctx context.Context, c *Client, hedge time.Duration,
 			case answers <- answer{resp, err}:
 			case <-ctx.Done():
 			}
-			if !sleep(ctx, retryAfter) {
+			if !wait.For(ctx, retryAfter) {
 				return
 			}
 		}
@@ -153,14 +154,4 @@ func final(err error) bool {
 		return connect.IsWireError(err)
 	}
 	return false
-}
-
-// sleep reports whether all of d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // The leader writes a heartbeat. A rival takes over once it has seen none for a
@@ -69,14 +70,14 @@ func (c *Client) Lead(ctx context.Context, self Leader, lead func(context.Contex
 		}()
 		lead(during)
 		end()
-		sleep(ctx, pollEvery)
+		wait.For(ctx, pollEvery)
 	}
 }
 
 func (c *Client) campaign(ctx context.Context, self Leader, term []byte) (incarnation string, won bool) {
 	var heartbeat []byte
 	heard := time.Now()
-	for ok := true; ok; ok = sleep(ctx, pollEvery) {
+	for ok := true; ok; ok = wait.For(ctx, pollEvery) {
 		found, err := c.read(ctx, hedgeOrdinary, ledgerv1.LeaderKey, ledgerv1.HeartbeatKey)
 		if err != nil {
 			continue
@@ -112,7 +113,7 @@ func (c *Client) holdOffice(ctx context.Context, incarnation string) {
 			beat = found.Records[0] // the one that the election wrote
 		default:
 			beat, expiry = &ledgerv1.Record{Key: beat.Key, Value: next}, sent.Add(lease)
-			sleep(ctx, heartbeatEvery)
+			wait.For(ctx, heartbeatEvery)
 		}
 	}
 }

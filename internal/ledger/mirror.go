@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // An Update is how the fleet's records changed, each named at most once.
@@ -60,7 +61,7 @@ func (m *Mirror) Run(ctx context.Context) {
 		if err != nil {
 			if ctx.Err() == nil {
 				slog.Warn("cannot read the ledger", "error", err)
-				sleep(ctx, time.Second)
+				wait.For(ctx, time.Second)
 			}
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // The rest between tries to reach a member grows with the time that it has been
@@ -24,7 +25,7 @@ func keepOpen(ctx context.Context, stream func()) {
 		if stream(); time.Since(began) > reconnectAtMost {
 			lost = time.Now()
 		}
-		sleep(ctx, min(reconnectAfter+time.Since(lost)/10, reconnectAtMost))
+		wait.For(ctx, min(reconnectAfter+time.Since(lost)/10, reconnectAtMost))
 	}
 }
 
@@ -91,7 +92,7 @@ func (c *Client) NextIncarnation(ctx context.Context, known string) (string, err
 		now, err := c.Incarnation(ctx)
 		switch {
 		case err != nil:
-			sleep(ctx, reconnectAfter)
+			wait.For(ctx, reconnectAfter)
 		case now != known:
 			return now, nil
 		default:

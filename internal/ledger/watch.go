@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // How long a list waits for a member's first page, and for each one after,
@@ -28,7 +29,7 @@ func (c *Client) list(ctx context.Context, prefixes ...string) (*ledgerv1.ReadRe
 		if err == nil || final(err) {
 			return all, err
 		}
-		if !sleep(ctx, retryAfter) {
+		if !wait.For(ctx, retryAfter) {
 			return nil, fmt.Errorf("%w: %w (%v)", ErrUnavailable, ctx.Err(), err)
 		}
 	}

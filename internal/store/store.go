@@ -27,6 +27,7 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/replica"
 	"github.com/tallowmere/ferry/internal/store/roster"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 const (
@@ -116,10 +117,7 @@ func (m *member) keepPlace(ctx context.Context) error {
 		if self.Serving() && !slices.ContainsFunc(others, func(r roster.Report) bool { return !r.Serving() }) {
 			rest = idleRound
 		}
-		select {
-		case <-time.After(rest):
-		case <-ctx.Done():
-		}
+		wait.For(ctx, rest)
 	}
 	return nil
 }

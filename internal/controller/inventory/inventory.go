@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A Dial makes the client of a host's agent. It does not connect yet.
@@ -78,12 +79,7 @@ func (inv *Inventory) Sync(ctx context.Context) error { return inv.mirror.Sync(c
 // silent or come back.
 func (inv *Inventory) Changed() <-chan struct{} { return inv.changed }
 
-func (inv *Inventory) notify() {
-	select {
-	case inv.changed <- struct{}{}:
-	default:
-	}
-}
+func (inv *Inventory) notify() { wait.Wake(inv.changed) }
 
 func (inv *Inventory) apply(u ledger.Update) {
 	defer inv.notify()

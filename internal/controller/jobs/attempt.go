@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // quietFor is how long a source may say nothing before it counts as out of
@@ -72,12 +73,12 @@ func (r *Runner) follow(ctx context.Context, t *task, a *attempt, request *agent
 			}
 		})
 		for r.fleet.Sync(ctx) != nil {
-			if !sleep(ctx, tick) {
+			if !wait.For(ctx, tick) {
 				return
 			}
 		}
 		r.update(func() { a.report, a.outOfTouch = report, err })
-		if report != nil || !sleep(ctx, tick) {
+		if report != nil || !wait.For(ctx, tick) {
 			return
 		}
 		// A source that has restarted must not start the move anew under the same id.
@@ -112,7 +113,7 @@ func (r *Runner) listen(ctx context.Context, t *task, a *attempt, request *agent
 		}
 		r.hear(t, a, p)
 		if first && request.To == "" {
-			signal(a.tell) // nobody knows which share it has
+			wait.Wake(a.tell) // nobody knows which share it has
 		}
 	}
 	var refusal *connect.Error
@@ -139,14 +140,14 @@ func (r *Runner) hear(t *task, a *attempt, p *agentv1.Progress) {
 	}
 	if a.untold {
 		a.untold = false
-		signal(a.tell)
+		wait.Wake(a.tell)
 	}
 	stage := cmp.Or(stages[p.Stage], plan.Staging)
 	if stage == plan.Waiting && p.Round == 0 {
 		stage = plan.Ready
 	}
 	if stage != t.Stage {
-		signal(r.wake)
+		wait.Wake(r.wake)
 	}
 	if p.Sent > a.progress.GetSent() {
 		if a.advanced = time.Now(); !t.over() {
@@ -165,7 +166,7 @@ func (t *task) grant(share plan.Share) {
 		t.attempt.granted = time.Now()
 	}
 	if t.Share = share; t.attempt.progress != nil {
-		signal(t.attempt.tell)
+		wait.Wake(t.attempt.tell)
 	} else {
 		t.attempt.untold = true
 	}
@@ -175,7 +176,7 @@ func (t *task) grant(share plan.Share) {
 func (a *attempt) abandon(reason string) {
 	if a.cancel == "" {
 		a.cancel, a.untold = reason, true
-		signal(a.tell)
+		wait.Wake(a.tell)
 	}
 }
 
@@ -193,8 +194,8 @@ func (r *Runner) steer(ctx context.Context, t *task, a *attempt, vm string) {
 		r.mu.Lock()
 		share, cancel, ended := t.Share, a.cancel, a.report != nil || t.attempt != a
 		r.mu.Unlock()
-		if !ended && r.say(ctx, a, vm, share, cancel) != nil && sleep(ctx, tick) {
-			signal(a.tell)
+		if !ended && r.say(ctx, a, vm, share, cancel) != nil && wait.For(ctx, tick) {
+			wait.Wake(a.tell)
 		}
 	}
 }

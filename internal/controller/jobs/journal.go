@@ -11,6 +11,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A job is the document jobs/ID, written when it is admitted, steered or ended.
@@ -57,7 +58,7 @@ func (l *journal) saveJob(j *job) <-chan struct{} {
 func (l *journal) saveTask(t *task) { l.put(prefix+t.job.id()+"/"+t.VM.Name, t.describe()) }
 
 func (l *journal) put(key string, message proto.Message) <-chan struct{} {
-	defer signal(l.wake)
+	defer wait.Wake(l.wake)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if i := slices.IndexFunc(l.queue, func(w *write) bool { return w.key == key }); i >= 0 {
@@ -97,7 +98,7 @@ func (l *journal) write(term context.Context, w *write) {
 		slog.Error("a job cannot be recorded, and will not outlive this controller", "key", w.key, "error", err)
 	}
 	for err == nil && l.ledger.PutDocument(term, w.key, value) != nil {
-		if !sleep(term, tick) {
+		if !wait.For(term, tick) {
 			return
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 const (
@@ -93,7 +94,7 @@ func (r *Runner) reprofile(host string, tasks []*task) {
 			}
 		})
 		if len(profiles) < len(vms) {
-			sleep(r.term, tick)
+			wait.For(r.term, tick)
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // reconcile is one turn of the loop: learn what has happened, and do what is
@@ -256,7 +257,7 @@ func (r *Runner) cordon(s snapshot) {
 			if err == nil {
 				err = r.fleet.Sync(r.term)
 			}
-			if err != nil && sleep(r.term, tick) {
+			if err != nil && wait.For(r.term, tick) {
 				slog.Warn("could not cordon yet", "hosts", hosts, "error", err)
 			}
 		})

@@ -25,6 +25,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 const (
@@ -88,7 +89,7 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 		}
 	}
 	for since := time.Now(); time.Since(since) < claimsWithin && len(hosts.Snapshot(nil, nil).Unsure) > 0; {
-		if !sleep(term, tick/2) {
+		if !wait.For(term, tick/2) {
 			return nil, term.Err()
 		}
 	}
@@ -115,13 +116,13 @@ func (r *Runner) Run() {
 		if time.Since(idle) > 10*tick {
 			// This process was frozen. Let it find out if it still leads, and what
 			// has changed, before it gives an order.
-			sleep(r.term, tick)
+			wait.For(r.term, tick)
 		}
 	}
 }
 
 func (r *Runner) every(interval time.Duration, do func()) {
-	for sleep(r.term, interval) {
+	for wait.For(r.term, interval) {
 		do()
 	}
 }
@@ -131,7 +132,7 @@ func (r *Runner) update(change func()) {
 	r.mu.Lock()
 	change()
 	r.mu.Unlock()
-	signal(r.wake)
+	wait.Wake(r.wake)
 }
 
 // errand does slow work for the loop, unless that work is already being done.
@@ -250,22 +251,5 @@ func (r *Runner) forecast() {
 	defer r.mu.Unlock()
 	for j, d := range left {
 		j.expected = now.Add(d)
-	}
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // secondLooks is how long a VM that seems too hot to move is watched, in case
@@ -70,7 +71,7 @@ func (r *Runner) weigh(j *job) trial {
 		case len(untested) > 0:
 			r.test(j, untested)
 		default:
-			sleep(r.term, tick)
+			wait.For(r.term, tick)
 		}
 	}
 }
@@ -103,7 +104,7 @@ func (r *Runner) observe(tasks []*task, reuse bool) (fresh bool) {
 		}
 	}
 	if !reuse && len(profiles) == 0 {
-		sleep(r.term, tick)
+		wait.For(r.term, tick)
 	}
 	return fresh
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/lab/wiring"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // Port is where a part listens: the same number as its trunks', but for TCP.
@@ -119,10 +120,8 @@ func Dial(ctx context.Context, p wiring.Parts, part int) (*Peer, error) {
 		if err == nil {
 			return peer, nil
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, 100*time.Millisecond) {
 			return nil, fmt.Errorf("reach %s: %w (start it with --part %d and the same --peers)", peer, err, part)
-		case <-time.After(100 * time.Millisecond):
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 const (
@@ -94,10 +96,7 @@ func (s *spool) write(b []byte) {
 		s.err = errors.New("the disk is too slow to keep up")
 	default:
 		if len(s.pending) == 0 {
-			select {
-			case s.wake <- struct{}{}:
-			default:
-			}
+			wait.Wake(s.wake)
 		}
 		s.pending = append(s.pending, b...)
 	}

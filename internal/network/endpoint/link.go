@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // The time from one attempt to the next doubles from one of these to the other. Half
@@ -126,10 +127,7 @@ func (e *Endpoint) tellLinks(r location.Route) {
 	for _, l := range e.links {
 		if l.untold != nil {
 			l.untold[r.Key] = r
-			select {
-			case l.wake <- struct{}{}:
-			default:
-			}
+			wait.Wake(l.wake)
 		}
 	}
 }

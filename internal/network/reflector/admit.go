@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // listen serves the sessions of one port until ctx ends.
@@ -24,7 +25,7 @@ func (r *Reflector) listen(ctx context.Context, port uint16, secure *tls.Config,
 	for ctx.Err() == nil {
 		conn, err := listener.AcceptTCP()
 		if err != nil {
-			if sleep(ctx, 100*time.Millisecond) {
+			if wait.For(ctx, 100*time.Millisecond) {
 				r.config.Log.Error("cannot accept a session; a reflector needs an open file for each endpoint", "error", err)
 			}
 			continue

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector/reflectorv1"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // confirmTick is how often Confirm looks for news.
@@ -33,12 +34,12 @@ type api struct{ *Reflector }
 func (r api) Confirm(ctx context.Context, req *reflectorv1.ConfirmRequest, stream *connect.ServerStream[reflectorv1.ConfirmResponse]) error {
 	place := r.askToConfirm(req.Routes)
 	for ; place == 0; place = r.askToConfirm(req.Routes) {
-		if !sleep(ctx, confirmTick) {
+		if !wait.For(ctx, confirmTick) {
 			return nil
 		}
 	}
 	named := make(map[netip.Addr]bool)
-	for sleep(ctx, confirmTick) {
+	for wait.For(ctx, confirmTick) {
 		var news reflectorv1.ConfirmResponse
 		for _, p := range r.allPeers() {
 			if !named[p.Addr] && p.confirms(place) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 const (
@@ -58,7 +59,7 @@ func (p *peer) download(buckets []int) {
 	p.sendLog(newest, p.sendUpdates)
 	p.caughtUp.Store(p.send(evpn.AppendEndOfRIB(nil)))
 	p.sending.Unlock()
-	signal(p.nudge)
+	wait.Wake(p.nudge)
 }
 
 // takeTurn sends buckets until the peer stalls, and returns those that are left.

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector/reflectorv1"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A Client asks all the reflectors about their endpoints, and takes the word of
@@ -60,7 +61,7 @@ func (c *Client) Unconfirmed(ctx context.Context, routes []location.Route, hosts
 
 // listen passes on what one reflector says, through any outage, until ctx ends.
 func listen(ctx context.Context, reflector reflectorv1.ReflectorServiceClient, req *reflectorv1.ConfirmRequest, confirmed chan<- []uint32) {
-	for again := true; again; again = sleep(ctx, 100*time.Millisecond) {
+	for again := true; again; again = wait.For(ctx, 100*time.Millisecond) {
 		stream, err := reflector.Confirm(ctx, req)
 		if err != nil {
 			continue

@@ -10,6 +10,8 @@ import (
 	"sort"
 	"sync"
 	"time"
+
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // lagTick is how finely updates are released during a lag.
@@ -108,7 +110,7 @@ func (r *Reflector) lagWhileOpen(ctx context.Context, conn net.Conn) {
 		io.Copy(io.Discard, conn)
 		closed()
 	}()
-	for sleep(ctx, lagTick) {
+	for wait.For(ctx, lagTick) {
 		r.wakeLanes()
 	}
 	r.lag.CompareAndSwap(l, nil)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 const (
@@ -47,7 +48,7 @@ func newLanes() []*lane {
 
 func (r *Reflector) wakeLanes() {
 	for _, l := range r.lanes {
-		signal(l.wake)
+		wait.Wake(l.wake)
 	}
 }
 
@@ -116,12 +117,4 @@ func (l *lane) remove(p *peer) {
 	gone := func(other *peer) bool { return other == p }
 	l.first = slices.DeleteFunc(slices.Clone(l.first), gone)
 	l.standby = slices.DeleteFunc(slices.Clone(l.standby), gone)
-}
-
-// signal wakes whoever waits on c, which holds one token, now or later.
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

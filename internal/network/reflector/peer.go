@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/session"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // maxWrite is the most that a peer is sent at once, and so the most of the
@@ -111,13 +112,13 @@ func (p *peer) hear(m evpn.Message) error {
 // returns how much it sent.
 func (p *peer) offer(to uint64) fleet.Bytes {
 	if p.plain != nil || !p.sending.TryLock() {
-		signal(p.nudge)
+		wait.Wake(p.nudge)
 		return 0
 	}
 	defer p.sending.Unlock()
 	from := p.sent.Load()
 	if !p.sendLog(to, p.Offer) || p.mustAsk() {
-		signal(p.nudge)
+		wait.Wake(p.nudge)
 	}
 	return fleet.Bytes(p.sent.Load() - from)
 }

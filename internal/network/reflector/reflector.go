@@ -29,6 +29,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // Config says who a reflector is and whom it talks to.
@@ -119,7 +120,7 @@ func (r *Reflector) Run(ctx context.Context) error {
 	}
 	g.Go(func() error {
 		for r.mirror.Sync(ctx) != nil {
-			if !sleep(ctx, 100*time.Millisecond) {
+			if !wait.For(ctx, 100*time.Millisecond) {
 				return nil
 			}
 		}
@@ -205,13 +206,3 @@ func (m meshInstaller) Install(route location.Route) error {
 }
 
 func (meshInstaller) Routes() ([]location.Route, error) { return nil, errors.ErrUnsupported }
-
-// sleep reports whether all of d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/pki/enroll/enrollv1"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // patience lets a command follow at once on the start of the controllers.
@@ -110,9 +111,7 @@ func KeepFresh(ctx context.Context, node *daemon.Node) {
 				node.Log.Info("renewed the certificate", "expires", node.Identity.Expiry())
 			}
 		}
-		select {
-		case <-time.After(10 * time.Minute):
-		case <-ctx.Done():
+		if !wait.For(ctx, 10*time.Minute) {
 			return
 		}
 	}
