@@ -44,6 +44,10 @@ planned step that allocates ahead of the stream, and the VM takes no faults when
 
 Untouched memory fills at only 0.5 GB/s a thread. That, and not the cipher, is why a move has four lanes.
 
+A lane's send buffer is what bounds the queue at a switch. With one millisecond of the path in it, a first pass of 3 GiB
+ran at 1,135 and 1,132 MB/s on a busy machine, because a sender that waits for a CPU leaves the link idle. With three,
+1,202 and 1,221, of the 1,238 that the link carries. Hot passes keep the smaller buffer: pages go stale in it.
+
 ## The order of pages
 
 Each stripe is scanned and protected when its turn comes, not at the start of the pass. Then every page sent turns a

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -77,7 +78,7 @@ func (c *copier) cold() error {
 		return err
 	}
 	c.gauge.enter(agentv1.Progress_STAGE_COLD)
-	c.mark(stream.Bulk)
+	c.tune(stream.Bulk)
 	_, err := c.round(func(ctx context.Context) error {
 		return c.sender.Cold(ctx, func() { c.passed(c.move, trace.Event{Phase: trace.Copying}) })
 	})
@@ -89,7 +90,7 @@ func (c *copier) cold() error {
 
 // hot makes passes until the stop rule says that it is time to pause.
 func (c *copier) hot(rule *precopy.StopRule) error {
-	c.mark(stream.Hot)
+	c.tune(stream.Hot)
 	for {
 		if err := c.awaitFinish(); err != nil {
 			return err
@@ -129,9 +130,9 @@ func (c *copier) round(pass func(context.Context) error) (time.Duration, error) 
 	return round.Took, err
 }
 
-func (c *copier) mark(class stream.Class) {
+func (c *copier) tune(class stream.Class) {
 	for _, lane := range c.lanes {
-		lane.Mark(class)
+		lane.Tune(class, c.plan.path/fleet.Rate(len(c.lanes)))
 	}
 }
 

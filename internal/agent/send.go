@@ -179,7 +179,6 @@ func (o *outgoing) offer() ([]*stream.Conn, error) {
 			return nil, err
 		}
 		context.AfterFunc(o.copying, func() { lane.Close() })
-		lane.Tune(o.plan.path / fleet.Rate(pages.Lanes()))
 		lanes = append(lanes, lane)
 	}
 	return lanes, nil

@@ -107,10 +107,13 @@ func hashPage(index uint32, data []byte) uint64 {
 func Digest(ctx context.Context, region memory.Region) (uint64, error) {
 	var whole digest
 	group, ctx := errgroup.WithContext(ctx)
-	for lane := range Lanes() {
+	// A large VM's move is not over until this is, so it takes a thread for
+	// every 4GiB if there are cores to spare.
+	threads := max(Lanes(), min(int(region.Size/(4*fleet.GiB)), runtime.NumCPU()/2))
+	for lane := range threads {
 		group.Go(func() error {
 			buf := make([]byte, maxBatch*page)
-			for stripe := range stripes(region.Pages(), lane, Lanes()) {
+			for stripe := range stripes(region.Pages(), lane, threads) {
 				for first := stripe.First; first < stripe.End && ctx.Err() == nil; first += maxBatch {
 					n := min(maxBatch, stripe.End-first)
 					if err := region.Read(first, buf[:n*page]); err != nil {
