@@ -10,7 +10,7 @@ both the peers fell back to an older route when a session dropped. So the reflec
 | --- | --- |
 | Believe the host | One bad host can claim any VM, and a sequence of 2^32-1 pins it for ever. |
 | Read the store for each route | A store election (825 ms) would stall every route. |
-| A grant signed by the store | Needs a signer inside the commit, and a private attribute. Admission and deletions would still need the ledger. |
+| A grant signed by the store | Needs a signer in the store, and a private attribute. Admission and deletions would still need the ledger. |
 | **Mirror the ledger** | A move is opened a whole copy before its route exists, so the mirror already says "this host may claim sequence + 1". |
 
 The mirror turned out to do more than it was chosen for. A settled record *is* a route, so a reflector that returns empty

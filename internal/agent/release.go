@@ -80,7 +80,7 @@ func (o *outgoing) release(source handover.Source, last stream.Message, paused t
 		o.abandon(err)
 		o.end(trace.Lost, err)
 	case stage == handover.TakenBack:
-		o.reclaim()
+		o.abortInLedger()
 		o.end(trace.Aborted, r.takenBack())
 	case stage == handover.Gone:
 		o.end(trace.Moved, nil) // unless retire has

@@ -81,7 +81,7 @@ func (o *outgoing) send() {
 	case <-o.vm.Gone():
 		outcome, err = trace.Lost, fmt.Errorf("%s died on %s", o.spec.Name, o.host.Name)
 	default:
-		o.reclaim()
+		o.abortInLedger()
 	}
 	if errors.As(err, new(refusal)) {
 		outcome = trace.Refused
@@ -89,9 +89,9 @@ func (o *outgoing) send() {
 	o.end(outcome, err)
 }
 
-// reclaim ends the move in the ledger, for a VM that runs here. If the store is
-// away, live keeps trying.
-func (o *outgoing) reclaim() {
+// abortInLedger claims the record of a VM that still runs here, which aborts its
+// open move. If the store is away, live keeps trying.
+func (o *outgoing) abortInLedger() {
 	o.set(func(s *state) { s.claimed = false })
 	if o.state().gate == fleet.Running {
 		o.claim(o.ctx, 0)

@@ -39,11 +39,10 @@ func (c *Controller) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (
 	return response, nil
 }
 
-// describeVM shows a VM at its source until its move has settled: `committed`
-// alone does not say where it runs.
+// describeVM shows a VM as the ledger has it: at its source, until its move has
+// settled.
 func (c *Controller) describeVM(vm fleet.VM) *ferryv1.VM {
-	described := ferryv1.VMOf(vm, c.fleet.State(vm))
-	return described
+	return ferryv1.VMOf(vm, c.fleet.State(vm))
 }
 
 // vmsNamed finds VMs by name. A name that no VM has is a group's. No names

@@ -1181,7 +1181,8 @@ type Pause struct {
 	Stop *durationpb.Duration `protobuf:"bytes,1,opt,name=stop,proto3" json:"stop,omitempty"`
 	// Finding and sending the last pages and device state.
 	Pages *durationpb.Duration `protobuf:"bytes,2,opt,name=pages,proto3" json:"pages,omitempty"`
-	// The ledger's swap.
+	// The destination's check of them, the source's letting go, and the
+	// destination's commit.
 	Commit *durationpb.Duration `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// Until the source heard that the VM ran again.
 	Total         *durationpb.Duration `protobuf:"bytes,4,opt,name=total,proto3" json:"total,omitempty"`

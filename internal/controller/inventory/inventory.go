@@ -33,7 +33,7 @@ type Inventory struct {
 	mu          sync.RWMutex
 	incarnation string
 	vms         map[string]fleet.VM
-	underWay    map[string]bool // VMs whose move is open or committed
+	underWay    map[string]bool // VMs whose move is open
 	stale       map[string]bool // VMs that no host has vouched for under this incarnation
 	booting     map[string]int  // how many calls are starting each VM
 	hosts       map[string]*host

@@ -16,7 +16,7 @@ import (
 
 // A job is the document jobs/ID, written when it is admitted, steered or ended.
 // Each attempt rewrites only the small jobs/ID/VM, because a large write would
-// delay the commits of paused VMs.
+// delay the opening and settling of moves.
 const prefix = "jobs/"
 
 // A new leader reads the whole history, at about 400 bytes a move.

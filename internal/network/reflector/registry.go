@@ -163,7 +163,7 @@ func (g *registry) hear(from netip.Addr, claim location.Route) verdict {
 	return parked
 }
 
-// judge takes the word of a move's destination for the commit. The move was
+// judge takes a destination's word that the VM runs there. The move was
 // opened a whole copy earlier, so the mirror has it, and the route need not
 // wait for the store. The worst that a lying destination can do is to be one
 // sequence ahead, for a VM that it was being given anyway; an audit repairs that.

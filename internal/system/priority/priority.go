@@ -1,7 +1,7 @@
 // Package priority says how soon the kernel should run a thread that wakes.
 //
-// A paused VM waits for a dozen wakings in a row, in its keepers, its agents and
-// the store. On a busy host each could wait out another thread's time slice.
+// A paused VM waits for a dozen wakings in a row, in its keepers and its
+// agents. On a busy host each could wait out another thread's time slice.
 // Every call does what the kernel and the caller's privileges allow, since only
 // speed depends on it.
 package priority
