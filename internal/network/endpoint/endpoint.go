@@ -47,7 +47,7 @@ type Endpoint struct {
 	config Config
 	links  []*link
 
-	synced     chan struct{}
+	synced     chan struct{} // closed once some reflector has sent a whole table
 	markSynced func()
 	download   chan struct{} // held by the one session that fills an empty table
 
@@ -147,9 +147,6 @@ func (e *Endpoint) Len() int {
 	defer e.mu.Unlock()
 	return e.table.Len()
 }
-
-// Synced is closed once the endpoint has had a whole table from some reflector.
-func (e *Endpoint) Synced() <-chan struct{} { return e.synced }
 
 // Sessions counts the reflectors that the endpoint is up to date with now.
 func (e *Endpoint) Sessions() (n int) {
