@@ -92,10 +92,10 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 	if err := c.print(result, result.showPowerOff); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(result.powerOff.GetBlockers(), func(b *ferryv1.Blocker) bool { return b.Kind == "copy" }) {
+	if result.blockedBy(ferryv1.BlockedByCopy) {
 		return fmt.Errorf("job %s drained %s, but it is no longer empty", job.Order.Id, job.Order.Drain)
 	}
-	if slices.ContainsFunc(result.powerOff.GetBlockers(), func(b *ferryv1.Blocker) bool { return b.Kind == "stranger" }) {
+	if result.blockedBy(ferryv1.BlockedByStranger) {
 		return fmt.Errorf("job %s drained only the hosts of %s that the store knows", job.Order.Id, job.Order.Drain)
 	}
 	if slices.ContainsFunc(job.Moves, (*ferryv1.Move).Damaged) {
@@ -118,6 +118,10 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 type jobResult struct {
 	job      *ferryv1.Job
 	powerOff *ferryv1.CheckPowerOffResponse
+}
+
+func (r jobResult) blockedBy(kind string) bool {
+	return slices.ContainsFunc(r.powerOff.GetBlockers(), func(b *ferryv1.Blocker) bool { return b.Kind == kind })
 }
 
 func (r jobResult) showPowerOff(w io.Writer) {

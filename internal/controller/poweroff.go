@@ -60,7 +60,7 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 		_, laggards := c.laggards(ctx, c.movedRoutes())
 		for _, name := range laggards {
 			blockers = append(blockers, &ferryv1.Blocker{
-				Kind: "routes", Subject: name,
+				Kind: ferryv1.BlockedByRoutes, Subject: name,
 				Reason: fmt.Sprintf("%s has not confirmed the latest routes, and may still send packets to %s", name, req.Target),
 				Cure:   revive(name),
 			})
@@ -89,7 +89,7 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 		case h.Report.Silent() && h.Down:
 		case h.Report.Silent() || !known:
 			blockers = append(blockers, &ferryv1.Blocker{
-				Kind: "host", Subject: name,
+				Kind: ferryv1.BlockedByHost, Subject: name,
 				Reason: fmt.Sprintf("the agent of %s does not answer, so nobody knows what runs there", name),
 				Cure:   revive(name),
 			})
@@ -122,11 +122,11 @@ func (c *Controller) strangers(ctx context.Context, target string, hosts []inven
 		}
 		hops, err := agent.NextHops(ctx, connect.NewRequest(&agentv1.NextHopsRequest{}))
 		if err != nil {
-			return []*ferryv1.Blocker{{Kind: "host", Subject: h.Name, Reason: fmt.Sprintf("%s does not say where its routes lead: %v", h.Name, err), Cure: revive(h.Name)}}
+			return []*ferryv1.Blocker{{Kind: ferryv1.BlockedByHost, Subject: h.Name, Reason: fmt.Sprintf("%s does not say where its routes lead: %v", h.Name, err), Cure: revive(h.Name)}}
 		}
 		for _, addr := range slices.DeleteFunc(hops.Msg.Addrs, func(addr string) bool { return known[addr] }) {
 			blockers = append(blockers, &ferryv1.Blocker{
-				Kind: "stranger", Subject: addr,
+				Kind: ferryv1.BlockedByStranger, Subject: addr,
 				Reason: fmt.Sprintf("the store has forgotten the host at %s, which had VMs and may be in %s", addr, target),
 				Cure:   fmt.Sprintf("start its agent; or if it is gone for good, ferry host add NAME --addr %s, and ferry host down NAME", addr),
 			})
@@ -144,7 +144,7 @@ func revive(host string) string {
 // record is zero if the ledger has none.
 func needed(host string, held *agentv1.Copy, vm fleet.VM, incarnation string) *ferryv1.Blocker {
 	blocker := func(reason, cure string) *ferryv1.Blocker {
-		return &ferryv1.Blocker{Kind: "copy", Subject: held.Vm, Reason: fmt.Sprintf(reason, held.Vm, host), Cure: cure}
+		return &ferryv1.Blocker{Kind: ferryv1.BlockedByCopy, Subject: held.Vm, Reason: fmt.Sprintf(reason, held.Vm, host), Cure: cure}
 	}
 	settledElsewhere := vm.Incarnation == incarnation && vm.Sequence > held.Sequence && vm.Host != host
 	switch gate := fleet.Gate(held.Gate); {

@@ -38,6 +38,15 @@ const (
 	Unknown = "unknown"
 )
 
+// The kinds of Blocker that keep a host from being powered off. Those of a plan
+// are listed in job.proto.
+const (
+	BlockedByCopy     = "copy"
+	BlockedByHost     = "host"
+	BlockedByRoutes   = "routes"
+	BlockedByStranger = "stranger"
+)
+
 // Cancelled is the Intervention that ends a job. None comes after it.
 const Cancelled = "cancelled"
 

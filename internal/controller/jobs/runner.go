@@ -7,6 +7,9 @@
 //
 // A job is in the ledger before anything is done for it, and a VM counts as
 // moved only when the ledger says that its move has settled.
+//
+// To follow a job, read submit.go and weigh.go (is it admitted?), reconcile.go
+// (one turn of the loop), attempt.go (one move) and review.go (how it ended).
 package jobs
 
 import (

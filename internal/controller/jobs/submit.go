@@ -71,10 +71,16 @@ func sameGoal(a, b *ferryv1.Order) bool {
 }
 
 func check(order *ferryv1.Order) error {
+	goals := 0
+	for _, named := range []bool{order.Drain != "", len(order.Move) > 0, order.ReturnTo != ""} {
+		if named {
+			goals++
+		}
+	}
 	switch {
 	case !validID.MatchString(order.Id):
 		return fmt.Errorf("%q is not an id for a job; use up to 63 letters, digits, dots, dashes and underscores", order.Id)
-	case len(slices.DeleteFunc([]bool{order.Drain != "", len(order.Move) > 0, order.ReturnTo != ""}, func(named bool) bool { return !named })) != 1:
+	case goals != 1:
 		return errors.New("name one of: a rack or host to drain, VMs to move, or a rack or host to return VMs to")
 	case len(order.Move) == 0 && order.To != "":
 		return errors.New("only a move takes `to`; leave it out, and cordon the hosts that should not be used")
@@ -98,7 +104,7 @@ func (r *Runner) admit(j *job) error {
 		return err
 	}
 	trial := r.weigh(draft)
-	defer r.admitting.Unlock()
+	defer r.admitting.Unlock() // which weigh has locked
 
 	outcome := ""
 	switch {
