@@ -46,7 +46,8 @@ func TestInstallationGuide(t *testing.T) {
 	cmd.Env = []string{"MACHINES=" + machines, "BUILT=" + built, "PATH=" + tools + ":/usr/sbin:/usr/bin"}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	out, err := cmd.CombinedOutput()
-	if t.Logf("%s", out); err != nil {
+	t.Logf("%s", out)
+	if err != nil {
 		t.Fatalf("%v; the machines' files and logs are in %s", err, machines)
 	}
 
@@ -89,7 +90,8 @@ func checkPingLog(t *testing.T, path string) {
 			wrong = append(wrong, strconv.Itoa(request)+"×"+strconv.Itoa(n))
 		}
 	}
-	if t.Logf("%d pings", replies.latest()); len(wrong) > 0 {
+	t.Logf("%d pings", replies.latest())
+	if len(wrong) > 0 {
 		t.Errorf("%d were lost or duplicated, in %s: %.200s", len(wrong), path, strings.Join(wrong, " "))
 	}
 }

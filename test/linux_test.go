@@ -104,7 +104,8 @@ func (l *lab) bounceDuring(exchange func(n int) error) int {
 			l.ferry("move", "linux", "--to", []string{"r1h0", "r0h0"}[move%2])
 		}
 	}
-	if enough.Store(true); <-failed != nil {
+	enough.Store(true)
+	if <-failed != nil {
 		l.t.Fatal("the last exchange failed")
 	}
 	return int(done.Load())

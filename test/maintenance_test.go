@@ -240,7 +240,8 @@ func TestThePageCanBeReadThroughLoopback(t *testing.T) {
 			t.Fatal(err)
 		}
 		body, _ := io.ReadAll(response.Body)
-		if response.Body.Close(); response.StatusCode != test.status || !bytes.Contains(body, []byte(test.said)) {
+		response.Body.Close()
+		if response.StatusCode != test.status || !bytes.Contains(body, []byte(test.said)) {
 			t.Errorf("%s %s: %s\n%.200s", test.method, test.url, response.Status, body)
 		}
 	}

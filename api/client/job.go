@@ -38,7 +38,8 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 			return err
 		}
 		due = cmp.Or(due, time.Now().Add(cmp.Or(order.Deadline.AsDuration(), ferryv1.DefaultDeadline)))
-		if f.replace(job); f.job.Over() {
+		f.replace(job)
+		if f.job.Over() {
 			return nil
 		}
 		return f.watch(ctx, c.direct, order.Id, heard)
@@ -108,7 +109,8 @@ func (f *follower) watch(ctx context.Context, api ferryv1.FerryServiceClient, id
 	defer stream.Close()
 	for apply := f.replace; stream.Receive(); apply = f.merge {
 		heard()
-		if apply(stream.Msg().Job); f.job.Over() {
+		apply(stream.Msg().Job)
+		if f.job.Over() {
 			return nil
 		}
 	}

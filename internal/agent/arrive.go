@@ -51,7 +51,8 @@ func (a *arrival) run() {
 	for err == nil && a.state().gate == fleet.Staged {
 		select {
 		case w := <-a.words:
-			if a.link = w.link; w.Word == handover.Prepare {
+			a.link = w.link
+			if w.Word == handover.Prepare {
 				a.last = w.Message
 				overdue.Reset(w.Within)
 			}

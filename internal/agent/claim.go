@@ -27,7 +27,8 @@ func (r *resident) claim(ctx context.Context, above uint32) (handover.Record, er
 			r.set(func(s *state) { s.claimed = true })
 			return record, fmt.Errorf("%s runs on %s, but %w", r.spec.Name, r.host.Name, conflict)
 		}
-		if want.Sequence = max(want.Sequence, above+1); want == record.VM {
+		want.Sequence = max(want.Sequence, above+1)
+		if want == record.VM {
 			return record, r.agree(record)
 		}
 		// The source deletes its copy on this swap, so it must not speak for a

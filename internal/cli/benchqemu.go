@@ -74,7 +74,8 @@ func compare(cmd *cobra.Command, trials []qemubench.Trial, asJSON bool) error {
 			return err
 		}
 		cmd.PrintErrf("%d moved in %.1fs, silent up to %.0fms\n", result.Moved, result.Seconds, slices.Max(result.Silences))
-		if results = append(results, result); asJSON {
+		results = append(results, result)
+		if asJSON {
 			json.NewEncoder(cmd.OutOrStdout()).Encode(result)
 		}
 	}

@@ -35,7 +35,8 @@ moves were slowest. Given both, it accounts for that VM's move in that job.` + n
 		if err != nil {
 			return err
 		}
-		if job = whole.Job; vm == "" {
+		job = whole.Job
+		if vm == "" {
 			return c.print(apiJSON{job}, func(w io.Writer) { show.ExplainJob(w, job) })
 		}
 		job.Moves = slices.DeleteFunc(job.Moves, func(m *ferryv1.Move) bool { return m.Vm != vm })

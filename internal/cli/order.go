@@ -56,7 +56,8 @@ func (c *console) run(ctx context.Context, order *ferryv1.Order) error {
 func (c *console) rejoin(ctx context.Context, order *ferryv1.Order) error {
 	list, err := c.ListJobs(ctx, &ferryv1.ListJobsRequest{})
 	for _, job := range list.GetJobs() {
-		if order.Id = job.Order.Id; !job.Over() && proto.Equal(order, job.Order) {
+		order.Id = job.Order.Id
+		if !job.Over() && proto.Equal(order, job.Order) {
 			fmt.Fprintf(c.status, "%s has already asked for this; following that job\n", job.User)
 			return nil
 		}

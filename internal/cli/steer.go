@@ -132,7 +132,8 @@ func (c *console) findJob(ctx context.Context, name string) (*ferryv1.Job, error
 		case o.Id == name:
 			return job, nil
 		case name == "" || o.Drain == name || o.ReturnTo == name || slices.Contains(o.Move, name):
-			if named = append(named, job); !job.Over() {
+			named = append(named, job)
+			if !job.Over() {
 				underWay = append(underWay, job)
 			}
 		}

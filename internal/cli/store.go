@@ -77,7 +77,8 @@ func storeStatusCommand() *cobra.Command {
 			} else if a.Leads && a.Serving() {
 				member.State = "leading"
 			}
-			if members = append(members, member); !a.Serving() {
+			members = append(members, member)
+			if !a.Serving() {
 				unwell = exitError{code: exitFailed}
 			}
 		}

@@ -110,7 +110,8 @@ func expand(spec fleet.Spec, name string, count int, flags *pflag.FlagSet) ([]fl
 	}
 	specs := make([]fleet.Spec, max(count, 1))
 	for i := range specs {
-		if spec.Name = name; count > 0 {
+		spec.Name = name
+		if count > 0 {
 			spec.Name = fmt.Sprintf("%s-%d", name, i)
 		}
 		// Not random, so that the same command again asks for the same VM.

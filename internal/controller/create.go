@@ -226,10 +226,12 @@ func (s *site) place(vm fleet.Spec, at string) (string, error) {
 		if !plan.In(h.Host, at) {
 			continue
 		}
-		if there++; h.Cordoned || h.Down || h.Silent && h.Name != at {
+		there++
+		if h.Cordoned || h.Down || h.Silent && h.Name != at {
 			continue
 		}
-		if open++; vm.Policy.Spread && h.Groups[vm.Group] > 0 && h.Name != at {
+		open++
+		if vm.Policy.Spread && h.Groups[vm.Group] > 0 && h.Name != at {
 			continue
 		}
 		if best == nil || free(h) > free(best) {

@@ -32,7 +32,8 @@ func (c *Controller) Metrics() prometheus.Collector {
 			metrics <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, labels...)
 		}
 		t, err := c.leading()
-		if emit(leadingGauge, truth(err == nil)); err != nil {
+		emit(leadingGauge, truth(err == nil))
+		if err != nil {
 			return
 		}
 		c.measureFleet(emit)
@@ -49,7 +50,8 @@ func (c *Controller) measureFleet(emit emitter) {
 	hosts := map[string]float64{"ready": 0, "cordoned": 0, "unreachable": 0, "down": 0}
 	var free int64
 	for _, h := range describeHosts(c.fleet.Hosts("")) {
-		if hosts[h.State()]++; h.State() == "ready" {
+		hosts[h.State()]++
+		if h.State() == "ready" {
 			free += max(h.Memory-h.MemoryUsed, 0)
 		}
 	}

@@ -142,7 +142,8 @@ func (c *Controller) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyReques
 func (c *Controller) setPolicy(ctx context.Context, entry ledger.Entry, change *ferryv1.Policy) (vm fleet.VM, err error) {
 	name := entry.VM.Name
 	for swapped := false; !swapped && err == nil; entry, swapped, err = c.ledger.Swap(ctx, entry, vm) {
-		if vm = entry.VM; !entry.Exists {
+		vm = entry.VM
+		if !entry.Exists {
 			return vm, errorf(connect.CodeNotFound, "%s has just been deleted", name)
 		}
 		if vm.Move.UnderWay() {

@@ -35,7 +35,8 @@ func (l *lab) spawn(name string, ns *wiring.Namespace, cmd *exec.Cmd) (*process,
 	p := &process{Process: cmd.Process, gone: make(chan struct{})}
 	go func() {
 		defer close(p.gone)
-		if cmd.Wait(); !p.doomed.Load() {
+		cmd.Wait()
+		if !p.doomed.Load() {
 			l.fail(fmt.Errorf("%s ended by itself (%v)%s", name, cmd.ProcessState, l.logTail(name)))
 		}
 	}()

@@ -44,7 +44,8 @@ func (l *lab) playStep(ctx context.Context, index int, step scenario.Step) {
 	err := l.act(asking, &played, step)
 	played.End = time.Now()
 	if err != nil && l.governed.Err() != nil {
-		if err = errUngoverned; step.Verb == scenario.Move {
+		err = errUngoverned
+		if step.Verb == scenario.Move {
 			err = l.askTheSources(ctx, &played, step)
 		}
 	}
@@ -179,7 +180,8 @@ func (l *lab) recoverVM(ctx context.Context, vm string, step scenario.Step) erro
 	notYet := await(ctx, func() error {
 		move := l.recorder.latest()[vm].Move
 		fenced := move.To != "" && !l.machines[move.To].powered()
-		if _, answer = l.api.RecoverVM(ctx, &ferryv1.RecoverVMRequest{Name: vm, Fenced: fenced}); move.UnderWay() {
+		_, answer = l.api.RecoverVM(ctx, &ferryv1.RecoverVMRequest{Name: vm, Fenced: fenced})
+		if move.UnderWay() {
 			return answer // the source may not yet have given up on its destination
 		}
 		return nil

@@ -58,7 +58,8 @@ func TestOneOfManySwapsWins(t *testing.T) {
 			next.Host = fmt.Sprint("h", i)
 			now, swapped, err := client.Swap(t.Context(), old, next)
 			check(err)
-			if seen[i] = now; swapped {
+			seen[i] = now
+			if swapped {
 				wins.Add(1)
 			}
 		})

@@ -22,7 +22,8 @@ const (
 func keepOpen(ctx context.Context, stream func()) {
 	for lost := time.Now(); ctx.Err() == nil; {
 		began := time.Now()
-		if stream(); time.Since(began) > reconnectAtMost {
+		stream()
+		if time.Since(began) > reconnectAtMost {
 			lost = time.Now()
 		}
 		wait.For(ctx, min(reconnectAfter+time.Since(lost)/10, reconnectAtMost))

@@ -118,7 +118,8 @@ func (c *cluster) signal(i int, signal os.Signal) { check(c.processes[i].Process
 func (c *cluster) kill(i int) {
 	if process := c.processes[i]; process != nil {
 		process.Process.Kill()
-		if process.Wait(); process.ProcessState.Exited() {
+		process.Wait()
+		if process.ProcessState.Exited() {
 			c.Errorf("member %d ended by itself", i)
 		}
 		c.processes[i] = nil

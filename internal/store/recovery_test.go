@@ -257,7 +257,8 @@ func TestRandomFaults(t *testing.T) {
 			}
 			c.settle()
 			w.await()
-			if w.stop(); w.undone > 0 {
+			w.stop()
+			if w.undone > 0 {
 				t.Errorf("%d confirmed writes were undone", w.undone)
 			}
 		})

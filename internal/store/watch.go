@@ -66,7 +66,8 @@ func (s service) Watch(ctx context.Context, req *connect.Request[ledgerv1.WatchR
 	for err == nil {
 		select {
 		case batch := <-changes.Chan():
-			if err = errors.New("the caller has fallen too far behind"); batch.CompactRevision == 0 {
+			err = errors.New("the caller has fallen too far behind")
+			if batch.CompactRevision == 0 {
 				err = stream.Send(pageOf(batch, r.Cluster.Incarnation, req.Msg.Prefixes))
 			}
 		case <-progress:

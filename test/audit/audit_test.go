@@ -102,7 +102,8 @@ func TestAudit(t *testing.T) {
 			}
 		}
 		t.Logf("%d. %s", i, episode)
-		if a.play(episode); t.Failed() {
+		a.play(episode)
+		if t.Failed() {
 			return
 		}
 	}
@@ -153,7 +154,8 @@ func (a *audit) orders(kind string) (orders [][]string, first move) {
 		m := move{VM: name}
 		a.watch.look(func() { m.From = a.watch.vms[name].owner.host.name })
 		m.To = places[(slices.Index(places, m.From)+1+a.random.IntN(len(places)-1))%len(places)]
-		if orders = append(orders, []string{"move", m.VM, "--to", m.To}); i == 0 {
+		orders = append(orders, []string{"move", m.VM, "--to", m.To})
+		if i == 0 {
 			first = m
 		}
 	}
@@ -244,7 +246,8 @@ func (a *audit) judgeClient() {
 			during := slices.DeleteFunc(slices.Clone(history), func(r request) bool { return r.sent.Before(span.from) || r.sent.After(span.to) })
 			calmSent += len(during)
 			lost := slices.DeleteFunc(during, func(r request) bool { return r.values != nil })
-			if calmLost += len(lost); len(lost) > mostLost || len(lost) > 0 && !span.moved[v.name] {
+			calmLost += len(lost)
+			if len(lost) > mostLost || len(lost) > 0 && !span.moved[v.name] {
 				a.t.Errorf("loss: %d requests to %s had no reply, from %s", len(lost), v.name, clock(lost[0].sent))
 			}
 		}

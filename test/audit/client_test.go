@@ -130,7 +130,8 @@ func oneCounter(history []request, recoveries []time.Time) error {
 		case undone:
 			recoveries, records, seen = recoveries[1:], nil, map[uint64]bool{}
 		}
-		if seen[value] = true; records == nil || value > records[len(records)-1].values[0] {
+		seen[value] = true
+		if records == nil || value > records[len(records)-1].values[0] {
 			records = append(records, r)
 		}
 	}

@@ -220,7 +220,8 @@ func (a *audit) hold(phase string, m move) {
 	var v *vm
 	a.watch.look(func() {
 		v = a.watch.vms[m.VM]
-		if v.handing = slices.Index(phases, phase) >= slices.Index(phases, "committed"); phase == "committed" {
+		v.handing = slices.Index(phases, phase) >= slices.Index(phases, "committed")
+		if phase == "committed" {
 			a.watch.committed(v, m.From, m.To)
 		}
 	})

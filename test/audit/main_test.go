@@ -23,7 +23,8 @@ var home = os.Getenv("FERRY_AUDIT")
 // TestMain starts a lab, and runs the tests again inside its namespaces. There
 // they can signal and cut nothing but the lab, and all they start ends with it.
 func TestMain(m *testing.M) {
-	if flag.Parse(); home != "" {
+	flag.Parse()
+	if home != "" {
 		m.Run()
 	} else if err := runInLab(); err != nil {
 		fmt.Fprintln(os.Stderr, err)

@@ -160,11 +160,13 @@ func (w *watch) committed(v *vm, from, to string) {
 	if destination == nil {
 		return
 	}
-	if v.owner = destination; source == nil {
+	v.owner = destination
+	if source == nil {
 		return
 	}
 	if had, has := source.memory(), destination.memory(); had != nil && has != nil {
-		if w.compared++; !bytes.Equal(had, has) {
+		w.compared++
+		if !bytes.Equal(had, has) {
 			w.t.Errorf("identical memory: %s differs between %s and %s", v.name, from, to)
 		}
 	}

@@ -82,7 +82,8 @@ partial: 0 of 3 VMs moved in 1m30s
 	}
 	for _, test := range tests {
 		var got strings.Builder
-		if Outcome(&got, job(t, test.job)); got.String() != test.want[1:] {
+		Outcome(&got, job(t, test.job))
+		if got.String() != test.want[1:] {
 			t.Errorf("%s: got\n%swant%s", test.name, &got, test.want)
 		}
 	}

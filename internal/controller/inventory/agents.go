@@ -139,7 +139,8 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	if before.Asked.After(asked) {
 		return
 	}
-	if h.report.Asked, h.report.Err = asked, err; err == nil {
+	h.report.Asked, h.report.Err = asked, err
+	if err == nil {
 		status := response.Msg
 		// An agent names no incarnation whenever it has a record to put right, as
 		// after any abort. That does not take back what it has vouched for.

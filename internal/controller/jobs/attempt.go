@@ -150,7 +150,8 @@ func (r *Runner) hear(t *task, a *attempt, p *agentv1.Progress) {
 		wait.Wake(r.wake)
 	}
 	if p.Sent > a.progress.GetSent() {
-		if a.advanced = time.Now(); !t.over() {
+		a.advanced = time.Now()
+		if !t.over() {
 			t.set(ferryv1.Copying, "")
 			t.touch()
 		}
@@ -165,7 +166,8 @@ func (t *task) grant(share plan.Share) {
 	if share.Rate > t.Share.Rate*5/4 {
 		t.attempt.granted = time.Now()
 	}
-	if t.Share = share; t.attempt.progress != nil {
+	t.Share = share
+	if t.attempt.progress != nil {
 		wait.Wake(t.attempt.tell)
 	} else {
 		t.attempt.untold = true

@@ -157,7 +157,8 @@ func (s *stage) expect(id, outcome string) *ferryv1.Job {
 	s.t.Helper()
 	s.must(s.Watch(s.t.Context(), id, func(*ferryv1.Job) error { return nil }))
 	job, err := s.Get(id)
-	if s.must(err); job.Outcome != outcome {
+	s.must(err)
+	if job.Outcome != outcome {
 		s.t.Fatalf("job %s ended %s, want %s: %v", id, job.Outcome, outcome, job)
 	}
 	return job

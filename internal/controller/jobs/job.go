@@ -203,7 +203,8 @@ func (j *job) progress() *ferryv1.Progress {
 	if all > 0 {
 		j.share = max(j.share, done/all)
 	}
-	if p.Done = j.share; j.outcome == "" {
+	p.Done = j.share
+	if j.outcome == "" {
 		p.Left = durationpb.New(max(time.Until(j.expected), 0))
 	}
 	return p

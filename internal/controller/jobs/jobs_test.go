@@ -22,7 +22,8 @@ func (s *stage) expectAllIn(places ...string) {
 	s.t.Helper()
 	var vms fleet.Bytes
 	for _, vm := range s.fleet.VMs(func(fleet.VM) bool { return true }) {
-		if vms += vm.Memory; !strings.Contains(strings.Join(places, " "), vm.Host[:len(places[0])]) {
+		vms += vm.Memory
+		if !strings.Contains(strings.Join(places, " "), vm.Host[:len(places[0])]) {
 			s.t.Errorf("%s is on %s, want it in %v", vm.Name, vm.Host, places)
 		}
 	}
@@ -120,7 +121,8 @@ func TestANewLeaderAttachesToTheMovesUnderWay(t *testing.T) {
 	}
 	s.elect()
 	release()
-	if s.expect("j", ferryv1.Drained); len(s.moves) != 4 {
+	s.expect("j", ferryv1.Drained)
+	if len(s.moves) != 4 {
 		t.Errorf("%d moves, want the first four to have finished", len(s.moves))
 	}
 	s.expectAllIn("r1", "r2")
@@ -178,7 +180,8 @@ func TestMovesOfOneVMTakeTurns(t *testing.T) {
 	s.submit(&ferryv1.Order{Id: "back", Move: []string{"a"}, To: "r0h0"})
 	release()
 	s.expect("there", ferryv1.Committed)
-	if s.expect("back", ferryv1.Committed); s.record("a").Sequence != 3 {
+	s.expect("back", ferryv1.Committed)
+	if s.record("a").Sequence != 3 {
 		t.Errorf("want it moved twice: %+v", s.record("a"))
 	}
 }

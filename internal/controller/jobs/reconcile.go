@@ -147,7 +147,8 @@ func (r *Runner) adopt(vm fleet.VM, t *task, s snapshot) {
 		t.set(ferryv1.Aborted, "no job asks for this move")
 	}
 	slog.Info("attaching to a move", "vm", vm.Name, "move", vm.Move.ID, "from", vm.Move.From, "to", vm.Move.To, "job", t.job.id())
-	if t.VM = vm.Spec; !t.profiled {
+	t.VM = vm.Spec
+	if !t.profiled {
 		t.SetProfile(unseen(vm.Spec))
 	}
 	r.begin(t, vm.Move, &agentv1.SendRequest{})
@@ -183,7 +184,8 @@ func (r *Runner) booked(s snapshot) (tasks []*task) {
 func (r *Runner) equip(tasks []*task, s snapshot, now time.Time) {
 	lacking := map[string][]*task{}
 	for _, t := range tasks {
-		if t.Alone = t.troubled || !t.profiled && t.attempt != nil; t.profiled || t.over() || t.Stage == plan.Handed {
+		t.Alone = t.troubled || !t.profiled && t.attempt != nil
+		if t.profiled || t.over() || t.Stage == plan.Handed {
 			continue
 		}
 		if t.Profile().Memory == 0 {
@@ -218,7 +220,8 @@ func (r *Runner) place(tasks []*task, s snapshot, now time.Time) {
 	}
 	for _, b := range plan.Place(s.Fleet, movesOf(tasks)) {
 		t := byMove[b.Move]
-		if t.hinder(b.Reason, now); b.Kind == plan.Policy && t.profiled {
+		t.hinder(b.Reason, now)
+		if b.Kind == plan.Policy && t.profiled {
 			t.profiled, t.notBefore = false, now.Add(5*tick) // it may be a burst
 		}
 	}

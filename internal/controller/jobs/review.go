@@ -248,7 +248,8 @@ func (r *Runner) prepare(t *task, vm inventory.VM, s snapshot, now time.Time) {
 			return
 		}
 	}
-	if t.Held = !t.profiled || now.Before(t.notBefore); t.To != "" {
+	t.Held = !t.profiled || now.Before(t.notBefore)
+	if t.To != "" {
 		t.stuck = time.Time{}
 	} else if !t.stuck.IsZero() {
 		r.despair(t, ending{ferryv1.Aborted, t.reason}, s, now)

@@ -69,7 +69,8 @@ type suspicion struct {
 func (r *Runner) gauge(t *task, now time.Time) {
 	a, rate := t.attempt, fleet.Rate(t.attempt.progress.Rate)
 	measurable := (t.Stage == plan.Staging || t.Stage == plan.Cold) && t.Share.Rate > 0 && now.Sub(a.granted) > lagsAfter
-	if t.Lags = 0; measurable && rate < lagsBelow*t.Share.Rate {
+	t.Lags = 0
+	if measurable && rate < lagsBelow*t.Share.Rate {
 		t.Lags = max(rate, 1)
 	}
 	switch crawls := measurable && rate < crawlsBelow*t.Share.Rate; {
@@ -79,7 +80,8 @@ func (r *Runner) gauge(t *task, now time.Time) {
 		a.crawling = time.Time{}
 	}
 	if suspect, open := r.suspected[t.From]; open && suspect.of != t.To && rate > max(3*suspect.rate, crawlsBelow*t.Cost().Path) {
-		if delete(r.suspected, t.From); suspect.of != t.From {
+		delete(r.suspected, t.From)
+		if suspect.of != t.From {
 			r.convict(suspect, now)
 		}
 	}

@@ -87,7 +87,8 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 	}
 	for _, record := range saved {
 		j := restore(record)
-		if r.known[j.id()] = j; !record.Over() {
+		r.known[j.id()] = j
+		if !record.Over() {
 			r.running = append(r.running, j)
 		}
 	}

@@ -84,7 +84,8 @@ func (j *job) steer(change *ferryv1.SteerJobRequest, user string, now time.Time)
 		j.interventions, j.stoodUntil = append(kept, &ferryv1.Intervention{At: timestamppb.New(now), User: user, What: what}), now
 	}
 	if limit := fleet.Rate(change.GetBandwidth()); change.Bandwidth != nil && limit != j.Limit {
-		if j.Limit = limit; limit > 0 {
+		j.Limit = limit
+		if limit > 0 {
 			note("capped at " + limit.Bits())
 		} else {
 			note("uncapped")

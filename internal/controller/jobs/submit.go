@@ -50,7 +50,8 @@ func (r *Runner) Submit(ctx context.Context, order *ferryv1.Order, user string) 
 		if err != nil {
 			r.update(func() { delete(r.known, order.Id) })
 		}
-		if close(j.admitted); err != nil {
+		close(j.admitted)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -226,7 +226,8 @@ func (j *job) take(draft *job, t trial, outcome string) {
 		Bottleneck: t.Bottleneck, BottleneckRate: float64(t.BottleneckRate), Bytes: int64(t.Bytes),
 	}
 	for _, task := range j.tasks {
-		if task.job, task.Job = j, &j.Job; task.To != "" {
+		task.job, task.Job = j, &j.Job
+		if task.To != "" {
 			task.noteForecast()
 		}
 	}

@@ -207,7 +207,8 @@ func TestEveryPlanCanBeCarriedOut(t *testing.T) {
 		jobs := []*Job{{Deadline: time.Hour}, {Deadline: time.Hour, Rank: 1}}
 		for range rapid.IntRange(1, 20).Draw(t, "VMs") {
 			k, at := rapid.SampledFrom(kinds).Draw(t, "kind"), w.Fleet[rapid.SampledFrom(hosts).Draw(t, "at")]
-			if w.job = rapid.SampledFrom(jobs).Draw(t, "job"); at.Used+k.memory <= at.Memory {
+			w.job = rapid.SampledFrom(jobs).Draw(t, "job")
+			if at.Used+k.memory <= at.Memory {
 				w.move(w.run(k, 1, at.Name), rapid.SampledFrom([]string{"", "", "r1", "r2h0"}).Draw(t, "to"))
 			}
 		}

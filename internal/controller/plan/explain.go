@@ -116,7 +116,8 @@ func looserPolicy(m *Move, rate fleet.Rate, pause time.Duration) string {
 	}
 	policy := m.VM.Policy
 	for tenths := math.Floor(policy.MaxSlowdown*10) + 1; tenths < 10; tenths++ {
-		if policy.MaxSlowdown = tenths / 10; precopy.Estimate(m.profile, policy, rate).Fits {
+		policy.MaxSlowdown = tenths / 10
+		if precopy.Estimate(m.profile, policy, rate).Fits {
 			return fmt.Sprintf("%sraise max_slowdown to %g", cure, policy.MaxSlowdown)
 		}
 	}

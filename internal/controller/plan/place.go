@@ -58,7 +58,8 @@ func Clone(moves []*Move) []*Move {
 // Follow takes over what was planned for a clone of the move, unless the move
 // has begun since.
 func (m *Move) Follow(clone *Move) {
-	if m.Job.Rank = clone.Job.Rank; m.Stage == Queued {
+	m.Job.Rank = clone.Job.Rank
+	if m.Stage == Queued {
 		m.To, m.wave = clone.To, clone.wave
 	}
 }
@@ -158,7 +159,8 @@ func (p *placer) book(m *Move, to *node) {
 func (p *placer) unbook(m *Move) {
 	p.node(m.To).book(&m.VM, -1)
 	path := p.pathOf(m)
-	if path.add(-m.toSend(m.Cost())); path[destinationLink].backlog == 0 {
+	path.add(-m.toSend(m.Cost()))
+	if path[destinationLink].backlog == 0 {
 		p.node(m.To).feeder = nil
 	}
 	m.To = ""

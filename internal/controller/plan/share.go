@@ -89,7 +89,8 @@ func (s *schedule) shareAmong(flows []*flow) {
 	assess(flows)
 	slices.SortStableFunc(flows, byUrgency)
 	for _, f := range flows {
-		if f.topUp(f.path.free()); f.critical && f.taken > 0 {
+		f.topUp(f.path.free())
+		if f.critical && f.taken > 0 {
 			f.path[sourceUplink].tighten()
 			f.path[destinationUplink].tighten()
 		}

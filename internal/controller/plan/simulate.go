@@ -49,7 +49,8 @@ func newSimulation(f Fleet, moves []*Move) *simulation {
 		n.Silent = false
 	}
 	for _, f := range sim.flows {
-		if f.Held = false; f.Stage != Queued {
+		f.Held = false
+		if f.Stage != Queued {
 			sim.enter(f, f.Stage)
 		}
 	}
@@ -70,7 +71,8 @@ type run struct {
 func (s *simulation) step() bool {
 	s.decide()
 	for _, f := range s.flows {
-		if f.Share = f.next; f.starts {
+		f.Share = f.next
+		if f.starts {
 			s.enter(f, Staging)
 		}
 	}

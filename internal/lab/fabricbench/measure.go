@@ -74,7 +74,8 @@ func follow(dir string, spreads map[version]*spread) (wrong error) {
 
 		// A member that has rebooted installs what it had once more.
 		if s := spreads[version{in.MAC, in.Sequence}]; s != nil && in.Sequence > had {
-			if s.reached++; !s.untimed[in.Endpoint] {
+			s.reached++
+			if !s.untimed[in.Endpoint] {
 				s.last = max(s.last, in.At)
 			}
 		}

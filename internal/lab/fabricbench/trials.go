@@ -173,7 +173,8 @@ func (t *trial) open(ctx context.Context, destinations []fleet.Host) error {
 
 func (t *trial) settle(ctx context.Context) error {
 	return t.update(ctx, func(i int, vm *fleet.VM) {
-		if vm.Move.State = fleet.Aborted; i < t.Moves {
+		vm.Move.State = fleet.Aborted
+		if i < t.Moves {
 			vm.Move.State, vm.Host, vm.Sequence = fleet.Settled, vm.Move.To, vm.Sequence+1
 		}
 	})

@@ -31,7 +31,8 @@ func randomHistory(random *rand.Rand) []op {
 		if o.write && (!lost || random.IntN(2) == 0) {
 			counter++
 		}
-		if o.value = counter; lost {
+		o.value = counter
+		if lost {
 			o.to, o.value = never, 0
 		}
 		ops[i] = o

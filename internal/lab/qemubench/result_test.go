@@ -43,7 +43,8 @@ func TestWhatAClientSaw(t *testing.T) {
 			requests = append(requests, record.Request{Sent: sent * ms, Reply: reply})
 		}
 		var r Result
-		if r.add(requests, 0, 3000*ms); r.Silences[0] != test.silence || r.Lost != test.lost || math.Abs(r.Slowdown-test.slowdown) > 1e-9 {
+		r.add(requests, 0, 3000*ms)
+		if r.Silences[0] != test.silence || r.Lost != test.lost || math.Abs(r.Slowdown-test.slowdown) > 1e-9 {
 			t.Errorf("%s: got %+v", test.name, r)
 		}
 	}

@@ -76,7 +76,8 @@ func TestAMachineWhoseClockIsMinutesAhead(t *testing.T) {
 	if len(run.Faults) != 1 || !run.Faults[0].End.Equal(noon.Add(time.Second)) {
 		t.Errorf("faults %+v", run.Faults)
 	}
-	if install.At = now; len(run.Installs) != 1 || run.Installs[0] != install {
+	install.At = now
+	if len(run.Installs) != 1 || run.Installs[0] != install {
 		t.Errorf("installs %+v", run.Installs)
 	}
 	if w := run.Witnesses[0]; w.Host != "r0h0" || !w.Runs[0].From.Equal(noon) {

@@ -122,7 +122,8 @@ steps: [{at: SECOND, wait: SECOND, deadline: SECOND}]
 faults: [{when: {every: SECOND}, do: slow, rate: LINK, target: r0, for: SECOND}]`))
 	}
 	got, want := story("8Gbit", "100MB/s", "1s"), story("2Gbit", "25MB/s", "4s")
-	if got.Scale(0.25); !reflect.DeepEqual(got, want) {
+	got.Scale(0.25)
+	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

@@ -30,7 +30,8 @@ func TestAnAwaitedRouteIsSeenAtOnceAndAnyOtherSoon(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir, start := t.TempDir(), time.Now()
 		check := func(err error) {
-			if t.Helper(); err != nil {
+			t.Helper()
+			if err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -82,7 +82,8 @@ func TestUrgentPacketsOvertakeBulk(t *testing.T) {
 	for _, tos := range []int{0x20, 0x28, 0} {
 		check(t, unix.SetsockoptInt(int(file.Fd()), unix.IPPROTO_IP, unix.IP_TOS, tos))
 		packet := make([]byte, 8000)
-		if packet[0] = byte(tos); tos != 0x20 {
+		packet[0] = byte(tos)
+		if tos != 0x20 {
 			packet = packet[:2000]
 		}
 		for range each {

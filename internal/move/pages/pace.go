@@ -29,7 +29,8 @@ func (p *pacer) set(rate fleet.Rate) {
 	if rate == p.rate {
 		return
 	}
-	if p.refill(); p.changed != nil {
+	p.refill()
+	if p.changed != nil {
 		close(p.changed)
 	}
 	p.rate, p.changed = rate, make(chan struct{})
@@ -45,7 +46,8 @@ func (p *pacer) refill() {
 func (p *pacer) wait(ctx context.Context, bytes int) error {
 	for ctx.Err() == nil {
 		p.mu.Lock()
-		if p.refill(); p.rate == 0 || p.credit >= 0 || bytes == 0 {
+		p.refill()
+		if p.rate == 0 || p.credit >= 0 || bytes == 0 {
 			if p.rate > 0 {
 				p.credit -= fleet.Bytes(bytes)
 			}

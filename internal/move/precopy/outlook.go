@@ -39,7 +39,8 @@ func (o *Outlook) Needs(elapsed time.Duration, sent fleet.Bytes, granted fleet.R
 	// less for this long. That is a link gone slow.
 	const fairPart, tooLong = 6, 3 * time.Second
 
-	if o.starved += elapsed; (sent - o.sent).Per(elapsed) >= min(granted, o.path)/fairPart {
+	o.starved += elapsed
+	if (sent - o.sent).Per(elapsed) >= min(granted, o.path)/fairPart {
 		o.starved, o.starvedFrom = 0, sent
 	}
 	o.sent = sent

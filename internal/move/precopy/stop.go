@@ -62,7 +62,8 @@ func NewStopRule(policy fleet.Policy, devices time.Duration) *StopRule {
 
 // After takes the time of one more pass.
 func (r *StopRule) After(took time.Duration) Verdict {
-	if r.last = took; took < r.best*9/10 {
+	r.last = took
+	if took < r.best*9/10 {
 		r.best, r.sinceBest, r.stale = took, 0, 0
 	} else {
 		r.sinceBest += took

@@ -44,7 +44,8 @@ func NewGovernor(p Profile, policy fleet.Policy, planned float64) *Governor {
 // the VM for.
 func (g *Governor) Steer(s Sample) float64 {
 	last := g.last
-	if g.last = s; last.At == 0 {
+	g.last = s
+	if last.At == 0 {
 		return g.planned
 	}
 	g.dirtying += ((s.Dirtied - last.Dirtied).Per(s.At-last.At) - g.dirtying) / 2

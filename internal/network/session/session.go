@@ -174,7 +174,8 @@ func (s *Session) exchange(message []byte, answer evpn.Type) ([]byte, error) {
 // frozen blames no peer.
 func (s *Session) beat(silent int) {
 	time.AfterFunc(s.hold/beats, func() {
-		if silent++; s.heard.Swap(false) {
+		silent++
+		if s.heard.Swap(false) {
 			silent = 0
 		}
 		if silent == beats {

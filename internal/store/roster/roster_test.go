@@ -34,7 +34,8 @@ func reports(story string) (self Report, others []Report) {
 	for i, word := range words {
 		r := Report{Addr: addr(i), Members: addrs(len(words)), Ticket: "new"}
 		var index uint64
-		if fmt.Sscan(word[1:], &index); index > 0 {
+		fmt.Sscan(word[1:], &index)
+		if index > 0 {
 			r.Disk = Position{Epoch: 1, Index: index}
 		}
 		switch word[0] {

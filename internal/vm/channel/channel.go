@@ -197,7 +197,8 @@ func Readable(fd int) unix.PollFd { return unix.PollFd{Fd: int32(fd), Events: un
 func Await(fd int, deadline time.Time) bool {
 	for fds := []unix.PollFd{Readable(fd)}; ; {
 		left := time.Until(deadline)
-		if Poll(fds, left); fds[0].Revents != 0 || left <= 0 {
+		Poll(fds, left)
+		if fds[0].Revents != 0 || left <= 0 {
 			return fds[0].Revents != 0
 		}
 	}

@@ -59,7 +59,8 @@ func TestAThrottleKeepsToItsShareAndItsLease(t *testing.T) {
 			for now := start; th.wait(now) < fleet.Forever; {
 				now = now.Add(max(th.wait(now), 0) + rand.N(lateness))
 				if th.wait(now) <= 0 {
-					if th.flip(now); !th.stalled {
+					th.flip(now)
+					if !th.stalled {
 						stalled += th.stall
 					}
 				}

@@ -96,7 +96,8 @@ func ioctl(f *os.File, request uintptr, arg unsafe.Pointer) (n int, err error) {
 	}
 	if closed := raw.Control(func(fd uintptr) {
 		r, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, request, uintptr(arg))
-		if n = int(r); errno != 0 {
+		n = int(r)
+		if errno != 0 {
 			err = errno
 		}
 	}); closed != nil {

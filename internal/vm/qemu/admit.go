@@ -107,7 +107,8 @@ func rehearse(g fleet.Guest) error {
 		return fmt.Errorf("QEMU cannot make a %s with %d of the CPU %s: %w: %s", g.Machine, g.CPUs, g.CPU, err, bytes.TrimSpace(complaints.Bytes()))
 	}
 	version := make([]int, 2)
-	if fmt.Sscanf(string(banner), "QEMU %d.%d", &version[0], &version[1]); slices.Compare(version, oldestVersion) < 0 {
+	fmt.Sscanf(string(banner), "QEMU %d.%d", &version[0], &version[1])
+	if slices.Compare(version, oldestVersion) < 0 {
 		return fmt.Errorf("QEMU is version %d.%d; upgrade it to %d.%d or later", version[0], version[1], oldestVersion[0], oldestVersion[1])
 	}
 	rehearsed.Store(key, true)

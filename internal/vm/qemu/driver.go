@@ -135,7 +135,8 @@ func (d *driver) SaveDevices() (*os.File, error) {
 
 func (d *driver) LoadDevices(from *os.File) (err error) {
 	stream := d.stream
-	if d.stream = nil; stream == nil {
+	d.stream = nil
+	if stream == nil {
 		return errors.New("its devices have been loaded already")
 	}
 	defer stream.Close()

@@ -66,7 +66,8 @@ func TestFramesThatTheGuestHadNotTakenFollowIt(t *testing.T) {
 	frame := make([]byte, 1000)
 	for i := 0; i <= sent; i++ {
 		channel.Await(destination.theirs, time.Now().Add(20*time.Second))
-		if unix.Read(destination.theirs, frame); string(frame) != fmt.Sprintf("%01000d", i) {
+		unix.Read(destination.theirs, frame)
+		if string(frame) != fmt.Sprintf("%01000d", i) {
 			t.Fatalf("frame %d of %d came as %s", i, sent, bytes.TrimLeft(frame, "0"))
 		}
 	}

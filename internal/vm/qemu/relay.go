@@ -65,14 +65,16 @@ func (r *relay) run() {
 		r.flush()
 		if r.open {
 			r.witness.Beat(time.Now())
-			if wait = heartbeat; r.feed() {
+			wait = heartbeat
+			if r.feed() {
 				fds[2] = channel.Readable(r.tap)
 			} else {
 				fds[1].Events |= unix.POLLOUT
 			}
 		}
 		r.mu.Unlock()
-		if channel.Poll(fds, wait); fds[0].Revents != 0 {
+		channel.Poll(fds, wait)
+		if fds[0].Revents != 0 {
 			unix.Read(r.bell, make([]byte, 8))
 		}
 	}

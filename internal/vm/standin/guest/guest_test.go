@@ -189,7 +189,8 @@ func TestShuffleIsAPermutation(t *testing.T) {
 		for i := range n {
 			places[i] = shuffle(i, n, 7)
 		}
-		if slices.Sort(places); places[n-1] != n-1 || len(slices.Compact(places)) != n {
+		slices.Sort(places)
+		if places[n-1] != n-1 || len(slices.Compact(places)) != n {
 			t.Errorf("%d items went to %v", n, places)
 		}
 	}
