@@ -70,7 +70,7 @@ func Find() (Config, error) {
 func ReadConfig(path string) (Config, error) {
 	file, err := os.ReadFile(path)
 	if err != nil {
-		return Config{}, fmt.Errorf("find the cluster: %w", err)
+		return Config{}, fmt.Errorf("find the cluster: %w (--config names the operator.yaml that `ferry init` or `ferry join` wrote)", err)
 	}
 	config, err := parseConfig(file)
 	if err != nil {

@@ -195,9 +195,9 @@ func (a *agent) followStore() error {
 func (a *agent) healthy() error {
 	switch {
 	case a.incarnation.Load() == "":
-		return errors.New("the host has not registered with the store")
+		return errors.New("the host has not registered with the store; check --store, and that a majority of its members are up")
 	case a.endpoint.Sessions() == 0:
-		return errors.New("the host has no session with a reflector")
+		return errors.New("the host has no session with a reflector; check --reflectors, and that one of them is up")
 	}
 	return nil
 }

@@ -89,7 +89,7 @@ func (c *Controller) lead(ctx context.Context) {
 // Ready says why the controller could not lead, if it could not.
 func (c *Controller) Ready() error {
 	if c.fleet.Incarnation() == "" {
-		return errors.New("it has not yet read the ledger")
+		return errors.New("it has not yet read the ledger; check --store, and that a majority of its members are up")
 	}
 	return nil
 }

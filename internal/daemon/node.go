@@ -59,7 +59,7 @@ func Start(ctx context.Context, role pki.Role, config Config) (*Node, error) {
 		return nil, fmt.Errorf("the certificate in %s is for %s, not for %s; check --certs and --name", config.Certs, id.Peer, want)
 	}
 	if err := os.MkdirAll(config.Data, 0o700); err != nil {
-		return nil, fmt.Errorf("make the data directory: %w", err)
+		return nil, fmt.Errorf("make the data directory: %w (choose another with --data)", err)
 	}
 	n := &Node{Config: config, Identity: id, Metrics: prometheus.NewRegistry()}
 	n.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", n.Name)

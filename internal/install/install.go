@@ -68,7 +68,7 @@ func (c Cluster) Check() error {
 		return fmt.Errorf("the store has 1, 3 or 5 members, not %d; three survive the loss of one", len(c.Store))
 	}
 	if n := len(c.Reflectors); n > 1 && n%2 == 1 {
-		return fmt.Errorf("reflectors work in pairs, and %d are named", n)
+		return fmt.Errorf("reflectors work in pairs, and %d are named; add one, or leave one out", n)
 	}
 	for role, addrs := range c.parts() {
 		distinct := slices.Compact(slices.SortedFunc(slices.Values(addrs), netip.Addr.Compare))
