@@ -36,6 +36,15 @@ func TestSafety(t *testing.T) {
 			s.install(3600, "r0h1", "r0h0", 1)
 			s.install(3700, "r0h1", "r1h0", 2)
 		}},
+		{"a claim that the lab never saw reaches a table after the next move", "", func(s *story) {
+			s.Ledger, s.Trace[3].Sequence, s.report().Sequence = nil, 1002, 1002
+			s.ledger(2008, "r1h0", 1002, fleet.Settled)
+			s.converge(forGood)
+			for _, h := range s.Hosts {
+				s.install(2010, h.Name, "r0h0", 1001)
+				s.install(2015, h.Name, "r1h0", 1002)
+			}
+		}},
 		{"a route is advertised before the last page", "sequence_order broken", func(s *story) { s.converge(2001) }},
 		{"a route is advertised for a move that aborts", "sequence_order broken", func(s *story) {
 			s.abort(2020)

@@ -85,6 +85,13 @@ func (t *trial) grants(v *vm) map[uint32]grant {
 			issue(c.VM.Sequence, grant{host: c.VM.Host})
 		}
 	}
+	// The lab's view of the ledger can miss a claim while the store is down. A
+	// move is given the sequence after its source's, and so shows that one too.
+	for _, m := range v.moves {
+		if _, seen := grants[m.sequence-1]; m.granted && !seen {
+			grants[m.sequence-1] = grant{host: m.From}
+		}
+	}
 	return grants
 }
 
@@ -104,8 +111,7 @@ func (t *trial) checkTable(v *vm, endpoint string, table []record.Install, grant
 		case in.Sequence < newest.Sequence && !t.lostPowerBetween(endpoint, newest.At, in.At):
 			t.fail(SequenceOrder, "at %s, %s replaced its route for %s to %s, sequence %d, with one to %s, sequence %d",
 				t.clock(in.At), endpoint, v.Name, names[newest.Host], newest.Sequence, host, in.Sequence)
-		// The lab's view of the ledger can miss a claim while the store is down,
-		// so a route to where the VM really ran needs no grant to be seen.
+		// A route to where the VM really runs needs no grant to be seen.
 		case issued && g.host != host, !issued && v.hostAt(in.At) != host:
 			t.fail(SequenceOrder, "at %s, %s took a route for %s to %s, sequence %d, which the ledger never issued", t.clock(in.At), endpoint, v.Name, host, in.Sequence)
 		case in.At < g.notBefore-int64(t.ClockError):
