@@ -19,7 +19,7 @@ var errStore = errors.New("cannot reach the ledger")
 // given, and advertises it.
 func (r *resident) claim(ctx context.Context, above uint32) (handover.Record, error) {
 	l := r.state().label
-	record, err := r.read(ctx, r.spec.Name)
+	record, err := r.look(ctx)
 	for err == nil {
 		want, conflict := handover.Claim(record, r.spec, l.Label, r.host.Name)
 		if conflict != nil {
@@ -39,6 +39,20 @@ func (r *resident) claim(ctx context.Context, above uint32) (handover.Record, er
 			}
 		}
 		record, err = r.swap(ctx, record, want)
+	}
+	return record, err
+}
+
+// look returns the VM's record, once the swap that opens its move has been
+// answered. One that was only given up could still land, after the claim that
+// should have aborted it, and leave the move open for good.
+func (r *resident) look(ctx context.Context) (handover.Record, error) {
+	if r.opening == nil {
+		return r.read(ctx, r.spec.Name)
+	}
+	record, err := r.swap(ctx, r.opening.Old, r.opening.New)
+	if err == nil {
+		r.opening = nil
 	}
 	return record, err
 }

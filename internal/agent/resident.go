@@ -31,7 +31,8 @@ type resident struct {
 	vm   *keeper.Copy // the body, unless the VM is External
 	port *forwarder.Port
 
-	arrival *arrival // if the copy began as staged
+	arrival *arrival       // if the copy began as staged
+	opening *handover.Swap // of its move, until the store has answered
 
 	orders chan func()   // run by live while the VM runs and is in no move
 	nudged chan struct{} // the record needs another look

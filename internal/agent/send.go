@@ -113,9 +113,9 @@ func (o *outgoing) openAndCopy() error {
 
 // open writes the move into the ledger, waiting out an election if need be.
 //
-// It never claims the record once it has tried to open it. A claim aborts an open
-// move, and one that landed late would have the source take back a VM that runs
-// on the destination.
+// It never claims the record between trying to open it and going ahead. A claim
+// aborts an open move, and one that landed late would have the source take back a
+// VM that runs on the destination.
 func (o *outgoing) open() (handover.Record, error) {
 	claimed, err := o.persist(func() (_ handover.Record, err error) {
 		if o.to, err = o.findHost(o.copying, o.move.To); err != nil {
@@ -129,9 +129,8 @@ func (o *outgoing) open() (handover.Record, error) {
 	if claimed.VM.Move.ID == o.move.ID {
 		return claimed, errors.New("the move had already ended")
 	}
-	opened, err := o.persist(func() (handover.Record, error) {
-		return o.swap(o.copying, claimed, handover.Open(claimed, o.move.ID, o.move.To))
-	})
+	o.opening = &handover.Swap{Old: claimed, New: handover.Open(claimed, o.move.ID, o.move.To)}
+	opened, err := o.persist(func() (handover.Record, error) { return o.look(o.copying) })
 	if err == nil && !o.state().label.Opened(opened, o.move.ID) {
 		err = errors.New("its record changed while the move was being opened")
 	}
