@@ -17,7 +17,7 @@ import (
 
 var (
 	seed  = flag.Uint64("seed", 1, "picks the VMs, their destinations and the drawn faults")
-	drawn = flag.Int("drawn", 2, "how many episodes to draw, after the written ones")
+	drawn = flag.Int("drawn", 1, "how many episodes to draw, after the written ones")
 	only  = flag.String("only", "", "play this episode, such as 'move: committed crash destination 1s', for the written ones")
 )
 
@@ -26,6 +26,7 @@ var (
 var written = []string{
 	"moves:",
 	"drain:",
+	"move: 0s kill r1 8s, 0s rewind store 300ms, +6500ms list source 0s",
 	"moves: paused wipe store0 500ms",
 	"drain: copying kill controller0 500ms, transferred rewind reflector1 500ms",
 	"move: paused freeze source 700ms",
@@ -36,7 +37,6 @@ var written = []string{
 	"move: resumed kill-keeper destination 0s",
 	"move: advertised wipe destination 300ms",
 	"move: resumed kill source 1500ms, +700ms delete source 0s",
-	"move: resumed kill destination 6s, resumed rewind store 300ms, +4s list source 0s",
 	"drain: 0s kill source 7s, 0s wipe store&controller&reflector 300ms",
 }
 

@@ -1,0 +1,91 @@
+# An independent audit
+
+The lab's judge was written beside the code that it judges, so the two could share a blind spot. This audit was written
+without either: from the promises, with its own client, faults and checks. It is `test/audit`, and runs with the other tests.
+
+## What is promised, and how it was checked
+
+It takes only a running fleet from `ferry lab up`, and gives the operator's own commands.
+
+| Promise | Evidence |
+| --- | --- |
+| One running copy | `/proc`, every 10 ms: once a copy has sent a frame, no earlier one sends another or changes a byte |
+| Identical memory | each move is held at `committed`, and the two memories are compared byte for byte, with no digest |
+| No confirmed write is undone or repeated | a client adds 1 to each VM's counter every 5 ms. Only `ferry recover` may set it back |
+| Never lost | a VM may vanish only if the audit killed the copy that owned it, and not while its move was unsettled |
+| Routes converge, and never go back | each host's kernel table. No sequence leads to two hosts, and at rest all agree with `/proc` |
+| Loss | under 50 ms of requests per move, with no fault or with one store member, controller or reflector lost |
+| Losing one of those costs no move | every move commits |
+| Answers are true | `committed`, `aborted`, `refused`, `lost`, `drained`, *safe to power off* and `ferry vm list`, against `/proc` and the tables |
+| Nothing is left over | after each episode every VM has one copy, answers, and is listed as running |
+
+An episode is one move, three, or a drain, under up to four faults that land on a phase or at a time. It kills, freezes, cuts off
+(one way, both, or from one peer) and cuts the power of agents, store members, the whole store, controllers and reflectors,
+which come back with their own, an old or an empty disk. It also kills and freezes keepers, and runs `ferry recover` at bad times.
+
+It does not check milliseconds, slowdown, `spread`, QEMU guests, or a power cut that drops unsynced writes.
+
+Can it fail? With a source that resumes on a timeout it reported two copies and an undone write. With the last pass left out, it
+reported memories that differ.
+
+## What it found
+
+Reading came first, and suggested most of these. The episodes then reproduced all but the second.
+
+| | Fault | What went wrong | Fix |
+| --- | --- | --- | --- |
+| 1 | The store is wiped and the controllers restart, while one agent of the rack is down | *Drained* and *safe to power off*, with two VMs running there. Nobody knew of the host | A host that routes lead to, and that the store lacks, blocks every power-off, and the drain exits 1 (738e5f7, 470a1c5) |
+| 2 | The store answers slowly while a move is being opened | A retry could leave an abort in flight and then go ahead. Landing late, it would have the source resume beside the destination | No claim between trying to open and going ahead (e64e481). Found by reading only, and has no test of its own |
+| 3 | The destination's hypervisor dies as it resumes | The agent settled a dead copy, and the source deleted the whole one | It asks the keeper first (9fda63f). The VM is then in doubt, and can be recovered |
+| 4 | The store is rewound while a VM's host is silent | A running VM was listed as `lost`, and its move refused for that | A restored record proves nothing until every host has reported (b42aa90) |
+| 5 | The store is rewound in mid-move | `refused`, which says that nothing was changed, though the VM had moved | A job that was lost is started again, or the command fails and says so (1755077) |
+| 6 | A VM is deleted while its last source's agent is down | The released copy stayed for good | It goes with its VM (4be7c34) |
+| 7 | A deadline passes while the move is being opened | The swap landed after the abort had looked, and the VM was listed as `moving` for good | A claim first sees that swap through. It came up once, by a race, and has no test of its own |
+
+The first fix for 1 was itself wrong: a host that registered between the two halves of the check passed both. The next run caught it.
+
+Left as they are:
+
+- After 1, the job's own outcome is still `drained`. The command's exit code and the power-off check tell the truth.
+- A job whose only VM is in doubt ends `aborted`, and only the VM's line says `in-doubt`.
+- 7 can still happen if the agent also restarts in those milliseconds.
+
+## Runs
+
+On four cores of a shared machine, with the direct handover and fixes 1 to 6:
+
+| Seed | Faults | Moves committed | Memories compared | Requests | Lost, of those with no excuse | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 | 111 | 117 | 119 | 223,904 | 0 of 10,680 | passed |
+| 3 | 139 | 149 | 158 | 309,321 | 0 of 14,459 | passed |
+| 4 | 92 | 88 | 92 | 313,408 | 0 of 24,641 | found 7 |
+
+No run saw two copies, a differing byte, an undone write or a route that went back.
+
+## The judge, against the table of excuses
+
+It follows the table, and is more lenient in four places.
+
+- The table excuses an endpoint *while* it is away. The judge goes on until that endpoint's next route for the VM, for up to 10 s.
+  That route is often the awaited one, so after such a fault the limit is in effect 10 s, not 500 ms. The report shows it as `recovery_ms`.
+- A destination that fails after saying that it is whole, and before `committed`, counts as having committed. No phase lands in that
+  round trip. [The promises](../docs/promises.md) say so; the earlier handover took the VM back there.
+- Requests that followed an old route to a dead host have no excuse in the table. They fail a strict run, and are waived by `--judge safety`.
+- A request is excused if a fault struck within the same silence, up to 1 s after it was sent.
+
+## Checks that were changed after they had failed
+
+| Commit | Change | As strict? |
+| --- | --- | --- |
+| 6daf27f | An endpoint that is 600 ms late after a thaw went from broken to excused | No: the first point above |
+| 0bd577e | An in-doubt move counts as committed | No: the second. Its two planted bugs are as strict as before |
+| 8dc76f6 | Loss on an old route became lateness | Only in strict runs |
+| 8c78197 | A request may wait 1 s for its excuse; a dead VM's open record is no leak | No, though the silence is still judged |
+| d121c43 | The soak no longer recovers VMs | No. The rollback that failed it is allowed, but recovery under random faults is now tried only here |
+| b78fd98 | A client that never returns is not excused; one that does has 10 s for 5; an in-doubt answer has 2 s more | Stricter in the first, looser in the others |
+| d6a5e1a | A copy that starts within 250 ms of its host's power cut dies by that cut | Looser by the lab's own delay in stopping a machine. Justified |
+| d75872b | A link is held to its rate only while it has one | Yes |
+| 949cb82 | Fewer labs share a core | Yes: no limit changed |
+| bade1df, 1bc1a7a, 9a48963, 0b31934 | Less excuse for lag; dropped routes fail; a harder soak; a sharper wait | Stricter |
+
+No seed was changed.
