@@ -21,5 +21,32 @@ has its whole table before its first peer connects, and a host whose agent is de
 An update is encoded once, into a log that every peer has a place in. Eight goroutines sweep the peers with writes that
 never wait; a peer that cannot take its bytes is left to a goroutine of its own.
 
-First figures (`ferry bench fabric pair --runs 1`, one run, busy machine; 4,000 endpoints, 120,000 routes, TLS, 10 Gb/s):
-cold sync 20.7 s, p99 26 ms at 20 moves a second, 721 ms for a burst of 1,200, 487 MiB a reflector, 3.3 MiB an endpoint.
+First figures (d01ee62, one run, busy machine; 4,000 endpoints, 120,000 routes, TLS, 10 Gb/s): cold sync 20.7 s, p99 26 ms
+at 20 moves a second, 721 ms for a burst of 1,200, 487 MiB a reflector. The last ones are in [evpn.md](../docs/evpn.md#measured).
+
+- **TLS, not TCP-MD5, between Ferry's own nodes.** It looked as if it would undo "encode once". In a burst's profile the
+  cipher is 4 to 5%. The catch is that a TLS write cannot stop half way, so records gather in memory and are then offered
+  to the kernel.
+- **Memory** fell to about 410 MiB by collecting garbage sooner.
+- **Asking the store about a parked route** was built (removed in 70c8a4b), because the mirror took 500 ms to give up on a
+  frozen member. It went once the mirror followed all members at once.
+
+## The burst: a miss
+
+The aim was 400 ms. Three runs each on a quiet machine, the last endpoint's time in ms:
+
+| | one pair, unshaped | one pair, 10 Gb/s | two pairs, 10 Gb/s |
+| --- | --- | --- | --- |
+| Second copies yield to first ones; lookups in batches (70c8a4b) | 503, 438, 406 | 530, 573, 526 | 622, 706, 706 |
+| A sweep waits for a 2 ms lull (e6d5125) | 513, 352, 396 | 644, 514, 488 | 455, 539, 474 |
+
+The second row is not all the reflector's gain: the same commit made the benchmark start its burst at one instant, where
+before its orders trickled out behind the load that they caused.
+
+We had guessed that the link was the limit, and that a second pair would halve the time. It was slower at first, and now
+gains little. The limit is the 32 cores that 4,000 endpoints share: a burst costs 11 to 17 core-seconds, and at best 2 to 3 of
+them are the reflectors'. The profile is flat, with cache misses in the tables at 14% and the benchmark's own recording
+at about 10%. Whether 400 ms holds when endpoints have machines of their own has not been measured.
+
+One burst on the busy machine took 4.8 s. In that run's bursts a quarter of all CPU time sat on one store into a table
+entry, with no fault that our kernel could see. We take it for the machine's hypervisor tracking writes, but did not prove it.

@@ -1,0 +1,39 @@
+# Tables, and how they catch up
+
+**Problem.** Every endpoint has all 120,000 routes. The lab holds 4,000 such tables beside its VMs, and a reflector that
+restarts would owe them 23 GB: 18 s at 10 Gb/s, during which a route that was missed stays missed.
+
+## The table
+
+Entries of 21 bytes lie packed in arrays, found through an index of 4-byte slots: 3.0 MiB for 120,000, with almost no
+pointers. We meant to map it outside Go's heap. That was not needed: the collector does not read it, and the crowd's
+processes only have to be told not to let the heap double.
+
+A table is cold when a move arrives. Finding the entry was 20% of all CPU time in a burst, so `ApplyAll` first touches the
+slots and entries of 32 routes, and lets the misses overlap. Updates are decoded by hand, in 47 ns and no allocation against
+GoBGP's 3,207 ns and 38 (busy machine), and fuzzed against it.
+
+## Catching up
+
+| Option | |
+| --- | --- |
+| Send the whole table, as BGP does | 5.8 MB to each endpoint, from each reflector, at every new session. |
+| Resume from a place in the log | Places mean nothing to the other reflector, or to one that has restarted. |
+| **Compare checksums** | The endpoint sends 1,000, and gets the buckets that differ. |
+
+Buckets go by host and not by VM, because only routes to one host can share an update: 48 bytes a route against 130. The
+one mechanism then serves five ends. A returning endpoint gets only what it missed. So does one that has fallen off the log,
+which is simply disconnected. A returning reflector sends next to nothing. In a cold start an endpoint asks its second
+reflector only when the first has finished, which halves the bytes. And an audit is the same comparison, with the ledger.
+
+Twelve downloads run at a time, with the log sent between their pieces. While 400 endpoints downloaded whole tables, the worst
+move took 85 to 115 ms to reach the rest (three runs, quiet machine).
+
+## What is still slow
+
+With both reflectors down, the fabric converges 3.3 to 3.6 s after one is started. It must first read 120,000 records and
+shake 4,000 hands, which it now does at the same time. Keeping the table on disk would be quicker, and would add a way to be
+wrong. Old hosts redirect meanwhile.
+
+After a cut, TCP may wait a second before it tries again; Linux allows no lower cap. Noticing a cut sooner would take
+keepalives several times a second on 8,000 sessions, and we chose the second.
