@@ -28,4 +28,4 @@ gets one of its own. It then shows only the machine's noise.
 - That a daemon which answers `/healthz` is ready. The port opened before the first check was added, and the first run
   created VMs on a host that had not registered. A daemon with no checks yet now says that it is starting.
 - That every step gets an answer. With the controllers gone for good, a move ended properly, and the run waited out the
-  deadline and then blamed it. The lab now takes such an outcome from the source.
+  deadline and then blamed it. The lab now takes such an outcome from the hosts.

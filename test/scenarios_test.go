@@ -74,7 +74,7 @@ func TestAMoveEndsWithNobodyToAsk(t *testing.T) {
 	for _, target := range []string{"controllers", "store"} {
 		t.Run(target, func(t *testing.T) {
 			newLab(t, smallRack+fmt.Sprintf(`
-steps: [{move: web-0, to: r1h0, expect: [committed, aborted]}]
+steps: [{move: web-0, to: r1h0, deadline: 30s, expect: [committed, aborted]}]
 faults: [{when: {phase: paused}, do: crash, target: %s}]`, target)).run()
 		})
 	}

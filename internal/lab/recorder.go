@@ -49,7 +49,7 @@ type recorder struct {
 
 	mu        sync.Mutex
 	vms       map[string]fleet.VM    // those of the Setup, as the ledger last had them
-	sources   map[string]trace.Event // by VM: the last that a source of its moves said
+	events    map[string]trace.Event // by VM: the latest
 	lastEvent time.Time
 }
 
@@ -59,7 +59,7 @@ func newRecorder(l *lab) (*recorder, error) {
 		return nil, err
 	}
 	log, err := record.Create(l.Record)
-	return &recorder{Log: log, lab: l, observer: observer, vms: map[string]fleet.VM{}, sources: map[string]trace.Event{}}, err
+	return &recorder{Log: log, lab: l, observer: observer, vms: map[string]fleet.VM{}, events: map[string]trace.Event{}}, err
 }
 
 // observe takes up the agents' connections. One that holds its move is let go as
@@ -107,16 +107,16 @@ func (r *recorder) spread(news parts.News) {
 	defer r.mu.Unlock()
 	r.lastEvent = time.Now()
 	for _, e := range news.Events {
-		if e.Host == e.Move.From {
-			r.sources[e.VM] = e
+		if e.At.After(r.events[e.VM].At) {
+			r.events[e.VM] = e
 		}
 	}
 }
 
-func (r *recorder) lastFromSource(vm string) trace.Event {
+func (r *recorder) lastOf(vm string) trace.Event {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.sources[vm]
+	return r.events[vm]
 }
 
 func (r *recorder) lastMoveEnded() time.Time {

@@ -46,7 +46,7 @@ func (l *lab) playStep(ctx context.Context, index int, step scenario.Step) {
 	if err != nil && l.governed.Err() != nil {
 		err = errUngoverned
 		if step.Verb == scenario.Move {
-			err = l.askTheSources(ctx, &played, step)
+			err = l.askTheHosts(ctx, &played, step)
 		}
 	}
 	if err != nil {

@@ -39,32 +39,35 @@ func (f *faults) noteEnd(fault scenario.Fault, nodes []string) {
 	}
 }
 
-// askTheSources gives the outcome of a move step that no controller will ever
-// answer. Its moves go on without one, and their sources say how they ended.
-func (l *lab) askTheSources(ctx context.Context, played *record.Step, step scenario.Step) error {
+// askTheHosts gives the outcome of a move step that no controller will ever
+// answer. Its moves go on without one, and their hosts say how they went.
+func (l *lab) askTheHosts(ctx context.Context, played *record.Step, step scenario.Step) error {
 	played.End, played.Reason = time.Now(), errUngoverned.Error()
 	wait.For(ctx, afterMove) // one that was being set up may yet begin
 	for _, vm := range l.Scenario.Members(step.Subject) {
-		var last trace.Event
+		result := record.Result{VM: vm, Outcome: scenario.Aborted, Reason: played.Reason}
 		err := await(ctx, func() error {
-			if last = l.recorder.lastFromSource(vm); last.Phase != trace.Ended && last.At.After(played.Start) {
-				return fmt.Errorf("%w, and the source of %s has not said how its move ended", errUngoverned, vm)
+			last := l.recorder.lastOf(vm)
+			switch {
+			case last.At.Before(played.Start):
+			case last.Phase == trace.Ended:
+				result.Outcome, result.Reason = outcomeOf(string(last.Report.Outcome)), last.Report.Reason
+			case last.Phase == trace.Committed || last.Phase == trace.Resumed || last.Phase == trace.Advertised:
+				result.Outcome = scenario.Committed // though with no store it never ends
+			default:
+				return fmt.Errorf("%w, and no host has said how the move of %s went", errUngoverned, vm)
+			}
+			if last.At.After(played.End) {
+				played.End = last.At
 			}
 			return nil
 		})
 		if err != nil {
 			return err
 		}
-		result := record.Result{VM: vm, Outcome: scenario.Aborted, Reason: played.Reason}
-		if last.At.After(played.Start) {
-			result.Outcome, result.Reason = outcomeOf(string(last.Report.Outcome)), last.Report.Reason
-		}
-		if last.At.After(played.End) {
-			played.End = last.At
-		}
 		played.Results = append(played.Results, result)
 	}
 	played.Outcome = summary(played.Results)
-	l.progress.say("%v: %s, by its source's word; %v", step, played.Outcome, errUngoverned)
+	l.progress.say("%v: %s, by its hosts' word; %v", step, played.Outcome, errUngoverned)
 	return nil
 }

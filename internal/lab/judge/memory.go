@@ -41,7 +41,9 @@ func (t *trial) acceptCommitDigest(m *move) {
 	}
 	f := cmp.Or(t.powerLoss(m.From, before), t.powerLoss(m.To, before))
 	if f == nil && m.report == nil {
-		f = t.atEnd().find(func(f *fault) bool { return f.stopsServiceOf(m.From) || f.isolates(m.From) })
+		// The source makes the check once the move has settled, which takes the store.
+		gone := t.atEnd().find(func(f *fault) bool { return f.stopsServiceOf(m.From) || f.isolates(m.From) })
+		f = cmp.Or(gone, t.cannotReachStore(t.atEnd(), m.To))
 	}
 	if f == nil || f.planned || !m.granted {
 		t.cannotCheck(IdenticalMemory, "the source's whole memory was not hashed after the move of %s", m)
