@@ -41,3 +41,17 @@ every registered host.
   recovers only after a crash at `committed`, and the soak never does.
 - While every reflector is down, a client still sends to the old host. If that is cut off too, nothing can deliver its packets.
   A strict run fails on it, and `--judge safety` reports it.
+
+## Soaks
+
+`ferry lab soak --seed N`, on one busy 32-core machine. A round fails on any unexcused loss as well as on safety.
+
+| handover | seed | moves | faults | rounds | failed | why |
+| --- | --- | --- | --- | --- | --- | --- |
+| the ledger commits | 2000 | 5,315 | 566 | 32 | 9 | the lost packets and routes above; none on safety |
+| the same, after those cures | 3000 | 1,590 | 180 | 10 | 0 | stopped early |
+| direct | 4000 | 5,280 | 693 | 39 | 2 | both the judge's mistakes |
+
+In one of those two, a gate opened in the few milliseconds that the lab takes to stop a machine, and the judge did not put the
+copy's death down to the power cut. In the other, the store was re-formed before the lab had seen a claim, and the judge took
+the claim's route for one never issued. Each is now a story among the judge's tests, and both records pass when judged again.
