@@ -44,7 +44,7 @@ The second row is not all the reflector's gain: the same commit made the benchma
 before its orders trickled out behind the load that they caused.
 
 We had guessed that the link was the limit, and that a second pair would halve the time. It was slower at first, and now
-gains little. The limit is the 32 cores that 4,000 endpoints share: a burst costs 11 to 17 core-seconds, and at best 2 to 3 of
+gains little. The limit is the 32 cores that 4,000 endpoints share: a burst costs 11 to 20 core-seconds, and about a quarter of
 them are the reflectors'. The profile is flat, with cache misses in the tables at 14% and the benchmark's own recording
 at about 10%. Whether 400 ms holds when endpoints have machines of their own has not been measured.
 

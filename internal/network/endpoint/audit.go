@@ -46,9 +46,9 @@ func (e *Endpoint) answerAudit(want *location.Digest) ([]byte, error) {
 // inEffect returns what the installer held, which is what packets obey, with
 // the table's tombstones. It then mends the installer where that differed from
 // the table, as only a fault or somebody's hand could have made it.
+//
+// It is slow, so it holds the lock only briefly: a VM's pause may be waiting for it.
 func (e *Endpoint) inEffect() (iter.Seq[location.Route], error) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
 	installed, err := e.installer.Routes()
 	if errors.Is(err, errors.ErrUnsupported) {
 		return e.lockedTable, nil
@@ -60,17 +60,33 @@ func (e *Endpoint) inEffect() (iter.Seq[location.Route], error) {
 	for _, r := range installed {
 		held[r.Key] = r
 	}
-	for r := range e.table.All() {
+	for r := range e.copyTable().All() {
 		has, ok := held[r.Key]
 		if !ok && r.Deleted() {
 			held[r.Key] = r
 		} else if has != r {
-			if err := e.installer.Install(r); err != nil {
-				return nil, fmt.Errorf("install %s: %w", r, err)
+			if err := e.reinstall(r.Key); err != nil {
+				return nil, err
 			}
 		}
 	}
 	return maps.Values(held), nil
+}
+
+func (e *Endpoint) copyTable() *location.Table {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.table.Clone()
+}
+
+func (e *Endpoint) reinstall(key location.Key) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	r, _ := e.table.Get(key)
+	if err := e.installer.Install(r); err != nil {
+		return fmt.Errorf("install %s again: %w", r, err)
+	}
+	return nil
 }
 
 func (e *Endpoint) lockedTable(yield func(location.Route) bool) {

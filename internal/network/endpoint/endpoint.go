@@ -19,7 +19,8 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
-// An Installer puts routes into effect. Its methods are called one at a time.
+// An Installer puts routes into effect. Calls of Install never overlap each
+// other, but one of Routes may overlap them.
 type Installer interface {
 	// Install is given only routes that beat all before them, or the same one
 	// again. A tombstone removes the route of its key.

@@ -130,6 +130,16 @@ func (t *Table) All() iter.Seq[Route] {
 	}
 }
 
+// Clone returns a copy that shares nothing with t.
+func (t *Table) Clone() *Table {
+	clone := *t
+	clone.index, clone.chunks = slices.Clone(t.index), slices.Clone(t.chunks)
+	for i, chunk := range t.chunks {
+		clone.chunks[i] = new(*chunk)
+	}
+	return &clone
+}
+
 // Digest sums the table up.
 func (t *Table) Digest() Digest { return t.digest }
 
