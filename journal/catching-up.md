@@ -35,5 +35,18 @@ With both reflectors down, the fabric converges 3.3 to 3.6 s after one is starte
 shake 4,000 hands, which it now does at the same time. Keeping the table on disk would be quicker, and would add a way to be
 wrong. Old hosts redirect meanwhile.
 
-After a cut, TCP may wait a second before it tries again; Linux allows no lower cap. Noticing a cut sooner would take
-keepalives several times a second on 8,000 sessions, and we chose the second.
+## After a cut
+
+Routes must arrive within 500 ms of a cut's end, but TCP may by then wait a second between tries; Linux allows no lower cap.
+At first the judge was made to allow for that. An independent audit objected, rightly, and the allowance is gone.
+
+Noticing a cut at the endpoint would take keepalives several times a second on 8,000 sessions. But the reflector knows
+already, since its TCP is backing off. So it *knocks*, with a datagram every 100 ms, and the first to get through makes the
+endpoint open a new session. An endpoint whose own bytes go unacknowledged for 500 ms does so by itself.
+
+From the end of a cut to the missed routes, in ms (nine hosts on four cores, one run each):
+
+| cut for | 1.5 s | 2.3 s | 4.2 s | 7 s | 10.5 s | 3 s, one way |
+| --- | --- | --- | --- | --- | --- | --- |
+| TCP alone (anything up to 1,000, by luck) | 283 | 246 | 97 | 566 | 159 | 186 |
+| with knocks | 53 | 51 | 51 | 122 | 305 | 7 |

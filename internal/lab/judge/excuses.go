@@ -194,16 +194,17 @@ func (t *trial) fabricExcuses(m *move, during span) []excuse {
 	return excuses
 }
 
-// reconnectLimit is how long sessions that a fault broke may take to come back.
-const reconnectLimit = 10 * second
+// reconnectLimit is how long a service that has restarted may take to get its sessions.
+const reconnectLimit = 3 * second
 
-// untilReconnected draws out excuses for convergence at one endpoint. Packets flow
-// as soon as a fault ends, but routes only once the sessions are back, which the
-// next route in its table shows. The report gives that time as the recovery.
+// untilReconnected draws out, for convergence at one endpoint, the excuses of
+// services that were restarted. Such a service is as good as dead until it has its
+// sessions, which the next route in the table shows. The report gives that time
+// as the recovery. A cut, a freeze or a lag excuses nothing once it has ended.
 func untilReconnected(excuses []excuse, table []record.Install) []excuse {
 	excuses = slices.Clone(excuses)
 	for i, e := range excuses {
-		if e.fault.Do == scenario.Lag {
+		if e.fault.Do != scenario.Kill && !e.fault.Do.CutsPower() {
 			continue
 		}
 		next, _ := slices.BinarySearchFunc(table, e.to, func(in record.Install, at int64) int { return cmp.Compare(in.At, at) })

@@ -175,10 +175,12 @@ func TestExcuses(t *testing.T) {
 		{"the source's service freezes before it", "silence broken", func(s *story) { s.fault(2000, 3000, "freeze r0h0 at paused"); s.abort(2060) }},
 
 		{"an endpoint's service is frozen", "convergence excused", func(s *story) { s.fault(1500, 3000, "freeze r2h1"); s.converge(3400, "r2h1") }},
-		{"and takes a second to reconnect", "convergence excused", func(s *story) { s.fault(1500, 3000, "freeze r2h1"); s.converge(4000, "r2h1") }},
-		{"or never does", "convergence broken", func(s *story) { s.fault(1500, 3000, "freeze r2h1"); s.converge(forGood, "r2h1") }},
+		{"and it is slow to catch up", "convergence broken", func(s *story) { s.fault(1500, 3000, "freeze r2h1"); s.converge(3600, "r2h1") }},
+		{"as it is after a cut", "convergence broken", func(s *story) { s.fault(1500, 3000, "cut r2h1"); s.converge(3600, "r2h1") }},
+		{"a restarted one takes a second to connect", "convergence excused", func(s *story) { s.fault(1500, 3000, "kill r2h1"); s.converge(4000, "r2h1") }},
+		{"or never does", "convergence broken", func(s *story) { s.fault(1500, 3000, "kill r2h1"); s.converge(forGood, "r2h1") }},
 		{"or had done so before the move", "convergence broken", func(s *story) {
-			s.fault(500, 1000, "freeze r2h1")
+			s.fault(500, 1000, "kill r2h1")
 			s.install(1100, "r2h1", "r0h0", 1)
 			s.converge(2600, "r2h1")
 		}},

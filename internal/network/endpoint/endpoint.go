@@ -93,6 +93,7 @@ func (e *Endpoint) Run(ctx context.Context) {
 	for _, l := range e.links {
 		links.Go(func() { l.run(ctx) })
 	}
+	e.answerKnocks(ctx)
 	<-ctx.Done()
 	links.Wait()
 }

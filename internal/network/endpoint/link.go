@@ -21,7 +21,7 @@ import (
 // of it is left to chance, since thousands lose a reflector at the same moment.
 const (
 	firstRetry = 50 * time.Millisecond
-	lastRetry  = 400 * time.Millisecond
+	lastRetry  = 300 * time.Millisecond
 )
 
 // plainHold is BGP's usual hold time. Other reflectors need it when they are busy.
@@ -32,7 +32,8 @@ type link struct {
 	*Endpoint
 	reflector netip.Addr
 	standby   bool
-	current   atomic.Bool // a session is up, and has caught up
+	session   atomic.Pointer[session.Session] // the latest
+	current   atomic.Bool                     // a session is up, and has caught up
 
 	// untold has the last route of each VM that was advertised or withdrawn since
 	// the reflector was told. It is nil between sessions. Endpoint.mu guards it.
@@ -52,6 +53,7 @@ func (l *link) run(ctx context.Context) {
 		again := time.After(retry/2 + rand.N(retry/2))
 		s, err := l.dial(ctx)
 		if err == nil {
+			l.session.Store(s)
 			err = l.serve(s)
 		}
 		if l.current.Swap(false) {
@@ -66,6 +68,21 @@ func (l *link) run(ctx context.Context) {
 			return
 		case <-again:
 		}
+	}
+}
+
+// answerKnocks ends each session that its reflector knocks for, so that the link
+// opens a new one.
+func (e *Endpoint) answerKnocks(ctx context.Context) {
+	err := session.HearKnocks(ctx, netip.AddrPortFrom(e.config.Addr, fleet.RoutePort), func(k session.Knock) {
+		for _, l := range e.links {
+			if s := l.session.Load(); s != nil {
+				s.Answer(k)
+			}
+		}
+	})
+	if ctx.Err() == nil {
+		e.config.Log.Warn("after a cut, routes may take a second longer to arrive", "error", err)
 	}
 }
 

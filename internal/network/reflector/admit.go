@@ -3,10 +3,13 @@ package reflector
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
+	"net"
 	"net/netip"
 	"sync"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -66,4 +69,25 @@ func (r *Reflector) admit(s *session.Session) error {
 		return evpn.Rejected("%s is not registered; run: ferry host add NAME --addr %[1]s", s.Addr)
 	}
 	return nil
+}
+
+// knock asks the peers that have been cut off to open new sessions, until ctx ends.
+func (r *Reflector) knock(ctx context.Context) error {
+	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(r.config.Addr, 0)))
+	if err != nil {
+		return fmt.Errorf("open a socket for knocks: %w", err)
+	}
+	defer conn.Close()
+	for tick := time.Tick(session.KnockEvery); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-tick:
+		}
+		for _, p := range r.allPeers() {
+			if p.Speaker.Ferry {
+				p.KnockIfCut(conn, fleet.RoutePort)
+			}
+		}
+	}
 }

@@ -110,6 +110,7 @@ func (r *Reflector) Run(ctx context.Context) error {
 	for _, l := range r.lanes {
 		start(func(ctx context.Context) { r.sweep(ctx, l) })
 	}
+	g.Go(func() error { return r.knock(ctx) })
 	g.Go(func() error { return r.serveLag(ctx) })
 
 	// The ports open at once, so that thousands of handshakes are done while the

@@ -34,7 +34,10 @@ const (
 
 	// connectTimeout is short because a SYN that met a cut is repeated ever more
 	// slowly, and a new attempt is not.
-	connectTimeout = 400 * time.Millisecond
+	connectTimeout = 250 * time.Millisecond
+
+	// unacknowledged is when a host takes its session for cut, and starts dialing.
+	unacknowledged = 500 * time.Millisecond
 
 	farewellTimeout = 100 * time.Millisecond
 )
@@ -73,6 +76,7 @@ func Dial(ctx context.Context, local evpn.Speaker, to netip.AddrPort, secure *tl
 		return nil, err
 	}
 	if secure != nil {
+		s.wire.giveUpAfter(unacknowledged)
 		s.conn = tls.Client(s.wire, tuned(secure))
 	}
 	return s.establish(local, func(*Session) error { return nil })

@@ -153,3 +153,24 @@ func TestOnlyTheRightKeyConnects(t *testing.T) {
 		}
 	}
 }
+
+func TestAKnockEndsOnlyTheQuietSessionThatItNames(t *testing.T) {
+	t.Parallel()
+	host, _, err := pair(t, admitAll)
+	if err != nil {
+		t.Fatal(err)
+	}
+	port := uint16(host.wire.LocalAddr().(*net.TCPAddr).Port)
+	time.Sleep(5 * KnockEvery)
+	host.Answer(Knock{host.Addr, port + 1})
+	host.Answer(Knock{host.Addr.Next(), port})
+	if host.Err() != nil {
+		t.Errorf("another session's knock ended it: %v", host.Err())
+	}
+	for ; host.Err() == nil; time.Sleep(KnockEvery) {
+		host.Answer(Knock{host.Addr, port})
+	}
+	if host.Err() != errKnocked {
+		t.Errorf("the session ended with: %v", host.Err())
+	}
+}

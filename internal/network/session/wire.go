@@ -117,6 +117,22 @@ func (w *wire) flush(timeout time.Duration) error {
 	return err
 }
 
+func (w *wire) giveUpAfter(d time.Duration) {
+	w.raw.Control(func(fd uintptr) {
+		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
+	})
+}
+
+// info is all zeros once the connection is closed.
+func (w *wire) info() (info unix.TCPInfo) {
+	w.raw.Control(func(fd uintptr) {
+		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *got
+		}
+	})
+	return info
+}
+
 func (w *wire) delivered() (all bool) {
 	w.raw.Control(func(fd uintptr) {
 		unacknowledged, err := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
