@@ -46,7 +46,7 @@ func (l *lab) run(ctx context.Context) (err error) {
 	if err := faults.prepare(ctx); err != nil {
 		return err
 	}
-	l.warm()
+	l.warm(ctx)
 	ports, err := l.startClients(ctx, setup)
 	if err != nil {
 		return err

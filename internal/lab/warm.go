@@ -1,35 +1,55 @@
 package lab
 
 import (
+	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// warm touches the memory that the moves are about to need, and frees it again.
+// warm touches the memory that the moves are about to need, and frees it as they
+// come to need it.
 //
 // A real host's free memory is there when it is asked for. If this machine is
 // itself a VM, its own host may supply each page only when it is first touched,
 // more slowly than one link fills it, and stall whole CPUs meanwhile. The kernel
 // hands out the most recently freed pages first, so the copies get these.
-func (l *lab) warm() {
+func (l *lab) warm(ctx context.Context) {
 	const piece, threads = 64 * fleet.MiB, 8
 
-	// Half as much again, because such a host also takes back what lies free.
-	size := min(doubled(l.Scenario)*3/2, ThisMachine().Memory*2/3) / piece * piece
+	size := min(spare(doubled(l.Scenario)), ThisMachine().Memory*2/3) / piece * piece
 	memory, err := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return // there is next to nothing to move
 	}
-	defer unix.Munmap(memory)
 	unix.Madvise(memory, unix.MADV_HUGEPAGE)
-
 	var touching sync.WaitGroup
 	for part := range slices.Chunk(memory, len(memory)/threads) {
 		touching.Go(func() { unix.Madvise(part, unix.MADV_POPULATE_WRITE) })
 	}
 	touching.Wait()
+
+	go func() {
+		defer unix.Munmap(memory)
+		ahead, last := 2*fleet.GiB, sharedMemory()
+		for part := range slices.Chunk(memory, int(piece)) {
+			for ahead < piece && wait.For(ctx, 20*time.Millisecond) {
+				now := sharedMemory()
+				ahead, last = ahead+spare(max(now-last, 0)), now
+			}
+			unix.Madvise(part, unix.MADV_DONTNEED)
+			ahead -= piece
+		}
+	}()
 }
+
+// spare is half as much again, because such a host also takes back what lies free.
+func spare(b fleet.Bytes) fleet.Bytes { return b * 3 / 2 }
+
+// sharedMemory grows as copies of VMs do.
+func sharedMemory() fleet.Bytes { return field("/proc/meminfo", "Shmem:") * fleet.KiB }

@@ -16,7 +16,7 @@ const (
 	handoverCost = 3 * time.Millisecond
 
 	// scanCostPerGiB is what finding the last dirty pages adds to it.
-	scanCostPerGiB = 100 * time.Microsecond
+	scanCostPerGiB = 170 * time.Microsecond
 
 	// roundCost is what a pass costs beyond its bytes.
 	roundCost = 300 * time.Microsecond
