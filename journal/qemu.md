@@ -47,3 +47,18 @@ Loading device state flushes the translation cache, so it cannot be warmed. QEMU
 
 Turning off what the lab's guest does not use (security modules, pressure accounting, control groups) left 3,400 to 4,300
 blocks. Periodic ticks and smaller NAPI batches made no difference beyond the spread.
+
+What helped was a CPU for the network alone, so that another translates the timer's and the scheduler's code meanwhile. In
+alternating runs of 8 moves on a busy machine, median silences were 66 and 59 ms without it and 50 and 86 ms with it; a burst
+of other work hit the last run. We kept it on that thin evidence, and because no reply then waits for a writer.
+Allocating the translator's buffers beforehand (7af1182) was 5% of the profile and gave nothing that we could measure (78 ms
+against 81), so it is gone. A silence under 50 ms remains out of reach under emulation.
+
+## The comparison
+
+With `pti=off`, guests that QEMU's own migration had moved fell silent for good, in both trials that we ran. Then there is no silence
+to compare, so the comparison turns isolation on for both sides. That made it rarer, and did not end it. Ferry's own tests keep it off.
+
+The table is in [docs/qemu.md](../docs/qemu.md). We had expected to win the eight-guest case on time, from the design's figures for
+all at once. But an operator who moves them one at a time, with multifd, is 12% faster than Ferry, at the cost of some
+lost packets and a longer worst silence. We have not found out where Ferry's extra second goes.

@@ -34,7 +34,7 @@ own migration in several tunings, in turn.
   busy   1GiB, writing 900MB/s
   eight  8 guests of 512MiB, each writing 900MB/s
 
-With no case it runs them all, which takes root, 24 cores, 12GiB and 20 minutes.`,
+With no case it runs them all, which takes root, 24 cores, 12GiB and half an hour.`,
 		Example:   "  ferry bench qemu busy --only 'ferry|5ms' --runs 1",
 		ValidArgs: []string{"quiet", "busy", "eight"},
 		Args:      cobra.OnlyValidArgs,
