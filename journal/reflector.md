@@ -28,8 +28,10 @@ at 20 moves a second, 721 ms for a burst of 1,200, 487 MiB a reflector. The last
   cipher is 4 to 5%. The catch is that a TLS write cannot stop half way, so records gather in memory and are then offered
   to the kernel.
 - **Memory** fell to about 410 MiB by collecting garbage sooner.
-- **Asking the store about a parked route** was built (removed in 70c8a4b), because the mirror took 500 ms to give up on a
-  frozen member. It went once the mirror followed all members at once.
+- **Asking the store about a route that stays parked** was removed (70c8a4b) once the mirror followed all members at once,
+  and that was a mistake. After both reflectors had been cut off for 2.7 s, a route took 746 ms more. We took it that the
+  mirror's own connections were waiting for TCP to try again, so the question now goes over a new one: 19, 114 and 84 ms
+  after cuts of 1.7, 2.7 and 4.5 s.
 
 ## The burst: a miss
 

@@ -52,6 +52,7 @@ var ErrUnavailable = errors.New("the store did not answer")
 // A Client talks to all the store's members. It is safe for concurrent use.
 type Client struct {
 	id        *pki.Identity
+	dial      daemon.Dial
 	http      *http.Client
 	addrs     []netip.Addr
 	members   []ledgerv1.LedgerClient
@@ -72,7 +73,7 @@ func Open(id *pki.Identity, members []netip.Addr) *Client { return OpenVia(nil, 
 // OpenVia is Open with its own way to connect, as daemon.ClientVia has.
 func OpenVia(dial daemon.Dial, id *pki.Identity, members []netip.Addr) *Client {
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Client{id: id, addrs: members, http: daemon.ClientVia(dial, id, pki.Store, ""), stop: stop}
+	c := &Client{id: id, dial: dial, addrs: members, http: daemon.ClientVia(dial, id, pki.Store, ""), stop: stop}
 	c.hints.changed = make(chan struct{})
 	for _, addr := range members {
 		c.members = append(c.members, ledgerv1.NewLedgerClient(c.http, daemon.URL(addr, fleet.StorePort)))
@@ -82,6 +83,10 @@ func OpenVia(dial daemon.Dial, id *pki.Identity, members []netip.Addr) *Client {
 	}
 	return c
 }
+
+// Afresh opens another client like c. Just after a cut its new connections
+// answer at once, while c's may still be waiting for TCP to try again.
+func (c *Client) Afresh() *Client { return OpenVia(c.dial, c.id, c.addrs) }
 
 // Close lets go of the members.
 func (c *Client) Close() {

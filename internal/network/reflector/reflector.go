@@ -2,8 +2,8 @@
 //
 // A route is passed on only if the ledger bears it out, and only if it is newer
 // than every route before it. It is encoded once, into a log that all peers
-// share, and no peer can delay another. The ledger is mirrored, never asked, so
-// a store that is slow or down holds up no route. A reflector keeps nothing on
+// share, and no peer can delay another. The ledger is mirrored, so a store that
+// is slow or down holds up no route. A reflector keeps nothing on
 // disk: it takes from the ledger every location that is settled, and serves
 // nobody until it has.
 //
@@ -72,6 +72,7 @@ type Reflector struct {
 
 	lanes     []*lane
 	downloads chan struct{} // a token for each that is under way
+	doubts    chan struct{} // wakes resolve
 	auditing  sync.Mutex
 }
 
@@ -85,6 +86,7 @@ func New(config Config) *Reflector {
 		peers:     make(map[netip.Addr]*peer),
 		lanes:     newLanes(),
 		downloads: make(chan struct{}, maxDownloads),
+		doubts:    make(chan struct{}, 1),
 	}
 	r.log.Store(newLog())
 	r.mirror = config.Ledger.Mirror(r.follow)
@@ -107,6 +109,7 @@ func (r *Reflector) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	start := func(f func(context.Context)) { g.Go(func() error { f(ctx); return nil }) }
 	start(r.mirror.Run)
+	start(r.resolve)
 	for _, l := range r.lanes {
 		start(func(ctx context.Context) { r.sweep(ctx, l) })
 	}
@@ -157,8 +160,11 @@ func (r *Reflector) hear(from netip.Addr, claims []location.Route) {
 		}
 		verdict := r.registry.hear(from, claim)
 		r.metrics.claims.WithLabelValues(string(verdict)).Inc()
-		if verdict == accepted {
+		switch verdict {
+		case accepted:
 			facts = append(facts, claim)
+		case parked:
+			wait.Wake(r.doubts)
 		}
 	}
 	r.publish(facts)

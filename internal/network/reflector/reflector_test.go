@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/session"
@@ -25,6 +26,17 @@ func TestAMoveSpreadsWhileTheStoreIsDown(t *testing.T) {
 	s := r.reflector(Config{})
 	a, b := r.host("a", s), r.host("b", s)
 	r.store.Stop()
+	r.check(b.Advertise(moved))
+	a.awaits(moved)
+}
+
+func TestARouteDoesNotWaitForAMirrorThatHasStalled(t *testing.T) {
+	r := newRig(t)
+	vm := r.write(r.newVM("a"))
+	moved := r.open(vm, "b")
+	s := r.reflector(Config{})
+	a, b := r.host("a", s), r.host("b", s)
+	s.follow(ledger.Update{Incarnation: vm.Incarnation, VMs: []fleet.VM{vm}}) // as if it had missed the move
 	r.check(b.Advertise(moved))
 	a.awaits(moved)
 }

@@ -85,7 +85,7 @@ func (g *registry) update(u ledger.Update) (facts []location.Route, removed []ne
 		note(recordOf(vm, u.Incarnation))
 	}
 	for key := range g.parked {
-		facts = append(facts, g.unpark(key)...)
+		facts = append(facts, g.unpark(key, g.vms[key])...)
 	}
 	return facts, removed
 }
@@ -146,7 +146,7 @@ func (g *registry) hear(from netip.Addr, claim location.Route) verdict {
 	if claim.Host != from {
 		return rejected
 	}
-	v := g.judge(claim)
+	v := g.judge(claim, g.vms[claim.Key])
 	if v != parked {
 		return v
 	}
@@ -167,8 +167,8 @@ func (g *registry) hear(from netip.Addr, claim location.Route) verdict {
 // opened a whole copy earlier, so the mirror has it, and the route need not
 // wait for the store. The worst that a lying destination can do is to be one
 // sequence ahead, for a VM that it was being given anyway; an audit repairs that.
-func (g *registry) judge(claim location.Route) verdict {
-	switch rec := g.vms[claim.Key]; {
+func (g *registry) judge(claim location.Route, rec record) verdict {
+	switch {
 	case rec.host != "" && claim == location.At(rec.nic, g.hosts[rec.host], rec.sequence):
 		return accepted
 	case rec.next != "" && claim == location.At(rec.nic, g.hosts[rec.next], rec.sequence+1):
@@ -179,10 +179,20 @@ func (g *registry) judge(claim location.Route) verdict {
 	return parked
 }
 
+// doubted names up to limit of the VMs that have parked claims.
+func (g *registry) doubted(limit int) (names []string) {
+	for key := range g.parked {
+		if rec := g.vms[key]; rec.host != "" && len(names) < limit {
+			names = append(names, rec.name)
+		}
+	}
+	return names
+}
+
 // unpark judges one VM's parked claims again, and returns those that were true.
-func (g *registry) unpark(key location.Key) (facts []location.Route) {
+func (g *registry) unpark(key location.Key, rec record) (facts []location.Route) {
 	for from, claim := range g.parked[key] {
-		v := g.judge(claim)
+		v := g.judge(claim, rec)
 		if v == accepted {
 			facts = append(facts, claim)
 		}

@@ -1,0 +1,64 @@
+package reflector
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+const (
+	// mirrorGrace is for a mirror that is only a moment behind. It also bounds how
+	// often a host that keeps lying can make the reflector ask.
+	mirrorGrace = 50 * time.Millisecond
+
+	maxDoubts      = 256 // asked about at a time; the others wait for the mirror
+	resolveTimeout = time.Second
+)
+
+// resolve asks the store about routes that stay parked, until ctx ends. After a
+// cut the mirror can take seconds to hear of the moves that were made during it.
+func (r *Reflector) resolve(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.doubts:
+		}
+		wait.For(ctx, mirrorGrace)
+		r.mu.Lock()
+		names := r.registry.doubted(maxDoubts)
+		r.mu.Unlock()
+		if len(names) > 0 {
+			r.lookUp(ctx, names)
+		}
+	}
+}
+
+// lookUp keeps nothing that it reads, since the mirror may be newer by then.
+func (r *Reflector) lookUp(ctx context.Context, names []string) {
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	store := r.config.Ledger.Afresh()
+	defer store.Close()
+
+	var reads errgroup.Group
+	reads.SetLimit(16)
+	for _, name := range names {
+		reads.Go(func() error {
+			entry, err := store.VM(ctx, name)
+			if err == nil && entry.Exists {
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				r.publish(r.registry.unpark(location.KeyOf(entry.VM.NIC), recordOf(entry.VM, entry.Incarnation)))
+			}
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		r.config.Log.Debug("parked routes must wait for the mirror", "error", err)
+	}
+}
