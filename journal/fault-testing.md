@@ -55,3 +55,14 @@ every registered host.
 In one of those two, a gate opened in the few milliseconds that the lab takes to stop a machine, and the judge did not put the
 copy's death down to the power cut. In the other, the store was re-formed before the lab had seen a claim, and the judge took
 the claim's route for one never issued. Each is now a story among the judge's tests, and both records pass when judged again.
+
+## Three faults in the pause, twenty times each
+
+The files in `scenarios/faults/`, one run each at 668918d, confined to four cores of a machine that was busy with other work. No
+request was lost in any of them.
+
+| fault | the twenty silences | verdict |
+| --- | --- | --- |
+| the destination dies at `transferred` | 25 to 27 ms | pass |
+| the store's leader dies at `paused` | 4 to 9 ms | fail: a stall of 91 ms, in which the prober itself sent nothing |
+| the source's agent freezes at `paused` | 25 to 26 ms, and one each of 60 and 64 ms | fail: the control stalled too, for up to 93 ms |
