@@ -41,7 +41,7 @@ in a move; back to back they would look far better than they are. Medians, as th
 | And whoever waits for an answer spins for up to 400 µs | 227 to 242 | 102 to 112 | 223 to 244 |
 
 We had aimed at 100 µs each, and missed. On this virtual machine it takes about 80 µs to wake an idle core, and a pause
-must wake two. About half of each figure is outside the silence. Keepers run at real-time priority, so a busy host adds little.
+must wake two. About half of each figure is outside the silence. The keeper ran at real-time priority for these figures.
 
 A keeper and a stand-in are the `ferry` binary again. They take over in a package's `init`, when 203 of its 316 packages
 have been set up, which took 5 ms of the 24 ms that all of them did (one run, on a busy machine). It also means that any

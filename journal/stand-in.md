@@ -18,7 +18,7 @@ costs about 25 µs of CPU here. Share of one core, and switches a second:
 
 For 120 VMs that was eight cores, and is now little over one. The price is two `linkname`s and a rule, both in `vcpu.go`:
 a guest's goroutines never block in Go and never allocate. A request to a VM writing 900 MB/s, from a sleeping client
-through sleeping cores, takes 104 to 129 µs, down from 172. The answering thread has real-time priority and the writers do not.
+through sleeping cores, takes 104 to 129 µs, down from 172. The answering thread had real-time priority for these figures.
 
 ## One writer for each 500 MB/s
 
