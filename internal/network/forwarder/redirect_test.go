@@ -3,6 +3,7 @@ package forwarder
 import (
 	"encoding/binary"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -109,11 +110,11 @@ func TestMovesUnderLoadLoseNothing(t *testing.T) {
 
 	done := make(chan struct{})
 	sent := make([]int, len(clients))
+	heard := tally{seen: map[[2]int]int{}, latest: map[int]int{}}
 	var senders sync.WaitGroup
 	for i, sender := range clients {
-		senders.Go(func() { sent[i] = sender.stream(rate, done) })
+		senders.Go(func() { sent[i] = sender.stream(rate, &heard.unread, done) })
 	}
-	heard := tally{seen: map[[2]int]int{}, latest: map[int]int{}}
 	var slowest time.Duration
 	for move, from, to := 1, a, b; move <= moves; move, from, to = move+1, to, from {
 		staged := to.stage(vm)
@@ -148,15 +149,17 @@ func TestMovesUnderLoadLoseNothing(t *testing.T) {
 		total, a.count("handed_over")+b.count("handed_over"), heard.reordered, slowest)
 }
 
-// stream sends vm numbered frames at rate until done, and says how many.
-func (g *guest) stream(rate float64, done <-chan struct{}) (n int) {
+// stream sends vm numbered frames at rate until done, and says how many. If the
+// machine starves the VM, it waits: a TAP that overflows is another test's story.
+func (g *guest) stream(rate float64, unread *atomic.Int64, done <-chan struct{}) (n int) {
 	for start := time.Now(); ; {
 		select {
 		case <-done:
 			return n
 		case <-time.After(100 * time.Microsecond):
 		}
-		for due := int(time.Since(start).Seconds() * rate); n < due; n++ {
+		for due := int(time.Since(start).Seconds() * rate); n < due && unread.Load() < tapFrames/2; n++ {
+			unread.Add(1)
 			g.send(datagram(g.nic, vm, n))
 		}
 	}
@@ -168,15 +171,17 @@ type tally struct {
 	latest     map[int]int
 	reordered  [3]int
 	duplicates int
+	unread     atomic.Int64 // sent to it, and not yet heard
 }
 
-// run lets a copy run: for that long, and then until it has caught up.
+// run lets a copy run: for that long, whether or not it catches up.
 func (h *tally) run(g *guest, long time.Duration) {
-	for end := time.Now().Add(long); ; {
+	for end := time.Now().Add(long); time.Now().Before(end); {
 		frame := g.receive(time.Until(end))
 		if frame == nil {
 			return
 		}
+		h.unread.Add(-1)
 		client, n := int(frame[11]-10), int(binary.BigEndian.Uint32(frame[42:]))
 		if h.seen[[2]int{client, n}]++; h.seen[[2]int{client, n}] > 1 {
 			h.duplicates++
