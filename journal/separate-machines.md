@@ -43,8 +43,7 @@ the longest:
 
 The longest gaps are close to multiples of 500 ms and recur on a few hosts. In those that we looked at, the machine was
 mostly idle and reported no stolen time, and some VMs there also stopped writing, which is the slowdown that was missed. That
-looks like one vCPU that is not woken. **We did not establish the cause**, and a run on real hardware is needed to clear
-Ferry of it. The 27 aborts were all of moves that found their path slow, silent or broken, and each VM moved later.
+looks like one vCPU that is not woken. **We did not establish the cause, and it may be partly Ferry's** (see below). The 27 aborts were all of moves that found their path slow, silent or broken, and each VM moved later.
 
 | The busiest machine with | cores: median | peak over 10 s | memory |
 | --- | --- | --- | --- |
@@ -57,6 +56,22 @@ Ferry of it. The 27 aborts were all of moves that found their path slow, silent 
 | the probers of 120 VMs | 2.9 | 3.3 | 0.3 GiB |
 
 Those include the tunnel. The records came to 2.7 GiB, and the judge took 122 s and 23 GiB over them.
+
+## Is it the real-time priority?
+
+Keepers, stand-ins and the lab's clients run as `SCHED_RR`. We played `separate-faults.yaml` on five fleets of eight
+machines, alternating with a build that has no real-time threads.
+
+| | `SCHED_RR` | without |
+| --- | --- | --- |
+| First fleet, 2 runs each, ordinary priority instead; seen by tenants' clients only: longest stall of each run | 1,024, 495 ms | 72, under 60 ms |
+| Four fleets, 8 runs each, nice -20 instead: runs with an unexcused gap over 250 ms, the control's included | 3 (272, 500, 1,010 ms) | 1 (616 ms) |
+| Of those 8, runs that passed every promise | 4 | 6 |
+| Their median pause | 9.1 to 11.9 ms | 8.7 to 10.6 ms |
+
+Five runs in ten against one in ten points at it, and is too few to prove it. Long gaps also happen without. We did not
+measure what giving it up costs on one busy machine, where it was introduced, so it stands for now. This is the first
+thing to settle, on real hardware.
 
 ## Who caps a rack's uplink
 
@@ -99,7 +114,7 @@ reflector, each in the middle of a handover. In every run below, promises 1 to 3
 | That file, 8 machines, the direct handover (ddbc11f) | 74 s | Every loss was excused |
 | Done to 10 machines from outside: a partition from the store, a one-way cut, a paused source, a paused destination | 60 s | The judge knows nothing of these, so it excused no silence or loss |
 
-Each run of the file also broke `silence` with gaps of about 260 ms in VMs that were not paused. In the two runs where we
+Each of these runs of the file also broke `silence` with gaps of about 260 ms in VMs that were not paused. In the two runs where we
 looked, the same VMs answered other clients meanwhile.
 
 The lab's `crash` keeps writes that were never synced, and a part cannot outlive a real power cut. So we cut the power of
