@@ -41,7 +41,8 @@ half of the uplink. Later moves were fine, because they reuse what sources have 
 
 The guess was that Ferry should allocate further ahead, on more threads. That cannot help, since the limit is the
 host's and not a thread's. A real host has no such limit, so the lab now touches the memory that the moves will need
-before the run begins. **On a host that is itself such a VM, Ferry is as slow as the second row.**
+before the run begins. Freed all at once, it was taken back before `big-vm` had used it (1.33 times the bound), so the
+lab frees it as the copies grow (1.18). **On a host that is itself such a VM, Ferry is as slow as it was before this step.**
 
 ## 4. The reflectors waited for a CPU
 
@@ -66,3 +67,8 @@ No steering is quickest, and makes the lab reorder tenants' packets by itself. I
 The worst silences are no longer pauses. A profile of every CPU shows them to be of two kinds: a vCPU that its own host
 does not run for 25 to 100 ms, and another program's long stay in a kernel that is not preemptible (one `cp` held a CPU
 for 430 ms, mostly zeroing untouched pages). They strike VMs that stay as well as VMs that move.
+
+VMs' writers also wait for a CPU now and then, and one that may not be slowed at all can then miss its policy by a
+hundredth or two. The guess was that they wait behind the daemons' larger weight. Giving them the daemons' short time
+slices changed nothing in three alternating runs (worst slowdown 0.05, 0.04, 0.03 without; 0.04, 0.04, 0.08 with), and
+was not kept.

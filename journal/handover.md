@@ -3,52 +3,86 @@
 ## The problem
 
 Two hosts cannot agree on a last message. Whichever side acts on silence either runs the VM twice or leaves it with
-nobody. And the answer has to come within `max_silence`, while a store that has lost its leader is away for most of a
+nobody. And the answer has to come within `max_silence`, while a store that has lost its leader is away for half a
 second.
 
-## What was built
+## Two designs, both built
 
-The source lets go (its gate goes from `paused` to `released`), the destination swaps the ledger, and a source that
-hears nothing tries two ways out at once: its own swap, and asking the destination to destroy its copy. The comment on
-package `handover` draws the exchange. Four things came out simpler or different than first planned.
+**Through the ledger** (the baseline; last in aa0e544). The source sends the last pages and lets go at once. The
+destination swaps the ledger from *open* to *committed*, and only then resumes. A source that hears nothing races that
+swap with its own, and also asks the destination to destroy its copy. If the commit lands after all, it takes the VM back
+at a higher sequence.
 
-**One rule for a running copy.** The plan had five separate steps: settle, abort, reclaim after a late commit, adopt
-after a restart, and repair after a restore. They are all "a copy runs here, so make the ledger say so", which is
-`handover.Claim`. The source's and destination's machines now end at the moment a gate opens, and an agent that restarts
-needs no record of what it was doing.
+**Direct** (0bd577e, and since). The destination says that it is whole, the source lets go, and the destination notes
+that in its keeper and resumes. The ledger is written afterwards. A destination that hears no release destroys its copy
+and says so, both directly and through the ledger. The comment on package `handover` draws the exchange.
+
+Without faults: `rack-slice` with three eighths of the memory and no extra endpoints, three alternating runs on 24 cores
+of an otherwise quiet machine. Silences in ms.
+
+| | p50 | p99 | worst | the control's worst |
+| --- | --- | --- | --- | --- |
+| through the ledger | 8.8, 8.6, 9.0 | 19.0, 15.5, 17.1 | 20.0, 23.8, 19.0 | 3.4, 3.2, 6.2 |
+| direct | **4.9, 5.2, 4.6** | **10.6**, 24.9, **9.9** | **10.9**, 32.6, **10.5** | 9.6, 21.1, 7.0 |
+
+With faults: `scenarios/faults/`, twenty strikes each, one run. No request was lost. The worst silence, in ms:
+
+| | the destination dies at `transferred` | the source's agent freezes at `paused` | the store's leader dies at `paused` |
+| --- | --- | --- | --- |
+| through the ledger | 35.8 | 33.3 | 44.1, and all 20 moves were taken back and copied again |
+| direct | 26.2 | 26.3 | 6.8, and none was |
+
+On [separate machines](separate-machines.md), a store leader with a slow disk made every commit late, so that every move
+was paused and taken back for 25 s. The direct handover cannot meet that.
+
+**Why direct won.** It nearly halves the silence, is no worse under any of those faults, and is smaller: the ledger has
+one state fewer, and nothing is ever taken back from it.
+
+**The wrong guess** was that a direct handover must leave the VM in doubt when the destination dies with every byte in
+hand. That is so only if the source lets go blind. One more round trip, for the destination to say that it is whole,
+costs far less than a swap, and until then the keeper's watchdog resumes the VM with nobody's leave.
+
+**What it costs.**
+
+- Both designs have an instant at which the destination's death leaves the source unable to know. Through the ledger,
+  it began when the swap was sent, 2 to 4 ms before the resume. Now it begins when *whole* is sent, about 1 ms before.
+  But a source could then see from the ledger that the commit had *not* happened, and now it cannot: a destination that
+  dies in that round trip without having committed leaves the VM in doubt all the same. The judge counts that as a commit.
+- While the store is away, moves that are under way finish but cannot settle. A destination that loses power then leaves
+  its VM in doubt, for a window as long as the outage.
+- Ownership passes in two keepers' memory, and not on a disk. It survives the loss of both agents, the source's power
+  and the whole store. It does not survive the destination's power, but then neither does that copy.
+
+## What both have in common
+
+**One rule for a running copy.** The plan had separate steps to settle, to abort, to adopt after a restart and to repair
+after a restore. They are all "a copy runs here, so make the ledger say so", which is `handover.Claim`. An agent that
+restarts needs no record of what it was doing.
 
 **Swaps compare the record's value, not its revision.** A restored store issues the same revisions again. A value holds
 the move's random id and the sequence, so it never recurs.
 
-**Facts survive a restore; "open" does not.** A restored record that says *committed* or *aborted* is true, since it did
-happen. Only *open* may be hiding something. So a new incarnation forbids only the two swaps out of *open*, and the
-two hosts decide between themselves.
+**Facts survive a restore.** A restored record that says *settled* or *aborted* is true, since it did happen. Only
+*open* may be hiding something, and nobody resumes a VM on *open*.
 
-**Seeing *committed* is not yet a reason to redirect.** The source's recall may be about to win, and the waiting packets
-would go to a copy that is then destroyed. It waits for one more retry, 4 ms, and from then on tells the destination
-"yours" in place of "recall".
-
-## The timers
-
-None is needed for safety. The keeper's watchdog resumes a VM that has not been released after half of `max_silence`.
-That only calls the pause off: the move stays open and tries again, so a late pause costs one pass and not the whole
-copy. A source that has let go starts to take the VM back at 0.6 of `max_silence`.
+**No timer is needed for safety.** The watchdog resumes a VM that has not been released after half of `max_silence`. If
+the last pages were not yet sent, that only calls the pause off, and costs one pass. At 0.6 of `max_silence` the
+destination stops waiting for the release, and the source starts asking the ledger.
 
 ## The exploration
 
 `go test ./internal/move/handover` visits every state of the real `Source`, `Destination` and `Claim` on two hosts.
 Words and swaps may be lost, late or repeated, answers from the store may be overtaken, timeouts come at any time, and
 an agent may die between any two actions. It checks one running copy, no rollback, no loss, rising sequences, and that
-from every state the move can end with no further fault. It needs an operator only after a fault that destroyed
-knowledge.
+from every state the move can end with no further fault. It may call on an operator only after a fault that destroyed
+knowledge. Four planted bugs show that it can fail.
 
 | Bounds | States |
 | --- | --- |
-| three moves; one restart or power loss | 948,382 |
-| two moves; one of those, or a wipe or restore of the store | 599,567 |
-| one move; any two | 1,041,415 |
+| three moves; one restart, power loss, or wipe or restore of the store | 588,941 |
+| one move; any two of those | 304,317 |
 
-It found two bugs that no run had shown, both needing two faults.
+On the first design it found two bugs that no run had shown, both needing two faults.
 
 1. A recovered copy resumed under its old label. If its agent then restarted, it advertised sequence 1 after the dead
    destination had advertised 2. The copy now takes the recovery's sequence as its gate opens.
@@ -56,8 +90,10 @@ It found two bugs that no run had shown, both needing two faults.
    from the store, so one lost swap left the VM beyond `ferry recover` for ever.
 
 The first model could not have found the second. It kept every message deliverable for ever, which is right for safety
-and too kind for progress. It now has a step that loses all that is in flight. It also had 6.4 million states for three
-moves, most of them orders of sends, which are the same as late messages.
+and too kind for progress. It now has a step that loses all that is in flight.
+
+It explores the state machines and not the agent around them. [The audit](audit.md) found a way to two copies in that
+shell, by reading: a retry while opening a move could leave an abort in flight.
 
 One thing it showed is not a bug: a destination's *settled* can land after its power has gone, and the source then
 deletes the last copy. That is a host dying while it owns the VM.
