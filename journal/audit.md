@@ -47,7 +47,7 @@ The first fix for 1 was itself wrong: a host that registered between the two hal
 Left as they are:
 
 - After 1, the job's own outcome is still `drained`. The command's exit code and the power-off check tell the truth.
-- A job whose only VM is in doubt ends `aborted`, and only the VM's line says `in-doubt`.
+- A job whose only VM was in doubt ended `aborted`. (It has since been made to end `in-doubt`.)
 - 7 can still happen if the agent also restarts in those milliseconds.
 
 ## Runs

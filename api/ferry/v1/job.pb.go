@@ -165,8 +165,9 @@ type Job struct {
 	Started *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=started,proto3" json:"started,omitempty"`
 	Ended   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=ended,proto3" json:"ended,omitempty"`
 	// Empty until it has ended. Then `drained` or `committed` (every VM moved),
-	// `refused` (nothing was changed), `aborted` (started, and no VM moved),
-	// `partial` (some did), or `planned` (a dry run that would go ahead).
+	// `refused` (nothing was changed), `aborted` (started, and every VM runs
+	// where it was), `partial` (some moved), `in-doubt` or `lost` (none moved, and
+	// a VM is so), or `planned` (a dry run that would go ahead).
 	Outcome string `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The first plan, which is what was promised. Left out while planning.
 	Plan     *Plan     `protobuf:"bytes,6,opt,name=plan,proto3" json:"plan,omitempty"`

@@ -61,19 +61,21 @@ func (j *job) end(outcome string, now time.Time) {
 
 // result is the outcome of a job whose tasks are all over.
 func (j *job) result() string {
-	moved := 0
+	ended := map[string]int{}
 	for _, t := range j.tasks {
-		if t.state == ferryv1.Committed {
-			moved++
-		}
+		ended[t.state]++
 	}
-	switch {
+	switch moved := ended[ferryv1.Committed]; {
 	case moved == len(j.tasks) && j.drains():
 		return ferryv1.Drained
 	case moved == len(j.tasks):
 		return ferryv1.Committed
 	case moved > 0 || j.drains():
 		return ferryv1.Partial
+	case ended[ferryv1.Lost] > 0: // "aborted" would say that it runs where it was
+		return ferryv1.Lost
+	case ended[ferryv1.InDoubt] > 0:
+		return ferryv1.InDoubt
 	}
 	return ferryv1.Aborted
 }

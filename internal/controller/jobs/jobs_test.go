@@ -154,6 +154,13 @@ func TestADrainDoesNotWaitOutItsDeadlineForAVMInDoubt(t *testing.T) {
 	}
 }
 
+func TestAMoveInDoubtIsNotSaidToBeAborted(t *testing.T) {
+	s := newStage(t, map[string]string{"a": "r0h0"})
+	s.fate = func(_, _ string) *trace.Report { return &trace.Report{Outcome: trace.InDoubt} }
+	s.submit(&ferryv1.Order{Id: "j", Move: []string{"a"}, Deadline: durationpb.New(time.Hour)})
+	s.expect("j", ferryv1.InDoubt)
+}
+
 func TestOverlappingJobsAllGetTheirWay(t *testing.T) {
 	s := newStage(t, fourInR0())
 	release := s.hold()
