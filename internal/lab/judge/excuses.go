@@ -194,17 +194,18 @@ func (t *trial) fabricExcuses(m *move, during span) []excuse {
 	return excuses
 }
 
-// reconnectLimit is how long a service that has restarted may take to get its sessions.
+// reconnectLimit is how long a reflector that has restarted may take to get its sessions.
 const reconnectLimit = 3 * second
 
 // untilReconnected draws out, for convergence at one endpoint, the excuses of
-// services that were restarted. Such a service is as good as dead until it has its
-// sessions, which the next route in the table shows. The report gives that time
-// as the recovery. A cut, a freeze or a lag excuses nothing once it has ended.
-func untilReconnected(excuses []excuse, table []record.Install) []excuse {
+// reflectors that were restarted. One is as good as dead until it has its sessions,
+// which the next route in the table shows. The report gives that time as the
+// recovery. An agent needs no such time: its fault ends only once it has caught up.
+func (t *trial) untilReconnected(excuses []excuse, table []record.Install) []excuse {
 	excuses = slices.Clone(excuses)
 	for i, e := range excuses {
-		if e.fault.Do != scenario.Kill && !e.fault.Do.CutsPower() {
+		restarted := e.fault.Do == scenario.Kill || e.fault.Do.CutsPower()
+		if !restarted || !slices.ContainsFunc(t.Reflectors, e.fault.strikes) {
 			continue
 		}
 		next, _ := slices.BinarySearchFunc(table, e.to, func(in record.Install, at int64) int { return cmp.Compare(in.At, at) })

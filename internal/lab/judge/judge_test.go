@@ -149,6 +149,8 @@ func TestExcuses(t *testing.T) {
 	tell(t, []tale{
 		{"its host is cut off", "loss excused, silence excused", func(s *story) { s.fault(4000, 5000, "cut r1h0"); s.drop(4000, 5000) }},
 		{"and it stays silent after the cut", "loss broken, silence broken", func(s *story) { s.fault(4000, 5000, "cut r1h0"); s.drop(4000, 5100) }},
+		{"a request was on its way as the cut came", "loss excused, silence excused", func(s *story) { s.fault(4000, 5000, "cut r1h0"); s.drop(3960, 5000) }},
+		{"a client had long been unanswered before its cut", "loss broken", func(s *story) { s.fault(4000, 5000, "cut r2h0"); s.drop(3200, 5000, "r2h0") }},
 		{"its host is cut off from the store alone", "loss broken, silence broken", func(s *story) { s.fault(4000, 5000, "cut r1h0 from s0 s1 s2"); s.drop(4000, 5000) }},
 		{"its old host is cut off", "loss broken, silence broken", func(s *story) { s.fault(4000, 5000, "cut r0h0"); s.drop(4000, 5000) }},
 		{"its host's service is killed", "loss broken, silence broken", func(s *story) { s.fault(4000, 5000, "kill r1h0"); s.drop(4000, 5000) }},
@@ -177,10 +179,11 @@ func TestExcuses(t *testing.T) {
 		{"an endpoint's service is frozen", "convergence excused", func(s *story) { s.fault(1500, 3000, "freeze r2h1"); s.converge(3400, "r2h1") }},
 		{"and it is slow to catch up", "convergence broken", func(s *story) { s.fault(1500, 3000, "freeze r2h1"); s.converge(3600, "r2h1") }},
 		{"as it is after a cut", "convergence broken", func(s *story) { s.fault(1500, 3000, "cut r2h1"); s.converge(3600, "r2h1") }},
-		{"a restarted one takes a second to connect", "convergence excused", func(s *story) { s.fault(1500, 3000, "kill r2h1"); s.converge(4000, "r2h1") }},
-		{"or never does", "convergence broken", func(s *story) { s.fault(1500, 3000, "kill r2h1"); s.converge(forGood, "r2h1") }},
+		{"or a restart", "convergence broken", func(s *story) { s.fault(1500, 3000, "kill r2h1"); s.converge(3600, "r2h1") }},
+		{"restarted reflectors take a second to connect", "convergence excused", func(s *story) { s.fault(1500, 3000, "kill ra rb"); s.converge(4000, "r2h1") }},
+		{"or never do", "convergence broken", func(s *story) { s.fault(1500, 3000, "kill ra rb"); s.converge(forGood, "r2h1") }},
 		{"or had done so before the move", "convergence broken", func(s *story) {
-			s.fault(500, 1000, "kill r2h1")
+			s.fault(500, 1000, "kill ra rb")
 			s.install(1100, "r2h1", "r0h0", 1)
 			s.converge(2600, "r2h1")
 		}},

@@ -39,7 +39,7 @@ func (t *trial) checkLoss() {
 
 func (t *trial) countLost(v *vm, k talk) {
 	packets, excuses := &t.report.Packets, t.clientExcuses(v, k)
-	var strays, misled []int64
+	var strays, misled, stalled []int64
 	lastLost := map[excuse]int64{}
 	for _, r := range k.requests {
 		if !t.judged.holds(r.Sent) {
@@ -50,12 +50,15 @@ func (t *trial) countLost(v *vm, k talk) {
 			continue
 		}
 		packets.Lost++
-		// A request may wait for max_silence, so a fault can catch it that late. So
-		// it can in a longer stall, which is then the silence's to answer for.
-		waiting := span{r.Sent, max(r.Sent+int64(v.Policy.MaxSilence), min(k.heardAfter(r.Sent), r.Sent+int64(longestStall)))}
-		if i := slices.IndexFunc(excuses, func(e excuse) bool { return e.overlaps(waiting) }); i >= 0 {
+		// A request may wait for max_silence, so a fault can catch it that late. It
+		// can in a longer stall too, but nothing excuses the stall.
+		allowed := span{r.Sent, r.Sent + int64(v.Policy.MaxSilence)}
+		waiting := span{r.Sent, max(allowed.to, min(k.heardAfter(r.Sent), r.Sent+int64(longestStall)))}
+		if e, ok := firstExcuse(excuses, allowed); ok {
 			packets.LostExcused++
-			lastLost[excuses[i]] = r.Sent
+			lastLost[e] = r.Sent
+		} else if _, ok := firstExcuse(excuses, waiting); ok {
+			stalled = append(stalled, r.Sent)
 		} else if t.sentToDeadHost(v, k, waiting) {
 			misled = append(misled, r.Sent)
 		} else if m := v.moveAt(r.Sent); m != nil {
@@ -69,6 +72,10 @@ func (t *trial) countLost(v *vm, k talk) {
 			t.excuse(Loss, v, k.heardAfter(last), e)
 		}
 	}
+	if len(stalled) > 0 {
+		t.tooSlow(Loss, "%s from %s to %s had been unanswered for over %s when a fault struck, from %s to %s",
+			count(len(stalled), "request"), k.client.Host, v.Name, millis(v.Policy.MaxSilence), t.clock(stalled[0]), t.clock(stalled[len(stalled)-1]))
+	}
 	// No excuse covers these, and only a quicker route could have saved them.
 	if len(misled) > 0 {
 		t.tooSlow(Loss, "%s from %s to %s followed an old route to a host that was down or cut off, from %s to %s",
@@ -78,6 +85,13 @@ func (t *trial) countLost(v *vm, k talk) {
 		t.fail(Loss, "%s from %s to %s had no reply outside any move, from %s to %s",
 			count(len(strays), "request"), k.client.Host, v.Name, t.clock(strays[0]), t.clock(strays[len(strays)-1]))
 	}
+}
+
+func firstExcuse(excuses []excuse, during span) (excuse, bool) {
+	if i := slices.IndexFunc(excuses, func(e excuse) bool { return e.overlaps(during) }); i >= 0 {
+		return excuses[i], true
+	}
+	return excuse{}, false
 }
 
 // sentToDeadHost reports whether a request went by way of a host that the VM had

@@ -159,8 +159,8 @@ func (t *trial) checkConvergenceOf(m *move, tables [][]record.Install) {
 		}
 		// Any doubt about the clocks counts against the move.
 		wait := span{m.resumed, min(installed+int64(t.ClockError), t.judged.to)}
-		away := untilReconnected(t.endpointExcuses(endpoint, span{lately.from, wait.to}), m.vm.tables[i])
-		late, used := unexcused(wait, slices.Concat(away, untilReconnected(fabric, m.vm.tables[i])))
+		away := t.untilReconnected(t.endpointExcuses(endpoint, span{lately.from, wait.to}), m.vm.tables[i])
+		late, used := unexcused(wait, slices.Concat(away, t.untilReconnected(fabric, m.vm.tables[i])))
 
 		if installed != never && !slices.ContainsFunc(away, func(e excuse) bool { return e.overlaps(wait) }) {
 			m.convergence, m.converged = max(m.convergence, span{m.resumed, installed + int64(t.ClockError)}.length()), true
