@@ -145,8 +145,11 @@ func TestMovesUnderLoadLoseNothing(t *testing.T) {
 	for _, h := range []*host{a, b, c} {
 		h.expectCount(Dropped, 0)
 	}
-	t.Logf("%d frames, %d handed over; reordered by client: %v; slowest Redirect %s",
-		total, a.count("handed_over")+b.count("handed_over"), heard.reordered, slowest)
+	handed := a.count("handed_over") + b.count("handed_over")
+	if handed == 0 {
+		t.Error("no frame was waiting in any pause, so the moves were under no load")
+	}
+	t.Logf("%d frames, %d handed over; reordered by client: %v; slowest Redirect %s", total, handed, heard.reordered, slowest)
 }
 
 // stream sends vm numbered frames at rate until done, and says how many. If the
