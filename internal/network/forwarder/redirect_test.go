@@ -101,7 +101,7 @@ func TestEveryLostFrameIsCounted(t *testing.T) {
 }
 
 // Three clients, one on each host that the VM goes between and one elsewhere,
-// send it 20,000 frames a second each while it moves there and back.
+// send it up to 20,000 frames a second each while it moves there and back.
 func TestMovesUnderLoadLoseNothing(t *testing.T) {
 	const moves, rate = 20, 20000
 	a, b, c := newHosts(t)
