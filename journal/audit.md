@@ -89,3 +89,38 @@ It follows the table, and is more lenient in four places.
 | bade1df, 1bc1a7a, 9a48963, 0b31934 | Less excuse for lag; dropped routes fail; a harder soak; a sharper wait | Stricter |
 
 No seed was changed.
+
+## A second look, at the end
+
+An independent audit, again by a reader who had written none of Ferry, repeated the episodes at 1cd3d27. Each seed was run
+once, side by side on eight cores.
+
+| Seed | Drawn | Faults | Moves committed | Memories compared | Requests | Lost, of those with no excuse | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4, which had found 7 | 50 | 130 | 147 | 153 | 260,055 | 0 of 16,336 | passed |
+| 56531, drawn afresh | 30 | 88 | 93 | 108 | 208,254 | 0 of 26,199 | passed |
+
+Fixes 2 and 7 were read, and hold. A move goes ahead only after a claim that left no move open, and a late swap compares a value
+that never recurs. They still have no tests: 7 is a race, so that seed 4 passes says little about it.
+
+| Loosened | Was the old check wrong? | As strict as the table? |
+| --- | --- | --- |
+| A power cut takes 250 ms (d6a5e1a) | Yes: it blamed Ferry for the lab's delay | Yes |
+| A move's sequence shows its source's (5a38c27) | Yes: the lab can miss a claim | Yes. The sequence is the agents' word, but order is checked apart from it |
+| A dead VM's open record is no leak (8c78197) | Too strict: it books nothing, and the VM shows as `lost` | Yes: its death is still judged |
+| A request may wait 1 s for its excuse (8c78197) | Only on a stalling machine | It was not. Only probers' silence is judged, so a tenant could lose a second's requests unseen. That now fails a strict run (3170887) |
+| 3 s for a restarted service (f4bfb75) | Not for agents: their fault ends only once they have caught up | For agents it now is (3170887). **Not for reflectors**, which keep the 3 s |
+| The commit's digest, when the store is gone for good (8a28fdb) | No: the source has its copy, and never hashes it | **No.** The report says so. The cure is in the agent, and was not made |
+| In doubt counts as committed (0bd577e) | No | **No**, for one round trip. The direct handover needs it |
+| Loss on an old route is lateness (8dc76f6) | No | In strict runs |
+| The forwarder's senders wait at half a TAP (837e16c) | Yes: a starved reader is no lost redirect | Every frame is still counted, but the rate is not kept: 59,330 frames in one run of 2.4 s. It now fails if none is handed over |
+
+After the two changes, four strict runs with 120,000 routes passed (an endpoint killed and crashed, a destination killed, both
+reflectors crashed), as did three rows of the fault matrix and the two soak records that had once failed.
+
+One more allowance had not been written down. A fault that restarts a service lasts until the service is well, for up to 20 s,
+and `recovery_ms` counts from then. With both reflectors off for 2 s, on four cores, a route took 7.0 s and the recovery read 141 ms.
+
+[The promises](../docs/promises.md) had left out that the digests are Ferry's own word, that the tests judge no milliseconds, and
+four conditions: a hypervisor's death, an old route to a dead host, restarted reflectors, and a destination that can reach
+neither its source nor the store. They now say so.
