@@ -50,6 +50,11 @@ With the drain at full speed, routes took 80 ms to spread where they take 26 ms 
 and endpoints now run with the agents' priority: 82 / 154 ms became 37 / 83 ms. Over a quarter of a reflector's time
 then went on interrupts for steering packets on a cable with no queue; without that, 31 / 58 ms.
 
+On an EPYC machine the worst is still over 100 ms. The guess was that the second copy of each route takes the endpoints'
+cores from the first. Holding second copies back for 50 ms, in three alternating runs, took the median from 59, 60, 60
+to 56, 52, 51 ms and left the worst where it was: 106, 130, 114 against 100, 116, 123. It would cost 50 ms whenever a
+reflector is down, so it was not kept.
+
 ## What is left: the machine
 
 `rack-slice` keeps about 23 cores busy. Seven to ten of them are software interrupts, half of that the interrupts that
