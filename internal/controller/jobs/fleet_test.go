@@ -5,37 +5,44 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/netip"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
+	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
-	"github.com/tallowmere/ferry/internal/store/storetest"
 )
 
-// A stage is a real store and a real runner, with agents that only act their
-// part: they write to the ledger what a move would, and copy nothing. The real
-// agents meet the runner in the lab's tests.
+// A stage is a real runner, with agents that only act their part: they write to
+// the ledger what a move would, and copy nothing. The real agents and the real
+// store meet the runner in the lab's tests.
+//
+// It has a clock of its own, which stands still while anything is at work. So no
+// host falls silent, and no deadline comes, because the machine is slow.
 type stage struct {
 	*jobs.Runner
-	t      *testing.T
-	store  *storetest.Store
-	ledger *ledger.Client
-	fleet  *inventory.Inventory
-	depose func()
+	t         *testing.T
+	authority *pki.Authority
+	store     *memoryStore
+	ledger    *ledger.Client
+	fleet     *inventory.Inventory
+	depose    func()
 
 	mu     sync.Mutex
 	dead   map[string]bool
@@ -54,33 +61,57 @@ type act struct {
 
 var hostNames = []string{"r0h0", "r0h1", "r1h0", "r1h1", "r2h0"}
 
-// newStage has hosts with room for four VMs each, and the VMs on the hosts given.
-func newStage(t *testing.T, vms map[string]string) *stage {
+// onStage plays a test on hosts with room for four VMs each, and the VMs on the
+// hosts given.
+func onStage(t *testing.T, vms map[string]string, test func(*testing.T, *stage)) {
 	t.Parallel()
-	s := &stage{t: t, store: storetest.Start(t), dead: map[string]bool{}, copies: vms, moves: map[string]*act{}, gate: make(chan struct{})}
+	synctest.Test(t, func(t *testing.T) { test(t, newStage(t, vms)) })
+}
+
+func newStage(t *testing.T, vms map[string]string) *stage {
+	s := &stage{t: t, store: newMemoryStore(), dead: map[string]bool{}, copies: vms, moves: map[string]*act{}, gate: make(chan struct{})}
 	close(s.gate)
-	s.ledger = s.store.Client(pki.Controller, "controller0")
+	var err error
+	s.authority, err = pki.NewAuthority()
+	s.must(err)
+	id := s.identity(pki.Controller, "controller0")
+
+	_, store := ledgerv1.NewLedgerHandler(s.store)
+	s.ledger = ledger.OpenVia(s.serve(pki.Store, "store", store), id, []netip.Addr{netip.MustParseAddr("10.0.1.1")})
+	t.Cleanup(s.ledger.Close)
 	s.register()
 
-	urls := map[string]string{}
+	agents := map[string]*http.Client{}
 	for _, name := range hostNames {
-		_, handler := agentv1.NewAgentServiceHandler(actor{stage: s, host: name})
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, agent := agentv1.NewAgentServiceHandler(actor{stage: s, host: name})
+		dial := s.serve(pki.Host, name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if s.isDead(name) {
 				panic(http.ErrAbortHandler)
 			}
-			handler.ServeHTTP(w, r)
+			agent.ServeHTTP(w, r)
 		}))
-		t.Cleanup(server.Close)
-		urls[name] = server.URL
+		agents[name] = daemon.ClientVia(dial, id, pki.Host, name)
 	}
 	s.fleet = inventory.New(s.ledger, func(h fleet.Host) agentv1.AgentServiceClient {
-		return agentv1.NewAgentServiceClient(http.DefaultClient, urls[h.Name])
+		return agentv1.NewAgentServiceClient(agents[h.Name], daemon.URL(h.Addr, fleet.AgentPort))
 	})
 	go s.fleet.Run(t.Context())
 	go s.fleet.Poll(t.Context(), func(context.Context, fleet.VM) {})
 	s.elect()
 	return s
+}
+
+func (s *stage) identity(role pki.Role, name string) *pki.Identity {
+	id, err := s.authority.Identity(role, name)
+	s.must(err)
+	return id
+}
+
+// serve runs a node that is reached through memory alone.
+func (s *stage) serve(role pki.Role, name string, handler http.Handler) daemon.Dial {
+	listener := bufconn.Listen(1 << 20)
+	go daemon.Serve(s.t.Context(), listener, s.identity(role, name), handler)
+	return func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.DialContext(ctx) }
 }
 
 // register writes the hosts and VMs, as agents do under a new incarnation.

@@ -46,160 +46,173 @@ func (s *stage) cordoned(host string) bool {
 }
 
 func TestADrainCordonsAndEmptiesOnce(t *testing.T) {
-	s := newStage(t, fourInR0())
-	s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
-	s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
-	s.expect("j", ferryv1.Drained)
-	s.elect()
-	if again := s.submit(&ferryv1.Order{Id: "j", Drain: "r0"}); len(s.moves) != 4 || !s.cordoned("r0h1") {
-		t.Errorf("%d moves, want 4 and a cordon: %v", len(s.moves), again)
-	}
-	s.expectAllIn("r1", "r2")
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
+		s.expect("j", ferryv1.Drained)
+		s.elect()
+		if again := s.submit(&ferryv1.Order{Id: "j", Drain: "r0"}); len(s.moves) != 4 || !s.cordoned("r0h1") {
+			t.Errorf("%d moves, want 4 and a cordon: %v", len(s.moves), again)
+		}
+		s.expectAllIn("r1", "r2")
+	})
 }
 
 func TestARefusalOrADryRunChangesNothing(t *testing.T) {
 	vms := fourInR0()
 	vms["e"] = "r2h0"
-	s := newStage(t, vms)
-	if job := s.submit(&ferryv1.Order{Drain: "r0", DryRun: true}); job.Outcome != ferryv1.Planned {
-		t.Errorf("the dry run was %s", job.Outcome)
-	}
-	s.submit(&ferryv1.Order{Id: "full", Move: []string{"all"}, To: "r2h0"})
-	s.submit(&ferryv1.Order{Id: "late", Drain: "r0", Deadline: durationpb.New(time.Millisecond)})
-	s.expect("full", ferryv1.Refused)
-	s.expect("late", ferryv1.Refused)
-	if len(s.moves) > 0 || s.cordoned("r0h0") {
-		t.Errorf("%d moves were made, or r0 was cordoned", len(s.moves))
-	}
+	onStage(t, vms, func(t *testing.T, s *stage) {
+		if job := s.submit(&ferryv1.Order{Drain: "r0", DryRun: true}); job.Outcome != ferryv1.Planned {
+			t.Errorf("the dry run was %s", job.Outcome)
+		}
+		s.submit(&ferryv1.Order{Id: "full", Move: []string{"all"}, To: "r2h0"})
+		s.submit(&ferryv1.Order{Id: "late", Drain: "r0", Deadline: durationpb.New(time.Millisecond)})
+		s.expect("full", ferryv1.Refused)
+		s.expect("late", ferryv1.Refused)
+		if len(s.moves) > 0 || s.cordoned("r0h0") {
+			t.Errorf("%d moves were made, or r0 was cordoned", len(s.moves))
+		}
+	})
 }
 
 func TestADrainFindsAnotherDestination(t *testing.T) {
-	s := newStage(t, fourInR0())
-	release := s.hold()
-	s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
-	s.awaitOpen("a")
-	s.with(func() { s.dead["r1h0"], s.dead["r2h0"] = true, true })
-	release()
-	s.expect("j", ferryv1.Drained)
-	s.expectAllIn("r1h1")
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		release := s.hold()
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
+		s.awaitOpen("a")
+		s.with(func() { s.dead["r1h0"], s.dead["r2h0"] = true, true })
+		release()
+		s.expect("j", ferryv1.Drained)
+		s.expectAllIn("r1h1")
+	})
 }
 
 func TestANamedHostIsNeverSwapped(t *testing.T) {
-	s := newStage(t, map[string]string{"a": "r0h0"})
-	s.fate = func(_, to string) *trace.Report {
-		return &trace.Report{Outcome: trace.Aborted, Reason: "lost " + to, DestinationFailed: true}
-	}
-	s.submit(&ferryv1.Order{Id: "j", Move: []string{"a"}, To: "r1h0"})
-	for _, attempt := range s.expect("j", ferryv1.Aborted).Moves[0].Attempts {
-		if attempt.To != "r1h0" {
-			t.Errorf("it tried %s", attempt.To)
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		s.fate = func(_, to string) *trace.Report {
+			return &trace.Report{Outcome: trace.Aborted, Reason: "lost " + to, DestinationFailed: true}
 		}
-	}
-	s.expectAllIn("r0h0")
+		s.submit(&ferryv1.Order{Id: "j", Move: []string{"a"}, To: "r1h0"})
+		for _, attempt := range s.expect("j", ferryv1.Aborted).Moves[0].Attempts {
+			if attempt.To != "r1h0" {
+				t.Errorf("it tried %s", attempt.To)
+			}
+		}
+		s.expectAllIn("r0h0")
+	})
 }
 
 func TestOneVMThatKeepsAbortingStopsNoOther(t *testing.T) {
-	s := newStage(t, fourInR0())
-	s.fate = func(vm, _ string) *trace.Report {
-		if vm == "a" {
-			return &trace.Report{Outcome: trace.Aborted, Reason: "too hot"}
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.fate = func(vm, _ string) *trace.Report {
+			if vm == "a" {
+				return &trace.Report{Outcome: trace.Aborted, Reason: "too hot"}
+			}
+			return nil
 		}
-		return nil
-	}
-	s.submit(&ferryv1.Order{Id: "j", Drain: "r0", Deadline: durationpb.New(8 * time.Second)})
-	if job := s.expect("j", ferryv1.Partial); job.Progress.Moved != 3 || len(job.Moves[0].Attempts) < 2 {
-		t.Errorf("want three moved, and a retried: %v", job)
-	}
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0", Deadline: durationpb.New(8 * time.Second)})
+		if job := s.expect("j", ferryv1.Partial); job.Progress.Moved != 3 || len(job.Moves[0].Attempts) < 2 {
+			t.Errorf("want three moved, and a retried: %v", job)
+		}
+	})
 }
 
 func TestANewLeaderAttachesToTheMovesUnderWay(t *testing.T) {
-	s := newStage(t, fourInR0())
-	release := s.hold()
-	s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
-	for vm := range fourInR0() {
-		s.awaitOpen(vm)
-	}
-	s.elect()
-	release()
-	s.expect("j", ferryv1.Drained)
-	if len(s.moves) != 4 {
-		t.Errorf("%d moves, want the first four to have finished", len(s.moves))
-	}
-	s.expectAllIn("r1", "r2")
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		release := s.hold()
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
+		for vm := range fourInR0() {
+			s.awaitOpen(vm)
+		}
+		s.elect()
+		release()
+		s.expect("j", ferryv1.Drained)
+		if len(s.moves) != 4 {
+			t.Errorf("%d moves, want the first four to have finished", len(s.moves))
+		}
+		s.expectAllIn("r1", "r2")
+	})
 }
 
 func TestAMoveThatADeposedLeaderBeganIsCalledBack(t *testing.T) {
-	s := newStage(t, fourInR0())
-	stray := s.begin("a", fleet.Move{ID: "stray", From: "r0h0", To: "r1h0"})
-	<-stray.ended
-	s.expectAllIn("r0")
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		stray := s.begin("a", fleet.Move{ID: "stray", From: "r0h0", To: "r1h0"})
+		<-stray.ended
+		s.expectAllIn("r0")
+	})
 }
 
 func TestADrainWaitsForItsSourceToComeBack(t *testing.T) {
-	s := newStage(t, fourInR0())
-	s.with(func() { s.dead["r0h1"] = true })
-	s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
-	s.await("the other host is empty", func() bool { return s.record("a").Host != "r0h0" && s.record("b").Host != "r0h0" })
-	s.with(func() { s.dead["r0h1"] = false })
-	s.expect("j", ferryv1.Drained)
-	s.expectAllIn("r1", "r2")
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.with(func() { s.dead["r0h1"] = true })
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
+		s.await("the other host is empty", func() bool { return s.record("a").Host != "r0h0" && s.record("b").Host != "r0h0" })
+		s.with(func() { s.dead["r0h1"] = false })
+		s.expect("j", ferryv1.Drained)
+		s.expectAllIn("r1", "r2")
+	})
 }
 
 func TestADrainDoesNotWaitOutItsDeadlineForAVMInDoubt(t *testing.T) {
-	s := newStage(t, map[string]string{"a": "r0h0"})
-	s.fate = func(_, _ string) *trace.Report { return &trace.Report{Outcome: trace.InDoubt} }
-	s.submit(&ferryv1.Order{Id: "j", Drain: "r0", Deadline: durationpb.New(time.Hour)})
-	if job := s.expect("j", ferryv1.Partial); job.Moves[0].State != ferryv1.InDoubt {
-		t.Errorf("want it in doubt: %v", job)
-	}
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		s.fate = func(_, _ string) *trace.Report { return &trace.Report{Outcome: trace.InDoubt} }
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0", Deadline: durationpb.New(time.Hour)})
+		if job := s.expect("j", ferryv1.Partial); job.Moves[0].State != ferryv1.InDoubt {
+			t.Errorf("want it in doubt: %v", job)
+		}
+	})
 }
 
 func TestAMoveInDoubtIsNotSaidToBeAborted(t *testing.T) {
-	s := newStage(t, map[string]string{"a": "r0h0"})
-	s.fate = func(_, _ string) *trace.Report { return &trace.Report{Outcome: trace.InDoubt} }
-	s.submit(&ferryv1.Order{Id: "j", Move: []string{"a"}, Deadline: durationpb.New(time.Hour)})
-	s.expect("j", ferryv1.InDoubt)
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		s.fate = func(_, _ string) *trace.Report { return &trace.Report{Outcome: trace.InDoubt} }
+		s.submit(&ferryv1.Order{Id: "j", Move: []string{"a"}, Deadline: durationpb.New(time.Hour)})
+		s.expect("j", ferryv1.InDoubt)
+	})
 }
 
 func TestOverlappingJobsAllGetTheirWay(t *testing.T) {
-	s := newStage(t, fourInR0())
-	release := s.hold()
-	s.submit(&ferryv1.Order{Id: "rack", Drain: "r0"})
-	s.submit(&ferryv1.Order{Id: "named", Move: []string{"a"}, To: "r1h1"})
-	s.submit(&ferryv1.Order{Id: "racked", Move: []string{"c"}, To: "r1"})
-	s.submit(&ferryv1.Order{Id: "host", Drain: "r0h1"})
-	s.submit(&ferryv1.Order{Id: "next", Drain: "r1"})
-	s.submit(&ferryv1.Order{Id: "too-late", Move: []string{"a"}, To: "r1h0"})
-	release()
-	s.expect("named", ferryv1.Committed)
-	s.expect("racked", ferryv1.Committed)
-	s.expect("too-late", ferryv1.Refused)
-	for _, id := range []string{"rack", "host", "next"} {
-		s.expect(id, ferryv1.Drained)
-	}
-	s.expectAllIn("r2")
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		release := s.hold()
+		s.submit(&ferryv1.Order{Id: "rack", Drain: "r0"})
+		s.submit(&ferryv1.Order{Id: "named", Move: []string{"a"}, To: "r1h1"})
+		s.submit(&ferryv1.Order{Id: "racked", Move: []string{"c"}, To: "r1"})
+		s.submit(&ferryv1.Order{Id: "host", Drain: "r0h1"})
+		s.submit(&ferryv1.Order{Id: "next", Drain: "r1"})
+		s.submit(&ferryv1.Order{Id: "too-late", Move: []string{"a"}, To: "r1h0"})
+		release()
+		s.expect("named", ferryv1.Committed)
+		s.expect("racked", ferryv1.Committed)
+		s.expect("too-late", ferryv1.Refused)
+		for _, id := range []string{"rack", "host", "next"} {
+			s.expect(id, ferryv1.Drained)
+		}
+		s.expectAllIn("r2")
+	})
 }
 
 func TestMovesOfOneVMTakeTurns(t *testing.T) {
-	s := newStage(t, map[string]string{"a": "r0h0"})
-	release := s.hold()
-	s.submit(&ferryv1.Order{Id: "there", Move: []string{"a"}, To: "r1h0"})
-	s.submit(&ferryv1.Order{Id: "back", Move: []string{"a"}, To: "r0h0"})
-	release()
-	s.expect("there", ferryv1.Committed)
-	s.expect("back", ferryv1.Committed)
-	if s.record("a").Sequence != 3 {
-		t.Errorf("want it moved twice: %+v", s.record("a"))
-	}
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		release := s.hold()
+		s.submit(&ferryv1.Order{Id: "there", Move: []string{"a"}, To: "r1h0"})
+		s.submit(&ferryv1.Order{Id: "back", Move: []string{"a"}, To: "r0h0"})
+		release()
+		s.expect("there", ferryv1.Committed)
+		s.expect("back", ferryv1.Committed)
+		if s.record("a").Sequence != 3 {
+			t.Errorf("want it moved twice: %+v", s.record("a"))
+		}
+	})
 }
 
 func TestACordonOutlivesAWipedStore(t *testing.T) {
-	s := newStage(t, fourInR0())
-	s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
-	s.expect("j", ferryv1.Drained)
-	s.depose()
-	s.store.Wipe()
-	s.register()
-	s.elect()
-	s.await("r0 is cordoned again", func() bool { return s.cordoned("r0h0") && s.cordoned("r0h1") })
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
+		s.expect("j", ferryv1.Drained)
+		s.depose()
+		s.store.wipe()
+		s.register()
+		s.elect()
+		s.await("r0 is cordoned again", func() bool { return s.cordoned("r0h0") && s.cordoned("r0h1") })
+	})
 }
