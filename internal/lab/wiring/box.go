@@ -77,7 +77,7 @@ func (b *box) plugIn(mtu int) error {
 	}
 	b.cable = c
 	if b.node != nil {
-		if err := c.below.assign(*b.node); err != nil {
+		if err := errors.Join(c.below.assign(*b.node), c.below.followSenders(usableCPUs())); err != nil {
 			return err
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"strings"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -46,12 +45,9 @@ type cable struct {
 
 // connect lays an unshaped cable from below's NIC to a new port of above.
 func connect(below, above *Namespace, portName string, mtu int, steer bool) (*cable, error) {
-	// Whichever CPU runs a port's queue would also deliver its packets, which
-	// reorders flows and makes a tenant's one write carry everybody's bulk.
-	// Receive packet steering gives each flow a CPU, as a real NIC does.
 	steering := "core/rps_default_mask=0"
 	if steer {
-		steering = "core/rps_default_mask=" + cpuMask()
+		steering = "core/rps_default_mask=" + cpuMask(usableCPUs())
 	}
 	if err := errors.Join(below.set(steering), above.set(steering)); err != nil {
 		return nil, fmt.Errorf("turn on receive packet steering: %w", err)
@@ -162,25 +158,4 @@ func plug(guest, host *Namespace, name string, nic fleet.NIC) error {
 
 func ipNet(p netip.Prefix) *net.IPNet {
 	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), 32)}
-}
-
-// cpuMask writes the CPUs that the lab may use as the kernel reads them: words
-// of 32 bits in hexadecimal, the highest first.
-func cpuMask() string {
-	var cpus unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &cpus); err != nil {
-		return "0" // more CPUs than a CPUSet holds: do without steering
-	}
-	var words []string
-	for first, left := 0, cpus.Count(); left > 0; first += 32 {
-		var word uint32
-		for bit := range 32 {
-			if cpus.IsSet(first + bit) {
-				word |= 1 << bit
-				left--
-			}
-		}
-		words = append([]string{fmt.Sprintf("%x", word)}, words...)
-	}
-	return strings.Join(words, ",")
 }

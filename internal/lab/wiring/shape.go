@@ -23,6 +23,9 @@ const (
 	bulk
 )
 
+// dscpBits are those of a TOS byte that are a mark.
+const dscpBits = 0xfc
+
 // priorities has the TOS byte that selects each queue: AF11 and CS1.
 var priorities = [...]uint32{hot: 0x28, bulk: 0x20}
 
@@ -87,7 +90,6 @@ func (p port) setClass(handle, parent uint32, htb netlink.HtbClassAttrs, ceiling
 }
 
 func (p port) classify() (err error) {
-	const dscpBits = 0xfc
 	for _, priority := range []int{hot, bulk} {
 		// TOS is the second byte of the IP header's first word.
 		key := netlink.TcU32Key{Mask: dscpBits << 16, Val: priorities[priority] << 16}
