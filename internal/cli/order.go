@@ -93,11 +93,8 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 	if err := c.print(result, result.showPowerOff); err != nil {
 		return err
 	}
-	if result.blockedBy(ferryv1.BlockedByCopy) {
+	if result.holdsCopies() {
 		return fmt.Errorf("job %s drained %s, but it is no longer empty", job.Order.Id, job.Order.Drain)
-	}
-	if result.blockedBy(ferryv1.BlockedByStranger) {
-		return fmt.Errorf("job %s drained only the hosts of %s that the store knows", job.Order.Id, job.Order.Drain)
 	}
 	if slices.ContainsFunc(job.Moves, (*ferryv1.Move).Damaged) {
 		return errors.New("a VM's memory was damaged as it moved; see the runbook")
@@ -121,8 +118,8 @@ type jobResult struct {
 	powerOff *ferryv1.CheckPowerOffResponse
 }
 
-func (r jobResult) blockedBy(kind string) bool {
-	return slices.ContainsFunc(r.powerOff.GetBlockers(), func(b *ferryv1.Blocker) bool { return b.Kind == kind })
+func (r jobResult) holdsCopies() bool {
+	return slices.ContainsFunc(r.powerOff.GetBlockers(), func(b *ferryv1.Blocker) bool { return b.Kind == ferryv1.BlockedByCopy })
 }
 
 func (r jobResult) showPowerOff(w io.Writer) {

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -63,7 +64,7 @@ func fromAgent(doing, host string, err error) error {
 	var answer *connect.Error
 	switch {
 	case !connect.IsWireError(err) || !errors.As(err, &answer):
-		return errorf(connect.CodeAborted, "%s: the agent of %s does not answer: %v\n  try: %s; then repeat this", doing, host, err, revive(host))
+		return errorf(connect.CodeAborted, "%s: the agent of %s does not answer: %v\n  try: %s; then repeat this", doing, host, err, inventory.Revive(host))
 	case answer.Code() == connect.CodeFailedPrecondition || answer.Code() == connect.CodeUnavailable:
 		return errorf(answer.Code(), "%s on %s: %s", doing, host, answer.Message())
 	}

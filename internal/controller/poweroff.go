@@ -21,9 +21,6 @@ const (
 	// twice what they are promised to need.
 	confirmWithin = time.Second
 
-	// nextHopsWithin is ample for a host to read 120,000 routes.
-	nextHopsWithin = 2 * time.Second
-
 	recheckEvery = 100 * time.Millisecond
 )
 
@@ -47,22 +44,22 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 		return nil, err
 	}
 	for until := time.Now().Add(req.Wait.AsDuration()); ; time.Sleep(recheckEvery) {
-		// A host that registers from here on is not asked for its copies, and so
-		// must count as a stranger.
-		known := c.fleet.Hosts("")
-		// Copies first: only once they are gone does the ledger hold the routes
-		// that endpoints must confirm.
+		// Each question makes the next one complete: are all the hosts known, have
+		// their copies gone, and does every endpoint know where to?
+		unaccounted := c.fleet.Survey(ctx, req.Target)
 		blockers, err := c.copiesAt(ctx, req.Target)
 		if err != nil {
 			return nil, err
 		}
-		blockers = append(blockers, c.strangers(ctx, req.Target, known)...)
+		if len(blockers) == 0 {
+			blockers = unaccounted
+		}
 		_, laggards := c.laggards(ctx, c.movedRoutes())
 		for _, name := range laggards {
 			blockers = append(blockers, &ferryv1.Blocker{
 				Kind: ferryv1.BlockedByRoutes, Subject: name,
 				Reason: fmt.Sprintf("%s has not confirmed the latest routes, and may still send packets to %s", name, req.Target),
-				Cure:   revive(name),
+				Cure:   inventory.Revive(name),
 			})
 		}
 		if len(blockers) == 0 || time.Now().After(until) || ctx.Err() != nil {
@@ -88,11 +85,7 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 		switch {
 		case h.Report.Silent() && h.Down:
 		case h.Report.Silent() || !known:
-			blockers = append(blockers, &ferryv1.Blocker{
-				Kind: ferryv1.BlockedByHost, Subject: name,
-				Reason: fmt.Sprintf("the agent of %s does not answer, so nobody knows what runs there", name),
-				Cure:   revive(name),
-			})
+			blockers = append(blockers, inventory.Unheard(name))
 		default:
 			for _, held := range h.Report.Copies {
 				vm, _ := c.fleet.VM(held.Vm)
@@ -103,41 +96,6 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 		}
 	}
 	return blockers, nil
-}
-
-// strangers finds the hosts that have VMs, going by the target's own routes, and
-// are not in the ledger. A wiped store knows only the hosts that have registered
-// since, and one that has not may stand in this very rack.
-func (c *Controller) strangers(ctx context.Context, target string, hosts []inventory.Host) (blockers []*ferryv1.Blocker) {
-	ctx, cancel := context.WithTimeout(ctx, nextHopsWithin)
-	defer cancel()
-	known := map[string]bool{}
-	for _, h := range hosts {
-		known[h.Addr.String()] = true
-	}
-	for _, h := range c.fleet.Hosts(target) {
-		agent, err := c.fleet.Agent(h.Name)
-		if err != nil || h.Memory == 0 || h.Report.Silent() {
-			continue
-		}
-		hops, err := agent.NextHops(ctx, connect.NewRequest(&agentv1.NextHopsRequest{}))
-		if err != nil {
-			return []*ferryv1.Blocker{{Kind: ferryv1.BlockedByHost, Subject: h.Name, Reason: fmt.Sprintf("%s does not say where its routes lead: %v", h.Name, err), Cure: revive(h.Name)}}
-		}
-		for _, addr := range slices.DeleteFunc(hops.Msg.Addrs, func(addr string) bool { return known[addr] }) {
-			blockers = append(blockers, &ferryv1.Blocker{
-				Kind: ferryv1.BlockedByStranger, Subject: addr,
-				Reason: fmt.Sprintf("the store has forgotten the host at %s, which had VMs and may be in %s", addr, target),
-				Cure:   fmt.Sprintf("start its agent; or if it is gone for good, ferry host add NAME --addr %s, and ferry host down NAME", addr),
-			})
-		}
-		break // every host has the same routes
-	}
-	return blockers
-}
-
-func revive(host string) string {
-	return fmt.Sprintf("start the agent of %s or mend its link; or if it is powered off, ferry host down %[1]s", host)
 }
 
 // needed says why a copy must not lose power, or returns nil if it may. The VM's

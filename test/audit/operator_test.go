@@ -89,7 +89,7 @@ func (a *audit) order(args ...string) (said answer) {
 			}
 		}
 		for _, v := range a.watch.vms {
-			if (said.Outcome == "drained" && err == nil || said.PowerOff.Safe) && v.runsIn(args[1]) {
+			if (said.Outcome == "drained" || said.PowerOff.Safe) && v.runsIn(args[1]) {
 				a.t.Errorf("wrong answer: %s is said to be drained (safe to power off: %t), and %s runs there", args[1], said.PowerOff.Safe, v.name)
 			}
 			if said.PowerOff.Safe && len(v.copies) > 0 {

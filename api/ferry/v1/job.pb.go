@@ -182,8 +182,11 @@ type Job struct {
 	// GetJob gives them.
 	Samples []*Sample `protobuf:"bytes,11,rep,name=samples,proto3" json:"samples,omitempty"`
 	// Its deadline and its cap as they stand now.
-	Due           *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=due,proto3" json:"due,omitempty"`
-	Bandwidth     float64                `protobuf:"fixed64,13,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"`
+	Due       *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=due,proto3" json:"due,omitempty"`
+	Bandwidth float64                `protobuf:"fixed64,13,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"`
+	// Why a drain that has no VM left to move is not `drained`: its place may hold
+	// others. It waits until its deadline, and then ends `partial`.
+	Holdup        *Blocker `protobuf:"bytes,14,opt,name=holdup,proto3" json:"holdup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +310,13 @@ func (x *Job) GetBandwidth() float64 {
 		return x.Bandwidth
 	}
 	return 0
+}
+
+func (x *Job) GetHoldup() *Blocker {
+	if x != nil {
+		return x.Holdup
+	}
+	return nil
 }
 
 // An Intervention is an operator's change to a job under way.
@@ -1273,7 +1283,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\tbandwidth\x18\b \x01(\x01R\tbandwidth\x12\x1b\n" +
 	"\treturn_to\x18\t \x01(\tR\breturnTo\x12\x12\n" +
 	"\x04then\x18\n" +
-	" \x03(\tR\x04then\"\x8a\x04\n" +
+	" \x03(\tR\x04then\"\xb5\x04\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -1288,7 +1298,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	" \x03(\v2\x16.ferry.v1.InterventionR\rinterventions\x12*\n" +
 	"\asamples\x18\v \x03(\v2\x10.ferry.v1.SampleR\asamples\x12,\n" +
 	"\x03due\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x03due\x12\x1c\n" +
-	"\tbandwidth\x18\r \x01(\x01R\tbandwidth\"b\n" +
+	"\tbandwidth\x18\r \x01(\x01R\tbandwidth\x12)\n" +
+	"\x06holdup\x18\x0e \x01(\v2\x11.ferry.v1.BlockerR\x06holdup\"b\n" +
 	"\fIntervention\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
@@ -1414,33 +1425,34 @@ var file_api_ferry_v1_job_proto_depIdxs = []int32{
 	2,  // 7: ferry.v1.Job.interventions:type_name -> ferry.v1.Intervention
 	3,  // 8: ferry.v1.Job.samples:type_name -> ferry.v1.Sample
 	13, // 9: ferry.v1.Job.due:type_name -> google.protobuf.Timestamp
-	13, // 10: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
-	12, // 11: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
-	12, // 12: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
-	12, // 13: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
-	5,  // 14: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
-	12, // 15: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
-	8,  // 16: ferry.v1.Move.forecast:type_name -> ferry.v1.Forecast
-	9,  // 17: ferry.v1.Move.attempts:type_name -> ferry.v1.Attempt
-	13, // 18: ferry.v1.Move.started:type_name -> google.protobuf.Timestamp
-	14, // 19: ferry.v1.Move.policy:type_name -> ferry.v1.Policy
-	12, // 20: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
-	12, // 21: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
-	13, // 22: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
-	12, // 23: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
-	12, // 24: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
-	10, // 25: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
-	11, // 26: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	12, // 27: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	12, // 28: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	12, // 29: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	12, // 30: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	12, // 31: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	5,  // 10: ferry.v1.Job.holdup:type_name -> ferry.v1.Blocker
+	13, // 11: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
+	12, // 12: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
+	12, // 13: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
+	12, // 14: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
+	5,  // 15: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
+	12, // 16: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
+	8,  // 17: ferry.v1.Move.forecast:type_name -> ferry.v1.Forecast
+	9,  // 18: ferry.v1.Move.attempts:type_name -> ferry.v1.Attempt
+	13, // 19: ferry.v1.Move.started:type_name -> google.protobuf.Timestamp
+	14, // 20: ferry.v1.Move.policy:type_name -> ferry.v1.Policy
+	12, // 21: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
+	12, // 22: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
+	13, // 23: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
+	12, // 24: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
+	12, // 25: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
+	10, // 26: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
+	11, // 27: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
+	12, // 28: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	12, // 29: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	12, // 30: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	12, // 31: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	12, // 32: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }

@@ -101,6 +101,8 @@ func (m *Meter) status(job *ferryv1.Job, now time.Time) string {
 	held := slices.IndexFunc(job.Moves, func(m *ferryv1.Move) bool { return !m.Over() && m.Reason != "" })
 	if job.Paused {
 		ahead = "paused until ferry resume " + job.Order.GetId()
+	} else if job.Holdup != nil {
+		ahead = job.Holdup.Reason
 	} else if held >= 0 && m.rate == 0 {
 		ahead = job.Moves[held].Vm + " is held up: " + job.Moves[held].Reason
 	}

@@ -32,6 +32,10 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 		}
 		costs(w, job)
 		leftBehind(w, job)
+		if job.Holdup != nil {
+			reasons(w, []*ferryv1.Blocker{job.Holdup})
+			cures(w, []*ferryv1.Blocker{job.Holdup})
+		}
 		if then := job.Order.GetThen(); len(then) > 0 && job.Next() == nil {
 			fmt.Fprintf(w, "  not begun: %s\n", Names(then))
 		}
@@ -65,6 +69,8 @@ func headline(job *ferryv1.Job) string {
 	switch drain := job.Order.GetDrain(); {
 	case len(moved) < len(job.Moves):
 		return fmt.Sprintf("%d of %s moved in %s", len(moved), all, Time(took(job)))
+	case job.Holdup != nil:
+		return fmt.Sprintf("%s moved in %s, and %s may not be empty", all, Time(took(job)), drain)
 	case drain != "" && len(moved) == 0:
 		return drain + " has no VMs to move, and is cordoned"
 	case drain != "":

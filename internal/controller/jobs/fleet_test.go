@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -42,6 +43,7 @@ type stage struct {
 	store     *memoryStore
 	ledger    *ledger.Client
 	fleet     *inventory.Inventory
+	agents    map[string]*http.Client
 	depose    func()
 
 	mu     sync.Mutex
@@ -61,6 +63,10 @@ type act struct {
 
 var hostNames = []string{"r0h0", "r0h1", "r1h0", "r1h1", "r2h0"}
 
+func addrOf(host string) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, 0, 0, byte(1 + slices.Index(hostNames, host))})
+}
+
 // onStage plays a test on hosts with room for four VMs each, and the VMs on the
 // hosts given.
 func onStage(t *testing.T, vms map[string]string, test func(*testing.T, *stage)) {
@@ -79,9 +85,9 @@ func newStage(t *testing.T, vms map[string]string) *stage {
 	_, store := ledgerv1.NewLedgerHandler(s.store)
 	s.ledger = ledger.OpenVia(s.serve(pki.Store, "store", store), id, []netip.Addr{netip.MustParseAddr("10.0.1.1")})
 	t.Cleanup(s.ledger.Close)
-	s.register()
+	s.register(hostNames...)
 
-	agents := map[string]*http.Client{}
+	s.agents = map[string]*http.Client{}
 	for _, name := range hostNames {
 		_, agent := agentv1.NewAgentServiceHandler(actor{stage: s, host: name})
 		dial := s.serve(pki.Host, name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -90,15 +96,20 @@ func newStage(t *testing.T, vms map[string]string) *stage {
 			}
 			agent.ServeHTTP(w, r)
 		}))
-		agents[name] = daemon.ClientVia(dial, id, pki.Host, name)
+		s.agents[name] = daemon.ClientVia(dial, id, pki.Host, name)
 	}
-	s.fleet = inventory.New(s.ledger, func(h fleet.Host) agentv1.AgentServiceClient {
-		return agentv1.NewAgentServiceClient(agents[h.Name], daemon.URL(h.Addr, fleet.AgentPort))
-	})
-	go s.fleet.Run(t.Context())
-	go s.fleet.Poll(t.Context(), func(context.Context, fleet.VM) {})
-	s.elect()
+	s.startController()
 	return s
+}
+
+// startController starts one that remembers nothing of any before it.
+func (s *stage) startController() {
+	s.fleet = inventory.New(s.ledger, func(h fleet.Host) agentv1.AgentServiceClient {
+		return agentv1.NewAgentServiceClient(s.agents[h.Name], daemon.URL(h.Addr, fleet.AgentPort))
+	})
+	go s.fleet.Run(s.t.Context())
+	go s.fleet.Poll(s.t.Context(), func(context.Context, fleet.VM) {})
+	s.elect()
 }
 
 func (s *stage) identity(role pki.Role, name string) *pki.Identity {
@@ -114,21 +125,21 @@ func (s *stage) serve(role pki.Role, name string, handler http.Handler) daemon.D
 	return func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.DialContext(ctx) }
 }
 
-// register writes the hosts and VMs, as agents do under a new incarnation.
-func (s *stage) register() {
+// register writes hosts and their VMs, as agents do under a new incarnation.
+func (s *stage) register(hosts ...string) {
 	ctx := s.t.Context()
 	incarnation, err := s.ledger.Incarnation(ctx)
 	s.must(err)
-	for i, name := range hostNames {
-		addr := netip.AddrFrom4([4]byte{10, 0, 0, byte(i + 1)})
-		s.must(s.ledger.RegisterHost(ctx, fleet.Host{Name: name, Rack: name[:2], Addr: addr, Memory: 4 * fleet.MiB, Link: 10 * fleet.Gbit}))
+	for _, name := range hosts {
+		s.must(s.ledger.RegisterHost(ctx, fleet.Host{Name: name, Rack: name[:2], Addr: addrOf(name), Memory: 4 * fleet.MiB, Link: 10 * fleet.Gbit}))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var count byte
 	for name, host := range s.copies {
-		count++
-		nic := fleet.NIC{VNI: 1, MAC: fleet.MAC{2, 0, 0, 0, 0, count}, IP: netip.AddrFrom4([4]byte{100, 64, 0, count})}
+		if !slices.Contains(hosts, host) {
+			continue
+		}
+		nic := fleet.NIC{VNI: 1, MAC: fleet.MAC{2, 0, 0, 0, 0, name[0]}, IP: netip.AddrFrom4([4]byte{100, 64, 0, name[0]})}
 		spec := fleet.Spec{Name: name, Group: "all", Tenant: "t", NIC: nic, Memory: fleet.MiB, Policy: fleet.DefaultPolicy, Hypervisor: fleet.Standin}
 		s.must(s.ledger.Create(ctx, fleet.VM{Spec: spec, Host: host, Sequence: 1, Incarnation: incarnation}))
 	}
@@ -292,6 +303,16 @@ func (a actor) Status(ctx context.Context, _ *connect.Request[agentv1.StatusRequ
 		}
 	})
 	return connect.NewResponse(status), err
+}
+
+func (a actor) NextHops(context.Context, *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {
+	hops := &agentv1.NextHopsResponse{}
+	a.with(func() {
+		for _, host := range a.copies {
+			hops.Addrs = append(hops.Addrs, addrOf(host).String())
+		}
+	})
+	return connect.NewResponse(hops), nil
 }
 
 func (a actor) Profile(_ context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {

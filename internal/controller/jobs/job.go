@@ -34,6 +34,12 @@ type job struct {
 	share    float64   // of it that is done; never falls
 	version  int       // rises when a task changes
 
+	// Of a drain: whether the ledger is known to have all the VMs of its place, the
+	// hosts that may have others, and what keeps it from ending once they have moved.
+	surveyed    bool
+	unaccounted []*ferryv1.Blocker
+	holdup      *ferryv1.Blocker
+
 	interventions []*ferryv1.Intervention
 	stoodUntil    time.Time // while it is paused: when due was last put off
 	samples       []*ferryv1.Sample
@@ -168,7 +174,7 @@ func (t *task) describe() *ferryv1.Move {
 func (j *job) describe(tasks []*task) *ferryv1.Job {
 	out := &ferryv1.Job{
 		Order: j.order, User: j.user, Started: timestamppb.New(j.started),
-		Outcome: j.outcome, Plan: j.promise, Progress: j.progress(),
+		Outcome: j.outcome, Plan: j.promise, Progress: j.progress(), Holdup: j.holdup,
 		Due: timestamppb.New(j.due), Bandwidth: float64(j.Limit), Paused: j.Paused && j.outcome == "", Interventions: slices.Clip(j.interventions),
 	}
 	if j.outcome != "" {
@@ -231,6 +237,7 @@ func restore(record *ferryv1.Job) *job {
 		}
 	}
 	if record.Over() {
+		j.holdup = record.Holdup
 		j.end(record.Outcome, record.Ended.AsTime())
 	}
 	return j

@@ -211,8 +211,35 @@ func TestACordonOutlivesAWipedStore(t *testing.T) {
 		s.expect("j", ferryv1.Drained)
 		s.depose()
 		s.store.wipe()
-		s.register()
+		s.register(hostNames...)
 		s.elect()
 		s.await("r0 is cordoned again", func() bool { return s.cordoned("r0h0") && s.cordoned("r0h1") })
+	})
+}
+
+func TestARackIsNotDrainedWhileAWipedStoreHasForgottenOneOfItsHosts(t *testing.T) {
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.depose()
+		s.with(func() { s.dead["r0h1"] = true })
+		s.store.wipe()
+		s.register("r0h0", "r1h0", "r1h1", "r2h0")
+		s.startController()
+		expectHeldUp := func(id, by string) {
+			s.submit(&ferryv1.Order{Id: id, Drain: "r0", Deadline: durationpb.New(10 * time.Second)})
+			if job := s.expect(id, ferryv1.Partial); job.Holdup.GetSubject() != by {
+				t.Errorf("it was held up by %v, not by %s", job.Holdup, by)
+			}
+		}
+		expectHeldUp("first", addrOf("r0h1").String())
+
+		// Its agent registers, and dies again before it has claimed its VMs.
+		s.must(s.ledger.RegisterHost(t.Context(), fleet.Host{Name: "r0h1", Rack: "r0", Addr: addrOf("r0h1"), Memory: fleet.MiB}))
+		expectHeldUp("second", "r0h1")
+
+		s.submit(&ferryv1.Order{Id: "third", Drain: "r0"})
+		s.register("r0h1")
+		s.with(func() { s.dead["r0h1"] = false })
+		s.expect("third", ferryv1.Drained)
+		s.expectAllIn("r1", "r2")
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // reconcile is one turn of the loop: learn what has happened, and do what is
@@ -32,6 +31,7 @@ func (r *Runner) reconcile() {
 		j.sample(s, now, false)
 		j.Deadline = j.due.Sub(now)
 		j.gather(s)
+		r.survey(j)
 	}
 	acting = r.acting()
 	for name, vm := range s.VMs {
@@ -92,31 +92,6 @@ func (r *Runner) snapshot(extra *job) snapshot {
 func (s snapshot) in(host, place string) bool {
 	h := s.Fleet[host]
 	return h != nil && plan.In(h.Host, place)
-}
-
-// gather gives a drain a task for each VM that is in its place now, however it
-// came there. A VM that was lost before the drain saw it is nobody's to move.
-func (j *job) gather(s snapshot) {
-	if !j.drains() {
-		return
-	}
-	var found []string
-	for name, vm := range s.VMs {
-		if vm.State == ferryv1.Lost || !s.in(vm.Host, j.order.Drain) {
-			continue
-		}
-		switch t := j.byVM[name]; {
-		case t == nil:
-			found = append(found, name)
-		case t.over() && t.state != ferryv1.Refused && t.state != ferryv1.Aborted && t.attempt == nil && vm.State == ferryv1.Running:
-			t.set(ferryv1.Queued, "") // it has been recovered there, or was moved back
-			t.To, t.stuck = "", time.Time{}
-		}
-	}
-	slices.Sort(found)
-	for _, name := range found {
-		j.add(s.VMs[name].Spec, s.VMs[name].Host)
-	}
 }
 
 // acting picks, for each VM, the one task that may move it next.
@@ -250,39 +225,19 @@ func (r *Runner) dispatch(tasks []*task, s snapshot, now time.Time) {
 	}
 }
 
-// cordon writes to the ledger that drained hosts take no VMs, and puts back the
-// cordons that a restored store has lost.
-func (r *Runner) cordon(s snapshot) {
-	hosts := slices.DeleteFunc(slices.Concat(s.uncordoned, r.fleet.LostCordons()), func(h string) bool { return s.Unsure[h] })
-	if len(hosts) > 0 {
-		r.errand("cordon", func() {
-			err := r.ledger.UpdateHosts(r.term, hosts, func(h *fleet.Host) { h.Cordoned = true })
-			if err == nil {
-				err = r.fleet.Sync(r.term)
-			}
-			if err != nil && wait.For(r.term, tick) {
-				slog.Warn("could not cordon yet", "hosts", hosts, "error", err)
-			}
-		})
-	}
-}
-
 // conclude ends the job if nothing is left to do for it, and reports whether it
 // did.
 func (r *Runner) conclude(j *job, booked []*task, s snapshot, now time.Time) bool {
+	j.holdup = nil
 	if slices.ContainsFunc(j.tasks, func(t *task) bool { return !t.over() }) {
 		return false
 	}
 	outcome := j.result()
 	if j.drains() {
-		// A rack is not empty while a VM is on its way in, or a host has yet to
-		// say what it runs.
-		inside := func(host string) bool { return s.in(host, j.order.Drain) }
-		unsettled := slices.ContainsFunc(slices.Concat(s.uncordoned, slices.Collect(maps.Keys(s.Unsure))), inside) ||
-			slices.ContainsFunc(booked, func(t *task) bool { return inside(t.To) && t.stuck.IsZero() })
-		if unsettled && now.Before(j.lastCall()) {
-			return false
-		} else if unsettled {
+		if j.holdup = j.doubt(booked, s); j.holdup != nil {
+			if now.Before(j.lastCall()) && j.cancellation() == nil {
+				return false
+			}
 			outcome = ferryv1.Partial
 		}
 	}

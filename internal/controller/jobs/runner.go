@@ -9,7 +9,8 @@
 // moved only when the ledger says that its move has settled.
 //
 // To follow a job, read submit.go and weigh.go (is it admitted?), reconcile.go
-// (one turn of the loop), attempt.go (one move) and review.go (how it ended).
+// (one turn of the loop), attempt.go (one move), review.go (how it ended) and
+// drain.go (is the rack empty?).
 package jobs
 
 import (
