@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -73,9 +74,12 @@ func TestAMoveEndsWithNobodyToAsk(t *testing.T) {
 	t.Parallel()
 	for _, target := range []string{"controllers", "store"} {
 		t.Run(target, func(t *testing.T) {
-			newLab(t, smallRack+fmt.Sprintf(`
+			report := newLab(t, smallRack+fmt.Sprintf(`
 steps: [{move: web-0, to: r1h0, deadline: 30s, expect: [committed, aborted]}]
 faults: [{when: {phase: paused}, do: crash, target: %s}]`, target)).run()
+			if slices.ContainsFunc(report.Excuses, func(e *judge.Excuse) bool { return e.Promise == judge.IdenticalMemory }) {
+				t.Error("the source did not check its whole memory")
+			}
 		})
 	}
 }

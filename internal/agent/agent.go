@@ -7,8 +7,8 @@
 // packages handover and precopy.
 //
 // One goroutine lives each copy's life (resident.go). To follow a move, read
-// send.go, copy.go and release.go on the source, and receive.go and arrive.go on
-// the destination.
+// send.go, copy.go, release.go and check.go on the source, and receive.go and
+// arrive.go on the destination.
 package agent
 
 import (

@@ -87,9 +87,6 @@ func (m *metrics) ended(report trace.Report) {
 	if report.Pause.Total > 0 {
 		m.pauses.Observe(report.Pause.Total.Seconds())
 	}
-	if report.Outcome == trace.Moved && report.Digest != 0 && report.Frozen != 0 && report.Frozen != report.Digest {
-		m.mismatches.Inc()
-	}
 }
 
 // follow reads the forwarder's counts until ctx ends.

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
-	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -23,22 +21,10 @@ const (
 	firstRetry = 2 * time.Millisecond
 	lastRetry  = 250 * time.Millisecond
 
-	// A VM is shown as in doubt when its destination has been silent for
-	// doubtAfter, and its move is reported so after reportAfter. The source goes
-	// on asking for ever.
-	doubtAfter  = 2 * time.Second
-	reportAfter = 10 * time.Second
-
 	// grace is how long the source's TAP is swept for stragglers. They have been
 	// seen 44µs after the redirect.
 	grace = 10 * time.Millisecond
 )
-
-// A ruling is an operator's word on a released copy: run it again, or delete it.
-type ruling struct {
-	delete, fenced bool
-	refused        chan error // takes one answer
-}
 
 // A releaser is the shell around handover.Source.
 type releaser struct {
@@ -46,11 +32,12 @@ type releaser struct {
 	source handover.Source
 	inbox  inbox
 	last   stream.Message // what goes with Prepare
+	check  check
 
 	paused     time.Time
 	heard      time.Time // from the destination, or when waiting began
 	redirected time.Time
-	vanished   time.Time // the ledger, read again since, may yet say that the VM settled
+	doubted    time.Time // when the VM came to be in doubt
 	why        string    // the destination destroyed its copy
 }
 
@@ -68,12 +55,17 @@ func (o *outgoing) carryOn(l label) {
 func (o *outgoing) release(source handover.Source, last stream.Message, paused time.Time) {
 	r := &releaser{outgoing: o, source: source, inbox: newInbox(), last: last, paused: paused, heard: time.Now()}
 	defer close(r.inbox.closed)
+	r.check = o.newCheck()
+	if source.Stage() == handover.Waiting {
+		go r.check.soon()
+	}
 
 	err := r.step(handover.Sent{})
 	if err == nil {
 		o.gauge.enter(agentv1.Progress_STAGE_HANDED)
 		err = r.wait()
 	}
+	r.check.callOff()
 	switch stage := r.source.Stage(); {
 	case o.ctx.Err() != nil:
 	case err != nil:
@@ -127,8 +119,6 @@ func (r *releaser) hear(m stream.Message) error {
 		pause.Commit = time.Since(r.paused) - pause.Stop - pause.Pages
 	case m.Word == handover.Resumed:
 		r.runsAgain()
-	case m.Word == handover.Unknown && r.vanished.IsZero():
-		r.vanished = r.heard
 	}
 	return r.step(handover.Heard{Word: m.Word})
 }
@@ -153,6 +143,7 @@ func (r *releaser) do(actions []handover.Action) (err error) {
 		case handover.Destroy:
 			err = r.retire()
 		case handover.Resume:
+			r.check.callOff()
 			err = r.act(action, r.inbox)
 			r.report.Sequence = 0 // its own, after all
 			r.runsAgain()
@@ -173,6 +164,7 @@ func (r *releaser) letGo(l label) error {
 	}
 	if err == nil {
 		r.set(func(s *state) { s.gate, s.label = fleet.Released, l })
+		go r.check.soon()
 	}
 	return r.step(handover.LetGone{Won: err == nil})
 }
@@ -203,58 +195,13 @@ func (r *releaser) redirect(to handover.Redirect) {
 	}
 }
 
-// retire checks the whole frozen copy against what was sent, and deletes it.
-func (r *releaser) retire() (err error) {
-	var mismatch error
-	if r.report.Frozen, err = pages.Digest(r.ctx, r.vm.Memory()); err != nil {
-		mismatch = fmt.Errorf("its memory could not be checked: %w", err)
-	} else if r.report.Frozen != r.report.Digest {
-		mismatch = fmt.Errorf("the memory that %s resumed with is not what %s held: a write was missed", r.move.To, r.host.Name)
-	}
-	if mismatch != nil {
-		r.log.Error("the whole-memory check failed", "move", r.move.ID, "error", mismatch)
-	}
+// retire deletes the copy, once it has been checked.
+func (r *releaser) retire() error {
+	frozen, mismatch := r.check.result()
+	r.report.Frozen = frozen
 	r.end(trace.Moved, mismatch)
 	time.Sleep(time.Until(r.redirected.Add(grace)))
 	return r.destroy()
-}
-
-// doubt tells the operator when only they can say where the VM is.
-func (r *releaser) doubt() {
-	silent := time.Since(r.heard)
-	inDoubt := r.source.Stage() == handover.Waiting && (r.source.Vanished() || silent > doubtAfter)
-	r.set(func(s *state) { s.inDoubt = inDoubt })
-	late := !r.plan.deadline.IsZero() && time.Now().After(r.plan.deadline)
-	if inDoubt && (late || silent > reportAfter || r.source.Vanished() && time.Since(r.vanished) > lastRetry) {
-		if r.report.Frozen == 0 { // the other copy may have run, so it is owed the check
-			r.report.Frozen, _ = pages.Digest(r.ctx, r.vm.Memory())
-		}
-		r.end(trace.InDoubt, destinationError{fmt.Errorf(
-			"%s may have resumed it, and does not say; its copy on %s is paused and whole; see ferry recover", r.move.To, r.host.Name)})
-	}
-}
-
-var errDeleted = errors.New("an operator deleted it")
-
-func (r *releaser) obey(ruling ruling) error {
-	if ruling.delete {
-		ruling.refused <- nil
-		return errDeleted
-	}
-	actions, err := r.source.Recover(ruling.fenced)
-	ruling.refused <- err
-	return r.do(actions)
-}
-
-// rule passes an operator's ruling to the handover of a released copy.
-func (o *outgoing) rule(ctx context.Context, r ruling) error {
-	r.refused = make(chan error, 1)
-	select {
-	case o.rulings <- r:
-		return <-r.refused
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 func (r *releaser) takenBack() error {

@@ -72,8 +72,31 @@ func (l *lab) watchRecovery(ctx context.Context, played time.Time, harmed []stri
 			}
 			return err
 		})
+	} else {
+		l.awaitChecks(ctx)
 	}
 	wait.For(ctx, time.Until(played.Add(afterMove)))
+}
+
+// awaitChecks keeps the record open for the whole-memory checks of the moves that
+// a lasting fault keeps from ending.
+func (l *lab) awaitChecks(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, calmPatience)
+	defer cancel()
+	each(l.pick(names(l.hosts)...), func(host *machine) error {
+		return await(ctx, func() error {
+			if !host.serving() {
+				return nil
+			}
+			status, err := l.recorder.status(ctx, host)
+			for _, c := range status.GetCopies() {
+				if fleet.Gate(c.Gate) == fleet.Released && !l.recorder.isChecked(c.Move) {
+					return errors.New("a copy is unchecked")
+				}
+			}
+			return err
+		})
+	})
 }
 
 func (l *lab) isPowered(endpoint *ferryv1.Laggard) bool {

@@ -50,6 +50,7 @@ type recorder struct {
 	mu        sync.Mutex
 	vms       map[string]fleet.VM    // those of the Setup, as the ledger last had them
 	events    map[string]trace.Event // by VM: the latest
+	checked   map[string]bool        // by move: its source has made the whole-memory check
 	lastEvent time.Time
 }
 
@@ -59,7 +60,7 @@ func newRecorder(l *lab) (*recorder, error) {
 		return nil, err
 	}
 	log, err := record.Create(l.Record)
-	return &recorder{Log: log, lab: l, observer: observer, vms: map[string]fleet.VM{}, events: map[string]trace.Event{}}, err
+	return &recorder{Log: log, lab: l, observer: observer, vms: map[string]fleet.VM{}, events: map[string]trace.Event{}, checked: map[string]bool{}}, err
 }
 
 // observe takes up the agents' connections. One that holds its move is let go as
@@ -107,7 +108,9 @@ func (r *recorder) spread(news parts.News) {
 	defer r.mu.Unlock()
 	r.lastEvent = time.Now()
 	for _, e := range news.Events {
-		if e.At.After(r.events[e.VM].At) {
+		if e.Phase == trace.Checked {
+			r.checked[e.Move.ID] = true
+		} else if e.At.After(r.events[e.VM].At) {
 			r.events[e.VM] = e
 		}
 	}
@@ -117,6 +120,12 @@ func (r *recorder) lastOf(vm string) trace.Event {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.events[vm]
+}
+
+func (r *recorder) isChecked(move string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.checked[move]
 }
 
 func (r *recorder) lastMoveEnded() time.Time {

@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
 func TestSafety(t *testing.T) {
@@ -23,9 +24,13 @@ func TestSafety(t *testing.T) {
 			s.runs("r0h0", -500, 2000, 3001, finish+300)
 		}},
 		{"no witness on the destination", "one_copy unchecked, never_lost unchecked, loss broken, silence broken", func(s *story) { s.runs("r1h0") }},
-		{"a dirty page is missed", "identical_memory broken", func(s *story) { s.report().Frozen = 43 }},
+		{"a dirty page is missed", "identical_memory broken", func(s *story) { s.Trace[5].Digest = 43 }},
 		{"a page is damaged on the way", "identical_memory broken", func(s *story) { s.report().Digest = 43 }},
-		{"the whole-memory check is left out", "identical_memory unchecked", func(s *story) { s.report().Frozen = 0 }},
+		{"the whole-memory check is left out", "identical_memory unchecked", func(s *story) { s.omit(trace.Checked) }},
+		{"which a store that is gone for good does not excuse", "identical_memory unchecked", func(s *story) {
+			s.fault(2006, forGood, "crash s0 s1 s2")
+			s.omit(trace.Checked, trace.Ended)
+		}},
 		{"a confirmed write is undone", "identical_memory broken", func(s *story) { s.counter = shiftAt(2000, -1) }},
 		{"a write is repeated", "identical_memory broken", func(s *story) { s.counter = shiftAt(2000, 1) }},
 		{"the VM dies for no reason", "never_lost broken, loss broken, silence broken", func(s *story) { s.dies("r1h0", 2005, 4000) }},
@@ -200,7 +205,7 @@ func TestExcuses(t *testing.T) {
 			s.stopAfter(1001)
 			s.dies("r0h0", -500, 1001)
 		}},
-		{"the source loses power after the commit", "", func(s *story) { s.fault(2004, 3000, "crash r0h0 at committed"); s.Trace = s.Trace[:len(s.Trace)-1] }},
+		{"the source loses power after the commit", "", func(s *story) { s.fault(2004, 3000, "crash r0h0 at committed"); s.omit(trace.Checked, trace.Ended) }},
 		{"the new host loses power once the move has settled", "never_lost excused, loss excused, silence excused", func(s *story) {
 			s.fault(4000, 5000, "crash r1h0")
 			s.dies("r1h0", 2005, 4000)

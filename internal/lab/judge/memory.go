@@ -24,16 +24,17 @@ func (t *trial) checkDigests() {
 			t.cannotCheck(IdenticalMemory, "the destination gave no digest in the move of %s", m)
 		case report.Digest != 0 && report.Digest != m.landed:
 			t.fail(IdenticalMemory, "in the move of %s, the pages sent hash to %016x and those that landed to %016x", m, report.Digest, m.landed)
-		case report.Frozen != 0 && report.Frozen != m.landed:
-			t.fail(IdenticalMemory, "in the move of %s, the source's whole memory hashes to %016x and what landed to %016x: a write was missed", m, report.Frozen, m.landed)
-		case report.Frozen == 0:
+		case m.frozen != 0 && m.frozen != m.landed:
+			t.fail(IdenticalMemory, "in the move of %s, the source's whole memory hashes to %016x and what landed to %016x: a write was missed", m, m.frozen, m.landed)
+		case m.frozen == 0:
 			t.acceptCommitDigest(m)
 		}
 	}
 }
 
 // acceptCommitDigest lets the digest at the commit stand in for the whole-memory
-// check, if a fault took a copy away before that. The promise does not yield.
+// check, if a fault took a copy away before that, or the source's service for good.
+// The promise does not yield.
 func (t *trial) acceptCommitDigest(m *move) {
 	before := span{m.from, m.to}
 	if m.report == nil {
@@ -41,9 +42,7 @@ func (t *trial) acceptCommitDigest(m *move) {
 	}
 	f := cmp.Or(t.powerLoss(m.From, before), t.powerLoss(m.To, before))
 	if f == nil && m.report == nil {
-		// The source makes the check once the move has settled, which takes the store.
-		gone := t.atEnd().find(func(f *fault) bool { return f.stopsServiceOf(m.From) || f.isolates(m.From) })
-		f = cmp.Or(gone, t.cannotReachStore(t.atEnd(), m.To))
+		f = t.atEnd().serviceStopped(m.From)
 	}
 	if f == nil || f.planned || !m.granted {
 		t.cannotCheck(IdenticalMemory, "the source's whole memory was not hashed after the move of %s", m)

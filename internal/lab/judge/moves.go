@@ -23,6 +23,7 @@ type move struct {
 	phases   map[trace.Phase]int64 // when each was last passed
 	report   *trace.Report
 	landed   uint64 // the destination's digest
+	frozen   uint64 // that of the source's whole memory
 	granted  bool   // ownership passed to the destination, or may have
 	sequence uint32 // that it did so with
 	resumed  int64  // when the destination's copy began to run; never if it did not
@@ -71,6 +72,8 @@ func (m *move) noteEvent(e trace.Event) {
 		m.landed, m.sequence = e.Digest, e.Sequence
 	case trace.Committed:
 		m.granted, m.sequence = true, e.Sequence
+	case trace.Checked:
+		m.frozen = e.Digest
 	case trace.Ended:
 		m.to, m.report = e.At.UnixNano(), e.Report
 		// A destination that has said that it is whole may die before it hears that

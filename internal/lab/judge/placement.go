@@ -47,7 +47,7 @@ func (m *move) staged() span {
 	}
 	last := m.from
 	for phase, at := range m.phases {
-		if phase != trace.Ended {
+		if phase != trace.Checked && phase != trace.Ended {
 			last = max(last, at)
 		}
 	}

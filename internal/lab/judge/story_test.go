@@ -80,7 +80,8 @@ func newStory(t *testing.T) *story {
 
 	s.pass(2005, trace.Resumed)
 	s.ledger(2008, "r1h0", 2, fleet.Settled)
-	s.pass(2100, trace.Ended).Report = &trace.Report{Outcome: trace.Moved, Sequence: 2, Digest: 42, Frozen: 42}
+	s.pass(2090, trace.Checked).Digest = 42
+	s.pass(2100, trace.Ended).Report = &trace.Report{Outcome: trace.Moved, Sequence: 2, Digest: 42}
 	s.runs("r0h0", -500, 2000)
 	s.runs("r1h0", 2005, finish+300)
 	s.converge(2015)
@@ -99,6 +100,11 @@ func (s *story) pass(ms int, phase trace.Phase) *trace.Event {
 }
 
 func (s *story) report() *trace.Report { return s.Trace[len(s.Trace)-1].Report }
+
+// omit takes phases out of the move.
+func (s *story) omit(phases ...trace.Phase) {
+	s.Trace = slices.DeleteFunc(s.Trace, func(e trace.Event) bool { return slices.Contains(phases, e.Phase) })
+}
 
 func (s *story) ledger(ms int, host string, sequence uint32, state fleet.MoveState) {
 	v := s.VMs[0]

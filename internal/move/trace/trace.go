@@ -11,8 +11,8 @@ import (
 // A Phase is a point that a move passes. Both sides use the same names.
 type Phase string
 
-// The phases, in order. The source reports Copying, Paused and Ended, and the
-// destination the others.
+// The phases, in order. The source reports Copying, Paused, Checked and Ended, and
+// the destination the others.
 const (
 	Copying     Phase = "copying"     // early in the first pass
 	Paused      Phase = "paused"      // the VM has stopped; its last pages are not yet sent
@@ -20,7 +20,8 @@ const (
 	Committed   Phase = "committed"   // it owns the VM, and has not yet resumed it
 	Resumed     Phase = "resumed"
 	Advertised  Phase = "advertised"
-	Ended       Phase = "ended" // settled or aborted, and the source knows which
+	Checked     Phase = "checked" // the source has hashed its whole frozen copy
+	Ended       Phase = "ended"   // settled or aborted, and the source knows which
 )
 
 // An Event is one move passing one phase. Paused can repeat: a pause that runs
@@ -32,7 +33,7 @@ type Event struct {
 	Move     fleet.Move `json:"move"`
 	Phase    Phase      `json:"phase"`
 	Sequence uint32     `json:"sequence"`        // the copy's, at this phase
-	Digest   uint64     `json:"digest,omitzero"` // at Transferred: of the pages as they landed
+	Digest   uint64     `json:"digest,omitzero"` // at Transferred, of the pages as they landed; at Checked, of the frozen copy
 	Report   *Report    `json:"report,omitzero"` // at Ended
 
 	// Held means that the agent goes no further until the observer has written
