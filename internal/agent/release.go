@@ -166,7 +166,7 @@ func (r *releaser) letGo(l label) error {
 		r.set(func(s *state) { s.gate, s.label = fleet.Released, l })
 		go r.check.soon()
 	}
-	return r.step(handover.LetGone{Won: err == nil})
+	return r.step(handover.Released{InTime: err == nil})
 }
 
 func (r *releaser) tell(word handover.Word) {

@@ -79,8 +79,8 @@ type (
 	// Sent: the source has sent the last pages of a paused VM.
 	Sent struct{}
 
-	// LetGone: the outcome of LetGo. The keeper's watchdog may have been first.
-	LetGone struct{ Won bool }
+	// Released: the outcome of LetGo. The keeper's watchdog may have been first.
+	Released struct{ InTime bool }
 
 	// Heard: a word from the other host.
 	Heard struct{ Word Word }
@@ -96,12 +96,12 @@ type (
 	Checked struct{ Whole bool }
 )
 
-func (Sent) event()    {}
-func (LetGone) event() {}
-func (Heard) event()   {}
-func (Saw) event()     {}
-func (Overdue) event() {}
-func (Checked) event() {}
+func (Sent) event()     {}
+func (Released) event() {}
+func (Heard) event()    {}
+func (Saw) event()      {}
+func (Overdue) event()  {}
+func (Checked) event()  {}
 
 // An Action is something for the agent to do. It does them in order, and takes
 // the next event only after the last.

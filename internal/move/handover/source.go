@@ -65,7 +65,7 @@ func (s *Source) holding(e Event) []Action {
 		return []Action{Tell{Prepare}}
 	case Heard{Whole}:
 		return []Action{LetGo{s.label}}
-	case LetGone{Won: true}:
+	case Released{InTime: true}:
 		// The point of no return. The gate is shut before the word leaves, so
 		// whatever happens to this agent, both copies cannot run.
 		s.stage = Waiting

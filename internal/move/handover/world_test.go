@@ -140,7 +140,7 @@ func (w *world) act(i int) {
 		if won {
 			h.gate, h.label = fleet.Released, intern(action.Label)
 		}
-		w.feed(i, LetGone{won}, nil)
+		w.feed(i, Released{won}, nil)
 	case Commit:
 		h.label = intern(action.Label)
 	case Resume:
