@@ -74,6 +74,7 @@ type agent struct {
 	id        *pki.Identity
 	log       *slog.Logger
 	ledger    *ledger.Client
+	records   records // the ledger too
 	forwarder *forwarder.Forwarder
 	endpoint  *endpoint.Endpoint
 	keepers   keeper.Config
@@ -154,6 +155,7 @@ func open(ctx context.Context, node *daemon.Node, config Config) (*agent, error)
 	a.incarnation.Store("")
 	a.metrics = newMetrics(node.Metrics, a.roster)
 	a.ledger = ledger.Open(node.Identity, node.Store)
+	a.records = a.ledger
 	return a, nil
 }
 

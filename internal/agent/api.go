@@ -149,6 +149,9 @@ func (a api) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest]
 		r := a.roster.find(req.Msg.Vm)
 		switch {
 		case req.Msg.To == "":
+			if r != nil {
+				r.nudge() // an earlier agent's opening may have landed after this one's claim
+			}
 			return a.notHere("move " + req.Msg.Move)
 		case r == nil || r.vm == nil:
 			return a.notHere("movable VM " + req.Msg.Vm)

@@ -15,6 +15,14 @@ import (
 // errStore marks a failure that trying again may cure.
 var errStore = errors.New("cannot reach the ledger")
 
+// records is what a move asks of the ledger. A write that fails may still land,
+// at any later time.
+type records interface {
+	VM(ctx context.Context, name string) (ledger.Entry, error)
+	Swap(ctx context.Context, old ledger.Entry, next fleet.VM) (now ledger.Entry, swapped bool, err error)
+	Host(ctx context.Context, name string) (fleet.Host, error)
+}
+
 // claim makes the ledger agree with a running copy, at a sequence above the one
 // given, and advertises it.
 func (r *resident) claim(ctx context.Context, above uint32) (handover.Record, error) {
@@ -89,14 +97,14 @@ func (r *resident) advertise(sequence uint32) {
 func (a *agent) read(ctx context.Context, vm string) (handover.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	return recordOf(a.ledger.VM(ctx, vm))
+	return recordOf(a.records.VM(ctx, vm))
 }
 
 // swap returns the record as it is afterwards, whether or not it was swapped.
 func (a *agent) swap(ctx context.Context, old handover.Record, vm fleet.VM) (handover.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	now, _, err := a.ledger.Swap(ctx, ledger.Entry(old), vm)
+	now, _, err := a.records.Swap(ctx, ledger.Entry(old), vm)
 	return recordOf(now, err)
 }
 
@@ -111,5 +119,5 @@ func recordOf(entry ledger.Entry, err error) (handover.Record, error) {
 func (a *agent) findHost(ctx context.Context, name string) (fleet.Host, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	return a.ledger.Host(ctx, name)
+	return a.records.Host(ctx, name)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// The agent is otherwise tested from outside, on a running fleet: see test/.
+// Whole agents are tested from outside, on a running fleet: see test/.
 
 func TestWhoIsGivenRoom(t *testing.T) {
 	vm := func(name string, size fleet.Bytes) fleet.Spec {
