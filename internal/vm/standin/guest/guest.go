@@ -102,9 +102,10 @@ func (g *Guest) Answer(message []byte, now Clock) bool {
 	register := &g.state.registers[request.Register]
 	*register = request.Apply(*register)
 
-	reply := service.Reply{ID: request.ID, Value: *register, Due: uint64(g.schedule.due(now.Ran)), Stalled: now.Stalled}
+	reply := service.Reply{ID: request.ID, Value: *register, Stalled: now.Stalled}
 	for i := range g.schedule.writers {
-		reply.Done += g.state.writers[i].done.Load()
+		done, due := g.state.writers[i].count(g.schedule, now)
+		reply.Done, reply.Due = reply.Done+done, reply.Due+due
 	}
 	reply.Put(message)
 	return true

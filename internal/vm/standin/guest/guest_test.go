@@ -195,3 +195,18 @@ func TestShuffleIsAPermutation(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWritesThatAreGivenUpCountAsLost(t *testing.T) {
+	const perMS = 100
+	b := dirtying(fleet.Dirty{Rate: perMS * 1000 * pagesASecond})
+	b.run(20 * ms)
+
+	b.now.Ran += 5 * ms
+	if c := b.counts(); c.Due != c.Done {
+		t.Errorf("%d of %d writes count as lost, though the writer's next turn will make them", c.Due-c.Done, c.Due)
+	}
+	b.now.Ran += 95 * ms
+	if c := b.counts(); !near(float64(c.Due-c.Done), 89*perMS, 2) {
+		t.Errorf("%d writes count as lost after 100ms without a turn, want those of 89ms", c.Due-c.Done)
+	}
+}

@@ -25,7 +25,19 @@ type writerState struct {
 	done   atomic.Uint64
 	owed   float64 // writes that are due and not yet made or given up
 	seen   Clock   // at the last turn
-	_      [24]byte
+
+	givenUp float64
+	lost    atomic.Uint64 // givenUp, for other threads
+	_       [8]byte
+}
+
+// count is how many writes were made, and how many were made or never will be.
+// Those that the writer is about to make are in neither: at the start of a burst
+// they would look like most of a quiet second's.
+func (w *writerState) count(s schedule, now Clock) (done, due uint64) {
+	done = w.done.Load()
+	tooOld := s.due(now.Ran-s.tick-catchUp) / float64(s.writers) // shows a writer that gets no turn at all
+	return done, max(done+w.lost.Load(), uint64(tooOld))
 }
 
 // A Writer makes its share of the guest's page writes. Each needs a thread.
@@ -68,9 +80,11 @@ func (w *Writer) Turn(now Clock, open *atomic.Bool) time.Duration {
 func (w *Writer) accrue(now Clock) {
 	s := w.guest.schedule
 	since := func(t time.Duration) float64 { return (s.due(now.Ran) - s.due(t)) / float64(s.writers) }
+	all := w.owed + since(w.seen.Ran)
 	stalled := now.Stalled - w.seen.Stalled
-	w.owed += since(w.seen.Ran) - since(now.Ran-stalled)
-	w.owed = min(w.owed, 1+since(now.Ran-s.tick-catchUp))
+	w.owed = min(all-since(now.Ran-stalled), 1+since(now.Ran-s.tick-catchUp))
+	w.givenUp += all - w.owed
+	w.lost.Store(uint64(w.givenUp))
 	w.seen = now
 }
 

@@ -50,9 +50,9 @@ type Reply struct {
 	ID    uint64
 	Value uint64 // the register, after the operation
 
-	// Done counts page writes made, and Due those that the configured rate has
-	// asked for. Nothing falls due while the gate is shut, but it does during
-	// a stall, so between two replies the slowdown is 1 - ΔDone/ΔDue.
+	// Done counts page writes made. Due counts those too, and those that the
+	// configured rate asked for and that were given up. Writes fall due in a stall
+	// but not in a pause, so between two replies the slowdown is 1 - ΔDone/ΔDue.
 	Done, Due uint64
 
 	// Stalled is the time lost to throttling. Only a stand-in can tell.
