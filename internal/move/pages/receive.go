@@ -8,6 +8,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -93,13 +94,18 @@ func (r *Receiver) await(passes int) error {
 }
 
 func (r *Receiver) serve(conn Conn, lane int) error {
+	view, err := r.region.Map()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
 	b := batch{buf: make([]byte, maxBatch*page)}
 	for {
-		if err := b.read(conn, r.region); err != nil {
+		if err := b.read(conn, view); err != nil {
 			return &PeerError{err}
 		}
 		if len(b.index) > 0 {
-			if err := r.store(&b); err != nil {
+			if err := r.store(&b, view); err != nil {
 				return err
 			}
 			continue
@@ -116,9 +122,8 @@ func (r *Receiver) serve(conn Conn, lane int) error {
 	}
 }
 
-// store writes the batch in runs of neighbouring pages that are all new, or all
-// not.
-func (r *Receiver) store(b *batch) error {
+// store fills each run of new pages in one step, and replaces the others.
+func (r *Receiver) store(b *batch, view memory.View) error {
 	r.storing.RLock()
 	defer r.storing.RUnlock()
 	if r.sealed {
@@ -126,14 +131,14 @@ func (r *Receiver) store(b *batch) error {
 	}
 	isNew := func(i int) bool { return r.digest.hashes[b.index[i]] == 0 }
 	for first, end := 0, 0; first < len(b.index); first = end {
-		for end = first + 1; end < len(b.index) && b.index[end] == b.index[end-1]+1 && isNew(end) == isNew(first); {
+		if end = first + 1; !isNew(first) {
+			view.Replace(int(b.index[first]), b.buf[first*page:end*page])
+			continue
+		}
+		for end < len(b.index) && b.index[end] == b.index[end-1]+1 && isNew(end) {
 			end++
 		}
-		write := r.region.Write
-		if isNew(first) {
-			write = r.region.Fill
-		}
-		if err := write(int(b.index[first]), b.buf[first*page:end*page]); err != nil {
+		if err := r.region.Fill(int(b.index[first]), b.buf[first*page:end*page]); err != nil {
 			return err
 		}
 	}
@@ -151,7 +156,7 @@ type batch struct {
 }
 
 // read takes in one batch, and changes nothing in the region.
-func (b *batch) read(r io.Reader, region memory.Region) error {
+func (b *batch) read(r io.Reader, view memory.View) error {
 	b.index, b.hashes = b.index[:0], b.hashes[:0]
 	if _, err := io.ReadFull(r, b.entries[:4]); err != nil {
 		return err
@@ -166,18 +171,15 @@ func (b *batch) read(r io.Reader, region memory.Region) error {
 	for i := range count {
 		entry, into := b.entries[i*entrySize:], b.buf[i*page:][:page]
 		index := binary.BigEndian.Uint32(entry)
-		if int(index) >= region.Pages() || i > 0 && index <= b.index[i-1] {
-			return fmt.Errorf("page %d is out of order, or outside a memory of %v", index, region.Size)
+		if int(index) >= len(view)/page || i > 0 && index <= b.index[i-1] {
+			return fmt.Errorf("page %d is out of order, or outside a memory of %v", index, fleet.Bytes(len(view)))
 		}
 		encoding, size := encoding(binary.BigEndian.Uint16(entry[4:])), int(binary.BigEndian.Uint16(entry[6:]))
 		if err := b.readPage(r, encoding, size, into); err != nil {
 			return fmt.Errorf("page %d: %w", index, err)
 		}
 		if encoding == delta {
-			if err := region.Read(int(index), b.scratch[:]); err != nil {
-				return err
-			}
-			subtle.XORBytes(into, into, b.scratch[:])
+			subtle.XORBytes(into, into, view.Page(int(index)))
 		}
 		b.index, b.hashes = append(b.index, index), append(b.hashes, hashPage(index, into))
 	}

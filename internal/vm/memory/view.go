@@ -1,0 +1,54 @@
+package memory
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A View is a region mapped into this process, for scattered pages that are not
+// holes. Through the file each would cost a system call, and writers would take
+// turns at the file's lock. What is written through it is not tracked.
+type View []byte
+
+// Map costs nothing until pages are touched.
+func (r Region) Map() (View, error) {
+	raw, err := r.File.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	var view View
+	if closed := raw.Control(func(fd uintptr) {
+		view, err = unix.Mmap(int(fd), 0, int(r.Size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	}); closed != nil {
+		err = closed
+	}
+	if err != nil {
+		return nil, fmt.Errorf("map the VM's memory: %w", err)
+	}
+	return view, nil
+}
+
+// Page is the memory of one page.
+func (v View) Page(page int) []byte { return v[page*fleet.PageSize:][:fleet.PageSize] }
+
+// Replace overwrites one page. It looks first, because a fault on reading maps
+// the page's neighbours too, and one on writing does not.
+func (v View) Replace(page int, data []byte) {
+	if into := v.Page(page); !bytes.Equal(into, data) {
+		copy(into, data)
+	}
+}
+
+// Close lets go a piece at a time. All at once would lock this process's address
+// space for long enough to hold up another move's pause.
+func (v View) Close() {
+	for piece := range slices.Chunk(v, int(8*fleet.MiB)) {
+		unix.Madvise(piece, unix.MADV_DONTNEED)
+	}
+	unix.Munmap(v)
+}
