@@ -59,7 +59,8 @@ func TestStopRule(t *testing.T) {
 	}{
 		{"a tiny pass is enough", 0, []float64{40, 0.4}, Pause},
 		{"shrinking passes go on, although each would fit", 0, []float64{16, 8, 4, 2, 1}, Again},
-		{"a floor is accepted", 0, []float64{16, 8, 8, 8}, Pause},
+		{"a floor is accepted", 0, []float64{4, 2, 2, 2}, Pause},
+		{"a high one only after more tries", 0, []float64{16, 8, 8, 8, 8, 8, 8, 8, 8, 8}, Pause},
 		{"not right after a slow pass", 0, []float64{4, 2, 2, 15}, Again},
 		{"never past the limit", 0, []float64{30, 30, 30, 30, 30}, Again},
 		{"a burst is waited out", 0.5, []float64{200, 250, 250, 250, 100, 20, 0.5}, Pause},

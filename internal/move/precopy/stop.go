@@ -11,6 +11,11 @@ const (
 	// shortEnough is a pass that no further one could usefully beat.
 	shortEnough = 700 * time.Microsecond
 
+	// Passes have found their floor when a few in a row come no closer. A floor
+	// above highFloor is more often a spell of bad luck, and gets more tries.
+	tries, highTries = 2, 8
+	highFloor        = 3 * time.Millisecond
+
 	// patience is how long passes may fail to shrink before the VM is throttled
 	// and, as long again after that, before the move is given up. It outlasts a
 	// short burst of writes, which is better waited out.
@@ -70,15 +75,19 @@ func (r *StopRule) After(took time.Duration) Verdict {
 		r.stale++
 	}
 
+	allowed := tries
+	if r.best > highFloor {
+		allowed = highTries
+	}
 	// A slow pass leaves more pages dirty, so it is the worst moment to pause.
 	// Wait for one near the best, and be less choosy the longer that takes.
-	nearBest := took <= r.best+r.best*time.Duration(r.stale)/8
+	nearBest := took <= r.best+r.best*time.Duration(r.stale-allowed+tries)/8
 	// Each pause that was called off has shown the rehearsals to be too hopeful.
 	fits := r.fixed+took+took*time.Duration(r.calledOff)/2 <= pauseLimit(r.policy)
 	switch {
 	case r.calledOff >= maxCalledOff:
 		return GiveUp
-	case fits && (took <= shortEnough || r.stale >= 2 && nearBest):
+	case fits && (took <= shortEnough || r.stale >= allowed && nearBest):
 		return Pause
 	case r.stale < 3 || r.sinceBest < patience:
 		return Again
