@@ -118,7 +118,7 @@ func TestOnlyRegisteredHostsMayPeer(t *testing.T) {
 			t.Errorf("%s was told: %v", tt.name, err)
 		}
 	}
-	if _, err := session.Dial(t.Context(), evpn.Speaker{ID: a}, netip.AddrPortFrom(s.addr, evpn.Port), nil); !strings.Contains(fmt.Sprint(err), "has no key") {
+	if _, err := session.Initiate(t.Context(), evpn.Speaker{ID: a}, r.connect(a, s, evpn.Port), nil); !strings.Contains(fmt.Sprint(err), "has no key") {
 		t.Errorf("a host with neither TLS nor a key was told: %v", err)
 	}
 

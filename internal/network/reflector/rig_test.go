@@ -212,7 +212,14 @@ func (h *host) awaits(r location.Route) {
 // dial opens a session on which a test can say what it likes.
 func (r *rig) dial(s server, local evpn.Speaker, id *pki.Identity) (*session.Session, error) {
 	r.check(s.mirror.Sync(r.Context()))
-	return session.Dial(r.Context(), local, netip.AddrPortFrom(s.addr, fleet.RoutePort), id.ClientTLS(pki.Reflector, ""))
+	return session.Initiate(r.Context(), local, r.connect(local.ID, s, fleet.RoutePort), id.ClientTLS(pki.Reflector, ""))
+}
+
+// connect waits as long as it takes. An endpoint would soon give up, and dial again.
+func (r *rig) connect(from netip.Addr, s server, port uint16) *net.TCPConn {
+	tcp, err := new(net.Dialer).DialTCP(r.Context(), "tcp4", netip.AddrPortFrom(from, 0), netip.AddrPortFrom(s.addr, port))
+	r.check(err)
+	return tcp
 }
 
 // barrier returns once all that a host has said on s has had its effect at h.

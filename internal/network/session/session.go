@@ -71,6 +71,11 @@ func Dial(ctx context.Context, local evpn.Speaker, to netip.AddrPort, secure *tl
 	if err != nil {
 		return nil, err
 	}
+	return Initiate(ctx, local, tcp, secure)
+}
+
+// Initiate is Dial on a connection that the caller has made, with its own patience.
+func Initiate(ctx context.Context, local evpn.Speaker, tcp *net.TCPConn, secure *tls.Config) (*Session, error) {
 	s, err := newSession(ctx, tcp)
 	if err != nil {
 		return nil, err

@@ -43,7 +43,8 @@ func pair(t *testing.T, admit func(*Session) error) (host, reflector *Session, e
 		s, _ := Accept(t.Context(), here, must(listener.AcceptTCP()), must(authority.Identity(pki.Reflector, "r")).ServerTLS(), admit)
 		accepted <- s
 	}()
-	host, err = Dial(t.Context(), here, addr, must(authority.Identity(pki.Host, "h")).ClientTLS(pki.Reflector, ""))
+	tcp := must(net.DialTCP("tcp4", nil, net.TCPAddrFromAddrPort(addr)))
+	host, err = Initiate(t.Context(), here, tcp, must(authority.Identity(pki.Host, "h")).ClientTLS(pki.Reflector, ""))
 	return host, <-accepted, err
 }
 
@@ -134,7 +135,7 @@ func TestGarbageEndsASession(t *testing.T) {
 func TestOnlyTheRightKeyConnects(t *testing.T) {
 	t.Parallel()
 	_, addr := listen(t, map[netip.Addr]string{here.ID: "right"})
-	for _, key := range []string{"", "wrong", "right"} {
+	for key, patience := range map[string]time.Duration{"": 2 * time.Second, "wrong": 2 * time.Second, "right": time.Minute} {
 		dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
 			if key != "" {
 				raw.Control(func(fd uintptr) { err = sign(int(fd), here.ID, key) })
@@ -142,7 +143,7 @@ func TestOnlyTheRightKeyConnects(t *testing.T) {
 			return err
 		}}
 		dialer.SetMultipathTCP(false)
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		conn, err := dialer.DialContext(ctx, "tcp", addr.String())
 		cancel()
 		if (err == nil) != (key == "right") {
