@@ -45,6 +45,7 @@ func TestRestoredBackupOutranksNewerDisks(t *testing.T) {
 	for _, i := range []int{2, 0, 1} {
 		c.start(i)
 	}
+	c.settle()
 	if saved, later := must(c.ledger.VM(t.Context(), "filler-0")), must(c.ledger.VM(t.Context(), "filler-1")); !saved.Stale() || later.Exists {
 		t.Errorf("got %+v and %+v; want the first, stale, and not the second", saved, later)
 	}
