@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -78,6 +79,7 @@ func (r *Reflector) knock(ctx context.Context) error {
 		return fmt.Errorf("open a socket for knocks: %w", err)
 	}
 	defer conn.Close()
+	r.announce(ctx, conn)
 	for tick := time.Tick(session.KnockEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -90,4 +92,19 @@ func (r *Reflector) knock(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// announce tells every host that the reflector has started. It reads the hosts
+// apart, so that they shake hands while the mirror is still reading the VMs.
+func (r *Reflector) announce(ctx context.Context, via *net.UDPConn) {
+	ctx, done := context.WithCancel(ctx)
+	defer done()
+	r.config.Ledger.FollowHosts(ctx, func(u ledger.Update) {
+		defer done()
+		for _, host := range u.Hosts {
+			if !host.ThirdParty {
+				session.Announce(via, netip.AddrPortFrom(host.Addr, fleet.RoutePort))
+			}
+		}
+	})
 }

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"github.com/tallowmere/ferry/internal/network/evpn"
 )
 
 // KnockEvery is how often to call KnockIfCut.
@@ -23,7 +25,7 @@ var errKnocked = errors.New("the peer could not get through, and asks for a new 
 // can cause no more than that.
 type Knock struct {
 	from netip.Addr
-	port uint16 // of the dialing end, so that a late knock spares the new session
+	port uint16 // of the dialing end, so that a late knock spares the new session; zero from Announce
 }
 
 // KnockIfCut knocks at the peer's port, if TCP has begun to back off.
@@ -33,6 +35,11 @@ func (s *Session) KnockIfCut(via *net.UDPConn, port uint16) {
 		via.WriteToUDPAddrPort(binary.BigEndian.AppendUint16(nil, theirs), netip.AddrPortFrom(s.Addr, port))
 	}
 }
+
+// Announce knocks to say that the accepting end has just started. If its machine
+// lost power, the peer still takes the old session for sound, and would not find
+// out until its next keepalive.
+func Announce(via *net.UDPConn, to netip.AddrPort) { via.WriteToUDPAddrPort(make([]byte, 2), to) }
 
 // HearKnocks passes on the knocks at addr until ctx ends.
 func HearKnocks(ctx context.Context, addr netip.AddrPort, hear func(Knock)) error {
@@ -57,6 +64,9 @@ func HearKnocks(ctx context.Context, addr netip.AddrPort, hear func(Knock)) erro
 // long queue also makes TCP back off, but then the bytes arrive before the knock.
 func (s *Session) Answer(k Knock) {
 	const quiet = 4 * KnockEvery
+	if k == (Knock{from: s.Addr}) {
+		s.Offer(evpn.AppendKeepalive(nil)) // a kernel that has forgotten the session resets it
+	}
 	if k == (Knock{s.Addr, uint16(s.wire.LocalAddr().(*net.TCPAddr).Port)}) && time.Duration(s.wire.info().Last_data_recv)*time.Millisecond >= quiet {
 		s.End(errKnocked)
 	}

@@ -163,6 +163,7 @@ func TestAKnockEndsOnlyTheQuietSessionThatItNames(t *testing.T) {
 	}
 	port := uint16(host.wire.LocalAddr().(*net.TCPAddr).Port)
 	time.Sleep(5 * KnockEvery)
+	host.Answer(Knock{from: host.Addr})
 	host.Answer(Knock{host.Addr, port + 1})
 	host.Answer(Knock{host.Addr.Next(), port})
 	if host.Err() != nil {
