@@ -124,3 +124,14 @@ and `recovery_ms` counts from then. With both reflectors off for 2 s, on four co
 [The promises](../docs/promises.md) had left out that the digests are Ferry's own word, that the tests judge no milliseconds, and
 four conditions: a hypervisor's death, an old route to a dead host, restarted reflectors, and a destination that can reach
 neither its source nor the store. They now say so.
+
+## What was mended after it
+
+| Left open above | Now |
+| --- | --- |
+| After 1, the job's outcome was `drained` | A drain asks its hosts where their routes lead, beside its moves. While they lead to a host that the store lacks, or to one of its own that has not said what it runs, it waits; at its deadline it ends `partial`, and names the host. The audit no longer excuses a wrong `drained` for its exit code. The price: a forgotten host of *another* rack holds the drain up too, since nobody knows its rack |
+| 2 and 7 had no tests | `agent/send_test.go` opens a move under 1,296 stories, in which each of four swaps is answered, lost, unanswered or late. With fix 2 taken out 104 of them fail, and with fix 7 taken out 405 |
+| 7, if the agent also restarts | An agent that is asked about a move that it does not know claims the VM again, which closes the move. This has no test |
+| No whole-memory check with the store gone for good | The source makes it 250 ms after letting go, if the move has not ended by then. The judge's allowance is gone, and so is that for a source that is cut off |
+| 3 s for restarted reflectors | Gone: [it hid a bug](catching-up.md#after-a-power-cut) |
+| `recovery_ms` counted from when a service was well | It counts from the restart. The service still counts as down until it is well |

@@ -50,3 +50,23 @@ From the end of a cut to the missed routes, in ms (nine hosts on four cores, one
 | --- | --- | --- | --- | --- | --- | --- |
 | TCP alone (anything up to 1,000, by luck) | 283 | 246 | 97 | 566 | 159 | 186 |
 | with knocks | 53 | 51 | 51 | 122 | 305 | 7 |
+
+## After a power cut
+
+The judge also gave restarted reflectors 3 s to get their sessions back. That hid a bug, and was not even enough for it. A
+reflector that has lost power closes no connection, so an idle endpoint went on trusting a dead session until its next
+keepalive was reset. Now a reflector that starts knocks once at every host, and the host sends that keepalive at once. It
+ends no session by itself, so a forged knock costs 19 bytes. The allowance is gone.
+
+Both reflectors fail at a move's `paused`. From its resume to the last endpoint, in ms, with the part after a reflector was
+well again in brackets; one run each unless two are given:
+
+| | before | with the knock |
+| --- | --- | --- |
+| 50 endpoints on two cores, killed for 1 s | 1,253 (76) | 1,268 (74) |
+| without power for 300 ms | 5,633 (5,238) | 603 (49) |
+| without power for 1 s | 5,711 (4,628) | 1,429 (226) |
+| 4,000 endpoints and 120,000 routes on 32 cores, killed for 1 s | | 3,153 (197), 3,123 (272) |
+| without power for 1 s | 3,943 (1,300) | 3,374 (346), 3,134 (319) |
+
+At full size a reflector still takes nearly 2 s to read the ledger, and counts as down meanwhile.

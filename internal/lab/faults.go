@@ -164,6 +164,7 @@ func (f *faults) fire(ctx context.Context, index int, dice *rand.Rand, cause tra
 		}
 		f.noteEnd(fault, entry.Nodes)
 		if err == nil && fault.For > 0 && wait.For(ctx, time.Until(entry.Start.Add(fault.For))) {
+			entry.Undone = time.Now()
 			err = blow.undo()
 			f.awaitRecovery(ctx, fault, entry.Nodes)
 			f.count(entry.Nodes, -1)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
@@ -194,28 +193,6 @@ func (t *trial) fabricExcuses(m *move, during span) []excuse {
 	return excuses
 }
 
-// reconnectLimit is how long a reflector that has restarted may take to get its sessions.
-const reconnectLimit = 3 * second
-
-// untilReconnected draws out, for convergence at one endpoint, the excuses of
-// reflectors that were restarted. One is as good as dead until it has its sessions,
-// which the next route in the table shows. The report gives that time as the
-// recovery. An agent needs no such time: its fault ends only once it has caught up.
-func (t *trial) untilReconnected(excuses []excuse, table []record.Install) []excuse {
-	excuses = slices.Clone(excuses)
-	for i, e := range excuses {
-		restarted := e.fault.Do == scenario.Kill || e.fault.Do.CutsPower()
-		if !restarted || !slices.ContainsFunc(t.Reflectors, e.fault.strikes) {
-			continue
-		}
-		next, _ := slices.BinarySearchFunc(table, e.to, func(in record.Install, at int64) int { return cmp.Compare(in.At, at) })
-		if next < len(table) && table[next].At <= e.to+reconnectLimit {
-			excuses[i].to = table[next].At
-		}
-	}
-	return excuses
-}
-
 // unexcused returns the longest part of s that no excuse covers, and the excuses
 // that cover the rest.
 func unexcused(s span, excuses []excuse) (longest time.Duration, used []excuse) {
@@ -261,6 +238,6 @@ func (t *trial) listExcuse(promise Check, v *vm, recovered int64, e excuse) {
 	if recovered == never || e.fault.to == never {
 		listed.Recovery = nil
 	} else if listed.Recovery != nil {
-		*listed.Recovery = max(*listed.Recovery, millis(span{e.fault.to, recovered}.length()))
+		*listed.Recovery = max(*listed.Recovery, millis(span{e.fault.undone, recovered}.length()))
 	}
 }

@@ -12,7 +12,8 @@ import (
 // a power_off step.
 type fault struct {
 	scenario.Fault
-	span
+	span                   // until a restarted target serves again
+	undone        int64    // when its time was up
 	nodes, others []string // others is the far side of a cut; empty for everybody
 	move          string   // the id of the move on whose phase it landed
 
@@ -60,6 +61,7 @@ func (f *fault) isolates(node string) bool {
 func (t *trial) gatherFaults() {
 	for _, fired := range t.Faults {
 		f := &fault{Fault: t.Scenario.Faults[fired.Index], span: between(fired.Start, fired.End), nodes: fired.Nodes, others: fired.From, move: fired.Move}
+		f.undone = between(fired.Start, cmp.Or(fired.Undone, fired.End)).to
 		t.faults = append(t.faults, f)
 	}
 	for _, step := range t.Steps {
@@ -84,7 +86,7 @@ func (t *trial) gatherDarkness(place string, from int64) {
 			}
 		}
 		if byEnd[to] == nil {
-			byEnd[to] = &fault{Fault: scenario.Fault{Do: scenario.Crash, Target: scenario.Target(place)}, span: span{from, to}, planned: true}
+			byEnd[to] = &fault{Fault: scenario.Fault{Do: scenario.Crash, Target: scenario.Target(place)}, span: span{from, to}, undone: to, planned: true}
 			t.faults = append(t.faults, byEnd[to])
 		}
 		byEnd[to].nodes = append(byEnd[to].nodes, host)

@@ -185,13 +185,8 @@ func TestExcuses(t *testing.T) {
 		{"and it is slow to catch up", "convergence broken", func(s *story) { s.fault(1500, 3000, "freeze r2h1"); s.converge(3600, "r2h1") }},
 		{"as it is after a cut", "convergence broken", func(s *story) { s.fault(1500, 3000, "cut r2h1"); s.converge(3600, "r2h1") }},
 		{"or a restart", "convergence broken", func(s *story) { s.fault(1500, 3000, "kill r2h1"); s.converge(3600, "r2h1") }},
-		{"restarted reflectors take a second to connect", "convergence excused", func(s *story) { s.fault(1500, 3000, "kill ra rb"); s.converge(4000, "r2h1") }},
-		{"or never do", "convergence broken", func(s *story) { s.fault(1500, 3000, "kill ra rb"); s.converge(forGood, "r2h1") }},
-		{"or had done so before the move", "convergence broken", func(s *story) {
-			s.fault(500, 1000, "kill ra rb")
-			s.install(1100, "r2h1", "r0h0", 1)
-			s.converge(2600, "r2h1")
-		}},
+		{"or a restart of the reflectors", "convergence broken", func(s *story) { s.fault(1500, 3000, "kill ra rb"); s.converge(4000, "r2h1") }},
+		{"which it may never hear from", "convergence broken", func(s *story) { s.fault(1500, 3000, "kill ra rb"); s.converge(forGood, "r2h1") }},
 		{"a lag breaks no session", "convergence broken", func(s *story) { s.fault(1500, 3000, "lag ra rb"); s.converge(3600) }},
 		{"which excuses no other endpoint", "convergence broken", func(s *story) { s.fault(1500, 3000, "freeze r2h1"); s.converge(3000, "r0h1") }},
 		{"an endpoint is cut off for good", "convergence excused", func(s *story) { s.fault(1500, forGood, "cut r0h1"); s.converge(forGood, "r0h1") }},
@@ -244,8 +239,9 @@ func TestExcuses(t *testing.T) {
 func TestAnExcuseNamesItsFaultAndRecovery(t *testing.T) {
 	s := newStory(t)
 	s.fault(4000, 5000, "cut r1h0")
+	s.Faults[0].Undone = at(4900)
 	s.drop(4000, 5010)
-	want := "excused silence of db-0: its host was down, frozen or cut off (cut r1h0, at 4.000s); recovered 10.0ms after its end"
+	want := "excused silence of db-0: its host was down, frozen or cut off (cut r1h0, at 4.000s); recovered 110ms after its end"
 	if table := s.judge(Options{}).Table(); !strings.Contains(table, want) {
 		t.Errorf("no %q in\n%s", want, table)
 	}

@@ -90,8 +90,8 @@ type Excuse struct {
 	Because string   `json:"because"`
 	VMs     []string `json:"vms"`
 
-	// Recovery runs from the fault's end until the last of the VMs had the
-	// promise kept again. It is null if the fault never ended, or one never did.
+	// Recovery runs from the fault's end, through any restart, until the last of the
+	// VMs had the promise kept again. It is null if the fault never ended, or one never did.
 	Recovery *Millis `json:"recovery_ms"`
 }
 

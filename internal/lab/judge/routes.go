@@ -147,8 +147,7 @@ func (t *trial) checkConvergence() {
 
 // checkConvergenceOf is given each table from its first route that is new enough.
 func (t *trial) checkConvergenceOf(m *move, tables [][]record.Install) {
-	lately := span{m.resumed - reconnectLimit, never}
-	fabric := t.fabricExcuses(m, lately)
+	fabric := t.fabricExcuses(m, span{m.resumed, never})
 	var worst time.Duration
 	var slowest string
 	var missed []string
@@ -159,8 +158,8 @@ func (t *trial) checkConvergenceOf(m *move, tables [][]record.Install) {
 		}
 		// Any doubt about the clocks counts against the move.
 		wait := span{m.resumed, min(installed+int64(t.ClockError), t.judged.to)}
-		away := t.untilReconnected(t.endpointExcuses(endpoint, span{lately.from, wait.to}), m.vm.tables[i])
-		late, used := unexcused(wait, slices.Concat(away, t.untilReconnected(fabric, m.vm.tables[i])))
+		away := t.endpointExcuses(endpoint, wait)
+		late, used := unexcused(wait, slices.Concat(away, fabric))
 
 		if installed != never && !slices.ContainsFunc(away, func(e excuse) bool { return e.overlaps(wait) }) {
 			m.convergence, m.converged = max(m.convergence, span{m.resumed, installed + int64(t.ClockError)}.length()), true

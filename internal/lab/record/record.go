@@ -102,8 +102,9 @@ type Fault struct {
 
 	Move string `json:"move,omitzero"` // the id of the move that set it off
 
-	Start time.Time `json:"start"`        // just before it struck
-	End   time.Time `json:"end,omitzero"` // undone, and a restarted target serves again
+	Start  time.Time `json:"start"`           // just before it struck
+	Undone time.Time `json:"undone,omitzero"` // its time was up
+	End    time.Time `json:"end,omitzero"`    // and a restarted target serves again
 }
 
 // A Change is a VM's record as the ledger came to have it. The last one of
