@@ -20,7 +20,11 @@ import (
 const (
 	reportPath     = "/report"
 	maxReportBytes = 1 << 16
-	pollTimeout    = 500 * time.Millisecond
+
+	// A member polls again in a moment. An operator asks once, over new
+	// connections, and must not take a slow member for one that has stopped.
+	pollTimeout = 500 * time.Millisecond
+	askTimeout  = 5 * time.Second
 )
 
 func (m *member) report() roster.Report {
@@ -47,6 +51,8 @@ func (m *member) serveReport(w http.ResponseWriter, _ *http.Request) {
 // poll gathers the reports of the other members that answer in time. One with
 // another list of members has another idea of a majority, and is left out.
 func (m *member) poll(ctx context.Context) (others []roster.Report) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
 	addrs := slices.DeleteFunc(slices.Clone(m.members), func(addr netip.Addr) bool { return addr == m.Addr })
 	for _, answer := range AskAll(ctx, m.peers, addrs) {
 		if answer.Err == nil && answer.Stage != roster.Unfit && slices.Equal(answer.Members, m.members) {
@@ -63,9 +69,9 @@ type Answer struct {
 }
 
 // AskAll asks members for their reports all at once, through a client for the
-// role of the store, and does not wait long.
+// role of the store.
 func AskAll(ctx context.Context, client *http.Client, addrs []netip.Addr) []Answer {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	answers := make([]Answer, len(addrs))
 	var wg sync.WaitGroup
