@@ -3,7 +3,10 @@ package test
 import (
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -42,7 +45,6 @@ func TestAnAuditOutbidsALyingDestination(t *testing.T) {
 		l.must(err)
 		return vm
 	}
-	vm := setMove(fleet.Open)
 
 	var s *session.Session
 	l.until("the liar is admitted", func() bool {
@@ -51,8 +53,19 @@ func TestAnAuditOutbidsALyingDestination(t *testing.T) {
 			return err
 		})
 	})
-	go s.Receive(func(evpn.Message) error { return nil })
-	l.must(s.Send(evpn.AppendRoutes(nil, []location.Route{location.At(vm.NIC, addr, vm.Sequence+1)}, netip.Addr{})))
+
+	// A controller calls back a move that no job wants, perhaps before the lie is out.
+	signalControllers := func(signal syscall.Signal) {
+		l.signal("controller0", signal)
+		l.signal("controller1", signal)
+	}
+	signalControllers(syscall.SIGSTOP)
+	vm := setMove(fleet.Open)
+	lie := location.At(vm.NIC, addr, vm.Sequence+1)
+	l.must(s.Send(evpn.AppendRoutes(nil, []location.Route{lie}, netip.Addr{})))
+	l.awaitReflected(s, lie)
+	signalControllers(syscall.SIGCONT)
+
 	reachable := func() bool {
 		return l.try("lab", "exec", "--tenant", "acme", "--host", "r1h0", "--", "ping", "-c", "1", "-W", "1", vm.IP.String()).code == 0
 	}
@@ -66,4 +79,16 @@ func TestAnAuditOutbidsALyingDestination(t *testing.T) {
 	if out := l.ferry("audit"); !strings.Contains(out, "all agree") {
 		t.Errorf("after the repair: %s", out)
 	}
+}
+
+// awaitReflected returns once a session has been sent the route.
+func (l *lab) awaitReflected(s *session.Session, route location.Route) {
+	var reflected atomic.Bool
+	go s.Receive(func(m evpn.Message) error {
+		if routes, _, _ := evpn.DecodeUpdate(nil, m.Body); slices.Contains(routes, route) {
+			reflected.Store(true)
+		}
+		return nil
+	})
+	l.until("the reflector has passed on "+route.String(), reflected.Load)
 }
