@@ -59,11 +59,12 @@ func (c *Client) Leader(ctx context.Context) (Leader, error) {
 func (c *Client) Lead(ctx context.Context, self Leader, lead func(context.Context)) {
 	for ctx.Err() == nil {
 		record := &ledgerv1.Record{Key: ledgerv1.LeaderKey, Value: encode(term{self, rand.Text()})}
-		incarnation, won := c.campaign(ctx, self, record.Value)
+		var clock clock
+		incarnation, won := c.campaign(ctx, self, record.Value, &clock)
 		if !won {
 			return
 		}
-		during, end := context.WithCancel(context.WithValue(ctx, termKey{}, record))
+		during, end := context.WithCancel(clock.attach(context.WithValue(ctx, termKey{}, record)))
 		go func() {
 			defer end()
 			c.holdOffice(during, incarnation)
@@ -74,23 +75,26 @@ func (c *Client) Lead(ctx context.Context, self Leader, lead func(context.Contex
 	}
 }
 
-func (c *Client) campaign(ctx context.Context, self Leader, term []byte) (incarnation string, won bool) {
-	var heartbeat []byte
+func (c *Client) campaign(ctx context.Context, self Leader, term []byte, clock *clock) (incarnation string, won bool) {
+	var last []byte
 	heard := time.Now()
 	for ok := true; ok; ok = wait.For(ctx, pollEvery) {
+		asked := time.Now()
 		found, err := c.read(ctx, hedgeOrdinary, ledgerv1.LeaderKey, ledgerv1.HeartbeatKey)
 		if err != nil {
 			continue
 		}
 		office, beat := found.Records[0], found.Records[1]
-		if !bytes.Equal(beat.Value, heartbeat) {
-			heartbeat, heard = beat.Value, time.Now()
+		if !bytes.Equal(beat.Value, last) {
+			last, heard = beat.Value, time.Now()
 		}
+		read, _ := decode[heartbeat](beat.Key, beat.Value) // a damaged record tells no time
+		clock.hear(read, asked, time.Now())
 		holder, _ := decode[Leader](office.Key, office.Value) // a damaged record names nobody
 		if holder != (Leader{}) && holder != self && time.Since(heard) < lease {
 			continue
 		}
-		lost, err := c.write(ctx, hedgeOrdinary, found.Incarnation, change(office, term), change(beat, encode(rand.Text())))
+		lost, err := c.write(ctx, hedgeOrdinary, found.Incarnation, change(office, term), change(beat, newHeartbeat(clock.ahead)))
 		if lost == nil && err == nil {
 			return found.Incarnation, true
 		}
@@ -102,7 +106,7 @@ func (c *Client) campaign(ctx context.Context, self Leader, term []byte) (incarn
 func (c *Client) holdOffice(ctx context.Context, incarnation string) {
 	beat := &ledgerv1.Record{Key: ledgerv1.HeartbeatKey}
 	for expiry := time.Now().Add(lease); ; {
-		sent, next := time.Now(), encode(rand.Text())
+		sent, next := time.Now(), newHeartbeat(Ahead(ctx))
 		inTime, cancel := context.WithDeadline(ctx, expiry)
 		found, err := c.write(inTime, hedgeOrdinary, incarnation, change(beat, next))
 		cancel()

@@ -6,8 +6,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -93,7 +98,7 @@ func (l *journal) run(term context.Context) {
 }
 
 func (l *journal) write(term context.Context, w *write) {
-	value, err := proto.Marshal(w.message)
+	value, err := proto.Marshal(shifted(w.message, ledger.Ahead(term)))
 	if err != nil {
 		slog.Error("a job cannot be recorded, and will not outlive this controller", "key", w.key, "error", err)
 	}
@@ -106,12 +111,35 @@ func (l *journal) write(term context.Context, w *write) {
 }
 
 // load reads every job, oldest first.
-func (l *journal) load(ctx context.Context) ([]*ferryv1.Job, error) {
-	documents, err := l.ledger.Documents(ctx, prefix)
+func (l *journal) load(term context.Context) ([]*ferryv1.Job, error) {
+	documents, err := l.ledger.Documents(term, prefix)
 	if err != nil {
 		return nil, err
 	}
-	return decode(documents), nil
+	records := decode(documents)
+	for i, record := range records {
+		records[i] = shifted(record, -ledger.Ahead(term))
+	}
+	return records, nil
+}
+
+// shifted is a record with all its times put forward. They are stored by the
+// ledger's clock, so that a deadline means the same to the next leader.
+func shifted[M proto.Message](record M, by time.Duration) M {
+	if by == 0 {
+		return record
+	}
+	record = proto.CloneOf(record)
+	protorange.Range(record.ProtoReflect(), func(path protopath.Values) error {
+		if field, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
+			if at, ok := field.Interface().(*timestamppb.Timestamp); ok {
+				later := timestamppb.New(at.AsTime().Add(by))
+				at.Seconds, at.Nanos = later.Seconds, later.Nanos
+			}
+		}
+		return nil
+	})
+	return record
 }
 
 // decode passes over a damaged document, which must not stop the other jobs.

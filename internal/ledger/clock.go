@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+)
+
+// The ledger's clock is the first leader's, handed on from each leader to the
+// next in the heartbeats. A time that is stored by it means the same to every
+// controller, however far apart their own clocks are. Safety never rests on it.
+
+type heartbeat struct {
+	ID    string        `json:"id"`
+	Time  time.Time     `json:"time"`  // by the ledger's clock
+	Ahead time.Duration `json:"ahead"` // of the leader's own
+}
+
+func newHeartbeat(ahead time.Duration) []byte {
+	return encode(heartbeat{rand.Text(), time.Now().Add(ahead), ahead})
+}
+
+// A clock is what a candidate has learnt of the ledger's.
+type clock struct {
+	ahead time.Duration // of this machine's
+	last  heartbeat
+	asked time.Time // when the read that gave last began
+}
+
+// hear takes the heartbeat that a read found. Only one that is seen to arrive
+// tells the time. Until then the candidate assumes the leader's own clock to be
+// like its own, and it puts a difference within a lease down to a slow write.
+func (c *clock) hear(beat heartbeat, asked, answered time.Time) {
+	switch seen := beat.Time.Sub(answered); {
+	case beat.ID == "":
+	case c.last.ID == "":
+		c.ahead = beat.Ahead
+	case beat.ID != c.last.ID && answered.Sub(c.asked) < heartbeatEvery && (seen-c.ahead).Abs() > lease:
+		c.ahead = seen
+	}
+	c.last, c.asked = beat, asked
+}
+
+type aheadKey struct{}
+
+func (c *clock) attach(term context.Context) context.Context {
+	return context.WithValue(term, aheadKey{}, c.ahead)
+}
+
+// Ahead is how far the ledger's clock is ahead of this machine's, during a term
+// of Lead. It is zero in a fleet whose clocks have always agreed.
+func Ahead(term context.Context) time.Duration {
+	ahead, _ := term.Value(aheadKey{}).(time.Duration)
+	return ahead
+}
