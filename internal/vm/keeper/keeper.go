@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/channel"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 )
@@ -219,6 +220,8 @@ func (k *keeper) wake() error {
 func (k *keeper) destroy() {
 	k.destroyed = true
 	k.driver.Process().Signal(unix.SIGKILL)
+	// Its last thread unmaps all its memory, and if hurried would hold a core meanwhile.
+	priority.YieldProcess(k.driver.Process().Pid)
 	if k.gate.state == fleet.Running {
 		k.driver.Process().Wait()
 	}
