@@ -54,6 +54,8 @@ func (f *Fleet) complete(vms int) error {
 	f.RackUplink = cmp.Or(f.RackUplink, f.HostLink*fleet.Rate(f.HostsPerRack))
 	f.Endpoints, f.Routes = cmp.Or(f.Endpoints, hosts), cmp.Or(f.Routes, vms)
 	switch {
+	case !slices.Contains([]int{1, 3, 5}, f.StoreMembers):
+		return fmt.Errorf("a store has 1, 3 or 5 members, not %d", f.StoreMembers)
 	case f.Endpoints < hosts:
 		return fmt.Errorf("endpoints counts the racks' %d hosts too, so it cannot be %d", hosts, f.Endpoints)
 	case f.Routes < vms:
