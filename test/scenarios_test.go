@@ -28,7 +28,7 @@ func TestADrainCarriesOn(t *testing.T) {
 	t.Parallel()
 	stories := map[string]string{
 		"when its destination dies for good": `
-steps: [{drain: r0, deadline: 60s}]
+steps: [{drain: r0, deadline: 60s}, {power_off: r0}]
 faults: [{when: {phase: transferred}, do: crash, target: destination}]`,
 
 		"when a rack of destinations goes dark and returns": `

@@ -67,7 +67,7 @@ func (l *lab) watchRecovery(ctx context.Context, played time.Time, harmed []stri
 		defer cancel()
 		await(patience, func() error { // the judge reads the tables for itself
 			answer, err := l.api.ListLagging(patience, &ferryv1.ListLaggingRequest{})
-			if slices.ContainsFunc(answer.GetLagging(), l.isPowered) {
+			if slices.ContainsFunc(answer.GetLagging(), func(e *ferryv1.Laggard) bool { return l.isPowered(e.Name) }) {
 				return errors.New("an endpoint lags")
 			}
 			return err
@@ -99,8 +99,8 @@ func (l *lab) awaitChecks(ctx context.Context) {
 	})
 }
 
-func (l *lab) isPowered(endpoint *ferryv1.Laggard) bool {
-	host := l.machines[endpoint.Name]
+func (l *lab) isPowered(endpoint string) bool {
+	host := l.machines[endpoint]
 	return host == nil || host.powered()
 }
 

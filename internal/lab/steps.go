@@ -190,7 +190,7 @@ func (l *lab) recoverVM(ctx context.Context, vm string, step scenario.Step) erro
 }
 
 func (l *lab) powerOff(ctx context.Context, step scenario.Step) error {
-	check, err := l.api.CheckPowerOff(ctx, &ferryv1.CheckPowerOffRequest{Target: step.Subject, Wait: durationpb.New(min(step.Deadline, hesitation))})
+	check, err := l.checkPowerOff(ctx, step)
 	if err != nil {
 		return err
 	}
@@ -211,6 +211,28 @@ func (l *lab) powerOff(ctx context.Context, step scenario.Step) error {
 	}
 	_, err = l.api.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: []string{step.Subject}, Down: new(true)})
 	return err
+}
+
+// checkPowerOff gives the operator's word that hosts are down, for as long as it
+// asks, of those whose power a fault has really cut.
+func (l *lab) checkPowerOff(ctx context.Context, step scenario.Step) (*ferryv1.CheckPowerOffResponse, error) {
+	list, err := l.api.ListHosts(ctx, &ferryv1.ListHostsRequest{})
+	if err != nil {
+		return nil, err
+	}
+	var dark []string
+	for _, h := range list.Hosts {
+		if !h.Down && !l.isPowered(h.Name) {
+			dark = append(dark, h.Name)
+		}
+	}
+	if len(dark) > 0 {
+		if _, err := l.api.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: dark, Down: new(true)}); err != nil {
+			return nil, err
+		}
+		defer l.api.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: dark, Down: new(false)})
+	}
+	return l.api.CheckPowerOff(ctx, &ferryv1.CheckPowerOffRequest{Target: step.Subject, Wait: durationpb.New(min(step.Deadline, hesitation))})
 }
 
 func (l *lab) undrain(ctx context.Context, step scenario.Step) error {
