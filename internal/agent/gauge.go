@@ -6,6 +6,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A gauge is where a move and the controller meet: the move shows how far it
@@ -13,7 +14,7 @@ import (
 type gauge struct {
 	mu      sync.Mutex
 	now     reading
-	changed chan struct{} // closed and replaced by every set
+	changed wait.News
 }
 
 type reading struct {
@@ -28,22 +29,17 @@ type reading struct {
 	report   *trace.Report // at the end
 }
 
-func (g *gauge) start() {
-	g.now.stage, g.changed = agentv1.Progress_STAGE_STAGING, make(chan struct{})
-}
-
 func (g *gauge) read() (reading, <-chan struct{}) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.now, g.changed
+	return g.now, g.changed.Next()
 }
 
 func (g *gauge) set(edit func(*reading)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	edit(&g.now)
-	close(g.changed)
-	g.changed = make(chan struct{})
+	g.changed.Tell()
 }
 
 func (g *gauge) grant(share *agentv1.Share) {

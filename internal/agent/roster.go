@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A roster is the copies on this host, one at most for each VM, and the memory
@@ -17,9 +18,9 @@ type roster struct {
 
 	mu      sync.Mutex
 	places  map[string]*place
-	used    fleet.Bytes   // by places, and by copies whose memory is still being freed
-	freeing fleet.Bytes   // of used, the latter
-	changed chan struct{} // closed and replaced when room may have come free
+	used    fleet.Bytes // by places, and by copies whose memory is still being freed
+	freeing fleet.Bytes // of used, the latter
+	changed wait.News   // when room may have come free
 }
 
 // A place is held for a copy from before it is launched until it is destroyed.
@@ -29,7 +30,7 @@ type place struct {
 }
 
 func newRoster(capacity fleet.Bytes) *roster {
-	return &roster{capacity: capacity, places: map[string]*place{}, changed: make(chan struct{})}
+	return &roster{capacity: capacity, places: map[string]*place{}}
 }
 
 // reserve holds a place for a new copy. It waits for copies that are on their
@@ -41,7 +42,7 @@ func (ro *roster) reserve(ctx context.Context, spec fleet.Spec, moving bool) err
 		if obstacle == nil {
 			ro.hold(spec)
 		}
-		changed := ro.changed
+		changed := ro.changed.Next()
 		ro.mu.Unlock()
 		if obstacle == nil || !passing {
 			return obstacle
@@ -116,8 +117,7 @@ func (ro *roster) change(edit func()) {
 	ro.mu.Lock()
 	defer ro.mu.Unlock()
 	edit()
-	close(ro.changed)
-	ro.changed = make(chan struct{})
+	ro.changed.Tell()
 }
 
 // find returns the host's copy of a VM, or nil.

@@ -59,7 +59,7 @@ func (r *resident) newOutgoing(move fleet.Move) *outgoing {
 	o := &outgoing{resident: r, move: move, rulings: make(chan ruling)}
 	o.report.Started = time.Now()
 	o.copying, o.giveUp = context.WithCancelCause(r.ctx)
-	o.gauge.start()
+	o.gauge.enter(agentv1.Progress_STAGE_STAGING)
 	return r.sent.keep(move.ID, o)
 }
 

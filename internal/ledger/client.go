@@ -62,7 +62,7 @@ type Client struct {
 	hints struct {
 		sync.Mutex
 		leaders []int
-		changed chan struct{} // closed when a member names another incarnation than it did
+		changed wait.News // when a member names another incarnation than it did
 	}
 }
 
@@ -74,7 +74,6 @@ func Open(id *pki.Identity, members []netip.Addr) *Client { return OpenVia(nil, 
 func OpenVia(dial daemon.Dial, id *pki.Identity, members []netip.Addr) *Client {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{id: id, dial: dial, addrs: members, http: daemon.ClientVia(dial, id, pki.Store, ""), stop: stop}
-	c.hints.changed = make(chan struct{})
 	for _, addr := range members {
 		c.members = append(c.members, ledgerv1.NewLedgerClient(c.http, daemon.URL(addr, fleet.StorePort)))
 	}

@@ -36,7 +36,7 @@ type Mirror struct {
 	mu          sync.Mutex
 	incarnation string
 	revision    int64
-	advanced    chan struct{} // closed when they change
+	advanced    wait.News // when they change
 }
 
 // Mirror returns a mirror whose Run calls apply, one update at a time.
@@ -51,7 +51,7 @@ func (c *Client) FollowHosts(ctx context.Context, apply func(Update)) {
 }
 
 func (c *Client) mirror(apply func(Update), prefixes ...string) *Mirror {
-	return &Mirror{client: c, prefixes: prefixes, apply: apply, advanced: make(chan struct{})}
+	return &Mirror{client: c, prefixes: prefixes, apply: apply}
 }
 
 // Run follows the ledger, through any outage, until ctx ends.
@@ -79,8 +79,7 @@ func (m *Mirror) receive(resp *ledgerv1.ReadResponse, reset bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.incarnation, m.revision = resp.Incarnation, resp.Revision
-	close(m.advanced)
-	m.advanced = make(chan struct{})
+	m.advanced.Tell()
 }
 
 // Sync waits until apply has seen every write that was made before the call.
@@ -88,7 +87,7 @@ func (m *Mirror) Sync(ctx context.Context) error {
 	var goal *ledgerv1.ReadResponse
 	for {
 		m.mu.Lock()
-		incarnation, revision, advanced := m.incarnation, m.revision, m.advanced
+		incarnation, revision, advanced := m.incarnation, m.revision, m.advanced.Next()
 		m.mu.Unlock()
 
 		if goal == nil || goal.Incarnation != incarnation {

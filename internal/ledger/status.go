@@ -69,14 +69,13 @@ func (c *Client) noteLead(member int, leads bool) {
 func (c *Client) hint() {
 	c.hints.Lock()
 	defer c.hints.Unlock()
-	close(c.hints.changed)
-	c.hints.changed = make(chan struct{})
+	c.hints.changed.Tell()
 }
 
 func (c *Client) nextHint() <-chan struct{} {
 	c.hints.Lock()
 	defer c.hints.Unlock()
-	return c.hints.changed
+	return c.hints.changed.Next()
 }
 
 // Incarnation returns the store's incarnation.

@@ -17,6 +17,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // The files of an identity's directory. The certificate shares a file with its
@@ -94,7 +96,7 @@ type Identity struct {
 	trust struct {
 		sync.Mutex
 		revoked Revocations
-		changed chan struct{} // closed when revoked grows
+		changed wait.News // when revoked grows
 	}
 }
 
@@ -114,7 +116,7 @@ func Load(dir string) (*Identity, error) {
 
 func parseIdentity(authority, pair []byte) (*Identity, error) {
 	id := &Identity{roots: x509.NewCertPool()}
-	id.trust.revoked, id.trust.changed = Revocations{}, make(chan struct{})
+	id.trust.revoked = Revocations{}
 	if !id.roots.AppendCertsFromPEM(authority) {
 		return nil, errors.New(AuthorityFile + " holds no certificate")
 	}

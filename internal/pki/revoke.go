@@ -43,8 +43,7 @@ func (id *Identity) Distrust(revoked Revocations) {
 	id.trust.Lock()
 	defer id.trust.Unlock()
 	if id.trust.revoked.Merge(revoked) {
-		close(id.trust.changed)
-		id.trust.changed = make(chan struct{})
+		id.trust.changed.Tell()
 	}
 }
 
@@ -67,7 +66,7 @@ func (id *Identity) trusts(state tls.ConnectionState) (changed <-chan struct{}, 
 	if peer := PeerOf(state); peer != (Peer{}) && generationOf(state.PeerCertificates[0]) < id.trust.revoked.Generation(peer) {
 		err = fmt.Errorf("the certificate of %s has been revoked; it must join again, with a token from `ferry token --role %s --name %s`", peer, peer.Role, peer.Name)
 	}
-	return id.trust.changed, err
+	return id.trust.changed.Next(), err
 }
 
 // AwaitRevocation returns an error once the other end's certificate is revoked,

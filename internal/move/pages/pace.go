@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // catchUp is how much lost time a pacer makes up for: timers fire late.
@@ -20,7 +21,7 @@ type pacer struct {
 	rate    fleet.Rate
 	credit  fleet.Bytes // below zero, senders wait
 	at      time.Time
-	changed chan struct{}
+	changed wait.News
 }
 
 func (p *pacer) set(rate fleet.Rate) {
@@ -30,10 +31,8 @@ func (p *pacer) set(rate fleet.Rate) {
 		return
 	}
 	p.refill()
-	if p.changed != nil {
-		close(p.changed)
-	}
-	p.rate, p.changed = rate, make(chan struct{})
+	p.rate = rate
+	p.changed.Tell()
 }
 
 func (p *pacer) refill() {
@@ -54,7 +53,7 @@ func (p *pacer) wait(ctx context.Context, bytes int) error {
 			p.mu.Unlock()
 			return nil
 		}
-		owed, changed := p.rate.Time(-p.credit), p.changed
+		owed, changed := p.rate.Time(-p.credit), p.changed.Next()
 		p.mu.Unlock()
 		select {
 		case <-time.After(owed):

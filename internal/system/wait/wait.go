@@ -24,3 +24,23 @@ func Wake(c chan<- struct{}) {
 	default:
 	}
 }
+
+// News wakes everybody who waits for something to change. Its zero value is ready,
+// and the lock that guards that thing must guard it too.
+type News struct{ next chan struct{} }
+
+// Next is closed by the next Tell.
+func (n *News) Next() <-chan struct{} {
+	if n.next == nil {
+		n.next = make(chan struct{})
+	}
+	return n.next
+}
+
+// Tell says that it has changed.
+func (n *News) Tell() {
+	if n.next != nil {
+		close(n.next)
+		n.next = nil
+	}
+}
