@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/record"
 )
@@ -74,16 +75,16 @@ func (t *trial) countLost(v *vm, k talk) {
 	}
 	if len(stalled) > 0 {
 		t.tooSlow(Loss, "%s from %s to %s had been unanswered for over %s when a fault struck, from %s to %s",
-			count(len(stalled), "request"), k.client.Host, v.Name, millis(v.Policy.MaxSilence), t.clock(stalled[0]), t.clock(stalled[len(stalled)-1]))
+			show.Count(len(stalled), "request"), k.client.Host, v.Name, millis(v.Policy.MaxSilence), t.clock(stalled[0]), t.clock(stalled[len(stalled)-1]))
 	}
 	// No excuse covers these, and only a quicker route could have saved them.
 	if len(misled) > 0 {
 		t.tooSlow(Loss, "%s from %s to %s followed an old route to a host that was down or cut off, from %s to %s",
-			count(len(misled), "request"), k.client.Host, v.Name, t.clock(misled[0]), t.clock(misled[len(misled)-1]))
+			show.Count(len(misled), "request"), k.client.Host, v.Name, t.clock(misled[0]), t.clock(misled[len(misled)-1]))
 	}
 	if len(strays) > 0 {
 		t.fail(Loss, "%s from %s to %s had no reply outside any move, from %s to %s",
-			count(len(strays), "request"), k.client.Host, v.Name, t.clock(strays[0]), t.clock(strays[len(strays)-1]))
+			show.Count(len(strays), "request"), k.client.Host, v.Name, t.clock(strays[0]), t.clock(strays[len(strays)-1]))
 	}
 }
 
@@ -126,7 +127,7 @@ func (t *trial) judgeLoss(m *move) {
 		}
 	}
 	if loss := time.Duration(float64(window.length()) * float64(m.lost) / float64(sent)); loss >= lossLimit {
-		t.fail(Loss, "the move of %s lost %s, %s of its traffic, limit %s", m, count(m.lost, "request"), millis(loss), millis(lossLimit))
+		t.fail(Loss, "the move of %s lost %s, %s of its traffic, limit %s", m, show.Count(m.lost, "request"), millis(loss), millis(lossLimit))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -177,7 +178,7 @@ func (t *trial) checkConvergenceOf(m *move, tables [][]record.Install) {
 		}
 	}
 	if len(missed) > 0 {
-		t.fail(Convergence, "the move of %s, sequence %d, never reached %s, such as %s", m, m.sequence, count(len(missed), "endpoint"), missed[0])
+		t.fail(Convergence, "the move of %s, sequence %d, never reached %s, such as %s", m, m.sequence, show.Count(len(missed), "endpoint"), missed[0])
 	}
 	if worst > convergenceLimit {
 		t.tooSlow(Convergence, "the move of %s took %s to reach %s, limit %s", m, millis(worst), slowest, millis(convergenceLimit))

@@ -6,6 +6,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -31,8 +32,8 @@ func (r *Report) Table() string {
 	}
 	r.writeExcuses(&b)
 	r.writeFailures(&b)
-	fmt.Fprintf(&b, "%s %s: %s, %d endpoints, %d routes; seed %d\n",
-		strings.ToUpper(r.Verdict), r.Scenario, count(len(r.Moves), "move"), r.Endpoints, r.Routes, r.Seed)
+	fmt.Fprintf(&b, "%s %s: %s, %s, %s; seed %d\n",
+		strings.ToUpper(r.Verdict), r.Scenario, show.Count(len(r.Moves), "move"), show.Count(r.Endpoints, "endpoint"), show.Count(r.Routes, "route"), r.Seed)
 
 	lines := strings.Split(b.String(), "\n")
 	for i := range lines {
@@ -74,7 +75,7 @@ func (r *Report) writeExcuses(b *strings.Builder) {
 		}
 		vms, recovery := e.VMs[0], "no recovery"
 		if len(e.VMs) > 1 {
-			vms = count(len(e.VMs), "VM")
+			vms = show.Count(len(e.VMs), "VM")
 		}
 		if e.Recovery != nil {
 			recovery = fmt.Sprintf("recovered %s after its end", e.Recovery)
@@ -105,11 +106,4 @@ func seconds(s float64) string {
 		return millis(time.Duration(s * float64(time.Second)).Round(time.Millisecond)).String()
 	}
 	return fmt.Sprintf("%.1fs", s)
-}
-
-func count(n int, thing string) string {
-	if n == 1 {
-		return "1 " + thing
-	}
-	return fmt.Sprintf("%d %ss", n, thing)
 }
