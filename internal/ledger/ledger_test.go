@@ -84,7 +84,7 @@ func TestSwapFailsUnderAnotherIncarnation(t *testing.T) {
 	next := old.VM
 	next.Sequence++
 	now, swapped, err := client.Swap(t.Context(), old, next)
-	if second := <-news; err != nil || swapped || now.VM != old.VM || !now.Stale() || now.Incarnation != second {
+	if second := <-news; err != nil || swapped || now.VM != old.VM || now.VM.Incarnation == second || now.Incarnation != second {
 		t.Errorf("got %+v, %v, %v; want the old record, stale under %s", now, swapped, err, second)
 	}
 }

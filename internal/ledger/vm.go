@@ -19,10 +19,6 @@ type Entry struct {
 	Incarnation string // the store's
 }
 
-// Stale reports whether the record may be older than the truth: its host has
-// not vouched for it under this incarnation.
-func (e Entry) Stale() bool { return e.Exists && e.VM.Incarnation != e.Incarnation }
-
 // A Tombstone marks a deleted VM's route. The store refuses a new VM with the
 // same VNI and MAC unless its sequence is higher.
 type Tombstone struct {

@@ -46,7 +46,7 @@ func TestRestoredBackupOutranksNewerDisks(t *testing.T) {
 		c.start(i)
 	}
 	c.settle()
-	if saved, later := must(c.ledger.VM(t.Context(), "filler-0")), must(c.ledger.VM(t.Context(), "filler-1")); !saved.Stale() || later.Exists {
+	if saved, later := must(c.ledger.VM(t.Context(), "filler-0")), must(c.ledger.VM(t.Context(), "filler-1")); !saved.Exists || saved.VM.Incarnation == saved.Incarnation || later.Exists {
 		t.Errorf("got %+v and %+v; want the first, stale, and not the second", saved, later)
 	}
 }

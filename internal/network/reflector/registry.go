@@ -137,8 +137,11 @@ func (g *registry) registered(addr netip.Addr) bool {
 
 // fact returns the route that rec states, if that needs no host to vouch for it.
 func (g *registry) fact(rec record) (location.Route, bool) {
+	if rec.host == "" {
+		return location.Tombstone(rec.nic, rec.sequence), rec.firm
+	}
 	host := g.hosts[rec.host]
-	return location.At(rec.nic, host, rec.sequence), rec.firm && (rec.host == "" || host.Is4())
+	return location.At(rec.nic, host, rec.sequence), rec.firm && host.Is4()
 }
 
 // hear judges a route that the host at from has advertised.
