@@ -11,12 +11,12 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"time"
 
-	"github.com/vishvananda/netns"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/tallowmere/ferry/internal/system/namespace"
 )
 
 // ConfigFile is the name of the file that holds a Config.
@@ -106,23 +106,14 @@ func (c Config) dialer() func(ctx context.Context, network, address string) (net
 }
 
 func (c Config) dialInNetns(ctx context.Context, network, address string) (conn net.Conn, err error) {
-	ns, err := netns.GetFromPath(c.Netns)
+	ns, err := os.Open(c.Netns)
 	if err != nil {
 		return nil, fmt.Errorf("open network namespace %s: %w (if it was a lab's, `ferry lab down` clears what is left)", c.Netns, err)
 	}
 	defer ns.Close()
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		// Never unlocked, so the thread ends with this goroutine and nothing
-		// else runs in the namespace. The socket stays where it was made.
-		runtime.LockOSThread()
-		if err = netns.Set(ns); err != nil {
-			err = fmt.Errorf("enter network namespace %s: %w (that takes root)", c.Netns, err)
-			return
-		}
+	err = namespace.Inside(ns, func() error {
 		conn, err = (&net.Dialer{Timeout: askTimeout}).DialContext(ctx, network, address)
-	}()
-	<-done
+		return err
+	})
 	return conn, err
 }

@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
-	"runtime"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/network/forwarder"
+	"github.com/tallowmere/ferry/internal/system/namespace"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -44,26 +42,11 @@ func openTun() error {
 }
 
 func tryForwarder() error {
-	result := make(chan error)
-	go func() {
-		// Never unlocked, so the thread ends with this goroutine, and the
-		// namespace and its devices with the thread.
-		runtime.LockOSThread()
-		if unix.Gettid() == unix.Getpid() {
-			// The main thread never ends, and /proc/self/ns would follow it.
-			result <- tryForwarder()
-			runtime.UnlockOSThread()
-			return
-		}
-		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
-			result <- fmt.Errorf("make a network namespace: %w (in a container, that takes --privileged)", err)
-			return
-		}
+	return namespace.Fresh(func() error {
 		f, err := forwarder.Open(netip.MustParseAddr("192.0.2.1"))
-		if err == nil {
-			err = f.Close()
+		if err != nil {
+			return err
 		}
-		result <- err
-	}()
-	return <-result
+		return f.Close()
+	})
 }

@@ -7,13 +7,13 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"runtime"
 	"strconv"
 	"strings"
 
 	"github.com/vishvananda/netlink"
-	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/system/namespace"
 )
 
 // A Namespace is one network stack. It has no name in any file system: it
@@ -28,11 +28,8 @@ var loopback = &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1}}
 // NewNamespace makes a namespace that has only a loopback interface.
 func NewNamespace() (*Namespace, error) {
 	var ns *Namespace
-	err := onThread(func() (err error) {
-		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
-			return fmt.Errorf("make a network namespace: %w (the lab needs root)", err)
-		}
-		ns, err = OpenNamespace(threadNamespace)
+	err := namespace.Fresh(func() (err error) {
+		ns, err = OpenNamespace(namespace.Current)
 		return err
 	})
 	if err != nil {
@@ -68,16 +65,8 @@ func (ns *Namespace) Path() string {
 	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), ns.file.Fd())
 }
 
-// Do calls f inside ns. Sockets and processes that f makes stay in ns, but
-// goroutines that it starts are not in it.
-func (ns *Namespace) Do(f func() error) error {
-	return onThread(func() error {
-		if err := unix.Setns(int(ns.file.Fd()), unix.CLONE_NEWNET); err != nil {
-			return fmt.Errorf("enter network namespace: %w (the lab needs root, and the node must be on)", err)
-		}
-		return f()
-	})
-}
+// Do calls f inside ns, as namespace.Inside does.
+func (ns *Namespace) Do(f func() error) error { return namespace.Inside(ns.file, f) }
 
 // Start starts cmd inside ns.
 func (ns *Namespace) Start(cmd *exec.Cmd) error { return ns.Do(cmd.Start) }
@@ -130,25 +119,4 @@ func (ns *Namespace) set(settings ...string) error {
 		}
 		return err
 	})
-}
-
-const threadNamespace = "/proc/thread-self/ns/net"
-
-// onThread lets f change its thread's namespace, and changes it back. The
-// thread lives on, because a child's parent-death signal is tied to it.
-func onThread(f func() error) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	home, err := netns.GetFromPath(threadNamespace)
-	if err != nil {
-		return fmt.Errorf("find this thread's network namespace: %w", err)
-	}
-	defer home.Close()
-	defer func() {
-		// Without the right to enter namespaces, f cannot have left home.
-		if err := netns.Set(home); err != nil && !errors.Is(err, unix.EPERM) {
-			panic(fmt.Sprintf("wiring: thread stranded in a lab's namespace: %v", err))
-		}
-	}()
-	return f()
 }

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/namespace"
 )
 
 // A Plan says what to build. Racks and nodes all have different names.
@@ -62,7 +63,7 @@ type Node struct {
 
 func (n Node) namespace() (*Namespace, error) {
 	if n.Here {
-		return OpenNamespace(threadNamespace)
+		return OpenNamespace(namespace.Current)
 	}
 	return NewNamespace()
 }
