@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -13,10 +12,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/move/pages"
-	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
-	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
 // api answers the controller. agent.proto says what each call means.
@@ -115,20 +111,6 @@ func (a api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileRe
 	return reply(&agentv1.ProfileResponse{Profiles: profiles}, nil)
 }
 
-func (r *resident) profile() error {
-	tracker, err := memory.Track(r.vm.Memory())
-	if err != nil {
-		return err
-	}
-	defer tracker.Close()
-	profile, err := pages.Profile(r.vm.Memory(), tracker)
-	if err == nil {
-		profile.Devices = keeper.DeviceTime(r.spec)
-		r.set(func(s *state) { s.profile = profile })
-	}
-	return err
-}
-
 func (a api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitRequest]) (*connect.Response[agentv1.AdmitResponse], error) {
 	obstacles := map[string]string{}
 	for _, name := range req.Msg.Vms {
@@ -179,32 +161,6 @@ func (a api) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest]
 	}
 }
 
-// begin queues a move for the VM.
-func (r *resident) begin(req *agentv1.SendRequest) *outgoing {
-	o := r.newOutgoing(fleet.Move{ID: req.Move, From: r.host.Name, To: req.To})
-	o.begun.Do(func() {
-		o.plan = plan{time.Now().Add(time.Duration(req.DeadlineNs)), fleet.Rate(req.PathRate), req.Profile.Precopy()}
-		o.gauge.grant(req.Share)
-		expiry := time.AfterFunc(time.Until(o.plan.deadline), func() { o.giveUp(errors.New("its deadline has passed")) })
-		go func() {
-			defer expiry.Stop()
-			if err := r.order(o.copying, func() error { o.send(); return nil }); err != nil {
-				o.end(trace.Aborted, err)
-			}
-		}()
-	})
-	return o
-}
-
-func (r reading) progress() *agentv1.Progress {
-	p := &agentv1.Progress{Stage: r.stage, Sent: int64(r.sent), Left: int64(r.left), Round: int32(r.round), Rate: float64(r.achieved)}
-	if r.report != nil {
-		p.Sent, p.Left = int64(r.report.Sent), 0
-		p.Report, _ = json.Marshal(r.report) // of plain fields, so it cannot fail
-	}
-	return p
-}
-
 func (a api) Grant(_ context.Context, req *connect.Request[agentv1.GrantRequest]) (*connect.Response[agentv1.GrantResponse], error) {
 	o := a.sent.find(req.Msg.Move)
 	if o == nil {
@@ -248,13 +204,4 @@ func (a api) Reassert(ctx context.Context, req *connect.Request[agentv1.Reassert
 	}
 	sequence, err := r.reassert(ctx, req.Msg.Above)
 	return reply(&agentv1.ReassertResponse{Sequence: sequence}, err)
-}
-
-// reassert waits until the VM runs here, and returns its sequence.
-func (r *resident) reassert(ctx context.Context, above uint32) (uint32, error) {
-	err := r.order(ctx, func() error {
-		_, err := r.claim(ctx, above)
-		return err
-	})
-	return r.state().label.Sequence, err
 }

@@ -121,3 +121,12 @@ func (a *agent) findHost(ctx context.Context, name string) (fleet.Host, error) {
 	defer cancel()
 	return a.records.Host(ctx, name)
 }
+
+// reassert waits until the VM runs here, and returns its sequence.
+func (r *resident) reassert(ctx context.Context, above uint32) (uint32, error) {
+	err := r.order(ctx, func() error {
+		_, err := r.claim(ctx, above)
+		return err
+	})
+	return r.state().label.Sequence, err
+}

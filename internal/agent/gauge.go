@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"encoding/json"
 	"sync"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
@@ -48,4 +49,13 @@ func (g *gauge) grant(share *agentv1.Share) {
 
 func (g *gauge) enter(stage agentv1.Progress_Stage) {
 	g.set(func(r *reading) { r.stage = stage })
+}
+
+func (r reading) progress() *agentv1.Progress {
+	p := &agentv1.Progress{Stage: r.stage, Sent: int64(r.sent), Left: int64(r.left), Round: int32(r.round), Rate: float64(r.achieved)}
+	if r.report != nil {
+		p.Sent, p.Left = int64(r.report.Sent), 0
+		p.Report, _ = json.Marshal(r.report) // of plain fields, so it cannot fail
+	}
+	return p
 }

@@ -11,11 +11,13 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
 // A resident is one copy of a VM on this host.
@@ -164,4 +166,19 @@ func (r *resident) leave() {
 	}
 	r.body.Close()
 	freed()
+}
+
+// profile watches how the VM writes. Only live may call it.
+func (r *resident) profile() error {
+	tracker, err := memory.Track(r.vm.Memory())
+	if err != nil {
+		return err
+	}
+	defer tracker.Close()
+	profile, err := pages.Profile(r.vm.Memory(), tracker)
+	if err == nil {
+		profile.Devices = keeper.DeviceTime(r.spec)
+		r.set(func(s *state) { s.profile = profile })
+	}
+	return err
 }

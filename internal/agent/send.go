@@ -63,6 +63,23 @@ func (r *resident) newOutgoing(move fleet.Move) *outgoing {
 	return r.sent.keep(move.ID, o)
 }
 
+// begin queues a move for the VM. Its resident sends it when it has no other.
+func (r *resident) begin(req *agentv1.SendRequest) *outgoing {
+	o := r.newOutgoing(fleet.Move{ID: req.Move, From: r.host.Name, To: req.To})
+	o.begun.Do(func() {
+		o.plan = plan{time.Now().Add(time.Duration(req.DeadlineNs)), fleet.Rate(req.PathRate), req.Profile.Precopy()}
+		o.gauge.grant(req.Share)
+		expiry := time.AfterFunc(time.Until(o.plan.deadline), func() { o.giveUp(errors.New("its deadline has passed")) })
+		go func() {
+			defer expiry.Stop()
+			if err := r.order(o.copying, func() error { o.send(); return nil }); err != nil {
+				o.end(trace.Aborted, err)
+			}
+		}()
+	})
+	return o
+}
+
 // send is a whole move, as its source sees it.
 func (o *outgoing) send() {
 	o.set(func(s *state) { s.moving = o })
