@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -202,60 +200,4 @@ func (c *Controller) reconnect(ctx context.Context, vm fleet.VM) {
 		return
 	}
 	slog.Info("reconnected an external VM", "vm", vm.Name, "host", vm.Host)
-}
-
-// A site is the hosts that can run VMs, with what one request has put on them.
-type site struct{ hosts []plan.Host }
-
-func newSite(room plan.Fleet) *site {
-	s := &site{}
-	for _, name := range slices.Sorted(maps.Keys(room)) {
-		s.hosts = append(s.hosts, *room[name])
-	}
-	return s
-}
-
-// place puts a VM on the emptiest host of a place that will have it. Spread
-// binds only Ferry's own choices: an operator who names a host gets it.
-func (s *site) place(vm fleet.Spec, at string) (string, error) {
-	free := func(h *plan.Host) fleet.Bytes { return h.Memory - h.Used }
-	var best *plan.Host
-	there, open := 0, 0
-	for i := range s.hosts {
-		h := &s.hosts[i]
-		if !plan.In(h.Host, at) {
-			continue
-		}
-		there++
-		if h.Cordoned || h.Down || h.Silent && h.Name != at {
-			continue
-		}
-		open++
-		if vm.Policy.Spread && h.Groups[vm.Group] > 0 && h.Name != at {
-			continue
-		}
-		if best == nil || free(h) > free(best) {
-			best = h
-		}
-	}
-
-	switch where := cmp.Or(at, "the fleet"); {
-	case there == 0 && at != "":
-		return "", errorf(connect.CodeNotFound, "no host or rack that can run VMs is named %s; see `ferry host list`", at)
-	case open == 0:
-		return "", errorf(connect.CodeFailedPrecondition, "no host in %s takes VMs: none has joined, or each is cordoned, down or unreachable; see `ferry host list`", where)
-	case best == nil:
-		return "", errorf(connect.CodeResourceExhausted, "%s is to be spread, and every open host in %s has a VM of %s; name more hosts, or drop spread", vm.Name, where, vm.Group)
-	case free(best) < vm.Memory:
-		return "", errorf(connect.CodeResourceExhausted, "%s needs %v, and the most that is free in %s is %v, on %s; free some memory, or name other hosts",
-			vm.Name, vm.Memory, where, max(free(best), 0), best.Name)
-	}
-	best.Used += vm.Memory
-	if vm.Group != "" {
-		groups := map[string]int{} // the old map is the inventory's
-		maps.Copy(groups, best.Groups)
-		groups[vm.Group]++
-		best.Groups = groups
-	}
-	return best.Name, nil
 }

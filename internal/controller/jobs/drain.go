@@ -76,9 +76,9 @@ func (r *Runner) survey(j *job) {
 	})
 }
 
-// doubt says why a drain's place may not be empty and closed, although all its
+// findHoldup says why a drain's place may not be empty and closed, although all its
 // tasks are over, or returns nil.
-func (j *job) doubt(booked []*task, s snapshot) *ferryv1.Blocker {
+func (j *job) findHoldup(booked []*task, s snapshot) *ferryv1.Blocker {
 	place := j.order.Drain
 	inside := func(host string) bool { return s.in(host, place) }
 	passing := func(format string, args ...any) *ferryv1.Blocker {

@@ -34,9 +34,9 @@ func unseen(vm fleet.Spec) precopy.Profile {
 	return precopy.Profile{Memory: vm.Memory, NonZero: vm.Memory}
 }
 
-// watch asks hosts how their VMs write. A VM that is not answered for is left
+// fetchProfiles asks hosts how their VMs write. A VM that is not answered for is left
 // out.
-func (r *Runner) watch(byHost map[string][]string) map[string]precopy.Profile {
+func (r *Runner) fetchProfiles(byHost map[string][]string) map[string]precopy.Profile {
 	profiles := map[string]precopy.Profile{}
 	answers := askAll(r, byHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.ProfileResponse], error) {
 		return agent.Profile(ctx, connect.NewRequest(&agentv1.ProfileRequest{Vms: vms}))
@@ -84,7 +84,7 @@ func (r *Runner) reprofile(host string, tasks []*task) {
 		vms = append(vms, t.VM.Name)
 	}
 	r.errand("profile "+host, func() {
-		profiles := r.watch(map[string][]string{host: vms})
+		profiles := r.fetchProfiles(map[string][]string{host: vms})
 		r.update(func() {
 			for i, t := range tasks {
 				if p, answered := profiles[vms[i]]; answered {
@@ -101,6 +101,6 @@ func (r *Runner) reprofile(host string, tasks []*task) {
 
 func (r *Runner) forgetLessons() {
 	maps.DeleteFunc(r.profiles, func(_ string, p profile) bool { return time.Since(p.taken) > profileKeeps })
-	maps.DeleteFunc(r.shunned, func(_ route, s shun) bool { return time.Since(s.until) > shunMost })
+	maps.DeleteFunc(r.shunned, func(_ path, s shun) bool { return time.Since(s.until) > shunMost })
 	maps.DeleteFunc(r.suspected, func(_ string, s suspicion) bool { return time.Since(s.since) > shunMost })
 }

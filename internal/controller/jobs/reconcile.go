@@ -189,10 +189,7 @@ func (r *Runner) place(tasks []*task, s snapshot, now time.Time) {
 		return
 	}
 	r.placeAt = now.Add(5 * tick)
-	byMove := map[*plan.Move]*task{}
-	for _, t := range tasks {
-		byMove[&t.Move] = t
-	}
+	byMove := byTheirMoves(tasks)
 	for _, b := range plan.Place(s.Fleet, movesOf(tasks)) {
 		t := byMove[b.Move]
 		t.hinder(b.Reason, now)
@@ -206,10 +203,7 @@ func (r *Runner) place(tasks []*task, s snapshot, now time.Time) {
 
 // dispatch starts moves and changes shares, as the schedule says.
 func (r *Runner) dispatch(tasks []*task, s snapshot, now time.Time) {
-	byMove := map[*plan.Move]*task{}
-	for _, t := range tasks {
-		byMove[&t.Move] = t
-	}
+	byMove := byTheirMoves(tasks)
 	for _, g := range plan.Schedule(s.Fleet, movesOf(tasks)) {
 		t := byMove[g.Move]
 		if t.attempt != nil {
@@ -234,7 +228,7 @@ func (r *Runner) conclude(j *job, booked []*task, s snapshot, now time.Time) boo
 	}
 	outcome := j.result()
 	if j.drains() {
-		if j.holdup = j.doubt(booked, s); j.holdup != nil {
+		if j.holdup = j.findHoldup(booked, s); j.holdup != nil {
 			if now.Before(j.lastCall()) && j.cancellation() == nil {
 				return false
 			}

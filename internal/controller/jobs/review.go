@@ -51,7 +51,7 @@ func (r *Runner) review(t, next *task, s snapshot, now time.Time) {
 	if reason := r.objection(t, next, s, now); reason != "" {
 		a.abandon(reason)
 	} else if !heardAll {
-		r.reroute(t, s, now)
+		r.divert(t, s, now)
 	}
 	switch late := now.After(t.job.lastCall()); {
 	case t.over():
@@ -86,8 +86,8 @@ func (r *Runner) objection(t, next *task, s snapshot, now time.Time) string {
 		return a.To + " does not answer"
 	case r.slow[a.To].since.After(a.started) && t.Sent <= t.Cost().Bytes()/2:
 		return a.To + " has turned out to be slow"
-	case unbegun && now.Before(r.shunned[route{a.From, a.To}].until):
-		return r.shunned[route{a.From, a.To}].reason
+	case unbegun && now.Before(r.shunned[path{a.From, a.To}].until):
+		return r.shunned[path{a.From, a.To}].reason
 	}
 	return ""
 }
@@ -193,7 +193,7 @@ func (r *Runner) retry(t *task, a *attempt, report trace.Report, now time.Time) 
 	backoff := min(backoffFirst<<min(t.failures-1, mostFailures), backoffMost)
 	switch {
 	case report.DestinationFailed && a.To != t.Within:
-		r.shun(route{a.From, a.To}, shunFailed, "the last move there failed: "+report.Reason, now)
+		r.shun(path{a.From, a.To}, shunFailed, "the last move there failed: "+report.Reason, now)
 		backoff = 0
 	case !report.DestinationFailed && a.report != nil && report.Sent > 0 && t.failures > 1:
 		// Once may be a burst. Twice is the VM, or the company that it keeps on
@@ -254,14 +254,6 @@ func (r *Runner) prepare(t *task, vm inventory.VM, s snapshot, now time.Time) {
 	} else if !t.stuck.IsZero() {
 		r.despair(t, ending{ferryv1.Aborted, t.reason}, s, now)
 	}
-}
-
-// hinder notes why the task cannot even try.
-func (t *task) hinder(reason string, now time.Time) {
-	if t.stuck.IsZero() {
-		t.stuck = now
-	}
-	t.set(t.state, reason)
 }
 
 func (r *Runner) finish(t *task, end ending) {

@@ -64,7 +64,7 @@ type Runner struct {
 	running   []*job           // oldest first
 	moving    map[string]*task // by VM: those with an attempt under way
 	profiles  map[string]profile
-	shunned   map[route]shun
+	shunned   map[path]shun
 	suspected map[string]suspicion // by source
 	slow      map[string]suspicion // those borne out, by destination
 	placeAt   time.Time            // when to try again to place what has no destination
@@ -77,7 +77,7 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 	r := &Runner{
 		term: term, ledger: store, fleet: hosts, journal: newJournal(store), wake: make(chan struct{}, 1),
 		known: map[string]*job{}, moving: map[string]*task{}, profiles: map[string]profile{},
-		shunned: map[route]shun{}, suspected: map[string]suspicion{}, slow: map[string]suspicion{}, errands: map[string]bool{},
+		shunned: map[path]shun{}, suspected: map[string]suspicion{}, slow: map[string]suspicion{}, errands: map[string]bool{},
 	}
 	saved, err := r.journal.load(term)
 	if err == nil {

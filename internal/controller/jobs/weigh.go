@@ -69,7 +69,7 @@ func (r *Runner) weigh(j *job) trial {
 		case len(hot) > 0:
 			fresh = r.observe(hot, false)
 		case len(untested) > 0:
-			r.test(j, untested)
+			r.testHosts(j, untested)
 		default:
 			wait.For(r.term, tick)
 		}
@@ -93,7 +93,7 @@ func (r *Runner) observe(tasks []*task, reuse bool) (fresh bool) {
 	}
 	r.mu.Unlock()
 
-	profiles := r.watch(byHost)
+	profiles := r.fetchProfiles(byHost)
 	for _, t := range tasks {
 		switch p, answered := profiles[t.VM.Name]; {
 		case answered && (!t.profiled || p.WriteRate() < t.Profile().WriteRate()):
@@ -199,9 +199,9 @@ func untested(j *job) map[string][]string {
 	return byHost
 }
 
-// test asks hosts whether they can run guests. One that does not say is taken to
+// testHosts asks hosts whether they can run guests. One that does not say is taken to
 // be able: it is asked again when the move begins.
-func (r *Runner) test(j *job, byHost map[string][]string) {
+func (r *Runner) testHosts(j *job, byHost map[string][]string) {
 	answers := askAll(r, byHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.AdmitResponse], error) {
 		return agent.Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{Vms: vms}))
 	})

@@ -11,6 +11,8 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
+// What the runner learns from moves that fail or crawl, so that the next go elsewhere.
+
 const (
 	// A move lags if it achieves less than lagsBelow of a share that it has had
 	// for lagsAfter. The schedule then gives the rest to others.
@@ -26,9 +28,9 @@ const (
 	shunFailed, shunSlow, shunMost = time.Second, 10 * time.Second, 30 * time.Second
 )
 
-// A route is a source and a destination. A destination can answer the controller
-// and still be of no use to one source, so it is routes that are shunned.
-type route struct{ from, to string }
+// A path is a source and a destination. A destination can answer the controller
+// and still be of no use to one source, so it is paths that are shunned.
+type path struct{ from, to string }
 
 type shun struct {
 	reason string
@@ -36,7 +38,7 @@ type shun struct {
 	until  time.Time
 }
 
-func (r *Runner) shun(way route, least time.Duration, reason string, now time.Time) {
+func (r *Runner) shun(way path, least time.Duration, reason string, now time.Time) {
 	if before := r.shunned[way]; now.After(before.until) {
 		span := min(max(2*before.span, least), shunMost)
 		r.shunned[way] = shun{reason, span, now.Add(span)}
@@ -111,15 +113,15 @@ func (r *Runner) allowForSlowness(f plan.Fleet) {
 	}
 }
 
-// reroute calls back a move that crawls, if another destination might be faster.
-func (r *Runner) reroute(t *task, s snapshot, now time.Time) {
+// divert calls back a move that crawls, if another destination might be faster.
+func (r *Runner) divert(t *task, s snapshot, now time.Time) {
 	a := t.attempt
 	// The more has been sent, the longer a slow spell is worth waiting out.
 	if a.crawling.IsZero() || now.Sub(a.crawling) < max(crawlsAfter, t.Cost().Path.Time(t.Sent)) || a.cancel != "" || t.Left < t.Sent/4 {
 		return
 	}
 	if suspect, tried := r.suspected[t.From]; tried && suspect.of != t.To {
-		delete(r.shunned, route{t.From, suspect.of})
+		delete(r.shunned, path{t.From, suspect.of})
 		r.suspected[t.From] = suspicion{t.From, suspect.rate, now}
 		return
 	}
@@ -139,7 +141,7 @@ func (r *Runner) reroute(t *task, s snapshot, now time.Time) {
 		return
 	}
 	r.suspected[t.From] = suspect
-	r.shun(route{t.From, t.To}, shunSlow, reason, now)
+	r.shun(path{t.From, t.To}, shunSlow, reason, now)
 	a.abandon(reason)
 }
 
