@@ -21,7 +21,7 @@ import (
 
 func init() {
 	benchmarks = append(benchmarks, benchFabricCommand)
-	verbs = append(verbs, benchFabricInsideCommand)
+	sandboxed(benchFabricInside, measureFabric)
 }
 
 const benchFabricInside = "bench-fabric-inside"
@@ -116,29 +116,15 @@ func runFabric(ctx context.Context, run fabricRun) error {
 	return os.RemoveAll(dir)
 }
 
-func benchFabricInsideCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:    benchFabricInside + " DIR",
-		Short:  "Be one run of `ferry bench fabric`, within the namespaces that it has made",
-		Hidden: true,
-		Args:   cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if _, err := sandbox.Enter(args[0]); err != nil {
-				return badInput(err)
-			}
-			var run fabricRun
-			if err := json.NewDecoder(cmd.InOrStdin()).Decode(&run); err != nil {
-				return err
-			}
-			result, err := fabricbench.Run(cmd.Context(), run.Setup, args[0])
-			switch {
-			case err != nil:
-				return fmt.Errorf("%s: %w", run.Setup, err)
-			case run.JSON:
-				return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
-			}
-			_, err = fmt.Fprint(cmd.OutOrStdout(), result)
-			return err
-		},
+// measureFabric is one run, within its sandbox.
+func measureFabric(cmd *cobra.Command, dir string, run fabricRun) error {
+	result, err := fabricbench.Run(cmd.Context(), run.Setup, dir)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s: %w", run.Setup, err)
+	case run.JSON:
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
 	}
+	_, err = fmt.Fprint(cmd.OutOrStdout(), result)
+	return err
 }

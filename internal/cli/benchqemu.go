@@ -15,12 +15,13 @@ import (
 	"github.com/tallowmere/ferry/api/client"
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/lab/qemubench"
-	"github.com/tallowmere/ferry/internal/lab/sandbox"
 )
 
 func init() {
 	benchmarks = append(benchmarks, benchQEMUCommand)
-	verbs = append(verbs, benchQEMUInsideCommand)
+	sandboxed(qemubench.InsideVerb, func(cmd *cobra.Command, _ string, trial qemubench.Trial) error {
+		return qemubench.Inside(cmd.Context(), trial)
+	})
 }
 
 func benchQEMUCommand() *cobra.Command {
@@ -83,23 +84,4 @@ func compare(cmd *cobra.Command, trials []qemubench.Trial, asJSON bool) error {
 		fmt.Fprint(cmd.OutOrStdout(), qemubench.Table(results))
 	}
 	return nil
-}
-
-func benchQEMUInsideCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:    qemubench.InsideVerb + " DIR",
-		Short:  "Be one of QEMU's runs in `ferry bench qemu`, within the namespaces that it has made",
-		Hidden: true,
-		Args:   cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if _, err := sandbox.Enter(args[0]); err != nil {
-				return badInput(err)
-			}
-			var trial qemubench.Trial
-			if err := json.NewDecoder(cmd.InOrStdin()).Decode(&trial); err != nil {
-				return err
-			}
-			return qemubench.Inside(cmd.Context(), trial)
-		},
-	}
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 )
 
-func init() { verbs = append(verbs, labCommand, labInsideCommand) }
+func init() { verbs = append(verbs, labCommand) }
 
 func labCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -139,14 +139,4 @@ func labExecCommand() *cobra.Command {
 		return badInput(lab.Exec(client.LabDir(), *tenant, *host, args))
 	}
 	return cmd
-}
-
-func labInsideCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:    lab.InsideVerb + " DIR",
-		Short:  "Be the lab, within the namespaces that `ferry lab` has made",
-		Hidden: true,
-		Args:   cobra.ExactArgs(1),
-		RunE:   func(cmd *cobra.Command, args []string) error { return labExit(lab.Inside(cmd.Context(), args[0])) },
-	}
 }

@@ -141,7 +141,7 @@ func (m *machine) startClient(client traffic.Config, at fleet.Spec) error {
 	p := m.ports[slices.IndexFunc(m.ports, func(p *port) bool { return p.spec.Name == at.Name })]
 	m.mu.Unlock()
 	client.Record = m.lab.Record
-	return m.lab.recorder.clients.Start(client, sandbox.Self("lab-client"), p.ns.Start)
+	return m.lab.recorder.clients.Start(client, sandbox.Self(traffic.Verb), p.ns.Start)
 }
 
 // describe is the ledger's record of a host, as its agent will register it.

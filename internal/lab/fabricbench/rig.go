@@ -105,7 +105,7 @@ func (r *rig) build(ctx context.Context) (err error) {
 
 func (r *rig) wire() (err error) {
 	plan := wiring.Plan{
-		Switch: func(name string) *exec.Cmd { return sandbox.Self("lab-switch", name) },
+		Switch: func(name string) *exec.Cmd { return sandbox.Self(wiring.SwitchVerb, name) },
 		Nodes: []wiring.Node{
 			{Name: "operator", Addr: netip.MustParseAddr("10.0.0.1"), Here: true},
 			{Name: "crowd", Addr: netip.MustParseAddr("10.0.0.2"), Block: crowd.Block},

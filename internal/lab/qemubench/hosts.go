@@ -44,7 +44,7 @@ func buildHosts(link fleet.Rate) (h *hosts, err error) {
 	plan := wiring.Plan{
 		Racks:  []wiring.Rack{{Name: "r0", Uplink: link}, {Name: "r1", Uplink: link}},
 		Nodes:  []wiring.Node{h.source.Node, h.destination.Node, h.client.Node},
-		Switch: func(name string) *exec.Cmd { return sandbox.Self("lab-switch", name) },
+		Switch: func(name string) *exec.Cmd { return sandbox.Self(wiring.SwitchVerb, name) },
 	}
 	if h.network, err = wiring.Build(plan); err != nil {
 		return nil, err

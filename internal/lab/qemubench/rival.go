@@ -61,7 +61,7 @@ func Inside(ctx context.Context, t Trial) error {
 	var clients traffic.Group
 	prober := traffic.Plan(setup, []string{hosts.client.Name})[0]
 	prober.Record = dir
-	if err := clients.Start(prober, sandbox.Self("lab-client"), hosts.tenant.Start); err != nil {
+	if err := clients.Start(prober, sandbox.Self(traffic.Verb), hosts.tenant.Start); err != nil {
 		return err
 	}
 	span := record.Span{Start: time.Now()}

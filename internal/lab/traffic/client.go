@@ -28,6 +28,9 @@ const (
 	maxNotices = 4096
 )
 
+// Verb is the hidden verb that must call Serve.
+const Verb = "lab-client"
+
 // Serve is a client's process. It reads a Config from in, writes one byte to
 // ready once every target has answered, and then follows the notices on in until
 // that ends.

@@ -30,6 +30,9 @@ import (
 	"github.com/tallowmere/ferry/internal/system/namespace"
 )
 
+// SwitchVerb is the hidden verb that a Plan's Switch can run.
+const SwitchVerb = "lab-switch"
+
 // A Plan says what to build. Racks and nodes all have different names.
 type Plan struct {
 	Racks []Rack
