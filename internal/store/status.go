@@ -23,12 +23,16 @@ func (m *member) publish(status *ledgerv1.StatusResponse) {
 	if old != nil && proto.Equal(old.status, status) {
 		return
 	}
-	if err := ledger.Distrust(m.Identity, status.Revoked); err != nil {
-		m.Log.Error("cannot read the revocations", "error", err)
-	}
+	m.distrust(status.Revoked)
 	m.bulletin.Store(&bulletin{status, make(chan struct{})})
 	if old != nil {
 		close(old.superseded)
+	}
+}
+
+func (m *member) distrust(revoked []byte) {
+	if err := ledger.Distrust(m.Identity, revoked); err != nil {
+		m.Log.Error("cannot read the revocations", "error", err)
 	}
 }
 

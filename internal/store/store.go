@@ -95,7 +95,7 @@ func (m *member) keepPlace(ctx context.Context) error {
 	}()
 	resolved := time.Now() // when it last had no step that it was reluctant to take
 	for ctx.Err() == nil {
-		if err := m.mature(); err != nil {
+		if err := m.mature(ctx); err != nil {
 			return err
 		}
 		self := m.report()
@@ -207,7 +207,7 @@ func (m *member) seat() roster.Seat { return roster.Seat{Addr: m.Addr, Ticket: m
 
 // mature moves the member on to the stage that its replica has reached. The
 // replica is kept on disk before it can take part in a write for a client.
-func (m *member) mature() error {
+func (m *member) mature(ctx context.Context) error {
 	if m.replica == nil {
 		return nil
 	}
@@ -218,6 +218,9 @@ func (m *member) mature() error {
 		if err := m.disk.Keep(m.replica); err != nil {
 			return err
 		}
+	}
+	if self.Stage != was { // so that it never serves a revoked caller, even for a moment
+		m.distrust(m.replica.Peek(ctx, ledgerv1.RevokedKey))
 	}
 	served := self.Served || self.Serving()
 	if served != self.Served {
