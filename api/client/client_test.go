@@ -31,7 +31,7 @@ type scripted struct {
 	refusals        int // of its first orders
 
 	mu     sync.Mutex
-	orders []*ferryv1.Order
+	orders []*ferryv1.SubmitJobRequest
 }
 
 func (s *scripted) GetLeader(ctx context.Context, _ *ferryv1.GetLeaderRequest) (*ferryv1.GetLeaderResponse, error) {
@@ -47,7 +47,7 @@ func (s *scripted) SubmitJob(_ context.Context, r *ferryv1.SubmitJobRequest) (*f
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.orders = append(s.orders, r.Order)
+	s.orders = append(s.orders, r)
 	if r.Order.Drain != "r0" {
 		return nil, connect.NewError(connect.CodeNotFound, errors.New("no such rack"))
 	}
@@ -74,7 +74,7 @@ func (s *scripted) WatchJob(ctx context.Context, _ *ferryv1.WatchJobRequest, str
 	}
 }
 
-func (s *scripted) heard() []*ferryv1.Order {
+func (s *scripted) heard() []*ferryv1.SubmitJobRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.Clone(s.orders)
@@ -137,11 +137,11 @@ func TestRunFollowsTheJobToTheNextLeader(t *testing.T) {
 				t.Fatalf("got %v, %v; want the whole job, drained", job, err)
 			}
 			asked, again := first.heard()[0], second.heard()[0]
-			if asked.Id == "" || again.Id != asked.Id {
-				t.Errorf("asked for job %q, and then for job %q", asked.Id, again.Id)
+			if asked.Order.Id == "" || again.Order.Id != asked.Order.Id {
+				t.Errorf("asked for job %q, and then for job %q", asked.Order.Id, again.Order.Id)
 			}
-			if left := again.Deadline.AsDuration(); left <= 0 || left >= ferryv1.DefaultDeadline {
-				t.Errorf("the second order has %v, which is not what was left of the first", left)
+			if again.Waited.AsDuration() <= asked.Waited.AsDuration() {
+				t.Errorf("the second order has waited %v, so its deadline starts afresh", again.Waited.AsDuration())
 			}
 		})
 	}

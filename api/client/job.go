@@ -19,25 +19,26 @@ import (
 // NewJobID makes an id that is short enough to type: 40 random bits.
 func NewJobID() string { return strings.ToLower(rand.Text()[:8]) }
 
-// Run submits an order and follows its job to the end. It calls progress,
+// Run submits an order and follows its job to the end. Its deadline counts from
+// this call, however long a controller takes to answer. It calls progress,
 // unless that is nil, with the whole job after every change. If ctx ends the
 // job goes on, and Run returns it as last seen beside the error.
 func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*ferryv1.Job)) (*ferryv1.Job, error) {
 	order = proto.CloneOf(order)
 	order.Id = cmp.Or(order.Id, NewJobID())
 	f := follower{progress: progress}
-	var due time.Time // once the order has been accepted
+	given, accepted := time.Now(), false
 	err := c.atLeader(ctx, func(ctx context.Context, heard func()) (err error) {
 		var job *ferryv1.Job
-		if due.IsZero() {
-			job, err = c.submit(ctx, order)
+		if accepted {
+			job, err = c.resubmit(ctx, order, given)
 		} else {
-			job, err = c.resubmit(ctx, order, due)
+			job, err = c.submit(ctx, order, given)
 		}
 		if err != nil {
 			return err
 		}
-		due = cmp.Or(due, time.Now().Add(cmp.Or(order.Deadline.AsDuration(), ferryv1.DefaultDeadline)))
+		accepted = true
 		f.replace(job)
 		if f.job.Over() {
 			return nil
@@ -50,8 +51,8 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 	return f.job, err
 }
 
-func (c *Client) submit(ctx context.Context, order *ferryv1.Order) (*ferryv1.Job, error) {
-	response, err := c.direct.SubmitJob(ctx, &ferryv1.SubmitJobRequest{Order: order})
+func (c *Client) submit(ctx context.Context, order *ferryv1.Order, given time.Time) (*ferryv1.Job, error) {
+	response, err := c.direct.SubmitJob(ctx, &ferryv1.SubmitJobRequest{Order: order, Waited: durationpb.New(time.Since(given))})
 	return response.GetJob(), err
 }
 
@@ -61,16 +62,16 @@ var errForgotten = errors.New("the store was restored, and has lost the job; som
 // if the store was put back to an older state. Then the job starts again with
 // what is left of its time, once the hosts have said where its VMs are. It is
 // never refused, since that would say that nothing was changed.
-func (c *Client) resubmit(ctx context.Context, order *ferryv1.Order, due time.Time) (*ferryv1.Job, error) {
+func (c *Client) resubmit(ctx context.Context, order *ferryv1.Order, given time.Time) (*ferryv1.Job, error) {
 	const hostsReportWithin = 30 * time.Second
 	if known, err := c.direct.GetJob(ctx, &ferryv1.GetJobRequest{Id: order.Id}); connect.CodeOf(err) != connect.CodeNotFound {
 		return known.GetJob(), err
 	}
+	due := given.Add(cmp.Or(order.Deadline.AsDuration(), ferryv1.DefaultDeadline))
 	again := proto.CloneOf(order)
 	again.DryRun = true // a refusal in earnest would use up the id
 	for began := time.Now(); ; {
-		again.Deadline = durationpb.New(max(time.Until(due), time.Millisecond))
-		job, err := c.submit(ctx, again)
+		job, err := c.submit(ctx, again, given)
 		switch unfit := job.GetOutcome() == ferryv1.Refused || connect.CodeOf(err) == connect.CodeNotFound; {
 		case !unfit && (err != nil || !again.DryRun):
 			return job, err

@@ -15,7 +15,7 @@ func (c *Controller) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobReques
 	if err != nil {
 		return nil, err
 	}
-	job, err := t.jobs.Submit(ctx, req.Order, daemon.Caller(ctx).Name)
+	job, err := t.jobs.Submit(ctx, req, daemon.Caller(ctx).Name)
 	return &ferryv1.SubmitJobResponse{Job: job}, err
 }
 

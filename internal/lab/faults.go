@@ -35,13 +35,14 @@ type faults struct {
 	ctx    context.Context // nil before the first step, and after the last
 	seen   []int           // by fault: how often its phase has passed
 	struck map[string]int  // by node: the faults that have hold of it
-	gone   map[string]bool // the nodes that will never serve again
+	away   map[string]int  // those of them that keep it from serving
+	gone   map[string]int  // for good
 }
 
 func newFaults(l *lab) *faults {
 	return &faults{
 		lab: l, harms: harms{lab: l, slowed: map[string][]fleet.Rate{}},
-		seen: make([]int, len(l.Scenario.Faults)), struck: map[string]int{}, gone: map[string]bool{},
+		seen: make([]int, len(l.Scenario.Faults)), struck: map[string]int{}, away: map[string]int{}, gone: map[string]int{},
 	}
 }
 
@@ -153,7 +154,7 @@ func (f *faults) fire(ctx context.Context, index int, dice *rand.Rand, cause tra
 	fault := f.Scenario.Faults[index]
 	places, from := f.resolve(fault.Target, cause.Move, dice), f.resolve(fault.From, cause.Move, dice)
 	entry := record.Fault{Index: index, Nodes: f.nodesOf(places), From: f.nodesOf(from), Move: cause.Move.ID, Start: time.Now()}
-	f.count(entry.Nodes, +1)
+	f.count(f.struck, entry.Nodes, +1)
 	blow, err := f.harms.strike(fault, places, from, f.pick(entry.Nodes...), cause.Host)
 
 	f.active.Go(func() {
@@ -162,12 +163,13 @@ func (f *faults) fire(ctx context.Context, index int, dice *rand.Rand, cause tra
 		if err == nil {
 			err = blow.finish()
 		}
-		f.noteEnd(fault, entry.Nodes)
+		back := f.takeAway(fault, entry.Nodes)
 		if err == nil && fault.For > 0 && wait.For(ctx, time.Until(entry.Start.Add(fault.For))) {
 			entry.Undone = time.Now()
 			err = blow.undo()
 			f.awaitRecovery(ctx, fault, entry.Nodes)
-			f.count(entry.Nodes, -1)
+			f.count(f.struck, entry.Nodes, -1)
+			back()
 			entry.End = time.Now()
 			f.recorder.Add(record.Entry{Fault: &entry})
 		}
@@ -177,11 +179,11 @@ func (f *faults) fire(ctx context.Context, index int, dice *rand.Rand, cause tra
 	})
 }
 
-func (f *faults) count(nodes []string, delta int) {
+func (f *faults) count(faults map[string]int, nodes []string, delta int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, name := range nodes {
-		f.struck[name] += delta
+		faults[name] += delta
 	}
 }
 

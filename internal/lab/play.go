@@ -106,7 +106,7 @@ func (l *lab) play(ctx context.Context, start time.Time, faults *faults) {
 				<-before
 			}
 			if ctx.Err() == nil {
-				l.playStep(ctx, i, step)
+				l.playStep(ctx, i, step, faults)
 			}
 		})
 		previous = ended

@@ -29,25 +29,19 @@ const (
 )
 
 // playStep does what an operator would, and records what came of it.
-func (l *lab) playStep(ctx context.Context, index int, step scenario.Step) {
+func (l *lab) playStep(ctx context.Context, index int, step scenario.Step, faults *faults) {
 	l.progress.say("%v", step)
 	ctx, cancel := context.WithTimeout(ctx, step.Wait+step.Deadline+overtime)
 	defer cancel()
 	l.recorder.readLinks()
 	played := record.Step{Index: index, Start: time.Now(), Outcome: scenario.Done}
 
-	asking, stop := context.WithCancel(ctx)
+	asking, stop := faults.whileAnswerable(ctx, step)
 	defer stop()
-	if step.Verb != scenario.Wait {
-		defer context.AfterFunc(l.governed, stop)()
-	}
 	err := l.act(asking, &played, step)
 	played.End = time.Now()
-	if err != nil && l.governed.Err() != nil {
-		err = errUngoverned
-		if step.Verb == scenario.Move {
-			err = l.askTheHosts(ctx, &played, step)
-		}
+	if err != nil && context.Cause(asking) == errUngoverned {
+		err = l.askTheHosts(ctx, &played, step)
 	}
 	if err != nil {
 		played.Outcome, played.Reason = scenario.Failed, err.Error()

@@ -1463,8 +1463,11 @@ func (x *WrongRoute) GetRemedy() string {
 }
 
 type SubmitJobRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Order         *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Order *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
+	// How long ago the order was given, if no controller could take it then. Its
+	// deadline counts from that moment.
+	Waited        *durationpb.Duration `protobuf:"bytes,2,opt,name=waited,proto3" json:"waited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1502,6 +1505,13 @@ func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
 func (x *SubmitJobRequest) GetOrder() *Order {
 	if x != nil {
 		return x.Order
+	}
+	return nil
+}
+
+func (x *SubmitJobRequest) GetWaited() *durationpb.Duration {
+	if x != nil {
+		return x.Waited
 	}
 	return nil
 }
@@ -2028,9 +2038,10 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x05found\x18\x03 \x01(\tR\x05found\x12\x1c\n" +
 	"\tendpoints\x18\x04 \x03(\tR\tendpoints\x12\x1a\n" +
 	"\brepaired\x18\x05 \x01(\bR\brepaired\x12\x16\n" +
-	"\x06remedy\x18\x06 \x01(\tR\x06remedy\"9\n" +
+	"\x06remedy\x18\x06 \x01(\tR\x06remedy\"l\n" +
 	"\x10SubmitJobRequest\x12%\n" +
-	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\"4\n" +
+	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x121\n" +
+	"\x06waited\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06waited\"4\n" +
 	"\x11SubmitJobResponse\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.ferry.v1.JobR\x03job\"!\n" +
 	"\x0fWatchJobRequest\x12\x0e\n" +
@@ -2156,52 +2167,53 @@ var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	25, // 12: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
 	28, // 13: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
 	45, // 14: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	46, // 15: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	46, // 16: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	46, // 17: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	46, // 18: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	46, // 19: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,  // 20: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	2,  // 21: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	5,  // 22: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	7,  // 23: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	9,  // 24: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	11, // 25: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	13, // 26: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	15, // 27: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	17, // 28: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	19, // 29: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	21, // 30: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	23, // 31: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	26, // 32: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	29, // 33: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	31, // 34: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	33, // 35: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	35, // 36: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	37, // 37: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 38: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	4,  // 39: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	6,  // 40: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	8,  // 41: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	10, // 42: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	12, // 43: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	14, // 44: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	16, // 45: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	18, // 46: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	20, // 47: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	22, // 48: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	24, // 49: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	27, // 50: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	30, // 51: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	32, // 52: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	34, // 53: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	36, // 54: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	38, // 55: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	38, // [38:56] is the sub-list for method output_type
-	20, // [20:38] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	43, // 15: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
+	46, // 16: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	46, // 17: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	46, // 18: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	46, // 19: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	46, // 20: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,  // 21: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	2,  // 22: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	5,  // 23: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	7,  // 24: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	9,  // 25: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	11, // 26: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	13, // 27: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	15, // 28: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	17, // 29: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	19, // 30: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	21, // 31: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	23, // 32: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	26, // 33: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	29, // 34: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	31, // 35: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	33, // 36: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	35, // 37: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	37, // 38: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	1,  // 39: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	4,  // 40: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	6,  // 41: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	8,  // 42: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	10, // 43: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	12, // 44: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	14, // 45: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	16, // 46: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	18, // 47: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	20, // 48: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	22, // 49: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	24, // 50: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	27, // 51: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	30, // 52: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	32, // 53: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	34, // 54: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	36, // 55: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	38, // 56: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	39, // [39:57] is the sub-list for method output_type
+	21, // [21:39] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }

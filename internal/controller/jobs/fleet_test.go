@@ -189,7 +189,7 @@ func (s *stage) submit(order *ferryv1.Order) *ferryv1.Job {
 	if order.Deadline == nil {
 		order.Deadline = durationpb.New(time.Minute)
 	}
-	job, err := s.Submit(s.t.Context(), order, "tester")
+	job, err := s.Submit(s.t.Context(), &ferryv1.SubmitJobRequest{Order: order}, "tester")
 	s.must(err)
 	return job
 }

@@ -137,7 +137,7 @@ func (j *job) progress() *ferryv1.Progress {
 // restore is the job that a record describes.
 func restore(record *ferryv1.Job) *job {
 	j := newJob(record.Order, record.User, record.Started.AsTime())
-	j.promise, j.share = record.Plan, record.Progress.GetDone()
+	j.promise, j.share, j.due = record.Plan, record.Progress.GetDone(), record.Due.AsTime()
 	j.expected = j.started.Add(record.Plan.GetEstimate().AsDuration())
 	j.restoreSteering(record)
 	j.samples = record.Samples

@@ -243,3 +243,12 @@ func TestARackIsNotDrainedWhileAWipedStoreHasForgottenOneOfItsHosts(t *testing.T
 		s.expectAllIn("r1", "r2")
 	})
 }
+
+func TestADeadlineCountsFromWhenTheOrderWasGiven(t *testing.T) {
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		order := &ferryv1.Order{Id: "j", Drain: "r0", Deadline: durationpb.New(time.Minute)}
+		_, err := s.Submit(t.Context(), &ferryv1.SubmitJobRequest{Order: order, Waited: durationpb.New(2 * time.Minute)}, "tester")
+		s.must(err)
+		s.expect("j", ferryv1.Refused)
+	})
+}

@@ -22,7 +22,7 @@ func (r *Runner) carryOn(j *job) {
 		return
 	}
 	r.errand("submit "+next.Id, func() {
-		if _, err := r.Submit(r.term, next, j.user); err != nil {
+		if _, err := r.Submit(r.term, &ferryv1.SubmitJobRequest{Order: next}, j.user); err != nil {
 			slog.Warn("the next drain could not begin", "job", next.Id, "error", err)
 		}
 	})

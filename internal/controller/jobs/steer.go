@@ -108,7 +108,7 @@ func (j *job) steer(change *ferryv1.SteerJobRequest, user string, now time.Time)
 // record's deadline is as of its last intervention.
 func (j *job) restoreSteering(record *ferryv1.Job) {
 	if j.interventions = record.Interventions; len(j.interventions) > 0 {
-		j.Paused, j.Limit, j.due = record.Paused, fleet.Rate(record.Bandwidth), record.Due.AsTime()
+		j.Paused, j.Limit = record.Paused, fleet.Rate(record.Bandwidth)
 		j.stoodUntil = j.interventions[len(j.interventions)-1].At.AsTime()
 	}
 }

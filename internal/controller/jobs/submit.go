@@ -24,13 +24,14 @@ var validID = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
 
 // Submit plans an order, and returns its job once that is running or has been
 // refused. If the order's id is known it returns that job, and starts nothing.
-func (r *Runner) Submit(ctx context.Context, order *ferryv1.Order, user string) (*ferryv1.Job, error) {
-	order = proto.CloneOf(cmp.Or(order, &ferryv1.Order{}))
+func (r *Runner) Submit(ctx context.Context, req *ferryv1.SubmitJobRequest, user string) (*ferryv1.Job, error) {
+	order := proto.CloneOf(cmp.Or(req.Order, &ferryv1.Order{}))
 	order.Id = cmp.Or(order.Id, strings.ToLower(rand.Text()[:8]))
 	if err := check(order); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	j := newJob(order, user, time.Now())
+	j.due = j.due.Add(-min(max(req.Waited.AsDuration(), 0), j.due.Sub(j.started)))
 	if order.DryRun {
 		if err := r.admit(j); err != nil {
 			return nil, err
@@ -66,7 +67,7 @@ func (r *Runner) Submit(ctx context.Context, order *ferryv1.Order, user string) 
 	return nil, connect.NewError(connect.CodeUnavailable, errors.New("another request with the same id has just failed; ask again"))
 }
 
-// sameGoal leaves out the deadline, which shrinks when a client asks again.
+// sameGoal reports whether two orders ask for the same VMs in the same places.
 func sameGoal(a, b *ferryv1.Order) bool {
 	return a.Drain == b.Drain && a.To == b.To && a.ReturnTo == b.ReturnTo && slices.Equal(a.Move, b.Move) && slices.Equal(a.Then, b.Then)
 }
@@ -101,6 +102,7 @@ func (r *Runner) admit(j *job) error {
 	}
 	// The plan is made on a draft, which no watcher can see half done.
 	draft := newJob(j.order, j.user, j.started)
+	draft.due = j.due
 	if err := r.resolve(draft); err != nil {
 		return err
 	}
