@@ -60,19 +60,6 @@ func (l *lab) keepCrowdRegistered(ctx context.Context, known string) {
 	}
 }
 
-// outliveTheStore tells each new incarnation of the store of what no agent will:
-// the extra endpoints, and the clients of a host that has lost power meanwhile.
-func (l *lab) outliveTheStore(ctx context.Context, ports []*port) {
-	for known, err := l.ledger.NextIncarnation(ctx, ""); err == nil; {
-		if known, err = l.ledger.NextIncarnation(ctx, known); err == nil {
-			await(ctx, func() error { return l.ledger.RegisterHost(ctx, l.extras.hosts...) })
-			for _, p := range ports {
-				go l.restorePort(ctx, p)
-			}
-		}
-	}
-}
-
 func (l *lab) planCrowd(incarnation string) {
 	if f := l.Scenario.Fleet; extraEndpoints(f) > 0 {
 		l.extras.hosts = crowd.Hosts(extraEndpoints(f))

@@ -51,7 +51,7 @@ func (l *lab) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	go l.outliveTheStore(ctx, ports)
+	go l.keepPortsRegistered(ctx, ports)
 
 	l.progress.say("every VM answers its clients")
 	span := record.Span{Start: time.Now()}

@@ -119,6 +119,18 @@ func (l *lab) announce(ctx context.Context, p *port) (vni uint32, err error) {
 	return made.Vms[0].Spec.Vni, nil
 }
 
+// keepPortsRegistered tells each new incarnation of the store of the ports that no
+// agent will: those of a host that has lost power meanwhile.
+func (l *lab) keepPortsRegistered(ctx context.Context, ports []*port) {
+	for known, err := l.ledger.NextIncarnation(ctx, ""); err == nil; {
+		if known, err = l.ledger.NextIncarnation(ctx, known); err == nil {
+			for _, p := range ports {
+				go l.restorePort(ctx, p)
+			}
+		}
+	}
+}
+
 // restorePort announces a port again if both the store and its host have
 // forgotten it. Its agent is given time to claim it first.
 func (l *lab) restorePort(ctx context.Context, p *port) {
