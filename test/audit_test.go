@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // The worst that a host can do to a route: as the destination of a move, it
@@ -27,22 +28,22 @@ func TestAnAuditOutbidsALyingDestination(t *testing.T) {
 	}
 
 	authority, err := pki.LoadAuthority(filepath.Join(l.dir, "nodes", "authority"))
-	l.must(err)
+	must.Do(l.t, err)
 	operator, err := authority.Identity(pki.Operator, "test")
-	l.must(err)
+	must.Do(l.t, err)
 	liar, err := authority.Identity(pki.Host, "liar")
-	l.must(err)
+	must.Do(l.t, err)
 	addr := netip.MustParseAddr("10.0.0.1")
 	l.ferry("host", "add", "liar", "--addr", addr.String())
 	store := ledger.OpenVia(b.ns.DialContext, operator, []netip.Addr{netip.MustParseAddr("10.0.1.1")})
 	defer store.Close()
 	setMove := func(state fleet.MoveState) fleet.VM {
 		old, err := store.VM(t.Context(), "db-0")
-		l.must(err)
+		must.Do(l.t, err)
 		vm := old.VM
 		vm.Move = fleet.Move{ID: "lie", From: vm.Host, To: "liar", State: state}
 		_, _, err = store.Swap(t.Context(), old, vm)
-		l.must(err)
+		must.Do(l.t, err)
 		return vm
 	}
 
@@ -62,7 +63,7 @@ func TestAnAuditOutbidsALyingDestination(t *testing.T) {
 	signalControllers(syscall.SIGSTOP)
 	vm := setMove(fleet.Open)
 	lie := location.At(vm.NIC, addr, vm.Sequence+1)
-	l.must(s.Send(evpn.AppendRoutes(nil, []location.Route{lie}, netip.Addr{})))
+	must.Do(l.t, s.Send(evpn.AppendRoutes(nil, []location.Route{lie}, netip.Addr{})))
 	l.awaitReflected(s, lie)
 	signalControllers(syscall.SIGCONT)
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // The attacker has root on hosts, and so their keys.
@@ -24,11 +25,11 @@ fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB}
 vms: [{group: db, count: 1, at: [r0h0], memory: 16MiB}]
 `).up()
 	underlay, err := wiring.OpenNamespace(l.cluster().Netns)
-	must(t, err)
+	must.Do(t, err)
 	defer underlay.Close()
 	keyOf := func(host string) *pki.Identity {
 		id, err := pki.Load(filepath.Join(l.dir, "nodes", host, "certs"))
-		must(t, err)
+		must.Do(t, err)
 		return id
 	}
 	ledgerOf := func(host string) *ledger.Client {
@@ -38,7 +39,7 @@ vms: [{group: db, count: 1, at: [r0h0], memory: 16MiB}]
 	}
 	owner, thief := ledgerOf("r0h0"), ledgerOf("r0h1")
 	entry, err := thief.VM(t.Context(), "db-0")
-	must(t, err)
+	must.Do(t, err)
 
 	stolen := entry.VM
 	stolen.Host, stolen.Sequence = "r0h1", stolen.Sequence+1
@@ -57,7 +58,7 @@ vms: [{group: db, count: 1, at: [r0h0], memory: 16MiB}]
 		{"a move that goes elsewhere", "r0h0", "r1h1", "named"},
 	} {
 		to, err := owner.Host(t.Context(), offer.to)
-		must(t, err)
+		must.Do(t, err)
 		id, hello := keyOf(offer.from), stream.Hello{Purpose: stream.Offer, VM: "db-0", Move: offer.move, Lanes: 1}
 		link := stream.NewLink(t.Context(), func(ctx context.Context) (conn *stream.Conn, err error) {
 			err = underlay.Do(func() error {

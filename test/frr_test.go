@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/api/client"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 const smallFabric = `
@@ -34,22 +35,15 @@ type bystander struct {
 
 func (l *lab) bystander() *bystander {
 	config, err := client.ReadConfig(filepath.Join(l.dir, client.ConfigFile))
-	l.must(err)
+	must.Do(l.t, err)
 	b := &bystander{lab: l, dir: filepath.Join(filepath.Dir(l.file), "frr")}
 	b.ns, err = wiring.OpenNamespace(config.Netns)
-	l.must(err)
+	must.Do(l.t, err)
 	l.t.Cleanup(func() { b.ns.Close() })
-	l.must(os.Mkdir(b.dir, 0o777))
-	l.must(os.Chmod(b.dir, 0o777)) // FRR runs as a user of its own
-	l.must(os.Chmod(filepath.Dir(b.dir), 0o755))
+	must.Do(l.t, os.Mkdir(b.dir, 0o777))
+	must.Do(l.t, os.Chmod(b.dir, 0o777)) // FRR runs as a user of its own
+	must.Do(l.t, os.Chmod(filepath.Dir(b.dir), 0o755))
 	return b
-}
-
-func (l *lab) must(err error) {
-	l.t.Helper()
-	if err != nil {
-		l.t.Fatal(err)
-	}
 }
 
 func (l *lab) until(what string, done func() bool) {
@@ -80,11 +74,11 @@ func (b *bystander) sh(ns *wiring.Namespace, script string) string {
 // daemon runs a program for the rest of the test.
 func (b *bystander) daemon(args ...string) *exec.Cmd {
 	log, err := os.Create(filepath.Join(b.dir, filepath.Base(args[0])+".out"))
-	b.must(err)
+	must.Do(b.t, err)
 	defer log.Close()
 	cmd := b.in(b.ns, args...)
 	cmd.Stdout, cmd.Stderr = log, log
-	b.must(cmd.Start())
+	must.Do(b.t, cmd.Start())
 	b.t.Cleanup(func() { cmd.Wait() })
 	return cmd
 }
@@ -92,7 +86,7 @@ func (b *bystander) daemon(args ...string) *exec.Cmd {
 // documented returns the block of docs/evpn.md in that language, for vni.
 func (b *bystander) documented(language string, vni uint32) string {
 	page, err := os.ReadFile("../docs/evpn.md")
-	b.must(err)
+	must.Do(b.t, err)
 	block := regexp.MustCompile("(?s)```" + language + "\n(.*?)```").FindSubmatch(page)
 	return strings.NewReplacer("4242", fmt.Sprint(vni), "SECRET", "lab").Replace(string(block[1]))
 }
@@ -104,7 +98,7 @@ func (b *bystander) startFRR(vni uint32) {
 			"--socket", filepath.Join(b.dir, "zserv"), "--vty_socket", b.dir, "--vty_port", "0")
 		b.until(name+" listens", func() bool { _, err := os.Stat(own + ".vty"); return err == nil })
 	}
-	b.must(os.WriteFile(filepath.Join(b.dir, "frr.conf"), []byte(b.documented("frr", vni)), 0o644))
+	must.Do(b.t, os.WriteFile(filepath.Join(b.dir, "frr.conf"), []byte(b.documented("frr", vni)), 0o644))
 	b.sh(b.ns, "vtysh --vty_socket . -f frr.conf")
 }
 
@@ -114,7 +108,7 @@ func TestFRRFollowsAVM(t *testing.T) {
 	l := newLab(t, smallFabric).up()
 	b, db := l.bystander(), l.vm("db-0")
 	var hosts []struct{ Name, Addr string }
-	l.must(json.Unmarshal([]byte(l.ferry("host", "list", "--json")), &hosts))
+	must.Do(l.t, json.Unmarshal([]byte(l.ferry("host", "list", "--json")), &hosts))
 	addrs := map[string]string{}
 	for _, h := range hosts {
 		addrs[h.Name] = h.Addr
@@ -124,7 +118,7 @@ func TestFRRFollowsAVM(t *testing.T) {
 	l.ferry("host", "add", "frr", "--addr", "10.0.0.1")
 	l.ferry("vm", "create", "server", "--at", "frr", "--interface", "server", "--tenant", "acme", "--mac", nic.MAC.String(), "--ip", nic.IP.String())
 	server, err := wiring.Plug(b.ns, "server", nic)
-	l.must(err)
+	must.Do(l.t, err)
 	defer server.Close()
 	b.sh(b.ns, b.documented("sh", db.VNI))
 

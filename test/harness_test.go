@@ -240,10 +240,3 @@ func (l *lab) run(args ...string) *judge.Report {
 	l.t.Log(r)
 	return report
 }
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}

@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // The guests here are emulated, on a busy machine, so their policies are patient.
@@ -173,14 +174,14 @@ func TestRedisCountsExactlyThroughTwentyMoves(t *testing.T) {
 func TestAHostWithoutTheGuestsDiskRefusesIt(t *testing.T) {
 	l := newLab(t, "fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB}").up()
 	disk := filepath.Join(filepath.Dir(l.file), "disk")
-	must(t, os.WriteFile(disk, make([]byte, fleet.MiB), 0o600))
+	must.Do(t, os.WriteFile(disk, make([]byte, fleet.MiB), 0o600))
 	l.ferry("vm", "create", "guest", "--at", "r0h0", "--memory", "64MiB", "--max-silence", "500ms", "--disk", disk)
 
-	must(t, os.Rename(disk, disk+".away"))
+	must.Do(t, os.Rename(disk, disk+".away"))
 	if r := l.try("move", "guest", "--to", "r1h0"); r.code != 3 || !strings.Contains(r.String(), "storage that every host sees") {
 		t.Errorf("want a refusal: %v", r)
 	}
-	must(t, os.Rename(disk+".away", disk))
+	must.Do(t, os.Rename(disk+".away", disk))
 	l.ferry("move", "guest", "--to", "r1h0")
 }
 

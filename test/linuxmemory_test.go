@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -21,22 +22,22 @@ import (
 func TestEveryByteOfALinuxGuestMatchesTwentyTimes(t *testing.T) {
 	reserve(t, 6, 2*fleet.GiB)
 	dir, err := os.MkdirTemp(workDir, "bytes-")
-	must(t, err)
+	must.Do(t, err)
 	defer os.RemoveAll(dir)
 	image, err := linux.Recipe{Ferry: binary(t)}.Build(filepath.Join(dir, "initrd"))
-	must(t, err)
+	must.Do(t, err)
 	spec := fleet.Spec{
 		Name: "linux", NIC: fleet.NIC{MAC: fleet.MAC{2}, IP: netip.MustParseAddr("100.64.0.1")}, Memory: 256 * fleet.MiB,
 		Hypervisor: fleet.QEMU, Guest: image.Guest("linux", fleet.Workload{Dirty: fleet.Dirty{Rate: 900 * fleet.MBps}}), // with pti=off
 	}
 	spec.Guest.Accelerator = fleet.TCG
 	tap, other, err := os.Pipe() // no frame ever comes
-	must(t, err)
+	must.Do(t, err)
 	defer tap.Close()
 	defer other.Close()
 	launch := func(staged bool) *keeper.Copy {
 		vm, err := keeper.Launch(t.Context(), keeper.Config{Dir: dir}, spec, nil, tap, staged)
-		must(t, err)
+		must.Do(t, err)
 		t.Cleanup(func() { vm.Destroy(); vm.Close() })
 		return vm
 	}
@@ -49,8 +50,8 @@ func TestEveryByteOfALinuxGuestMatchesTwentyTimes(t *testing.T) {
 		if a, b := dump(t, source), dump(t, destination); !bytes.Equal(a, b) {
 			t.Fatalf("move %d: the copies differ", move)
 		}
-		must(t, destination.Resume(nil))
-		must(t, source.Destroy())
+		must.Do(t, destination.Resume(nil))
+		must.Do(t, source.Destroy())
 		source = destination
 		awaitWrites(t, source, spec.Memory/2)
 	}
@@ -59,10 +60,10 @@ func TestEveryByteOfALinuxGuestMatchesTwentyTimes(t *testing.T) {
 // awaitWrites returns once the guest has written that much.
 func awaitWrites(t *testing.T, vm *keeper.Copy, want fleet.Bytes) {
 	tracker, err := memory.Track(vm.Memory())
-	must(t, err)
+	must.Do(t, err)
 	defer tracker.Close()
 	all := memory.Span{End: vm.Memory().Pages()}
-	must(t, tracker.Protect(all))
+	must.Do(t, tracker.Protect(all))
 	for deadline := time.Now().Add(3 * time.Minute); want > 0; time.Sleep(20 * time.Millisecond) {
 		written, err := tracker.Harvest(all, nil)
 		if err != nil || time.Now().After(deadline) {
@@ -81,20 +82,20 @@ func (unbuffered) Flush() error { return nil }
 // copyAndPause leaves the destination ready to resume.
 func copyAndPause(t *testing.T, source, destination *keeper.Copy) {
 	tracker, err := memory.Track(source.Memory())
-	must(t, err)
+	must.Do(t, err)
 	defer tracker.Close()
-	must(t, destination.Memory().Clear())
+	must.Do(t, destination.Memory().Clear())
 	receiver := pages.NewReceiver(destination.Memory(), pages.MaxLanes)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
+	must.Do(t, err)
 	defer listener.Close()
 	var lanes []pages.Conn
 	for range pages.MaxLanes {
 		near, err := net.Dial("tcp", listener.Addr().String())
-		must(t, err)
+		must.Do(t, err)
 		defer near.Close()
 		far, err := listener.Accept()
-		must(t, err)
+		must.Do(t, err)
 		defer far.Close()
 		go receiver.Serve(unbuffered{far})
 		lanes = append(lanes, unbuffered{near})
@@ -102,22 +103,22 @@ func copyAndPause(t *testing.T, source, destination *keeper.Copy) {
 	sender := pages.NewSender(source.Memory(), tracker, lanes)
 	defer sender.Close()
 
-	must(t, sender.Cold(t.Context(), func() {}))
+	must.Do(t, sender.Cold(t.Context(), func() {}))
 	for range 3 {
-		must(t, sender.Hot(t.Context()))
-		must(t, sender.Drain(0))
+		must.Do(t, sender.Hot(t.Context()))
+		must.Do(t, sender.Drain(0))
 	}
-	must(t, source.Pause(time.Hour))
-	must(t, sender.Last(t.Context()))
+	must.Do(t, source.Pause(time.Hour))
+	must.Do(t, sender.Last(t.Context()))
 	devices, err := source.SaveDevices() // after the last pages, so that a write of its own would show
-	must(t, err)
+	must.Do(t, err)
 	_, err = receiver.Seal(sender.Passes())
-	must(t, err)
-	must(t, destination.LoadDevices(devices))
+	must.Do(t, err)
+	must.Do(t, destination.LoadDevices(devices))
 }
 
 func dump(t *testing.T, vm *keeper.Copy) []byte {
 	all := make([]byte, vm.Spec().Memory)
-	must(t, vm.Memory().Read(0, all))
+	must.Do(t, vm.Memory().Read(0, all))
 	return all
 }

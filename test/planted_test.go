@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/lab/judge"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // A plant is a bug, made by replacing one piece of one source file. The compiler
@@ -105,24 +106,19 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 // overlay returns the argument for go build -overlay.
 func (p plant) overlay(t *testing.T) string {
-	check := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	original, err := filepath.Abs(filepath.Join("../internal", p.file))
-	check(err)
+	must.Do(t, err)
 	source, err := os.ReadFile(original)
-	check(err)
+	must.Do(t, err)
 	if n := strings.Count(string(source), p.old); n != 1 {
 		t.Fatalf("%s has %q %d times, not once; plant this bug where that code has gone", p.file, p.old, n)
 	}
 
 	dir := t.TempDir()
 	changed, overlay := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
-	check(os.WriteFile(changed, []byte(strings.Replace(string(source), p.old, p.new, 1)), 0o644))
+	must.Do(t, os.WriteFile(changed, []byte(strings.Replace(string(source), p.old, p.new, 1)), 0o644))
 	text, err := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
-	check(err)
-	check(os.WriteFile(overlay, text, 0o644))
+	must.Do(t, err)
+	must.Do(t, os.WriteFile(overlay, text, 0o644))
 	return overlay
 }

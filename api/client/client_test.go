@@ -19,6 +19,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // A scripted controller plays one job of two VMs: it reports the first as
@@ -80,15 +81,8 @@ func (s *scripted) heard() []*ferryv1.SubmitJobRequest {
 	return slices.Clone(s.orders)
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func twoControllers(t *testing.T, patience time.Duration) (c *Client, first, second *scripted) {
-	authority := must(pki.NewAuthority())
+	authority := must.Get(pki.NewAuthority())
 	config := Config{Certs: t.TempDir(), Patience: patience}
 	if err := authority.Issue(config.Certs, pki.Operator, "ann"); err != nil {
 		t.Fatal(err)
@@ -99,8 +93,8 @@ func twoControllers(t *testing.T, patience time.Duration) (c *Client, first, sec
 		s := &scripted{finish: make(chan struct{}), deposed: make(chan struct{}), die: die}
 		mux := http.NewServeMux()
 		mux.Handle(ferryv1.NewFerryServiceHandler(s))
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))
-		go daemon.Serve(ctx, listener, must(authority.Identity(pki.Controller, addr)), mux)
+		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+		go daemon.Serve(ctx, listener, must.Get(authority.Identity(pki.Controller, addr)), mux)
 		listening[addr+":7400"] = listener.Addr().String()
 		config.Controllers = append(config.Controllers, netip.MustParseAddr(addr))
 		return s
@@ -109,7 +103,7 @@ func twoControllers(t *testing.T, patience time.Duration) (c *Client, first, sec
 	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, network, listening[address])
 	}
-	c = must(New(config))
+	c = must.Get(New(config))
 	t.Cleanup(c.Close)
 	return c, first, second
 }
@@ -170,10 +164,10 @@ func TestTheWrongClustersCertificateIsNotWaitedOut(t *testing.T) {
 	first.leading.Store(true)
 	config := c.config
 	config.Certs = t.TempDir()
-	if err := must(pki.NewAuthority()).Issue(config.Certs, pki.Operator, "ann"); err != nil {
+	if err := must.Get(pki.NewAuthority()).Issue(config.Certs, pki.Operator, "ann"); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := must(New(config)).Leader(t.Context()); err == nil || !strings.Contains(err.Error(), "certificate of this cluster") {
+	if _, err := must.Get(New(config)).Leader(t.Context()); err == nil || !strings.Contains(err.Error(), "certificate of this cluster") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -13,19 +13,13 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
-
-func must[T any](t T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return t
-}
 
 // serve runs a host's server that only controllers may call. It greets them, and
 // at /stream never finishes.
 func serve(t *testing.T, id *pki.Identity) (url string) {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	go Serve(t.Context(), listener, id, Only(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, "hello, ", Caller(r.Context()))
 		if r.URL.Path == "/stream" {
@@ -37,7 +31,7 @@ func serve(t *testing.T, id *pki.Identity) (url string) {
 }
 
 func call(client *http.Client, url, protocol string) string {
-	req := must(http.NewRequest(http.MethodGet, url, nil))
+	req := must.Get(http.NewRequest(http.MethodGet, url, nil))
 	if protocol != "" {
 		req.Header.Set(protocolHeader, protocol)
 		client = &http.Client{Transport: client.Transport.(versioned).Transport}
@@ -47,19 +41,19 @@ func call(client *http.Client, url, protocol string) string {
 		return "no answer: " + err.Error()
 	}
 	defer resp.Body.Close()
-	return string(must(io.ReadAll(resp.Body)))
+	return string(must.Get(io.ReadAll(resp.Body)))
 }
 
 func TestBreakingIn(t *testing.T) {
-	ours, theirs := must(pki.NewAuthority()), must(pki.NewAuthority())
-	server := must(ours.Identity(pki.Host, "r0h0"))
-	controller := must(ours.Identity(pki.Controller, "c0"))
+	ours, theirs := must.Get(pki.NewAuthority()), must.Get(pki.NewAuthority())
+	server := must.Get(ours.Identity(pki.Host, "r0h0"))
+	controller := must.Get(ours.Identity(pki.Controller, "c0"))
 	url := serve(t, server)
 	server.Distrust(pki.Revocations{"controller stolen": 1})
-	wary := must(ours.Identity(pki.Controller, "c1"))
+	wary := must.Get(ours.Identity(pki.Controller, "c1"))
 	wary.Distrust(pki.Revocations{"host r0h0": 1})
 
-	forged := must(theirs.Identity(pki.Controller, "c0")).ClientTLS(pki.Host, "")
+	forged := must.Get(theirs.Identity(pki.Controller, "c0")).ClientTLS(pki.Host, "")
 	forged.InsecureSkipVerify = true
 	tests := []struct {
 		name                string
@@ -69,12 +63,12 @@ func TestBreakingIn(t *testing.T) {
 		{name: "a controller", client: Client(controller, pki.Host, "r0h0"), want: "hello, controller c0"},
 		{name: "no certificate", client: ClientTLS(nil, &tls.Config{InsecureSkipVerify: true}), want: "no answer"},
 		{name: "another cluster's certificate", client: ClientTLS(nil, forged), want: "no answer"},
-		{name: "the wrong role", client: Client(must(ours.Identity(pki.Host, "r0h1")), pki.Host, ""), want: "host r0h1 may not"},
-		{name: "a revoked caller", client: Client(must(ours.Identity(pki.Controller, "stolen")), pki.Host, ""), want: "has been revoked"},
+		{name: "the wrong role", client: Client(must.Get(ours.Identity(pki.Host, "r0h1")), pki.Host, ""), want: "host r0h1 may not"},
+		{name: "a revoked caller", client: Client(must.Get(ours.Identity(pki.Controller, "stolen")), pki.Host, ""), want: "has been revoked"},
 		{name: "a revoked server", client: Client(wary, pki.Host, ""), want: "host r0h0 has been revoked"},
 		{name: "a host that poses as another", client: Client(controller, pki.Host, "r0h1"), want: "wanted host r0h1, but host r0h0 answered"},
 		{name: "a host that poses as the store", client: Client(controller, pki.Store, ""), want: "not store.ferry"},
-		{name: "a server of another cluster", client: Client(controller, pki.Host, ""), url: serve(t, must(theirs.Identity(pki.Host, "r0h0"))), want: "unknown authority"},
+		{name: "a server of another cluster", client: Client(controller, pki.Host, ""), url: serve(t, must.Get(theirs.Identity(pki.Host, "r0h0"))), want: "unknown authority"},
 		{name: "another protocol", client: Client(controller, pki.Host, ""), protocol: "99", want: "the caller speaks protocol 99 and this node speaks " + Protocol},
 	}
 	for _, test := range tests {
@@ -85,9 +79,9 @@ func TestBreakingIn(t *testing.T) {
 }
 
 func TestRevokingEndsAStream(t *testing.T) {
-	authority := must(pki.NewAuthority())
-	server := must(authority.Identity(pki.Host, "r0h0"))
-	resp := must(Client(must(authority.Identity(pki.Controller, "c0")), pki.Host, "").Get(serve(t, server) + "/stream"))
+	authority := must.Get(pki.NewAuthority())
+	server := must.Get(authority.Identity(pki.Host, "r0h0"))
+	resp := must.Get(Client(must.Get(authority.Identity(pki.Controller, "c0")), pki.Host, "").Get(serve(t, server) + "/stream"))
 	defer resp.Body.Close()
 	server.Distrust(pki.Revocations{"controller c0": 1})
 	if _, err := io.ReadAll(resp.Body); err == nil {

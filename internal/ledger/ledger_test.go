@@ -19,24 +19,14 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/storetest"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
-
-func must[T any](t T, err error) T {
-	check(err)
-	return t
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
 
 func start(t *testing.T) (*storetest.Store, *ledger.Client, string) {
 	t.Parallel()
 	s := storetest.Start(t)
 	client := s.Client(pki.Controller, "c0")
-	return s, client, must(client.Incarnation(t.Context()))
+	return s, client, must.Get(client.Incarnation(t.Context()))
 }
 
 func vm(i int, incarnation string) fleet.VM {
@@ -46,8 +36,8 @@ func vm(i int, incarnation string) fleet.VM {
 
 func TestOneOfManySwapsWins(t *testing.T) {
 	_, client, incarnation := start(t)
-	check(client.Create(t.Context(), vm(0, incarnation)))
-	old := must(client.VM(t.Context(), "db-0"))
+	must.Work(client.Create(t.Context(), vm(0, incarnation)))
+	old := must.Get(client.VM(t.Context(), "db-0"))
 
 	var wins atomic.Int32
 	var racers sync.WaitGroup
@@ -57,7 +47,7 @@ func TestOneOfManySwapsWins(t *testing.T) {
 			next := old.VM
 			next.Host = fmt.Sprint("h", i)
 			now, swapped, err := client.Swap(t.Context(), old, next)
-			check(err)
+			must.Work(err)
 			seen[i] = now
 			if swapped {
 				wins.Add(1)
@@ -75,10 +65,10 @@ func TestOneOfManySwapsWins(t *testing.T) {
 
 func TestSwapFailsUnderAnotherIncarnation(t *testing.T) {
 	s, client, first := start(t)
-	check(client.Create(t.Context(), vm(0, first)))
-	old := must(client.VM(t.Context(), "db-0"))
+	must.Work(client.Create(t.Context(), vm(0, first)))
+	old := must.Get(client.VM(t.Context(), "db-0"))
 	news := make(chan string)
-	go func() { news <- must(client.NextIncarnation(t.Context(), first)) }()
+	go func() { news <- must.Get(client.NextIncarnation(t.Context(), first)) }()
 	s.Restart()
 
 	next := old.VM
@@ -110,20 +100,20 @@ func TestSilentMemberIsPassedOver(t *testing.T) {
 func TestDeletedVMStaysDeleted(t *testing.T) {
 	_, client, incarnation := start(t)
 	db := vm(0, incarnation)
-	check(client.Create(t.Context(), db))
-	check(client.Create(t.Context(), db))
+	must.Work(client.Create(t.Context(), db))
+	must.Work(client.Create(t.Context(), db))
 	twin := db
 	twin.Host = "b"
 	if err := client.Create(t.Context(), twin); !errors.Is(err, ledger.ErrExists) {
 		t.Errorf("a second VM of one name: %v", err)
 	}
-	if _, deleted, err := client.Delete(t.Context(), must(client.VM(t.Context(), db.Name))); !deleted {
+	if _, deleted, err := client.Delete(t.Context(), must.Get(client.VM(t.Context(), db.Name))); !deleted {
 		t.Fatalf("not deleted: %v", err)
 	}
 	if err := client.Create(t.Context(), db); err == nil {
 		t.Error("a late duplicate of its creation brought it back")
 	}
-	db.Sequence = must(client.Tombstone(t.Context(), db.NIC)).Sequence + 1
+	db.Sequence = must.Get(client.Tombstone(t.Context(), db.NIC)).Sequence + 1
 	if err := client.Create(t.Context(), db); err != nil {
 		t.Errorf("its MAC cannot be used again: %v", err)
 	}
@@ -132,10 +122,10 @@ func TestDeletedVMStaysDeleted(t *testing.T) {
 func TestRegisteringKeepsTheCordon(t *testing.T) {
 	s, client, _ := start(t)
 	agent := s.Client(pki.Host, "a")
-	check(agent.RegisterHost(t.Context(), fleet.Host{Name: "a", Rack: "r0"}))
-	check(client.UpdateHosts(t.Context(), []string{"a"}, func(h *fleet.Host) { h.Cordoned = true }))
-	check(agent.RegisterHost(t.Context(), fleet.Host{Name: "a", Rack: "r1"}))
-	if got := must(client.Host(t.Context(), "a")); !got.Cordoned || got.Rack != "r1" {
+	must.Work(agent.RegisterHost(t.Context(), fleet.Host{Name: "a", Rack: "r0"}))
+	must.Work(client.UpdateHosts(t.Context(), []string{"a"}, func(h *fleet.Host) { h.Cordoned = true }))
+	must.Work(agent.RegisterHost(t.Context(), fleet.Host{Name: "a", Rack: "r1"}))
+	if got := must.Get(client.Host(t.Context(), "a")); !got.Cordoned || got.Rack != "r1" {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -146,7 +136,7 @@ func TestMirrorFollowsThroughAWipe(t *testing.T) {
 	for i := range vms {
 		vms[i] = vm(i, incarnation)
 	}
-	check(client.Create(t.Context(), vms...))
+	must.Work(client.Create(t.Context(), vms...))
 
 	names := map[string]bool{}
 	mirror := client.Mirror(func(u ledger.Update) {
@@ -161,21 +151,21 @@ func TestMirrorFollowsThroughAWipe(t *testing.T) {
 		}
 	})
 	go mirror.Run(t.Context())
-	check(mirror.Sync(t.Context()))
+	must.Work(mirror.Sync(t.Context()))
 	if len(names) != len(vms) {
 		t.Errorf("the mirror starts with %d VMs of %d", len(names), len(vms))
 	}
 
-	client.Delete(t.Context(), must(client.VM(t.Context(), "db-7")))
-	check(client.PutDocument(t.Context(), "of no interest to it", []byte("x")))
-	check(mirror.Sync(t.Context()))
+	client.Delete(t.Context(), must.Get(client.VM(t.Context(), "db-7")))
+	must.Work(client.PutDocument(t.Context(), "of no interest to it", []byte("x")))
+	must.Work(mirror.Sync(t.Context()))
 	if names["db-7"] {
 		t.Error("the mirror missed a deletion")
 	}
 
 	s.Wipe()
-	check(client.Create(t.Context(), vm(7, must(client.Incarnation(t.Context())))))
-	check(mirror.Sync(t.Context()))
+	must.Work(client.Create(t.Context(), vm(7, must.Get(client.Incarnation(t.Context())))))
+	must.Work(mirror.Sync(t.Context()))
 	if got := slices.Collect(maps.Keys(names)); !slices.Equal(got, []string{"db-7"}) {
 		t.Errorf("after a wipe the mirror has %d VMs, want only db-7", len(got))
 	}
@@ -186,8 +176,8 @@ func TestFollowingHostsAlone(t *testing.T) {
 	updates := make(chan ledger.Update, 3)
 	go client.FollowHosts(t.Context(), func(u ledger.Update) { updates <- u })
 	<-updates
-	check(client.Create(t.Context(), vm(0, incarnation)))
-	check(client.RegisterHost(t.Context(), fleet.Host{Name: "a"}))
+	must.Work(client.Create(t.Context(), vm(0, incarnation)))
+	must.Work(client.RegisterHost(t.Context(), fleet.Host{Name: "a"}))
 	if u := <-updates; len(u.Hosts) != 1 || len(u.VMs) != 0 {
 		t.Errorf("got %+v", u)
 	}
@@ -196,10 +186,10 @@ func TestFollowingHostsAlone(t *testing.T) {
 func TestDocumentsAreListedByPrefix(t *testing.T) {
 	_, client, _ := start(t)
 	for _, key := range []string{"job/2", "job/1", "jobs", "job/3"} {
-		check(client.PutDocument(t.Context(), key, []byte(key)))
+		must.Work(client.PutDocument(t.Context(), key, []byte(key)))
 	}
-	check(client.PutDocument(t.Context(), "job/3", nil))
-	if got := fmt.Sprintf("%s", must(client.Documents(t.Context(), "job/"))); got != "[{job/1 job/1} {job/2 job/2}]" {
+	must.Work(client.PutDocument(t.Context(), "job/3", nil))
+	if got := fmt.Sprintf("%s", must.Get(client.Documents(t.Context(), "job/"))); got != "[{job/1 job/1} {job/2 job/2}]" {
 		t.Errorf("got %s", got)
 	}
 }
@@ -216,23 +206,23 @@ func TestDeposedLeaderCannotWrite(t *testing.T) {
 	}
 	alive, die := context.WithCancel(t.Context())
 	first := context.WithoutCancel(stand(alive, "c0")) // as if it had frozen, and did not know
-	check(client.PutDocument(first, "job", []byte("c0's")))
+	must.Work(client.PutDocument(first, "job", []byte("c0's")))
 	die()
 	stand(t.Context(), "c1")
 
 	if err := client.PutDocument(first, "job", []byte("c0's, late")); !errors.Is(err, ledger.ErrDeposed) {
 		t.Errorf("the old leader's write: %v", err)
 	}
-	if leader := must(client.Leader(t.Context())); leader.Name != "c1" {
+	if leader := must.Get(client.Leader(t.Context())); leader.Name != "c1" {
 		t.Errorf("%q leads", leader.Name)
 	}
 }
 
 func FuzzParseBackup(f *testing.F) {
 	client := storetest.Start(f).Client(pki.Operator, "admin")
-	check(client.PutDocument(f.Context(), "job", []byte("drain r0")))
+	must.Work(client.PutDocument(f.Context(), "job", []byte("drain r0")))
 	var backup bytes.Buffer
-	must(client.Backup(f.Context(), &backup))
+	must.Get(client.Backup(f.Context(), &backup))
 	f.Add(backup.Bytes())
 	f.Add(backup.Bytes()[:backup.Len()-1])
 	f.Fuzz(func(t *testing.T, file []byte) {

@@ -20,20 +20,21 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store"
 	"github.com/tallowmere/ferry/internal/store/roster"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 func TestRestoredBackupOutranksNewerDisks(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	first := must(c.ledger.Incarnation(t.Context()))
-	check(c.ledger.Create(t.Context(), filler(0, first)))
+	first := must.Get(c.ledger.Incarnation(t.Context()))
+	must.Work(c.ledger.Create(t.Context(), filler(0, first)))
 	var backup bytes.Buffer
-	must(c.ledger.Backup(t.Context(), &backup))
-	check(c.ledger.Create(t.Context(), filler(1, first)))
+	must.Get(c.ledger.Backup(t.Context(), &backup))
+	must.Work(c.ledger.Create(t.Context(), filler(1, first)))
 
 	config := daemon.Config{Addr: c.addrs[2], Store: c.addrs, Data: c.path("data", 2), Certs: c.path("certs", 2)}
 	restore := func() error {
-		return store.Restore(t.Context(), must(pki.Load(config.Certs)), config, must(ledger.ParseBackup(backup.Bytes())))
+		return store.Restore(t.Context(), must.Get(pki.Load(config.Certs)), config, must.Get(ledger.ParseBackup(backup.Bytes())))
 	}
 	c.kill(2)
 	if restore() == nil {
@@ -41,12 +42,12 @@ func TestRestoredBackupOutranksNewerDisks(t *testing.T) {
 	}
 	c.kill(0)
 	c.kill(1)
-	check(restore())
+	must.Work(restore())
 	for _, i := range []int{2, 0, 1} {
 		c.start(i)
 	}
 	c.settle()
-	if saved, later := must(c.ledger.VM(t.Context(), "filler-0")), must(c.ledger.VM(t.Context(), "filler-1")); !saved.Exists || saved.VM.Incarnation == saved.Incarnation || later.Exists {
+	if saved, later := must.Get(c.ledger.VM(t.Context(), "filler-0")), must.Get(c.ledger.VM(t.Context(), "filler-1")); !saved.Exists || saved.VM.Incarnation == saved.Incarnation || later.Exists {
 		t.Errorf("got %+v and %+v; want the first, stale, and not the second", saved, later)
 	}
 }
@@ -54,21 +55,21 @@ func TestRestoredBackupOutranksNewerDisks(t *testing.T) {
 func TestDamagedDisksGiveWayToASoundOne(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	check(c.ledger.Create(t.Context(), filler(0, must(c.ledger.Incarnation(t.Context())))))
+	must.Work(c.ledger.Create(t.Context(), filler(0, must.Get(c.ledger.Incarnation(t.Context())))))
 	order := c.settle()
 	for i := range 3 {
 		c.kill(i)
 	}
 	for i, pattern := range []string{"kept.json", "replica-*/member/wal/*.wal"} {
-		for _, path := range must(filepath.Glob(filepath.Join(c.path("data", order[i+1]), pattern))) {
-			check(os.WriteFile(path, bytes.Repeat([]byte("garbage!"), 1000), 0o600))
+		for _, path := range must.Get(filepath.Glob(filepath.Join(c.path("data", order[i+1]), pattern))) {
+			must.Work(os.WriteFile(path, bytes.Repeat([]byte("garbage!"), 1000), 0o600))
 		}
 	}
 	for i := range 3 {
 		c.start(i)
 	}
 	c.settle()
-	if !must(c.ledger.VM(t.Context(), "filler-0")).Exists {
+	if !must.Get(c.ledger.VM(t.Context(), "filler-0")).Exists {
 		t.Error("the record is gone")
 	}
 }
@@ -86,7 +87,7 @@ func TestMemberWithAFullDiskStepsAside(t *testing.T) {
 
 	// The disk is mounted where only the member sees it.
 	hog := fmt.Sprintf("/proc/%d/root%s/hog", c.processes[0].Process.Pid, c.path("data", 0))
-	f := must(os.Create(hog))
+	f := must.Get(os.Create(hog))
 	for err := error(nil); err == nil; {
 		_, err = f.Write(make([]byte, fleet.MiB))
 	}
@@ -102,7 +103,7 @@ func TestMemberWithAFullDiskStepsAside(t *testing.T) {
 	}
 	w.await()
 
-	check(os.Remove(hog))
+	must.Work(os.Remove(hog))
 	c.settle()
 	if after := w.await(); after != before {
 		t.Errorf("incarnation %s became %s", before, after)
@@ -122,7 +123,7 @@ func TestOnlyMembersReachRaft(t *testing.T) {
 		return err
 	}
 	for _, role := range pki.Roles {
-		if err := knock(must(c.authority.Identity(role, "x")).ClientTLS(pki.Store, "")); (err == nil) != (role == pki.Store) {
+		if err := knock(must.Get(c.authority.Identity(role, "x")).ClientTLS(pki.Store, "")); (err == nil) != (role == pki.Store) {
 			t.Errorf("%s: %v", role, err)
 		}
 	}
@@ -138,7 +139,7 @@ func TestStoreBeginsAgainFromASnapshot(t *testing.T) {
 	c := startCluster(t, 3)
 	order := c.settle()
 	c.kill(order[2])
-	incarnation := must(c.ledger.Incarnation(t.Context()))
+	incarnation := must.Get(c.ledger.Incarnation(t.Context()))
 	const writers, each = 50, 110
 	var wg sync.WaitGroup
 	for i := range writers {
@@ -159,13 +160,13 @@ func TestStoreBeginsAgainFromASnapshot(t *testing.T) {
 	for i := range 3 {
 		c.kill(i)
 	}
-	check(errors.Join(os.RemoveAll(c.path("data", order[0])), os.RemoveAll(c.path("data", order[1]))))
+	must.Work(errors.Join(os.RemoveAll(c.path("data", order[0])), os.RemoveAll(c.path("data", order[1]))))
 	for i := range 3 {
 		c.start(i)
 	}
 	c.settle()
 	for i := range writers {
-		if entry := must(c.ledger.VM(t.Context(), filler(i, "").Name)); entry.VM.Sequence != each {
+		if entry := must.Get(c.ledger.VM(t.Context(), filler(i, "").Name)); entry.VM.Sequence != each {
 			t.Fatalf("got %+v", entry)
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/ferry/internal/store"
 	"github.com/tallowmere/ferry/internal/store/roster"
 	"github.com/tallowmere/ferry/internal/store/storetest"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // TestMain makes the test binary a member of the store when it is asked to be.
@@ -32,8 +33,8 @@ func TestMain(m *testing.M) {
 	config.AddFlags(pflag.CommandLine)
 	pflag.Parse()
 	if options := os.Getenv("DISK"); options != "" {
-		check(os.Mkdir(config.Data, 0o700))
-		check(syscall.Mount("", config.Data, "tmpfs", 0, options))
+		must.Work(os.Mkdir(config.Data, 0o700))
+		must.Work(syscall.Mount("", config.Data, "tmpfs", 0, options))
 	}
 	node, err := daemon.Start(context.Background(), pki.Store, config)
 	if err == nil {
@@ -55,24 +56,13 @@ type cluster struct {
 	smallDisk bool // for the members that are started next
 }
 
-func must[T any](t T, err error) T {
-	check(err)
-	return t
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
 func newCluster(t testing.TB, size int) *cluster {
-	c := &cluster{TB: t, dir: t.TempDir(), authority: must(pki.NewAuthority()), processes: make([]*exec.Cmd, size)}
+	c := &cluster{TB: t, dir: t.TempDir(), authority: must.Get(pki.NewAuthority()), processes: make([]*exec.Cmd, size)}
 	for i := range size {
 		c.addrs = append(c.addrs, storetest.Loopback())
-		check(c.authority.Issue(c.path("certs", i), pki.Store, fmt.Sprint("store", i)))
+		must.Work(c.authority.Issue(c.path("certs", i), pki.Store, fmt.Sprint("store", i)))
 	}
-	id := must(c.authority.Identity(pki.Controller, "test"))
+	id := must.Get(c.authority.Identity(pki.Controller, "test"))
 	c.http, c.ledger = daemon.Client(id, pki.Store, ""), ledger.Open(id, c.addrs)
 	t.Cleanup(func() {
 		c.ledger.Close()
@@ -98,10 +88,10 @@ func startCluster(t testing.TB, size int) *cluster {
 func (c *cluster) path(what string, i int) string { return filepath.Join(c.dir, fmt.Sprint(what, i)) }
 
 func (c *cluster) start(i int) {
-	log := must(os.OpenFile(c.path("log", i), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
+	log := must.Get(os.OpenFile(c.path("log", i), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
 	defer log.Close()
 	c.processes[i] = &exec.Cmd{
-		Path: must(os.Executable()),
+		Path: must.Get(os.Executable()),
 		Args: []string{"member", "--addr", c.addrs[i].String(), "--store", daemon.Addrs(c.addrs).String(),
 			"--data", c.path("data", i), "--certs", c.path("certs", i)},
 		Stderr:      log,
@@ -110,10 +100,10 @@ func (c *cluster) start(i int) {
 	if c.smallDisk {
 		c.processes[i].Env, c.processes[i].SysProcAttr.Unshareflags = []string{"DISK=size=600M"}, syscall.CLONE_NEWNS
 	}
-	check(c.processes[i].Start())
+	must.Work(c.processes[i].Start())
 }
 
-func (c *cluster) signal(i int, signal os.Signal) { check(c.processes[i].Process.Signal(signal)) }
+func (c *cluster) signal(i int, signal os.Signal) { must.Work(c.processes[i].Process.Signal(signal)) }
 
 func (c *cluster) kill(i int) {
 	if process := c.processes[i]; process != nil {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // Members are numbered as they stand at the start, with the leader as 0.
@@ -94,7 +95,7 @@ func (c *cluster) play(step string, order []int, w *writer) {
 		time.Sleep(time.Second)
 	}
 	for _, word := range words[1:] {
-		switch i := order[must(strconv.Atoi(word))]; words[0] {
+		switch i := order[must.Get(strconv.Atoi(word))]; words[0] {
 		case "start":
 			c.start(i)
 		case "freeze":
@@ -105,11 +106,11 @@ func (c *cluster) play(step string, order []int, w *writer) {
 			c.kill(i)
 		case "wipe":
 			c.kill(i)
-			check(os.RemoveAll(c.path("data", i)))
+			must.Work(os.RemoveAll(c.path("data", i)))
 		case "rewind":
 			c.kill(i)
-			check(os.RemoveAll(c.path("data", i)))
-			check(os.Rename(c.path("copy", i), c.path("data", i)))
+			must.Work(os.RemoveAll(c.path("data", i)))
+			must.Work(os.Rename(c.path("copy", i), c.path("data", i)))
 		}
 	}
 }
@@ -119,7 +120,7 @@ func (c *cluster) copyDisk(i int) {
 	c.signal(i, syscall.SIGSTOP)
 	defer c.signal(i, syscall.SIGCONT)
 	var status syscall.WaitStatus
-	must(syscall.Wait4(c.processes[i].Process.Pid, &status, syscall.WUNTRACED, nil))
+	must.Get(syscall.Wait4(c.processes[i].Process.Pid, &status, syscall.WUNTRACED, nil))
 	if out, err := exec.Command("cp", "-a", "--sparse=always", c.path("data", i), c.path("copy", i)).CombinedOutput(); err != nil {
 		c.Fatalf("%v: %s", err, out)
 	}

@@ -8,19 +8,20 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // BenchmarkSwap times the write that opens or settles a move, on three members
 // that hold 120,000 VMs, at about the rate of a busy drain.
 func BenchmarkSwap(b *testing.B) {
 	c := startCluster(b, 3)
-	incarnation := must(c.ledger.Incarnation(b.Context()))
+	incarnation := must.Get(c.ledger.Incarnation(b.Context()))
 	vms := make([]fleet.VM, 120_000)
 	for i := range vms {
 		vms[i] = filler(i, incarnation)
 	}
 	began := time.Now()
-	check(c.ledger.Create(b.Context(), vms...))
+	must.Work(c.ledger.Create(b.Context(), vms...))
 	b.Logf("created %d VMs in %v", len(vms), time.Since(began))
 
 	swaps := func(b *testing.B) {
@@ -60,6 +61,6 @@ func BenchmarkSwap(b *testing.B) {
 	for i := range 3 {
 		c.start(i)
 	}
-	must(c.ledger.Incarnation(b.Context()))
+	must.Get(c.ledger.Incarnation(b.Context()))
 	b.Logf("after all were killed, serving again in %v", time.Since(began))
 }

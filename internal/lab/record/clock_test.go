@@ -3,6 +3,8 @@ package record
 import (
 	"testing"
 	"time"
+
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 func TestTimeline(t *testing.T) {
@@ -24,7 +26,7 @@ func TestTimeline(t *testing.T) {
 		for _, c := range tt.measured {
 			entries = append(entries, Entry{Clock: &c})
 		}
-		line := must(timelineOf(entries))
+		line := must.Get(timelineOf(entries))
 		if got := line.corrected(tt.at); got != tt.want || line.error != tt.error {
 			t.Errorf("%s: %d became %d ± %d, want %d ± %d", tt.name, tt.at, got, line.error, tt.want, tt.error)
 		}

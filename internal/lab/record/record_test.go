@@ -10,21 +10,15 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
 var noon = time.Unix(1e9, 0)
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func writeLog(t *testing.T, entries ...Entry) (dir string) {
 	dir = t.TempDir()
-	log := must(Create(dir))
+	log := must.Get(Create(dir))
 	for _, e := range entries {
 		log.Add(e)
 	}
@@ -43,14 +37,14 @@ func setupEntries() []Entry {
 
 // writeHistory has one request answered twice, and one never.
 func writeHistory(dir string, at int64) []byte {
-	w := must(CreateHistory(dir, Client{Name: "c", VMs: []string{"db-0", "db-1"}}))
+	w := must.Get(CreateHistory(dir, Client{Name: "c", VMs: []string{"db-0", "db-1"}}))
 	first := w.Sent(at, 1, true)
 	w.Sent(at+5, 0, false)
 	w.Heard(first, Reply{At: at + 3, Value: 1, Done: 7, Due: 8, Stalled: 9})
 	w.Heard(first, Reply{At: at + 20, Value: 2})
 	w.Heard(99, Reply{At: at + 30})
-	must(0, w.Close())
-	return must(os.ReadFile(filepath.Join(dir, clientsDir, "c")))
+	must.Get(0, w.Close())
+	return must.Get(os.ReadFile(filepath.Join(dir, clientsDir, "c")))
 }
 
 func TestAMachineWhoseClockIsMinutesAhead(t *testing.T) {
@@ -64,12 +58,12 @@ func TestAMachineWhoseClockIsMinutesAhead(t *testing.T) {
 	)
 	writeHistory(far, there.UnixNano())
 	install := Install{there.UnixNano(), netip.MustParseAddr("10.0.0.1"), 5, [6]byte{2, 5: 9}, netip.Addr{}, 3}
-	installs := must(CreateInstalls(far, "i"))
+	installs := must.Get(CreateInstalls(far, "i"))
 	installs.Add(install)
-	must(0, installs.Close())
-	must(witness.Create(WitnessDir(far, "r0h0"), "db-0")).Resumed(there)
+	must.Get(0, installs.Close())
+	must.Get(witness.Create(WitnessDir(far, "r0h0"), "db-0")).Resumed(there)
 
-	run := must(Load(writeLog(t, setupEntries()...), far))
+	run := must.Get(Load(writeLog(t, setupEntries()...), far))
 	if run.ClockError != 4*time.Millisecond {
 		t.Errorf("clock error %s", run.ClockError)
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // flood sends as fast as it can until the test ends.
@@ -48,15 +49,15 @@ func TestALinkCarriesNoMoreThanItsRate(t *testing.T) {
 		t.Run(tt.name, func(t *testing.T) {
 			bed := newTestbed(t, testPlan(link, uplink))
 			if tt.slow != "" {
-				check(t, bed.Slow(tt.slow, slowed))
-				defer func() { check(t, bed.Slow(tt.slow, 0)) }()
+				must.Do(t, bed.Slow(tt.slow, slowed))
+				defer func() { must.Do(t, bed.Slow(tt.slow, 0)) }()
 			}
 			const size = 2 * fleet.MiB
 			sender, receiver := bed.stream(tt.from, tt.to, 0x20)
 			start := time.Now()
 			go sender.Write(make([]byte, size))
 			_, err := io.CopyN(io.Discard, receiver, int64(size))
-			check(t, err)
+			must.Do(t, err)
 			if took := time.Since(start); size > tt.limit.In(took)+Burst(tt.limit) {
 				t.Errorf("%s passed in %s, which is over %s", size, took, tt.limit.Bits())
 			}
@@ -69,18 +70,18 @@ func TestALinkCarriesNoMoreThanItsRate(t *testing.T) {
 
 func TestUrgentPacketsOvertakeBulk(t *testing.T) {
 	bed := newTestbed(t, testPlan(0, 0))
-	check(t, bed.Slow("r0", fleet.Mbit))
+	must.Do(t, bed.Slow("r0", fleet.Mbit))
 	receiver := bed.listenUDP("c", bed.addrs["c"])
-	check(t, receiver.SetReadBuffer(int(fleet.MiB)))
+	must.Do(t, receiver.SetReadBuffer(int(fleet.MiB)))
 	sender := bed.listenUDP("a", bed.addrs["a"])
 	file, err := sender.File()
-	check(t, err)
+	must.Do(t, err)
 	defer file.Close()
 
 	// The bulk is two seconds' worth, so most of it is still queued at the end.
 	const each = 32
 	for _, tos := range []int{0x20, 0x28, 0} {
-		check(t, unix.SetsockoptInt(int(file.Fd()), unix.IPPROTO_IP, unix.IP_TOS, tos))
+		must.Do(t, unix.SetsockoptInt(int(file.Fd()), unix.IPPROTO_IP, unix.IP_TOS, tos))
 		packet := make([]byte, 8000)
 		packet[0] = byte(tos)
 		if tos != 0x20 {
@@ -88,14 +89,14 @@ func TestUrgentPacketsOvertakeBulk(t *testing.T) {
 		}
 		for range each {
 			_, err := sender.WriteTo(packet, receiver.LocalAddr())
-			check(t, err)
+			must.Do(t, err)
 		}
 	}
 	var finished []byte
 	seen := map[byte]int{}
 	for buf := make([]byte, 1); len(finished) < len(priorities); {
 		_, err := receiver.Read(buf)
-		check(t, err)
+		must.Do(t, err)
 		if seen[buf[0]]++; seen[buf[0]] == each {
 			finished = append(finished, buf[0])
 		}
@@ -149,7 +150,7 @@ func roundTrips(b *testing.B, bed *testbed) (trips []time.Duration) {
 		start := time.Now()
 		client.Write(buf)
 		_, err := io.ReadFull(client, buf)
-		check(b, err)
+		must.Do(b, err)
 		trips = append(trips, time.Since(start))
 	}
 	slices.Sort(trips)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // spread builds the test network on three machines, which are the nodes a, b and
@@ -22,7 +23,7 @@ func spread(t *testing.T) (bed *testbed, machines *testbed) {
 		var err error
 		plan.Parts.Self = part
 		plan.Parts.Outside, err = machines.Namespace(name)
-		check(t, err)
+		must.Do(t, err)
 		if next := newTestbed(t, plan); bed == nil {
 			bed = next
 		} else {
@@ -39,14 +40,14 @@ func TestPartsMakeOneNetwork(t *testing.T) {
 	parts := append(bed.others, bed.Network)
 	for _, part := range parts {
 		_, err := part.Cut([]string{"r0"}, []string{"c", "x"})
-		check(t, err)
-		check(t, part.PowerOff("r0"))
-		check(t, part.PowerOn("r0"))
+		must.Do(t, err)
+		must.Do(t, part.PowerOff("r0"))
+		must.Do(t, part.PowerOn("r0"))
 	}
 	bed.expectLost("ac ax bc bx")
 
 	machine, err := machines.Namespace("a")
-	check(t, err)
+	must.Do(t, err)
 	if links, err := machine.netlink.LinkList(); len(links) != 2 {
 		t.Errorf("the machine has %d interfaces, %v; want only its own two", len(links), err)
 	}
@@ -58,7 +59,7 @@ func TestOnlyTrafficBetweenRacksUsesASplitUplink(t *testing.T) {
 		sender, receiver := bed.stream("a", to, 0)
 		go sender.Write(make([]byte, fleet.MiB))
 		_, err := io.CopyN(io.Discard, receiver, int64(fleet.MiB))
-		check(t, err)
+		must.Do(t, err)
 		if out := bed.reading("r0").Out; out/fleet.MiB != fleet.Bytes(i) {
 			t.Errorf("after 1MiB to %s, the uplink has carried %s", to, out)
 		}
@@ -67,7 +68,7 @@ func TestOnlyTrafficBetweenRacksUsesASplitUplink(t *testing.T) {
 
 func TestPartsCanShareAMachine(t *testing.T) {
 	machine, err := NewNamespace()
-	check(t, err)
+	must.Do(t, err)
 	t.Cleanup(func() { machine.Close() })
 	plan := testPlan(fleet.Gbit, fleet.Gbit)
 	plan.Nodes[1].Part, plan.Nodes[2].Part = 1, 1

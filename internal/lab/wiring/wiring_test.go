@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // A testbed has racks r0 and r1, and a crowd on the spine.
@@ -50,8 +51,8 @@ func testPlan(link, uplink fleet.Rate) Plan {
 
 func newTestbed(t testing.TB, plan Plan) *testbed {
 	n, err := Build(plan)
-	check(t, err)
-	t.Cleanup(func() { check(t, n.Close()) })
+	must.Do(t, err)
+	t.Cleanup(func() { must.Do(t, n.Close()) })
 	bed := &testbed{Network: n, t: t, addrs: map[string]netip.Addr{}}
 	for _, node := range plan.Nodes {
 		bed.addrs[node.Name] = node.Addr
@@ -59,18 +60,11 @@ func newTestbed(t testing.TB, plan Plan) *testbed {
 	return bed
 }
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func (bed *testbed) in(node string, f func() error) {
 	bed.t.Helper()
 	ns, err := bed.Namespace(node)
-	check(bed.t, err)
-	check(bed.t, ns.Do(f))
+	must.Do(bed.t, err)
+	must.Do(bed.t, ns.Do(f))
 }
 
 func (bed *testbed) listenUDP(node string, addr netip.Addr) (conn *net.UDPConn) {
@@ -91,12 +85,12 @@ func (bed *testbed) stream(from, to string, tos int) (sender, receiver *net.TCPC
 	})
 	defer listener.Close()
 	ns, err := bed.Namespace(from)
-	check(bed.t, err)
+	must.Do(bed.t, err)
 	conn, err := ns.DialContext(context.Background(), "tcp4", listener.Addr().String())
-	check(bed.t, err)
+	must.Do(bed.t, err)
 	sender = conn.(*net.TCPConn)
 	receiver, err = listener.AcceptTCP()
-	check(bed.t, err)
+	must.Do(bed.t, err)
 	bed.t.Cleanup(func() { sender.Close(); receiver.Close() })
 	bed.tune(sender, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, tos) })
 	return sender, receiver
@@ -104,13 +98,13 @@ func (bed *testbed) stream(from, to string, tos int) (sender, receiver *net.TCPC
 
 func (bed *testbed) tune(conn *net.TCPConn, f func(fd int) error) {
 	raw, err := conn.SyscallConn()
-	check(bed.t, err)
-	check(bed.t, raw.Control(func(fd uintptr) { check(bed.t, f(int(fd))) }))
+	must.Do(bed.t, err)
+	must.Do(bed.t, raw.Control(func(fd uintptr) { must.Do(bed.t, f(int(fd))) }))
 }
 
 func (bed *testbed) reading(link string) Reading {
 	readings, err := bed.Read()
-	check(bed.t, err)
+	must.Do(bed.t, err)
 	return readings[slices.IndexFunc(readings, func(r Reading) bool { return r.Link == link })]
 }
 
@@ -128,7 +122,7 @@ func (bed *testbed) expectLost(lost string) {
 	for from, sender := range conns {
 		for to, receiver := range conns {
 			_, err := sender.WriteTo([]byte(from+to), receiver.LocalAddr())
-			check(bed.t, err)
+			must.Do(bed.t, err)
 			if !strings.Contains(lost, from+to) {
 				want[to] = append(want[to], from+to)
 			}
@@ -174,9 +168,9 @@ func TestCut(t *testing.T) {
 		t.Run(tt.name, func(t *testing.T) {
 			bed.t = t
 			heal, err := bed.Cut(strings.Fields(tt.from), strings.Fields(tt.to))
-			check(t, err)
+			must.Do(t, err)
 			bed.expectLost(tt.lost)
-			check(t, heal())
+			must.Do(t, heal())
 			bed.expectLost("")
 		})
 	}
@@ -185,15 +179,15 @@ func TestCut(t *testing.T) {
 func TestCutsOverlapAndOutlastAPowerCut(t *testing.T) {
 	bed := newTestbed(t, testPlan(fleet.Gbit, fleet.Gbit))
 	healFirst, err := bed.Cut([]string{"a"}, []string{"c"})
-	check(t, err)
+	must.Do(t, err)
 	healSecond, err := bed.Cut([]string{"r0"}, []string{"c"})
-	check(t, err)
-	check(t, bed.PowerOff("r0"))
-	check(t, bed.PowerOn("r0"))
+	must.Do(t, err)
+	must.Do(t, bed.PowerOff("r0"))
+	must.Do(t, bed.PowerOn("r0"))
 	bed.expectLost("ac bc")
-	check(t, healSecond())
+	must.Do(t, healSecond())
 	bed.expectLost("ac")
-	check(t, healFirst())
+	must.Do(t, healFirst())
 	bed.expectLost("")
 }
 
@@ -204,9 +198,9 @@ func TestPowerOffIsSilentAndKeepsTheCount(t *testing.T) {
 			sender, receiver := bed.stream("d", "a", 0)
 			go sender.Write(make([]byte, fleet.MiB))
 			_, err := io.CopyN(io.Discard, receiver, int64(fleet.MiB))
-			check(t, err)
+			must.Do(t, err)
 
-			check(t, bed.PowerOff(target))
+			must.Do(t, bed.PowerOff(target))
 			receiver.Close()
 			sender.Write([]byte("anybody there?"))
 			sender.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
@@ -214,7 +208,7 @@ func TestPowerOffIsSilentAndKeepsTheCount(t *testing.T) {
 				t.Errorf("the peer of a dark node read %v, want silence", err)
 			}
 
-			check(t, bed.PowerOn(target))
+			must.Do(t, bed.PowerOn(target))
 			bed.expectLost("")
 			if in := bed.reading("a").In; in < fleet.MiB {
 				t.Errorf("a's link has carried %s in, want the 1MiB from before", in)
@@ -241,10 +235,10 @@ func TestANodeHasItsWholeBlock(t *testing.T) {
 
 func TestPidsFindsWhatRunsOnANode(t *testing.T) {
 	ns, err := NewNamespace()
-	check(t, err)
+	must.Do(t, err)
 	defer ns.Close()
 	cmd := exec.Command("sleep", "60")
-	check(t, ns.Start(cmd))
+	must.Do(t, ns.Start(cmd))
 	defer cmd.Wait()
 	defer cmd.Process.Kill()
 	if pids, err := ns.Pids(); !slices.Equal(pids, []int{cmd.Process.Pid}) {

@@ -15,24 +15,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
-
-func must[T any](v T, err error) func(testing.TB) T {
-	return func(t testing.TB) T {
-		t.Helper()
-		check(t, err)
-		return v
-	}
-}
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func standin(size fleet.Bytes, workload fleet.Workload) fleet.Spec {
 	nic := fleet.NIC{MAC: fleet.MAC{2}, IP: netip.MustParseAddr("100.64.0.1")}
@@ -41,11 +27,11 @@ func standin(size fleet.Bytes, workload fleet.Workload) fleet.Spec {
 
 // launch starts a real keeper and stand-in, with a socket for a TAP.
 func launch(t testing.TB, spec fleet.Spec, staged bool) *keeper.Copy {
-	ends := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0))(t)
+	ends := must.Get(unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0))
 	tap := os.NewFile(uintptr(ends[1]), "tap")
 	defer tap.Close()
-	dir := must(os.MkdirTemp("", "pages"))(t)
-	vm := must(keeper.Launch(t.Context(), keeper.Config{Dir: dir}, spec, nil, tap, staged))(t)
+	dir := must.Get(os.MkdirTemp("", "pages"))
+	vm := must.Get(keeper.Launch(t.Context(), keeper.Config{Dir: dir}, spec, nil, tap, staged))
 	t.Cleanup(func() {
 		vm.Destroy()
 		<-vm.Gone()
@@ -70,14 +56,14 @@ type pair struct {
 
 func join(t *testing.T, spec fleet.Spec) *pair {
 	p := &pair{from: launch(t, spec, false), to: launch(t, spec, true)}
-	p.tracker = must(memory.Track(p.from.Memory()))(t)
+	p.tracker = must.Get(memory.Track(p.from.Memory()))
 	t.Cleanup(p.tracker.Close)
 	p.receiver = NewReceiver(p.to.Memory(), MaxLanes)
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	var lanes []Conn
 	for range MaxLanes {
-		near, far := must(net.Dial("tcp", listener.Addr().String()))(t), must(listener.Accept())(t)
+		near, far := must.Get(net.Dial("tcp", listener.Addr().String())), must.Get(listener.Accept())
 		t.Cleanup(func() { near.Close(); far.Close() })
 		go p.receiver.Serve(plain{far})
 		lanes = append(lanes, plain{near})
@@ -89,24 +75,24 @@ func join(t *testing.T, spec fleet.Spec) *pair {
 // move copies the VM, and leaves both copies stopped. It calls paused before the
 // last pass, and returns the digest of what landed.
 func (p *pair) move(t *testing.T, paused func()) uint64 {
-	check(t, p.sender.Cold(t.Context(), func() {}))
+	must.Do(t, p.sender.Cold(t.Context(), func() {}))
 	p.sender.UseDeltas(8 * fleet.MiB)
 	defer p.sender.Close()
 	for range 3 {
-		check(t, p.sender.Hot(t.Context()))
-		check(t, p.sender.Drain(1))
+		must.Do(t, p.sender.Hot(t.Context()))
+		must.Do(t, p.sender.Drain(1))
 	}
-	check(t, p.from.Pause(time.Hour))
+	must.Do(t, p.from.Pause(time.Hour))
 	paused()
-	check(t, p.sender.Last(t.Context()))
-	return must(p.receiver.Seal(p.sender.Passes()))(t)
+	must.Do(t, p.sender.Last(t.Context()))
+	return must.Get(p.receiver.Seal(p.sender.Passes()))
 }
 
 func differentPages(t *testing.T, a, b memory.Region) (n int) {
 	x, y := make([]byte, page), make([]byte, page)
 	for i := range a.Pages() {
-		check(t, a.Read(i, x))
-		check(t, b.Read(i, y))
+		must.Do(t, a.Read(i, x))
+		must.Do(t, b.Read(i, y))
 		if !bytes.Equal(x, y) {
 			n++
 		}
@@ -130,7 +116,7 @@ func TestEveryByteOfBothCopiesIsTheSame(t *testing.T) {
 			if n := differentPages(t, p.from.Memory(), p.to.Memory()); n > 0 {
 				t.Errorf("%d pages differ", n)
 			}
-			if frozen := must(Digest(t.Context(), p.from.Memory()))(t); frozen != landed || p.sender.Digest() != landed {
+			if frozen := must.Get(Digest(t.Context(), p.from.Memory())); frozen != landed || p.sender.Digest() != landed {
 				t.Errorf("digests: frozen %x, sent %x, landed %x", frozen, p.sender.Digest(), landed)
 			}
 		})
@@ -141,12 +127,12 @@ func TestOnlyTheWholeMemoryCheckSeesALostPage(t *testing.T) {
 	p := join(t, standin(16*fleet.MiB, fleet.Workload{}))
 	landed := p.move(t, func() {
 		// A write through the file is one that tracking cannot see.
-		check(t, p.from.Memory().Write(1000, bytes.Repeat([]byte{7}, page)))
+		must.Do(t, p.from.Memory().Write(1000, bytes.Repeat([]byte{7}, page)))
 	})
 	if p.sender.Digest() != landed {
 		t.Error("the digests before the commit differ")
 	}
-	if must(Digest(t.Context(), p.from.Memory()))(t) == landed {
+	if must.Get(Digest(t.Context(), p.from.Memory())) == landed {
 		t.Error("the whole-memory check saw nothing")
 	}
 }
@@ -154,7 +140,7 @@ func TestOnlyTheWholeMemoryCheckSeesALostPage(t *testing.T) {
 func TestZerosAreNotSentAndStayHoles(t *testing.T) {
 	p := join(t, standin(64*fleet.MiB, fleet.Workload{Fill: fleet.Fill{Zero: 0.75}}))
 	p.move(t, func() {})
-	if sent, held := p.sender.Sent(), must(p.to.Memory().Allocated())(t); sent > 18*fleet.MiB || held > 18*fleet.MiB {
+	if sent, held := p.sender.Sent(), must.Get(p.to.Memory().Allocated()); sent > 18*fleet.MiB || held > 18*fleet.MiB {
 		t.Errorf("of 16MiB that is not zeros, %v was sent and %v is held", sent, held)
 	}
 }
@@ -162,9 +148,9 @@ func TestZerosAreNotSentAndStayHoles(t *testing.T) {
 func TestProfileTellsAWriterFromASleeper(t *testing.T) {
 	written := func(dirty fleet.Dirty) fleet.Bytes {
 		vm := launch(t, standin(32*fleet.MiB, fleet.Workload{Dirty: dirty}), false)
-		tracker := must(memory.Track(vm.Memory()))(t)
+		tracker := must.Get(memory.Track(vm.Memory()))
 		defer tracker.Close()
-		return must(Profile(vm.Memory(), tracker))(t).Written(time.Minute)
+		return must.Get(Profile(vm.Memory(), tracker)).Written(time.Minute)
 	}
 	if got := written(fleet.Dirty{}); got > fleet.MiB {
 		t.Errorf("a VM that sleeps writes %v", got)
@@ -222,9 +208,9 @@ func TestASealedCopyTakesNoMorePages(t *testing.T) {
 	go func() { served <- r.Serve(plain{far}) }()
 	near.Write(batchOf())
 	near.Read(make([]byte, 1))
-	must(r.Seal(1))(t)
+	must.Get(r.Seal(1))
 	near.Write(batchOf(5))
-	if <-served == nil || must(region.Allocated())(t) > 0 {
+	if <-served == nil || must.Get(region.Allocated()) > 0 {
 		t.Error("a page was stored after the seal")
 	}
 }
@@ -240,12 +226,12 @@ func FuzzReceiver(f *testing.F) {
 	f.Add([]byte{255, 255, 255, 255})
 	region := launch(f, standin(4*fleet.MiB, fleet.Workload{}), true).Memory()
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		check(t, region.Clear())
+		must.Do(t, region.Clear())
 		r := NewReceiver(region, 1)
 		if serve(r, stream) == nil {
 			t.Error("the lane ended without an error")
 		}
-		if whole := must(Digest(t.Context(), region))(t); whole != r.digest.value() {
+		if whole := must.Get(Digest(t.Context(), region)); whole != r.digest.value() {
 			t.Errorf("the memory has digest %x, and the receiver says %x", whole, r.digest.value())
 		}
 	})

@@ -17,14 +17,8 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 var here = netip.MustParseAddr("127.0.0.1")
 
@@ -66,14 +60,14 @@ type script struct {
 }
 
 func start(t *testing.T, k *kernel) (*Endpoint, *script) {
-	authority := must(pki.NewAuthority())
+	authority := must.Get(pki.NewAuthority())
 	reflector := netip.AddrFrom4([4]byte{127, byte(1 + rand.N(254)), byte(rand.N(256)), 1})
-	s := &script{T: t, id: must(authority.Identity(pki.Reflector, "r"))}
-	s.listener = must(session.Listen(t.Context(), netip.AddrPortFrom(reflector, fleet.RoutePort), nil))
+	s := &script{T: t, id: must.Get(authority.Identity(pki.Reflector, "r"))}
+	s.listener = must.Get(session.Listen(t.Context(), netip.AddrPortFrom(reflector, fleet.RoutePort), nil))
 	context.AfterFunc(t.Context(), func() { s.listener.Close() })
 
-	config := Config{Addr: here, Reflectors: []netip.Addr{reflector}, Identity: must(authority.Identity(pki.Host, "h")), Log: slog.New(slog.DiscardHandler)}
-	e := must(New(config, k))
+	config := Config{Addr: here, Reflectors: []netip.Addr{reflector}, Identity: must.Get(authority.Identity(pki.Host, "h")), Log: slog.New(slog.DiscardHandler)}
+	e := must.Get(New(config, k))
 	go e.Run(t.Context())
 	return e, s
 }
@@ -84,7 +78,7 @@ var errConfirmed = errors.New("confirmed")
 // what the endpoint advertised, and whether it confirmed the routes.
 func (s *script) tell(routes ...location.Route) (advertised []location.Route, confirmed bool) {
 	local := evpn.Speaker{ID: here, Ferry: true}
-	conn := must(session.Accept(s.Context(), local, must(s.listener.AcceptTCP()), s.id.ServerTLS(), func(*session.Session) error { return nil }))
+	conn := must.Get(session.Accept(s.Context(), local, must.Get(s.listener.AcceptTCP()), s.id.ServerTLS(), func(*session.Session) error { return nil }))
 	ended := conn.Receive(func(m evpn.Message) (err error) {
 		switch m.Type {
 		case evpn.Update:
@@ -108,7 +102,7 @@ func TestARestartedEndpointDoesNotGoBack(t *testing.T) {
 	_, reflector := start(t, k)
 	reflector.tell(at(1, 3, 5), at(2, 3, 1))
 	reflector.tell(at(1, 3, 8), at(1, 2, 7), at(1, 3, 8))
-	if got, want := must(k.Routes()), []location.Route{at(1, 2, 6), at(2, 3, 1), at(1, 3, 8)}; !slices.Equal(got, want) {
+	if got, want := must.Get(k.Routes()), []location.Route{at(1, 2, 6), at(2, 3, 1), at(1, 3, 8)}; !slices.Equal(got, want) {
 		t.Errorf("installed %v, want %v", got, want)
 	}
 }
@@ -139,7 +133,7 @@ func TestARouteThatCouldNotBeInstalledIsNotConfirmed(t *testing.T) {
 		t.Errorf("confirmed: %v, with %d routes in the table", confirmed, e.Len())
 	}
 	k.full.Store(false)
-	if _, confirmed := reflector.tell(at(1, 2, 1)); !confirmed || len(must(k.Routes())) != 1 {
-		t.Errorf("once there is room, confirmed: %v, and installed %v", confirmed, must(k.Routes()))
+	if _, confirmed := reflector.tell(at(1, 2, 1)); !confirmed || len(must.Get(k.Routes())) != 1 {
+		t.Errorf("once there is room, confirmed: %v, and installed %v", confirmed, must.Get(k.Routes()))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 func TestAVMCannotBreakIn(t *testing.T) {
@@ -60,12 +61,12 @@ func TestVXLANFromAnUnknownHostIsDropped(t *testing.T) {
 	a, _, outsider := newHosts(t)
 	victim, intruder := a.boot(vm, outsider), outsider.boot(client)
 
-	check(t, a.Expel(outsider.addr))
+	must.Do(t, a.Expel(outsider.addr))
 	intruder.send(datagram(client, vm, 1))
 	a.expectCount("dropped_unknown_host", 1)
 	victim.expect()
 
-	check(t, a.Install(location.At(client, outsider.addr, 1)))
+	must.Do(t, a.Install(location.At(client, outsider.addr, 1)))
 	intruder.send(datagram(client, vm, 2))
 	victim.expect(datagram(client, vm, 2))
 }
@@ -73,7 +74,7 @@ func TestVXLANFromAnUnknownHostIsDropped(t *testing.T) {
 func TestAClosedPortCannotSend(t *testing.T) {
 	a, _, _ := newHosts(t)
 	victim, deleted := a.boot(vm), a.boot(client)
-	check(t, deleted.Close())
+	must.Do(t, deleted.Close())
 	deleted.send(datagram(client, vm, 0))
 	a.expectCount("dropped_unknown_port", 1)
 	victim.expect()

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/wiring"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // The tests play both the agents and the VMs, on real hosts' kernels.
@@ -34,13 +35,6 @@ type guest struct {
 	tap *os.File
 }
 
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // newHosts starts three hosts, each in a rack of its own.
 func newHosts(t testing.TB) (a, b, c *host) {
 	plan := wiring.Plan{Switch: func(string) *exec.Cmd { return exec.Command("cat") }}
@@ -50,27 +44,27 @@ func newHosts(t testing.TB) (a, b, c *host) {
 		plan.Nodes = append(plan.Nodes, wiring.Node{Name: rack + "h0", Rack: rack, Addr: netip.AddrFrom4([4]byte{10, i, 0, 1}), Link: 10 * fleet.Gbit})
 	}
 	network, err := wiring.Build(plan)
-	check(t, err)
+	must.Do(t, err)
 	t.Cleanup(func() { network.Close() })
 	var hosts []*host
 	for _, node := range plan.Nodes {
 		h := &host{t: t, addr: node.Addr}
 		h.ns, err = network.Namespace(node.Name)
-		check(t, err)
+		must.Do(t, err)
 		h.open()
 		t.Cleanup(func() { h.Close() })
 		hosts = append(hosts, h)
 	}
 	for _, h := range hosts {
 		for _, peer := range hosts {
-			check(t, h.Admit(peer.addr))
+			must.Do(t, h.Admit(peer.addr))
 		}
 	}
 	return hosts[0], hosts[1], hosts[2]
 }
 
 func (h *host) open() {
-	check(h.t, h.ns.Do(func() (err error) {
+	must.Do(h.t, h.ns.Do(func() (err error) {
 		h.Forwarder, err = Open(h.addr)
 		return err
 	}))
@@ -84,7 +78,7 @@ func nicOf(vni uint32, n byte) fleet.NIC {
 // stage makes a copy of a VM that is given no frames yet.
 func (h *host) stage(nic fleet.NIC) *guest {
 	g := &guest{t: h.t}
-	check(h.t, h.ns.Do(func() (err error) {
+	must.Do(h.t, h.ns.Do(func() (err error) {
 		g.Port, g.tap, err = h.NewTAP(nic)
 		return err
 	}))
@@ -95,7 +89,7 @@ func (h *host) stage(nic fleet.NIC) *guest {
 // boot starts a VM, and tells h and the others where it is.
 func (h *host) boot(nic fleet.NIC, others ...*host) *guest {
 	g := h.stage(nic)
-	check(h.t, g.Deliver())
+	must.Do(h.t, g.Deliver())
 	announce(location.At(nic, h.addr, 1), append(others, h)...)
 	return g
 }
@@ -109,7 +103,7 @@ func (g *guest) vanish() {
 
 func announce(route location.Route, hosts ...*host) {
 	for _, h := range hosts {
-		check(h.t, h.Install(route))
+		must.Do(h.t, h.Install(route))
 	}
 }
 
@@ -141,7 +135,7 @@ func expectCount(name string, want uint64, hosts ...*host) {
 // count adds up the counters whose names begin with prefix.
 func (h *host) count(prefix string) (sum uint64) {
 	counters, err := h.Counters()
-	check(h.t, err)
+	must.Do(h.t, err)
 	for name, n := range counters {
 		if strings.HasPrefix(name, prefix) {
 			sum += n

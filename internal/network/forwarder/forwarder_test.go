@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/wiring"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 var vm, client = nicOf(7, 1), nicOf(7, 2)
@@ -48,7 +49,7 @@ func TestARPFollowsTheRoutes(t *testing.T) {
 	}
 	for _, step := range story {
 		t.Log(step.event)
-		check(t, a.Install(step.route))
+		must.Do(t, a.Install(step.route))
 		asker.send(whoHas(client, vm.IP))
 		if step.owner == nil {
 			asker.expect()
@@ -64,10 +65,10 @@ func TestForwardingOutlivesTheAgent(t *testing.T) {
 	a, b, _ := newHosts(t)
 	server, sender, doomed := a.boot(vm, b), b.boot(client, a), a.boot(nicOf(7, 3))
 	before, err := a.Routes()
-	check(t, err)
+	must.Do(t, err)
 
 	// While the agent is dead, one of its VMs dies too, and is started on b.
-	check(t, a.Close())
+	must.Do(t, a.Close())
 	doomed.vanish()
 	sender.send(datagram(client, vm, 1))
 	server.expect(datagram(client, vm, 1))
@@ -79,7 +80,7 @@ func TestForwardingOutlivesTheAgent(t *testing.T) {
 		t.Errorf("the new agent found routes %v, %v; want %v", after, err, before)
 	}
 	server.Port, err = a.Adopt(vm, server.tap)
-	check(t, err)
+	must.Do(t, err)
 	sender.send(datagram(client, vm, 3))
 	server.expect(datagram(client, vm, 3))
 
@@ -94,10 +95,10 @@ func TestATableReadsAllItsRoutes(t *testing.T) {
 	a, b, _ := newHosts(t)
 	const routes = 10000
 	for vni := range uint32(routes) {
-		check(t, a.Install(location.At(nicOf(vni, 1), b.addr, vni)))
+		must.Do(t, a.Install(location.At(nicOf(vni, 1), b.addr, vni)))
 	}
 	var table *Table
-	check(t, a.ns.Do(func() (err error) {
+	must.Do(t, a.ns.Do(func() (err error) {
 		table, err = OpenTable()
 		return err
 	}))
@@ -123,11 +124,11 @@ func TestAttachSparesWhatIsInUse(t *testing.T) {
 // plug puts a Linux network stack on the tenant's network at h.
 func (h *host) plug(nic fleet.NIC, others ...*host) *wiring.Namespace {
 	ns, err := wiring.Plug(h.ns, "client", nic)
-	check(h.t, err)
+	must.Do(h.t, err)
 	h.t.Cleanup(func() { ns.Close() })
 	port, err := h.Attach("client", nic)
-	check(h.t, err)
-	check(h.t, port.Deliver())
+	must.Do(h.t, err)
+	must.Do(h.t, port.Deliver())
 	announce(location.At(nic, h.addr, 1), append(others, h)...)
 	return ns
 }
@@ -135,7 +136,7 @@ func (h *host) plug(nic fleet.NIC, others ...*host) *wiring.Namespace {
 // expectTCP streams 4 MiB from one stack to another, which has nic.
 func expectTCP(t *testing.T, from, to *wiring.Namespace, nic fleet.NIC) {
 	var listener net.Listener
-	check(t, to.Do(func() (err error) {
+	must.Do(t, to.Do(func() (err error) {
 		listener, err = net.Listen("tcp4", netip.AddrPortFrom(nic.IP, 0).String())
 		return err
 	}))
@@ -143,7 +144,7 @@ func expectTCP(t *testing.T, from, to *wiring.Namespace, nic fleet.NIC) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	sender, err := from.DialContext(ctx, "tcp4", listener.Addr().String())
-	check(t, err)
+	must.Do(t, err)
 	sent := make([]byte, 4*fleet.MiB)
 	rand.Read(sent)
 	go func() {
@@ -151,7 +152,7 @@ func expectTCP(t *testing.T, from, to *wiring.Namespace, nic fleet.NIC) {
 		sender.Close()
 	}()
 	receiver, err := listener.Accept()
-	check(t, err)
+	must.Do(t, err)
 	defer receiver.Close()
 	if got, err := io.ReadAll(receiver); !bytes.Equal(got, sent) {
 		t.Errorf("received %d bytes that are not the %d sent: %v", len(got), len(sent), err)
@@ -170,12 +171,12 @@ func TestLinuxStacksTalkTCP(t *testing.T) {
 func TestAnOrdinaryVXLANPeerReachesAVM(t *testing.T) {
 	a, _, peer := newHosts(t)
 	server := a.plug(vm)
-	check(t, a.Install(location.At(client, peer.addr, 1)))
-	check(t, peer.links.LinkDel(peer.tunnel))
+	must.Do(t, a.Install(location.At(client, peer.addr, 1)))
+	must.Do(t, peer.links.LinkDel(peer.tunnel))
 	attrs := netlink.LinkAttrs{Name: "vxlan7", HardwareAddr: client.MAC[:], MTU: tenantMTU, Flags: net.FlagUp}
 	vxlan := &netlink.Vxlan{LinkAttrs: attrs, VxlanId: int(client.VNI), Port: vxlanPort, Group: a.addr.AsSlice(), SrcAddr: peer.addr.AsSlice()}
-	check(t, peer.links.LinkAdd(vxlan))
-	check(t, peer.links.AddrAdd(vxlan, &netlink.Addr{IPNet: &net.IPNet{IP: client.IP.AsSlice(), Mask: net.CIDRMask(10, 32)}}))
+	must.Do(t, peer.links.LinkAdd(vxlan))
+	must.Do(t, peer.links.AddrAdd(vxlan, &netlink.Addr{IPNet: &net.IPNet{IP: client.IP.AsSlice(), Mask: net.CIDRMask(10, 32)}}))
 
 	expectTCP(t, peer.ns, server, vm)
 	expectTCP(t, server, peer.ns, client)

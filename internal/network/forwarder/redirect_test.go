@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 func TestWaitingFramesFollowTheVMInOrder(t *testing.T) {
 	a, b, c := newHosts(t)
 	source, sender := a.boot(vm, b, c), c.boot(client)
 	destination := b.stage(vm)
-	check(t, destination.Expect(a.addr))
+	must.Do(t, destination.Expect(a.addr))
 	var frames [][]byte
 	send := func(n int) {
 		for range n {
@@ -25,8 +26,8 @@ func TestWaitingFramesFollowTheVMInOrder(t *testing.T) {
 
 	send(500)
 	a.expectCount("delivered", 500)
-	check(t, a.Install(location.At(vm, b.addr, 2)))
-	check(t, source.Redirect())
+	must.Do(t, a.Install(location.At(vm, b.addr, 2)))
+	must.Do(t, source.Redirect())
 	send(500) // c has not heard of the move
 	destination.expect(frames...)
 	source.expect()
@@ -37,9 +38,9 @@ func TestWaitingFramesFollowTheVMInOrder(t *testing.T) {
 func TestAStagedCopyTakesNothingFromTheRunningOne(t *testing.T) {
 	a, b, c := newHosts(t)
 	running, staged := a.boot(vm, b), b.stage(vm)
-	check(t, staged.Expect(a.addr))
+	must.Do(t, staged.Expect(a.addr))
 	neighbour, stale := b.boot(client), c.boot(nicOf(7, 3))
-	check(t, c.Install(location.At(vm, b.addr, 0))) // from when the VM was last on b
+	must.Do(t, c.Install(location.At(vm, b.addr, 0))) // from when the VM was last on b
 
 	for _, sender := range []*guest{neighbour, stale} {
 		sender.send(datagram(sender.nic, vm, 0))
@@ -51,9 +52,9 @@ func TestAStagedCopyTakesNothingFromTheRunningOne(t *testing.T) {
 func TestASourceCanTakeItsVMBack(t *testing.T) {
 	a, b, c := newHosts(t)
 	source, sender := a.boot(vm, c), c.boot(client)
-	check(t, a.Install(location.At(vm, b.addr, 2)))
-	check(t, source.Redirect())
-	check(t, source.Deliver())
+	must.Do(t, a.Install(location.At(vm, b.addr, 2)))
+	must.Do(t, source.Redirect())
+	must.Do(t, source.Deliver())
 	sender.send(datagram(client, vm, 0))
 	time.Sleep(10 * time.Millisecond) // for a sweeper that should have stopped
 	source.expect(datagram(client, vm, 0))
@@ -63,7 +64,7 @@ func TestClosingAnOldCopySparesTheNewOne(t *testing.T) {
 	a, _, c := newHosts(t)
 	old, sender := a.boot(vm, c), c.boot(client)
 	returned := a.boot(vm)
-	check(t, old.Close())
+	must.Do(t, old.Close())
 	sender.send(datagram(client, vm, 0))
 	returned.expect(datagram(client, vm, 0))
 }
@@ -118,7 +119,7 @@ func TestMovesUnderLoadLoseNothing(t *testing.T) {
 	var slowest time.Duration
 	for move, from, to := 1, a, b; move <= moves; move, from, to = move+1, to, from {
 		staged := to.stage(vm)
-		check(t, staged.Expect(from.addr))
+		must.Do(t, staged.Expect(from.addr))
 		heard.run(running, 20*time.Millisecond)
 		announce(location.At(vm, from.addr, uint32(move)), c) // c hears of each move late
 
@@ -126,9 +127,9 @@ func TestMovesUnderLoadLoseNothing(t *testing.T) {
 		route := location.At(vm, to.addr, uint32(move+1))
 		start := time.Now()
 		announce(route, from)
-		check(t, running.Redirect())
+		must.Do(t, running.Redirect())
 		slowest = max(slowest, time.Since(start))
-		check(t, staged.Deliver())
+		must.Do(t, staged.Deliver())
 		announce(route, to)
 		running = staged
 	}
@@ -201,9 +202,9 @@ func BenchmarkTAP(b *testing.B) {
 	h, source, _ := newHosts(b)
 	for b.Loop() {
 		g := h.stage(vm)
-		check(b, g.Expect(source.addr))
-		check(b, g.Deliver())
-		check(b, g.tap.Close())
-		check(b, g.Close())
+		must.Do(b, g.Expect(source.addr))
+		must.Do(b, g.Deliver())
+		must.Do(b, g.tap.Close())
+		must.Do(b, g.Close())
 	}
 }

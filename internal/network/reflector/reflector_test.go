@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/storetest"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 func TestAMoveSpreadsWhileTheStoreIsDown(t *testing.T) {
@@ -26,7 +27,7 @@ func TestAMoveSpreadsWhileTheStoreIsDown(t *testing.T) {
 	s := r.reflector(Config{})
 	a, b := r.host("a", s), r.host("b", s)
 	r.store.Stop()
-	r.check(b.Advertise(moved))
+	must.Do(r, b.Advertise(moved))
 	a.awaits(moved)
 }
 
@@ -37,7 +38,7 @@ func TestARouteDoesNotWaitForAMirrorThatHasStalled(t *testing.T) {
 	s := r.reflector(Config{})
 	a, b := r.host("a", s), r.host("b", s)
 	s.follow(ledger.Update{Incarnation: vm.Incarnation, VMs: []fleet.VM{vm}}) // as if it had missed the move
-	r.check(b.Advertise(moved))
+	must.Do(r, b.Advertise(moved))
 	a.awaits(moved)
 }
 
@@ -49,7 +50,7 @@ func TestAMoveMadeWhileBothReflectorsAreDownSpreadsWhenOneReturnsEmpty(t *testin
 	a, b := r.host("a", one, two), r.host("b", one, two)
 	one.stop()
 	two.stop()
-	r.check(b.Advertise(moved))
+	must.Do(r, b.Advertise(moved))
 	r.eventually("the sessions are gone", func() bool { return a.Sessions() == 0 })
 	if got := a.has(location.KeyOf(still.NIC)); got != r.route(still) {
 		t.Errorf("without sessions the host has %s", got)
@@ -70,7 +71,7 @@ func TestAnEndpointThatWasAwayCatchesUp(t *testing.T) {
 	r.delete(reused)
 	reused.Name, reused.Host, reused.IP, reused.Sequence = "again", "away", reused.IP.Next(), 3
 	r.write(reused)
-	r.check(s.mirror.Sync(t.Context()))
+	must.Do(r, s.mirror.Sync(t.Context()))
 
 	away.start()
 	away.awaits(location.Tombstone(deleted.NIC, 2))
@@ -88,7 +89,7 @@ func TestEachPairServesItsShare(t *testing.T) {
 	a, b := r.host("a", all[:2]...), r.host("b", all[2:]...)
 	all[0].stop()
 	all[3].stop()
-	r.check(b.Advertise(moved))
+	must.Do(r, b.Advertise(moved))
 	if left := r.client(all...).Unconfirmed(t.Context(), []location.Route{moved}, r.allHosts()); len(left) > 0 || a.has(moved.Key) != moved {
 		t.Errorf("%v have not confirmed, and a has %s", left, a.has(moved.Key))
 	}
@@ -99,9 +100,9 @@ func TestOnlyRegisteredHostsMayPeer(t *testing.T) {
 	a, b, stranger := r.register("a"), r.register("b"), storetest.Loopback()
 	s := r.reflector(Config{Keys: map[netip.Addr]string{b: "secret"}})
 	foreign, err := pki.NewAuthority()
-	r.check(err)
+	must.Do(r, err)
 	forged, err := foreign.Identity(pki.Host, "a")
-	r.check(err)
+	must.Do(r, err)
 	tests := []struct {
 		name string
 		from netip.Addr
@@ -123,14 +124,14 @@ func TestOnlyRegisteredHostsMayPeer(t *testing.T) {
 	}
 
 	conn, err := r.dial(s, evpn.Speaker{ID: a}, r.store.Identity(pki.Host, "a"))
-	r.check(err)
-	r.check(r.ledger.RemoveHost(t.Context(), "a"))
+	must.Do(r, err)
+	must.Do(r, r.ledger.RemoveHost(t.Context(), "a"))
 	if err := conn.Receive(func(evpn.Message) error { return nil }); !strings.Contains(err.Error(), "no longer registered") {
 		t.Errorf("a removed host was told: %v", err)
 	}
 
 	conn, err = r.dial(s, evpn.Speaker{ID: b}, r.store.Identity(pki.Host, "b"))
-	r.check(err)
+	must.Do(r, err)
 	s.config.Identity.Distrust(pki.Revocations{"host b": 1})
 	if err := conn.Receive(func(evpn.Message) error { return nil }); !strings.Contains(err.Error(), "has been revoked") {
 		t.Errorf("a revoked host was told: %v", err)
@@ -154,7 +155,7 @@ func TestConfirmationNamesWhoeverLacksTheRoutes(t *testing.T) {
 		t.Errorf("before the route exists, only %v lack it", got)
 	}
 	stuck.mu.Lock()
-	r.check(b.Advertise(moved))
+	must.Do(r, b.Advertise(moved))
 	r.eventually("only the dead and the stuck are named", func() bool {
 		got := unconfirmed()
 		if !slices.Contains(got, "stuck") {
@@ -193,7 +194,7 @@ func TestAStuckPeerDelaysNobodyAndThenGetsOnlyTheLatest(t *testing.T) {
 	stuck.awaits(last)
 	r.eventually("the tables are the same", func() bool {
 		found, err := r.client(s).Audit(t.Context(), r.allHosts())
-		r.check(err)
+		must.Do(r, err)
 		return found.Audited == 2 && !slices.ContainsFunc(found.Differences, func(d Difference) bool { return d.Has.Sequence != last.Sequence })
 	})
 }
@@ -205,7 +206,7 @@ func TestAFreshMoveOvertakesADownload(t *testing.T) {
 	s := r.reflector(Config{})
 	flood(s, addrNamed("A"), tableSize, 1)
 	conn, err := r.dial(s, evpn.Speaker{ID: r.register("a")}, r.store.Identity(pki.Host, "a"))
-	r.check(err)
+	must.Do(r, err)
 
 	var heard []location.Route
 	err = conn.Receive(func(m evpn.Message) (err error) {
@@ -232,8 +233,8 @@ func TestAReturningEndpointIsSentOnlyWhatDiffers(t *testing.T) {
 	digest.Toggle(last)
 
 	conn, err := r.dial(s, evpn.Speaker{ID: r.register("a"), Ferry: true}, r.store.Identity(pki.Host, "a"))
-	r.check(err)
-	r.check(conn.Send(evpn.AppendDigest(nil, evpn.Catchup, &digest)))
+	must.Do(r, err)
+	must.Do(r, conn.Send(evpn.AppendDigest(nil, evpn.Catchup, &digest)))
 	var heard []location.Route
 	conn.Receive(func(m evpn.Message) (err error) {
 		var whole bool
@@ -256,7 +257,7 @@ func TestAnAuditFindsAndMendsWhatDiffers(t *testing.T) {
 	a, b := r.host("a", one, two), r.host("b", one, two)
 	audit := func() (lines []string) {
 		found, err := r.client(one, two).Audit(t.Context(), r.allHosts())
-		r.check(err)
+		must.Do(r, err)
 		for _, d := range found.Differences {
 			lines = append(lines, fmt.Sprint(d.VM, " ", d.Hosts, " ahead:", d.Ahead()))
 		}
@@ -270,10 +271,10 @@ func TestAnAuditFindsAndMendsWhatDiffers(t *testing.T) {
 	delete(a.installed, location.KeyOf(erased.NIC))
 	a.mu.Unlock()
 	lie := r.open(poisoned, "b")
-	r.check(b.Advertise(lie))
+	must.Do(r, b.Advertise(lie))
 	a.awaits(lie)
 	r.write(poisoned) // the move is given up
-	r.check(b.Learn(r.open(moving, "b")))
+	must.Do(r, b.Learn(r.open(moving, "b")))
 
 	if got, want := audit(), []string{"vm1 [a] ahead:false", "vm2 [a b] ahead:true", "[dead]"}; !slices.Equal(got, want) {
 		t.Errorf("the audit found %q, want %q", got, want)
@@ -298,11 +299,11 @@ func TestLagHoldsUpdatesUntilItEnds(t *testing.T) {
 	if h.has(late.Key) == late {
 		t.Error("the update was not held")
 	}
-	r.check(lag.Close())
+	must.Do(r, lag.Close())
 	h.awaits(late)
 
 	lag, err := Lag(socket, 50*time.Millisecond, 50*time.Millisecond)
-	r.check(err)
+	must.Do(r, err)
 	defer lag.Close()
 	h.awaits(flood(s, addrNamed("A"), 1, 2))
 }

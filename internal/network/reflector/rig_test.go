@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/storetest"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -39,13 +40,6 @@ func newRig(t *testing.T) *rig {
 	t.Parallel()
 	store := storetest.Start(t)
 	return &rig{T: t, store: store, ledger: store.Client(pki.Controller, "test"), hosts: map[string]fleet.Host{}}
-}
-
-func (r *rig) check(err error) {
-	r.Helper()
-	if err != nil {
-		r.Fatal(err)
-	}
 }
 
 func (r *rig) eventually(what string, done func() bool) {
@@ -83,7 +77,7 @@ func (r *rig) reflector(config Config) server {
 	config.Identity, config.Ledger, config.Log = r.store.Identity(pki.Reflector, "reflector"), r.store.Client(pki.Reflector, "reflector"), quiet
 	s := server{Reflector: New(config), addr: config.Addr}
 	listener, err := net.Listen("tcp", netip.AddrPortFrom(s.addr, fleet.ReflectorPort).String())
-	r.check(err)
+	must.Do(r, err)
 	s.stop = r.background(func(ctx context.Context) {
 		var api sync.WaitGroup
 		defer api.Wait()
@@ -114,7 +108,7 @@ func addrsOf(servers []server) (addrs []netip.Addr) {
 func (r *rig) register(name string) netip.Addr {
 	if _, ok := r.hosts[name]; !ok {
 		r.hosts[name] = fleet.Host{Name: name, Rack: "r0", Addr: storetest.Loopback()}
-		r.check(r.ledger.RegisterHost(r.Context(), r.hosts[name]))
+		must.Do(r, r.ledger.RegisterHost(r.Context(), r.hosts[name]))
 	}
 	return r.hosts[name].Addr
 }
@@ -134,10 +128,10 @@ func (r *rig) newVM(host string) fleet.VM {
 func (r *rig) write(vm fleet.VM) fleet.VM {
 	r.Helper()
 	old, err := r.ledger.VM(r.Context(), vm.Name)
-	r.check(err)
+	must.Do(r, err)
 	vm.Incarnation = old.Incarnation
 	_, _, err = r.ledger.Swap(r.Context(), old, vm)
-	r.check(err)
+	must.Do(r, err)
 	return vm
 }
 
@@ -151,9 +145,9 @@ func (r *rig) open(vm fleet.VM, to string) location.Route {
 
 func (r *rig) delete(vm fleet.VM) {
 	old, err := r.ledger.VM(r.Context(), vm.Name)
-	r.check(err)
+	must.Do(r, err)
 	_, _, err = r.ledger.Delete(r.Context(), old)
-	r.check(err)
+	must.Do(r, err)
 }
 
 func (r *rig) route(vm fleet.VM) location.Route {
@@ -174,7 +168,7 @@ func (r *rig) host(name string, servers ...server) *host {
 	h := &host{rig: r, installed: map[location.Key]location.Route{}}
 	var err error
 	h.Endpoint, err = endpoint.New(endpoint.Config{Addr: r.register(name), Reflectors: addrsOf(servers), Identity: r.store.Identity(pki.Host, name), Log: quiet}, h)
-	r.check(err)
+	must.Do(r, err)
 	h.start()
 	r.eventually(name+" has its sessions", func() bool { return h.Sessions() == len(servers) })
 	return h
@@ -211,14 +205,14 @@ func (h *host) awaits(r location.Route) {
 
 // dial opens a session on which a test can say what it likes.
 func (r *rig) dial(s server, local evpn.Speaker, id *pki.Identity) (*session.Session, error) {
-	r.check(s.mirror.Sync(r.Context()))
+	must.Do(r, s.mirror.Sync(r.Context()))
 	return session.Initiate(r.Context(), local, r.connect(local.ID, s, fleet.RoutePort), id.ClientTLS(pki.Reflector, ""))
 }
 
 // connect waits as long as it takes. An endpoint would soon give up, and dial again.
 func (r *rig) connect(from netip.Addr, s server, port uint16) *net.TCPConn {
 	tcp, err := new(net.Dialer).DialTCP(r.Context(), "tcp4", netip.AddrPortFrom(from, 0), netip.AddrPortFrom(s.addr, port))
-	r.check(err)
+	must.Do(r, err)
 	return tcp
 }
 
@@ -228,6 +222,6 @@ func (r *rig) barrier(name string, s *session.Session, h *host) {
 	vm := r.newVM(name)
 	r.write(vm)
 	marker := r.open(vm, name)
-	r.check(s.Send(evpn.AppendRoutes(nil, []location.Route{marker}, netip.Addr{})))
+	must.Do(r, s.Send(evpn.AppendRoutes(nil, []location.Route{marker}, netip.Addr{})))
 	h.awaits(marker)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // The ten ways in which plain EVPN lets an older sequence win. Each story starts
@@ -73,7 +74,7 @@ func newStage(t *testing.T) *stage {
 		addr = addr.Next()
 		s.hosts[name] = fleet.Host{Name: name, Rack: "r0", Addr: addr}
 	}
-	s.check(s.ledger.RegisterHost(t.Context(), s.allHosts()...))
+	must.Do(s, s.ledger.RegisterHost(t.Context(), s.allHosts()...))
 	s.vm = s.newVM("A")
 	s.vm.Sequence = 5
 	s.write(s.vm)
@@ -109,20 +110,20 @@ func (s *stage) play(step string) {
 func (s *stage) say(who string, update []byte) {
 	if s.sessions[who] == nil {
 		conn, err := s.dial(s.server, evpn.Speaker{ID: s.register(who)}, s.store.Identity(pki.Host, who))
-		s.check(err)
+		must.Do(s, err)
 		go conn.Receive(func(evpn.Message) error { return nil })
 		s.sessions[who] = conn
 	}
-	s.check(s.sessions[who].Send(update))
+	must.Do(s, s.sessions[who].Send(update))
 	s.barrier(who, s.sessions[who], s.watcher)
 }
 
 func (s *stage) update(who string, advertise bool, sequence uint32, how string) []byte {
 	nextHop := s.register(who)
 	rd, err := bgp.NewRouteDistinguisherIPAddressAS(nextHop, 1)
-	s.check(err)
+	must.Do(s, err)
 	nlri, err := bgp.NewEVPNMacIPAdvertisementRoute(rd, bgp.EthernetSegmentIdentifier{}, 0, s.vm.MAC.String(), s.vm.IP, []uint32{s.vm.VNI})
-	s.check(err)
+	must.Do(s, err)
 	list := []bgp.PathNLRI{{NLRI: nlri}}
 
 	attributes := []bgp.PathAttributeInterface{bgp.NewPathAttributeOrigin(0), bgp.NewPathAttributeAsPath(nil)}
@@ -136,15 +137,15 @@ func (s *stage) update(who string, advertise bool, sequence uint32, how string) 
 		attributes = append(attributes, bgp.NewPathAttributeCommunities([]uint32{uint32(bgp.COMMUNITY_LLGR_STALE)}))
 	}
 	reach, err := bgp.NewPathAttributeMpReachNLRI(bgp.RF_EVPN, list, nextHop)
-	s.check(err)
+	must.Do(s, err)
 	attributes = append(attributes, reach, bgp.NewPathAttributeExtendedCommunities(communities))
 	if !advertise {
 		unreach, err := bgp.NewPathAttributeMpUnreachNLRI(bgp.RF_EVPN, list)
-		s.check(err)
+		must.Do(s, err)
 		attributes = []bgp.PathAttributeInterface{unreach}
 	}
 	encoded, err := bgp.NewBGPUpdateMessage(nil, attributes, nil).Serialize()
-	s.check(err)
+	must.Do(s, err)
 	return encoded
 }
 

@@ -15,19 +15,13 @@ import (
 
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 var here = evpn.Speaker{ID: netip.MustParseAddr("127.0.0.1"), Ferry: true}
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func listen(t *testing.T, keys map[netip.Addr]string) (*net.TCPListener, netip.AddrPort) {
-	listener := must(Listen(t.Context(), netip.AddrPortFrom(here.ID, 0), keys))
+	listener := must.Get(Listen(t.Context(), netip.AddrPortFrom(here.ID, 0), keys))
 	t.Cleanup(func() { listener.Close() })
 	return listener, listener.Addr().(*net.TCPAddr).AddrPort()
 }
@@ -36,15 +30,15 @@ func admitAll(*Session) error { return nil }
 
 // pair connects a host to a reflector, inside TLS.
 func pair(t *testing.T, admit func(*Session) error) (host, reflector *Session, err error) {
-	authority := must(pki.NewAuthority())
+	authority := must.Get(pki.NewAuthority())
 	listener, addr := listen(t, nil)
 	accepted := make(chan *Session)
 	go func() {
-		s, _ := Accept(t.Context(), here, must(listener.AcceptTCP()), must(authority.Identity(pki.Reflector, "r")).ServerTLS(), admit)
+		s, _ := Accept(t.Context(), here, must.Get(listener.AcceptTCP()), must.Get(authority.Identity(pki.Reflector, "r")).ServerTLS(), admit)
 		accepted <- s
 	}()
-	tcp := must(net.DialTCP("tcp4", nil, net.TCPAddrFromAddrPort(addr)))
-	host, err = Initiate(t.Context(), here, tcp, must(authority.Identity(pki.Host, "h")).ClientTLS(pki.Reflector, ""))
+	tcp := must.Get(net.DialTCP("tcp4", nil, net.TCPAddrFromAddrPort(addr)))
+	host, err = Initiate(t.Context(), here, tcp, must.Get(authority.Identity(pki.Host, "h")).ClientTLS(pki.Reflector, ""))
 	return host, <-accepted, err
 }
 
@@ -92,10 +86,10 @@ func TestOfferNeverWaitsAndLosesNothingThatItTook(t *testing.T) {
 // does what the test does with it.
 func stranger(t *testing.T) (net.Conn, *Session) {
 	listener, addr := listen(t, nil)
-	conn := must(net.Dial("tcp", addr.String()))
+	conn := must.Get(net.Dial("tcp", addr.String()))
 	t.Cleanup(func() { conn.Close() })
-	must(conn.Write(evpn.AppendKeepalive(must(evpn.AppendOpen(nil, evpn.Speaker{ID: here.ID, Hold: 3 * time.Second})))))
-	return conn, must(Accept(t.Context(), here, must(listener.AcceptTCP()), nil, admitAll))
+	must.Get(conn.Write(evpn.AppendKeepalive(must.Get(evpn.AppendOpen(nil, evpn.Speaker{ID: here.ID, Hold: 3 * time.Second})))))
+	return conn, must.Get(Accept(t.Context(), here, must.Get(listener.AcceptTCP()), nil, admitAll))
 }
 
 func ignore(evpn.Message) error { return nil }
@@ -126,7 +120,7 @@ func TestAPeerThatTalksButDoesNotReadLosesItsSession(t *testing.T) {
 
 func TestGarbageEndsASession(t *testing.T) {
 	conn, s := stranger(t)
-	must(conn.Write([]byte("GET / HTTP/1.1\r\nHost: reflector\r\n\r\n")))
+	must.Get(conn.Write([]byte("GET / HTTP/1.1\r\nHost: reflector\r\n\r\n")))
 	if err := s.Receive(ignore); !strings.Contains(err.Error(), "not BGP") {
 		t.Errorf("the session ended with: %v", err)
 	}

@@ -17,14 +17,8 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/pki/enroll/enrollv1"
 	"github.com/tallowmere/ferry/internal/store/storetest"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
-
-func must[T any](t T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return t
-}
 
 // A rig is a store, a controller's enrollment service, and an operator.
 type rig struct {
@@ -47,7 +41,7 @@ func newRig(t *testing.T) rig {
 }
 
 func (r rig) token(role pki.Role, name string, lifetime time.Duration) Token {
-	return must(ParseToken(must(r.operator.Invite(r.Context(), pki.Peer{Role: role, Name: name}, lifetime)).String()))
+	return must.Get(ParseToken(must.Get(r.operator.Invite(r.Context(), pki.Peer{Role: role, Name: name}, lifetime)).String()))
 }
 
 func (r rig) join(token Token, name string) (dir string, err error) {
@@ -84,14 +78,14 @@ func TestJoining(t *testing.T) {
 	}
 	for _, test := range tests {
 		dir, err := r.join(test.token, test.name)
-		if err == nil && must(pki.Load(dir)).String() != test.want || err != nil && !strings.Contains(err.Error(), test.want) {
+		if err == nil && must.Get(pki.Load(dir)).String() != test.want || err != nil && !strings.Contains(err.Error(), test.want) {
 			t.Errorf("%s: got %v, want %q", test.story, err, test.want)
 		}
 		if _, err := pki.LoadAuthority(dir); err == nil {
 			t.Errorf("%s: it was given the authority's key", test.story)
 		}
 	}
-	if _, err := pki.LoadAuthority(must(r.join(r.token(pki.Controller, "c1", time.Hour), "c1"))); err != nil {
+	if _, err := pki.LoadAuthority(must.Get(r.join(r.token(pki.Controller, "c1", time.Hour), "c1"))); err != nil {
 		t.Errorf("a new controller cannot issue certificates: %v", err)
 	}
 }
@@ -128,12 +122,12 @@ func TestThiefCannotRenewHisWayOut(t *testing.T) {
 	r := newRig(t)
 	host := pki.Peer{Role: pki.Host, Name: "r0h0"}
 	register := func(dir string) error {
-		client := ledger.Open(must(pki.Load(dir)), r.store.Addrs)
+		client := ledger.Open(must.Get(pki.Load(dir)), r.store.Addrs)
 		defer client.Close()
 		return client.RegisterHost(t.Context(), fleet.Host{Name: host.Name})
 	}
-	stolen := must(r.join(r.token(pki.Host, "", time.Hour), host.Name))
-	if err := NewClient(must(pki.Load(stolen)), r.controllers).Renew(t.Context(), stolen); err != nil || register(stolen) != nil {
+	stolen := must.Get(r.join(r.token(pki.Host, "", time.Hour), host.Name))
+	if err := NewClient(must.Get(pki.Load(stolen)), r.controllers).Renew(t.Context(), stolen); err != nil || register(stolen) != nil {
 		t.Fatalf("a renewed certificate does not work: %v", err)
 	}
 
@@ -145,7 +139,7 @@ func TestThiefCannotRenewHisWayOut(t *testing.T) {
 			t.Fatal("the store still accepts it")
 		}
 	}
-	if err := register(must(r.join(r.token(pki.Host, host.Name, time.Hour), host.Name))); err != nil {
+	if err := register(must.Get(r.join(r.token(pki.Host, host.Name, time.Hour), host.Name))); err != nil {
 		t.Errorf("the rebuilt host is refused: %v", err)
 	}
 	r.store.Restart()
@@ -162,9 +156,9 @@ func TestDaemonTakesUpItsRenewedCertificate(t *testing.T) {
 		<-t.Context().Done()
 	})
 	<-leads
-	dir := must(r.join(r.token(pki.Host, "", time.Hour), "r0h0"))
-	node := &daemon.Node{Config: daemon.Config{Certs: dir, Store: r.store.Addrs}, Identity: must(pki.Load(dir)), Log: slog.Default()}
-	shown := func() *x509.Certificate { return must(node.Identity.ServerTLS().GetCertificate(nil)).Leaf }
+	dir := must.Get(r.join(r.token(pki.Host, "", time.Hour), "r0h0"))
+	node := &daemon.Node{Config: daemon.Config{Certs: dir, Store: r.store.Addrs}, Identity: must.Get(pki.Load(dir)), Log: slog.Default()}
+	shown := func() *x509.Certificate { return must.Get(node.Identity.ServerTLS().GetCertificate(nil)).Leaf }
 	before := shown()
 	if err := renew(t.Context(), node); err != nil || shown().Equal(before) {
 		t.Errorf("it shows the same certificate: %v", err)

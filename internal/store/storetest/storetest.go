@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // A Store runs until its test ends.
@@ -40,7 +41,7 @@ func Start(t testing.TB) *Store {
 		t.Fatal(err)
 	}
 	s := &Store{Addrs: []netip.Addr{Loopback()}, Authority: authority, t: t, dir: t.TempDir(), stop: func() {}}
-	s.must(authority.Issue(filepath.Join(s.dir, "certs"), pki.Store, "store"))
+	must.Do(s.t, authority.Issue(filepath.Join(s.dir, "certs"), pki.Store, "store"))
 	t.Cleanup(s.Stop)
 	s.Restart()
 	return s
@@ -49,7 +50,7 @@ func Start(t testing.TB) *Store {
 // Identity issues a certificate that the store accepts.
 func (s *Store) Identity(role pki.Role, name string) *pki.Identity {
 	id, err := s.Authority.Identity(role, name)
-	s.must(err)
+	must.Do(s.t, err)
 	return id
 }
 
@@ -66,7 +67,7 @@ func (s *Store) Stop() { s.stop() }
 // Wipe restarts the store with an empty disk.
 func (s *Store) Wipe() {
 	s.Stop()
-	s.must(os.RemoveAll(filepath.Join(s.dir, "data")))
+	must.Do(s.t, os.RemoveAll(filepath.Join(s.dir, "data")))
 	s.Restart()
 }
 
@@ -79,7 +80,7 @@ func (s *Store) Restart() {
 		Addr: s.Addrs[0], Store: s.Addrs, LogLevel: slog.LevelError,
 		Data: filepath.Join(s.dir, "data"), Certs: filepath.Join(s.dir, "certs"),
 	})
-	s.must(err)
+	must.Do(s.t, err)
 	s.stop = func() {
 		cancel()
 		<-done
@@ -94,12 +95,5 @@ func (s *Store) Restart() {
 	client := ledger.Open(node.Identity, s.Addrs)
 	defer client.Close()
 	_, err = client.Incarnation(ctx)
-	s.must(err)
-}
-
-func (s *Store) must(err error) {
-	s.t.Helper()
-	if err != nil {
-		s.t.Fatal(err)
-	}
+	must.Do(s.t, err)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -33,7 +34,7 @@ func BenchmarkLaunchStaged(b *testing.B) {
 	for b.Loop() {
 		var r *rig
 		s.time("launch", func() { r = start(b, writer(fleet.GiB, 900*fleet.MBps), true) })
-		must(b, r.Destroy())
+		must.Do(b, r.Destroy())
 	}
 	s.report(b)
 }
@@ -47,9 +48,9 @@ func BenchmarkPause(b *testing.B) {
 	}
 	for b.Loop() {
 		step("answer", func() { r.add(1) })
-		step("pause", func() { must(b, r.Pause(time.Second)) })
-		step("release", func() { must(b, r.Release(nil)) })
-		step("resume", func() { must(b, r.Resume(nil)) })
+		step("pause", func() { must.Do(b, r.Pause(time.Second)) })
+		step("release", func() { must.Do(b, r.Release(nil)) })
+		step("resume", func() { must.Do(b, r.Resume(nil)) })
 	}
 	s.report(b)
 }
@@ -61,14 +62,14 @@ func BenchmarkWriterUnderTracking(b *testing.B) {
 			b.Run(fmt.Sprintf("%v/stalled=%v", rate, share), func(b *testing.B) {
 				r := start(b, writer(fleet.GiB, rate), false)
 				tracker, err := memory.Track(r.Memory())
-				must(b, err)
+				must.Do(b, err)
 				defer tracker.Close()
-				must(b, r.Throttle(share, time.Hour))
+				must.Do(b, r.Throttle(share, time.Hour))
 				first := r.add(0)
 				for b.Loop() {
 					for page := 0; page < r.Memory().Pages(); page += 4096 {
 						_, err := tracker.Harvest(memory.Span{First: page, End: page + 4096}, nil)
-						must(b, err)
+						must.Do(b, err)
 					}
 				}
 				last := r.add(0)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/channel"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
@@ -25,14 +26,14 @@ func TestACopyOfMemoryCarriesOn(t *testing.T) {
 	source.wantRunning()
 	before := source.add(5)
 
-	must(t, source.Pause(time.Hour))
+	must.Do(t, source.Pause(time.Hour))
 	devices, err := source.SaveDevices()
-	must(t, err)
-	must(t, destination.Memory().Fill(0, source.dump()))
-	must(t, source.Release([]byte("let go")))
-	must(t, destination.LoadDevices(devices))
+	must.Do(t, err)
+	must.Do(t, destination.Memory().Fill(0, source.dump()))
+	must.Do(t, source.Release([]byte("let go")))
+	must.Do(t, destination.LoadDevices(devices))
 	destination.wantStill()
-	must(t, destination.Resume([]byte("committed")))
+	must.Do(t, destination.Resume([]byte("committed")))
 
 	destination.wantGate(fleet.Running, "committed")
 	destination.wantRunning()
@@ -52,13 +53,13 @@ func TestACopyOfMemoryCarriesOn(t *testing.T) {
 func TestNoSignalOpensTheGate(t *testing.T) {
 	r := start(t, writer(8*fleet.MiB, 2500*fleet.MBps), false)
 	r.wantRunning()
-	must(t, r.Pause(time.Hour))
+	must.Do(t, r.Pause(time.Hour))
 	for _, signal := range []unix.Signal{unix.SIGCONT, unix.SIGSTOP, unix.SIGCONT, unix.SIGURG} {
-		must(t, unix.Kill(r.Memory().Pid, signal))
+		must.Do(t, unix.Kill(r.Memory().Pid, signal))
 		r.signalKeeper(signal)
 	}
 	r.wantStill()
-	must(t, r.Resume(nil))
+	must.Do(t, r.Resume(nil))
 	if _, answered := r.await(patience); !answered {
 		t.Error("the request that waited through the pause was lost")
 	}
@@ -66,7 +67,7 @@ func TestNoSignalOpensTheGate(t *testing.T) {
 
 func TestTheWatchdogResumesAVMThatIsNotReleased(t *testing.T) {
 	r := start(t, small, false)
-	must(t, r.Pause(time.Millisecond))
+	must.Do(t, r.Pause(time.Millisecond))
 	r.wantRunning()
 	if err := r.Release([]byte("too late")); !errors.Is(err, ErrNotPaused) {
 		t.Errorf("a late release gave %v", err)
@@ -80,7 +81,7 @@ func TestExactlyOneOfReleaseAndWatchdogWins(t *testing.T) {
 	wins := map[fleet.Gate]int{}
 	watchdog := 100 * time.Microsecond
 	for wins[fleet.Released] < 100 || wins[fleet.Running] < 100 {
-		must(t, r.Pause(watchdog))
+		must.Do(t, r.Pause(watchdog))
 		err := r.Release(nil)
 		r.send(1)
 		_, answered := r.await(2 * time.Millisecond)
@@ -93,7 +94,7 @@ func TestExactlyOneOfReleaseAndWatchdogWins(t *testing.T) {
 		default:
 			t.Fatalf("release gave %v, the gate is %s, and answered is %t", err, gate, answered)
 		}
-		must(t, r.Resume(nil))
+		must.Do(t, r.Resume(nil))
 		r.add(0)
 	}
 	if got, want := r.add(0).Value, wins[fleet.Released]+wins[fleet.Running]; got != uint64(want) {
@@ -119,8 +120,8 @@ func TestWhenTheAgentDies(t *testing.T) {
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			r := start(t, small, test.staged)
-			must(t, r.Relabel([]byte("note")))
-			must(t, test.before(r.Copy))
+			must.Do(t, r.Relabel([]byte("note")))
+			must.Do(t, test.before(r.Copy))
 			r.Close()
 			if test.want == fleet.Running {
 				r.wantRunning()
@@ -155,13 +156,13 @@ func TestANewAgentCancelsWhatTheOldOneLeftUnread(t *testing.T) {
 	r.eventually("the keeper has stopped", func() bool {
 		return unix.Waitid(unix.P_PIDFD, channel.Descriptor(old.keeper), nil, unix.WSTOPPED, nil) == nil
 	})
-	must(t, old.conn.Send(request{Op: opResume}))
+	must.Do(t, old.conn.Send(request{Op: opResume}))
 	conn, err := channel.Dial(r.socket())
-	must(t, err)
+	must.Do(t, err)
 	r.signalKeeper(unix.SIGCONT)
 
 	r.Copy, err = greet(conn)
-	must(t, err)
+	must.Do(t, err)
 	r.wantGate(fleet.Staged, "launched")
 	if err := old.Resume(nil); !errors.Is(err, ErrGone) {
 		t.Errorf("the old agent's resume gave %v", err)
@@ -170,9 +171,9 @@ func TestANewAgentCancelsWhatTheOldOneLeftUnread(t *testing.T) {
 
 func TestAThrottleCostsWritesUntilItEnds(t *testing.T) {
 	r := start(t, small, false)
-	must(t, r.Throttle(0.5, time.Hour))
+	must.Do(t, r.Throttle(0.5, time.Hour))
 	r.eventually("stalls add up", func() bool { return r.add(0).Stalled > aWhile })
-	must(t, r.Throttle(0.5, time.Millisecond))
+	must.Do(t, r.Throttle(0.5, time.Millisecond))
 	r.wantStallsToEnd()
 	reply := r.add(0)
 	forfeit := uint64(small.Workload.Dirty.Rate.In(reply.Stalled) / fleet.PageSize)
@@ -180,23 +181,23 @@ func TestAThrottleCostsWritesUntilItEnds(t *testing.T) {
 		t.Errorf("stalls of %v cost %d writes, want at least %d", reply.Stalled, lost, forfeit)
 	}
 
-	must(t, r.Throttle(0.9, time.Hour))
-	must(t, r.Pause(time.Hour))
-	must(t, r.Resume(nil))
+	must.Do(t, r.Throttle(0.9, time.Hour))
+	must.Do(t, r.Pause(time.Hour))
+	must.Do(t, r.Resume(nil))
 	r.wantStallsToEnd()
 }
 
 func TestAPauseThatFailsLeavesTheVMRunning(t *testing.T) {
 	r := start(t, small, false)
-	must(t, unix.Kill(r.Memory().Pid, unix.SIGSTOP))
+	must.Do(t, unix.Kill(r.Memory().Pid, unix.SIGSTOP))
 	r.eventually("the stand-in has stopped", func() bool { return strings.Contains(r.status(), "T (stopped)") })
 	if err := r.Pause(time.Hour); err == nil {
 		t.Error("paused a stand-in that cannot answer")
 	}
-	must(t, unix.Kill(r.Memory().Pid, unix.SIGCONT))
+	must.Do(t, unix.Kill(r.Memory().Pid, unix.SIGCONT))
 	r.wantGate(fleet.Running, "launched")
 	r.wantRunning()
-	must(t, r.Pause(time.Hour))
+	must.Do(t, r.Pause(time.Hour))
 	r.wantStill()
 }
 
@@ -207,11 +208,11 @@ func (r *rig) status() string {
 
 func TestTheEndOfACopy(t *testing.T) {
 	tests := map[string]func(*rig){
-		"destroyed while running": func(r *rig) { must(r, r.Destroy()) },
-		"destroyed while paused":  func(r *rig) { must(r, errors.Join(r.Pause(time.Hour), r.Destroy())) },
-		"the hypervisor dies":     func(r *rig) { must(r, unix.Kill(r.Memory().Pid, unix.SIGKILL)) },
+		"destroyed while running": func(r *rig) { must.Do(r, r.Destroy()) },
+		"destroyed while paused":  func(r *rig) { must.Do(r, errors.Join(r.Pause(time.Hour), r.Destroy())) },
+		"the hypervisor dies":     func(r *rig) { must.Do(r, unix.Kill(r.Memory().Pid, unix.SIGKILL)) },
 		"the keeper dies under a stopped hypervisor": func(r *rig) {
-			must(r, unix.Kill(r.Memory().Pid, unix.SIGSTOP))
+			must.Do(r, unix.Kill(r.Memory().Pid, unix.SIGSTOP))
 			r.signalKeeper(unix.SIGKILL)
 		},
 	}
@@ -224,7 +225,7 @@ func TestTheEndOfACopy(t *testing.T) {
 			if err := r.Resume(nil); !errors.Is(err, ErrGone) {
 				t.Errorf("resume gave %v", err)
 			}
-			must(t, r.Destroy())
+			must.Do(t, r.Destroy())
 			if left, err := Adopt(r.config.Dir); len(left) != 0 || err != nil || r.socket() != "" {
 				t.Errorf("adopted %d copies, %v, and the socket is %q", len(left), err, r.socket())
 			}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/channel"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 	"github.com/tallowmere/ferry/internal/vm/witness"
@@ -40,13 +41,13 @@ func counting(t testing.TB) fleet.Spec {
 	spec := writer(16*fleet.MiB, 0)
 	spec.Hypervisor, spec.Guest = fleet.QEMU, fleet.DefaultGuest
 	spec.Guest.Accelerator, spec.Guest.Disk = fleet.TCG, filepath.Join(t.TempDir(), "disk")
-	must(t, os.WriteFile(spec.Guest.Disk, sector, 0o600))
+	must.Do(t, os.WriteFile(spec.Guest.Disk, sector, 0o600))
 	return spec
 }
 
 func (r *rig) count() uint32 {
 	page := make([]byte, fleet.PageSize)
-	must(r, r.memory.Read(counterPage, page))
+	must.Do(r, r.memory.Read(counterPage, page))
 	return binary.LittleEndian.Uint32(page)
 }
 
@@ -59,11 +60,11 @@ func (r *rig) wantCounting() {
 // handOver takes a guest as far as the source's release.
 func handOver(source, destination *rig) (devices []byte) {
 	source.Helper()
-	must(source, source.Pause(time.Hour))
+	must.Do(source, source.Pause(time.Hour))
 	devices, err := source.SaveDevices()
-	must(source, err)
-	must(source, source.Release(nil))
-	must(source, errors.Join(destination.Memory().Clear(), destination.Memory().Fill(0, source.dump())))
+	must.Do(source, err)
+	must.Do(source, source.Release(nil))
+	must.Do(source, errors.Join(destination.Memory().Clear(), destination.Memory().Fill(0, source.dump())))
 	return devices
 }
 
@@ -71,18 +72,18 @@ func TestQEMUCarriesOnFromMemoryAndDevices(t *testing.T) {
 	spec := counting(t)
 	source, destination := start(t, spec, false), start(t, spec, true)
 	source.wantCounting()
-	must(t, destination.LoadDevices(handOver(source, destination)))
+	must.Do(t, destination.LoadDevices(handOver(source, destination)))
 	destination.wantStill()
 	if !bytes.Equal(source.dump(), destination.dump()) {
 		t.Error("loading the devices changed memory")
 	}
 
 	tracker, err := memory.Track(destination.Memory())
-	must(t, err)
+	must.Do(t, err)
 	defer tracker.Close()
 	counter := memory.Span{First: counterPage, End: counterPage + 1}
-	must(t, tracker.Protect(counter))
-	must(t, destination.Resume(nil))
+	must.Do(t, tracker.Protect(counter))
+	must.Do(t, destination.Resume(nil))
 	destination.wantCounting()
 	if written, err := tracker.Written(counter, nil); len(written) != 1 {
 		t.Errorf("the guest's writes were not tracked: %v", err)
@@ -104,38 +105,38 @@ func TestAReleasedQEMUWaitsOutAFailedDestination(t *testing.T) {
 	if err := destination.LoadDevices(devices[:len(devices)/2]); err == nil {
 		t.Error("loaded half of the device state")
 	}
-	must(t, unix.Kill(source.Memory().Pid, unix.SIGCONT))
+	must.Do(t, unix.Kill(source.Memory().Pid, unix.SIGCONT))
 	source.Close()
 	source.restartAgent()
 	source.wantStill()
 
-	must(t, destination.Destroy())
-	must(t, source.Resume(nil))
+	must.Do(t, destination.Destroy())
+	must.Do(t, source.Resume(nil))
 	source.wantCounting()
 }
 
 func TestQEMUStaysPausedWhenItsMigrationFails(t *testing.T) {
 	r := start(t, counting(t), false)
 	r.wantCounting()
-	must(t, r.Pause(time.Hour))
+	must.Do(t, r.Pause(time.Hour))
 	r.leaveNoRoomForDevices()
 	if _, err := r.SaveDevices(); err == nil || !strings.Contains(err.Error(), "has failed") {
 		t.Fatalf("with no room for its stream, the migration gave %v", err)
 	}
 	r.wantStill()
-	must(t, r.Resume(nil))
+	must.Do(t, r.Resume(nil))
 	r.wantCounting()
 }
 
 // leaveNoRoomForDevices moves QEMU's stream to near the end of the largest file.
 func (r *rig) leaveNoRoomForDevices() {
 	process, err := unix.PidfdOpen(r.Memory().Pid, 0)
-	must(r, err)
+	must.Do(r, err)
 	defer unix.Close(process)
 	for fd := range 100 {
 		if name, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", r.Memory().Pid, fd)); strings.Contains(name, "memfd:devices") {
 			stream, err := unix.PidfdGetfd(process, fd, 0)
-			must(r, err)
+			must.Do(r, err)
 			unix.Seek(stream, math.MaxInt64-100<<10, io.SeekStart)
 			unix.Close(stream)
 		}
@@ -146,10 +147,10 @@ func TestQEMUIsResumedByTheWatchdog(t *testing.T) {
 	r := start(t, counting(t), false)
 	for range 3 {
 		r.wantCounting()
-		must(t, r.Throttle(0.5, time.Hour))
-		must(t, r.Pause(20*time.Millisecond))
+		must.Do(t, r.Throttle(0.5, time.Hour))
+		must.Do(t, r.Pause(20*time.Millisecond))
 		if _, err := r.SaveDevices(); !errors.Is(err, ErrNotPaused) {
-			must(t, err)
+			must.Do(t, err)
 		}
 	}
 	r.wantCounting()
@@ -163,7 +164,7 @@ func TestQEMUIsNotResumedWithoutItsDevices(t *testing.T) {
 
 func TestAPausedQEMUTakesNoFrame(t *testing.T) {
 	r := start(t, counting(t), false)
-	must(t, r.Pause(time.Hour))
+	must.Do(t, r.Pause(time.Hour))
 	r.send(1)
 	time.Sleep(aWhile)
 	if !channel.Await(channel.Descriptor(r.TAP()), time.Now()) {
@@ -180,12 +181,12 @@ func TestFramesThatAGuestHasNotReceivedGoWithItsDevices(t *testing.T) {
 	for range 4 {
 		r.eventually("the TAP is empty", func() bool { return !channel.Await(channel.Descriptor(r.TAP()), time.Now()) })
 		r.wantCounting()
-		must(t, r.Pause(time.Hour))
+		must.Do(t, r.Pause(time.Hour))
 		devices, err := r.SaveDevices()
 		if n := bytes.Count(devices, []byte("\x11\x22\x33\x44\x55\x66\x77\x88")); n != 3 {
 			t.Fatalf("%d frames of 3 were saved, %v", n, err)
 		}
-		must(t, r.Resume(nil))
+		must.Do(t, r.Resume(nil))
 	}
 }
 
@@ -220,12 +221,12 @@ func BenchmarkQEMUHandover(b *testing.B) {
 		var devices []byte
 		s.time("launch", func() { destination = start(b, spec, true) })
 		source.wantCounting()
-		s.time("pause", func() { must(b, source.Pause(time.Hour)) })
+		s.time("pause", func() { must.Do(b, source.Pause(time.Hour)) })
 		s.time("save", func() { devices, _ = source.SaveDevices() })
-		must(b, errors.Join(destination.Memory().Clear(), destination.Memory().Fill(0, source.dump())))
-		s.time("load", func() { must(b, destination.LoadDevices(devices)) })
-		s.time("resume", func() { must(b, destination.Resume(nil)) })
-		must(b, source.Destroy())
+		must.Do(b, errors.Join(destination.Memory().Clear(), destination.Memory().Fill(0, source.dump())))
+		s.time("load", func() { must.Do(b, destination.LoadDevices(devices)) })
+		s.time("resume", func() { must.Do(b, destination.Resume(nil)) })
+		must.Do(b, source.Destroy())
 		source = destination
 		b.ReportMetric(float64(len(devices)), "device-bytes")
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/channel"
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
@@ -45,11 +46,11 @@ var small = writer(8*fleet.MiB, 50*fleet.MBps)
 func start(t testing.TB, spec fleet.Spec, staged bool) *rig {
 	t.Helper()
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	must(t, err)
+	must.Do(t, err)
 	tap := os.NewFile(uintptr(ends[1]), "tap")
 	defer tap.Close()
 	dir, err := os.MkdirTemp("", "keeper") // a test's name would not fit in a socket's path
-	must(t, err)
+	must.Do(t, err)
 
 	r := &rig{TB: t, config: Config{Dir: dir, Witness: dir}, wire: ends[0]}
 	t.Cleanup(func() {
@@ -63,16 +64,9 @@ func start(t testing.TB, spec fleet.Spec, staged bool) *rig {
 		os.RemoveAll(dir)
 	})
 	r.Copy, err = Launch(t.Context(), r.config, spec, []byte("launched"), tap, staged)
-	must(t, err)
+	must.Do(t, err)
 	t.Cleanup(func() { r.Close() })
 	return r
-}
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // restartAgent adopts the copy, as the next agent would.
@@ -95,7 +89,7 @@ func (r *rig) send(n uint64) {
 	binary.BigEndian.PutUint16(frame[36:], service.Port)
 	service.Request{ID: r.asked, Op: service.Add, Value: n}.Put(frame[42:])
 	_, err := unix.Write(r.wire, frame)
-	must(r, err)
+	must.Do(r, err)
 }
 
 // await returns the reply to the last request, if it comes in time.
@@ -103,7 +97,7 @@ func (r *rig) await(limit time.Duration) (service.Reply, bool) {
 	var frame [128]byte
 	for deadline := time.Now().Add(limit); channel.Await(r.wire, deadline); {
 		n, err := unix.Read(r.wire, frame[:])
-		must(r, err)
+		must.Do(r, err)
 		if reply, _ := service.ParseReply(frame[42:n]); reply.ID == r.asked {
 			return reply, true
 		}
@@ -123,7 +117,7 @@ func (r *rig) add(n uint64) service.Reply {
 
 func (r *rig) dump() []byte {
 	all := make([]byte, r.spec.Memory)
-	must(r, r.memory.Read(0, all))
+	must.Do(r, r.memory.Read(0, all))
 	return all
 }
 
@@ -173,7 +167,7 @@ func (r *rig) eventually(what string, holds func() bool) {
 }
 
 func (r *rig) signalKeeper(signal unix.Signal) {
-	must(r, unix.PidfdSendSignal(channel.Descriptor(r.keeper), signal, nil, 0))
+	must.Do(r, unix.PidfdSendSignal(channel.Descriptor(r.keeper), signal, nil, 0))
 }
 
 func (r *rig) socket() string {

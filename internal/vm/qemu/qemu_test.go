@@ -14,34 +14,28 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/channel"
 )
 
 // The driver is tested against the real QEMU in package keeper.
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newTestRelay(t *testing.T) (r *relay, wire int) {
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
-	must(t, err)
+	must.Do(t, err)
 	r, err = newRelay(ends[0], nil)
-	must(t, err)
+	must.Do(t, err)
 	go r.run()
 	return r, ends[1]
 }
 
 func TestFramesThatTheGuestHadNotTakenFollowIt(t *testing.T) {
 	source, wire := newTestRelay(t)
-	must(t, source.start(func() error { return nil }))
+	must.Do(t, source.start(func() error { return nil }))
 	sent := 0
 	for full := false; !full; sent++ { // until QEMU's socket is full
 		_, err := unix.Write(wire, fmt.Appendf(nil, "%01000d", sent))
-		must(t, err)
+		must.Do(t, err)
 		for taken := false; !taken; time.Sleep(10 * time.Microsecond) {
 			source.mu.Lock()
 			taken, full = !channel.Await(source.tap, time.Now()), len(source.held) > 0
@@ -49,7 +43,7 @@ func TestFramesThatTheGuestHadNotTakenFollowIt(t *testing.T) {
 		}
 	}
 	nothing := func() error { return nil }
-	must(t, source.stop(nothing, nothing))
+	must.Do(t, source.stop(nothing, nothing))
 	if channel.Await(source.theirs, time.Now()) {
 		t.Error("a frame is left for the stopped QEMU to take")
 	}
@@ -62,7 +56,7 @@ func TestFramesThatTheGuestHadNotTakenFollowIt(t *testing.T) {
 		t.Fatalf("left %q for QEMU, %v", state, err)
 	}
 	unix.Write(wire, fmt.Appendf(nil, "%01000d", sent))
-	must(t, destination.start(func() error { return nil }))
+	must.Do(t, destination.start(func() error { return nil }))
 	frame := make([]byte, 1000)
 	for i := 0; i <= sent; i++ {
 		channel.Await(destination.theirs, time.Now().Add(20*time.Second))
@@ -86,14 +80,14 @@ func FuzzReadFrames(f *testing.F) {
 // converse runs two commands against a QEMU that says what it is told to, and then ends.
 func converse(t *testing.T, says string) (events []string, err error) {
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
-	must(t, err)
+	must.Do(t, err)
 	defer unix.Close(ends[1])
 	socket := os.NewFile(uintptr(ends[0]), "monitor")
 	defer socket.Close()
 	unix.Sendmsg(ends[1], []byte(`{"QMP": {}}`+"\n"+`{"return": {}, "id": 1}`+"\n"+says), nil, nil, unix.MSG_DONTWAIT)
 	unix.Shutdown(ends[1], unix.SHUT_WR)
 	m, err := NewMonitor(socket, func(e Event) { events = append(events, e.Name) })
-	must(t, err)
+	must.Do(t, err)
 	err = m.Run(Command{Name: "getfd"}, Command{Name: "migrate"})
 	return events, err
 }
@@ -126,7 +120,7 @@ func FuzzMonitor(f *testing.F) {
 
 func TestAnOldQEMUIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, Program), []byte("#!/bin/sh\necho QEMU 6.2.0 monitor"), 0o755))
+	must.Do(t, os.WriteFile(filepath.Join(dir, Program), []byte("#!/bin/sh\necho QEMU 6.2.0 monitor"), 0o755))
 	t.Setenv("PATH", dir)
 	if err := Admit(fleet.Spec{Guest: fleet.DefaultGuest}); err == nil || !strings.Contains(err.Error(), "upgrade it to 7.2") {
 		t.Errorf("got %v", err)
