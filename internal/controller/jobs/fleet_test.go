@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -65,6 +66,13 @@ var hostNames = []string{"r0h0", "r0h1", "r1h0", "r1h1", "r2h0"}
 
 func addrOf(host string) netip.Addr {
 	return netip.AddrFrom4([4]byte{10, 0, 0, byte(1 + slices.Index(hostNames, host))})
+}
+
+// TestMain keeps to one thread. The race detector crashes if two run a stage's
+// timers at once (go.dev/issue/78156), and finds races as well on one.
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(1)
+	m.Run()
 }
 
 // onStage plays a test on hosts with room for four VMs each, and the VMs on the
