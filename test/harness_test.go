@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	ferrylab "github.com/tallowmere/ferry/internal/lab"
+	"github.com/tallowmere/ferry/internal/lab/fit"
 	"github.com/tallowmere/ferry/internal/lab/judge"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 )
@@ -65,7 +66,7 @@ func binary(t testing.TB, flags ...string) string {
 // The machine is shared out in thousandths, by whichever of its cores and its
 // memory a test takes more of.
 var (
-	machine = ferrylab.ThisMachine()
+	machine = fit.ThisMachine()
 	shares  = semaphore.NewWeighted(1000)
 )
 
@@ -96,7 +97,7 @@ func newLab(t *testing.T, text string) *lab {
 	}
 	// An idle lab takes about one core, and the rest is slack. Writers need theirs
 	// several times over, to be copied as they write.
-	need := ferrylab.Needs(s)
+	need := fit.Needs(s, true)
 	reserve(t, 3+8*need.Cores+float64(s.Fleet.Endpoints)/500, need.Memory)
 
 	home, err := os.MkdirTemp(workDir, strings.ReplaceAll(t.Name(), "/", "-")+"-")

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/ferry/api/client"
-	"github.com/tallowmere/ferry/internal/lab"
 	"github.com/tallowmere/ferry/internal/lab/fabricbench"
+	"github.com/tallowmere/ferry/internal/lab/fit"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 )
 
@@ -89,7 +89,7 @@ func fabricSetups(suites []string, change fabricbench.Setup) (setups []fabricben
 			if err := s.Check(); err != nil {
 				return nil, err
 			}
-			if free := lab.ThisMachine().Memory; s.Memory() > free {
+			if free := fit.ThisMachine().Memory; s.Memory() > free {
 				return nil, fmt.Errorf("%s needs about %s, and %s is free\n  try: fewer --routes or --endpoints", s, s.Memory(), free)
 			}
 			setups = append(setups, s)

@@ -4,10 +4,9 @@ import (
 	"fmt"
 	"math/bits"
 	"net/netip"
-	"slices"
 
-	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/crowd"
+	"github.com/tallowmere/ferry/internal/lab/fit"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/wiring"
 )
@@ -80,25 +79,15 @@ func (l *lab) here(nodes []node) (here []node) {
 	return here
 }
 
-// needs is the least that this machine must have. With others, that is what
-// starts here: where the VMs will go is not known.
-func (c Config) needs() Resources {
+// needs is the least that this machine must have.
+func (c Config) needs() fit.Resources {
 	if len(c.Peers) < 2 {
-		return needsOf(c.Scenario, c.Record != "")
+		return fit.Needs(c.Scenario, c.Record != "")
 	}
 	l := lab{Config: c, layout: layOut(c)}
-	f, here := c.Scenario.Fleet, names(l.here(l.daemons()))
-	need := Resources{Memory: fleet.Bytes(len(here)) * perDaemon}
-	if len(l.here(l.reflectors)) > 0 {
-		need.Files = f.Endpoints
-	}
-	members := extraEndpoints(f) * len(l.here(l.crowds)) / len(l.crowds)
-	need.Memory += fleet.Bytes(members) * (perEndpoint + fleet.Bytes(f.Routes)*perRouteCopy)
-	for _, vm := range c.Scenario.VMs() {
-		if slices.Contains(here, vm.Host) {
-			need.Memory += resident(vm.Group) + overhead(vm.Group)
-			need.Cores += cores(vm.Group)
-		}
-	}
-	return need
+	return fit.Part{
+		Nodes:     names(l.here(l.daemons())),
+		Reflector: len(l.here(l.reflectors)) > 0,
+		Endpoints: extraEndpoints(c.Scenario.Fleet) * len(l.here(l.crowds)) / len(l.crowds),
+	}.Needs(c.Scenario)
 }

@@ -5,7 +5,7 @@
 // what it does and sees, and leaves nothing running however it ends. Whether
 // the promises held is left to package judge, which sees only the record.
 //
-// A run reads in this order: lab.go, dir.go and fit.go (outside the sandbox),
+// A run reads in this order: lab.go and dir.go (outside the sandbox),
 // then layout.go, boot.go and tenants.go (the fleet), play.go, steps.go and
 // faults.go (the scenario), and calm.go. What a run on several machines adds is
 // in deal.go, lead.go, follow.go and uplinks.go.
@@ -97,7 +97,7 @@ func Down(dir string) (wasUp bool, err error) {
 
 // prepare refuses what cannot work, and clears what an earlier lab has left.
 func prepare(c Config) (claim io.Closer, err error) {
-	if err := cmp.Or(doctor.Fit(), checkGuests(c.Scenario), c.needs().awaitRoom()); err != nil {
+	if err := cmp.Or(doctor.Fit(), checkGuests(c.Scenario), c.needs().AwaitRoom()); err != nil {
 		return nil, UnfitError{err}
 	}
 	if claim, err = claimDir(c.Dir); err != nil {

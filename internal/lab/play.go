@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/controller/page"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/fit"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
@@ -46,7 +47,7 @@ func (l *lab) run(ctx context.Context) (err error) {
 	if err := faults.prepare(ctx); err != nil {
 		return err
 	}
-	l.warm(ctx)
+	fit.Warm(ctx, l.Scenario)
 	ports, err := l.startClients(ctx, setup)
 	if err != nil {
 		return err

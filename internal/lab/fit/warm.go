@@ -1,4 +1,4 @@
-package lab
+package fit
 
 import (
 	"context"
@@ -9,20 +9,21 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// warm touches the memory that the moves are about to need, and frees it as they
+// Warm touches the memory that the moves are about to need, and frees it as they
 // come to need it.
 //
 // A real host's free memory is there when it is asked for. If this machine is
 // itself a VM, its own host may supply each page only when it is first touched,
 // more slowly than one link fills it, and stall whole CPUs meanwhile. The kernel
 // hands out the most recently freed pages first, so the copies get these.
-func (l *lab) warm(ctx context.Context) {
+func Warm(ctx context.Context, s *scenario.Scenario) {
 	const piece, threads = 64 * fleet.MiB, 8
 
-	size := min(spare(doubled(l.Scenario)), ThisMachine().Memory*2/3) / piece * piece
+	size := min(spare(doubled(s)), ThisMachine().Memory*2/3) / piece * piece
 	memory, err := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return // there is next to nothing to move

@@ -1,17 +1,15 @@
-package lab
+// Package fit says whether a machine can hold a scenario.
+//
+// It works out the least that the scenario needs, so it refuses nothing that could
+// run, and says so before anything starts. Whether the run is then fast enough is
+// left to the judge.
+package fit
 
 import (
 	"fmt"
 	"math"
-	"os"
-	"path/filepath"
-	"runtime"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
@@ -35,20 +33,17 @@ const (
 	writesPerCore  = 4000 * fleet.MBps // at the very most, while they are tracked
 )
 
-// Needs is the least that a run of s takes.
-func Needs(s *scenario.Scenario) Resources { return needsOf(s, true) }
-
-func needsOf(s *scenario.Scenario, played bool) Resources {
+// Needs is the least that s takes on one machine: more if its steps are played.
+func Needs(s *scenario.Scenario, played bool) Resources {
 	f := s.Fleet
 	services := f.Reflectors + f.Controllers + f.StoreMembers + 1
 	routes := fleet.Bytes(f.Routes)
 	need := Resources{Files: f.Endpoints + 500}
 	need.Memory = fleet.Bytes(services+f.Racks*f.HostsPerRack)*perDaemon +
 		fleet.Bytes(services)*routes*perRouteRecord +
-		fleet.Bytes(f.Endpoints)*(perEndpoint+routes*perRouteCopy)
+		fleet.Bytes(f.Endpoints)*perTable(f)
 	for _, vm := range s.VMs() {
-		need.Memory += resident(vm.Group) + overhead(vm.Group)
-		need.Cores += cores(vm.Group)
+		need.add(vm.Group)
 	}
 	if played {
 		need.Memory += doubled(s)
@@ -56,18 +51,37 @@ func needsOf(s *scenario.Scenario, played bool) Resources {
 	return need
 }
 
-func cores(g *scenario.Group) float64 {
-	if g.Hypervisor == fleet.QEMU {
-		return 0.05 + 2*float64(g.Dirty.Rate/writesPerCore)
-	}
-	return float64(g.Dirty.Rate / writesPerCore)
+// A Part is what one machine of several has of a scenario.
+type Part struct {
+	Nodes     []string // those with a daemon
+	Reflector bool     // one is among them
+	Endpoints int      // of those beyond the racks
 }
 
-func overhead(g *scenario.Group) fleet.Bytes {
-	if g.Hypervisor == fleet.QEMU {
-		return perQEMU
+// Needs is what starts on the part: where the VMs will go is not known.
+func (p Part) Needs(s *scenario.Scenario) Resources {
+	need := Resources{Memory: fleet.Bytes(len(p.Nodes))*perDaemon + fleet.Bytes(p.Endpoints)*perTable(s.Fleet)}
+	if p.Reflector {
+		need.Files = s.Fleet.Endpoints
 	}
-	return perVM
+	for _, vm := range s.VMs() {
+		if slices.Contains(p.Nodes, vm.Host) {
+			need.add(vm.Group)
+		}
+	}
+	return need
+}
+
+func perTable(f scenario.Fleet) fleet.Bytes { return perEndpoint + fleet.Bytes(f.Routes)*perRouteCopy }
+
+// add counts one VM of a group.
+func (need *Resources) add(g *scenario.Group) {
+	overhead, cores := perVM, float64(g.Dirty.Rate/writesPerCore)
+	if g.Hypervisor == fleet.QEMU {
+		overhead, cores = perQEMU, 0.05+2*cores
+	}
+	need.Memory += resident(g) + overhead
+	need.Cores += cores
 }
 
 // resident is the memory that a VM comes to use: a zero page takes none until
@@ -108,9 +122,9 @@ func doubled(s *scenario.Scenario) fleet.Bytes {
 	return max(largestOfEach, all/4)
 }
 
-// awaitRoom checks this machine, again for as long as memory is coming free: a
+// AwaitRoom checks this machine, again for as long as memory is coming free: a
 // large lab that was killed takes seconds to give it all back.
-func (need Resources) awaitRoom() error {
+func (need Resources) AwaitRoom() error {
 	for have := ThisMachine(); ; {
 		err := need.check(have)
 		if err == nil {
@@ -135,50 +149,4 @@ func (need Resources) check(have Resources) error {
 		return fmt.Errorf("a reflector of this scenario needs %d open files, and may have %d\n  try: ulimit -Hn %[1]d", need.Files, have.Files)
 	}
 	return nil
-}
-
-// ThisMachine is what this process could take now.
-func ThisMachine() Resources {
-	var files unix.Rlimit
-	unix.Getrlimit(unix.RLIMIT_NOFILE, &files)
-	return Resources{
-		Memory: min(field("/proc/meminfo", "MemAvailable:")*fleet.KiB, cgroupRoom()),
-		Cores:  float64(runtime.NumCPU()),
-		Files:  int(min(files.Max, math.MaxInt32)),
-	}
-}
-
-// cgroupRoom is what the tightest memory limit above this process leaves, in
-// either version of control groups. Cached files give way, so they do not count.
-func cgroupRoom() fleet.Bytes {
-	room := fleet.Bytes(math.MaxInt64)
-	groups, _ := os.ReadFile("/proc/self/cgroup")
-	for line := range strings.Lines(string(groups)) {
-		root, limit, taken := "/sys/fs/cgroup", "memory.max", []string{"anon", "shmem"}
-		_, group, ok := strings.Cut(strings.TrimSpace(line), "::")
-		if !ok {
-			root, limit, taken = "/sys/fs/cgroup/memory", "memory.limit_in_bytes", []string{"total_rss", "total_shmem"}
-			_, group, ok = strings.Cut(strings.TrimSpace(line), ":memory:")
-		}
-		for dir := filepath.Join(root, group); ok && strings.HasPrefix(dir, root); dir = filepath.Dir(dir) {
-			if most := field(filepath.Join(dir, limit), ""); most > 0 {
-				stat := filepath.Join(dir, "memory.stat")
-				room = min(room, most-field(stat, taken[0])-field(stat, taken[1]))
-			}
-		}
-	}
-	return room
-}
-
-// field is the number after a word in a file, or the first if the word is
-// empty. It is zero if there is none.
-func field(path, after string) fleet.Bytes {
-	text, _ := os.ReadFile(path)
-	words := append([]string{""}, strings.Fields(string(text))...)
-	i := slices.Index(words[:len(words)-1], after)
-	if i < 0 {
-		return 0
-	}
-	n, _ := strconv.ParseInt(words[i+1], 10, 64)
-	return fleet.Bytes(n)
 }
