@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"runtime"
 	"testing"
 	"testing/synctest"
 
@@ -98,6 +99,7 @@ func moveFrom(t *testing.T, l *slowLedger) *outgoing {
 // An abort that landed under a move that went ahead would run the VM twice, and an
 // opening that landed after its move was given up would stay open for good.
 func TestTheLedgerHasAMoveOpenJustIfItWentAhead(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // go.dev/issue/78156
 	for _, story := range everyStory(4) {
 		t.Run(fmt.Sprint(story), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
