@@ -69,9 +69,9 @@ About 220 single faults, judged with the milliseconds, were read by hand to tell
 - **Too narrow:** an endpoint had 500 ms from a fault's end. After cuts and restarts of 2 to 7 s it took up to 991 ms,
   and 1.6 s with 4,000 endpoints reconnecting. The promise is about reachable endpoints, and the report is to give the
   time to recovery, so an endpoint came to count as away until its next route. That was too broad in its turn, and
-  [the audits](audit.md) had it cut down to reflectors that restart.
+  [the audits](audit.md) had it cut down to reflectors that restart. [That too is gone](catching-up.md#after-a-power-cut).
 - **`unchecked` was right.** When a destination was cut off for good after resuming, nobody ran the whole-memory check.
-  The cure was in the agent, which now hashes a copy that is in doubt too.
+  The cure was in the agent, which now hashes every copy that it has let go of, settled or not.
 
 ## Left as it is
 
