@@ -26,6 +26,9 @@ const (
 	// nothing when the other reflector is gone, since the link was busy anyway.
 	assumedLink = 10 * fleet.Gbit
 	maxYield    = 250 * time.Millisecond
+
+	// A new route interrupts the standby peers' round, unless that is this old.
+	maxRound = 150 * time.Millisecond
 )
 
 // A lane is one goroutine that sweeps over its share of the peers, offering each
@@ -36,6 +39,10 @@ type lane struct {
 
 	mu             sync.Mutex
 	first, standby []*peer // replaced, never changed
+
+	// The standby peers are served in rounds. These are the sweeping goroutine's.
+	next       int
+	roundBegan time.Time
 }
 
 func newLanes() []*lane {
@@ -65,7 +72,7 @@ func (r *Reflector) sweep(ctx context.Context, l *lane) {
 		}
 		r.gather()
 		if since.IsZero() {
-			since, yield = time.Now(), 0
+			since, yield, l.roundBegan = time.Now(), 0, time.Now()
 		}
 		l.mu.Lock()
 		first, standby := l.first, l.standby
@@ -79,11 +86,26 @@ func (r *Reflector) sweep(ctx context.Context, l *lane) {
 			timer.Reset(wait)
 			continue
 		}
-		for _, p := range standby {
-			p.offer(place)
+		if l.serveStandby(standby, place) {
+			since = time.Time{}
 		}
-		since = time.Time{}
 	}
+}
+
+// serveStandby goes once round the peers from where it last left off, and reports
+// whether it got to the end. It gives way to a new route, which is news to the
+// other peers: these have most likely had theirs from the other reflector.
+func (l *lane) serveStandby(peers []*peer, place uint64) bool {
+	for range peers {
+		if len(l.wake) > 0 && time.Since(l.roundBegan) < maxRound {
+			return false
+		}
+		if l.next++; l.next >= len(peers) {
+			l.next, l.roundBegan = 0, time.Now()
+		}
+		peers[l.next].offer(place)
+	}
+	return true
 }
 
 // gather waits while routes keep coming. A sweep costs about as much for one
