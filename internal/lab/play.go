@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
+	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -54,6 +55,9 @@ func (l *lab) run(ctx context.Context) (err error) {
 	}
 	go l.keepPortsRegistered(ctx, ports)
 
+	// Until the lab has told the probers that a move began, they probe its VM only
+	// every 10ms, and those gaps would count as the move's silence.
+	priority.Prompt()
 	l.progress.say("every VM answers its clients")
 	span := record.Span{Start: time.Now()}
 	l.play(ctx, span.Start, faults)
