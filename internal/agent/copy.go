@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -122,12 +123,21 @@ func (c *copier) round(pass func(context.Context) error) (time.Duration, error) 
 	}
 	round := trace.Round{Sent: c.sender.Sent() - before, Took: time.Since(began)}
 	c.report.Sent = c.sender.Sent()
+	expectPause(round.Took)
 
 	// A move that waits out a burst can make thousands of tiny passes.
 	const reported = 100
 	c.report.Rounds = append(c.report.Rounds[:min(len(c.report.Rounds), reported-1)], round)
 	c.gauge.set(func(r *reading) { r.round, r.left = r.round+1, c.plan.profile.Written(round.Took) })
 	return round.Took, err
+}
+
+// expectPause hurries the agent, at either end of a move, after a pass so short
+// that the pause may come next.
+func expectPause(pass time.Duration) {
+	if pass < 10*time.Millisecond {
+		priority.Rush()
+	}
 }
 
 func (c *copier) tune(class stream.Class) {

@@ -103,6 +103,7 @@ func (a *agent) stage(ctx context.Context, source netip.Addr, hello stream.Hello
 	}
 	r.arrival = r.newArrival(destination)
 	r.arrival.pages = pages.NewReceiver(r.vm.Memory(), hello.Lanes)
+	r.arrival.pages.Passed = expectPause
 	// Packets that the source redirects must have somewhere to wait until the resume.
 	err = errors.Join(r.vm.Memory().Clear(), r.port.Expect(source), a.takeIn(r))
 	if err != nil {

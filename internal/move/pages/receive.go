@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -14,6 +15,9 @@ import (
 
 // A Receiver fills the memory of a staged copy, which must start as all holes.
 type Receiver struct {
+	// Passed, if set before any lane is served, is told how long each pass took.
+	Passed func(took time.Duration)
+
 	region memory.Region
 	digest *digest
 
@@ -100,7 +104,7 @@ func (r *Receiver) serve(conn Conn, lane int) error {
 	}
 	defer view.Close()
 	b := batch{buf: make([]byte, maxBatch*page)}
-	for {
+	for began := time.Now(); ; {
 		if err := b.read(conn, view); err != nil {
 			return &PeerError{err}
 		}
@@ -118,6 +122,10 @@ func (r *Receiver) serve(conn Conn, lane int) error {
 		conn.Write(zeros[:1])
 		if err := conn.Flush(); err != nil {
 			return &PeerError{err}
+		}
+		if lane == 0 && r.Passed != nil {
+			r.Passed(time.Since(began))
+			began = time.Now()
 		}
 	}
 }

@@ -14,6 +14,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Real-time priorities.
+const rushed, hurried = 1, 2
+
+// What Prompt asks for.
+const nice, slice = -10, 500 * time.Microsecond
+
 // Hurry puts every thread of this process, and those that they start, ahead of
 // all ordinary work. It is for a process that only ever works briefly.
 func Hurry() { HurryProcess(os.Getpid()) }
@@ -23,23 +29,23 @@ func HurryProcess(pid int) { eachThread(pid, HurryThread) }
 
 // HurryThread is Hurry for one thread: the caller's, if id is 0.
 func HurryThread(id int) {
-	unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: 1}, 0)
+	unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: hurried}, 0)
 }
 
 // Prompt gives this process a large weight and short time slices, so that it
 // runs soon after it wakes. It is for a daemon that also does long work, which
 // must not starve the VMs beside it.
 func Prompt() {
-	const nice, slice = -10, 500 * time.Microsecond
-
 	// With autogroups, niceness counts only within a session. Leave alone a
 	// session that is somebody else's.
 	if session, _ := unix.Getsid(0); session == os.Getpid() {
 		os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(nice)), 0)
 	}
-	eachThread(os.Getpid(), func(id int) {
-		unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: nice, Runtime: uint64(slice)}, 0)
-	})
+	eachThread(os.Getpid(), prompt)
+}
+
+func prompt(id int) {
+	unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: nice, Runtime: uint64(slice)}, 0)
 }
 
 // Yield returns the calling thread to ordinary priority, for long work.
@@ -53,11 +59,18 @@ func yield(id int) { unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NO
 // eachThread goes round twice, for a thread that was being born the first time.
 func eachThread(pid int, do func(id int)) {
 	for range 2 {
-		threads, _ := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task")
-		for _, thread := range threads {
-			if id, err := strconv.Atoi(thread.Name()); err == nil {
-				do(id)
-			}
+		for _, id := range threads(pid) {
+			do(id)
 		}
 	}
+}
+
+func threads(pid int) (ids []int) {
+	entries, _ := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task")
+	for _, entry := range entries {
+		if id, err := strconv.Atoi(entry.Name()); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
