@@ -197,6 +197,19 @@ func TestAnExactFitIsFound(t *testing.T) {
 	})
 }
 
+// The search once took hosts with 0 and 14 free for those with 7 and 7, which had failed.
+func TestAFitIsNotTakenForADeadEnd(t *testing.T) {
+	w := newWorld(2, 2, 1024*gib, 0)
+	w.Fleet["r1h0"].Memory, w.Fleet["r1h1"].Memory = 12*gib/4, 31*gib/4
+	w.drain(w.run(kind{group: "db", memory: 5 * gib / 4, working: 1, policy: spread}, 1, "r0h0"))
+	for _, size := range []fleet.Bytes{12, 12, 8, 6} {
+		w.drain(w.run(quiet("web", size*gib/4), 1, "r0h0"))
+	}
+	if blockers := Place(w.Fleet, w.moves); len(blockers) > 0 {
+		t.Errorf("refused: %+v", blockers[0])
+	}
+}
+
 // Whatever is asked, what is placed gets to its end, and on the way no host is
 // overfilled, no spread group is joined, and no link is promised twice.
 func TestEveryPlanCanBeCarriedOut(t *testing.T) {

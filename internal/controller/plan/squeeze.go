@@ -85,12 +85,20 @@ func (s *squeeze) survey(placed int) (usable fleet.Bytes, now state) {
 	for _, n := range s.roomy {
 		if n.free >= s.smallest {
 			usable += n.free
-			mixed := uint64(n.free/fleet.PageSize) * 0x9e3779b97f4a7c15
-			now.free += (mixed ^ mixed>>29) * 0xbf58476d1ce4e5b9
+			now.free += scramble(uint64(n.free))
 		}
 	}
 	s.effort += len(s.roomy) + 20
 	return usable, now
+}
+
+// scramble is SplitMix64. Less will not do: sizes are often each other's doubles,
+// and multiplying and shifting alone gives 7+7 the sum of 14.
+func scramble(x uint64) uint64 {
+	x += 0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
 }
 
 // next is the index of the tightest host for the move after the one last tried,
