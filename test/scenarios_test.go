@@ -84,6 +84,12 @@ faults: [{when: {phase: paused}, do: crash, target: %s}]`, target)).run()
 	}
 }
 
+func TestAMoveCommitsThoughItsDestinationCannotReachTheStore(t *testing.T) {
+	newLab(t, smallRack+`
+steps: [{move: web-0, to: r1h0, expect: [committed, aborted]}, {drain: r0h0, deadline: 10s, expect: any}]
+faults: [{when: {phase: transferred}, do: cut, target: destination, from: store}]`).run()
+}
+
 func TestARunFails(t *testing.T) {
 	t.Parallel()
 	for _, tt := range []struct {

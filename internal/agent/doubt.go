@@ -32,6 +32,7 @@ func (r *releaser) doubt() {
 		r.doubted = time.Now()
 	}
 	r.set(func(s *state) { s.inDoubt = inDoubt })
+	r.gauge.set(func(g *reading) { g.resumed = r.answer.Word == handover.Resumed && !inDoubt })
 
 	patience := reportSilent
 	if r.source.Vanished() {

@@ -27,6 +27,7 @@ type reading struct {
 	sent     fleet.Bytes
 	left     fleet.Bytes
 	achieved fleet.Rate
+	resumed  bool          // on the destination
 	report   *trace.Report // at the end
 }
 
@@ -52,7 +53,7 @@ func (g *gauge) enter(stage agentv1.Progress_Stage) {
 }
 
 func (r reading) progress() *agentv1.Progress {
-	p := &agentv1.Progress{Stage: r.stage, Sent: int64(r.sent), Left: int64(r.left), Round: int32(r.round), Rate: float64(r.achieved)}
+	p := &agentv1.Progress{Stage: r.stage, Sent: int64(r.sent), Left: int64(r.left), Round: int32(r.round), Rate: float64(r.achieved), Resumed: r.resumed}
 	if r.report != nil {
 		p.Sent, p.Left = int64(r.report.Sent), 0
 		p.Report, _ = json.Marshal(r.report) // of plain fields, so it cannot fail

@@ -32,13 +32,13 @@ type releaser struct {
 	source handover.Source
 	inbox  inbox
 	last   stream.Message // what goes with Prepare
+	answer stream.Message // the destination's latest
 	check  check
 
 	paused     time.Time
 	heard      time.Time // from the destination, or when waiting began
 	redirected time.Time
 	doubted    time.Time // when the VM came to be in doubt
-	why        string    // the destination destroyed its copy
 }
 
 // carryOn finishes the handover of a copy that an earlier agent had released.
@@ -113,7 +113,7 @@ func (r *releaser) wait() (err error) {
 }
 
 func (r *releaser) hear(m stream.Message) error {
-	r.heard, r.why = time.Now(), m.Reason
+	r.heard, r.answer = time.Now(), m
 	switch pause := &r.report.Pause; {
 	case m.Word == handover.Owned && !r.paused.IsZero():
 		pause.Commit = time.Since(r.paused) - pause.Stop - pause.Pages
@@ -205,8 +205,8 @@ func (r *releaser) retire() error {
 }
 
 func (r *releaser) takenBack() error {
-	if r.why != "" {
-		return fmt.Errorf("%s gave it up: %s", r.move.To, r.why)
+	if r.answer.Reason != "" {
+		return fmt.Errorf("%s gave it up: %s", r.move.To, r.answer.Reason)
 	}
 	return fmt.Errorf("%s did not take it over within %v, so it was taken back", r.move.To, precopy.Watchdog(r.spec.Policy))
 }

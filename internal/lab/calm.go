@@ -174,7 +174,7 @@ func (s stocktaking) leaks() (leaks []string) {
 		}
 		for _, c := range held.copies {
 			alive[c.Vm], doubted[c.Vm] = true, doubted[c.Vm] || c.InDoubt
-			if fleet.Gate(c.Gate) != fleet.Running && !c.InDoubt && s.settling {
+			if fleet.Gate(c.Gate) != fleet.Running && !c.InDoubt && s.settling && !slices.Contains(s.harmed, c.To) {
 				leaks = append(leaks, fmt.Sprintf("%s still holds a %s copy of %s", host, c.Gate, c.Vm))
 			}
 		}

@@ -1004,7 +1004,10 @@ type Progress struct {
 	// The rate lately achieved, in bytes a second.
 	Rate float64 `protobuf:"fixed64,5,opt,name=rate,proto3" json:"rate,omitempty"`
 	// At STAGE_ENDED: a trace.Report, as JSON.
-	Report        []byte `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	Report []byte `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	// The destination has said that the VM runs there. The move ends only once it
+	// has told the ledger too.
+	Resumed       bool `protobuf:"varint,7,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,6 +1082,13 @@ func (x *Progress) GetReport() []byte {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *Progress) GetResumed() bool {
+	if x != nil {
+		return x.Resumed
+	}
+	return false
 }
 
 type GrantRequest struct {
@@ -1534,14 +1544,15 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\aprofile\x18\a \x01(\v2\x17.ferry.agent.v1.ProfileR\aprofile\"3\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12\x16\n" +
-	"\x06finish\x18\x02 \x01(\bR\x06finish\"\xb3\x02\n" +
+	"\x06finish\x18\x02 \x01(\bR\x06finish\"\xcd\x02\n" +
 	"\bProgress\x124\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1e.ferry.agent.v1.Progress.StageR\x05stage\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04left\x18\x03 \x01(\x03R\x04left\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x05R\x05round\x12\x12\n" +
 	"\x04rate\x18\x05 \x01(\x01R\x04rate\x12\x16\n" +
-	"\x06report\x18\x06 \x01(\fR\x06report\"\x86\x01\n" +
+	"\x06report\x18\x06 \x01(\fR\x06report\x12\x18\n" +
+	"\aresumed\x18\a \x01(\bR\aresumed\"\x86\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTAGE_STAGING\x10\x01\x12\x0e\n" +

@@ -30,8 +30,8 @@ const (
 	lostAfter = 2 * time.Second
 
 	// overtime is how long after its deadline a job waits to hear how a move in
-	// mid-handover has ended.
-	overtime = 2 * time.Second
+	// mid-handover has ended. Its answer should be under two seconds late.
+	overtime = 1500 * time.Millisecond
 )
 
 // review looks at a task's attempt. It is over when the source has nothing more
@@ -55,6 +55,12 @@ func (r *Runner) review(t, next *task, s snapshot, now time.Time) {
 	}
 	switch late := now.After(t.job.lastCall()); {
 	case t.over():
+	case !heardAll && a.progress.GetResumed():
+		// It has moved for good, though its destination cannot tell the ledger. Its
+		// memory stays booked, and a drain waits.
+		if late || now.Sub(a.advanced) > patience {
+			r.finish(t, ending{ferryv1.Committed, ""})
+		}
 	case now.After(t.job.due.Add(overtime)) || heardAll && late:
 		r.finish(t, a.likelyEnd(vm))
 	case heardAll && (a.report != nil || !staged):

@@ -6,7 +6,8 @@
 // that overlaps another and a change of leader are thus all the same case.
 //
 // A job is in the ledger before anything is done for it, and a VM counts as
-// moved only when the ledger says that its move has settled.
+// moved when the ledger says that its move has settled. Only if that stays away
+// does a job take the hosts' word, and a drain never.
 //
 // To follow a job, read submit.go and weigh.go (is it admitted?), reconcile.go
 // (one turn of the loop), attempt.go (one move), review.go (how it ended) and
