@@ -91,6 +91,10 @@ func TestMeasures(t *testing.T) {
 		{"so does a stall long after the move", "silence broken", func(s *story) { s.runs("r1h0", 2005, 6000, 6060, finish+300) }},
 		{"a move loses 49ms of one client's traffic", "", func(s *story) { s.drop(2000, 2049, "r2h0") }},
 		{"a move loses 110ms of half its traffic", "loss broken", func(s *story) { s.drop(2000, 2110, "r2h0") }},
+		{"or 8ms on an old route, to a source that cannot redirect", "", func(s *story) {
+			s.fault(2005, 3000, "cut r0h0 from r1h0 at resumed")
+			s.drop(2006, 2014)
+		}},
 		{"one request is lost outside any move", "loss broken", func(s *story) { s.drop(5000, 5001, "r2h0") }},
 		{"an endpoint takes 500ms", "", func(s *story) { s.converge(2505, "r2h1") }},
 		{"an endpoint takes 501ms", "convergence broken", func(s *story) { s.converge(2506, "r2h1") }},

@@ -58,16 +58,24 @@ func (t *trial) countLost(v *vm, k talk) {
 		if e, ok := firstExcuse(excuses, allowed); ok {
 			packets.LostExcused++
 			lastLost[e] = r.Sent
-		} else if _, ok := firstExcuse(excuses, waiting); ok {
-			stalled = append(stalled, r.Sent)
-		} else if t.sentToDeadHost(v, k, waiting) {
-			misled = append(misled, r.Sent)
-		} else if m := v.moveAt(r.Sent); m != nil {
+			continue
+		}
+		_, inStall := firstExcuse(excuses, waiting)
+		late := inStall || t.sentToDeadHost(v, k, waiting)
+		switch m := v.moveAt(r.Sent); {
+		case m != nil && late:
+			m.lost, m.lostLate = m.lost+1, m.lostLate+1
+		case m != nil:
 			m.lost++
-		} else {
+		case inStall:
+			stalled = append(stalled, r.Sent)
+		case late:
+			misled = append(misled, r.Sent)
+		default:
 			strays = append(strays, r.Sent)
 		}
 	}
+
 	for _, e := range excuses {
 		if last, ok := lastLost[e]; ok {
 			t.excuse(Loss, v, k.heardAfter(last), e)
@@ -126,8 +134,15 @@ func (t *trial) judgeLoss(m *move) {
 			}
 		}
 	}
-	if loss := time.Duration(float64(window.length()) * float64(m.lost) / float64(sent)); loss >= lossLimit {
-		t.fail(Loss, "the move of %s lost %s, %s of its traffic, limit %s", m, show.Count(m.lost, "request"), millis(loss), millis(lossLimit))
+	loss := func(lost int) time.Duration {
+		return time.Duration(float64(window.length()) * float64(lost) / float64(sent))
+	}
+	failure := t.fail
+	if loss(m.lost-m.lostLate) < lossLimit {
+		failure = t.tooSlow
+	}
+	if loss(m.lost) >= lossLimit {
+		failure(Loss, "the move of %s lost %s, %s of its traffic, limit %s", m, show.Count(m.lost, "request"), millis(loss(m.lost)), millis(lossLimit))
 	}
 }
 

@@ -32,7 +32,8 @@ type move struct {
 
 	convergence time.Duration
 	converged   bool
-	lost        int
+	lost        int // requests, with no excuse
+	lostLate    int // of those, the ones that a quicker machine might have saved
 }
 
 func (t *trial) gatherMoves() {
