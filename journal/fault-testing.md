@@ -66,3 +66,16 @@ request was lost in any of them.
 | the destination dies at `transferred` | 25 to 27 ms | pass |
 | the store's leader dies at `paused` | 4 to 9 ms | fail: a stall of 91 ms, in which the prober itself sent nothing |
 | the source's agent freezes at `paused` | 25 to 26 ms, and one each of 60 and 64 ms | fail: the control stalled too, for up to 93 ms |
+
+## Faults that never end
+
+The matrix undoes each fault after 1.5 s. A later sweep played 94 single faults that last for good, at each phase of one move, and
+32 scenarios with unusual keys, judging safety. It found these.
+
+| Story | What went wrong | Now |
+| --- | --- | --- |
+| The store is down for 8 s as a move with 3 s is ordered | It committed after 9.8 s. A deadline counted from when a controller took the order | The client says how long it has waited, and such an order is refused |
+| The destination is cut off from the store | The VM ran there, and the move was not answered until 2.1 s past its deadline, which is 20 minutes by default. The lab called the source's copy a leak | The source says that the VM has resumed. A move then commits on that word, after 10 s or at its deadline; a drain still waits for the ledger |
+| Source and destination are cut apart as the VM resumes | 7 to 20 ms of requests followed the old route, which the promise allows, and a strict run failed | They count towards the move's 50 ms |
+| A destination dies for good, and the drained rack is to be powered off | Refused for ever: nobody had declared the host down, and a scenario cannot | The lab declares down the hosts that really have no power |
+| `store_members: 2` | The store's first member exited | The file is refused, with its line |

@@ -97,7 +97,7 @@ func (j *job) findHoldup(booked []*task, s snapshot) *ferryv1.Blocker {
 			return passing("%s is on its way to %s", t.VM.Name, t.To)
 		}
 		if j.byVM[t.VM.Name] == t && t.state == ferryv1.Committed {
-			return passing("%s runs on %s, which has not told the ledger; see whether it can reach the store", t.VM.Name, t.To)
+			return passing("%s", unsettled(t))
 		}
 	}
 	switch {

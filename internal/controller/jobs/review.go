@@ -117,6 +117,11 @@ func (a *attempt) likelyEnd(vm inventory.VM) ending {
 	return ending{ferryv1.Aborted, a.From + " has not said how the move ended"}
 }
 
+// unsettled is what keeps open the move of a VM that runs on its destination.
+func unsettled(t *task) string {
+	return fmt.Sprintf("%s has not told the ledger that %s runs there; see whether it can reach the store", t.To, t.VM.Name)
+}
+
 // despair gives up a task that has been stuck for too long. A drain waits until
 // its deadline for a host to come back, but not for a VM that is lost or in doubt.
 func (r *Runner) despair(t *task, end ending, s snapshot, now time.Time) {
@@ -235,6 +240,9 @@ func (r *Runner) consider(t *task, next bool, s snapshot, now time.Time) {
 		needs = 0 // its forecast may yet change
 	}
 	if !t.over() && now.Add(needs).After(t.job.lastCall()) {
+		if ahead := r.moving[t.VM.Name]; ahead != nil && ahead.attempt.progress.GetResumed() {
+			t.origin, t.reason = ahead.To, unsettled(ahead)
+		}
 		r.finish(t, ending{ferryv1.Aborted, cmp.Or(t.reason, "its turn did not come before the deadline")})
 	}
 }
