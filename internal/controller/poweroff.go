@@ -125,11 +125,18 @@ func needed(host string, held *agentv1.Copy, vm fleet.VM, incarnation string) *f
 // go dark.
 func (c *Controller) movedRoutes() (routes []location.Route) {
 	for _, vm := range c.fleet.VMs(func(vm fleet.VM) bool { return vm.Move != (fleet.Move{}) }) {
-		if home, known := c.fleet.Host(vm.Host); known {
+		if home, known := c.fleet.Host(vm.Host); known && !c.orphaned(vm, home) {
 			routes = append(routes, location.At(vm.NIC, home.Addr, vm.Sequence))
 		}
 	}
 	return routes
+}
+
+// orphaned reports whether a record is from before the store began again, and has
+// no running copy to renew it. No reflector will ever spread its route.
+func (c *Controller) orphaned(vm fleet.VM, home inventory.Host) bool {
+	state := c.fleet.State(vm)
+	return vm.Incarnation != c.fleet.Incarnation() && (home.Down || state == ferryv1.Lost || state == ferryv1.InDoubt)
 }
 
 // laggards names the endpoints that lack one of the routes, or any other that
