@@ -19,6 +19,9 @@ import (
 
 // In a lab the copies can only be compared by digests, because the destination
 // runs at once. Here the copy engine is driven by hand, and both stay stopped.
+//
+// A busy machine cannot promise the writer its rate, so each copy goes on until
+// the guest has overwritten what was sent, twice over. The rate is only logged.
 func TestEveryByteOfALinuxGuestMatchesTwentyTimes(t *testing.T) {
 	reserve(t, 6, 2*fleet.GiB)
 	dir, err := os.MkdirTemp(workDir, "bytes-")
@@ -46,16 +49,18 @@ func TestEveryByteOfALinuxGuestMatchesTwentyTimes(t *testing.T) {
 	awaitWrites(t, source, 8*spec.Memory) // far more than booting takes
 	for move := 1; move <= 20; move++ {
 		destination := launch(true)
-		copyAndPause(t, source, destination)
+		rate, last := copyAndPause(t, source, destination)
+		t.Logf("move %d: the guest wrote at least %v, and left %v for the pause", move, rate, last)
 		if a, b := dump(t, source), dump(t, destination); !bytes.Equal(a, b) {
 			t.Fatalf("move %d: the copies differ", move)
 		}
 		must.Do(t, destination.Resume(nil))
 		must.Do(t, source.Destroy())
 		source = destination
-		awaitWrites(t, source, spec.Memory/2)
 	}
 }
+
+const writerPatience = 3 * time.Minute
 
 // awaitWrites returns once the guest has written that much.
 func awaitWrites(t *testing.T, vm *keeper.Copy, want fleet.Bytes) {
@@ -64,7 +69,7 @@ func awaitWrites(t *testing.T, vm *keeper.Copy, want fleet.Bytes) {
 	defer tracker.Close()
 	all := memory.Span{End: vm.Memory().Pages()}
 	must.Do(t, tracker.Protect(all))
-	for deadline := time.Now().Add(3 * time.Minute); want > 0; time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(writerPatience); want > 0; time.Sleep(20 * time.Millisecond) {
 		written, err := tracker.Harvest(all, nil)
 		if err != nil || time.Now().After(deadline) {
 			t.Fatalf("the guest has stopped writing: %v", err)
@@ -79,8 +84,9 @@ type unbuffered struct{ net.Conn }
 
 func (unbuffered) Flush() error { return nil }
 
-// copyAndPause leaves the destination ready to resume.
-func copyAndPause(t *testing.T, source, destination *keeper.Copy) {
+// copyAndPause leaves the destination ready to resume. It returns the rate at
+// which the guest wrote meanwhile, and the size of the last pass.
+func copyAndPause(t *testing.T, source, destination *keeper.Copy) (rate fleet.Rate, last fleet.Bytes) {
 	tracker, err := memory.Track(source.Memory())
 	must.Do(t, err)
 	defer tracker.Close()
@@ -104,17 +110,31 @@ func copyAndPause(t *testing.T, source, destination *keeper.Copy) {
 	defer sender.Close()
 
 	must.Do(t, sender.Cold(t.Context(), func() {}))
-	for range 3 {
-		must.Do(t, sender.Hot(t.Context()))
-		must.Do(t, sender.Drain(0))
-	}
+	rate = chase(t, sender, 2*source.Spec().Memory)
 	must.Do(t, source.Pause(time.Hour))
+	before := sender.Sent()
 	must.Do(t, sender.Last(t.Context()))
 	devices, err := source.SaveDevices() // after the last pages, so that a write of its own would show
 	must.Do(t, err)
 	_, err = receiver.Seal(sender.Passes())
 	must.Do(t, err)
 	must.Do(t, destination.LoadDevices(devices))
+	return rate, sender.Sent() - before
+}
+
+// chase makes passes until so much has been written, and sent again. A page
+// written twice between passes counts once, so the guest's true rate is higher.
+func chase(t *testing.T, sender *pages.Sender, want fleet.Bytes) fleet.Rate {
+	must.Do(t, sender.Hot(t.Context())) // it has pages that the first pass left out
+	began, before := time.Now(), sender.Sent()
+	for sender.Sent()-before < want {
+		if time.Since(began) > writerPatience {
+			t.Fatalf("the guest has written only %v of %v", sender.Sent()-before, want)
+		}
+		must.Do(t, sender.Hot(t.Context()))
+		must.Do(t, sender.Drain(0))
+	}
+	return (sender.Sent() - before).Per(time.Since(began))
 }
 
 func dump(t *testing.T, vm *keeper.Copy) []byte {
