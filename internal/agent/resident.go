@@ -177,7 +177,7 @@ func (r *resident) profile() error {
 	defer tracker.Close()
 	profile, err := pages.Profile(r.vm.Memory(), tracker)
 	if err == nil {
-		profile.Devices = keeper.DeviceTime(r.spec)
+		profile.Devices, profile.WarmUp = keeper.DeviceTime(r.spec), keeper.WarmUp(r.spec)
 		r.set(func(s *state) { s.profile = profile })
 	}
 	return err

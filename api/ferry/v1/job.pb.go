@@ -882,7 +882,8 @@ type Forecast struct {
 	PathRate  float64 `protobuf:"fixed64,2,opt,name=path_rate,json=pathRate,proto3" json:"path_rate,omitempty"`
 	Bytes     int64   `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// With the path to itself.
-	Time          *durationpb.Duration `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	Time *durationpb.Duration `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	// As its clients will hear it: an emulated guest stays silent for a while after.
 	Pause         *durationpb.Duration `protobuf:"bytes,5,opt,name=pause,proto3" json:"pause,omitempty"`
 	Slowdown      float64              `protobuf:"fixed64,6,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
 	unknownFields protoimpl.UnknownFields

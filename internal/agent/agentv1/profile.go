@@ -9,7 +9,10 @@ import (
 
 // ProfileOf is a profile as it travels.
 func ProfileOf(p precopy.Profile) *Profile {
-	msg := &Profile{Memory: int64(p.Memory), NonZero: int64(p.NonZero), Changed: p.Changed, DevicesNs: int64(p.Devices)}
+	msg := &Profile{
+		Memory: int64(p.Memory), NonZero: int64(p.NonZero),
+		Changed: p.Changed, DevicesNs: int64(p.Devices), WarmUpNs: int64(p.WarmUp),
+	}
 	for _, point := range p.Curve {
 		msg.Curve = append(msg.Curve, &Written{WithinNs: int64(point.Within), Bytes: int64(point.Written)})
 	}
@@ -20,7 +23,7 @@ func ProfileOf(p precopy.Profile) *Profile {
 func (msg *Profile) Precopy() precopy.Profile {
 	p := precopy.Profile{
 		Memory: fleet.Bytes(msg.GetMemory()), NonZero: fleet.Bytes(msg.GetNonZero()),
-		Changed: msg.GetChanged(), Devices: time.Duration(msg.GetDevicesNs()),
+		Changed: msg.GetChanged(), Devices: time.Duration(msg.GetDevicesNs()), WarmUp: time.Duration(msg.GetWarmUpNs()),
 	}
 	for _, point := range msg.GetCurve() {
 		p.Curve = append(p.Curve, precopy.Point{Within: time.Duration(point.WithinNs), Written: fleet.Bytes(point.Bytes)})

@@ -88,7 +88,7 @@ func (t *task) noteForecast() {
 	c := t.Cost()
 	t.forecast = &ferryv1.Forecast{
 		WriteRate: float64(t.Profile().WriteRate()), PathRate: float64(c.Path), Bytes: int64(c.Bytes()),
-		Time: durationpb.New(c.Time), Pause: durationpb.New(c.Pause), Slowdown: c.Slowdown,
+		Time: durationpb.New(c.Time), Pause: durationpb.New(c.Silence), Slowdown: c.Slowdown,
 	}
 }
 

@@ -93,23 +93,23 @@ func (p *placer) tooHot(m *Move, hosts []*node) Blocker {
 		}
 	}
 	policy, writes := m.VM.Policy, m.profile.WriteRate()
-	pause := precopy.Estimate(m.profile, policy, best.rate).Pause
+	forecast := precopy.Estimate(m.profile, policy, best.rate)
 	detail := fmt.Sprintf("it writes %v", writes)
 	if policy.MaxSlowdown > 0 {
 		detail += fmt.Sprintf(" (%v at its max_slowdown of %g)", writes*fleet.Rate(1-policy.MaxSlowdown), policy.MaxSlowdown)
 	}
-	cure := looserPolicy(m, best.rate, pause)
+	cure := looserPolicy(m, best.rate, forecast)
 	if best == p.limit(m.Job) {
 		cure = "raise --bandwidth"
 	}
 	return Blocker{Policy, m,
-		fmt.Sprintf("%s would be silent for about %v, and its max_silence is %v", m.VM.Name, round(pause), policy.MaxSilence),
+		fmt.Sprintf("%s would be silent for about %v, and its max_silence is %v", m.VM.Name, round(forecast.Silence), policy.MaxSilence),
 		fmt.Sprintf("%s; the path to %s carries %v, at %v", detail, to.Name, best.rate, best),
 		cure}
 }
 
 // looserPolicy finds the least change of policy with which the move would fit.
-func looserPolicy(m *Move, rate fleet.Rate, pause time.Duration) string {
+func looserPolicy(m *Move, rate fleet.Rate, now precopy.Forecast) string {
 	cure := ""
 	if m.Within != "" {
 		cure = "omit --to so that ferry picks a host, or "
@@ -121,7 +121,7 @@ func looserPolicy(m *Move, rate fleet.Rate, pause time.Duration) string {
 			return fmt.Sprintf("%sraise max_slowdown to %g", cure, policy.MaxSlowdown)
 		}
 	}
-	return fmt.Sprintf("%sraise max_silence to %v", cure, round(pause*5/2))
+	return fmt.Sprintf("%sraise max_silence to %v", cure, round(now.Silence+now.Pause*3/2))
 }
 
 // round keeps two or three digits of a time.

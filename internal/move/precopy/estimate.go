@@ -36,7 +36,7 @@ const (
 
 // A Forecast is what a move is expected to cost, given a rate of its own.
 type Forecast struct {
-	// Fits reports whether the move can keep the VM's policy. If not, Pause is
+	// Fits reports whether the move can keep the VM's policy. If not, Silence is
 	// the best that it could do, and the other fields mean little.
 	Fits bool
 
@@ -44,7 +44,8 @@ type Forecast struct {
 	Hot      fleet.Bytes   // sent after that, at a rate that must outrun the VM
 	Time     time.Duration // for both
 	Pause    time.Duration
-	Slowdown float64 // imposed during the hot passes; zero unless nothing else works
+	Silence  time.Duration // the pause, and the warm-up after it
+	Slowdown float64       // imposed during the hot passes; zero unless nothing else works
 }
 
 // Estimate forecasts a move of the VM at the given rate of page bytes.
@@ -121,7 +122,9 @@ func simulate(p Profile, policy fleet.Policy, rate fleet.Rate, slowdown float64)
 		}
 		last := f.Pause
 		f.Pause = p.Devices + pauseFor(left, p.Memory, rate)
-		if f.Fits = f.Pause <= pauseLimit(policy); f.Fits && !worthAnotherRound(last, f.Pause) {
+		f.Silence = f.Pause + p.WarmUp
+		f.Fits = f.Pause <= pauseLimit(policy) && f.Silence <= policy.MaxSilence
+		if f.Fits && !worthAnotherRound(last, f.Pause) {
 			f.Hot += left
 			f.Time += f.Pause
 			break

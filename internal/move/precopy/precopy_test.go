@@ -50,6 +50,16 @@ func TestEstimate(t *testing.T) {
 	}
 }
 
+func TestAWarmUpCountsAsSilenceAndNotAsPause(t *testing.T) {
+	p := even(fleet.GiB, fleet.GiB, 0)
+	for warmUp, fits := range map[time.Duration]bool{30 * time.Millisecond: true, 49 * time.Millisecond: false} {
+		p.WarmUp = warmUp
+		if f := Estimate(p, policy(0), link); f.Fits != fits || f.Silence != f.Pause+warmUp {
+			t.Errorf("with a warm-up of %v: %+v", warmUp, f)
+		}
+	}
+}
+
 func TestStopRule(t *testing.T) {
 	tests := []struct {
 		name        string

@@ -28,6 +28,9 @@ type Profile struct {
 
 	// Devices is what saving and loading its device state adds to a pause.
 	Devices time.Duration
+
+	// WarmUp is how long it stays silent on a new host, after its pause has ended.
+	WarmUp time.Duration
 }
 
 // A Point says how much distinct memory a VM writes within some time.

@@ -32,6 +32,15 @@ func DeviceTime(spec fleet.Spec) time.Duration {
 	return 0
 }
 
+// WarmUp is about how long a VM that has just arrived runs before it answers. An
+// emulator must first translate all the code between a request and its reply.
+func WarmUp(spec fleet.Spec) time.Duration {
+	if spec.Hypervisor == fleet.QEMU && spec.Guest.Accelerator == fleet.TCG {
+		return 30 * time.Millisecond // of Linux: see journal/qemu.md
+	}
+	return 0
+}
+
 // hasDevices spares a pause two calls that would carry nothing.
 func hasDevices(spec fleet.Spec) bool { return DeviceTime(spec) > 0 }
 
