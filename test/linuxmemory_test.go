@@ -50,7 +50,7 @@ func TestEveryByteOfALinuxGuestMatchesTwentyTimes(t *testing.T) {
 	for move := 1; move <= 20; move++ {
 		destination := launch(true)
 		rate, last := copyAndPause(t, source, destination)
-		t.Logf("move %d: the guest wrote at least %v, and left %v for the pause", move, rate, last)
+		t.Logf("move %d: the guest dirtied %v, and left %v for the pause", move, rate, last)
 		if a, b := dump(t, source), dump(t, destination); !bytes.Equal(a, b) {
 			t.Fatalf("move %d: the copies differ", move)
 		}
@@ -122,8 +122,8 @@ func copyAndPause(t *testing.T, source, destination *keeper.Copy) (rate fleet.Ra
 	return rate, sender.Sent() - before
 }
 
-// chase makes passes until so much has been written, and sent again. A page
-// written twice between passes counts once, so the guest's true rate is higher.
+// chase makes passes until so much has been written, and sent again, and returns
+// the rate of that. A page that is written twice between passes counts once.
 func chase(t *testing.T, sender *pages.Sender, want fleet.Bytes) fleet.Rate {
 	must.Do(t, sender.Hot(t.Context())) // it has pages that the first pass left out
 	began, before := time.Now(), sender.Sent()
