@@ -45,7 +45,8 @@ func (i Image) Guest(name string, w fleet.Workload) fleet.Guest {
 	if i.Isolated {
 		isolation = " pti=on"
 	}
-	g.Cmdline = kernelOptions + isolation + " workload=" + base64.RawURLEncoding.EncodeToString(text)
+	// The network's CPU takes no timer ticks, whose code would come before a reply's.
+	g.Cmdline = fmt.Sprintf("%s%s nohz_full=%d workload=%s", kernelOptions, isolation, g.CPUs-1, base64.RawURLEncoding.EncodeToString(text))
 	return g
 }
 
