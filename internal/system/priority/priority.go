@@ -36,16 +36,32 @@ func HurryThread(id int) {
 // runs soon after it wakes. It is for a daemon that also does long work, which
 // must not starve the VMs beside it.
 func Prompt() {
-	// With autogroups, niceness counts only within a session. Leave alone a
-	// session that is somebody else's.
-	if session, _ := unix.Getsid(0); session == os.Getpid() {
-		os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(nice)), 0)
-	}
+	weighSession(nice)
 	eachThread(os.Getpid(), prompt)
 }
 
 func prompt(id int) {
 	unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: nice, Runtime: uint64(slice)}, 0)
+}
+
+// Favour gives a child of this process the largest weight that there is. Unlike
+// HurryProcess it shuts nobody out, so it is safe for a running guest.
+func Favour(pid int) { weigh(pid, -20) }
+
+// Disfavour undoes Favour.
+func Disfavour(pid int) { weigh(pid, 0) }
+
+func weigh(pid, nice int) {
+	weighSession(nice)
+	eachThread(pid, func(id int) { unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: int32(nice)}, 0) })
+}
+
+// weighSession is for autogroups, with which niceness counts only within a
+// session. It leaves alone a session that is somebody else's.
+func weighSession(nice int) {
+	if session, _ := unix.Getsid(0); session == os.Getpid() {
+		os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(nice)), 0)
+	}
 }
 
 // Yield returns the calling thread to ordinary priority, for long work.

@@ -156,6 +156,14 @@ func TestQEMUIsResumedByTheWatchdog(t *testing.T) {
 	r.wantCounting()
 }
 
+func TestAGuestLosesItsHeadStart(t *testing.T) {
+	r := start(t, counting(t), false)
+	r.eventually("QEMU has an ordinary share", func() bool {
+		now, err := unix.SchedGetAttr(r.Memory().Pid, 0)
+		return err == nil && now.Policy == unix.SCHED_NORMAL && now.Nice == 0
+	})
+}
+
 func TestQEMUIsNotResumedWithoutItsDevices(t *testing.T) {
 	if err := start(t, counting(t), true).Resume(nil); err == nil {
 		t.Error("resumed an empty copy")

@@ -13,7 +13,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
@@ -24,8 +23,9 @@ type driver struct {
 	relay   *relay
 	witness *witness.Writer
 
-	stream *os.File // which QEMU holds for its next migration; nil once that has begun
-	empty  bool     // staged, and waiting for its devices
+	stream   *os.File    // which QEMU holds for its next migration; nil once that has begun
+	empty    bool        // staged, and waiting for its devices
+	favoured *time.Timer // ends the head start that the last resume gave
 
 	// What QEMU's events have said.
 	stopped   time.Time // zero while the guest runs
@@ -63,7 +63,7 @@ func (d *driver) Pause() error {
 		// Such a guest could be woken by an alarm, with nobody's consent.
 		return errors.New("the guest is asleep, or QEMU has halted it; wake it before moving it")
 	}
-	priority.HurryProcess(d.process.Pid) // only while stopped, when the guest cannot hog a core
+	d.hurry()
 	d.witness.Paused(d.stopped)
 	return nil
 }
@@ -79,7 +79,7 @@ func (d *driver) Resume() error {
 			return err
 		}
 	}
-	priority.YieldProcess(d.process.Pid)
+	d.favour()
 	if err := d.relay.start(d.cont); err != nil {
 		return err
 	}

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/channel"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/witness"
@@ -71,8 +70,15 @@ func (d *driver) start(m hypervisor.Machine, complaints *os.File) error {
 	if err := cmp.Or(err, d.prepareStream()); err != nil {
 		return err
 	}
-	priority.HurryProcess(d.process.Pid) // only while stopped, when the guest cannot hog a core
-	d.process.Base, err = findMemory(d.process.Pid)
+	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", d.process.Pid))
+	if err != nil {
+		return err
+	}
+	if m.Staged {
+		touchCodeBuffers(d.process.Pid, string(maps), m.Spec.Guest.CPUs)
+	}
+	d.hurry()
+	d.process.Base, err = findMemory(string(maps))
 	return err
 }
 
@@ -141,12 +147,8 @@ func newLog(name string) (*os.File, error) {
 }
 
 // findMemory returns where QEMU has mapped the start of the guest's memory.
-func findMemory(pid int) (uintptr, error) {
-	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
-	if err != nil {
-		return 0, err
-	}
-	for line := range strings.Lines(string(maps)) {
+func findMemory(maps string) (uintptr, error) {
+	for line := range strings.Lines(maps) {
 		if start, _, _ := strings.Cut(line, "-"); strings.Contains(line, "/memfd:"+hypervisor.MemoryName) {
 			base, err := strconv.ParseUint(start, 16, 64)
 			return uintptr(base), err
