@@ -79,3 +79,8 @@ The matrix undoes each fault after 1.5 s. A later sweep played 94 single faults 
 | Source and destination are cut apart as the VM resumes | 7 to 20 ms of requests followed the old route, which the promise allows, and a strict run failed | They count towards the move's 50 ms |
 | A destination dies for good, and the drained rack is to be powered off | Refused for ever: nobody had declared the host down, and a scenario cannot | The lab declares down the hosts that really have no power |
 | `store_members: 2` | The store's first member exited | The file is refused, with its line |
+
+A second sweep put 57 such faults to a drain. It drained under 54. It ends `partial` at its deadline, and says why, if a destination
+is cut off from the store after a VM has begun to move there, or a source from the leading controller. For the first, the source
+could settle the move itself on the destination's word. But a write of its own that landed after that host had lost power would
+throw away the only whole copy, so it does not.
