@@ -26,8 +26,9 @@ func platform(g fleet.Guest) []string {
 		"-nodefaults", "-no-user-config", "-display", "none",
 		"-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny",
 		"-accel", string(g.Accelerator),
-		"-machine", g.Machine + ",smbus=off,sata=off,i8042=off,vmport=off",
+		"-machine", g.Machine + ",smbus=off,sata=off,i8042=off,vmport=off,suppress-vmdesc=on",
 		"-global", "ICH9-LPC.disable_s3=1",
+		"-global", "apic-common.vapic=off", // it serves 32-bit Windows, and takes a millisecond to load
 		"-cpu", g.CPU + ",enforce", "-smp", fmt.Sprint(g.CPUs),
 	}
 }
