@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/move/handover"
@@ -130,6 +131,8 @@ const (
 )
 
 func (c *Conn) send(v any, raw []byte) error {
+	// Device state is sent in a pause, which has no time to grow the buffer by steps.
+	c.socket.out = slices.Grow(c.socket.out, len(raw)+len(raw)/64)
 	if err := writeFrame(c, v, raw); err != nil {
 		return err
 	}
@@ -141,10 +144,12 @@ func writeFrame(w io.Writer, v any, raw []byte) error {
 	if err != nil {
 		return err
 	}
-	frame := make([]byte, 0, 8+len(text)+len(raw))
-	frame = binary.BigEndian.AppendUint32(frame, uint32(len(text)))
+	frame := binary.BigEndian.AppendUint32(nil, uint32(len(text)))
 	frame = binary.BigEndian.AppendUint32(frame, uint32(len(raw)))
-	_, err = w.Write(append(append(frame, text...), raw...))
+	if _, err := w.Write(append(frame, text...)); err != nil {
+		return err
+	}
+	_, err = w.Write(raw)
 	return err
 }
 
