@@ -23,22 +23,26 @@ func newHeartbeat(ahead time.Duration) []byte {
 // A clock is what a candidate has learnt of the ledger's.
 type clock struct {
 	ahead time.Duration // of this machine's
-	last  heartbeat
-	asked time.Time // when the read that gave last began
+	last  string        // the id of a heartbeat
+	asked time.Time     // when the read that gave it began
 }
 
-// hear takes the heartbeat that a read found. Only one that is seen to arrive
-// tells the time. Until then the candidate assumes the leader's own clock to be
-// like its own, and it puts a difference within a lease down to a slow write.
+// hear takes the heartbeat that a read found. One that is seen to arrive tells
+// the time; any other only that it is no earlier. Short of that, the candidate
+// assumes the leader's own clock to be like its own. It puts a difference within
+// a lease down to a slow write.
 func (c *clock) hear(beat heartbeat, asked, answered time.Time) {
-	switch seen := beat.Time.Sub(answered); {
-	case beat.ID == "":
-	case c.last.ID == "":
+	if beat.ID == "" {
+		return
+	}
+	if c.last == "" {
 		c.ahead = beat.Ahead
-	case beat.ID != c.last.ID && answered.Sub(c.asked) < heartbeatEvery && (seen-c.ahead).Abs() > lease:
+	}
+	arrived := c.last != "" && beat.ID != c.last && answered.Sub(c.asked) < heartbeatEvery
+	if seen := beat.Time.Sub(answered); seen > c.ahead+lease || arrived && seen < c.ahead-lease {
 		c.ahead = seen
 	}
-	c.last, c.asked = beat, asked
+	c.last, c.asked = beat.ID, asked
 }
 
 type aheadKey struct{}

@@ -18,9 +18,10 @@ func TestCandidateLearnsTheLedgersClock(t *testing.T) {
 		want  time.Duration
 	}{
 		{"clocks that agree", []read{{0, "a", -200 * ms, 0}, {50 * ms, "b", 40 * ms, 0}}, 0},
-		{"a leader that is ahead", []read{{0, "a", skew - 200*ms, 0}, {50 * ms, "b", skew + 50*ms, 0}}, skew},
+		{"a leader that is ahead", []read{{0, "a", skew, 0}, {50 * ms, "b", skew + 50*ms, 0}}, skew},
 		{"a leader that is behind", []read{{0, "a", -skew - 200*ms, 0}, {50 * ms, "b", -skew + 50*ms, 0}}, -skew},
 		{"a leader that died an hour ago", []read{{0, "a", -time.Hour, 0}, {50 * ms, "a", -time.Hour, 0}}, 0},
+		{"a leader that was ahead, and has just died", []read{{0, "a", skew, 0}}, skew},
 		{"an old heartbeat, read after a cut", []read{{0, "a", 0, 0}, {time.Hour, "b", time.Minute, 0}}, 0},
 		{"its own last term", []read{{0, "a", skew - time.Hour, skew}}, skew},
 		{"the first leader, back again", []read{{0, "a", -200 * ms, skew}, {50 * ms, "b", 50 * ms, skew}}, 0},
