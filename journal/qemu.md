@@ -35,7 +35,8 @@ what is unread, which travels with the device state.
 That was not all. On four starved cores the fault tests lost 5 requests of 91,518, each while its guest was seconds
 behind. When a guest's ring is full, a running QEMU holds one frame too, and drops it at `stop`. Two marker frames now tell the
 keeper whether that happened (`pause.go`), and it sends its own copy along. A guest with no driver, whose ring is always
-full, is the test.
+full, is the test. A QEMU that was only short of CPU once passed for one that was stuck, and its guest got a write twice.
+It is now asked two questions before it counts as stuck.
 
 The relay costs a wake-up each way and rules out vhost. For guests that need 10 Gb/s, it is the next thing to replace.
 

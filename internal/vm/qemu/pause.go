@@ -16,7 +16,7 @@ import (
 // the type set aside for tests.
 var marker = []byte{12: 0x90, 59: 0}
 
-// markerPatience is how long a QEMU that is not stuck takes to read a frame.
+// markerPatience is how long a QEMU that has a CPU takes to read a frame.
 const markerPatience = time.Millisecond
 
 // stop has halt stop the guest, and ends with every frame that the guest has not
@@ -24,8 +24,8 @@ const markerPatience = time.Millisecond
 //
 // While the guest has no room for a frame, QEMU keeps that frame and reads no
 // more, and stopping makes it drop that one and keep the next. So a marker that
-// it reads in time shows that it keeps none of ours. If it does not, a second is
-// sent before the stop, and is left over only if QEMU was stuck until then.
+// it reads shows that it keeps none of ours. If it does not, a second is sent
+// before the stop, and is left over only if QEMU was stuck until then.
 func (r *relay) stop(halt, settle func() error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -34,7 +34,7 @@ func (r *relay) stop(halt, settle func() error) error {
 	last := slices.Clone(r.recent[(r.sent+maxHeld-1)%maxHeld])
 
 	r.send(marker)
-	suspect := !r.drains(markerPatience)
+	suspect := r.stuck(settle)
 	if suspect {
 		r.send(marker)
 	}
@@ -47,6 +47,19 @@ func (r *relay) stop(halt, settle func() error) error {
 	}
 	r.flush()
 	return err
+}
+
+// stuck reports whether QEMU will not read its socket, and is not merely slow to.
+// One that has waited for a CPU may obey a stop before it looks there again. Its
+// second marker would be left over, and the guest be given its last frame twice.
+// Between two answers it has looked.
+func (r *relay) stuck(ask func() error) bool {
+	for answers := 0; !r.drains(markerPatience); answers++ {
+		if answers == 2 || ask() != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // takeBack empties QEMU's socket.

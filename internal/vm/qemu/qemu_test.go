@@ -67,6 +67,32 @@ func TestFramesThatTheGuestHadNotTakenFollowIt(t *testing.T) {
 	}
 }
 
+// This QEMU has given its guest a frame. It then looks at its socket only after it
+// has answered a command, and once stopped it takes one frame and no more.
+func TestASlowQEMUIsNotGivenItsLastFrameAgain(t *testing.T) {
+	r, _ := newTestRelay(t)
+	take := func() error {
+		unix.Read(r.theirs, make([]byte, maxFrame))
+		return nil
+	}
+	r.mu.Lock()
+	r.send([]byte("received"))
+	r.mu.Unlock()
+	take()
+
+	stopped := false
+	halt := func() error { stopped = true; return take() }
+	settle := func() error {
+		if stopped {
+			return nil
+		}
+		return take()
+	}
+	if err := r.stop(halt, settle); err != nil || len(r.held) > 0 {
+		t.Errorf("%q would go with the guest, %v", r.held, err)
+	}
+}
+
 func FuzzReadFrames(f *testing.F) {
 	f.Add(appendFrames(nil, [][]byte{{1}, {2, 3}}))
 	f.Add([]byte{0xff, 0xff, 1})
