@@ -236,7 +236,7 @@ func (r *Runner) consider(t *task, next bool, s snapshot, now time.Time) {
 		r.prepare(t, vm, s, now)
 	}
 	needs := t.Cost().Time
-	if t.Held || t.To == "" {
+	if _, slow := r.slow[t.To]; t.Held || t.To == "" || slow {
 		needs = 0 // its forecast may yet change
 	}
 	if !t.over() && now.Add(needs).After(t.job.lastCall()) {
