@@ -114,6 +114,7 @@ func (g *guest) uri() qemu.Object {
 }
 
 // start gives QEMU what it likes best: private memory in huge pages, and the TAP itself.
+// The memory is touched beforehand, for the reason that a lab warms Ferry's.
 func (g *guest) start(h *host, tuning Tuning, more ...string) (*qemu.Monitor, error) {
 	c := qemu.NewCommandLine(g.spec)
 	tap, noTAP := h.newTAP(g.spec.Name)
@@ -121,7 +122,7 @@ func (g *guest) start(h *host, tuning Tuning, more ...string) (*qemu.Monitor, er
 	if err := errors.Join(c.Ready(), noTAP, noMonitor); err != nil {
 		return nil, err
 	}
-	c.Add("-object", fmt.Sprintf("memory-backend-ram,id=ram,size=%d", g.spec.Memory), "-netdev", fmt.Sprintf("tap,id=net,fd=%d", c.Pass(tap)))
+	c.Add("-object", fmt.Sprintf("memory-backend-ram,id=ram,prealloc=on,size=%d", g.spec.Memory), "-netdev", fmt.Sprintf("tap,id=net,fd=%d", c.Pass(tap)))
 	c.Add(more...)
 	c.Stdout, c.Stderr = os.Stderr, os.Stderr // a guest that crashes says so
 	err := h.ns.Start(c.Cmd)
