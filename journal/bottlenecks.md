@@ -55,25 +55,80 @@ cores from the first. Holding second copies back for 50 ms, in three alternating
 to 56, 52, 51 ms and left the worst where it was: 106, 130, 114 against 100, 116, 123. It would cost 50 ms whenever a
 reflector is down, so it was not kept.
 
-## What is left: the machine
+## 5. The lab woke a CPU for every packet
 
-`rack-slice` keeps about 23 cores busy. Seven to ten of them are software interrupts, half of that the interrupts that
-steer the lab's packets, which cost over 10 µs each in a nested VM. Three ways around that were tried, once each:
+`rack-slice` kept about 23 cores busy. Seven to ten of them were software interrupts, half of that the interrupts that
+steer the lab's packets, which cost over 10 µs each in a nested VM. The first three ways around that were tried once each:
 
 | steering | interrupt time, cores | silence p50, ms | packets that the lab reordered |
 | --- | --- | --- | --- |
-| every packet, to any CPU | 7.7 | 8.4 | 164 |
+| every packet by its flow, to any CPU | 7.7 | 8.4 | 164 |
 | to four CPUs | 4.3 | 8.6 | 179 |
 | pages only | 4.5 and 9.0 | 8.7 and 8.3 | 3,838 and 3,768 |
 | none | 3.7 | 6.5 | 2,660 |
 
-No steering is quickest, and makes the lab reorder tenants' packets by itself. It stays as it was.
+That looked like a choice between speed and order, and it was not. Without steering a packet is delivered by whichever CPU
+runs the queue. What is wanted is the CPU that *sent* it, and a packet keeps its hash from hop to hop. So a few instructions
+of eBPF now stamp each small packet with the hash that picks its sender's CPU (c1adf17). On `rack-slice` with three
+eighths of the memory, one run each, interrupts fell from 10.9 cores to 6.8 and the median silence from 5.6 to 4.0 ms.
+The price is that a sender which changes CPU can overtake itself: on EPYC about 400 replies of 1.7 million, where it was 50.
 
-The worst silences are no longer pauses. A profile of every CPU shows them to be of two kinds: a vCPU that its own host
-does not run for 25 to 100 ms, and another program's long stay in a kernel that is not preemptible (one `cp` held a CPU
-for 430 ms, mostly zeroing untouched pages). They strike VMs that stay as well as VMs that move.
+This made the lab cheaper, and Ferry no better. A real switch takes nothing from its hosts.
 
-VMs' writers also wait for a CPU now and then, and one that may not be slowed at all can then miss its policy by a
-hundredth or two. The guess was that they wait behind the daemons' larger weight. Giving them the daemons' short time
-slices changed nothing in three alternating runs (worst slowdown 0.05, 0.04, 0.03 without; 0.04, 0.04, 0.08 with), and
-was not kept.
+## 6. Four lanes took turns at one lock
+
+Hot VMs' last pages took up to 18 ms on EPYC, since their passes stopped shrinking. A hot pass is scattered single pages,
+and the destination wrote each with `pwrite`, which holds the file's lock: 4 µs a page, at 280,000 pages a second. The guess had been
+the source's scattered reads, but those take no lock. Pages that are already there are now replaced through a mapping
+(222ac5e), and the stop rule gives a floor above 3 ms eight tries instead of two (117b90f).
+
+Three alternating runs on a quiet machine, of this and the step before it together (8883697, 117b90f):
+
+| | times the wire bound | last pages, worst, ms | silence p50 | p99 |
+| --- | --- | --- | --- | --- |
+| `rack-slice`, before | 1.30, 1.16, 1.22 | 16.3, 17.6, 13.3 | 6.5, 6.3, 5.9 | 19.3, 21.3, 15.8 |
+| after | 1.13, 1.14, 1.13 | 5.6, 5.2, 4.7 | 5.2, 5.7, 5.3 | 13.0, 22.1, 13.9 |
+| `sixteen-writers`, before | 2.36, 2.35, 2.32 | 8.3, 20.6, 11.5 | 6.1, 6.5, 6.4 | 10.6, 44, 54 |
+| after | 2.17, 2.15, 2.20 | 2.8, 2.6, 3.8 | 4.4, 4.8, 4.6 | 6.1, 6.5, 7.8 |
+
+## 7. A large weight does not make a thread run
+
+The slowest pauses were now of quiet VMs, with 10 to 20 ms in the commit. A trace of the scheduler showed agents' threads
+runnable and waiting for over 2 ms a thousand times a second, two thirds of those while some CPU was idle. Nearly all had been
+preempted, and whoever gets a core from a heavy thread keeps it until the next tick, 4 ms later.
+
+So an agent now runs at real-time priority for 20 ms after any pass that is short enough to be the last (`priority.Rush`,
+00984e2). Both ends see the passes, so nothing was added to the protocol. An allowance of three tenths of the time leaves a small
+host to its VMs. Three alternating runs on a quiet machine (117b90f, 00984e2), in ms:
+
+| | stop, p50 / p90 | last pages | commit | until the source hears that it runs | silence p50 | convergence, worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 0.6 / 1.1 to 1.8 | 0.8 to 1.0 / 2.0 to 3.2 | 2.4 to 2.8 / 4.3 to 5.7 | 5.4 to 6.4 / 9.1 to 11.2 | 6.4, 6.1, 5.4 | 114, 101, 98 |
+| after | 0.6 / 0.8 to 0.9 | 0.5 / 0.9 to 1.0 | 1.8 / 2.6 to 2.7 | 3.7 to 3.8 / 5.2 to 5.9 | 3.6, 3.8, 4.0 | 90, 78, 98 |
+
+The last column is another change (0343903). A route that came during a sweep waited for the second copies of the route before it.
+Holding those back, in step 4, had only moved the wait. Now a new route interrupts them.
+
+Other priorities were tried on the smaller `rack-slice`, on 24 cores, once each:
+
+| | times the wire bound | silence p50 / p99 | gaps over 18 ms, of any VM | convergence, worst |
+| --- | --- | --- | --- | --- |
+| as it is | 1.27 | 3.4 / 7.3 | 5 | 87 |
+| agents at the VMs' weight | 1.44 | 3.4 / 11.8 | 1 | 65 |
+| reflectors and endpoints too | 1.31 | 3.5 / 9.7 | 0 | 106 |
+| stand-ins answer from an ordinary thread, with short slices | 1.19 | 7.2 / 27.6 | 196 | 60 |
+
+## What is left: the machine
+
+The worst silences are no longer pauses. In four of the six runs of step 7, on both commits, VMs that were not paused fell silent for
+45 to 60 ms. Sampling every CPU of the other machine 250 times a second shows two causes. Its own host stops single vCPUs, idle ones
+too, for 20 to 44 ms, eight times in one drain. And another program can stay long in a kernel that is not preemptible: one `cp` held
+a CPU for 430 ms. A real-time thread wakes on the CPU that it last ran on, so either traps a few VMs. An ordinary
+thread would go round them, but the last row above is what that costs.
+
+When that host is overloaded, and vCPUs wait for it 230 to 810 s in a run, the drain takes 2 to 5 times its bound or misses its
+deadline. That spoiled a trial of overbooking the links further.
+
+VMs' writers also wait for a CPU now and then, and on 24 cores one that may not be slowed at all can miss its policy. Giving them the
+daemons' short time slices changed nothing in three alternating runs (worst slowdown 0.05, 0.04, 0.03 without; 0.04, 0.04, 0.08 with).
+Part of those figures was the measure: it counted as lost the writes that a stand-in was about to make (fixed in d6ef717).

@@ -10,7 +10,8 @@ more passes would make the pause five times shorter.
 
 A hot pass is a rehearsal of the pause: the same scan, sockets and queues, with at least as many pages. So the rule
 looks only at how long passes take. It goes on while they shrink, and pauses after one of 0.7 ms, or once two in a row
-have not been a tenth better than the best, provided that the latest is near the best. A slow pass leaves more pages
+have not been a tenth better than the best, provided that the latest is near the best. If the best is over 3 ms it
+waits for eight, since [such a floor](bottlenecks.md#6-four-lanes-took-turns-at-one-lock) was mostly a spell of bad luck. A slow pass leaves more pages
 dirty, so "no longer shrinking" alone would pause at the worst moment. The keeper's watchdog enforces the limit.
 
 **Waiting for each pass to land was wrong.** It made the rehearsal exact, but left the link idle for a millisecond or
