@@ -78,6 +78,7 @@ The matrix undoes each fault after 1.5 s. A later sweep played 94 single faults 
 | The destination is cut off from the store | The VM ran there, and the move was not answered until 2.1 s past its deadline, which is 20 minutes by default. The lab called the source's copy a leak | The source says that the VM has resumed. A move then commits on that word, after 10 s or at its deadline; a drain still waits for the ledger |
 | Source and destination are cut apart as the VM resumes | 7 to 20 ms of requests followed the old route, which the promise allows, and a strict run failed | They count towards the move's 50 ms |
 | A destination dies for good, and the drained rack is to be powered off | Refused for ever: nobody had declared the host down, and a scenario cannot | The lab declares down the hosts that really have no power |
+| A `lag` with no `for` | It ended at the lab's next garbage collection, which closed its socket. The planted lower sequence went uncaught in 5 runs of 8 | The lab keeps hold of the socket: caught in 7 of 7 |
 | `store_members: 2` | The store's first member exited | The file is refused, with its line |
 
 A second sweep put 57 such faults to a drain. It drained under 54. It ends `partial` at its deadline, and says why, if a destination

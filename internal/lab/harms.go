@@ -154,5 +154,10 @@ func (m *machine) lag(by, jitter time.Duration) (end func() error, err error) {
 	if err != nil {
 		return nil, err
 	}
+	// A lag lasts while its socket is open. One that is never ended would
+	// otherwise end at the next garbage collection.
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.lags = append(m.lags, lag)
 	return lag.Close, nil
 }

@@ -36,6 +36,7 @@ type machine struct {
 	ns       *wiring.Namespace // nil while the power is off
 	service  *process          // nil while it is dead
 	rebooted func()            // if not nil; must not block
+	lags     []io.Closer       // of a reflector
 	ports    []*port           // of tenants' programs
 }
 
