@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -168,6 +169,12 @@ func (a *audit) orders(kind string) (orders [][]string, first move) {
 func (a *audit) play(episode string) {
 	kind, faults, _ := strings.Cut(episode, ":")
 	orders, first := a.orders(kind)
+	before := map[string]string{}
+	a.watch.look(func() {
+		for name, v := range a.watch.vms {
+			before[name] = v.owner.host.name
+		}
+	})
 	span := calm{from: time.Now(), moved: map[string]bool{}}
 	storm := a.newStorm(parseFaults(faults), first)
 	a.storm.Store(storm)
@@ -190,7 +197,7 @@ func (a *audit) play(episode string) {
 
 	a.watch.look(func() {
 		for _, said := range answers {
-			a.checkAtRest(said, excusesNothing(faults), span.moved)
+			a.checkAtRest(said, before, excusesNothing(faults), span.moved)
 		}
 		for _, v := range a.watch.vms {
 			v.struck, v.mayBeLost, v.owner = false, false, v.copies[0]
@@ -217,12 +224,12 @@ func excusesNothing(faults string) bool {
 	return true
 }
 
-func (a *audit) checkAtRest(said answer, mustMove bool, moved map[string]bool) {
+func (a *audit) checkAtRest(said answer, before map[string]string, mustMove bool, moved map[string]bool) {
 	for _, m := range said.Moves {
 		a.states[m.State]++
 		moved[m.VM] = true
 		v := a.watch.vms[m.VM]
-		if v != nil && (m.State == "aborted" || m.State == "refused") && !v.runsIn(m.From) {
+		if v != nil && (m.State == "aborted" || m.State == "refused") && !v.runsIn(cmp.Or(m.From, before[m.VM])) {
 			a.t.Errorf("wrong answer: the move of %s from %s is said to be %s (%s), and it is on %s", m.VM, m.From, m.State, m.Reason, v.owner.host.name)
 		}
 		if v != nil && mustMove && m.State != "committed" {

@@ -711,7 +711,8 @@ func (x *Progress) GetLeft() *durationpb.Duration {
 type Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	From  string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// Empty if no host has vouched for the VM since the store was restored.
+	From string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// As planned, or as last tried. Empty if no host will do.
 	To     string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	Memory int64  `protobuf:"varint,4,opt,name=memory,proto3" json:"memory,omitempty"`

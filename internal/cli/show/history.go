@@ -51,7 +51,7 @@ func Travels(w io.Writer, jobs []*ferryv1.Job) {
 			if pause := longestPause(m); pause != nil {
 				silence = span(pause.Total)
 			}
-			t.row(job.Order.GetId(), date(cmp.Or(last.GetStarted(), job.Started)), job.User, Subject(job.Order), m.Vm, m.From, cmp.Or(m.To, "-"), m.State, silence)
+			t.row(job.Order.GetId(), date(cmp.Or(last.GetStarted(), job.Started)), job.User, Subject(job.Order), m.Vm, cmp.Or(m.From, "-"), cmp.Or(m.To, "-"), m.State, silence)
 		}
 	}
 	t.Flush()
@@ -86,7 +86,7 @@ func ExplainJob(w io.Writer, job *ferryv1.Job) {
 
 // ExplainMove says where one move's time went, or why it was refused.
 func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Move) {
-	fmt.Fprintf(w, "%s: %s, from %s to %s\n  %s\n", m.State, m.Vm, m.From, cmp.Or(m.To, m.Within, "any host"), origin(job))
+	fmt.Fprintf(w, "%s: %s, from %s to %s\n  %s\n", m.State, m.Vm, cmp.Or(m.From, "its host"), cmp.Or(m.To, m.Within, "any host"), origin(job))
 	if p := m.Policy; p != nil {
 		fmt.Fprintf(w, "  it has %s, a max_silence of %s and a max_slowdown of %g\n", size(m.Memory), span(p.MaxSilence), p.GetMaxSlowdown())
 	}

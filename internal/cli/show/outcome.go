@@ -154,14 +154,14 @@ func leftBehind(w io.Writer, job *ferryv1.Job) {
 // staying does not say that they run: their host may be what failed.
 func staying(moves []*ferryv1.Move) string {
 	if len(moves) == 1 {
-		return fmt.Sprintf("%s stays on %s", moves[0].Vm, moves[0].From)
+		return fmt.Sprintf("%s stays on %s", moves[0].Vm, cmp.Or(moves[0].From, "its host"))
 	}
 	return Names(each(moves, (*ferryv1.Move).GetVm)) + " stay where they were"
 }
 
 func stillRunning(moves []*ferryv1.Move) string {
 	if len(moves) == 1 {
-		return fmt.Sprintf("%s is still running on %s", moves[0].Vm, moves[0].From)
+		return fmt.Sprintf("%s is still running on %s", moves[0].Vm, cmp.Or(moves[0].From, "its host"))
 	}
 	return Names(each(moves, (*ferryv1.Move).GetVm)) + " are still running where they were"
 }

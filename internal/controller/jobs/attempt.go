@@ -56,6 +56,7 @@ func (r *Runner) begin(t *task, move fleet.Move, request *agentv1.SendRequest) {
 	now := time.Now()
 	a := &attempt{Move: move, started: now, granted: now, advanced: now, stop: stop, tell: make(chan struct{}, 1)}
 	t.attempt, t.From, t.To, t.Stage = a, move.From, move.To, plan.Staging
+	t.origin = cmp.Or(t.origin, move.From)
 	request.Vm, request.Move = t.VM.Name, move.ID
 	r.moving[request.Vm] = t
 	r.work.Go(func() { r.follow(ctx, t, a, request) })

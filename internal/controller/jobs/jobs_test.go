@@ -252,3 +252,25 @@ func TestADeadlineCountsFromWhenTheOrderWasGiven(t *testing.T) {
 		s.expect("j", ferryv1.Refused)
 	})
 }
+
+func TestAJobDoesNotTakeARestoredRecordsWordForWhereItsVMIs(t *testing.T) {
+	onStage(t, map[string]string{"a": "r1h0"}, func(t *testing.T, s *stage) {
+		s.depose()
+		s.with(func() { s.dead["r1h0"] = true })
+		incarnation := s.record("a").Incarnation
+		s.edit("a", func(vm *fleet.VM) { vm.Host, vm.Incarnation = "r0h0", "an earlier one" })
+		s.elect()
+
+		s.submit(&ferryv1.Order{Id: "first", Move: []string{"a"}, Deadline: durationpb.New(time.Second)})
+		if from := s.expect("first", ferryv1.Aborted).Moves[0].From; from != "" {
+			t.Errorf("it is said to have stayed on %s, and nobody knows", from)
+		}
+
+		s.submit(&ferryv1.Order{Id: "second", Move: []string{"a"}})
+		s.with(func() { s.dead["r1h0"] = false })
+		s.edit("a", func(vm *fleet.VM) { vm.Host, vm.Incarnation = "r1h0", incarnation })
+		if m := s.expect("second", ferryv1.Committed).Moves[0]; m.From != "r1h0" || m.To == "r1h0" {
+			t.Errorf("it was on r1h0, and is said to have moved from %s to %s", m.From, m.To)
+		}
+	})
+}

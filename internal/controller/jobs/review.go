@@ -228,7 +228,7 @@ func (r *Runner) consider(t *task, next bool, s snapshot, now time.Time) {
 	case !exists || here == nil || vm.Stale && vm.State != ferryv1.Lost:
 		r.despair(t, ending{ferryv1.Aborted, "its host has not vouched for it since the store was restored"}, s, now)
 	case t.arrived(here.Host):
-		t.To = vm.Host
+		t.origin, t.To = cmp.Or(t.origin, t.From, vm.Host), vm.Host
 		r.finish(t, ending{ferryv1.Committed, ""})
 	case vm.State == ferryv1.Lost:
 		r.despair(t, ending{ferryv1.Lost, vm.Host + " holds no copy of it"}, s, now)
@@ -255,7 +255,7 @@ func (r *Runner) prepare(t *task, vm inventory.VM, s snapshot, now time.Time) {
 	if t.VM.Policy != vm.Policy {
 		t.SetProfile(t.Profile()) // forgets the forecasts made under the old policy
 	}
-	t.VM = vm.Spec
+	t.VM, t.origin = vm.Spec, cmp.Or(t.origin, vm.Host)
 	for _, host := range []string{t.From, t.To} {
 		if h := s.Fleet[host]; h != nil && h.Silent {
 			r.despair(t, ending{ferryv1.Aborted, host + " does not answer"}, s, now)

@@ -17,7 +17,7 @@ import (
 type task struct {
 	plan.Move
 	job    *job
-	origin string // where the job found the VM
+	origin string // where the job found the VM; empty until a host has vouched for it
 
 	state    string // in the API's words
 	reason   string
@@ -67,7 +67,7 @@ func (t *task) arrived(h fleet.Host) bool {
 	case t.Within != "":
 		return plan.In(h, t.Within)
 	}
-	return h.Name != t.origin
+	return t.origin != "" && h.Name != t.origin
 }
 
 func (t *task) set(state, reason string) {

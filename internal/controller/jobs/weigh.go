@@ -148,6 +148,9 @@ func (r *Runner) triage(j *job, s snapshot) (wanted []*task, unfit []plan.Blocke
 		t.To, t.Barred = "", t.obstacles
 		vm, ahead, moving := s.VMs[t.VM.Name], acting[t.VM.Name], r.moving[t.VM.Name]
 		here := s.Fleet[vm.Host]
+		if vm.Stale {
+			t.origin = "" // it may have moved since its record was written
+		}
 		waits := ahead != nil && !j.overtakes(ahead.job) || moving != nil && (moving.Stage == plan.Handed || j.drains() && moving.Sent > 0)
 		if b, stuck := unmovable(t, vm.State); stuck {
 			unfit = append(unfit, b)
