@@ -28,6 +28,8 @@ type stocktaking struct {
 	harmed  []string           // the other nodes
 	jobs    []string           // that have not ended, and so book links and room
 
+	storeless []string // harmed hosts that cannot tell the ledger that a VM has come
+
 	// settling is false if a lasting fault has hold of the store, so that there
 	// may be no way to learn how a move ended.
 	settling bool
@@ -43,11 +45,12 @@ type holding struct {
 
 // awaitCalm waits for the last moves to be cleared away and for the clients of
 // rebooted hosts to be connected again, and lists what never is.
-func (l *lab) awaitCalm(ctx context.Context, harmed []string, clients []*port) (leaks []string) {
+func (l *lab) awaitCalm(ctx context.Context, harmed, storeless []string, clients []*port) (leaks []string) {
 	ctx, cancel := context.WithTimeout(ctx, calmPatience)
 	defer cancel()
 	err := await(ctx, func() error {
 		stock, err := l.takeStock(ctx, harmed)
+		stock.storeless = storeless
 		if leaks := append(stock.leaks(), stock.unplugged(clients)...); err == nil && len(leaks) > 0 {
 			err = errors.New(strings.Join(leaks, "\n"))
 		}
@@ -174,7 +177,8 @@ func (s stocktaking) leaks() (leaks []string) {
 		}
 		for _, c := range held.copies {
 			alive[c.Vm], doubted[c.Vm] = true, doubted[c.Vm] || c.InDoubt
-			if fleet.Gate(c.Gate) != fleet.Running && !c.InDoubt && s.settling && !slices.Contains(s.harmed, c.To) {
+			unsettled := slices.Contains(s.storeless, c.To) && s.records[c.Vm].Move.UnderWay()
+			if fleet.Gate(c.Gate) != fleet.Running && !c.InDoubt && s.settling && !unsettled {
 				leaks = append(leaks, fmt.Sprintf("%s still holds a %s copy of %s", host, c.Gate, c.Vm))
 			}
 		}

@@ -37,6 +37,8 @@ type faults struct {
 	struck map[string]int  // by node: the faults that have hold of it
 	away   map[string]int  // those of them that keep it from serving
 	gone   map[string]int  // for good
+
+	storeless []string // the nodes that are cut from the store for good, and only from it
 }
 
 func newFaults(l *lab) *faults {
@@ -155,6 +157,11 @@ func (f *faults) fire(ctx context.Context, index int, dice *rand.Rand, cause tra
 	places, from := f.resolve(fault.Target, cause.Move, dice), f.resolve(fault.From, cause.Move, dice)
 	entry := record.Fault{Index: index, Nodes: f.nodesOf(places), From: f.nodesOf(from), Move: cause.Move.ID, Start: time.Now()}
 	f.count(f.struck, entry.Nodes, +1)
+	if fault.For == 0 && slices.ContainsFunc(f.stores, func(n node) bool { return slices.Contains(entry.From, n.Name) }) {
+		f.mu.Lock()
+		f.storeless = append(f.storeless, entry.Nodes...)
+		f.mu.Unlock()
+	}
 	blow, err := f.harms.strike(fault, places, from, f.pick(entry.Nodes...), cause.Host)
 
 	f.active.Go(func() {

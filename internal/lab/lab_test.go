@@ -59,11 +59,12 @@ func TestOutcomeOfAMoveStep(t *testing.T) {
 
 func TestLeaks(t *testing.T) {
 	holds := func(gate fleet.Gate, inDoubt bool, taps int) map[string]holding {
-		return map[string]holding{"A": {copies: []*agentv1.Copy{{Vm: "db", Gate: string(gate), InDoubt: inDoubt}}, taps: taps}}
+		return map[string]holding{"A": {copies: []*agentv1.Copy{{Vm: "db", Gate: string(gate), InDoubt: inDoubt, To: "B"}}, taps: taps}}
 	}
 	moving := func(state fleet.MoveState) map[string]fleet.VM {
 		return map[string]fleet.VM{"db": {Move: fleet.Move{From: "A", To: "B", State: state}}}
 	}
+	released, b := holds(fleet.Released, false, 1), []string{"B"}
 	tests := []struct {
 		name  string
 		stock stocktaking
@@ -72,6 +73,9 @@ func TestLeaks(t *testing.T) {
 		{"a move that aborted", stocktaking{records: moving(fleet.Aborted), hosts: holds(fleet.Running, false, 1), settling: true}, nil},
 		{"a VM in doubt", stocktaking{records: moving(fleet.Open), hosts: holds(fleet.Released, true, 1), settling: true}, nil},
 		{"no store to settle with", stocktaking{records: moving(fleet.Open), hosts: holds(fleet.Released, false, 1)}, nil},
+		{"a destination that cannot reach it", stocktaking{records: moving(fleet.Open), hosts: released, harmed: b, storeless: b, settling: true}, nil},
+		{"but has settled", stocktaking{records: moving(fleet.Settled), hosts: released, harmed: b, storeless: b, settling: true}, []string{"A still holds a released copy of db"}},
+		{"a dead destination, and no doubt", stocktaking{records: moving(fleet.Open), hosts: released, harmed: b, settling: true}, []string{"A still holds a released copy of db"}},
 		{"a source that is gone for good", stocktaking{records: moving(fleet.Open), harmed: []string{"A"}, settling: true}, nil},
 		{"a VM that died with its source", stocktaking{records: moving(fleet.Open), settling: true}, nil},
 		{"a staged copy", stocktaking{hosts: holds(fleet.Staged, false, 1), settling: true}, []string{"A still holds a staged copy of db"}},

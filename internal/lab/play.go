@@ -62,7 +62,7 @@ func (l *lab) run(ctx context.Context) (err error) {
 	span := record.Span{Start: time.Now()}
 	l.play(ctx, span.Start, faults)
 	played := time.Now()
-	leaks := l.awaitCalm(ctx, faults.lasting(), ports)
+	leaks := l.awaitCalm(ctx, faults.lasting(), faults.storeless, ports)
 	if len(l.Scenario.Faults) > 0 {
 		l.watchRecovery(ctx, played, faults.lasting())
 	}
