@@ -47,6 +47,7 @@ func RunOnLinux(name string, w fleet.Workload, size fleet.Bytes, disk string) (e
 	}
 	p := &program{disk: -1, sector: ram[:fleet.PageSize]}
 	p.guest, p.stolen = guest.New(ram[fleet.PageSize:], name, w), new(atomic.Int64)
+	p.tap.Store(-1) // the network is Linux's
 	p.guest.Boot(func([]byte) {})
 	if disk != "" {
 		if p.disk, err = unix.Open(disk, unix.O_RDWR|unix.O_DIRECT|unix.O_DSYNC, 0); err != nil {

@@ -20,6 +20,9 @@ const (
 
 	// writerPatience is how often a pause looks whether the writers have stopped.
 	writerPatience = 20 * time.Microsecond
+
+	// A frame that has waited this long is answered by a writer.
+	neglected = 500 * time.Microsecond
 )
 
 // A machine runs the guest. One goroutine, ahead of all ordinary work, obeys
@@ -27,10 +30,13 @@ const (
 type machine struct {
 	guest   *guest.Guest
 	nic     fleet.NIC
-	tap     int
+	tap     atomic.Int64 // a descriptor, or -1
 	witness *witness.Writer
 	stolen  *atomic.Int64 // the steal page
-	frame   [16 << 10]byte
+
+	answering atomic.Bool // held for the frame, and for the guest's registers
+	frames    atomic.Uint64
+	frame     [16 << 10]byte
 
 	// A writer raises busy and then reads open; a pause lowers open and then
 	// reads busy. So either the writer holds off, or the pause waits for it.
@@ -56,15 +62,15 @@ func (m *machine) serveUntilCalled(keeper int) {
 	pin()
 	defer unpin()
 	for {
-		fds := [...]unix.PollFd{channel.Readable(keeper), channel.Readable(m.tap)}
+		fds := [...]unix.PollFd{channel.Readable(keeper), m.frameWaits()}
 		if m.open.Load() {
 			m.witness.Beat(time.Now())
 			poll(fds[:], heartbeat)
 		} else {
 			poll(fds[:1], fleet.Forever)
 		}
-		if fds[1].Revents != 0 {
-			m.answer()
+		if fds[1].Revents != 0 && !m.answer() {
+			poll(fds[:1], writerPatience) // a writer may need this CPU to finish its answer
 		}
 		if fds[0].Revents != 0 {
 			return
@@ -90,7 +96,7 @@ func (m *machine) pause() {
 	m.open.Store(false)
 	// A writer may have lost its CPU in mid-page. Clients need not wait for it.
 	for m.busy.Load() > 0 {
-		poll([]unix.PollFd{channel.Readable(m.tap)}, writerPatience)
+		poll([]unix.PollFd{m.frameWaits()}, writerPatience)
 		m.answer()
 	}
 	now := time.Now()
@@ -114,20 +120,49 @@ func (m *machine) clock(now time.Time) guest.Clock {
 	}
 }
 
-// answer takes one frame from the TAP, if one is there.
-func (m *machine) answer() {
-	n, errno := transfer(unix.SYS_PREADV2, m.tap, m.frame[:])
-	if errno == unix.EAGAIN {
-		return
-	} else if n <= 0 {
-		m.tap = -1 // its interface was deleted; run on without a network
-		return
+func (m *machine) frameWaits() unix.PollFd { return channel.Readable(int(m.tap.Load())) }
+
+// answer takes one frame from the TAP, and reports false if there was none or
+// another thread is answering.
+func (m *machine) answer() bool {
+	if m.answering.Swap(true) {
+		return false
 	}
+	defer m.answering.Store(false)
+	n, errno := transfer(unix.SYS_PREADV2, int(m.tap.Load()), m.frame[:])
+	if errno == unix.EAGAIN {
+		return false
+	} else if n <= 0 {
+		m.tap.Store(-1) // its interface was deleted; run on without a network
+		return false
+	}
+	m.frames.Add(1)
 	now := time.Now()
 	m.witness.Beat(now)
 	serve := func(message []byte) bool { return m.guest.Answer(message, m.clock(now)) }
 	if reply := respond(m.frame[:n], m.nic, serve); reply != nil {
-		transfer(unix.SYS_PWRITEV2, m.tap, reply) // like any NIC, we do not hear of a loss
+		transfer(unix.SYS_PWRITEV2, int(m.tap.Load()), reply) // like any NIC, we do not hear of a loss
+	}
+	return true
+}
+
+// cover answers the frames that the first thread is not getting to, as any vCPU
+// of a real guest could. That thread always wakes on the same CPU, and on a
+// machine that is itself a VM, one CPU can stand still for 50ms.
+func (m *machine) cover() {
+	if m.tap.Load() < 0 {
+		return
+	}
+	waiting, before := [...]unix.PollFd{m.frameWaits()}, m.frames.Load()
+	if poll(waiting[:], 0); waiting[0].Revents != unix.POLLIN {
+		return
+	}
+	if poll(nil, neglected); m.frames.Load() != before {
+		return
+	}
+	m.busy.Add(1)
+	defer m.busy.Add(-1)
+	for m.open.Load() && m.answer() {
 	}
 }
 
@@ -153,6 +188,7 @@ func (m *machine) write(i int) {
 			sleepWhileFalse(&m.open)
 		} else if sleep > 0 {
 			poll(nil, sleep)
+			m.cover()
 		}
 	}
 }

@@ -55,9 +55,11 @@ func powerOn(keeper *channel.Conn) (*machine, error) {
 	}
 	unix.Madvise(ram, unix.MADV_NOHUGEPAGE) // or dirt would be reported 2 MiB at a time
 	m := &machine{guest: guest.New(ram, spec.Name, spec.Workload), nic: spec.NIC}
-	if m.tap, err = unix.Dup(channel.Descriptor(tap)); err != nil {
+	own, err := unix.Dup(channel.Descriptor(tap))
+	if err != nil {
 		return nil, fmt.Errorf("take the TAP: %w", err)
 	}
+	m.tap.Store(int64(own))
 	if m.stolen, err = mapStealPage(stealPage, unix.PROT_READ); err != nil {
 		return nil, fmt.Errorf("map the steal page: %w", err)
 	}
