@@ -34,12 +34,7 @@ func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Block
 	}
 	inv.Ask(ctx, names...)
 
-	witnesses := answering(inv.Hosts(place))
-	if len(witnesses) == 0 {
-		witnesses = answering(inv.Hosts(""))
-		witnesses = witnesses[:min(len(witnesses), 1)]
-	}
-	hops, blockers := inv.nextHops(ctx, witnesses)
+	hops, blockers := inv.nextHops(ctx, witnesses(inv.Hosts(""), place))
 
 	for _, h := range inv.Hosts("") {
 		vouched := h.Report.Incarnation == inv.Incarnation()
@@ -58,12 +53,24 @@ func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Block
 	return blockers
 }
 
-func answering(hosts []Host) []Host {
-	return slices.DeleteFunc(hosts, func(h Host) bool { return h.Memory == 0 || h.Down || h.Report.Silent() })
+// witnesses picks the hosts of a place, and one in each of a few racks besides. Any
+// of them may have rebooted, even all of a rack, and know only what the store does.
+func witnesses(hosts []Host, place string) (picked []Host) {
+	const otherRacks = 3
+	racks := map[string]bool{}
+	for _, h := range hosts {
+		switch {
+		case h.Memory == 0 || h.Down || h.Report.Silent():
+		case plan.In(h.Host, place):
+			picked = append(picked, h)
+		case !racks[h.Rack] && len(racks) < otherRacks:
+			picked, racks[h.Rack] = append(picked, h), true
+		}
+	}
+	return picked
 }
 
-// nextHops gathers the addresses that the hosts' routes lead to. One host would
-// not do: it may have rebooted, and learnt only what the store now knows.
+// nextHops gathers the addresses that the hosts' routes lead to.
 func (inv *Inventory) nextHops(ctx context.Context, hosts []Host) (hops map[string]bool, unheard []*ferryv1.Blocker) {
 	ctx, cancel := context.WithTimeout(ctx, nextHopsWithin)
 	defer cancel()

@@ -47,12 +47,13 @@ type stage struct {
 	agents    map[string]*http.Client
 	depose    func()
 
-	mu     sync.Mutex
-	dead   map[string]bool
-	copies map[string]string // each VM's host
-	moves  map[string]*act
-	gate   chan struct{}                             // moves finish only while it is closed
-	fate   func(vm, to string) (abort *trace.Report) // nil lets a move commit
+	mu       sync.Mutex
+	dead     map[string]bool
+	rebooted string            // a host that has lost its routes
+	copies   map[string]string // each VM's host
+	moves    map[string]*act
+	gate     chan struct{}                             // moves finish only while it is closed
+	fate     func(vm, to string) (abort *trace.Report) // nil lets a move commit
 }
 
 // An act is one move, which goes on whether or not anybody listens.
@@ -317,7 +318,9 @@ func (a actor) NextHops(context.Context, *connect.Request[agentv1.NextHopsReques
 	hops := &agentv1.NextHopsResponse{}
 	a.with(func() {
 		for _, host := range a.copies {
-			hops.Addrs = append(hops.Addrs, addrOf(host).String())
+			if a.host != a.rebooted {
+				hops.Addrs = append(hops.Addrs, addrOf(host).String())
+			}
 		}
 	})
 	return connect.NewResponse(hops), nil

@@ -274,3 +274,15 @@ func TestAJobDoesNotTakeARestoredRecordsWordForWhereItsVMIs(t *testing.T) {
 		}
 	})
 }
+
+func TestAForgottenHostIsFoundThoughTheRestOfItsRackHasRebooted(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h1"}, func(t *testing.T, s *stage) {
+		s.depose()
+		s.with(func() { s.dead["r0h1"], s.rebooted = true, "r0h0" })
+		s.store.wipe()
+		s.register("r0h0", "r1h0", "r1h1", "r2h0")
+		s.startController()
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0", Deadline: durationpb.New(10 * time.Second)})
+		s.expect("j", ferryv1.Partial)
+	})
+}
