@@ -20,8 +20,9 @@ const (
 	// Linux may be booting in them, under emulation.
 	greetingLimit = 3 * time.Minute
 
-	// linger is how long a client that has stopped sending still listens.
-	linger = 250 * time.Millisecond
+	// A client that has stopped sending still listens for linger, and for a VM
+	// that is behind with its answers, up to lingerMost.
+	linger, lingerMost = 250 * time.Millisecond, 3 * time.Second
 
 	// maxNotices is room for every VM of a rack to begin and end within a tick.
 	// Past it, the lab waits.
@@ -65,6 +66,7 @@ func Serve(in io.Reader, ready io.Writer) error {
 	}()
 	c := client{socket, history, newSchedule(config), config.Prober}
 	c.run(notices, ready)
+	c.hearOut(len(config.Targets))
 	return history.Close()
 }
 
@@ -127,8 +129,23 @@ func (c *client) run(notices <-chan notice, ready io.Writer) {
 		c.socket.receive(c.heard)
 		sleepUntil(start.Add(now + tick))
 	}
-	time.Sleep(linger)
-	c.socket.receive(c.heard)
+}
+
+// hearOut asks each target once more, and listens until all have answered. They
+// answer in order, so what is missing then was lost, and is not merely late.
+func (c *client) hearOut(targets int) {
+	start, awaited := time.Now(), map[uint64]bool{}
+	for target := range targets {
+		awaited[c.send(start.UnixNano(), target, service.Size, false)] = true
+	}
+	c.socket.flush()
+	for waited := time.Duration(0); waited == 0 || len(awaited) > 0 && waited < lingerMost; waited += linger {
+		time.Sleep(linger)
+		c.socket.receive(func(at int64, reply service.Reply) {
+			delete(awaited, reply.ID)
+			c.heard(at, reply)
+		})
+	}
 }
 
 // follow takes the notices that are waiting, and reports whether more can come.
@@ -146,12 +163,13 @@ func (c *client) follow(now time.Duration, notices <-chan notice) bool {
 	}
 }
 
-func (c *client) send(at int64, target, size int, write bool) {
+func (c *client) send(at int64, target, size int, write bool) (id uint64) {
 	request := service.Request{ID: c.history.Sent(at, target, write), Op: service.Read}
 	if write {
 		request.Op, request.Value = service.Add, 1
 	}
 	c.socket.queue(target, size, request)
+	return request.ID
 }
 
 func (c *client) heard(at int64, reply service.Reply) {
