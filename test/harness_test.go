@@ -98,7 +98,13 @@ func newLab(t *testing.T, text string) *lab {
 	// An idle lab takes about one core, and the rest is slack. Writers need theirs
 	// several times over, to be copied as they write.
 	need := fit.Needs(s, true)
-	reserve(t, 3+8*need.Cores+float64(s.Fleet.Endpoints)/500, need.Memory)
+	cores := 3 + 8*need.Cores + float64(s.Fleet.Endpoints)/500
+	for _, vm := range s.VMs() {
+		if vm.Group.Hypervisor == fleet.QEMU {
+			cores += 1.0 / 3 // an emulated guest that falls far behind drops requests
+		}
+	}
+	reserve(t, cores, need.Memory)
 
 	home, err := os.MkdirTemp(workDir, strings.ReplaceAll(t.Name(), "/", "-")+"-")
 	if err != nil {
