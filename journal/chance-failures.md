@@ -6,7 +6,7 @@ Every agent missed its poll, and the runner called back a move that had sent not
 right. The test's count depended on the machine.
 
 **How the rest were hunted.** Each test binary ran on four crowded cores, while all its processes were stopped for up to 4 s
-every few seconds. Property tests ran 50,000 cases and more, instead of 100. That was 128 runs of unit packages and 71 of labs.
+every few seconds. Property tests ran 50,000 cases and more, instead of 100. That was 128 runs of unit packages and 90 of labs.
 
 | what failed | why | cure |
 | --- | --- | --- |
@@ -17,6 +17,7 @@ every few seconds. Property tests ran 50,000 cases and more, instead of 100. Tha
 | nothing, but a drain's estimate leapt from 4 s to 59 s, of 60 | **A bug.** A host that stalls for a second counts as slow for ten. A move that was forecast at that rate could be given up at once. | It waits for the suspicion to pass. |
 | `ferry store status`, in the installation guide | **A bug.** It gave a handshake and an answer half a second. So did `store restore`, which then took a running member for stopped. | five seconds |
 | a lie never spread | The controller called back the test's move within 10 ms, before the liar had spoken. | The controllers are frozen until the reflector has passed it on. |
+| starved Linux guests "lost" the last requests of a run | Clients listened for only 250 ms after the end. | They ask once more, and wait up to 3 s for that answer. |
 | a reflector's test could not connect | An endpoint gives up after 250 ms and dials again. The test dialled once. | Tests make their own connections. |
 
 `make test` now also compiles the unit tests before it runs any, and runs two packages at a time.
@@ -25,14 +26,15 @@ every few seconds. Property tests ran 50,000 cases and more, instead of 100. Tha
 
 - *Counting only the moves that were not called back would do.* That was tried first. Under stalls jobs were also refused, or
   ended, because a host had been silent for 10 s. No count could hold on the real clock.
-- *The labs would be the fragile part.* They judge safety and outcomes, and Ferry is built to ride out a frozen machine: 67 of
-  the 71 passed. The unit tests, which assumed a prompt one, and a random seed were the greater risk.
+- *The labs would be the fragile part.* They judge safety and outcomes, and Ferry is built to ride out a frozen machine: 82 of
+  the 90 passed, and four of the others had too many guests for their cores. The unit tests, which assumed a prompt one, and a random seed were the greater risk.
 - *Four cores show what 32 will.* The race detector's crash came in none of 24 runs on four, and in the first on 32.
 
 **Left as it is.**
 
-- The planted "lower sequence" shows only if late routes arrive one by one. A stall of 1.6 s over that very second hid it once.
+- The planted "lower sequence" shows only if late routes arrive one by one, so a stall over that very second can hide it. It went
+  unseen once, under such a stall; but a lag could then also end at a garbage collection, which has since been cured.
 - The judge takes a VM whose last sign of life is 250 ms older than its host's power cut for one that died by itself.
 - Emulated guests that are starved for long lose requests, and that fails a run: three on two cores lost half of theirs.
-  The tests leave each lab three cores or more, if the machine has them.
+  The tests leave a lab of six guests over seven cores, if the machine has them.
 - A few unit tests still need milliseconds of work to be done within 1.5 or 2 s, and one needs a writer to run at all in 250 ms.
