@@ -2,8 +2,8 @@
 
 **The problem.** One machine holds a tenth of a rack, and shares one clock, one kernel and one memory. The claim is 1,200 VMs.
 
-The machines were Firecracker guests with 4 or 8 vCPUs and 4 GiB for each, on Linux 6.18, about 1 ms apart. Their network
-is a tunnel that runs on their own cores, and their processors differ by up to a factor of two. So links ran at
+The machines were Firecracker guests with 4 or 8 vCPUs and 4 GiB for each, about 1 ms apart: on Linux 6.18 for the full rack, and 7.3
+for the slices, the hunt for long gaps and the real power cuts. Their network is a tunnel, over TCP, that runs on their own cores, and their processors differ by up to a factor of two. So links ran at
 `--scale 0.04`, 400 Mb/s a host. Every figure is from one run.
 
 ## The full rack
@@ -42,8 +42,9 @@ the longest:
   frees a copy after every move.
 
 The longest gaps are close to multiples of 500 ms and recur on a few hosts. In those that we looked at, the machine was
-mostly idle and reported no stolen time, and some VMs there also stopped writing, which is the slowdown that was missed. That
-looks like one vCPU that is not woken. **We did not establish the cause, and it may be partly Ferry's** (see below). The 27 aborts were all of moves that found their path slow, silent or broken, and each VM moved later.
+mostly idle and reported no stolen time, and some VMs there also stopped writing, which is the slowdown that was missed. The
+next section finds the cause of gaps like those in the first two rows. **It does not explain the VMs that stopped writing.**
+The 27 aborts were all of moves that found their path slow, silent or broken, and each VM moved later.
 
 | The busiest machine with | cores: median | peak over 10 s | memory |
 | --- | --- | --- | --- |
@@ -57,21 +58,58 @@ looks like one vCPU that is not woken. **We did not establish the cause, and it 
 
 Those include the tunnel. The records came to 2.7 GiB, and the judge took 122 s and 23 GiB over them.
 
-## Is it the real-time priority?
+## The long gaps are the machines' network
 
-Keepers, stand-ins and the lab's clients run as `SCHED_RR`. We played `separate-faults.yaml` on five fleets of eight
-machines, alternating with a build that has no real-time threads.
+**The wrong guess** was real-time priority: keepers, stand-ins and probers run as `SCHED_RR`, and five small runs in ten had
+a long gap with it, against one in ten without. Gaps of a second also suggested the kernel's throttling of such threads.
+
+We put four source hosts and four destinations on ten machines, with the full rack's 30 VMs and traffic on each source, an
+eighth of the memory and 200 endpoints. A drain takes 92 s, and the gaps came back: 261, 258 and 1,014 ms in four runs.
+
+1. **No thread of Ferry's waited.** We had recorded every waking and switch through the gap of 1,014 ms. On the silent VMs'
+   host and on the probers', none waited 30 ms for a CPU, and the stand-ins were woken as often as before it. The probers'
+   machine counted two TCP timeouts, outside the lab's namespaces, where the tunnel is.
+2. **They happen without Ferry.** With nothing running but plain UDP and TCP at like rates, for 240 s, one path stopped
+   twice for 1,012 ms, each time with a TCP timeout, and another for 139 ms. Other paths went on.
+3. **They happen without real-time threads.** Alternating runs, with nice -20 and a short time slice in their place:
 
 | | `SCHED_RR` | without |
 | --- | --- | --- |
-| First fleet, 2 runs each, ordinary priority instead; seen by tenants' clients only: longest stall of each run | 1,024, 495 ms | 72, under 60 ms |
-| Four fleets, 8 runs each, nice -20 instead: runs with an unexcused gap over 250 ms, the control's included | 3 (272, 500, 1,010 ms) | 1 (616 ms) |
-| Of those 8, runs that passed every promise | 4 | 6 |
-| Their median pause | 9.1 to 11.9 ms | 8.7 to 10.6 ms |
+| Longest gap that any client saw, ms | 130, 503, 1,010 | 1,002, 174, 256 |
+| Stalls of over 100 ms | 1, 1, 3 | 2, 3, 1 |
+| Silence of a move: p50 | 9.1, 8.3, 9.4 | 8.4, 7.8, 8.2 |
+| and worst | 64, 68, 32 | 28, 102, 24 |
+| Runs that passed | 0 | 2 |
 
-Five runs in ten against one in ten points at it, and is too few to prove it. Long gaps also happen without. We did not
-measure what giving it up costs on one busy machine, where it was introduced, so it stands for now. This is the first
-thing to settle, on real hardware.
+From then on a plain UDP probe ran between all the machines, beside the lab. In these six runs and the three slices below,
+clients met 24 stalls of over 100 ms, and **the probe stalled in every one**. The control VM misses most of them, because it
+is on one path and a stall strikes one or a few. The probe is too coarse to speak for gaps of 50 to 100 ms.
+
+This is evidence from ten machines and a later kernel. The full rack was not run again, and no VM here missed its slowdown.
+Real-time priority gained nothing on these mostly idle machines; [on a busy one](bottlenecks.md) is where it is weighed.
+
+**The guess did find a bug.** A destroyed copy's last thread unmaps its memory, and did so at real-time priority, holding a
+core against everything ordinary. For a stand-in of 1.5 GiB with no writer, on two cores, that was 66 to 126 ms after each of
+12 moves. The keeper now takes the priority away as it kills (6d67b7d), and in 12 more moves no such thread held a core for 10 ms.
+
+## A slice of the rack, with the direct handover
+
+These are **slices, not the rack**: its VMs and traffic for each host, its uplink in proportion, and all 4,000 endpoints and
+120,000 routes, at `--scale 0.04`. The last two are `scenarios/separate-slice.yaml`. The machines' network also capped the
+uplink, at 1.3 times the lab's rate. [The results](../docs/results.md#a-full-rack-on-separate-machines) has every bar.
+
+| | machines; source hosts | requests lost | silence p50, worst | stalls of over 50 ms |
+| --- | --- | --- | --- | --- |
+| 60ab10d | 10; 4 | 3,535 | 20.3, 260 | 53 |
+| 1a9f3d8 | 9; 3 | 38 | 16.4, 56 | 15 |
+| 563bb65 | 9; 3 | 0 | 15.7, 65 | 13 |
+
+In the first, the probers shared a machine with a reflector and 2,000 endpoints, and only they are known to have lost
+requests. Each route is a burst of 2,000 packets there, and the tunnel's queue holds 2,000. With the probers apart, only the
+reflectors' machines dropped packets at that queue. The 38 were all on one path, in a stall of 0.2 s that the probe saw too.
+
+The median silence is worse than the full rack's 11.6 ms, though the median pause is about the same, 7.8 ms against 7.4. It is the
+longest gap in a whole move, and the control's median was 9 to 10 ms. We did not find out where the rest goes.
 
 ## Who caps a rack's uplink
 
@@ -117,9 +155,37 @@ reflector, each in the middle of a handover. In every run below, promises 1 to 3
 Each of these runs of the file also broke `silence` with gaps of about 260 ms in VMs that were not paused. In the two runs where we
 looked, the same VMs answered other clients meanwhile.
 
-The lab's `crash` keeps writes that were never synced, and a part cannot outlive a real power cut. So we cut the power of
-three bare store members, dropping such writes: each in turn, and then all three. Of 10,184 confirmed writes none was lost.
-Service stopped for 0.5 s when the leader went.
+## Real power cuts
+
+The lab's `crash` keeps writes that were never synced, and a part cannot outlive a real power cut. So we installed Ferry as
+[the guide](../docs/install.md) says, without systemd, on ten machines: three hosts in each of two racks, three for the control plane, and a
+gateway. A cut killed every process without closing its connections, and dropped unsynced writes; the kernel stayed up, so we
+cleared the forwarding state by hand. Clocks were from 5 minutes behind to 7 ahead, and the two controllers' were those two.
+A throwaway client added one to each VM's counter 100 times a second, and checked that no answer repeated or went back.
+
+| Drain, from c613ba5 | faults while it ran | took; estimate | confirmed writes |
+| --- | --- | --- | --- |
+| 90 VMs | power of a destination; power of the store's leader with the leading controller; the source rack cut from the control plane for 12 s; a one-way cut; a source and a destination paused for 6 s; two store disks at 20 IOPS | 3 min 19 s; 3 min 11 s | 2,149,998, none lost |
+| 85 VMs | those of the next row, and a host's disk at 10 IOPS | 2 min 38 s; 2 min 57 s | not checked: the client wrongly took the counters to start at 0 |
+| 75 VMs | power of the leading controller; a reflector and store member replaced by an empty machine; power of a destination; power of the whole control plane | 2 min 17 s; 2 min 32 s | 908,604, none lost |
+
+Every drain finished. In 250 handovers the witnesses show no overlap, by clocks measured once afterwards, and no agent
+reported a memory that differed. The 5, 10 and 17 VMs that were already running on a destination died with it, as any VM does with its
+host; each one on its way there moved later. The faults were timed by the clock, so they struck copies and probably no
+handover; those are struck in the runs above. The drains beat their estimates because the network carried 700 Mb/s where Ferry was told 560.
+
+- **A dead VM blocked every power-off check, for good.** After a power cut the store begins a new incarnation, and reflectors
+  spread only routes that a host has vouched for since. Nobody vouches for a dead VM, and the controller waited for its
+  route. It no longer does (a62b9dd, in the controllers for the third drain), and a test plays the story.
+- **A failover shifted a job's deadline** by the difference between the controllers' clocks. Leaders now hand a clock on in their
+  heartbeats, and jobs are stored by it (b9b204e). Storing the time left would have been simpler, but forgets the time
+  without a leader even where clocks agree. Drains with 8 minutes to run survived jumps of 12, each way.
+- With both controllers restarted at once, the new leader had seen no heartbeat arrive, and its history was 12 minutes out.
+  The clock now never runs backwards (fa22ab9, tested only as a unit). If such a leader's own clock is ahead, it cannot tell
+  that from an outage, and the job loses the difference.
+
+Earlier, three bare store members lost power in turn and then together. Of 10,184 confirmed writes none was lost, and
+service stopped for 0.5 s when the leader went.
 
 ## The soak, on idle machines
 
