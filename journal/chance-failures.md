@@ -20,7 +20,8 @@ every few seconds. Property tests ran 50,000 cases and more, instead of 100. Tha
 | starved Linux guests "lost" the last requests of a run | Clients listened for only 250 ms after the end. | They ask once more, and wait up to 3 s for that answer. |
 | a reflector's test could not connect | An endpoint gives up after 250 ms and dials again. The test dialled once. | Tests make their own connections. |
 
-`make test` now also compiles the unit tests before it runs any, and runs two packages at a time.
+`make test` now also compiles the unit tests before it runs any, and runs two packages at a time. From a clean clone and
+an empty build cache, on 32 cores busy with other work, it met the race detector's crash once, and then passed in 12.4 and 13.5 minutes.
 
 **Wrong guesses.**
 
