@@ -135,3 +135,43 @@ neither its source nor the store. They now say so.
 | No whole-memory check with the store gone for good | The source makes it 250 ms after letting go, if the move has not ended by then. The judge's allowance is gone, and so is that for a source that is cut off |
 | 3 s for restarted reflectors | Gone: [it hid a bug](catching-up.md#after-a-power-cut) |
 | `recovery_ms` counted from when a service was well | It counts from the restart. The service still counts as down until it is well |
+
+## A third look
+
+Another independent reader went through every commit from 8883697 to ccefebd, and played episodes aimed at what they had changed.
+
+| | Fault | What went wrong | Fix |
+| --- | --- | --- | --- |
+| 8 | The store is rewound, and the agent that now has the VM is down | *Aborted, stays on r0h1*, of a VM on r1h0. A move with no `--to` ended `committed`, with nothing moved. One of the written episodes showed the first, for some placements | A job takes a VM's origin only from a record that its host has vouched for (6581cc3) |
+| 9 | As 1, and the rest of the rack has rebooted | *Drained* and *safe to power off*, with two VMs running there. Only the rack's own hosts were asked for their routes | A host in each of three other racks is asked too (d981e46). If none of them remembers, nobody can; the runbook says so |
+
+Each has a test that fails without its fix. These runs came after both, on two to four cores of a busy machine, with seeds drawn afresh.
+
+| `go test ./test/audit -v -timeout 1h -args -drawn 50 -seed` | Commit | Faults | Moves committed | Memories compared | Requests | Lost, of those with no excuse | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 128401 | d981e46 | 137 | 147 | 157 | 309,828 | 0 of 10,449 | passed |
+| 207214 | ccefebd | 139 | 135 | 144 | 275,853 | 0 of 18,833 | passed |
+
+`ferry lab soak --labs 1 --moves 1200 --faults 150` at ccefebd, from seed 1435899196, made 1,281 moves (1,161 committed) under 182
+faults, and no round failed. Nor did one in a soak at d981e46, from seed 66785083, that was stopped for time after 1,075 moves and 139 faults.
+Round 1435899197, which wipes the store, made only 31 moves and kept no logs, so why is not known. Played again it made 155.
+
+| Check that was changed | As strict as the scenario format? |
+| --- | --- |
+| A released copy is no leak if its destination is harmed (e8acca1) | **It was not.** Nothing else checked that the source of a destination that is dead for good says `in-doubt`. It now holds only for one that is cut from the store (7adc9b8) |
+| Only writes that are given up count as slowdown (d6ef717) | Yes: a writer may make up 10 ms. One that gets no turn still shows |
+| Loss on an old route counts towards its move's 50 ms (73a17b1) | Yes, to the letter. It is looser than the judge was |
+| Hosts without power are declared down before `power_off` (db666dc) | Yes: the word is true, and a copy on a live host still blocks |
+| With no controller at a step's deadline, the hosts give its outcome (026e1f3) | The format does not say. The lab never makes up `drained`, but no longer hears Ferry's own late answer. The audit does |
+| Clients listen for up to 3 s after a run (9f14932) | Yes: a late reply is silence, and not loss |
+| No 3 s for reflectors (1b4500b), the whole-memory check with no store (d332673), a Linux guest overwrites its memory twice (50bf5d7), the liar's route is seen to spread (b098d30) | Stricter |
+| A test waits to connect (27def55), or for a restored store (53b6d6b); fewer tests share a core (a023a1c, 533c85e) | Yes: no assertion, fault or seed changed |
+| The jobs' tests have their own clock, and a store in memory (6cb4781) | The same assertions. The real store now meets the runner only in labs |
+| The stop rule's floor (117b90f) | It follows a change of the rule, and no limit moved |
+| A stand-in's writer answers a neglected frame (563bb65) | Safe: a pause waits for it. But it changes the workload, so silences from before it are not like for like |
+
+Reading found nothing wrong in the mapped writes, the agent's rush, the reflector's interrupted round (it ends only after a whole
+turn with no new route, so no peer misses a route or a Confirm), the early whole-memory check or the ledger's clock. It left one
+doubt, not reproduced: a QEMU whose full ring gains room just before it obeys `stop` might still be given its last frame twice.
+
+Not checked here: milliseconds, deadlines, QEMU guests, clocks that differ, separate machines, and a power cut that drops unsynced writes.
