@@ -52,8 +52,44 @@ blocks. Periodic ticks and smaller NAPI batches made no difference beyond the sp
 What helped was a CPU for the network alone, so that another translates the timer's and the scheduler's code meanwhile. In
 alternating runs of 8 moves on a busy machine, median silences were 66 and 59 ms without it and 50 and 86 ms with it; a burst
 of other work hit the last run. We kept it on that thin evidence, and because no reply then waits for a writer.
-Allocating the translator's buffers beforehand (7af1182) was 5% of the profile and gave nothing that we could measure (78 ms
-against 81), so it is gone. A silence under 50 ms remains out of reach under emulation.
+Allocating the translator's buffers beforehand (7af1182) gave nothing that we could measure (78 ms against 81), and we
+removed it. That left 57 to 109 ms, all of which we put down to the emulator.
+
+## Not all of it was
+
+We looked again, on another machine (32 Intel vCPUs, nested, and busy with other work unless said). A profile of the
+destination's first 35 ms had 37 ms of CPU time in QEMU and 10 in the kernel, 3 of them zeroing pages. The translator's own
+profile is flat. But its threads often stood still for 1 to 10 ms: they were waiting for a core, just when the
+source checks its whole copy and the next move begins. Median silences in ms, in two alternating runs each:
+
+| The destination's QEMU has | One quiet guest, about 12 moves on 6 crowded cores | Eight writers on 32 cores (worst) |
+| --- | --- | --- |
+| an ordinary share | 81, 63 | 52 (104), 50 (81) |
+| its code buffers, and huge pages for `malloc` | | 46 (71), 46 (64) |
+| the largest weight for 80 ms | 48, 49 | with the buffers and `malloc`: 33 (60), 44 (71) |
+| real-time priority for 80 ms | 58, 50 | with the buffers and `malloc`: 47 (54), 45 (52) |
+| that, and its code buffers | 54, 44 | |
+| those, and huge pages for `malloc` | 39, 47 | |
+
+We kept the weight and the buffers (`headstart.go`). Real-time priority had the better worst case, but lets a guest shut
+its neighbours out of a core for longer than their own `max_silence`. Huge pages for `malloc` spared the vCPUs only 160
+faults, and cost megabytes for each thread. Guest memory needs nothing: it is mapped as it lands, and took 2 to 5 faults.
+
+**The guest.** A trace of each translated block showed the network's CPU spending a third of its time on the timer's tick
+before it looked at a packet. With `nohz_full` on that CPU, the median was 34 ms against 43 and 44 for one guest, and 33 and
+44 against 44 and 54 for eight. That is the lab's gain and not Ferry's, and QEMU's own migration gets it too. Turning off the
+guest's other mitigations gave nothing (44 against 41).
+
+**Device state.** Saving and loading take about 4 ms each. Without the vAPIC, whose ROM is mapped afresh on loading, and QEMU's
+JSON description, a load took 3.4 ms against 4.6. With one copy fewer on the way, the pause fell from 11.3 and 11.5 ms to 9.8
+and 10.1. A smaller BIOS would save 58 kB, but supports fewer devices. A different design, `xen-save-devices-state` in place of a migration, saves in
+1.9 ms against 4.6, and 74 kB against 320. It leaves out the ROMs, so the guest would not arrive as it left, or we would have to splice
+QEMU's streams. We did not build it further.
+
+**What is left** is a pause of 10 to 17 ms, and then 1,400 to 3,300 blocks that one CPU must translate in turn: in the slowest moves
+of a trace it was running nearly throughout. Which blocks depends on where the pause caught it, and a reply that was half made
+splits a silence in two, for QEMU's migration as for ours. The cure would be to run the guest on the destination beforehand,
+which is the one thing that Ferry must never do. So forecasts now add 30 ms for an emulated guest. Under KVM none of this should apply.
 
 ## The comparison
 
@@ -61,5 +97,14 @@ With `pti=off`, guests that QEMU's own migration had moved fell silent for good,
 to compare, so the comparison turns isolation on for both sides. That made it rarer, and did not end it. Ferry's own tests keep it off.
 
 The table is in [docs/qemu.md](../docs/qemu.md). We had expected to win the eight-guest case on time, from the design's figures for
-all at once. But an operator who moves them one at a time, with multifd, is 12% faster than Ferry, at the cost of some
-lost packets and a longer worst silence. We have not found out where Ferry's extra second goes.
+all at once. But an operator would move them one at a time, and at first that was 12% faster than Ferry. On the second machine it
+was not, even before the changes above (6.9 s), so we cannot say that they cured it. One thing that adds time is a pause that runs past 25 ms and is called off, which cost 0.3 s each.
+Otherwise the link is full: each guest takes 0.8 s and 1.7 times its memory, near the least that can be sent of a VM that writes at three
+quarters of the link and is not slowed. QEMU's defaults are quicker, by stopping the guest for a third of a second.
+
+Our first runs on that machine flattered Ferry: QEMU took 2.4 to 6 s for a quiet guest. The lab warms the memory that Ferry's copies will
+need, and QEMU's destination was waiting for this machine's own host to supply each page. It now has its memory
+beforehand, and takes 0.9 s. We threw those runs away.
+
+The test of every byte used to make three passes and trust the writer. It now copies until the guest has overwritten twice its memory, in each
+of the 20 moves, which holds however slow the machine is. On six crowded cores it logged 350 to 942 MB/s, and 2 to 34 MiB in each pause.
