@@ -43,10 +43,9 @@ func (i Image) Guest(name string, w fleet.Workload) fleet.Guest {
 	g.Kernel, g.Initrd, g.CPUs = i.Kernel, i.Initrd, 1+max(1, guest.Writers(w.Dirty))
 	isolation := " pti=off mitigations=off"
 	if i.Isolated {
-		isolation = " pti=on"
+		isolation = fmt.Sprint(" pti=on nohz_full=", g.CPUs-1)
 	}
-	// The network's CPU takes no timer ticks, whose code would come before a reply's.
-	g.Cmdline = fmt.Sprintf("%s%s nohz_full=%d workload=%s", kernelOptions, isolation, g.CPUs-1, base64.RawURLEncoding.EncodeToString(text))
+	g.Cmdline = kernelOptions + isolation + " workload=" + base64.RawURLEncoding.EncodeToString(text)
 	return g
 }
 

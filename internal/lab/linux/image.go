@@ -56,7 +56,8 @@ type Image struct {
 	Kernel, Initrd string
 
 	// Isolated turns page table isolation on. Without it the guest seldom flushes
-	// its TLB, which is the harder case for tracking its writes.
+	// its TLB, which is the harder case for tracking its writes. It also keeps the
+	// timer's ticks, whose code would come before a reply's, off the network's CPU.
 	Isolated bool
 }
 
