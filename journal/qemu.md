@@ -106,5 +106,8 @@ Our first runs on that machine flattered Ferry: QEMU took 2.4 to 6 s for a quiet
 need, and QEMU's destination was waiting for this machine's own host to supply each page. It now has its memory
 beforehand, and takes 0.9 s. We threw those runs away.
 
+One guest of a few hundred hung while booting, with every CPU spinning just after its kernel had patched its own clock code. We
+suspect the emulator, but cannot rule out `nohz_full`, so only the comparison uses that, and the tests do not.
+
 The test of every byte used to make three passes and trust the writer. It now copies until the guest has overwritten twice its memory, in each
 of the 20 moves, which holds however slow the machine is. On six crowded cores it logged 350 to 942 MB/s, and 2 to 34 MiB in each pause.
