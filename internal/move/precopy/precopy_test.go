@@ -112,6 +112,25 @@ func TestGovernorKeepsThePolicy(t *testing.T) {
 	}
 }
 
+func TestGovernorStallsASkewedWriterNoMoreThanItsPolicy(t *testing.T) {
+	const tick, maxSlowdown = 10 * time.Millisecond, 0.2
+	distinct := func(ran time.Duration) fleet.Bytes { return fleet.Bytes(100e6 * math.Sqrt(ran.Seconds())) }
+	p := Profile{Memory: 32 * fleet.GiB}
+	for within := 16 * time.Millisecond; within <= 256*time.Millisecond; within *= 2 {
+		p.Curve = append(p.Curve, Point{within, distinct(within)})
+	}
+	g := NewGovernor(p, policy(maxSlowdown), 0)
+	var s Sample
+	var stalled float64
+	for range 200 {
+		dirtied := distinct(time.Duration(float64(tick) * (1 - stalled)))
+		s = Sample{s.At + tick, s.Dirtied + dirtied, s.Sent + dirtied}
+		if stalled = g.Steer(s); stalled > maxSlowdown {
+			t.Fatalf("it is stalled for %.2f of the time", stalled)
+		}
+	}
+}
+
 func TestOutlookNoticesASlowLinkAndNotASharedOne(t *testing.T) {
 	needs := func(gets fleet.Rate) (d time.Duration) {
 		o := NewOutlook(even(8*fleet.GiB, fleet.GiB, 0), policy(0), link)

@@ -14,11 +14,13 @@ const leastRun = 0.04
 //
 // Stalling a VM for a share of its time costs it at most that share of its
 // writes, and often nothing: it catches up between stalls. So the governor
-// steers by the rate at which the VM dirties clean pages. That is never more
-// than its rate of writing, so while it stays above the policy's floor, a stall
-// share beyond max_slowdown is safe too.
+// steers by the rate at which the VM dirties clean pages. If it writes evenly
+// that falls in step with its writing, so while it stays above the policy's
+// floor, a stall share beyond max_slowdown is safe too. A skewed writer dirties
+// nearly as many pages with far fewer writes, and is never stalled beyond it.
 type Governor struct {
 	policy  fleet.Policy
+	even    bool
 	natural fleet.Rate // the fastest that the VM was seen to write
 	planned float64    // the least share to stall for
 	run     float64    // share of time
@@ -37,7 +39,7 @@ type Sample struct {
 // forecast counts on. Steering alone would come to it late, since a VM whose
 // pages are mostly dirty dirties few.
 func NewGovernor(p Profile, policy fleet.Policy, planned float64) *Governor {
-	return &Governor{policy: policy, natural: p.WriteRate(), planned: planned, run: 1 - planned}
+	return &Governor{policy: policy, even: p.writesEvenly(), natural: p.WriteRate(), planned: planned, run: 1 - planned}
 }
 
 // Steer takes a sample every 10ms or so, and returns the share of time to stall
@@ -61,9 +63,11 @@ func (g *Governor) Steer(s Sample) float64 {
 	towards := func(target fleet.Rate) float64 {
 		return g.run * min(max(float64(target/max(dirtying, 1)), 0.85), 1.25)
 	}
-	safeAnyway := max(towards(wanted), 1-allowed)
-	safeByRate := max(towards(max(wanted, floor)), leastRun)
-	g.run = min(safeAnyway, safeByRate, 1-g.planned)
+	run := max(towards(wanted), 1-allowed)
+	if g.even {
+		run = min(run, max(towards(max(wanted, floor)), leastRun))
+	}
+	g.run = min(run, 1-g.planned)
 	if allowed == 0 {
 		g.run = 1
 	}
