@@ -175,3 +175,21 @@ turn with no new route, so no peer misses a route or a Confirm), the early whole
 doubt, not reproduced: a QEMU whose full ring gains room just before it obeys `stop` might still be given its last frame twice.
 
 Not checked here: milliseconds, deadlines, QEMU guests, clocks that differ, separate machines, and a power cut that drops unsynced writes.
+
+## After the last fix
+
+A fourth independent reader repeated the check at 3323988, once, side by side on sixteen cores of a busy machine.
+`go test ./test/audit -v -timeout 15m -args -seed 263873 -drawn 50` passed: 145 faults, 145 moves committed, 154 memories compared,
+294,273 requests, and 0 lost of the 8,919 with no excuse. `ferry lab soak --labs 1 --moves 1000 --faults 130`, from seed 387235664,
+made 1,144 moves (1,080 committed) under 141 faults, and none of its 8 rounds failed.
+
+3323988, 6581cc3 and d981e46 are right, and each one's test fails with its fix taken out. 7adc9b8 and 50bf5d7 are stricter than what
+they replaced, and 23533af changes no check; those three were only read, but for the leak check's unit test. Two reservations. The
+governor also takes an even writer for skewed if its working set is small (0.3 of 1 GiB at 1,800 MB/s), or if it stalls for 10 ms
+while it is measured; that only throttles it less. And 7adc9b8 still excuses a destination that is cut from just one store member.
+
+One of three extra runs, made beside the others, failed, and **is not mended**. The first step of `faster-than-the-link`, with
+`patient` alone (seed 107356497), was refused though its policy allows the move. The VM was measured at 982 MB/s, of its 1,800.
+`Estimate` tries only the slowdown that the first 64 ms call for, here 0.12, and never the 0.63 that it may. The profile was not kept,
+but a made-up one with a stall of 40 ms is refused too, and fits at 0.63. No promise was broken, and the governor had no part in it.
+The other two runs, with a working set of 0.25, committed: one with 3323988 and one without.
