@@ -54,7 +54,11 @@ func Estimate(p Profile, policy fleet.Policy, rate fleet.Rate) Forecast {
 	if f.Fits || policy.MaxSlowdown == 0 {
 		return f
 	}
-	return simulate(p, policy, rate, slowdownFor(p.WriteRate(), policy, rate))
+	if f = simulate(p, policy, rate, slowdownFor(p.WriteRate(), policy, rate)); f.Fits {
+		return f
+	}
+	// One rate can understate a VM, such as one that stalled while it was watched.
+	return simulate(p, policy, rate, slowdownUse*policy.MaxSlowdown)
 }
 
 // DeltaCache is how much of the VM's hot memory is worth keeping at the source,

@@ -60,6 +60,17 @@ func TestAWarmUpCountsAsSilenceAndNotAsPause(t *testing.T) {
 	}
 }
 
+func TestAMoveIsRefusedOnlyIfItsWholeSlowdownWouldNotDo(t *testing.T) {
+	stalled := even(fleet.GiB, fleet.GiB, 1800*fleet.MBps)
+	for i := range stalled.Curve[2:] {
+		stalled.Curve[2+i].Within += 40 * time.Millisecond
+	}
+	stalled.Curve[2] = Point{64 * time.Millisecond, stalled.Curve[1].Written * 9 / 8}
+	if f := Estimate(stalled, policy(0.7), link); !f.Fits || f.Slowdown > 0.7 {
+		t.Errorf("the forecast is %+v", f)
+	}
+}
+
 func TestStopRule(t *testing.T) {
 	tests := []struct {
 		name        string
