@@ -71,7 +71,7 @@ That looked like a choice between speed and order, and it was not. Without steer
 runs the queue. What is wanted is the CPU that *sent* it, and a packet keeps its hash from hop to hop. So a few instructions
 of eBPF now stamp each small packet with the hash that picks its sender's CPU (c1adf17). On `rack-slice` with three
 eighths of the memory, one run each, interrupts fell from 10.9 cores to 6.8 and the median silence from 5.6 to 4.0 ms.
-The price is that a sender which changes CPU can overtake itself: on EPYC about 400 replies of 1.7 million, where it was 50.
+The price is that a sender which changes CPU can overtake itself: on EPYC about 400 replies of 1.8 million, where it was 50.
 
 This made the lab cheaper, and Ferry no better. A real switch takes nothing from its hosts.
 
@@ -124,10 +124,13 @@ The worst silences are no longer pauses. In four of the six runs of step 7, on b
 45 to 60 ms. Sampling every CPU of the other machine 250 times a second shows two causes. Its own host stops single vCPUs, idle ones
 too, for 20 to 44 ms, eight times in one drain. And another program can stay long in a kernel that is not preemptible: one `cp` held
 a CPU for 430 ms. A real-time thread wakes on the CPU that it last ran on, so either traps a few VMs. An ordinary
-thread would go round them, but the last row above is what that costs.
+thread would go round them, but the last row above is what that costs. So a stand-in's writers now answer a frame that has waited
+for half a millisecond, as another vCPU of a real guest would (563bb65). That changes the lab's guest, and not Ferry. In the next five
+runs the worst silence was 10 ms. The prober has no such cover, and nor has the control, which writes nothing.
 
 When that host is overloaded, and vCPUs wait for it 230 to 810 s in a run, the drain takes 2 to 5 times its bound or misses its
-deadline. That spoiled a trial of overbooking the links further.
+deadline. That spoiled two trials of overbooking the links by 1.6 behind deeper queues; its one quiet run took 1.13 times the bound, so it was
+dropped. Of the 3.5 s over the bound, about 1.1 s is pages sent again, 0.7 framing and tenants, 0.7 the profile and the last check, and the rest gaps.
 
 VMs' writers also wait for a CPU now and then, and on 24 cores one that may not be slowed at all can miss its policy. Giving them the
 daemons' short time slices changed nothing in three alternating runs (worst slowdown 0.05, 0.04, 0.03 without; 0.04, 0.04, 0.08 with).
