@@ -188,8 +188,15 @@ they replaced, and 23533af changes no check; those three were only read, but for
 governor also takes an even writer for skewed if its working set is small (0.3 of 1 GiB at 1,800 MB/s), or if it stalls for 10 ms
 while it is measured; that only throttles it less. And 7adc9b8 still excuses a destination that is cut from just one store member.
 
-One of three extra runs, made beside the others, failed, and **is not mended**. The first step of `faster-than-the-link`, with
+One of three extra runs, made beside the others, failed; e86bf26 has since mended it. The first step of `faster-than-the-link`, with
 `patient` alone (seed 107356497), was refused though its policy allows the move. The VM was measured at 982 MB/s, of its 1,800.
-`Estimate` tries only the slowdown that the first 64 ms call for, here 0.12, and never the 0.63 that it may. The profile was not kept,
-but a made-up one with a stall of 40 ms is refused too, and fits at 0.63. No promise was broken, and the governor had no part in it.
+`Estimate` tried only the slowdown that the first 64 ms called for, here 0.12, and never the 0.63 that it may. The profile was not kept,
+but a made-up one with a stall of 40 ms was refused too, and fitted at 0.63. No promise was broken, and the governor had no part in it.
 The other two runs, with a working set of 0.25, committed: one with 3323988 and one without.
+
+A fifth independent reader repeated the check at cbda115, which has e86bf26, once and in the same way:
+`go test ./test/audit -v -timeout 12m -args -seed 5599 -drawn 50` passed, with 161 faults, 148 moves committed, 158 memories compared,
+293,183 requests, and 0 lost of the 12,503 with no excuse. `ferry lab soak --labs 1 --moves 1000 --faults 130`, from seed 183011203,
+made 1,158 moves (1,078 committed) under 137 faults, and none of its 8 rounds failed. By reading, e86bf26 is right: it changes only
+forecasts that did not fit and stays within `max_slowdown`, though a VM that it admits is stalled for at least nine tenths of that even
+if less would do; the refused scenario was not run again.
