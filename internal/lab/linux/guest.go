@@ -26,6 +26,13 @@ const (
 		"ipv6.disable=1 lsm=capability audit=0 psi=0 cgroup_disable=memory,cpu,io noautogroup nowatchdog " +
 		"transparent_hugepage=never cryptomgr.notests init_on_alloc=0 hardened_usercopy=off randomize_kstack_offset=off"
 
+	// oneCPU leaves the others for init to start, once the devices are set up.
+	// QEMU 7.2's emulator can crash if one CPU moves a device's registers while
+	// another runs, or hang if one patches code that another is translating, and a
+	// booting kernel does much of both. The last two options spare it the patches
+	// that starting a CPU would bring.
+	oneCPU = " maxcpus=1 noreplace-smp no_ipi_broadcast=1"
+
 	// spare is the memory left to the kernel, for packets and page tables.
 	spare = 24 * fleet.MiB
 )
@@ -45,7 +52,7 @@ func (i Image) Guest(name string, w fleet.Workload) fleet.Guest {
 	if i.Isolated {
 		isolation = fmt.Sprint(" pti=on nohz_full=", g.CPUs-1)
 	}
-	g.Cmdline = kernelOptions + isolation + " workload=" + base64.RawURLEncoding.EncodeToString(text)
+	g.Cmdline = kernelOptions + oneCPU + isolation + " workload=" + base64.RawURLEncoding.EncodeToString(text)
 	return g
 }
 

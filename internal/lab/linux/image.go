@@ -29,8 +29,9 @@ var modules = []string{
 }
 
 // initScript takes the modules, a recipe's script, and the runtime's settings.
-// The kernel passes the ip= that it does not understand as a variable. The last
-// CPU is kept for interrupts and the service, so that no reply waits for a writer.
+// The kernel passes the ip= that it does not understand as a variable. The other
+// CPUs start only after the drivers (see oneCPU). The last is kept for interrupts
+// and the service, so that no reply waits for a writer.
 const initScript = `#!/bin/busybox sh
 /bin/busybox --install -s /bin
 mkdir -p /proc /sys /dev /tmp
@@ -38,6 +39,7 @@ mount -t proc proc /proc; mount -t sysfs sysfs /sys; mount -t devtmpfs devtmpfs 
 for module in %s; do insmod $module; done
 ip link set lo up
 ifconfig eth0 $(echo $ip | cut -d: -f1) netmask $(echo $ip | cut -d: -f4) up
+for cpu in /sys/devices/system/cpu/cpu*/online; do echo 1 >$cpu; done
 %s
 last=$(($(nproc) - 1))
 for irq in /proc/irq/*/smp_affinity_list; do echo $last >$irq; done 2>/dev/null
