@@ -35,8 +35,11 @@ A VM that catches up between stalls loses far less than the share for which it i
 the rate at which the VM dirties clean pages, read from its page faults every 10 ms. The guess was that while this is
 above the policy's floor, more stalling is safe. That holds only for an even writer. A skewed one dirties nearly as many pages with far
 fewer writes, as `big-vm` showed when it was throttled. On a thin link such a VM was stalled for 0.66 of the time and lost 0.32 of its
-writes, where 0.3 was allowed. Since 3323988 it is stalled for 0.27, and loses that. `big-vm` still lost up to 0.34 on a loaded host, so that has a
-second cause, which is not known.
+writes, where 0.3 was allowed. So 3323988 stalled a VM past its policy only if its profile looked even. `big-vm` still lost 0.26 and 0.34 in two
+rounds of five, and exactly its share in the others. A Zipf writer of 16 GiB dirties about 3.5 times as much in 64 ms as in 16, the test
+asked for 3.7, and the sample holds about 40 pages: in a model of the sampling, 19% of its profiles passed for even. No threshold
+separates the two kinds, so no VM is now stalled for more than its policy's share. The price is that a VM which would have
+caught up may have its move given up.
 
 The first version only steered, and the guess was that this would be gentlest. It was slow: a VM whose pages are
 mostly dirty dirties few, so the throttle came late, and `patient-0` of `faster-than-the-link` took 3.2 s against a

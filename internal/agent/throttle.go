@@ -16,7 +16,7 @@ func (c *copier) throttle() {
 	var steering sync.WaitGroup
 	c.stopThrottle = func() { stop(); steering.Wait() }
 	steering.Go(func() {
-		governor := precopy.NewGovernor(c.plan.profile, c.spec.Policy, c.forecast.Slowdown)
+		governor := precopy.NewGovernor(c.spec.Policy, c.forecast.Slowdown)
 		tick := time.NewTicker(every)
 		defer tick.Stop()
 		for {

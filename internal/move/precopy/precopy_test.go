@@ -102,42 +102,24 @@ func TestStopRule(t *testing.T) {
 	}
 }
 
-func TestGovernorKeepsThePolicy(t *testing.T) {
+func TestGovernorGainsOnAWriterAndKeepsItsPolicy(t *testing.T) {
 	const natural, tick = 1800 * fleet.MBps, 10 * time.Millisecond
-	for _, catchUp := range []fleet.Rate{natural, 5000 * fleet.MBps} { // how fast it writes between stalls
+	for _, skew := range []float64{1, 0.9, 0} { // dirt grows with this power of the time run
 		for _, maxSlowdown := range []float64{0, 0.2, 0.7} {
-			g := NewGovernor(even(fleet.GiB, fleet.GiB, natural), policy(maxSlowdown), 0)
+			g := NewGovernor(policy(maxSlowdown), 0)
 			var s Sample
 			var stalled float64
 			for range 200 {
 				s.At += tick
-				s.Dirtied += min(natural, catchUp*fleet.Rate(1-stalled)).In(tick)
+				s.Dirtied += (natural * fleet.Rate(math.Pow(1-stalled, skew))).In(tick)
 				s.Sent += link.In(tick)
-				stalled = g.Steer(s)
+				if stalled = g.Steer(s); stalled > maxSlowdown {
+					t.Fatalf("with max_slowdown %v, it is stalled for %.2f of the time", maxSlowdown, stalled)
+				}
 			}
-			writes := s.Dirtied.Per(s.At)
-			if lost := 1 - float64(writes/natural); lost > maxSlowdown+0.001 || maxSlowdown == 0.7 && writes > link*0.8 {
-				t.Errorf("with max_slowdown %v, a VM that catches up at %v wrote %v", maxSlowdown, catchUp, writes)
+			if dirtying := s.Dirtied.Per(s.At); skew > 0 && maxSlowdown == 0.7 && dirtying > link*0.8 {
+				t.Errorf("with a skew of %v, it still dirtied %v", skew, dirtying)
 			}
-		}
-	}
-}
-
-func TestGovernorStallsASkewedWriterNoMoreThanItsPolicy(t *testing.T) {
-	const tick, maxSlowdown = 10 * time.Millisecond, 0.2
-	distinct := func(ran time.Duration) fleet.Bytes { return fleet.Bytes(100e6 * math.Sqrt(ran.Seconds())) }
-	p := Profile{Memory: 32 * fleet.GiB}
-	for within := 16 * time.Millisecond; within <= 256*time.Millisecond; within *= 2 {
-		p.Curve = append(p.Curve, Point{within, distinct(within)})
-	}
-	g := NewGovernor(p, policy(maxSlowdown), 0)
-	var s Sample
-	var stalled float64
-	for range 200 {
-		dirtied := distinct(time.Duration(float64(tick) * (1 - stalled)))
-		s = Sample{s.At + tick, s.Dirtied + dirtied, s.Sent + dirtied}
-		if stalled = g.Steer(s); stalled > maxSlowdown {
-			t.Fatalf("it is stalled for %.2f of the time", stalled)
 		}
 	}
 }
