@@ -51,7 +51,7 @@ func (o *outgoing) copy(opened handover.Record, lanes []*stream.Conn) error {
 	if err := c.cold(); err != nil {
 		return err
 	}
-	rule := precopy.NewStopRule(o.spec.Policy, keeper.DeviceTime(o.spec))
+	rule := precopy.NewStopRule(o.spec.Policy, keeper.DeviceTime(o.spec), o.plan.path.Time(o.spec.Memory))
 	c.forecast = precopy.Estimate(o.plan.profile, o.spec.Policy, o.plan.path*precopy.Goodput)
 	if c.throttled = c.forecast.Slowdown > 0; c.throttled {
 		rule.Throttled()
@@ -237,7 +237,7 @@ func (c *copier) pause(opened handover.Record, rule *precopy.StopRule) (calledOf
 	var saving sync.WaitGroup
 	var unsaved error
 	saving.Go(func() { devices, unsaved = c.vm.SaveDevices() })
-	if err = c.sender.Last(c.copying); err == nil && rule.WaitsToLand(c.plan.path.Time(c.spec.Memory)) {
+	if err = c.sender.Last(c.copying); err == nil && rule.WaitsToLand() {
 		err = c.sender.Drain(0)
 	}
 	saving.Wait()

@@ -189,7 +189,7 @@ func (o *outgoing) offer() ([]*stream.Conn, error) {
 	}
 
 	var lanes []*stream.Conn
-	for range pages.Lanes() {
+	for range pages.Lanes(o.spec.Memory) {
 		lane, err := stream.Dial(o.copying, o.id, o.to, stream.Hello{Purpose: stream.Lane, VM: o.spec.Name, Move: o.move.ID})
 		if err != nil {
 			return nil, err
@@ -209,7 +209,7 @@ func (o *outgoing) call(purpose stream.Purpose) *stream.Link {
 				return nil, err
 			}
 		}
-		return stream.Dial(ctx, o.id, to, stream.Hello{Purpose: purpose, VM: o.spec.Name, Move: o.move.ID, Lanes: pages.Lanes()})
+		return stream.Dial(ctx, o.id, to, stream.Hello{Purpose: purpose, VM: o.spec.Name, Move: o.move.ID, Lanes: pages.Lanes(o.spec.Memory)})
 	})
 }
 

@@ -31,9 +31,14 @@ import (
 )
 
 const (
-	// MaxLanes is enough for 10Gb/s into memory that the destination's kernel has
+	// fewLanes is enough for 10Gb/s into memory that the destination's kernel has
 	// never touched, which one thread fills at 0.5GB/s.
-	MaxLanes = 4
+	fewLanes = 4
+
+	// A large memory has more, up to MaxLanes, since its pause is mostly the scan
+	// for written pages: about a millisecond for laneMemory.
+	MaxLanes   = 32
+	laneMemory = 2 * fleet.GiB
 
 	// maxBatch is 256KiB: 0.2ms of a 10Gb/s link, and it stays in a core's cache
 	// from the read through the hash to the cipher.
@@ -43,8 +48,11 @@ const (
 	entrySize = 8
 )
 
-// Lanes is how many lanes this machine can keep busy.
-func Lanes() int { return min(runtime.NumCPU(), MaxLanes) }
+// Lanes is how many this machine gives to a memory of that size.
+func Lanes(size fleet.Bytes) int {
+	cores := runtime.NumCPU()
+	return max(min(cores, fewLanes), min(int(size/laneMemory), cores/2, MaxLanes))
+}
 
 // A Conn is one lane's connection.
 type Conn interface {
@@ -107,9 +115,7 @@ func hashPage(index uint32, data []byte) uint64 {
 func Digest(ctx context.Context, region memory.Region) (uint64, error) {
 	var whole digest
 	group, ctx := errgroup.WithContext(ctx)
-	// A large VM's move is not over until this is, so it takes a thread for
-	// every 4GiB if there are cores to spare.
-	threads := max(Lanes(), min(int(region.Size/(4*fleet.GiB)), runtime.NumCPU()/2))
+	threads := Lanes(region.Size)
 	for lane := range threads {
 		group.Go(func() error {
 			buf := make([]byte, maxBatch*page)

@@ -58,11 +58,11 @@ func join(t *testing.T, spec fleet.Spec) *pair {
 	p := &pair{from: launch(t, spec, false), to: launch(t, spec, true)}
 	p.tracker = must.Get(memory.Track(p.from.Memory()))
 	t.Cleanup(p.tracker.Close)
-	p.receiver = NewReceiver(p.to.Memory(), MaxLanes)
+	p.receiver = NewReceiver(p.to.Memory(), fewLanes)
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	var lanes []Conn
-	for range MaxLanes {
+	for range fewLanes {
 		near, far := must.Get(net.Dial("tcp", listener.Addr().String())), must.Get(listener.Accept())
 		t.Cleanup(func() { near.Close(); far.Close() })
 		go p.receiver.Serve(plain{far})

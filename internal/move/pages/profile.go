@@ -17,7 +17,7 @@ func Profile(region memory.Region, tracker *memory.Tracker) (precopy.Profile, er
 	if err != nil {
 		return precopy.Profile{}, err
 	}
-	profile := precopy.Profile{Memory: region.Size, NonZero: nonZero}
+	profile := precopy.Profile{Memory: region.Size, NonZero: nonZero, Lanes: Lanes(region.Size)}
 
 	windows, sampled := sample(region.Pages())
 	before, err := firstPages(region, windows)

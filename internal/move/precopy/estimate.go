@@ -1,6 +1,7 @@
 package precopy
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -15,8 +16,11 @@ const (
 	// stopping, the hosts' few words, resuming.
 	handoverCost = 3 * time.Millisecond
 
-	// scanCostPerGiB is what finding the last dirty pages adds to it.
-	scanCostPerGiB = 170 * time.Microsecond
+	// scanCostPerGiB is what finding the last dirty pages adds to it, on one lane.
+	scanCostPerGiB = 680 * time.Microsecond
+
+	// usualLanes stands in for a number that is not known.
+	usualLanes = 4
 
 	// roundCost is what a pass costs beyond its bytes.
 	roundCost = 300 * time.Microsecond
@@ -84,9 +88,9 @@ func slowdownFor(writes fleet.Rate, policy fleet.Policy, rate fleet.Rate) float6
 func pauseLimit(policy fleet.Policy) time.Duration { return policy.MaxSilence / 2 }
 
 // pauseFor predicts a pause that begins with so much memory dirty.
-func pauseFor(dirty, memory fleet.Bytes, rate fleet.Rate) time.Duration {
-	scan := time.Duration(float64(scanCostPerGiB) * float64(memory) / float64(fleet.GiB))
-	return handoverCost + scan + rate.Time(dirty)
+func (p Profile) pauseFor(dirty fleet.Bytes, rate fleet.Rate) time.Duration {
+	perLane := float64(p.Memory) / float64(fleet.GiB) / float64(cmp.Or(p.Lanes, usualLanes))
+	return handoverCost + p.Devices + time.Duration(float64(scanCostPerGiB)*perLane) + rate.Time(dirty)
 }
 
 // simulate plays the copy engine's sweep over memory cut into a few parts. A
@@ -125,7 +129,7 @@ func simulate(p Profile, policy fleet.Policy, rate fleet.Rate, slowdown float64)
 			left += p.Written(ran-at) / parts
 		}
 		last := f.Pause
-		f.Pause = p.Devices + pauseFor(left, p.Memory, rate)
+		f.Pause = p.pauseFor(left, rate)
 		f.Silence = f.Pause + p.WarmUp
 		f.Fits = f.Pause <= pauseLimit(policy) && f.Silence <= policy.MaxSilence
 		if f.Fits && !worthAnotherRound(last, f.Pause) {

@@ -89,7 +89,7 @@ func TestStopRule(t *testing.T) {
 		{"unless it may not be", 0, []float64{500, 500, 500, 500}, GiveUp},
 	}
 	for _, test := range tests {
-		rule := NewStopRule(policy(test.maxSlowdown), 0)
+		rule := NewStopRule(policy(test.maxSlowdown), 0, time.Second)
 		for i, ms := range test.passes {
 			want := Again
 			if i == len(test.passes)-1 {
@@ -98,6 +98,27 @@ func TestStopRule(t *testing.T) {
 			if got := rule.After(time.Duration(ms * float64(time.Millisecond))); got != want {
 				t.Errorf("%s: verdict %d after pass %d, want %d", test.name, got, i, want)
 			}
+		}
+	}
+}
+
+func TestALongCopyIsNotGivenUpForAShortSpell(t *testing.T) {
+	const copyTime, pass = 30 * time.Second, 30 * time.Millisecond
+	rule, spent := NewStopRule(policy(0), 0, copyTime), time.Duration(0)
+	for rule.After(pass) == Again {
+		spent += pass
+	}
+	if spent < copyTime/3 || spent > copyTime {
+		t.Errorf("it gave up after %v", spent)
+	}
+}
+
+func TestMoreLanesLetALargerVMFit(t *testing.T) {
+	p := even(256*fleet.GiB, fleet.GiB, 0)
+	for lanes, fits := range map[int]bool{0: false, 4: false, 16: true} {
+		p.Lanes = lanes
+		if f := Estimate(p, policy(0), link); f.Fits != fits {
+			t.Errorf("on %d lanes: %+v", lanes, f)
 		}
 	}
 }

@@ -17,8 +17,8 @@ const (
 	highFloor        = 3 * time.Millisecond
 
 	// patience is how long passes may fail to shrink before the VM is throttled
-	// and, as long again after that, before the move is given up. It outlasts a
-	// short burst of writes, which is better waited out.
+	// and, at least as long again after that, before the move is given up. It
+	// outlasts a short burst of writes, which is better waited out.
 	patience = 1500 * time.Millisecond
 
 	// maxCalledOff is how many pauses may run late before the move is given up.
@@ -50,6 +50,7 @@ const (
 type StopRule struct {
 	policy    fleet.Policy
 	fixed     time.Duration // the part of a pause that no pass rehearses
+	copyTime  time.Duration // what starting again would cost
 	throttled bool
 	calledOff int
 
@@ -60,9 +61,9 @@ type StopRule struct {
 }
 
 // NewStopRule returns the rule for a VM with the given policy, whose device state
-// takes that long to carry.
-func NewStopRule(policy fleet.Policy, devices time.Duration) *StopRule {
-	return &StopRule{policy: policy, fixed: handoverCost + devices, best: fleet.Forever}
+// and whole memory take those times to carry.
+func NewStopRule(policy fleet.Policy, devices, copyTime time.Duration) *StopRule {
+	return &StopRule{policy: policy, fixed: handoverCost + devices, copyTime: copyTime, best: fleet.Forever}
 }
 
 // After takes the time of one more pass.
@@ -91,19 +92,21 @@ func (r *StopRule) After(took time.Duration) Verdict {
 		return Pause
 	case r.stale < 3 || r.sinceBest < patience:
 		return Again
-	case r.throttled || r.policy.MaxSlowdown == 0:
-		return GiveUp
+	case !r.throttled && r.policy.MaxSlowdown > 0:
+		r.Throttled()
+		return Throttle
+	case r.sinceBest < r.copyTime/2: // a long copy is worth waiting out a longer spell
+		return Again
 	}
-	r.Throttled()
-	return Throttle
+	return GiveUp
 }
 
 // WaitsToLand reports whether a move should spend a round trip of its pause on
 // seeing its last pages land. If they are late then, the pause is called off and
 // one pass is lost; later, the whole copy would be. That pays if the copy was
 // long, or the last pass was.
-func (r *StopRule) WaitsToLand(copyTime time.Duration) bool {
-	return copyTime > 5*time.Second || r.last > pauseLimit(r.policy)/4
+func (r *StopRule) WaitsToLand() bool {
+	return r.copyTime > 5*time.Second || r.last > pauseLimit(r.policy)/4
 }
 
 // Throttled notes that the VM is throttled from now on.
