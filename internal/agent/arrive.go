@@ -64,7 +64,7 @@ func (a *arrival) run() {
 			a.note(errors.New("the source did not let go in time"))
 			err = a.step(handover.Overdue{})
 		case <-a.vm.Gone():
-			a.note(errors.New("its copy died"))
+			a.note(fmt.Errorf("its copy died: %s", a.vm.CauseOfDeath()))
 			err = a.step(handover.Checked{Whole: false})
 		case <-a.ctx.Done():
 			return

@@ -76,3 +76,4 @@ func (e external) Destroy() error {
 
 func (e external) Gone() <-chan struct{} { return e.gone }
 func (e external) Close() error          { return nil }
+func (e external) CauseOfDeath() string  { return "" } // only Destroy ends it

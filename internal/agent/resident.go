@@ -49,6 +49,7 @@ type body interface {
 	Relabel(label []byte) error
 	Destroy() error
 	Gone() <-chan struct{}
+	CauseOfDeath() string
 	Close() error
 }
 
@@ -117,7 +118,7 @@ func (r *resident) live() {
 		case <-retry:
 			retry = nil
 		case <-r.body.Gone():
-			r.log.Error("the VM has died")
+			r.log.Error("the VM has died", "cause", r.body.CauseOfDeath())
 			r.set(func(s *state) { s.gate = "" })
 		case <-r.ctx.Done():
 		}

@@ -96,7 +96,7 @@ func (o *outgoing) send() {
 	outcome := trace.Aborted
 	select {
 	case <-o.vm.Gone():
-		outcome, err = trace.Lost, fmt.Errorf("%s died on %s", o.spec.Name, o.host.Name)
+		outcome, err = trace.Lost, fmt.Errorf("%s died on %s: %s", o.spec.Name, o.host.Name, o.vm.CauseOfDeath())
 	default:
 		o.abortInLedger()
 	}

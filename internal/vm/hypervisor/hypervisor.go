@@ -45,6 +45,9 @@ type Driver interface {
 
 	// Steal is told of each stall just before it ends, as KVM is of steal time.
 	Steal(time.Duration)
+
+	// LastWords are clauses that may tell an operator why the hypervisor has ended.
+	LastWords() []string
 }
 
 // NewStateFile returns an empty file in memory, for device state.

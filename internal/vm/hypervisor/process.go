@@ -38,11 +38,16 @@ func Spawn(cmd *exec.Cmd) (*Process, error) {
 // Signal sends a signal. If the process has ended, Handle says so.
 func (p *Process) Signal(signal unix.Signal) { unix.PidfdSendSignal(p.Handle, signal, nil, 0) }
 
-// Wait returns once the process has ended.
-func (p *Process) Wait() {
+// Wait returns once the process has ended. The first call says how it did.
+func (p *Process) Wait() (how string) {
 	for !channel.Await(p.Handle, time.Now().Add(time.Hour)) {
 	}
-	unix.Wait4(p.Pid, nil, 0, nil)
+	var status unix.WaitStatus
+	unix.Wait4(p.Pid, &status, 0, nil)
+	if status.Signaled() {
+		return "was ended by " + unix.SignalName(status.Signal())
+	}
+	return fmt.Sprint("exited with status ", status.ExitStatus())
 }
 
 // Self is a command that runs this program again under another name. The

@@ -10,6 +10,7 @@
 package keeper
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -45,6 +46,7 @@ type Copy struct {
 
 	mu   sync.Mutex // one call at a time
 	conn *channel.Conn
+	died string // what the keeper said of that
 }
 
 // Spec is what the copy was launched with.
@@ -149,6 +151,14 @@ const exitPatience = 2 * time.Second
 // if that is before Close. After Destroy, the memory is free by then.
 func (c *Copy) Gone() <-chan struct{} { return c.gone }
 
+// CauseOfDeath says why a copy that is Gone, and was not destroyed, has ended.
+func (c *Copy) CauseOfDeath() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.receive() // the keeper has hung up, so this does not wait
+	return cmp.Or(c.died, "its keeper ended without a word, as if it had been killed")
+}
+
 // Close lets go of the copy and leaves it be. Every Copy must be closed, even
 // one that is gone, since it holds the TAP and the memory open. Closing the
 // last descriptor of a TAP takes tens of milliseconds.
@@ -170,7 +180,7 @@ func (c *Copy) call(q request, files ...*os.File) (r reply, passed []*os.File, e
 	defer c.mu.Unlock()
 	if err = c.conn.Send(q, files...); err == nil {
 		c.conn.Expect()
-		passed, err = c.conn.Receive(&r)
+		r, passed, err = c.receive()
 	}
 	switch {
 	case errors.Is(err, io.EOF), errors.Is(err, unix.EPIPE), errors.Is(err, unix.ECONNRESET), errors.Is(err, unix.EBADF):
@@ -182,4 +192,13 @@ func (c *Copy) call(q request, files ...*os.File) (r reply, passed []*os.File, e
 		return r, nil, fmt.Errorf("%s %s: %w", q.Op, c.spec.Name, err)
 	}
 	return r, passed, nil
+}
+
+// receive takes the news of a death for the hanging up that follows it.
+func (c *Copy) receive() (r reply, passed []*os.File, err error) {
+	passed, err = c.conn.Receive(&r)
+	if r.Died != "" {
+		c.died, err = r.Died, io.EOF
+	}
+	return r, passed, err
 }

@@ -3,6 +3,7 @@ package keeper
 import (
 	"fmt"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -47,10 +48,12 @@ func keep() {
 	k.serve()
 	priority.Yield()
 
-	k.driver.Process().Wait()
+	how := k.driver.Process().Wait()
 	if k.destroyed {
 		// Free the memory here and now, whoever still holds the file.
 		unix.Fallocate(int(k.machine.Memory.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(k.machine.Spec.Memory))
+	} else if k.agent != nil {
+		k.agent.Send(reply{Died: strings.Join(append([]string{"its hypervisor " + how}, k.driver.LastWords()...), "; ")})
 	}
 }
 

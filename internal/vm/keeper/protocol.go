@@ -15,6 +15,7 @@ import (
 //	                                              ←  greeting, with memfd, userfaultfd, TAP and its own pidfd
 //	request                                       →
 //	                                              ←  reply
+//	                                              ←  one more reply, unasked, if the hypervisor dies
 //
 // A keeper may be older than the agent that adopts it, so fields may be added
 // to these messages but never changed.
@@ -57,6 +58,7 @@ type reply struct {
 	Gate  fleet.Gate
 	Label []byte `json:",omitempty"`
 	Error string `json:",omitempty"`
+	Died  string `json:",omitempty"` // how; this reply answers no request, and is the last
 }
 
 func (r reply) err() error {

@@ -164,6 +164,25 @@ func TestAGuestLosesItsHeadStart(t *testing.T) {
 	})
 }
 
+func TestTheAgentHearsWhyQEMUDied(t *testing.T) {
+	r := start(t, counting(t), false)
+	for fd, line := range map[int]string{1: "Kernel panic\r\n", 2: "assertion failed\n"} {
+		log, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", r.Memory().Pid, fd), os.O_WRONLY, 0)
+		must.Do(t, err)
+		log.WriteString(line)
+		log.Close()
+	}
+	must.Do(t, unix.Kill(r.Memory().Pid, unix.SIGKILL))
+	if err := r.Relabel(nil); err != nil && !errors.Is(err, ErrGone) { // a call may cross the news
+		t.Error(err)
+	}
+	r.wantGone()
+	const want = `its hypervisor was ended by SIGKILL; it said "assertion failed"; the console ends "Kernel panic"`
+	if got := r.CauseOfDeath(); got != want {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestQEMUIsNotResumedWithoutItsDevices(t *testing.T) {
 	if err := start(t, counting(t), true).Resume(nil); err == nil {
 		t.Error("resumed an empty copy")

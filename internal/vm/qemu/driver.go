@@ -23,6 +23,8 @@ type driver struct {
 	relay   *relay
 	witness *witness.Writer
 
+	console, complaints *os.File // QEMU's standard output and error
+
 	stream   *os.File    // which QEMU holds for its next migration; nil once that has begun
 	empty    bool        // staged, and waiting for its devices
 	favoured *time.Timer // ends the head start that the last resume gave

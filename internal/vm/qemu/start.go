@@ -1,7 +1,6 @@
 package qemu
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -18,9 +17,6 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
-// logSize bounds the guest's console and QEMU's complaints, which are kept in memory.
-const logSize = 256 << 10
-
 // Start returns once QEMU is ready to boot the guest or, if staged, to load it.
 // It must be called on a thread that lasts as long as the guest is to. After an
 // error, it is left to the end of that thread to clear up.
@@ -33,21 +29,21 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if d.relay, err = newRelay(channel.Descriptor(m.TAP), d.witness); err != nil {
 		return nil, fmt.Errorf("make QEMU's network: %w", err)
 	}
-	complaints, err := newLog("complaints")
-	if err != nil {
+	if d.console, err = newLog("console"); err != nil {
 		return nil, err
 	}
-	if err := d.start(m, complaints); err != nil {
-		said := make([]byte, 1024)
-		complaints.ReadAt(said, 0)
-		return nil, fmt.Errorf("start QEMU: %w: %s", err, bytes.Trim(said, "\n\x00"))
+	if d.complaints, err = newLog("complaints"); err != nil {
+		return nil, err
+	}
+	if err := d.start(m); err != nil {
+		return nil, fmt.Errorf("start QEMU: %w: %s", err, tail(d.complaints))
 	}
 	go d.relay.run()
 	return d, nil
 }
 
-func (d *driver) start(m hypervisor.Machine, complaints *os.File) error {
-	monitor, err := d.spawn(m, complaints)
+func (d *driver) start(m hypervisor.Machine) error {
+	monitor, err := d.spawn(m)
 	if err != nil {
 		return err
 	}
@@ -83,7 +79,7 @@ func (d *driver) start(m hypervisor.Machine, complaints *os.File) error {
 }
 
 // spawn leaves QEMU traced and stopped at its first instruction.
-func (d *driver) spawn(m hypervisor.Machine, complaints *os.File) (monitor *os.File, err error) {
+func (d *driver) spawn(m hypervisor.Machine) (monitor *os.File, err error) {
 	c := NewCommandLine(m.Spec)
 	defer func() { channel.CloseAll(c.ExtraFiles) }()
 	lend := func(fd int) int {
@@ -96,13 +92,11 @@ func (d *driver) spawn(m hypervisor.Machine, complaints *os.File) (monitor *os.F
 		c.Add("-incoming", "defer")
 	}
 	monitor, unmonitored := c.AddMonitor()
-	console, unlogged := newLog("console")
-	if err := errors.Join(c.Ready(), unmonitored, unlogged); err != nil {
+	if err := errors.Join(c.Ready(), unmonitored); err != nil {
 		return nil, err
 	}
-	defer console.Close()
 
-	c.Stdout, c.Stderr = console, complaints
+	c.Stdout, c.Stderr = d.console, d.complaints
 	c.SysProcAttr = &syscall.SysProcAttr{Ptrace: true, Credential: credential(m.Spec.Guest)}
 	d.process, err = hypervisor.Spawn(c.Cmd)
 	return monitor, err
@@ -129,21 +123,6 @@ func credential(g fleet.Guest) *syscall.Credential {
 		user.Groups = []uint32{group}
 	}
 	return user
-}
-
-// newLog makes a file in memory that takes writes until it is full.
-func newLog(name string) (*os.File, error) {
-	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
-	if err == nil {
-		err = unix.Ftruncate(fd, logSize)
-	}
-	if err == nil {
-		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_GROW)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("make room for QEMU's %s: %w", name, err)
-	}
-	return os.NewFile(uintptr(fd), name), nil
 }
 
 // findMemory returns where QEMU has mapped the start of the guest's memory.

@@ -98,6 +98,7 @@ func (d *driver) Resume() error                  { return d.order(true) }
 func (d *driver) SaveDevices() (*os.File, error) { return hypervisor.NewStateFile() }
 func (d *driver) LoadDevices(*os.File) error     { return nil }
 func (d *driver) Steal(stall time.Duration)      { d.stolen.Add(int64(stall)) }
+func (d *driver) LastWords() []string            { return nil }
 
 func (d *driver) order(run bool) error {
 	d.sent++

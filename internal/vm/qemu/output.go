@@ -1,0 +1,51 @@
+package qemu
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// logSize bounds the guest's console and QEMU's complaints, which are kept in memory.
+	logSize = 256 << 10
+
+	// tailSize is enough of either for the end of a kernel's panic.
+	tailSize = 1 << 10
+)
+
+// newLog makes a file in memory that takes writes until it is full.
+func newLog(name string) (*os.File, error) {
+	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err == nil {
+		err = unix.Ftruncate(fd, logSize)
+	}
+	if err == nil {
+		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_GROW)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("make room for QEMU's %s: %w", name, err)
+	}
+	return os.NewFile(uintptr(fd), name), nil
+}
+
+// tail returns the end of what a log has taken.
+func tail(log *os.File) string {
+	all := make([]byte, logSize)
+	log.ReadAt(all, 0) // what cannot be read is left out
+	text := strings.TrimRight(string(all), "\x00")
+	return strings.TrimSpace(text[max(0, len(text)-tailSize):])
+}
+
+// LastWords quotes both logs: a guest can write what it likes on its console.
+func (d *driver) LastWords() (words []string) {
+	if said := tail(d.complaints); said != "" {
+		words = append(words, fmt.Sprintf("it said %q", said))
+	}
+	if said := tail(d.console); said != "" {
+		words = append(words, fmt.Sprintf("the console ends %q", said))
+	}
+	return words
+}
