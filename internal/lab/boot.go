@@ -107,7 +107,7 @@ func (l *lab) boot(ctx context.Context) ([]fleet.VM, error) {
 	if err := l.everywhere(func() error { return l.awaitRoutes(ctx, vms) }, "AwaitRoutes", vms); err != nil || l.Record != "" {
 		return vms, err // a run's clients wait for the guests themselves
 	}
-	return vms, l.awaitGuests(ctx, vms)
+	return vms, l.unlessAGuestDies(ctx, func() error { return l.awaitGuests(ctx, vms) })
 }
 
 func (l *lab) wire() (err error) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/linux"
@@ -57,6 +58,29 @@ func diskOf(vm scenario.VM) string {
 		return ""
 	}
 	return filepath.Join(sandbox.RunDir, vm.Name+".disk")
+}
+
+// unlessAGuestDies calls await, which waits for Linux to boot, and abandons it if
+// a guest is lost meanwhile. The lab must then end.
+func (l *lab) unlessAGuestDies(ctx context.Context, await func() error) error {
+	if !hasGuests(l.Scenario) {
+		return await()
+	}
+	done := make(chan error, 1)
+	go func() { done <- await() }()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(time.Second):
+		}
+		listed, _ := l.api.ListVMs(ctx, &ferryv1.ListVMsRequest{}) // or else next time
+		for _, vm := range listed.GetVms() {
+			if vm.State == ferryv1.Lost {
+				return fmt.Errorf("%s died while it was booting%s", vm.Spec.Name, l.logTail(vm.Host))
+			}
+		}
+	}
 }
 
 // awaitGuests returns when Linux has booted in every QEMU guest, and answers.

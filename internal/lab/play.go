@@ -49,7 +49,11 @@ func (l *lab) run(ctx context.Context) (err error) {
 		return err
 	}
 	fit.Warm(ctx, l.Scenario)
-	ports, err := l.startClients(ctx, setup)
+	var ports []*port
+	err = l.unlessAGuestDies(ctx, func() (err error) {
+		ports, err = l.startClients(ctx, setup)
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -1,11 +1,13 @@
 package traffic
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os/exec"
+	"strings"
 	"sync"
 
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -21,14 +23,16 @@ type Group struct {
 
 type process struct {
 	Config
-	cmd *exec.Cmd
-	in  io.WriteCloser
+	cmd  *exec.Cmd
+	in   io.WriteCloser
+	said strings.Builder // on its standard error
 }
 
 // Start runs a client, and returns once all its VMs have answered it. The
 // command must call Serve, and start must start it on the client's network.
 func (g *Group) Start(config Config, cmd *exec.Cmd, start func(*exec.Cmd) error) error {
 	p := &process{Config: config, cmd: cmd}
+	cmd.Stderr = &p.said
 	var inErr error
 	p.in, inErr = cmd.StdinPipe()
 	ready, outErr := cmd.StdoutPipe()
@@ -41,7 +45,7 @@ func (g *Group) Start(config Config, cmd *exec.Cmd, start func(*exec.Cmd) error)
 	}
 	p.tell(config)
 	if _, err := ready.Read(make([]byte, 1)); err != nil {
-		return errors.Join(p.wait(), fmt.Errorf("start a client on %s: it ended early", config.Host))
+		return cmp.Or(p.wait(), fmt.Errorf("start a client on %s: it ended early", config.Host))
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -97,7 +101,7 @@ func (p *process) tell(message any) { _ = json.NewEncoder(p.in).Encode(message) 
 
 func (p *process) wait() error {
 	if err := p.cmd.Wait(); err != nil {
-		return fmt.Errorf("the client of %s on %s: %w", p.Tenant, p.Host, err)
+		return fmt.Errorf("the client of %s on %s: %w: %s", p.Tenant, p.Host, err, strings.TrimSpace(p.said.String()))
 	}
 	return nil
 }
