@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -64,8 +65,8 @@ func Serve(in io.Reader, ready io.Writer) error {
 			notices <- n
 		}
 	}()
-	c := client{socket, history, newSchedule(config), config.Prober}
-	c.run(notices, ready)
+	c := client{socket: socket, history: history, prober: config.Prober, schedule: newSchedule(config), notices: notices}
+	c.run(ready)
 	c.hearOut(len(config.Targets))
 	return history.Close()
 }
@@ -103,32 +104,60 @@ func greet(s *socket, targets []Target) error {
 }
 
 type client struct {
+	prober  bool
+	notices <-chan notice
+
+	busy     sync.Mutex // held for a tick
 	socket   *socket
 	history  *record.HistoryWriter
 	schedule *schedule
-	prober   bool
 }
 
-func (c *client) run(notices <-chan notice, ready io.Writer) {
+// run returns when the notices end.
+//
+// A real client has a machine to itself. A prober that waited for a core here would
+// report a silence that no VM kept, and so would one whose core stood still, as a
+// virtual machine's can for 60ms. So two hurried threads, on different cores, take turns.
+func (c *client) run(ready io.Writer) {
+	threads := 1
 	if c.prober {
-		// A real client has a machine to itself. One that waited for a core here
-		// would report a silence that no VM kept.
 		priority.Hurry()
+		threads = min(2, runtime.NumCPU())
 	}
-	runtime.GOMAXPROCS(2) // this loop keeps one, even as it sleeps
+	runtime.GOMAXPROCS(threads + 1) // each keeps one, even as it sleeps
 	start := time.Now()
 	ready.Write([]byte{'\n'}) // if the lab has gone, notices ends too
-	for {
-		now := time.Since(start).Truncate(tick)
-		if !c.follow(now, notices) {
-			break
-		}
-		sent := time.Now().UnixNano()
-		c.schedule.due(now, func(target, size int, write bool) { c.send(sent, target, size, write) })
-		c.socket.flush()
-		c.socket.receive(c.heard)
-		sleepUntil(start.Add(now + tick))
+
+	var running sync.WaitGroup
+	for thread := range threads {
+		running.Go(func() {
+			runtime.LockOSThread()
+			keepToCores(thread, threads)
+			first, period := start.Add(time.Duration(thread)*tick), time.Duration(threads)*tick
+			for sleepUntil(first); c.takeTurn(start); {
+				sleepUntil(first.Add(time.Since(first).Truncate(period) + period))
+			}
+		})
 	}
+	running.Wait()
+}
+
+// takeTurn does one tick's work, unless the other thread is still at its own. It
+// reports whether there are more to come.
+func (c *client) takeTurn(start time.Time) bool {
+	if !c.busy.TryLock() {
+		return true
+	}
+	defer c.busy.Unlock()
+	now := time.Since(start).Truncate(tick)
+	if !c.follow(now) {
+		return false
+	}
+	sent := time.Now().UnixNano()
+	c.schedule.due(now, func(target, size int, write bool) { c.send(sent, target, size, write) })
+	c.socket.flush()
+	c.socket.receive(c.heard)
+	return true
 }
 
 // hearOut asks each target once more, and listens until all have answered. They
@@ -149,10 +178,10 @@ func (c *client) hearOut(targets int) {
 }
 
 // follow takes the notices that are waiting, and reports whether more can come.
-func (c *client) follow(now time.Duration, notices <-chan notice) bool {
+func (c *client) follow(now time.Duration) bool {
 	for {
 		select {
-		case n, ok := <-notices:
+		case n, ok := <-c.notices:
 			if !ok {
 				return false
 			}
@@ -187,4 +216,19 @@ func sleepUntil(t time.Time) {
 		span := unix.NsecToTimespec(int64(left))
 		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), 0, 0) // a signal ends it early
 	}
+}
+
+// keepToCores confines the calling thread to one of so many parts of its cores.
+func keepToCores(part, parts int) {
+	var all, own unix.CPUSet
+	unix.SchedGetaffinity(0, &all)
+	for core, seen, count := 0, 0, all.Count(); seen < count; core++ {
+		if all.IsSet(core) {
+			if seen*parts/count == part {
+				own.Set(core)
+			}
+			seen++
+		}
+	}
+	unix.SchedSetaffinity(0, &own) // if this fails, only the cover is lost
 }
