@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/wiring"
@@ -191,10 +192,12 @@ func (m *machine) powerOff() error {
 	if m.service != nil {
 		m.service.doomed.Store(true)
 	}
+	alive := mappedBy(pids, m.witness()) // first, for a hypervisor dies with its keeper
 	for pid := range pids {
 		unix.Kill(pid, unix.SIGKILL)
 	}
 	m.killService()
+	m.lab.recorder.Add(record.Entry{Blackout: &record.Blackout{Node: m.Name, At: time.Now(), Killed: alive}})
 	m.ns = nil
 	return cmp.Or(err, os.RemoveAll(m.run()))
 }

@@ -77,6 +77,20 @@ func signalAll(ns *wiring.Namespace, sig unix.Signal) (map[int]bool, error) {
 	return signalled, nil
 }
 
+// mappedBy names the files of dir that some processes have mapped. One that has
+// died has none.
+func mappedBy(pids map[int]bool, dir string) (files []string) {
+	for pid := range pids {
+		mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
+		for line := range strings.Lines(string(mappings)) {
+			if _, file, ok := strings.Cut(line, dir+"/"); ok {
+				files = append(files, strings.TrimSpace(file))
+			}
+		}
+	}
+	return files
+}
+
 func (l *lab) logPath(name string) string { return filepath.Join(LogDir(l.Dir), name+".log") }
 
 func (l *lab) openLog(name string) (*os.File, error) {

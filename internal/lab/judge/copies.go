@@ -117,13 +117,19 @@ func (t *trial) checkStopped(v *vm) {
 	switch died := t.powerLoss(host, span{last.from, never}); {
 	case died != nil && died.planned:
 		t.fail(NeverLost, "%s was on %s when that was powered off, at %s", v.Name, host, t.clock(died.from))
-	case died != nil && (last.paused || last.to >= died.from-heartbeatSlack || t.wasFrozen(host, last.to)):
+	case died != nil && (last.paused || t.livedUntilBlackout(last.copy)):
 		t.excuse(NeverLost, v, never, excuse{fault: died, because: "its host lost power while it owned the VM"})
 	case frozen != nil && died == nil && (last.paused || t.wasFrozen(host, last.to)):
 		// It is whole, and will run when its host thaws.
 	default:
 		t.fail(NeverLost, "%s last ran on %s at %s, and no fault accounts for it", v.Name, host, t.clock(last.to))
 	}
+}
+
+// livedUntilBlackout goes by what the lab found as it cut the power. The age of a
+// last heartbeat would not do: it also says how long the machine had stalled.
+func (t *trial) livedUntilBlackout(copy *record.Witness) bool {
+	return slices.ContainsFunc(t.Blackouts, func(b record.Blackout) bool { return slices.Contains(b.Killed, copy.File) })
 }
 
 // wasFrozen reports whether a host was frozen with its VMs at about an instant.

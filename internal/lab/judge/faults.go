@@ -171,18 +171,22 @@ func (t *trial) cannotReachStore(e era, host string) *fault {
 // A gate can still open meanwhile, and the copy behind it dies with the rest.
 const dyingTime = second / 4
 
-// dying is that time, for a power cut. It ends before the machine can be back.
-func (f *fault) dying() span {
-	if f.For > 0 {
-		return span{f.from, f.from + min(dyingTime, int64(f.For))}
+// dying is that time for one host, or the longer time that the lab did take. It
+// ends before the host can be back.
+func (t *trial) dying(f *fault, host string) span {
+	s := span{f.from, f.from + min(dyingTime, cmp.Or(int64(f.For), never))}
+	for _, b := range t.Blackouts {
+		if at := b.At.UnixNano(); b.Node == host && (span{f.from, f.undone}).holds(at) {
+			return span{s.from, max(s.to, at)}
+		}
 	}
-	return span{f.from, f.from + dyingTime}
+	return s
 }
 
 // powerLoss is the first fault to cut a host's power during a span, or nil.
 func (t *trial) powerLoss(host string, during span) *fault {
 	for _, f := range t.faults {
-		if f.cutsPowerOf(host) && (during.holds(f.from) || f.dying().holds(during.from)) {
+		if f.cutsPowerOf(host) && (during.holds(f.from) || t.dying(f, host).holds(during.from)) {
 			return f
 		}
 	}

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
 func TestSafety(t *testing.T) {
@@ -202,12 +204,27 @@ func TestExcuses(t *testing.T) {
 		{"the source loses power in mid-copy", "never_lost excused, loss excused, silence excused", func(s *story) {
 			s.fault(1001, 3000, "crash r0h0 at copying")
 			s.stopAfter(1001)
-			s.dies("r0h0", -500, 1001)
+			s.diesWithHost("r0h0", -500, 1001, 1002)
 		}},
 		{"the source loses power after the commit", "", func(s *story) { s.fault(2004, 3000, "crash r0h0 at committed"); s.omit(trace.Checked, trace.Ended) }},
 		{"the new host loses power once the move has settled", "never_lost excused, loss excused, silence excused", func(s *story) {
 			s.fault(4000, 5000, "crash r1h0")
-			s.dies("r1h0", 2005, 4000)
+			s.diesWithHost("r1h0", 2005, 4000, 4001)
+		}},
+		{"which does not excuse a VM that had just died by itself", "never_lost broken, loss excused, silence excused", func(s *story) {
+			s.fault(4000, 5000, "crash r1h0")
+			s.dies("r1h0", 2005, 3990)
+		}},
+		{"one that had stalled was late, and not lost", "never_lost excused, loss broken, silence broken", func(s *story) {
+			s.fault(4000, 5000, "crash r1h0")
+			s.diesWithHost("r1h0", 2005, 3500, 4001)
+		}},
+		{"a gate opens while the lab is slow to cut the power", "never_lost excused, loss excused, silence excused", func(s *story) {
+			s.fault(2001, 4000, "crash r0h0 at paused")
+			s.stopAfter(2000)
+			s.diesWithHost("r0h0", 3000, 3001, 3002)
+			w := &s.Witnesses[len(s.Witnesses)-1]
+			w.Runs = slices.Insert(w.Runs, 0, witness.Run{From: at(-500), To: at(2000), Paused: true})
 		}},
 		{"before that, the source holds the VM in doubt", "loss excused, silence excused", func(s *story) {
 			s.fault(2004, 3000, "crash r1h0 at committed")
@@ -261,6 +278,15 @@ func TestSafetyOnlyWaivesMillisecondsAndNothingElse(t *testing.T) {
 	s.converge(forGood, "r2h1")
 	if r := s.judge(Options{SafetyOnly: true}); r.Passed() {
 		t.Errorf("an endpoint that never hears is not noise\n%s", r.Table())
+	}
+}
+
+func TestAPowerCutDoesNotHideAVMThatHadHung(t *testing.T) {
+	s := newStory(t)
+	s.fault(5000, 6000, "crash r1h0")
+	s.diesWithHost("r1h0", 2005, 3900, 5001)
+	if r := s.judge(Options{SafetyOnly: true}); r.Passed() {
+		t.Errorf("over a second of requests went unanswered before the cut\n%s", r.Table())
 	}
 }
 

@@ -117,7 +117,7 @@ func (s *story) ledger(ms int, host string, sequence uint32, state fleet.MoveSta
 // every run that ends before the story does.
 func (s *story) runs(host string, times ...int) *record.Witness {
 	s.Witnesses = slices.DeleteFunc(s.Witnesses, func(w record.Witness) bool { return w.VM == "db-0" && w.Host == host })
-	w := record.Witness{Host: host, Copy: witness.Copy{VM: "db-0"}}
+	w := record.Witness{Host: host, Copy: witness.Copy{VM: "db-0", File: "db-0 on " + host}}
 	for run := range slices.Chunk(times, 2) {
 		w.Runs = append(w.Runs, witness.Run{From: at(run[0]), To: at(run[1]), Paused: run[1] < finish})
 	}
@@ -126,6 +126,12 @@ func (s *story) runs(host string, times ...int) *record.Witness {
 }
 
 func (s *story) dies(host string, from, to int) { s.runs(host, from, to).Runs[0].Paused = false }
+
+// diesWithHost is dies, for a copy that the lab found alive as it cut the power.
+func (s *story) diesWithHost(host string, from, to, cut int) {
+	s.dies(host, from, to)
+	s.Blackouts = append(s.Blackouts, record.Blackout{Node: host, At: at(cut), Killed: []string{"db-0 on " + host}})
+}
 
 // converge says when the endpoints, or all of them, take the new route.
 func (s *story) converge(ms int, endpoints ...string) {

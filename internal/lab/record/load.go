@@ -20,14 +20,15 @@ import (
 // in order of time.
 type Run struct {
 	Setup
-	Span     Span
-	Steps    []Step
-	Faults   []Fault
-	Trace    []trace.Event
-	Ledger   []Change
-	Links    []Link
-	Statuses []Status
-	Leaks    []string
+	Span      Span
+	Steps     []Step
+	Faults    []Fault
+	Trace     []trace.Event
+	Ledger    []Change
+	Links     []Link
+	Statuses  []Status
+	Leaks     []string
+	Blackouts []Blackout
 
 	Clients   []History
 	Installs  []Install
@@ -139,6 +140,9 @@ func (r *Run) add(e Entry, clock timeline) {
 	case e.Status != nil:
 		clock.correct(&e.Status.At)
 		r.Statuses = append(r.Statuses, *e.Status)
+	case e.Blackout != nil:
+		clock.correct(&e.Blackout.At)
+		r.Blackouts = append(r.Blackouts, *e.Blackout)
 	}
 	r.Leaks = append(r.Leaks, e.Leaks...)
 	for _, link := range e.Links {

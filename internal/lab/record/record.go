@@ -31,6 +31,8 @@ type Entry struct {
 	Links  []Link       `json:"links,omitzero"`
 	Status *Status      `json:"status,omitzero"`
 
+	Blackout *Blackout `json:"blackout,omitzero"`
+
 	// Leaks are what the fleet still held of its moves, long after they ended.
 	Leaks []string `json:"leaks,omitzero"`
 }
@@ -105,6 +107,13 @@ type Fault struct {
 	Start  time.Time `json:"start"`           // just before it struck
 	Undone time.Time `json:"undone,omitzero"` // its time was up
 	End    time.Time `json:"end,omitzero"`    // and a restarted target serves again
+}
+
+// A Blackout is a node losing power, as the machine that has the node saw it.
+type Blackout struct {
+	Node   string    `json:"node"`
+	At     time.Time `json:"at"`              // by then all its processes were killed
+	Killed []string  `json:"killed,omitzero"` // the witness files of the copies that had lived until then
 }
 
 // A Change is a VM's record as the ledger came to have it. The last one of
