@@ -39,6 +39,10 @@ const (
 	// incarnation makes every host claim its VMs again, so it is worth avoiding.
 	reluctance = 3 * time.Second
 
+	// longestRound is the most that one look counts towards that. A longer one
+	// says that this member stood still, and nothing about the others.
+	longestRound = idleRound + pollTimeout
+
 	reseatTimeout = 2 * time.Second
 )
 
@@ -93,8 +97,8 @@ func (m *member) keepPlace(ctx context.Context) error {
 			m.replica.Close()
 		}
 	}()
-	resolved := time.Now() // when it last had no step that it was reluctant to take
-	for ctx.Err() == nil {
+	var waited time.Duration // with a step that it is reluctant to take
+	for looked := time.Now(); ctx.Err() == nil; {
 		if err := m.mature(ctx); err != nil {
 			return err
 		}
@@ -102,9 +106,10 @@ func (m *member) keepPlace(ctx context.Context) error {
 		others := m.poll(ctx)
 		step := m.next(self, others)
 		m.explain(step)
+		waited, looked = waited+min(time.Since(looked), longestRound), time.Now()
 		if !step.Reluctant {
-			resolved = time.Now()
-		} else if time.Since(resolved) < reluctance {
+			waited = 0
+		} else if waited < reluctance {
 			step.Action = roster.Stay
 		}
 		if err := m.take(ctx, step); err != nil {
