@@ -17,7 +17,8 @@ import (
 type plant struct{ file, old, new string }
 
 // The judge can fail: each of these bugs breaks a promise in a scenario that
-// Ferry passes without it.
+// Ferry passes without it. Some show only in a moment, through which a stalled
+// machine could sleep. Their stories have that moment twice, far apart.
 var plantedBugs = []struct {
 	name   string
 	bug    plant
@@ -28,7 +29,10 @@ var plantedBugs = []struct {
 	{
 		"resume on timeout",
 		plant{"move/handover/source.go", "case Overdue:", "case Overdue: return s.takeBack()"},
-		oneMove + `faults: [{when: {vm: db-0, phase: committed}, do: freeze, target: destination, for: 300ms}]`,
+		`steps: [{move: db-0, to: r1h0, deadline: 20s, expect: any}, {wait: 5s}, {move: db-1, to: r1h0, deadline: 20s, expect: any}]
+faults:
+  - {when: {vm: db-0, phase: committed}, do: freeze, target: destination, for: 300ms}
+  - {when: {vm: db-1, phase: committed}, do: freeze, target: destination, for: 300ms}`,
 		judge.OneCopy, "ran on both",
 	},
 	{
@@ -54,7 +58,11 @@ var plantedBugs = []struct {
 	{
 		"a lower sequence accepted",
 		plant{"network/location/route.go", "return r.Sequence > old.Sequence", "return true"},
-		`steps: [{at: 100ms, bounce: db-0, via: [r1h0, r0h0], moves: 4}, {wait: 3s}]
+		`steps:
+  - {at: 100ms, bounce: db-0, via: [r1h0, r0h0], moves: 4}
+  - wait: 5s
+  - {bounce: db-1, via: [r1h0, r0h0], moves: 4}
+  - wait: 3s
 faults: [{when: {at: 0s}, do: lag, target: reflector, by: 3s}]`,
 		judge.SequenceOrder, "replaced its route",
 	},
@@ -68,8 +76,10 @@ faults: [{when: {vm: db-0, phase: transferred}, do: cut, target: destination, fr
 	{
 		"no redirect",
 		plant{"agent/release.go", "case handover.Redirect:", "case handover.Redirect: break"},
-		`steps: [{at: 100ms, move: db-0, to: r1h0}]
-faults: [{when: {vm: db-0, phase: copying}, do: lag, target: reflectors, by: 800ms, for: 3s}]`,
+		`steps: [{at: 100ms, move: db-0, to: r1h0}, {wait: 5s}, {move: db-1, to: r1h0}]
+faults:
+  - {when: {vm: db-0, phase: copying}, do: lag, target: reflectors, by: 800ms, for: 3s}
+  - {when: {vm: db-1, phase: copying}, do: lag, target: reflectors, by: 800ms, for: 3s}`,
 		judge.Loss, "of its traffic",
 	},
 }
@@ -78,8 +88,8 @@ const (
 	plantedFleet = `
 name: planted
 fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB, host_link: 1Gbit, endpoints: 12}
-vms: [{group: db, count: 1, at: [r0h0], memory: 16MiB, dirty: {rate: 10MB/s}, policy: {max_silence: 100ms}}]
-traffic: [{to: db, from: [r1h1], rate: 1000}]
+vms: [{group: db, count: 2, at: [r0h0], memory: 16MiB, dirty: {rate: 10MB/s}, policy: {max_silence: 100ms}}]
+traffic: [{to: db, from: [r1h1], rate: 2000}]
 `
 	oneMove = "steps: [{move: db-0, to: r1h0, deadline: 20s, expect: any}]\n"
 )
