@@ -97,7 +97,11 @@ func TestAnotherTenantCannotReachAVM(t *testing.T) {
 	web := l.vm("web-1") // acme has no VM of its own at this address
 	for _, host := range []string{web.Host, "r1h0"} {
 		for tenant, reaches := range map[string]bool{"shop": true, "acme": false} {
-			r := l.try("lab", "exec", "--tenant", tenant, "--host", host, "--", "ping", "-n", "-c", "3", "-i", "0.1", "-W", "1", web.IP)
+			seconds := "1" // to wait for a reply that must not come
+			if reaches {
+				seconds = "60"
+			}
+			r := l.try("lab", "exec", "--tenant", tenant, "--host", host, "--", "ping", "-n", "-c", "3", "-i", "0.1", "-W", seconds, web.IP)
 			if (r.code == 0) != reaches || !strings.Contains(r.stdout, "3 packets transmitted") {
 				t.Errorf("%s at %s should reach web-1: %v, but %v", tenant, host, reaches, r)
 			}

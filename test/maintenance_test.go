@@ -106,16 +106,6 @@ func (l *lab) signal(node string, signal syscall.Signal) {
 	l.t.Fatal(node, "is not running")
 }
 
-func (l *lab) leadingController() string {
-	for i, addr := range l.cluster().Controllers {
-		if l.scrape(addr.String())["ferry_controller_leading"].Metric[0].Gauge.GetValue() == 1 {
-			return fmt.Sprint("controller", i)
-		}
-	}
-	l.t.Fatal("no controller leads")
-	return ""
-}
-
 func TestAPausedDrainOutlivesItsTerminalAndItsController(t *testing.T) {
 	l := newLab(t, threeRacks).up()
 	home := l.placement()
@@ -125,7 +115,8 @@ func TestAPausedDrainOutlivesItsTerminalAndItsController(t *testing.T) {
 	before := l.awaitJob("slow", func(listedJob) bool { return !strings.Contains(l.ferry("vm", "list"), "moving") })
 	l.expect(0, "vm policy web --max-slowdown 0.8") // which a VM with an open move refuses
 
-	l.signal(l.leadingController(), syscall.SIGSTOP)
+	leader, _ := l.scrapeLeader()
+	l.signal(leader, syscall.SIGSTOP)
 	after := l.awaitJob("slow", func(j listedJob) bool { return j.Due.After(before.Due) })
 	if !after.Paused || after.Progress.Moved == 8 {
 		t.Fatalf("the job was %+v, and under the next leader is %+v", before, after)

@@ -42,10 +42,12 @@ func (l *lab) shell(script string, env ...string) string {
 	return string(out)
 }
 
-// scrape has promtool lint one daemon's metrics, and returns Ferry's own.
+// scrape waits until a daemon is well, has promtool lint its metrics, and returns
+// Ferry's own.
 func (l *lab) scrape(addr string) map[string]*dto.MetricFamily {
 	l.t.Helper()
-	l.shell(`curl -fsS http://$ADDR:7409/healthz && curl -fsS http://$ADDR:7409/metrics | promtool check metrics`, "ADDR="+addr)
+	l.shell(`timeout 60 sh -c 'until curl -fsS http://$ADDR:7409/healthz; do sleep 0.1; done'`, "ADDR="+addr)
+	l.shell(`curl -fsS http://$ADDR:7409/metrics | promtool check metrics`, "ADDR="+addr)
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(strings.NewReader(l.shell("curl -fsS http://" + addr + ":7409/metrics")))
 	if err != nil {
@@ -55,12 +57,27 @@ func (l *lab) scrape(addr string) map[string]*dto.MetricFamily {
 	return families
 }
 
+// scrapeLeader waits out any election, and names the controller that leads.
+func (l *lab) scrapeLeader() (node string, families map[string]*dto.MetricFamily) {
+	l.t.Helper()
+	l.until("a controller leads", func() bool {
+		for i, addr := range l.cluster().Controllers {
+			node, families = fmt.Sprint("controller", i), l.scrape(addr.String())
+			if families["ferry_controller_endpoints_lagging"] != nil { // the last that a leader measures
+				return true
+			}
+		}
+		return false
+	})
+	return node, families
+}
+
 func TestMetricsAreAsDocumented(t *testing.T) {
 	l := newLab(t, threeRacks).up()
 	l.ferry("move", "web-0")
 	l.startPaused("r0") // some metrics are of jobs under way
 
-	families := map[string]*dto.MetricFamily{}
+	_, families := l.scrapeLeader()
 	store, reflector, agent := "10.0.1.1", "10.0.2.1", "10.1.0.2"
 	for _, addr := range append(strings.Fields(strings.Trim(fmt.Sprint(l.cluster().Controllers), "[]")), store, reflector, agent) {
 		maps.Copy(families, l.scrape(addr))
