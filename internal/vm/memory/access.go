@@ -19,17 +19,17 @@ func (r Region) Read(page int, buf []byte) error {
 	return nil
 }
 
-// Write replaces whole pages from the given one on.
-func (r Region) Write(page int, data []byte) error {
+// write replaces whole pages from the given one on.
+func (r Region) write(page int, data []byte) error {
 	if _, err := r.File.WriteAt(data, int64(page)*fleet.PageSize); err != nil {
 		return fmt.Errorf("write the VM's memory at page %d: %w", page, err)
 	}
 	return nil
 }
 
-// Fill is Write for pages that are still holes. In one step it allocates them,
-// copies into them without zeroing first, and maps them in the hypervisor, so
-// that the VM takes no faults when it resumes.
+// Fill writes pages that are still holes. In one step it allocates them, copies
+// into them without zeroing first, and maps them in the hypervisor, so that
+// the VM takes no faults when it resumes.
 func (r Region) Fill(page int, data []byte) error {
 	arg := struct {
 		to           uint64
@@ -39,7 +39,7 @@ func (r Region) Fill(page int, data []byte) error {
 	}{to: r.address(page), from: &data[0], length: uint64(len(data))}
 	_, err := ioctl(r.Faults, ioctlUffdCopy, unsafe.Pointer(&arg))
 	if errors.Is(err, unix.EEXIST) || errors.Is(err, unix.EAGAIN) {
-		return r.Write(page, data) // the hypervisor had touched one of them
+		return r.write(page, data) // the hypervisor had touched one of them
 	}
 	if err != nil {
 		return fmt.Errorf("fill the VM's memory at page %d: %w", page, err)

@@ -87,21 +87,26 @@ func negotiate(faults *os.File) error {
 	return nil
 }
 
-// ioctl holds f open for the call, so that a VM destroyed meanwhile gives an
-// error and its descriptor's number cannot come to mean another VM.
 func ioctl(f *os.File, request uintptr, arg unsafe.Pointer) (n int, err error) {
+	err = whileOpen(f, func(fd uintptr) error {
+		r, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, request, uintptr(arg))
+		if n = int(r); errno != 0 {
+			return errno
+		}
+		return nil
+	})
+	return n, err
+}
+
+// whileOpen holds f open for a call, so that a VM destroyed meanwhile gives an
+// error and its descriptor's number cannot come to mean another VM.
+func whileOpen(f *os.File, call func(fd uintptr) error) error {
 	raw, err := f.SyscallConn()
 	if err != nil {
-		return 0, err
+		return err
 	}
-	if closed := raw.Control(func(fd uintptr) {
-		r, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, request, uintptr(arg))
-		n = int(r)
-		if errno != 0 {
-			err = errno
-		}
-	}); closed != nil {
-		return 0, closed
+	if closed := raw.Control(func(fd uintptr) { err = call(fd) }); closed != nil {
+		return closed
 	}
-	return n, err
+	return err
 }

@@ -16,17 +16,11 @@ import (
 type View []byte
 
 // Map costs nothing until pages are touched.
-func (r Region) Map() (View, error) {
-	raw, err := r.File.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	var view View
-	if closed := raw.Control(func(fd uintptr) {
+func (r Region) Map() (view View, err error) {
+	err = whileOpen(r.File, func(fd uintptr) (err error) {
 		view, err = unix.Mmap(int(fd), 0, int(r.Size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	}); closed != nil {
-		err = closed
-	}
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("map the VM's memory: %w", err)
 	}
