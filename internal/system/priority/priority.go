@@ -17,8 +17,11 @@ import (
 // Real-time priorities.
 const rushed, hurried = 1, 2
 
-// What Prompt asks for.
-const nice, slice = -10, 500 * time.Microsecond
+// Niceness: the lower it is, the larger a thread's weight.
+const ordinary, prompted, favoured = 0, -10, -20
+
+// slice is how long a prompted thread runs at a time.
+const slice = 500 * time.Microsecond
 
 // Hurry puts every thread of this process, and those that they start, ahead of
 // all ordinary work. It is for a process that only ever works briefly.
@@ -36,24 +39,28 @@ func HurryThread(id int) {
 // runs soon after it wakes. It is for a daemon that also does long work, which
 // must not starve the VMs beside it.
 func Prompt() {
-	weighSession(nice)
+	weighSession(prompted)
 	eachThread(os.Getpid(), prompt)
 }
 
 func prompt(id int) {
-	unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: nice, Runtime: uint64(slice)}, 0)
+	unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: prompted, Runtime: uint64(slice)}, 0)
 }
 
 // Favour gives a child of this process the largest weight that there is. Unlike
 // HurryProcess it shuts nobody out, so it is safe for a running guest.
-func Favour(pid int) { weigh(pid, -20) }
+func Favour(pid int) { weigh(pid, favoured) }
 
 // Disfavour undoes Favour.
-func Disfavour(pid int) { weigh(pid, 0) }
+func Disfavour(pid int) { weigh(pid, ordinary) }
 
 func weigh(pid, nice int) {
 	weighSession(nice)
-	eachThread(pid, func(id int) { unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: int32(nice)}, 0) })
+	eachThread(pid, func(id int) { weighThread(id, nice) })
+}
+
+func weighThread(id, nice int) {
+	unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: int32(nice)}, 0)
 }
 
 // weighSession is for autogroups, with which niceness counts only within a
@@ -70,7 +77,7 @@ func Yield() { yield(0) }
 // YieldProcess undoes HurryProcess.
 func YieldProcess(pid int) { eachThread(pid, yield) }
 
-func yield(id int) { unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL}, 0) }
+func yield(id int) { weighThread(id, ordinary) }
 
 // eachThread goes round twice, for a thread that was being born the first time.
 func eachThread(pid int, do func(id int)) {
