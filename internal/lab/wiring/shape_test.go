@@ -70,7 +70,7 @@ func TestALinkCarriesNoMoreThanItsRate(t *testing.T) {
 
 func TestUrgentPacketsOvertakeBulk(t *testing.T) {
 	bed := newTestbed(t, testPlan(0, 0))
-	must.Do(t, bed.Slow("r0", fleet.Mbit))
+	must.Do(t, bed.Slow("r0", fleet.Mbit/100))
 	receiver := bed.listenUDP("c", bed.addrs["c"])
 	must.Do(t, receiver.SetReadBuffer(int(fleet.MiB)))
 	sender := bed.listenUDP("a", bed.addrs["a"])
@@ -78,7 +78,8 @@ func TestUrgentPacketsOvertakeBulk(t *testing.T) {
 	must.Do(t, err)
 	defer file.Close()
 
-	// The bulk is two seconds' worth, so most of it is still queued at the end.
+	// The link all but stands still until everything is queued: the least of the
+	// classes would take it most of a minute.
 	const each = 32
 	for _, tos := range []int{0x20, 0x28, 0} {
 		must.Do(t, unix.SetsockoptInt(int(file.Fd()), unix.IPPROTO_IP, unix.IP_TOS, tos))
@@ -92,6 +93,7 @@ func TestUrgentPacketsOvertakeBulk(t *testing.T) {
 			must.Do(t, err)
 		}
 	}
+	must.Do(t, bed.Slow("r0", fleet.Mbit))
 	var finished []byte
 	seen := map[byte]int{}
 	for buf := make([]byte, 1); len(finished) < len(priorities); {

@@ -127,7 +127,7 @@ func TestOnlyTheWholeMemoryCheckSeesALostPage(t *testing.T) {
 	p := join(t, standin(16*fleet.MiB, fleet.Workload{}))
 	landed := p.move(t, func() {
 		// A write through the file is one that tracking cannot see.
-		must.Do(t, p.from.Memory().Write(1000, bytes.Repeat([]byte{7}, page)))
+		must.Get(p.from.Memory().File.WriteAt(bytes.Repeat([]byte{7}, page), 1000*page))
 	})
 	if p.sender.Digest() != landed {
 		t.Error("the digests before the commit differ")
@@ -146,17 +146,22 @@ func TestZerosAreNotSentAndStayHoles(t *testing.T) {
 }
 
 func TestProfileTellsAWriterFromASleeper(t *testing.T) {
-	written := func(dirty fleet.Dirty) fleet.Bytes {
-		vm := launch(t, standin(32*fleet.MiB, fleet.Workload{Dirty: dirty}), false)
+	written := func(vm *keeper.Copy) fleet.Bytes {
 		tracker := must.Get(memory.Track(vm.Memory()))
 		defer tracker.Close()
 		return must.Get(Profile(vm.Memory(), tracker)).Written(time.Minute)
 	}
-	if got := written(fleet.Dirty{}); got > fleet.MiB {
+	sleeper := launch(t, standin(32*fleet.MiB, fleet.Workload{}), false)
+	if got := written(sleeper); got > fleet.MiB {
 		t.Errorf("a VM that sleeps writes %v", got)
 	}
-	if got := written(fleet.Dirty{Rate: 900 * fleet.MBps, WorkingSet: 0.5}); got < 8*fleet.MiB {
-		t.Errorf("a VM with a working set of 16MiB writes %v", got)
+
+	// A writer that gets no CPU is a sleeper too, for as long as that lasts.
+	writer := launch(t, standin(32*fleet.MiB, fleet.Workload{Dirty: fleet.Dirty{Rate: 900 * fleet.MBps, WorkingSet: 0.5}}), false)
+	for deadline := time.Now().Add(time.Minute); written(writer) < 8*fleet.MiB; {
+		if time.Now().After(deadline) {
+			t.Fatal("a VM with a working set of 16MiB is never seen to write half of it")
+		}
 	}
 }
 

@@ -62,14 +62,19 @@ func Dial(ctx context.Context, id *pki.Identity, to fleet.Host, hello Hello) (*C
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", to.Name, err)
 	}
-	c := newConn(socket, tls.Client, id.ClientTLS(pki.Host, to.Name))
+	return greet(ctx, socket, id, to.Name, hello)
+}
+
+func greet(ctx context.Context, socket net.Conn, id *pki.Identity, host string, hello Hello) (*Conn, error) {
+	c := newConn(socket, tls.Client, id.ClientTLS(pki.Host, host))
 	hello.Protocol = daemon.Protocol
-	if err = c.tls.HandshakeContext(ctx); err == nil {
+	err := c.tls.HandshakeContext(ctx)
+	if err == nil {
 		err = c.send(hello, nil)
 	}
 	if err != nil {
 		c.Close()
-		return nil, fmt.Errorf("greet %s: %w", to.Name, err)
+		return nil, fmt.Errorf("greet %s: %w", host, err)
 	}
 	return c, nil
 }

@@ -3,6 +3,7 @@ package endpoint
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -74,11 +76,22 @@ func start(t *testing.T, k *kernel) (*Endpoint, *script) {
 
 var errConfirmed = errors.New("confirmed")
 
+// accept passes over the connections that the endpoint gave up as too slow.
+func (s *script) accept() *session.Session {
+	for {
+		tcp := must.Get(s.listener.AcceptTCP())
+		conn, err := session.Accept(s.Context(), evpn.Speaker{ID: here, Ferry: true}, tcp, s.id.ServerTLS(), func(*session.Session) error { return nil })
+		if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
+			must.Do(s, err)
+			return conn
+		}
+	}
+}
+
 // tell plays one session, in which it sends the routes one by one. It returns
 // what the endpoint advertised, and whether it confirmed the routes.
 func (s *script) tell(routes ...location.Route) (advertised []location.Route, confirmed bool) {
-	local := evpn.Speaker{ID: here, Ferry: true}
-	conn := must.Get(session.Accept(s.Context(), local, must.Get(s.listener.AcceptTCP()), s.id.ServerTLS(), func(*session.Session) error { return nil }))
+	conn := s.accept()
 	ended := conn.Receive(func(m evpn.Message) (err error) {
 		switch m.Type {
 		case evpn.Update:
