@@ -38,8 +38,12 @@ fewer writes, as `big-vm` showed when it was throttled. On a thin link such a VM
 writes, where 0.3 was allowed. So 3323988 stalled a VM past its policy only if its profile looked even. `big-vm` still lost 0.26 and 0.34 in two
 rounds of five, and exactly its share in the others. A Zipf writer of 16 GiB dirties about 3.5 times as much in 64 ms as in 16, the test
 asked for 3.7, and the sample holds about 40 pages: in a model of the sampling, 19% of its profiles passed for even. No threshold
-separates the two kinds, so no VM is now stalled for more than its policy's share. The price is that a VM which would have
-caught up may have its move given up.
+separates the two kinds. And the rate that counted as natural had been read while the VM was stalled, so the two slowdowns multiplied:
+0.18 twice over is 0.33.
+
+The simple cure was never to stall past the policy's share (a7a622f). But a Linux guest that wrote 170 MB/s on a 1 Gb/s link then made
+up for every stall, and was given up eight times, where it had moved in 4 s. So only a QEMU guest is stalled for longer, and only
+while its passes fill the path. A stand-in never makes up for a stall, and is never stalled past its share.
 
 The first version only steered, and the guess was that this would be gentlest. It was slow: a VM whose pages are
 mostly dirty dirties few, so the throttle came late, and `patient-0` of `faster-than-the-link` took 3.2 s against a

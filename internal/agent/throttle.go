@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
 // throttle stalls the VM as the governor says, until unthrottle. Each order has
@@ -17,6 +18,9 @@ func (c *copier) throttle() {
 	c.stopThrottle = func() { stop(); steering.Wait() }
 	steering.Go(func() {
 		governor := precopy.NewGovernor(c.spec.Policy, c.forecast.Slowdown)
+		if keeper.CatchesUp(c.spec) {
+			governor.AllowForCatchingUp(c.plan.profile, c.plan.path)
+		}
 		tick := time.NewTicker(every)
 		defer tick.Stop()
 		for {

@@ -145,6 +145,31 @@ func TestGovernorGainsOnAWriterAndKeepsItsPolicy(t *testing.T) {
 	}
 }
 
+func TestGovernorStallsAVMThatCatchesUpForLonger(t *testing.T) {
+	const natural, tick, maxSlowdown = 1800 * fleet.MBps, 10 * time.Millisecond, 0.7
+	for _, test := range []struct {
+		name             string
+		catchUp, copying fleet.Rate
+		longer           bool
+	}{
+		{"it catches up", 5000 * fleet.MBps, link, true},
+		{"it does not, after all", natural, link, false},
+		{"the path is not the limit", 5000 * fleet.MBps, link / 5, false},
+	} {
+		g := NewGovernor(policy(maxSlowdown), 0)
+		g.AllowForCatchingUp(even(fleet.GiB, fleet.GiB, natural), link)
+		var s Sample
+		var stalled float64
+		for range 200 {
+			s = Sample{s.At + tick, s.Dirtied + min(natural, test.catchUp*fleet.Rate(1-stalled)).In(tick), s.Sent + test.copying.In(tick)}
+			stalled = g.Steer(s)
+		}
+		if writes := s.Dirtied.Per(s.At); stalled > maxSlowdown != test.longer || writes < natural*(1-maxSlowdown) {
+			t.Errorf("%s: it is stalled for %.2f of the time, and wrote %v", test.name, stalled, writes)
+		}
+	}
+}
+
 func TestOutlookNoticesASlowLinkAndNotASharedOne(t *testing.T) {
 	needs := func(gets fleet.Rate) (d time.Duration) {
 		o := NewOutlook(even(8*fleet.GiB, fleet.GiB, 0), policy(0), link)

@@ -49,6 +49,13 @@ func (p Profile) WriteRate() fleet.Rate {
 	return fleet.Rate(p.writes(span) / span.Seconds())
 }
 
+// writesEvenly reports whether the VM seldom writes a page that it has only just
+// written.
+func (p Profile) writesEvenly() bool {
+	const span = 16 * time.Millisecond
+	return p.writes(span) > 0 && p.writes(4*span) >= 3.7*p.writes(span)
+}
+
 // Written is how much distinct memory the VM writes within d.
 func (p Profile) Written(d time.Duration) fleet.Bytes {
 	if p.Memory <= 0 {

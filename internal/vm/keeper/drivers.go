@@ -41,6 +41,9 @@ func WarmUp(spec fleet.Spec) time.Duration {
 	return 0
 }
 
+// CatchesUp reports whether a VM may make up for a stall. A stand-in never does.
+func CatchesUp(spec fleet.Spec) bool { return spec.Hypervisor == fleet.QEMU }
+
 // hasDevices spares a pause two calls that would carry nothing.
 func hasDevices(spec fleet.Spec) bool { return DeviceTime(spec) > 0 }
 
