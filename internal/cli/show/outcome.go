@@ -208,7 +208,7 @@ func cures(w io.Writer, blockers []*ferryv1.Blocker) {
 				continue
 			}
 			said[b.Cure] = true
-			if b.Kind == "policy" && slices.ContainsFunc(kind.items, func(other *ferryv1.Blocker) bool { return other.Cure != b.Cure }) {
+			if b.Kind == "policy" && b.Subject != "" && slices.ContainsFunc(kind.items, func(other *ferryv1.Blocker) bool { return other.Cure != b.Cure }) {
 				fmt.Fprintf(w, "  try: for %s, %s\n", b.Subject, b.Cure)
 			} else {
 				fmt.Fprintf(w, "  try: %s\n", b.Cure)

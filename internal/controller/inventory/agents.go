@@ -29,8 +29,9 @@ const (
 
 // A Report is what a host's agent last said. It is zero if it was never asked.
 type Report struct {
-	Asked time.Time
-	Err   error // if it did not answer; the rest is then from when it last did
+	Asked   time.Time
+	Err     error     // if it did not answer; the rest is then from when it last did
+	Failing time.Time // since when it has been known not to
 
 	Copies              []*agentv1.Copy
 	Incarnation         string // under which the ledger agrees with them
@@ -145,7 +146,9 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		// An agent names no incarnation whenever it has a record to put right, as
 		// after any abort. That does not take back what it has vouched for.
 		vouched := cmp.Or(status.Incarnation, before.Incarnation)
-		h.report = Report{asked, nil, status.Copies, vouched, fleet.Rate(status.TenantIn), fleet.Rate(status.TenantOut)}
+		h.report = Report{Asked: asked, Copies: status.Copies, Incarnation: vouched, TenantIn: fleet.Rate(status.TenantIn), TenantOut: fleet.Rate(status.TenantOut)}
+	} else if !before.Silent() {
+		h.report.Failing = time.Now()
 	}
 	if before.Silent() != h.report.Silent() {
 		slog.Info("a host's agent has changed", "host", name, "answers", err == nil, "error", err)

@@ -61,6 +61,10 @@ func (r *Runner) reconcile() {
 type snapshot struct {
 	inventory.Snapshot
 	uncordoned []string // those that it does not
+
+	// configured is the Fleet before any host's link is taken for slow. Nothing is
+	// refused or given up by a mere suspicion.
+	configured plan.Fleet
 }
 
 func (r *Runner) snapshot(extra *job) snapshot {
@@ -84,7 +88,7 @@ func (r *Runner) snapshot(extra *job) snapshot {
 	for _, j := range jobs {
 		j.anticipate(s)
 	}
-	r.allowForSlowness(s.Fleet)
+	s.configured, s.Fleet = s.Fleet, r.allowForSlowness(s.Fleet, time.Now())
 	return s
 }
 
@@ -173,32 +177,6 @@ func (r *Runner) equip(tasks []*task, s snapshot, now time.Time) {
 	for host, tasks := range lacking {
 		r.reprofile(host, tasks)
 	}
-}
-
-// place finds destinations for the tasks that lack a good one. It checks the
-// others too, now and then: memory and links change under them.
-func (r *Runner) place(tasks []*task, s snapshot, now time.Time) {
-	urgent := false
-	for _, t := range tasks {
-		if t.attempt == nil {
-			t.Barred = r.barred(t, now)
-			urgent = urgent || t.To != "" && t.To != t.Within && (s.Fleet[t.To].Silent || !s.Fleet.Welcomes(&t.Move, t.To) || t.Barred[t.To] != "")
-		}
-	}
-	if len(tasks) == 0 || !urgent && now.Before(r.placeAt) {
-		return
-	}
-	r.placeAt = now.Add(5 * tick)
-	byMove := byTheirMoves(tasks)
-	for _, b := range plan.Place(s.Fleet, movesOf(tasks)) {
-		t := byMove[b.Move]
-		t.hinder(b.Reason, now)
-		if b.Kind == plan.Policy && t.profiled {
-			t.profiled, t.notBefore = false, now.Add(5*tick) // it may be a burst
-		}
-	}
-	// Searching a full fleet can be slow, and must leave the loop time to steer.
-	r.placeAt = r.placeAt.Add(10 * time.Since(now))
 }
 
 // dispatch starts moves and changes shares, as the schedule says.

@@ -10,8 +10,8 @@
 // does a job take the hosts' word, and a drain never.
 //
 // To follow a job, read submit.go and weigh.go (is it admitted?), reconcile.go
-// (one turn of the loop), attempt.go (one move), review.go (how it ended) and
-// drain.go (is the rack empty?).
+// (one turn of the loop), place.go (where to?), attempt.go (one move), review.go
+// (how it ended) and drain.go (is the rack empty?).
 package jobs
 
 import (
@@ -69,6 +69,7 @@ type Runner struct {
 	suspected map[string]suspicion // by source
 	slow      map[string]suspicion // those borne out, by destination
 	placeAt   time.Time            // when to try again to place what has no destination
+	hoping    bool                 // the last placing counted on hosts that are in trouble
 	errands   map[string]bool      // under way, by name
 }
 

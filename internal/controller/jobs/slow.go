@@ -83,7 +83,9 @@ func (r *Runner) gauge(t *task, now time.Time) {
 	}
 	if suspect, open := r.suspected[t.From]; open && suspect.of != t.To && rate > max(3*suspect.rate, crawlsBelow*t.Cost().Path) {
 		delete(r.suspected, t.From)
-		if suspect.of != t.From {
+		// One that took next to nothing had stalled, or was still setting up. That
+		// says nothing of its link.
+		if suspect.of != t.From && suspect.rate >= fleet.Mbit {
 			r.convict(suspect, now)
 		}
 	}
@@ -92,25 +94,51 @@ func (r *Runner) gauge(t *task, now time.Time) {
 // convict has every plan allow for a slow destination, for a while.
 func (r *Runner) convict(s suspicion, now time.Time) {
 	slog.Warn("a host takes pages slowly", "host", s.of, "rate", s.rate.String())
-	r.slow[s.of], r.placeAt = suspicion{s.of, s.rate, now}, time.Time{}
+	r.slow[s.of] = suspicion{s.of, s.rate, now}
+	r.reconsider(s.of)
+}
+
+// acquit ends that, and with it the forecasts that were made at the slow rate.
+func (r *Runner) acquit(host string) {
+	if _, slow := r.slow[host]; slow {
+		delete(r.slow, host)
+		r.reconsider(host)
+	}
+}
+
+// reconsider has the moves that are queued for a host placed afresh.
+func (r *Runner) reconsider(host string) {
+	r.placeAt = time.Time{}
 	for _, j := range r.running {
 		for _, t := range j.tasks {
-			if t.To == s.of && t.Stage == plan.Queued && !t.over() {
+			if t.To == host && t.Stage == plan.Queued && !t.over() {
 				t.To = ""
 			}
 		}
 	}
 }
 
-// allowForSlowness gives a slow host the link that it seems to have.
-func (r *Runner) allowForSlowness(f plan.Fleet) {
+// allowForSlowness is the fleet with the links that slow hosts seem to have. That
+// serves to choose among hosts, so one that some move cannot avoid is acquitted.
+func (r *Runner) allowForSlowness(f plan.Fleet, now time.Time) plan.Fleet {
+	if len(r.slow) == 0 {
+		return f
+	}
+	for _, t := range r.acting() {
+		r.acquit(t.From)
+		r.acquit(t.Within)
+	}
+	seeming := maps.Clone(f)
 	for name, slow := range r.slow {
-		if time.Since(slow.since) > shunSlow {
-			delete(r.slow, name)
-		} else if h := f[name]; h != nil {
-			h.Link, h.In, h.Out = min(h.Link, max(slow.rate, fleet.Mbit)), 0, 0
+		if now.Sub(slow.since) > shunSlow {
+			r.acquit(name)
+		} else if f[name] != nil {
+			h := *f[name]
+			h.Link, h.In, h.Out = min(h.Link, slow.rate), 0, 0
+			seeming[name] = &h
 		}
 	}
+	return seeming
 }
 
 // divert calls back a move that crawls, if another destination might be faster.
@@ -145,7 +173,8 @@ func (r *Runner) divert(t *task, s snapshot, now time.Time) {
 	a.abandon(reason)
 }
 
-// hasElsewhere reports whether another host would take the task's VM.
+// hasElsewhere reports whether another host would take the task's VM, and no other
+// VM would have to take its place.
 func (r *Runner) hasElsewhere(t *task, s snapshot, now time.Time) bool {
 	tasks := r.booked(s)
 	i := slices.Index(tasks, t)
@@ -156,5 +185,10 @@ func (r *Runner) hasElsewhere(t *task, s snapshot, now time.Time) bool {
 	moves[i].Stage, moves[i].Sent, moves[i].Barred = plan.Queued, 0, r.barred(t, now)
 	moves[i].Barred[t.To] = "it is slow"
 	plan.Place(s.Fleet, moves)
+	for k, m := range moves {
+		if m.To == t.To && tasks[k].To != t.To {
+			return false
+		}
+	}
 	return moves[i].To != ""
 }

@@ -21,7 +21,7 @@ func TestNoMoveIsGivenUpForWhatItsDestinationOnlySeemsToCarry(t *testing.T) {
 	for _, name := range []string{"r0h0", "r1h0"} {
 		s.Fleet[name] = &plan.Host{Host: fleet.Host{Name: name, Rack: name[:2], Memory: fleet.GiB, Link: 10 * fleet.Gbit}}
 	}
-	r.allowForSlowness(s.Fleet)
+	s.Fleet = r.allowForSlowness(s.Fleet, now)
 
 	move := newJob(&ferryv1.Order{Drain: "r0", Deadline: durationpb.New(time.Minute)}, "ann", now).add(vm.Spec, vm.Host)
 	move.SetProfile(unseen(vm.Spec))

@@ -139,6 +139,9 @@ func (r *Runner) admit(j *job) error {
 			t.Follow(trial.clones[i])
 		}
 		r.running = append(r.running, j)
+		for host := range r.slow {
+			r.reconsider(host)
+		}
 	})
 	return nil
 }

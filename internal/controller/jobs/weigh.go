@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -109,14 +108,15 @@ func (r *Runner) observe(tasks []*task, reuse bool) (fresh bool) {
 	return fresh
 }
 
-// try plans a draft against the fleet as it is now, and changes nothing else.
+// try plans a draft against the fleet as it is now, and changes nothing else. It
+// heeds no shun and no suspicion, which pass sooner than a job.
 func (r *Runner) try(j *job) trial {
 	r.mu.Lock()
 	s, t := r.snapshot(j), trial{at: time.Now()}
-	j.Deadline = j.lastCall().Sub(t.at)
+	s.Fleet, j.Deadline = s.configured, j.lastCall().Sub(t.at)
 	wanted, unfit := r.triage(j, s)
 	t.booked = slices.DeleteFunc(r.booked(s), func(other *task) bool { return slices.Contains(wanted, j.byVM[other.VM.Name]) })
-	t.clones = plan.Clone(movesOf(t.booked))
+	t.clones = unshunned(t.booked)
 	r.mu.Unlock()
 
 	for _, m := range t.clones {
@@ -180,13 +180,7 @@ func awaitsHosts(f plan.Fleet, t trial, wanted []*task) bool {
 	if len(t.Blockers) == 0 {
 		return false
 	}
-	hoped, silent := maps.Clone(f), false
-	for name, h := range f {
-		if h.Silent {
-			hoped[name], silent = new(*h), true
-			hoped[name].Silent = false
-		}
-	}
+	hoped, silent := answering(f, func(string) bool { return true })
 	return silent && len(plan.Admit(hoped, plan.Clone(t.clones), plan.Clone(movesOf(wanted))).Blockers) < len(t.Blockers)
 }
 

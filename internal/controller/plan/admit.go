@@ -41,6 +41,9 @@ func Admit(f Fleet, booked, wanted []*Move) Verdict {
 			blockers = append(blockers, b)
 		} else if promised[b.Move] {
 			b.Reason = "an earlier job could not finish: " + b.Reason
+			if b.Kind == Policy {
+				b.Cure = "for " + b.Move.VM.Name + ", " + b.Cure
+			}
 			b.Move = nil
 			blockers = append(blockers, b)
 		}

@@ -59,9 +59,13 @@ func Clone(moves []*Move) []*Move {
 // has begun since.
 func (m *Move) Follow(clone *Move) {
 	m.Job.Rank = clone.Job.Rank
-	if m.Stage == Queued {
-		m.To, m.wave = clone.To, clone.wave
+	if m.Stage != Queued {
+		return
 	}
+	if m.To != clone.To {
+		m.costs.last = Cost{} // which was of another path
+	}
+	m.To, m.wave = clone.To, clone.wave
 }
 
 // byJob groups moves by their job, in order of first appearance.
