@@ -92,18 +92,21 @@ func (m *metrics) ended(report trace.Report) {
 // follow reads the forwarder's counts until ctx ends.
 func (m *metrics) follow(ctx context.Context, f *forwarder.Forwarder) {
 	const every = 500 * time.Millisecond
-	for ; ctx.Err() == nil; time.Sleep(every) {
+	for last := time.Now(); ctx.Err() == nil; time.Sleep(every) {
 		counters, err := f.Counters()
 		if err != nil {
 			continue
 		}
+		// The kernel forwards while the agent stalls, so this may be far more than every.
+		span := time.Since(last)
+		last = last.Add(span)
 		m.mu.Lock()
 		gain := func(name string) uint64 { return max(counters[name], m.counters[name]) - m.counters[name] }
 		for name := range counters {
 			m.forwarded(name).Add(float64(gain(name)))
 		}
 		if m.counters != nil {
-			m.in, m.out = fleet.Bytes(gain(forwarder.BytesIn)).Per(every), fleet.Bytes(gain(forwarder.BytesOut)).Per(every)
+			m.in, m.out = fleet.Bytes(gain(forwarder.BytesIn)).Per(span), fleet.Bytes(gain(forwarder.BytesOut)).Per(span)
 		}
 		m.counters = counters
 		m.mu.Unlock()

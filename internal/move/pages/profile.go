@@ -12,7 +12,34 @@ import (
 // Profile measures how a running VM writes, in a quarter of a second. It
 // protects a sample of the memory once and watches it turn dirty, so each
 // sampled page costs the VM one fault at most, and nothing stalls.
+//
+// A VM writes nothing while its host stands still, and would pass for calm. If
+// that may have happened it is watched again.
 func Profile(region memory.Region, tracker *memory.Tracker) (precopy.Profile, error) {
+	const mostTries = 3
+	for try := 1; ; try++ {
+		profile, err := watch(region, tracker)
+		if err != nil || try == mostTries || !interrupted(profile.Curve) {
+			return profile, err
+		}
+	}
+}
+
+// A curve's points are due after firstPoint, and then after twice as long each.
+const firstPoint, lastPoint = 16 * time.Millisecond, 256 * time.Millisecond
+
+// interrupted reports whether any of the points was taken far too late.
+func interrupted(curve []precopy.Point) bool {
+	const tooLate = 100 * time.Millisecond
+	for i, point := range curve {
+		if point.Within > firstPoint<<i+tooLate {
+			return true
+		}
+	}
+	return false
+}
+
+func watch(region memory.Region, tracker *memory.Tracker) (precopy.Profile, error) {
 	nonZero, err := region.Allocated()
 	if err != nil {
 		return precopy.Profile{}, err
@@ -28,7 +55,7 @@ func Profile(region memory.Region, tracker *memory.Tracker) (precopy.Profile, er
 	if err != nil {
 		return profile, err
 	}
-	for within := 16 * time.Millisecond; within <= 256*time.Millisecond; within *= 2 {
+	for within := firstPoint; within <= lastPoint; within *= 2 {
 		time.Sleep(max(time.Until(start.Add(within)), time.Millisecond))
 		var runs []memory.Span
 		at, err := timed(windows, func(window memory.Span) (err error) {
