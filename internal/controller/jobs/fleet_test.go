@@ -27,6 +27,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
 )
@@ -54,6 +55,7 @@ type stage struct {
 	moves    map[string]*act
 	gate     chan struct{}                             // moves finish only while it is closed
 	fate     func(vm, to string) (abort *trace.Report) // nil lets a move commit
+	watch    func() []precopy.Point                    // how a VM writes; nil for not at all
 }
 
 // An act is one move, which goes on whether or not anybody listens.
@@ -329,7 +331,11 @@ func (a actor) NextHops(context.Context, *connect.Request[agentv1.NextHopsReques
 func (a actor) Profile(_ context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {
 	profiles := map[string]*agentv1.Profile{}
 	for _, vm := range req.Msg.Vms {
-		profiles[vm] = &agentv1.Profile{Memory: int64(fleet.MiB), NonZero: int64(fleet.MiB)}
+		profile := precopy.Profile{Memory: fleet.MiB, NonZero: fleet.MiB}
+		if a.watch != nil {
+			profile.Curve = a.watch()
+		}
+		profiles[vm] = agentv1.ProfileOf(profile)
 	}
 	return connect.NewResponse(&agentv1.ProfileResponse{Profiles: profiles}), nil
 }

@@ -1,13 +1,16 @@
 package jobs_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
 // A host that stalls looks silent or slow. That may cost time, never an outcome.
@@ -69,5 +72,51 @@ func TestATightFitOutlastsDestinationsThatComeBackOneByOne(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		s.expect("j", ferryv1.Drained)
+	})
+}
+
+// tooHot is how a VM writes that cannot be moved at 10Mbit.
+var tooHot = []precopy.Point{{Within: time.Millisecond, Written: fleet.MiB}}
+
+func TestAStallDoesNotMakeABurstPassForAHabit(t *testing.T) {
+	for name, test := range map[string]struct {
+		hotLooks int
+		first    time.Duration // the first look takes so long
+		outcome  string
+	}{
+		"a burst on each side of a stall": {2, 2 * time.Second, ferryv1.Drained},
+		"a habit":                         {1000, 0, ferryv1.Refused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+				var looks atomic.Int32
+				s.watch = func() []precopy.Point {
+					look := int(looks.Add(1))
+					if look == 1 {
+						time.Sleep(test.first)
+					}
+					if time.Sleep(256 * time.Millisecond); look > test.hotLooks {
+						return nil
+					}
+					return tooHot
+				}
+				s.submit(&ferryv1.Order{Id: "j", Drain: "r0", Bandwidth: float64(10 * fleet.Mbit)})
+				job := s.expect("j", test.outcome)
+				if took := job.Ended.AsTime().Sub(job.Started.AsTime()); test.outcome == ferryv1.Refused && took > 2*time.Second {
+					t.Errorf("the refusal took %v", took)
+				}
+			})
+		})
+	}
+}
+
+func TestALeaderThatIsDeposedInTheMiddleOfWeighingRefusesNothing(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		s.watch = func() []precopy.Point { return tooHot }
+		time.AfterFunc(250*time.Millisecond, s.depose)
+		order := &ferryv1.Order{Drain: "r0", Bandwidth: float64(10 * fleet.Mbit)}
+		if job, err := s.Submit(t.Context(), &ferryv1.SubmitJobRequest{Order: order}, "tester"); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("want to be sent to the next leader, got %v and %v", job, err)
+		}
 	})
 }

@@ -108,6 +108,9 @@ func (r *Runner) admit(j *job) error {
 	}
 	trial := r.weigh(draft)
 	defer r.admitting.Unlock() // which weigh has locked
+	if r.term.Err() != nil {
+		return errDeposed // and the verdict may not be firm
+	}
 
 	outcome := ""
 	switch {

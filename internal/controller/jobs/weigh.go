@@ -17,9 +17,13 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// secondLooks is how long a VM that seems too hot to move is watched, in case
-// it is in a burst. A refusal should still come within two seconds.
-const secondLooks = 1200 * time.Millisecond
+// A VM that seems too hot to move may be in a burst. It is watched for so long, and
+// so many times, since time also passes in a stall. A refusal should still come
+// within two seconds.
+const (
+	watchFor   = 1200 * time.Millisecond
+	leastLooks = 4
+)
 
 // busy is the kind of blocker for a VM that is in no state to be moved.
 const busy plan.Kind = "busy"
@@ -42,7 +46,10 @@ func (t trial) refused(j *job) bool {
 // profile, a passing burst, or a host that is only restarting. It returns with
 // r.admitting held, so that the room which it found is still there.
 func (r *Runner) weigh(j *job) trial {
-	fresh := r.observe(j.tasks, true)
+	looks := 0 // that have brought new profiles
+	if r.observe(j.tasks, true) {
+		looks++
+	}
 	for {
 		r.admitting.Lock()
 		t := r.try(j)
@@ -51,10 +58,10 @@ func (r *Runner) weigh(j *job) trial {
 		var hot []*task
 		for _, b := range t.Blockers {
 			switch {
-			case fresh && elapsed > min(secondLooks, left):
+			case looks >= leastLooks && elapsed > watchFor, elapsed > min(patience, left):
 			case b.Kind == plan.Policy && b.Move != nil:
 				hot = append(hot, j.byVM[b.Move.VM.Name])
-			case b.Kind == plan.Deadline && (!fresh || t.WireBound < left && t.Estimate > t.WireBound*5/4):
+			case b.Kind == plan.Deadline && (looks == 0 || t.WireBound < left && t.Estimate > t.WireBound*5/4):
 				hot = j.tasks // it is their writing that would make it late
 			}
 		}
@@ -66,7 +73,12 @@ func (r *Runner) weigh(j *job) trial {
 
 		switch {
 		case len(hot) > 0:
-			fresh = r.observe(hot, false)
+			// A host may answer at once, or not at all.
+			next := time.Now().Add(tick)
+			if r.observe(hot, false) {
+				looks++
+			}
+			wait.For(r.term, time.Until(next))
 		case len(untested) > 0:
 			r.testHosts(j, untested)
 		default:
@@ -76,7 +88,7 @@ func (r *Runner) weigh(j *job) trial {
 }
 
 // observe gets profiles for tasks, and keeps the calmest that each has shown. It
-// reports whether they are all new.
+// reports whether it got any, and reused none.
 func (r *Runner) observe(tasks []*task, reuse bool) (fresh bool) {
 	fresh = true
 	byHost := map[string][]string{}
@@ -102,10 +114,7 @@ func (r *Runner) observe(tasks []*task, reuse bool) (fresh bool) {
 			t.SetProfile(unseen(t.VM))
 		}
 	}
-	if !reuse && len(profiles) == 0 {
-		wait.For(r.term, tick)
-	}
-	return fresh
+	return fresh && len(profiles) > 0
 }
 
 // try plans a draft against the fleet as it is now, and changes nothing else. It
