@@ -40,12 +40,7 @@ func Admit(f Fleet, booked, wanted []*Move) Verdict {
 		if b.Move.Job == job {
 			blockers = append(blockers, b)
 		} else if promised[b.Move] {
-			b.Reason = "an earlier job could not finish: " + b.Reason
-			if b.Kind == Policy {
-				b.Cure = "for " + b.Move.VM.Name + ", " + b.Cure
-			}
-			b.Move = nil
-			blockers = append(blockers, b)
+			blockers = append(blockers, brokenPromise(b))
 		}
 	}
 	wanted = placed(wanted)
@@ -62,6 +57,16 @@ func Admit(f Fleet, booked, wanted []*Move) Verdict {
 	return v
 }
 
+// brokenPromise turns what would stop an earlier job's move into a blocker of the
+// whole new job.
+func brokenPromise(b Blocker) Blocker {
+	if b.Kind == Policy {
+		b.Cure = "for " + b.Move.VM.Name + ", " + b.Cure
+	}
+	b.Move, b.Reason = nil, "an earlier job could not finish: "+b.Reason
+	return b
+}
+
 // namedAndClosed takes out the moves that name a place which takes no VMs.
 func namedAndClosed(f Fleet, wanted []*Move) (blockers []Blocker, rest []*Move) {
 	p := newPlacer(f)
@@ -75,10 +80,12 @@ func namedAndClosed(f Fleet, wanted []*Move) (blockers []Blocker, rest []*Move) 
 	return blockers, rest
 }
 
+// placed is the moves that have a destination.
 func placed(moves []*Move) []*Move {
-	return slices.DeleteFunc(slices.Clone(moves), func(m *Move) bool { return m.To == "" })
+	return only(moves, func(m *Move) bool { return m.To != "" })
 }
 
+// forecast is the verdict, but for its blockers, on moves that have been placed.
 func forecast(f Fleet, booked, wanted []*Move) (v Verdict) {
 	if len(wanted) == 0 {
 		return v
@@ -165,6 +172,7 @@ func wireBound(f Fleet, moves []*Move) (bound time.Duration) {
 	return bound
 }
 
+// late is the blocker of a job that would miss its deadline.
 func late(job *Job, v Verdict, shared bool) Blocker {
 	detail := fmt.Sprintf("it has %v to send, and the bottleneck is %s at %s; no plan could take less than %v",
 		v.Bytes, v.Bottleneck, v.BottleneckRate.Bits(), round(v.WireBound))
@@ -175,8 +183,13 @@ func late(job *Job, v Verdict, shared bool) Blocker {
 		Kind:   Deadline,
 		Reason: fmt.Sprintf("it would take about %v, and %v of its deadline is left", round(v.Estimate), round(max(job.Deadline, 0))),
 		Detail: detail,
-		Cure:   fmt.Sprintf("raise --deadline to %v, or add --partial to move what fits", (v.Estimate*5/4 + time.Second).Round(time.Second)),
+		Cure:   fmt.Sprintf("raise --deadline to %v, or add --partial to move what fits", ample(v.Estimate)),
 	}
+}
+
+// ample is a deadline to suggest for a job with that estimate.
+func ample(estimate time.Duration) time.Duration {
+	return (estimate*5/4 + time.Second).Round(time.Second)
 }
 
 // trim leaves out the moves that do not fit the deadline. It keeps the smallest,
@@ -186,7 +199,7 @@ func trim(f Fleet, booked, wanted []*Move, whole Verdict) (blockers []Blocker) {
 	leaveOut := func(m *Move) {
 		b := late(job, whole, len(booked) > 0)
 		b.Move, b.Reason, m.To = m, m.VM.Name+" does not fit: for all to move, "+b.Reason, ""
-		b.Cure = fmt.Sprintf("drain again, or raise --deadline to %v", (whole.Estimate*5/4 + time.Second).Round(time.Second))
+		b.Cure = fmt.Sprintf("drain again, or raise --deadline to %v", ample(whole.Estimate))
 		blockers = append(blockers, b)
 	}
 	n := newNetwork(f)

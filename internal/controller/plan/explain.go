@@ -34,8 +34,9 @@ func (p *placer) explain(m *Move, left []*Move) Blocker {
 		"open more hosts to it, or turn off spread for " + m.VM.Group}
 }
 
-func only(hosts []*node, keep func(*node) bool) []*node {
-	return slices.DeleteFunc(slices.Clone(hosts), func(n *node) bool { return !keep(n) })
+// only returns a new slice of what keep accepts.
+func only[T any](all []T, keep func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(one T) bool { return !keep(one) })
 }
 
 // anyOf names where the move was to go.

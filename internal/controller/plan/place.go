@@ -23,11 +23,11 @@ func Place(f Fleet, moves []*Move) []Blocker {
 		blockers = append(blockers, p.explain(m, left))
 	}
 	if len(byJob(moves)) < 2 && len(open) == len(moves) {
-		return blockers
+		return blockers // they have just been packed afresh
 	}
 
 	// All queued moves may fit if they are packed afresh, and together.
-	hopeless := slices.DeleteFunc(slices.Clone(blockers), func(b Blocker) bool { return b.Kind == Room || b.Kind == Spread })
+	hopeless := only(blockers, func(b Blocker) bool { return b.Kind != Room && b.Kind != Spread })
 	if len(hopeless) == len(blockers) {
 		return blockers
 	}
@@ -119,6 +119,7 @@ func (p *placer) keep(moves []*Move, queued bool) (open []*Move) {
 	return open
 }
 
+// stillGood reports whether the move could be booked on the host now.
 func (p *placer) stillGood(m *Move, to *node) bool {
 	return p.allows(m, to) && to.suits(&m.VM) && p.fastEnough(m, to)
 }
@@ -132,6 +133,7 @@ func (p *placer) allows(m *Move, to *node) bool {
 	return p.welcomes(m, to)
 }
 
+// welcomes is Fleet.Welcomes, for a host that answers. A named one is waited for.
 func (p *placer) welcomes(m *Move, to *node) bool {
 	return to.Open() || to.Name == m.Within || !to.Silent && p.fleet.Welcomes(m, to.Name)
 }
@@ -144,7 +146,7 @@ func (p *placer) fastEnough(m *Move, to *node) bool {
 // candidates are the hosts in the place that the move must go to.
 func (p *placer) candidates(m *Move) []*node {
 	if _, known := p.within[m.Within]; !known {
-		p.within[m.Within] = slices.DeleteFunc(slices.Clone(p.hosts), func(n *node) bool { return !In(n.Host.Host, m.Within) })
+		p.within[m.Within] = only(p.hosts, func(n *node) bool { return In(n.Host.Host, m.Within) })
 	}
 	return p.within[m.Within]
 }

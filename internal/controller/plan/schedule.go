@@ -17,8 +17,8 @@ type Grant struct {
 // Schedule says which moves to start now, and which shares to change. It keeps
 // nothing between calls: whatever really happened, the next call starts from
 // there.
-func Schedule(f Fleet, moves []*Move) (grants []Grant) {
-	s := newSchedule(f, moves)
+func Schedule(hosts Fleet, moves []*Move) (grants []Grant) {
+	s := newSchedule(hosts, moves)
 	s.decide()
 	for _, f := range s.flows {
 		if f.starts || f.Stage != Queued && f.Stage != Handed && f.next.differs(f.Share) {
@@ -81,8 +81,8 @@ type schedule struct {
 	lanes []*lane // by rank
 }
 
-func newSchedule(f Fleet, moves []*Move) *schedule {
-	s := &schedule{network: newNetwork(f)}
+func newSchedule(hosts Fleet, moves []*Move) *schedule {
+	s := &schedule{network: newNetwork(hosts)}
 	for _, m := range moves {
 		if m.To == "" {
 			continue
@@ -98,20 +98,26 @@ func newSchedule(f Fleet, moves []*Move) *schedule {
 	slices.SortStableFunc(s.flows, func(a, b *flow) int {
 		return cmp.Or(cmp.Compare(a.Job.Rank, b.Job.Rank), first(a.demanding(), b.demanding()), cmp.Compare(b.cost.Bytes(), a.cost.Bytes()))
 	})
+	s.lanes = lanesOf(s.flows)
+	return s
+}
+
+// lanesOf sorts flows into lanes, and keeps their order.
+func lanesOf(flows []*flow) (lanes []*lane) {
 	type key struct {
 		from *node
 		job  *Job
 	}
-	lanes := map[key]*lane{}
-	for _, f := range s.flows {
-		l := lanes[key{f.from, f.Job}]
+	known := map[key]*lane{}
+	for _, f := range flows {
+		l := known[key{f.from, f.Job}]
 		if l == nil {
 			l = &lane{from: f.from, job: f.Job}
-			lanes[key{f.from, f.Job}], s.lanes = l, append(s.lanes, l)
+			known[key{f.from, f.Job}], lanes = l, append(lanes, l)
 		}
 		l.flows = append(l.flows, f)
 	}
-	return s
+	return lanes
 }
 
 // decide sets every flow's next share, and which of the queued ones start.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
 // Roughly what a move takes besides sending. Only the last move of a job adds
@@ -12,7 +13,6 @@ import (
 const (
 	stagingTime = 20 * time.Millisecond // opening the move, and launching an empty copy
 	settleTime  = 20 * time.Millisecond // from the last page until the ledger says settled
-	checkRate   = 8000 * fleet.MBps     // of the whole-memory check that follows
 )
 
 // Simulate plays the schedule, and says how long from now each move will end.
@@ -41,8 +41,8 @@ type simulation struct {
 	ends   map[*Move]time.Duration
 }
 
-func newSimulation(f Fleet, moves []*Move) *simulation {
-	sim := &simulation{schedule: newSchedule(f, moves), runs: map[*flow]*run{}, ends: map[*Move]time.Duration{}}
+func newSimulation(hosts Fleet, moves []*Move) *simulation {
+	sim := &simulation{schedule: newSchedule(hosts, moves), runs: map[*flow]*run{}, ends: map[*Move]time.Duration{}}
 	for _, n := range sim.nodes {
 		// Hosts that are silent now are expected back.
 		n.Host = new(*n.Host)
@@ -100,7 +100,7 @@ func (s *simulation) step() bool {
 // flowAtSpeed finds what each flow really gets. Where shares add up to more than
 // a link has they shrink alike, and what that frees elsewhere is taken up.
 func (s *simulation) flowAtSpeed() {
-	sending := slices.DeleteFunc(slices.Clone(s.active), func(r *run) bool { return r.Stage != Cold && r.Stage != Hot })
+	sending := only(s.active, func(r *run) bool { return r.Stage == Cold || r.Stage == Hot })
 	sum := func(rate func(*run) fleet.Rate) {
 		for _, r := range sending {
 			for _, l := range r.path {
@@ -178,7 +178,7 @@ func (s *simulation) enter(f *flow, stage Stage) {
 		decay := f.profile.Written(s.now-r.began) - f.profile.Written(f.rate.Time(f.cost.Cold))
 		r.bytes = min(f.cost.Hot, f.toSend(f.cost)) + max(decay, 0)
 	case Handed:
-		r.wait = settleTime + checkRate.Time(f.VM.Memory)
+		r.wait = settleTime + precopy.CheckRate.Time(f.VM.Memory)
 	}
 }
 

@@ -6,11 +6,14 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
+// CheckRate is about how fast a source reads a VM's whole memory, to check it
+// after the move.
+const CheckRate = 8000 * fleet.MBps
+
 // Closing is the time to leave before a deadline for a pause that goes badly,
 // and for reading the whole memory once more.
 func Closing(memory fleet.Bytes, policy fleet.Policy) time.Duration {
-	const checkRate = 8000 * fleet.MBps
-	return policy.MaxSilence + checkRate.Time(memory)
+	return policy.MaxSilence + CheckRate.Time(memory)
 }
 
 // An Outlook says how much longer a move under way will take at the least, so
