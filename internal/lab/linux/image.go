@@ -79,8 +79,11 @@ func findKernel() (kernel, moduleDir string, err error) {
 		if found, _ := filepath.Glob(filepath.Join(root, "boot/vmlinuz-*-cloud-amd64")); len(found) > 0 {
 			kernel = slices.Max(found)
 			version := strings.TrimPrefix(filepath.Base(kernel), "vmlinuz-")
-			dirs, _ := filepath.Glob(filepath.Join(root, "lib/modules", version, "kernel"))
-			return kernel, cmp.Or(append(dirs, filepath.Join(root, "usr/lib/modules", version, "kernel"))...), nil
+			moduleDir = filepath.Join(root, "lib/modules", version, "kernel")
+			if _, err := os.Stat(moduleDir); err != nil { // newer packages keep them under /usr
+				moduleDir = filepath.Join(root, "usr/lib/modules", version, "kernel")
+			}
+			return kernel, moduleDir, nil
 		}
 	}
 	return "", "", fmt.Errorf("no boot/vmlinuz-*-cloud-amd64 is under %s", strings.Join(kernelRoots, " or "))
@@ -97,8 +100,9 @@ func (r Recipe) Build(path string) (Image, error) {
 	for _, module := range modules {
 		found, _ := filepath.Glob(filepath.Join(moduleDir, module+".ko*"))
 		for _, file := range found {
-			present = append(present, "/lib/"+filepath.Base(file))
-			a.addFile("/lib/"+filepath.Base(file), file)
+			name := "/lib/" + filepath.Base(file)
+			present = append(present, name)
+			a.addFile(name, file)
 		}
 	}
 	a.addProgram("/bin/ferry", r.Ferry)

@@ -119,7 +119,7 @@ func (g *guest) start(h *host, tuning Tuning, more ...string) (*qemu.Monitor, er
 	c := qemu.NewCommandLine(g.spec)
 	tap, noTAP := h.newTAP(g.spec.Name)
 	socket, noMonitor := c.AddMonitor()
-	if err := errors.Join(c.Ready(), noTAP, noMonitor); err != nil {
+	if err := errors.Join(c.Err(), noTAP, noMonitor); err != nil {
 		return nil, err
 	}
 	c.Add("-object", fmt.Sprintf("memory-backend-ram,id=ram,prealloc=on,size=%d", g.spec.Memory), "-netdev", fmt.Sprintf("tap,id=net,fd=%d", c.Pass(tap)))

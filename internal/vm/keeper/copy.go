@@ -46,7 +46,7 @@ type Copy struct {
 
 	mu   sync.Mutex // one call at a time
 	conn *channel.Conn
-	died string // what the keeper said of that
+	died string // how, once the keeper has said so
 }
 
 // Spec is what the copy was launched with.

@@ -62,9 +62,11 @@ func Check(spec fleet.Spec) error {
 
 func checkHost(g fleet.Guest) error {
 	for _, path := range []string{g.Kernel, g.Initrd} {
-		if info, err := os.Stat(path); path != "" && err != nil {
+		switch info, err := os.Stat(path); {
+		case path == "":
+		case err != nil:
 			return fmt.Errorf("%w (it must be at that path on every host)", err)
-		} else if path != "" && info.Mode()&0o004 == 0 {
+		case info.Mode()&0o004 == 0:
 			return fmt.Errorf("QEMU does not run as root, and cannot read %s; try chmod o+r", path)
 		}
 	}

@@ -78,8 +78,8 @@ func (c *CommandLine) Pass(file *os.File) int {
 	return 2 + len(c.ExtraFiles)
 }
 
-// Ready returns what is wrong with the guest's files, or nil.
-func (c *CommandLine) Ready() error { return c.err }
+// Err returns what is wrong with the guest's files, or nil.
+func (c *CommandLine) Err() error { return c.err }
 
 func (c *CommandLine) passNamed(path string, mode int) int {
 	file, err := os.OpenFile(path, mode, 0)

@@ -92,7 +92,7 @@ func (d *driver) spawn(m hypervisor.Machine) (monitor *os.File, err error) {
 		c.Add("-incoming", "defer")
 	}
 	monitor, unmonitored := c.AddMonitor()
-	if err := errors.Join(c.Ready(), unmonitored); err != nil {
+	if err := errors.Join(c.Err(), unmonitored); err != nil {
 		return nil, err
 	}
 
