@@ -45,6 +45,7 @@ func TestInstallationGuide(t *testing.T) {
 	cmd.Args = append(cmd.Args, guideMachines...)
 	cmd.Env = []string{"MACHINES=" + machines, "BUILT=" + built, "PATH=" + tools + ":/usr/sbin:/usr/bin"}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	makeRoomForPings(t, "MACHINES="+machines)
 	out, err := cmd.CombinedOutput()
 	t.Logf("%s", out)
 	if err != nil {

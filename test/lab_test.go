@@ -140,10 +140,14 @@ func TestNothingIsLeftBehind(t *testing.T) {
 }
 
 // processes lists those that have inherited this lab's environment.
-func (l *lab) processes() (found []string) {
+func (l *lab) processes() []string { return inheritors("FERRY_LAB=" + l.dir) }
+
+// inheritors lists the folders in /proc of the processes that have a setting in
+// their environment.
+func inheritors(setting string) (found []string) {
 	all, _ := filepath.Glob("/proc/[0-9]*/environ")
 	for _, path := range all {
-		if env, _ := os.ReadFile(path); strings.Contains(string(env), "FERRY_LAB="+l.dir+"\x00") {
+		if env, _ := os.ReadFile(path); strings.Contains(string(env), setting+"\x00") {
 			found = append(found, filepath.Dir(path))
 		}
 	}

@@ -2,12 +2,20 @@ package test
 
 import (
 	"bufio"
+	"crypto/rand"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // pingReplies is what a running ping has heard.
@@ -22,6 +30,9 @@ type pingReplies struct {
 // watchPing starts the system's ping, for the rest of the test.
 func watchPing(t *testing.T, ping *exec.Cmd) *pingReplies {
 	t.Helper()
+	mark := "WATCHED_PING=" + rand.Text()
+	ping.Env = append(ping.Environ(), mark)
+	makeRoomForPings(t, mark)
 	out, err := ping.StdoutPipe()
 	ping.Stderr = ping.Stdout
 	if err == nil {
@@ -42,6 +53,35 @@ func watchPing(t *testing.T, ping *exec.Cmd) *pingReplies {
 		}
 	}()
 	return r
+}
+
+// makeRoomForPings enlarges the sockets of any ping with the setting in its
+// environment. They hold only about 170 replies, so ping would itself drop some
+// of those that a VM sends at once after standing still for 2 s.
+func makeRoomForPings(t *testing.T, setting string) {
+	go func() {
+		for ok := true; ok; ok = wait.For(t.Context(), 250*time.Millisecond) {
+			for _, dir := range inheritors(setting) {
+				if name, _ := os.ReadFile(filepath.Join(dir, "comm")); string(name) == "ping\n" {
+					enlargeSockets(must.Get(strconv.Atoi(filepath.Base(dir))))
+				}
+			}
+		}
+	}()
+}
+
+func enlargeSockets(pid int) {
+	process, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return // it has ended
+	}
+	defer unix.Close(process)
+	for number := range 16 {
+		if fd, err := unix.PidfdGetfd(process, number, 0); err == nil {
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 16<<20) // unless it is no socket
+			unix.Close(fd)
+		}
+	}
 }
 
 // heard counts a reply. Ping's numbers wrap, so it is taken for the nearest request.
