@@ -68,8 +68,7 @@ func (s *Sender) Digest() uint64 { return s.digest.value() }
 // VM writes before its turn: that one is likely to be written again, and stays
 // dirty for a later pass. It calls begun once, when it is under way.
 func (s *Sender) Cold(ctx context.Context, begun func()) error {
-	// Protecting a page table interrupts the VM, and many lanes would leave it no time to run.
-	if err := s.eachLane(fewLanes, func(l *sendLane) error { return l.eachStripe(s.tracker.Protect) }); err != nil {
+	if err := s.eachLane(func(l *sendLane) error { return l.eachStripe(s.tracker.Protect) }); err != nil {
 		return err
 	}
 	return s.pass(ctx, true, func(l *sendLane, stripe memory.Span) (err error) {
@@ -119,7 +118,7 @@ func (e *PeerError) Unwrap() error { return e.Err }
 
 func (s *Sender) pass(ctx context.Context, paced bool, choose func(*sendLane, memory.Span) error) error {
 	s.passes++
-	return s.eachLane(len(s.lanes), func(l *sendLane) error {
+	return s.eachLane(func(l *sendLane) error {
 		l.wait = func(n int) error {
 			if !paced {
 				return nil
@@ -133,9 +132,8 @@ func (s *Sender) pass(ctx context.Context, paced bool, choose func(*sendLane, me
 	})
 }
 
-func (s *Sender) eachLane(atOnce int, do func(*sendLane) error) error {
+func (s *Sender) eachLane(do func(*sendLane) error) error {
 	var group errgroup.Group
-	group.SetLimit(atOnce)
 	for _, l := range s.lanes {
 		group.Go(func() error { return do(l) })
 	}
