@@ -26,6 +26,8 @@ type Receiver struct {
 	storing sync.RWMutex
 	sealed  bool
 
+	unmapping sync.Mutex
+
 	mu      sync.Mutex
 	changed *sync.Cond
 	lanes   int
@@ -102,7 +104,7 @@ func (r *Receiver) serve(conn Conn, lane int) error {
 	if err != nil {
 		return err
 	}
-	defer view.Close()
+	defer r.unmapLater(view)
 	b := batch{buf: make([]byte, maxBatch*page)}
 	for began := time.Now(); ; {
 		if err := b.read(conn, view); err != nil {
@@ -128,6 +130,16 @@ func (r *Receiver) serve(conn Conn, lane int) error {
 			began = time.Now()
 		}
 	}
+}
+
+// unmapLater keeps long work in the kernel, on a core for every lane, away from the
+// moment at which the lanes end: the VM is just then looking for cores to resume on.
+func (r *Receiver) unmapLater(view memory.View) {
+	time.AfterFunc(50*time.Millisecond, func() {
+		r.unmapping.Lock()
+		defer r.unmapping.Unlock()
+		view.Close()
+	})
 }
 
 // store fills each run of new pages in one step, and replaces the others.
