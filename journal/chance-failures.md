@@ -31,11 +31,32 @@ an empty build cache, on 32 cores busy with other work, it met the race detector
   the 90 passed, and four of the others had too many guests for their cores. The unit tests, which assumed a prompt one, and a random seed were the greater risk.
 - *Four cores show what 32 will.* The race detector's crash came in none of 24 runs on four, and in the first on 32.
 
+## A second pass, by reading
+
+The tests were then read for whatever assumes a prompt machine. Only the first row was seen to fail; the others are inferred.
+
+| what could fail | why | cure |
+| --- | --- | --- |
+| the three tests in which `ping` must lose nothing | Its socket holds about 170 replies. With the VM alone stopped for 3 to 5 s, ping dropped 58 to 125 of those that then came at once. | The tests enlarge its socket, and pass under the same stop (dc1e1e9). |
+| any run that cuts a VM's power | The judge took a last heartbeat 250 ms old for a VM that had died by itself, and gave the lab 250 ms to stop a machine. | The lab records which copies it found alive as it cut the power, and when it was done (fa7a7bf). |
+| the store's stories that must keep their incarnation | **A bug.** A member counted its own stall towards the 3 s for which it waits for the others, so one missed poll could then make it leave. | One look counts for 0.7 s at most (306dff7). |
+| three planted bugs | Each shows for under a second, and a stall could hide that. | Each story is played for a second VM too, 5 s later (b73ec8b). |
+| asking who leads, for a daemon's health, or for one ping | They asked once, or waited a second. | They wait for the answer (c620986). |
+| the tests of a move's connections, of the profile, of an endpoint's sessions and of a link's priorities | They needed work done within 250 ms to 2 s. | A clock of their own; waiting for the writer; passing over a connection that was given up; a link that stands still until all is queued (94d8122). |
+| property tests | new cases in every run | `make test` fixes their seed, and `go test` alone does not. |
+
+The judge's new rule is stricter in one way: a VM that died by itself just before the cut is now lost, and was excused.
+It is looser in another: one that was alive but silent for the last 250 ms to 1 s is now late, and was lost. A longer silence still fails as loss.
+
+Afterwards, on two cores, with all processes stopped for 0.2 to 3.5 s every few seconds, 15 unit packages passed under 261 stalls,
+and so did 18 tests of whole labs and the audit. With a random third of the processes stopped each time, 11 lab tests passed;
+`there-and-back`, far too large for those cores, had made 49 of its 60 moves when its time ran out. The wrong guess was again about
+the kind of stall: stopping everything at once could never have shown ping's loss, since ping then sends nothing either.
+
 **Left as it is.**
 
-- The planted "lower sequence" shows only if late routes arrive one by one, so a stall over that very second can hide it. It went
-  unseen once, under such a stall; but a lag could then also end at a garbage collection, which has since been cured.
-- The judge takes a VM whose last sign of life is 250 ms older than its host's power cut for one that died by itself.
 - Emulated guests that are starved for long lose requests, and that fails a run: three on two cores lost half of theirs.
   The tests leave a lab of six guests over seven cores, if the machine has them.
-- A few unit tests still need milliseconds of work to be done within 1.5 or 2 s, and one needs a writer to run at all in 250 ms.
+- A VM that alone stands still for over a second, just as its host is struck, fails a run for loss. The record cannot tell it from one that hung.
+- Unit tests that call a daemon have the daemons' own 2 s to connect over loopback, and 5 s for an audit's answers.
+- A planted bug would go unseen if stalls covered both of its moments.
