@@ -15,6 +15,7 @@ every few seconds. Property tests ran 50,000 cases and more, instead of 100. Tha
 | an exact fit was refused, at the 8,566th case | **A bug.** The search's hash gave two hosts with 7 free the sum of one with 14, and took a good state for a dead end. | a proper hash; 574,000 cases passed |
 | a Linux guest was given a write twice | **A bug.** A QEMU that is short of CPU can obey `stop` before it reads the relay's markers. That is inferred from the record: 105 starved moves did not repeat it. | It is asked twice before it counts as stuck ([qemu.md](qemu.md)). |
 | nothing, but a drain's estimate leapt from 4 s to 59 s, of 60 | **A bug.** A host that stalls for a second counts as slow for ten. A move that was forecast at that rate could be given up at once. | It waits for the suspicion to pass. |
+| a Linux guest died while booting, and another hung | **Two races in QEMU 7.2's emulator**, between a guest's CPUs. The crash is certain, and the hang's cause inferred. Provoked, they felled 20 guests of 36 on two CPUs, and none of 63 on one. | Guests boot on one CPU, and the log says how a VM died ([qemu.md](qemu.md#guests-that-never-booted)). |
 | `ferry store status`, in the installation guide | **A bug.** It gave a handshake and an answer half a second. So did `store restore`, which then took a running member for stopped. | five seconds |
 | a lie never spread | The controller called back the test's move within 10 ms, before the liar had spoken. | The controllers are frozen until the reflector has passed it on. |
 | starved Linux guests "lost" the last requests of a run | Clients listened for only 250 ms after the end. | They ask once more, and wait up to 3 s for that answer. |

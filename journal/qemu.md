@@ -106,8 +106,39 @@ Our first runs on that machine flattered Ferry: QEMU took 2.4 to 6 s for a quiet
 need, and QEMU's destination was waiting for this machine's own host to supply each page. It now has its memory
 beforehand, and takes 0.9 s. We threw those runs away.
 
-One guest of a few hundred hung while booting, with every CPU spinning just after its kernel had patched its own clock code. We
-suspect the emulator, but cannot rule out `nohz_full`, so only the comparison uses that, and the tests do not.
+One guest of a few hundred hung while booting, with every CPU spinning just after its kernel had patched its own clock code
+(see below). We could not then rule out `nohz_full`, so only the comparison uses that, and the tests do not.
 
 The test of every byte used to make three passes and trust the writer. It now copies until the guest has overwritten twice its memory, in each
 of the 20 moves, which holds however slow the machine is. On six crowded cores it logged 350 to 942 MB/s, and 2 to 34 MiB in each pause.
+
+## Guests that never booted
+
+In one `make test`, a guest died two seconds into its boot. Its agent said only that it had died, and the lab waited three
+minutes to say that a client had ended early. The host kernel's log had the rest: QEMU had crashed at the start of
+`memory_region_dispatch_write`, given no region.
+
+That fits a race which later QEMUs have closed: one emulated CPU changes the map of device registers, while another looks up a write by
+its place in the old map. The hang above suggested a second, between patching code and translating it. Booting over and over showed
+neither, so we provoked each inside a guest. All of this ran on eight crowded cores.
+
+| Guests that crashed or hung | On two CPUs | On one |
+| --- | --- | --- |
+| A device's registers are unmapped and mapped 300 times, while another process writes to the APIC | 15 of 15 crashed, at that same instruction | 0 of 24 |
+| The kernel patches its scheduler 600 times (`sched_schedstats`), while another process sleeps and wakes | 5 of 21 hung | 0 of 39 |
+| An ordinary boot, until the service has answered ten times | 0 of 925 | 0 of 1,767, starting the second CPU late |
+
+The first needs a tight loop: with a process that only slept and woke, 33 guests survived 3,000 remappings each. The last row proves nothing
+about the cure. It says that the fault was rarer than we had feared from seeing it twice, at least on those cores.
+
+So the lab's guests boot with `maxcpus=1`, and start their other CPUs once the drivers are loaded. In QEMU's trace of a boot, all 570
+rebuildings of a memory map now come before the second CPU starts. In the kernel's trace of the half minute after that, two patches were left. An option removed
+one; the other follows the first packet, and remains. A guest could still hang there, so the risk is small and not nil. In three
+alternating runs of `linux.yaml`, median silences were 46, 61 and 47 ms before, and 45, 61 and 55 after.
+
+We did not try one thread for all of a guest's CPUs, since a reply would then wait for a writer. Nor does the lab create a guest a second
+time: that would hide the next such fault, and we have no failures left to justify it.
+
+A keeper now tells its agent how the hypervisor ended, with the end of the console and of QEMU's complaints. The lab gives up about two
+seconds after a booting guest dies, and quotes that line. A guest that hangs still takes three minutes, since it cannot be told
+from a starved one, but it is now named.
