@@ -1,8 +1,10 @@
 package jobs
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +34,20 @@ type profile struct {
 // books the VM's room, and refuses nothing.
 func unseen(vm fleet.Spec) precopy.Profile {
 	return precopy.Profile{Memory: vm.Memory, NonZero: vm.Memory}
+}
+
+// see plans by the calmest profile that the VM has shown, since the others may be
+// of a burst. But a VM that is short of CPU also looks somewhat calmer, so a small
+// drop has to be seen twice.
+func (t *task) see(p precopy.Profile) {
+	const span, burst = 250 * time.Millisecond, 3
+	t.seen, t.profiled = append(t.seen, p), true
+	slices.SortFunc(t.seen, func(a, b precopy.Profile) int { return cmp.Compare(a.Written(span), b.Written(span)) })
+	calmest, hottest := t.seen[0], t.seen[len(t.seen)-1]
+	if len(t.seen) > 1 && hottest.Written(span) < burst*calmest.Written(span) {
+		calmest = t.seen[1]
+	}
+	t.SetProfile(calmest)
 }
 
 // fetchProfiles asks hosts how their VMs write. A VM that is not answered for is left

@@ -11,6 +11,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
 // A task is one VM's part in a job. It takes as many attempts as it needs.
@@ -27,6 +28,7 @@ type task struct {
 	version  int                // the job's, when this last changed
 
 	profiled  bool
+	seen      []precopy.Profile // while its job was weighed, calmest first
 	troubled  bool              // it has failed in company, and is to have its path to itself
 	obstacles map[string]string // hosts that cannot run the VM, and why
 	notBefore time.Time

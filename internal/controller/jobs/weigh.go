@@ -87,7 +87,7 @@ func (r *Runner) weigh(j *job) trial {
 	}
 }
 
-// observe gets profiles for tasks, and keeps the calmest that each has shown. It
+// observe gets profiles for tasks, and gives each the one to plan by. It
 // reports whether it got any, and reused none.
 func (r *Runner) observe(tasks []*task, reuse bool) (fresh bool) {
 	fresh = true
@@ -96,8 +96,8 @@ func (r *Runner) observe(tasks []*task, reuse bool) (fresh bool) {
 	for _, t := range tasks {
 		host, _ := r.fleet.Host(t.From)
 		if p, known := r.profiles[t.VM.Name]; reuse && known && time.Since(p.taken) < profileKeeps {
-			t.SetProfile(p.Profile)
-			t.profiled, fresh = true, false
+			t.see(p.Profile)
+			fresh = false
 		} else if !host.Report.Silent() && t.VM.Hypervisor != fleet.External {
 			byHost[t.From] = append(byHost[t.From], t.VM.Name)
 		}
@@ -107,9 +107,8 @@ func (r *Runner) observe(tasks []*task, reuse bool) (fresh bool) {
 	profiles := r.fetchProfiles(byHost)
 	for _, t := range tasks {
 		switch p, answered := profiles[t.VM.Name]; {
-		case answered && (!t.profiled || p.WriteRate() < t.Profile().WriteRate()):
-			t.SetProfile(p)
-			t.profiled = true
+		case answered:
+			t.see(p)
 		case !t.profiled:
 			t.SetProfile(unseen(t.VM))
 		}
