@@ -54,8 +54,33 @@ and so did 18 tests of whole labs and the audit. With a random third of the proc
 `there-and-back`, far too large for those cores, had made 49 of its 60 moves when its time ran out. The wrong guess was again about
 the kind of stall: stopping everything at once could never have shown ping's loss, since ping then sends nothing either.
 
+## A stall changed an outcome
+
+`overlapping-drains` then failed on a machine that supplies memory slowly. A destination took a second to set up a copy, was
+convicted of a link of "0MB/s", and a new drain was refused on that. Here the test was right. So we followed every measured input
+to the refusals and aborts that it feeds. The runner's cures have unit tests that failed first ([stall_test.go](../internal/controller/jobs/stall_test.go)).
+
+| what went wrong | how it was found | cure |
+| --- | --- | --- |
+| A job was refused for a host that seemed slow, or for a path that an earlier job shunned. | that failure | Jobs are admitted against the links as configured. A host that took under 1Mbit has stalled, and is not convicted. |
+| A move that could not avoid such a host waited out the suspicion, which lasts as long as its patience. | reading | A suspicion only chooses among hosts. It is dropped if a VM has no other. |
+| A tight fit ended `partial`: silent destinations came back one by one, and the first was given the largest VMs. | reading | A plan that needs a silent host keeps its room there for 5 s. |
+| A VM was refused for one burst, since a stall had used up the 1.2 s for which it is watched. | reading | It is also seen four times. Refusals took 1.2 to 1.9 s in 146 runs on crowded cores. |
+| A leader that was deposed in those 1.2 s answered `refused`. | `bursts`, in 2 stalled runs | It sends the client to the next leader. |
+| A VM that stood still with its host passed for calm, and tenants' traffic was divided by 0.5 s however long the agent had stalled. | reading; no test | A profile that ran late is taken again, and traffic is divided by the real time. |
+| A VM that was short of CPU in one look passed for calm, and a drain that had to be refused ended `partial`. | `thin-uplink`, in 3 runs of 90 beside 24 busy loops on eight cores | A drop to more than a third has to be seen twice. None of 76 failed so, which is too few to prove it. |
+
+The eleven drains were played 134 times while one host, three, the controllers, the store or everything was stopped for 0.2 to 3 s, or
+left a ninth of its time for up to 6 s. Only the two runs of `bursts` failed, before their cure. Of 47 more beside the busy loops, one `thin-uplink` did. 44 runs of
+the other tests of drains and maintenance passed under such stalls. `bad-destinations` took 1.15 to 1.42 times its bound in six runs on a busy machine.
+
+The wrong guess was that `overlapping-drains` might be infeasible in some order of arrival. By our reckoning one host would have to hold eleven small VMs
+and no `db`, which takes 5.9 s of its link, and the last order comes after 2 s.
+
 **Left as it is.**
 
+- A VM that is starved of CPU in its very first profile is taken at its word. `thin-uplink`'s drain is then admitted, and ends `partial`
+  where it should be refused: once in those 76 runs. The cure would be to read how long the VM waited for a CPU.
 - Emulated guests that are starved for long lose requests, and that fails a run: three on two cores lost half of theirs.
   The tests leave a lab of six guests over seven cores, if the machine has them.
 - A VM that alone stands still for over a second, just as its host is struck, fails a run for loss. The record cannot tell it from one that hung.
