@@ -24,6 +24,9 @@ every few seconds. Property tests ran 50,000 cases and more, instead of 100. Tha
 `make test` now also compiles the unit tests before it runs any, and runs two packages at a time. From a clean clone and
 an empty build cache, on 32 cores busy with other work, it met the race detector's crash once, and then passed in 12.4 and 13.5 minutes.
 
+Once guests booted on one CPU, everything with QEMU in `test/` ran three or four times more, two runs at once on eight cores, through
+449 stalls of 0.2 to 3 s. All 90 tests passed, 66 of them with faults. So did 12 runs of the keeper's tests, through 67 stalls.
+
 **Wrong guesses.**
 
 - *Counting only the moves that were not called back would do.* That was tried first. Under stalls jobs were also refused, or
