@@ -4,9 +4,7 @@ ferry:
 	go build -o ferry ./cmd/ferry
 
 # test installs what the tests need, and runs them all. It needs root.
-# Its property tests always draw the same cases; `go test` alone draws new ones.
 UNITS = ./api/... ./cmd/... ./internal/...
-test: export RAPID_SEED ?= 1
 test:
 	.ci/install
 	test -z "$$(gofmt -l .)"

@@ -47,7 +47,7 @@ The tests were then read for whatever assumes a prompt machine. Only the first r
 | three planted bugs | Each shows for under a second, and a stall could hide that. | Each story is played for a second VM too, 5 s later (b73ec8b). |
 | asking who leads, for a daemon's health, or for one ping | They asked once, or waited a second. | They wait for the answer (c620986). |
 | the tests of a move's connections, of the profile, of an endpoint's sessions and of a link's priorities | They needed work done within 250 ms to 2 s. | A clock of their own; waiting for the writer; passing over a connection that was given up; a link that stands still until all is queued (94d8122). |
-| property tests | new cases in every run | `make test` fixes their seed, and `go test` alone does not. |
+| property tests | new cases in every run | None. `make test` fixed their seed for a while, and [an independent audit](audit.md#after-the-work-on-stalls) took that back: a case that fails is a bug. |
 
 The judge's new rule is stricter in one way: a VM that died by itself just before the cut is now lost, and was excused.
 It is looser in another: one that was alive but silent for the last 250 ms to 1 s is now late, and was lost. A longer silence still fails as loss.

@@ -53,12 +53,11 @@ func TestAThrottleKeepsToItsShareAndItsLease(t *testing.T) {
 	for _, share := range []float64{0.01, 0.2, 0.7, maxShare} {
 		for _, lateness := range []time.Duration{1, 50 * time.Microsecond, 3 * time.Millisecond} {
 			var th throttle
-			random := rand.New(rand.NewPCG(1, 1))
 			var stalled time.Duration
 			start := time.Unix(1, 0)
 			th.set(share, start.Add(10*time.Second))
 			for now := start; th.wait(now) < fleet.Forever; {
-				now = now.Add(max(th.wait(now), 0) + time.Duration(random.Int64N(int64(lateness))))
+				now = now.Add(max(th.wait(now), 0) + rand.N(lateness))
 				if th.wait(now) <= 0 {
 					th.flip(now)
 					if !th.stalled {
