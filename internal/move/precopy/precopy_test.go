@@ -145,6 +145,48 @@ func TestGovernorGainsOnAWriterAndKeepsItsPolicy(t *testing.T) {
 	}
 }
 
+func TestGovernorKeepsThePolicyOfAVMThatMayCatchUp(t *testing.T) {
+	const natural, tick = 1800 * fleet.MBps, 10 * time.Millisecond
+	for _, catchUp := range []fleet.Rate{natural, 5000 * fleet.MBps} { // how fast it writes between stalls
+		for _, maxSlowdown := range []float64{0, 0.2, 0.7} {
+			g := NewGovernor(policy(maxSlowdown), 0)
+			g.AllowForCatchingUp(even(fleet.GiB, fleet.GiB, natural), link)
+			var s Sample
+			var stalled float64
+			for range 200 {
+				s = Sample{s.At + tick, s.Dirtied + min(natural, catchUp*fleet.Rate(1-stalled)).In(tick), s.Sent + link.In(tick)}
+				if stalled = g.Steer(s); maxSlowdown == 0 && stalled > 0 {
+					t.Fatalf("with max_slowdown 0, it is stalled for %.2f of the time", stalled)
+				}
+			}
+			writes := s.Dirtied.Per(s.At)
+			if lost := 1 - float64(writes/natural); lost > maxSlowdown+0.001 || maxSlowdown == 0.7 && writes > link*0.8 {
+				t.Errorf("with max_slowdown %v, a VM that catches up at %v wrote %v", maxSlowdown, catchUp, writes)
+			}
+		}
+	}
+}
+
+func TestGovernorStallsASkewedWriterNoMoreThanItsPolicy(t *testing.T) {
+	const tick, maxSlowdown = 10 * time.Millisecond, 0.2
+	distinct := func(ran time.Duration) fleet.Bytes { return fleet.Bytes(100e6 * math.Sqrt(ran.Seconds())) }
+	p := Profile{Memory: 32 * fleet.GiB}
+	for within := 16 * time.Millisecond; within <= 256*time.Millisecond; within *= 2 {
+		p.Curve = append(p.Curve, Point{within, distinct(within)})
+	}
+	g := NewGovernor(policy(maxSlowdown), 0)
+	g.AllowForCatchingUp(p, link)
+	var s Sample
+	var stalled float64
+	for range 200 {
+		dirtied := distinct(time.Duration(float64(tick) * (1 - stalled)))
+		s = Sample{s.At + tick, s.Dirtied + dirtied, s.Sent + dirtied}
+		if stalled = g.Steer(s); stalled > maxSlowdown {
+			t.Fatalf("it is stalled for %.2f of the time", stalled)
+		}
+	}
+}
+
 func TestGovernorStallsAVMThatCatchesUpForLonger(t *testing.T) {
 	const natural, tick, maxSlowdown = 1800 * fleet.MBps, 10 * time.Millisecond, 0.7
 	for _, test := range []struct {
