@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
+	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
 
 func standin(size fleet.Bytes, workload fleet.Workload) fleet.Spec {
@@ -25,13 +26,18 @@ func standin(size fleet.Bytes, workload fleet.Workload) fleet.Spec {
 	return fleet.Spec{Name: "db-0", NIC: nic, Memory: size, Hypervisor: fleet.Standin, Workload: workload}
 }
 
-// launch starts a real keeper and stand-in, with a socket for a TAP.
 func launch(t testing.TB, spec fleet.Spec, staged bool) *keeper.Copy {
+	vm, _ := launchWired(t, spec, staged)
+	return vm
+}
+
+// launchWired starts a real keeper and stand-in, with a socket for a TAP.
+func launchWired(t testing.TB, spec fleet.Spec, staged bool) (vm *keeper.Copy, wire int) {
 	ends := must.Get(unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0))
 	tap := os.NewFile(uintptr(ends[1]), "tap")
 	defer tap.Close()
 	dir := must.Get(os.MkdirTemp("", "pages"))
-	vm := must.Get(keeper.Launch(t.Context(), keeper.Config{Dir: dir}, spec, nil, tap, staged))
+	vm = must.Get(keeper.Launch(t.Context(), keeper.Config{Dir: dir}, spec, nil, tap, staged))
 	t.Cleanup(func() {
 		vm.Destroy()
 		<-vm.Gone()
@@ -39,7 +45,21 @@ func launch(t testing.TB, spec fleet.Spec, staged bool) *keeper.Copy {
 		unix.Close(ends[0])
 		os.RemoveAll(dir)
 	})
-	return vm
+	return vm, ends[0]
+}
+
+// givenUp asks a VM how much of its writing it has had no time for.
+func givenUp(vm *keeper.Copy, wire int) fleet.Bytes {
+	spec, frame := vm.Spec(), make([]byte, 42+service.Size)
+	copy(frame, spec.MAC[:])
+	copy(frame[12:], []byte{8, 0, 0x45, 0, 0, 28 + service.Size, 0, 0, 0, 0, 64, unix.IPPROTO_UDP})
+	copy(frame[30:], spec.IP.AsSlice())
+	binary.BigEndian.PutUint16(frame[36:], service.Port)
+	service.Request{Op: service.Read}.Put(frame[42:])
+	must.Get(unix.Write(wire, frame))
+	must.Get(unix.Read(wire, frame))
+	reply := must.Get(service.ParseReply(frame[42:]))
+	return fleet.Bytes(reply.Due-reply.Done) * page
 }
 
 type plain struct{ io.ReadWriter }
@@ -156,11 +176,17 @@ func TestProfileTellsAWriterFromASleeper(t *testing.T) {
 		t.Errorf("a VM that sleeps writes %v", got)
 	}
 
-	// A writer that gets no CPU is a sleeper too, for as long as that lasts.
-	writer := launch(t, standin(32*fleet.MiB, fleet.Workload{Dirty: fleet.Dirty{Rate: 900 * fleet.MBps, WorkingSet: 0.5}}), false)
-	for deadline := time.Now().Add(time.Minute); written(writer) < 8*fleet.MiB; {
-		if time.Now().After(deadline) {
-			t.Fatal("a VM with a working set of 16MiB is never seen to write half of it")
+	// A writer that gets no CPU is a sleeper too. Only its own count excuses a miss.
+	const rate = 900 * fleet.MBps
+	writer, wire := launchWired(t, standin(32*fleet.MiB, fleet.Workload{Dirty: fleet.Dirty{Rate: rate, WorkingSet: 0.5}}), false)
+	for deadline := time.Now().Add(time.Minute); ; {
+		before := givenUp(writer, wire)
+		got := written(writer)
+		if got >= 8*fleet.MiB {
+			return
+		}
+		if lost := givenUp(writer, wire) - before; lost < rate.In(20*time.Millisecond) || time.Now().After(deadline) {
+			t.Fatalf("a VM with a working set of 16MiB writes %v, and has given up %v", got, lost)
 		}
 	}
 }
