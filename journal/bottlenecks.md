@@ -126,7 +126,9 @@ too, for 20 to 44 ms, eight times in one drain. And another program can stay lon
 a CPU for 430 ms. A real-time thread wakes on the CPU that it last ran on, so either traps a few VMs. An ordinary
 thread would go round them, but the last row above is what that costs. So a stand-in's writers now answer a frame that has waited
 for half a millisecond, as another vCPU of a real guest would (563bb65). That changes the lab's guest, and not Ferry. In the next five
-runs the worst silence was 10 ms. The prober has no such cover, and nor has the control, which writes nothing.
+runs the worst silence was 10 ms. The control has no such cover, since it writes nothing. The prober's own stalls then failed four runs in
+eleven of `rack-slice-faults`, so two threads on different cores now take turns at its ticks (e208563). In three alternating runs, one failed
+that way without them and none with them. Their p99 was 12 to 14 ms with them, and 8.5, 11.7 and 42 without; a trial of whether they add to it fell on an overloaded host, and told nothing.
 
 When that host is overloaded, and vCPUs wait for it 230 to 810 s in a run, the drain takes 2 to 5 times its bound or misses its
 deadline. That spoiled two trials of overbooking the links by 1.6 behind deeper queues; its one quiet run took 1.13 times the bound, so it was

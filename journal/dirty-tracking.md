@@ -42,7 +42,7 @@ has neither problem. For writing, a mapping is the slowest by far. `UFFDIO_COPY`
 in the hypervisor in one step, with no zeroing, through the descriptor that tracking needs anyway. That removed the
 planned step that allocates ahead of the stream, and the VM takes no faults when it resumes.
 
-Untouched memory fills at only 0.5 GB/s a thread. That, and not the cipher, is why a move has four lanes.
+Untouched memory fills at only 0.5 GB/s a thread. That, and not the cipher, is why a move has four lanes, and [a large VM's](large-vms.md) more.
 
 A lane's send buffer is what bounds the queue at a switch. With one millisecond of the path in it, a first pass of 3 GiB
 ran at 1,135 and 1,132 MB/s on a busy machine, because a sender that waits for a CPU leaves the link idle. With three,
