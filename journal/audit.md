@@ -200,3 +200,31 @@ A fifth independent reader repeated the check at cbda115, which has e86bf26, onc
 made 1,158 moves (1,078 committed) under 137 faults, and none of its 8 rounds failed. By reading, e86bf26 is right: it changes only
 forecasts that did not fit and stays within `max_slowdown`, though a VM that it admits is stalled for at least nine tenths of that even
 if less would do; the refused scenario was not run again.
+
+## After the work on stalls
+
+An independent audit read every change from 2797cec to 202095b, and then ran these once at 202095b, side by side on eight cores of a busy machine.
+
+| Command | Seed | Faults | Moves committed | Result |
+| --- | --- | --- | --- | --- |
+| `go test ./test/audit -v -timeout 12m -args -seed 35968 -drawn 50` | 35968 | 145 | 123 | passed: 134 memories compared, 307,543 requests, and 0 lost of the 12,441 with no excuse |
+| `ferry lab soak --labs 1 --moves 1000 --faults 130` | from 1976993436 | 144 | 1,206 of 1,256 | none of 8 rounds failed |
+
+The first table above still covers all five promises, but for the 500 ms and the refusal of a move that would be late. Those, the policies
+and QEMU guests rest on the lab's judge. No VM in these runs was large enough for more than four lanes.
+
+| Check that was changed | As strict? |
+| --- | --- |
+| The property tests' seed, and the throttle test's, were fixed (94d8122) | **It was not**: every run tried the same cases. Undone (a80342a), after 120,000 fresh cases of each property and 5,000 runs of that test had passed |
+| The governor's tests (a7a622f, ca8bcb6) | **They were not.** Nothing tested the guard for a skewed guest, or one that catches up under a policy of 0 or 0.2. The old cases are back, and pass (ff11b42) |
+| A writer was profiled until it was seen (94d8122) | **It was not**: one right look in a minute would do. Now only the writer's own count of lost writes excuses a miss (4000d1b). That passed 80 runs under 183 stalls, and failed with a blind look planted |
+| A VM dies by a power cut if the lab found it alive (fa7a7bf) | To the letter of the table, and stricter on one that had just died. **Looser** under `--judge safety` on one that hung for the last 250 ms to 1 s, and in giving the lab as long as it took to cut the power |
+| Three planted bugs have two moments (b73ec8b) | Stricter on Ferry, which must pass both. **Looser** on the judge, which need catch only one. In one run both moments showed, for all three |
+| A daemon's health, a leader and a ping are waited for (c620986); a dropped greeting is passed over (94d8122) | The same assertions. A first refusal now goes unseen |
+| Ping's socket (dc1e1e9); the tests of a move's connections and of a link's priorities (94d8122) | Yes |
+| Two threads probe (e208563) | Yes: a missed turn only lengthens a gap. Silences from before it are not like for like |
+| Guests boot on one CPU (4cf8028) | Yes, once booted. No test asserts that the other CPUs start; checked once, they had |
+| The test of every byte has 32 lanes, where it had 4 (ad4bc2e) | Yes, and it passed. It follows `MaxLanes` |
+
+Reading found nothing in the product's changes that breaks a promise. But the protocol is still 1, and an agent from before ad4bc2e
+refuses more than four lanes. During an upgrade, a VM of 10 GiB or more cannot move to such a host from a newer one with ten cores or more.
