@@ -17,6 +17,8 @@ const catchUp = 3 * time.Millisecond
 // is promoted from a trickle to the whole link would leave it idle meanwhile.
 // Its zero value holds nothing back.
 type pacer struct {
+	turn sync.Mutex // held while waiting, or every lane would wake for each batch
+
 	mu      sync.Mutex
 	rate    fleet.Rate
 	credit  fleet.Bytes // below zero, senders wait
@@ -43,10 +45,15 @@ func (p *pacer) refill() {
 
 // wait returns when so many bytes may be sent.
 func (p *pacer) wait(ctx context.Context, bytes int) error {
+	if bytes == 0 {
+		return ctx.Err()
+	}
+	p.turn.Lock()
+	defer p.turn.Unlock()
 	for ctx.Err() == nil {
 		p.mu.Lock()
 		p.refill()
-		if p.rate == 0 || p.credit >= 0 || bytes == 0 {
+		if p.rate == 0 || p.credit >= 0 {
 			if p.rate > 0 {
 				p.credit -= fleet.Bytes(bytes)
 			}
