@@ -228,3 +228,9 @@ and QEMU guests rest on the lab's judge. No VM in these runs was large enough fo
 
 Reading found nothing in the product's changes that breaks a promise. But the protocol is still 1, and an agent from before ad4bc2e
 refuses more than four lanes. During an upgrade, a VM of 10 GiB or more cannot move to such a host from a newer one with ten cores or more.
+
+Another independent reader repeated both commands at c03ab03, once and side by side on eight cores: the audit, with seed 26397, passed with
+140 faults, 162 moves committed, 175 memories compared, 283,826 requests, and 0 lost of the 15,325 with no excuse. The soak, from seed
+1795663717, made 1,187 moves (1,124 committed) under 144 faults, and none of its 8 rounds failed. By reading, c03ab03 cannot deadlock or
+lengthen a pause: the lane whose turn it is still wakes for a new rate or a cancelled pass, no lane sends while it holds the turn, and the
+last pass is not paced.
