@@ -30,4 +30,9 @@ The loss was at the other end. The writer did nothing for 85 ms after its resume
 lanes beginning to unmap their views at that instant, at real-time priority, and staying in the kernel for over 150 ms. They now wait
 50 ms, and take turns (3694603). In three alternating runs the slowdown was 0.08, 0.10 and 0 before, and 0 each time after.
 
+## And the CPU time
+
+The sender now used 2.3 cores, software interrupts aside, where 2 are allowed. A profile had a quarter of that in the pacer and the schedulers:
+every lane woke for each batch, and all but one went back to sleep. With one lane waiting at a time (c03ab03) it was 1.6. That is one profile of each.
+
 Why the VM also lost more than its policy allows when it was throttled is in [the stop rule](stop-rule.md#the-throttle).

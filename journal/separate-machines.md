@@ -4,7 +4,7 @@
 
 The machines were Firecracker guests with 4 or 8 vCPUs and 4 GiB for each, about 1 ms apart: on Linux 6.18 for the full rack, and 7.3
 for the slices, the hunt for long gaps and the real power cuts. Their network is a tunnel, over TCP, that runs on their own cores, and their processors differ by up to a factor of two. So links ran at
-`--scale 0.04`, 400 Mb/s a host. Every figure is from one run.
+`--scale 0.04`, 400 Mb/s a host. Every figure is from one run. [The results](../docs/results.md#a-full-rack-on-separate-machines) has a later slice.
 
 ## The full rack
 
