@@ -20,7 +20,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
 	"github.com/tallowmere/ferry/internal/move/trace"
-	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
 )
 
@@ -126,7 +126,7 @@ func (g *guest) start(h *host, tuning Tuning, more ...string) (*qemu.Monitor, er
 	c.Add(more...)
 	c.Stdout, c.Stderr = os.Stderr, os.Stderr // a guest that crashes says so
 	err := h.ns.Start(c.Cmd)
-	channel.CloseAll(c.ExtraFiles)
+	ipc.CloseAll(c.ExtraFiles)
 	if err != nil {
 		return nil, err
 	}

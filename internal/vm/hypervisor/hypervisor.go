@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
 // A Machine is what a driver is given to start one copy of a VM.
@@ -27,7 +27,7 @@ type Machine struct {
 }
 
 // A Driver controls one hypervisor, which starts with its guest stopped. Its
-// methods are called one at a time, and each gives up after Patience.
+// methods are called one at a time, and each gives up after AnswerTimeout.
 type Driver interface {
 	Process() *Process
 
@@ -43,11 +43,11 @@ type Driver interface {
 	// LoadDevices reads that into a staged copy whose memory is complete.
 	LoadDevices(from *os.File) error
 
-	// Steal is told of each stall just before it ends, as KVM is of steal time.
-	Steal(time.Duration)
+	// AddStealTime is told of each stall just before it ends, as KVM is of steal time.
+	AddStealTime(time.Duration)
 
-	// LastWords are clauses that may tell an operator why the hypervisor has ended.
-	LastWords() []string
+	// ExitDetails are clauses that may tell an operator why the hypervisor has ended.
+	ExitDetails() []string
 }
 
 // NewStateFile returns an empty file in memory, for device state.
@@ -59,16 +59,16 @@ func NewStateFile() (*os.File, error) {
 	return os.NewFile(uintptr(fd), "devices"), nil
 }
 
-// Patience is how long a driver waits for its hypervisor to answer.
-const Patience = 2 * time.Second
+// AnswerTimeout is how long a driver waits for its hypervisor to answer.
+const AnswerTimeout = 2 * time.Second
 
-// AwaitAnswer waits for input on fd, and reports whether it came within Patience.
+// AwaitAnswer waits for input on fd, and reports whether it came within AnswerTimeout.
 // That is counted in slices, so that time in which the keeper was frozen too is
 // not held against the hypervisor.
 func AwaitAnswer(fd int) bool {
 	const slices = 20
 	for range slices {
-		if channel.Await(fd, time.Now().Add(Patience/slices)) {
+		if ipc.Await(fd, time.Now().Add(AnswerTimeout/slices)) {
 			return true
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
 // A Process is a running hypervisor.
@@ -40,7 +40,7 @@ func (p *Process) Signal(signal unix.Signal) { unix.PidfdSendSignal(p.Handle, si
 
 // Wait returns once the process has ended. The first call says how it did.
 func (p *Process) Wait() (how string) {
-	for !channel.Await(p.Handle, time.Now().Add(time.Hour)) {
+	for !ipc.Await(p.Handle, time.Now().Add(time.Hour)) {
 	}
 	var status unix.WaitStatus
 	unix.Wait4(p.Pid, &status, 0, nil)

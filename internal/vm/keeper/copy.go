@@ -21,8 +21,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/vm/channel"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -45,7 +45,7 @@ type Copy struct {
 	gone   chan struct{}
 
 	mu   sync.Mutex // one call at a time
-	conn *channel.Conn
+	conn *ipc.Conn
 	died string // how, once the keeper has said so
 }
 
@@ -103,7 +103,7 @@ func (c *Copy) SaveDevices() ([]byte, error) {
 	if err != nil || len(files) == 0 {
 		return nil, err
 	}
-	defer channel.CloseAll(files)
+	defer ipc.CloseAll(files)
 	size, err := files[0].Seek(0, io.SeekEnd)
 	if err != nil || size > maxDevices {
 		return nil, fmt.Errorf("save %s: its devices take %d bytes: %v", c.spec.Name, size, err)
@@ -166,7 +166,7 @@ func (c *Copy) Close() error {
 	c.conn.Shutdown()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	channel.CloseAll([]*os.File{c.keeper, c.memory.File, c.memory.Faults, c.tap})
+	ipc.CloseAll([]*os.File{c.keeper, c.memory.File, c.memory.Faults, c.tap})
 	return c.conn.Close()
 }
 

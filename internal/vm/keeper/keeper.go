@@ -10,8 +10,8 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/priority"
-	"github.com/tallowmere/ferry/internal/vm/channel"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
 // retryEvery is how often a hypervisor that has not resumed is told again.
@@ -24,7 +24,7 @@ type keeper struct {
 	driver   hypervisor.Driver
 	self     *os.File // a pidfd, for agents to watch
 	listener *os.File
-	agent    *channel.Conn // nil while there is none
+	agent    *ipc.Conn // nil while there is none
 
 	gate      gate
 	throttle  throttle
@@ -37,19 +37,19 @@ func (k *keeper) serve() {
 	for !k.destroyed {
 		k.keepTime()
 		fds := []unix.PollFd{
-			channel.Readable(k.driver.Process().Handle),
-			channel.Readable(int(k.listener.Fd())),
-			channel.Readable(-1),
+			ipc.Readable(k.driver.Process().Handle),
+			ipc.Readable(int(k.listener.Fd())),
+			ipc.Readable(-1),
 		}
 		if k.agent != nil {
-			fds[2] = channel.Readable(k.agent.Fd())
+			fds[2] = ipc.Readable(k.agent.Fd())
 		}
 		now := time.Now()
 		wait := min(k.gate.wait(now), k.throttle.wait(now))
 		if k.lagging {
 			wait = min(wait, retryEvery)
 		}
-		channel.Poll(fds, wait)
+		ipc.Poll(fds, wait)
 
 		// A new agent goes before the old one's requests, so that what it is
 		// told of the gate stays true.
@@ -79,13 +79,13 @@ func (k *keeper) keepTime() {
 	if k.throttle.stalled {
 		k.driver.Process().Signal(unix.SIGSTOP)
 	} else {
-		k.driver.Steal(k.throttle.stall)
+		k.driver.AddStealTime(k.throttle.stall)
 		k.driver.Process().Signal(unix.SIGCONT)
 	}
 }
 
 func (k *keeper) welcome() {
-	agent, err := channel.Accept(k.listener)
+	agent, err := ipc.Accept(k.listener)
 	if err != nil {
 		return
 	}
@@ -115,9 +115,9 @@ func (k *keeper) answer() {
 		k.dismiss()
 		return
 	}
-	defer channel.CloseAll(given)
+	defer ipc.CloseAll(given)
 	result, err := k.do(q, given)
-	defer channel.CloseAll(result)
+	defer ipc.CloseAll(result)
 
 	r := reply{Gate: k.gate.state}
 	if q.Op == opState {

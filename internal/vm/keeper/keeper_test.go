@@ -14,7 +14,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
-	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
@@ -154,10 +154,10 @@ func TestANewAgentCancelsWhatTheOldOneLeftUnread(t *testing.T) {
 	defer old.Close()
 	r.signalKeeper(unix.SIGSTOP)
 	r.eventually("the keeper has stopped", func() bool {
-		return unix.Waitid(unix.P_PIDFD, channel.Descriptor(old.keeper), nil, unix.WSTOPPED, nil) == nil
+		return unix.Waitid(unix.P_PIDFD, ipc.Descriptor(old.keeper), nil, unix.WSTOPPED, nil) == nil
 	})
 	must.Do(t, old.conn.Send(request{Op: opResume}))
-	conn, err := channel.Dial(r.socket())
+	conn, err := ipc.Dial(r.socket())
 	must.Do(t, err)
 	r.signalKeeper(unix.SIGCONT)
 

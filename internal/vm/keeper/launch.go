@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/vm/channel"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -50,11 +50,11 @@ func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
 	if err := os.MkdirAll(filepath.Dir(o.Socket), 0o700); err != nil {
 		return nil, err
 	}
-	listener, err := channel.Listen(o.Socket)
+	listener, err := ipc.Listen(o.Socket)
 	if err != nil {
 		return nil, fmt.Errorf("%w (the path of a socket must be under 108 bytes)", err)
 	}
-	conn, err := channel.Dial(o.Socket)
+	conn, err := ipc.Dial(o.Socket)
 	if err != nil {
 		listener.Close()
 		return nil, errors.Join(err, os.Remove(o.Socket))
@@ -85,7 +85,7 @@ func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
 }
 
 func spawn(o order, tap, listener *os.File) (*os.Process, error) {
-	orders, theirs, err := channel.Pair()
+	orders, theirs, err := ipc.Pair()
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +138,7 @@ func Adopt(dir string) ([]*Copy, error) {
 }
 
 func adopt(socket string) (*Copy, error) {
-	conn, err := channel.Dial(socket)
+	conn, err := ipc.Dial(socket)
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +146,7 @@ func adopt(socket string) (*Copy, error) {
 }
 
 // greet waits for the keeper to present its copy. It closes conn if it fails.
-func greet(conn *channel.Conn) (*Copy, error) {
+func greet(conn *ipc.Conn) (*Copy, error) {
 	var g greeting
 	files, err := conn.Receive(&g)
 	switch {
@@ -158,7 +158,7 @@ func greet(conn *channel.Conn) (*Copy, error) {
 		err = fmt.Errorf("the keeper passed %d files of 4 (raise the agent's limit on open files)", len(files))
 	}
 	if err != nil {
-		channel.CloseAll(files)
+		ipc.CloseAll(files)
 		conn.Close()
 		return nil, err
 	}
@@ -182,5 +182,5 @@ func greet(conn *channel.Conn) (*Copy, error) {
 // false if the pidfd is closed first.
 func awaitExit(handle *os.File) bool {
 	raw, err := handle.SyscallConn()
-	return err == nil && raw.Read(func(fd uintptr) bool { return channel.Await(int(fd), time.Now()) }) == nil
+	return err == nil && raw.Read(func(fd uintptr) bool { return ipc.Await(int(fd), time.Now()) }) == nil
 }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/priority"
-	"github.com/tallowmere/ferry/internal/vm/channel"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -29,7 +29,7 @@ func init() {
 // keep is the life of a keeper.
 func keep() {
 	var o order
-	files, err := channel.New(os.Stdin).Receive(&o)
+	files, err := ipc.New(os.Stdin).Receive(&o)
 	if err != nil || len(files) != 2 {
 		return
 	}
@@ -38,7 +38,7 @@ func keep() {
 	k := &keeper{machine: o.Machine, listener: files[1], gate: gate{state: fleet.Staged, label: o.Label}}
 	k.machine.TAP = files[0]
 	if err := k.start(); err != nil {
-		if agent, gone := channel.Accept(k.listener); gone == nil {
+		if agent, gone := ipc.Accept(k.listener); gone == nil {
 			agent.Send(greeting{Error: err.Error()})
 		}
 		return
@@ -53,7 +53,7 @@ func keep() {
 		// Free the memory here and now, whoever still holds the file.
 		unix.Fallocate(int(k.machine.Memory.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(k.machine.Spec.Memory))
 	} else if k.agent != nil {
-		k.agent.Send(reply{Died: strings.Join(append([]string{"its hypervisor " + how}, k.driver.LastWords()...), "; ")})
+		k.agent.Send(reply{Died: strings.Join(append([]string{"its hypervisor " + how}, k.driver.ExitDetails()...), "; ")})
 	}
 }
 

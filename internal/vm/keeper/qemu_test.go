@@ -17,7 +17,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
-	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
@@ -194,7 +194,7 @@ func TestAPausedQEMUTakesNoFrame(t *testing.T) {
 	must.Do(t, r.Pause(time.Hour))
 	r.send(1)
 	time.Sleep(aWhile)
-	if !channel.Await(channel.Descriptor(r.TAP()), time.Now()) {
+	if !ipc.Await(ipc.Descriptor(r.TAP()), time.Now()) {
 		t.Error("the frame has left the TAP, and would be lost with this copy")
 	}
 }
@@ -206,7 +206,7 @@ func TestFramesThatAGuestHasNotReceivedGoWithItsDevices(t *testing.T) {
 		r.send(0x1122334455667788)
 	}
 	for range 4 {
-		r.eventually("the TAP is empty", func() bool { return !channel.Await(channel.Descriptor(r.TAP()), time.Now()) })
+		r.eventually("the TAP is empty", func() bool { return !ipc.Await(ipc.Descriptor(r.TAP()), time.Now()) })
 		r.wantCounting()
 		must.Do(t, r.Pause(time.Hour))
 		devices, err := r.SaveDevices()

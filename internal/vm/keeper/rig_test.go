@@ -13,7 +13,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
-	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
 
@@ -95,7 +95,7 @@ func (r *rig) send(n uint64) {
 // await returns the reply to the last request, if it comes in time.
 func (r *rig) await(limit time.Duration) (service.Reply, bool) {
 	var frame [128]byte
-	for deadline := time.Now().Add(limit); channel.Await(r.wire, deadline); {
+	for deadline := time.Now().Add(limit); ipc.Await(r.wire, deadline); {
 		n, err := unix.Read(r.wire, frame[:])
 		must.Do(r, err)
 		if reply, _ := service.ParseReply(frame[42:n]); reply.ID == r.asked {
@@ -167,7 +167,7 @@ func (r *rig) eventually(what string, holds func() bool) {
 }
 
 func (r *rig) signalKeeper(signal unix.Signal) {
-	must.Do(r, unix.PidfdSendSignal(channel.Descriptor(r.keeper), signal, nil, 0))
+	must.Do(r, unix.PidfdSendSignal(ipc.Descriptor(r.keeper), signal, nil, 0))
 }
 
 func (r *rig) socket() string {

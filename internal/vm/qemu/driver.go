@@ -36,9 +36,9 @@ type driver struct {
 
 func (d *driver) Process() *hypervisor.Process { return d.process }
 
-// Steal has nobody to tell: under emulation there is no steal time, and under
+// AddStealTime has nobody to tell: under emulation there is no steal time, and under
 // KVM the kernel keeps it.
-func (d *driver) Steal(time.Duration) {}
+func (d *driver) AddStealTime(time.Duration) {}
 
 // hear takes QEMU's events. The witness goes by their own timestamps.
 func (d *driver) hear(e Event) {
@@ -92,7 +92,7 @@ func (d *driver) Resume() error {
 // cont is refused for a moment after a migration, and for as long as a copy that
 // is being destroyed still has the disk locked.
 func (d *driver) cont() error {
-	for deadline := time.Now().Add(hypervisor.Patience); ; {
+	for deadline := time.Now().Add(hypervisor.AnswerTimeout); ; {
 		if err := d.monitor.Run(Command{Name: "cont"}); !errors.As(err, new(Refusal)) || time.Now().After(deadline) {
 			return err
 		}

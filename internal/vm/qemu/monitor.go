@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallowmere/ferry/internal/vm/channel"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
 // maxLine is far more than any answer that Ferry asks for.
@@ -121,13 +121,13 @@ func (m *Monitor) send(c Command) error {
 	}
 	var rights []byte
 	if c.File != nil {
-		rights = unix.UnixRights(channel.Descriptor(c.File))
+		rights = unix.UnixRights(ipc.Descriptor(c.File))
 	}
 	return unix.Sendmsg(int(m.socket.Fd()), line, rights, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
 }
 
 var (
-	// ErrSilent means that QEMU has said nothing for hypervisor.Patience. It may yet.
+	// ErrSilent means that QEMU has said nothing for hypervisor.AnswerTimeout. It may yet.
 	ErrSilent = errors.New("QEMU does not answer; see whether its process is stopped, or waits for its disk")
 	errEnded  = errors.New("QEMU has ended")
 )

@@ -39,8 +39,8 @@ func tail(log *os.File) string {
 	return strings.TrimSpace(text[max(0, len(text)-tailSize):])
 }
 
-// LastWords quotes both logs: a guest can write what it likes on its console.
-func (d *driver) LastWords() (words []string) {
+// ExitDetails quotes both logs: a guest can write what it likes on its console.
+func (d *driver) ExitDetails() (words []string) {
 	if said := tail(d.complaints); said != "" {
 		words = append(words, fmt.Sprintf("it said %q", said))
 	}

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
 // A marker is a frame that no guest takes for its own: it is to nobody, and of
@@ -76,7 +76,7 @@ func (r *relay) takeBack() (unread [][]byte) {
 
 // drains reports whether QEMU empties its socket within limit.
 func (r *relay) drains(limit time.Duration) bool {
-	for began := time.Now(); channel.Await(r.theirs, began); channel.Poll(nil, 20*time.Microsecond) {
+	for began := time.Now(); ipc.Await(r.theirs, began); ipc.Poll(nil, 20*time.Microsecond) {
 		if time.Since(began) > limit {
 			return false
 		}

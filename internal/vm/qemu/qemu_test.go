@@ -15,7 +15,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
-	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
 // The driver is tested against the real QEMU in package keeper.
@@ -38,13 +38,13 @@ func TestFramesThatTheGuestHadNotTakenFollowIt(t *testing.T) {
 		must.Do(t, err)
 		for taken := false; !taken; time.Sleep(10 * time.Microsecond) {
 			source.mu.Lock()
-			taken, full = !channel.Await(source.tap, time.Now()), len(source.held) > 0
+			taken, full = !ipc.Await(source.tap, time.Now()), len(source.held) > 0
 			source.mu.Unlock()
 		}
 	}
 	nothing := func() error { return nil }
 	must.Do(t, source.stop(nothing, nothing))
-	if channel.Await(source.theirs, time.Now()) {
+	if ipc.Await(source.theirs, time.Now()) {
 		t.Error("a frame is left for the stopped QEMU to take")
 	}
 
@@ -59,7 +59,7 @@ func TestFramesThatTheGuestHadNotTakenFollowIt(t *testing.T) {
 	must.Do(t, destination.start(func() error { return nil }))
 	frame := make([]byte, 1000)
 	for i := 0; i <= sent; i++ {
-		channel.Await(destination.theirs, time.Now().Add(20*time.Second))
+		ipc.Await(destination.theirs, time.Now().Add(20*time.Second))
 		unix.Read(destination.theirs, frame)
 		if string(frame) != fmt.Sprintf("%01000d", i) {
 			t.Fatalf("frame %d of %d came as %s", i, sent, bytes.TrimLeft(frame, "0"))

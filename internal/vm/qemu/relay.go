@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
@@ -59,7 +59,7 @@ func newRelay(tap int, w *witness.Writer) (*relay, error) {
 // run lasts as long as the keeper.
 func (r *relay) run() {
 	for fds := make([]unix.PollFd, 3); ; {
-		fds[0], fds[1], fds[2] = channel.Readable(r.bell), channel.Readable(r.ours), channel.Readable(-1)
+		fds[0], fds[1], fds[2] = ipc.Readable(r.bell), ipc.Readable(r.ours), ipc.Readable(-1)
 		wait := fleet.Forever
 		r.mu.Lock()
 		r.flush()
@@ -67,13 +67,13 @@ func (r *relay) run() {
 			r.witness.Beat(time.Now())
 			wait = heartbeat
 			if r.feed() {
-				fds[2] = channel.Readable(r.tap)
+				fds[2] = ipc.Readable(r.tap)
 			} else {
 				fds[1].Events |= unix.POLLOUT
 			}
 		}
 		r.mu.Unlock()
-		channel.Poll(fds, wait)
+		ipc.Poll(fds, wait)
 		if fds[0].Revents != 0 {
 			unix.Read(r.bell, make([]byte, 8))
 		}

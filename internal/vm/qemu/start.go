@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/vm/channel"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
@@ -26,7 +26,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if d.witness, err = witness.Create(m.Witness, m.Spec.Name); err != nil {
 		return nil, err
 	}
-	if d.relay, err = newRelay(channel.Descriptor(m.TAP), d.witness); err != nil {
+	if d.relay, err = newRelay(ipc.Descriptor(m.TAP), d.witness); err != nil {
 		return nil, fmt.Errorf("make QEMU's network: %w", err)
 	}
 	if d.console, err = newLog("console"); err != nil {
@@ -81,7 +81,7 @@ func (d *driver) start(m hypervisor.Machine) error {
 // spawn leaves QEMU traced and stopped at its first instruction.
 func (d *driver) spawn(m hypervisor.Machine) (monitor *os.File, err error) {
 	c := NewCommandLine(m.Spec)
-	defer func() { channel.CloseAll(c.ExtraFiles) }()
+	defer func() { ipc.CloseAll(c.ExtraFiles) }()
 	lend := func(fd int) int {
 		duplicate, _ := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0) // QEMU will complain
 		return c.Pass(os.NewFile(uintptr(duplicate), "lent"))

@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/vm/channel"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/standin/guest"
 )
 
@@ -53,7 +53,7 @@ func Admit(spec fleet.Spec) error {
 
 type driver struct {
 	process *hypervisor.Process
-	conn    *channel.Conn
+	conn    *ipc.Conn
 	sent    int
 	stolen  *atomic.Int64
 }
@@ -65,7 +65,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 		return nil, fmt.Errorf("make the steal page: %w", err)
 	}
 	defer page.Close()
-	conn, theirs, err := channel.Pair()
+	conn, theirs, err := ipc.Pair()
 	if err != nil {
 		return nil, err
 	}
@@ -92,13 +92,13 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	return &driver{process: process, conn: conn, stolen: stolen}, nil
 }
 
-func (d *driver) Process() *hypervisor.Process   { return d.process }
-func (d *driver) Pause() error                   { return d.order(false) }
-func (d *driver) Resume() error                  { return d.order(true) }
-func (d *driver) SaveDevices() (*os.File, error) { return hypervisor.NewStateFile() }
-func (d *driver) LoadDevices(*os.File) error     { return nil }
-func (d *driver) Steal(stall time.Duration)      { d.stolen.Add(int64(stall)) }
-func (d *driver) LastWords() []string            { return nil }
+func (d *driver) Process() *hypervisor.Process     { return d.process }
+func (d *driver) Pause() error                     { return d.order(false) }
+func (d *driver) Resume() error                    { return d.order(true) }
+func (d *driver) SaveDevices() (*os.File, error)   { return hypervisor.NewStateFile() }
+func (d *driver) LoadDevices(*os.File) error       { return nil }
+func (d *driver) AddStealTime(stall time.Duration) { d.stolen.Add(int64(stall)) }
+func (d *driver) ExitDetails() []string            { return nil }
 
 func (d *driver) order(run bool) error {
 	d.sent++

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/priority"
-	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/standin/guest"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
@@ -49,7 +49,7 @@ type machine struct {
 }
 
 // run returns when the keeper has gone.
-func (m *machine) run(keeper *channel.Conn) {
+func (m *machine) run(keeper *ipc.Conn) {
 	for {
 		m.serveUntilCalled(keeper.Fd())
 		if m.obey(keeper) != nil {
@@ -62,7 +62,7 @@ func (m *machine) serveUntilCalled(keeper int) {
 	pin()
 	defer unpin()
 	for {
-		fds := [...]unix.PollFd{channel.Readable(keeper), m.frameWaits()}
+		fds := [...]unix.PollFd{ipc.Readable(keeper), m.frameWaits()}
 		if m.open.Load() {
 			m.witness.Beat(time.Now())
 			poll(fds[:], heartbeat)
@@ -78,7 +78,7 @@ func (m *machine) serveUntilCalled(keeper int) {
 	}
 }
 
-func (m *machine) obey(keeper *channel.Conn) error {
+func (m *machine) obey(keeper *ipc.Conn) error {
 	var c command
 	if _, err := keeper.Receive(&c); err != nil {
 		return err
@@ -120,7 +120,7 @@ func (m *machine) clock(now time.Time) guest.Clock {
 	}
 }
 
-func (m *machine) frameWaits() unix.PollFd { return channel.Readable(int(m.tap.Load())) }
+func (m *machine) frameWaits() unix.PollFd { return ipc.Readable(int(m.tap.Load())) }
 
 // answer takes one frame from the TAP, and reports false if there was none or
 // another thread is answering.

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/system/priority"
-	"github.com/tallowmere/ferry/internal/vm/channel"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 	"github.com/tallowmere/ferry/internal/vm/standin/guest"
 	"github.com/tallowmere/ferry/internal/vm/witness"
@@ -23,7 +23,7 @@ func init() {
 	if os.Args[0] != processName {
 		return
 	}
-	keeper := channel.New(os.Stdin)
+	keeper := ipc.New(os.Stdin)
 	m, err := powerOn(keeper)
 	if err != nil {
 		keeper.Send(booted{Error: err.Error()})
@@ -39,14 +39,14 @@ func init() {
 }
 
 // powerOn builds the machine, with its guest stopped, and reports to the keeper.
-func powerOn(keeper *channel.Conn) (*machine, error) {
+func powerOn(keeper *ipc.Conn) (*machine, error) {
 	var b boot
 	files, err := keeper.Receive(&b)
 	if err != nil || len(files) != 3 {
 		return nil, fmt.Errorf("received %d files of 3: %w", len(files), err)
 	}
 	memfd, tap, stealPage := files[0], files[1], files[2]
-	defer channel.CloseAll(files)
+	defer ipc.CloseAll(files)
 	spec := b.Machine.Spec
 
 	ram, err := unix.Mmap(int(memfd.Fd()), 0, int(spec.Memory), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
@@ -55,7 +55,7 @@ func powerOn(keeper *channel.Conn) (*machine, error) {
 	}
 	unix.Madvise(ram, unix.MADV_NOHUGEPAGE) // or dirt would be reported 2 MiB at a time
 	m := &machine{guest: guest.New(ram, spec.Name, spec.Workload), nic: spec.NIC}
-	own, err := unix.Dup(channel.Descriptor(tap))
+	own, err := unix.Dup(ipc.Descriptor(tap))
 	if err != nil {
 		return nil, fmt.Errorf("take the TAP: %w", err)
 	}

@@ -1,10 +1,10 @@
-// Package channel carries messages, and open files with them, between two
+// Package ipc carries messages, and open files with them, between two
 // processes on one host.
 //
 // A message arrives whole or not at all, and sending never waits for the peer,
 // so a frozen process cannot hold up the other. Calls go straight to the kernel
 // and not through Go's poller, because they are inside a VM's pause.
-package channel
+package ipc
 
 import (
 	"encoding/json"
@@ -25,7 +25,7 @@ const (
 	spin       = 400 * time.Microsecond
 )
 
-// A Conn is one end of a channel. Only Shutdown may be called concurrently.
+// A Conn is one end of a connection. Only Shutdown may be called concurrently.
 type Conn struct {
 	file    *os.File
 	message []byte
@@ -37,13 +37,13 @@ func New(socket *os.File) *Conn {
 	return &Conn{socket, make([]byte, maxMessage), make([]byte, unix.CmsgSpace(4*maxFiles))}
 }
 
-// Pair returns both ends of a new channel: one to keep, and one to give a child.
+// Pair returns both ends of a new connection: one to keep, and one to give a child.
 func Pair() (*Conn, *os.File, error) {
 	fds, err := unix.Socketpair(unix.AF_UNIX, socketType, 0)
 	if err != nil {
 		return nil, nil, os.NewSyscallError("socketpair", err)
 	}
-	return New(os.NewFile(uintptr(fds[0]), "channel")), os.NewFile(uintptr(fds[1]), "channel"), nil
+	return New(os.NewFile(uintptr(fds[0]), "ipc")), os.NewFile(uintptr(fds[1]), "ipc"), nil
 }
 
 // Listen returns a socket at path that Accept can be called on.
@@ -62,7 +62,7 @@ func Accept(listener *os.File) (*Conn, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("accept", err)
 	}
-	return New(os.NewFile(uintptr(fd), "channel")), nil
+	return New(os.NewFile(uintptr(fd), "ipc")), nil
 }
 
 // Dial connects to the listener at path.
