@@ -65,7 +65,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or unhealthy"
-          runbook: docs/runbook.md#a-node-is-unwell
+          runbook: docs/runbook.md#a-daemon-is-unhealthy
 
       - alert: FerryEndpointsLag
         expr: ferry_controller_endpoints_lagging > 0
