@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/cgroup"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -59,7 +60,7 @@ func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
 		listener.Close()
 		return nil, errors.Join(err, os.Remove(o.Socket))
 	}
-	keeper, err := spawn(o, tap, listener)
+	keeper, err := spawn(ctx, o, tap, listener)
 	listener.Close()
 	if err != nil {
 		conn.Close()
@@ -84,22 +85,45 @@ func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
 	return c, nil
 }
 
-func spawn(o order, tap, listener *os.File) (*os.Process, error) {
+// spawn starts a keeper, and gives it its order once it is out of the agent's
+// cgroup. So its hypervisor and the VM's memory are never in there.
+func spawn(ctx context.Context, o order, tap, listener *os.File) (*os.Process, error) {
 	orders, theirs, err := ipc.Pair()
 	if err != nil {
 		return nil, err
 	}
 	defer orders.Close()
 	defer theirs.Close()
-	if err := orders.Send(o, tap, listener); err != nil {
-		return nil, err
-	}
 	cmd := hypervisor.Self(processName, o.Machine.Spec.Name)
 	cmd.Stdin = theirs
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true}
-	err = cmd.Start()
-	return cmd.Process, err
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	if err = detach(ctx, o.Machine.Spec.Name, cmd.Process.Pid); err == nil {
+		err = orders.Send(o, tap, listener)
+	}
+	if err != nil {
+		cmd.Process.Kill()
+		cmd.Wait()
+		return nil, err
+	}
+	return cmd.Process, nil
+}
+
+// detach moves a copy's processes, of which the keeper is the first, out of the
+// agent's cgroup.
+func detach(ctx context.Context, vm string, pids ...int) error {
+	err := cgroup.Detach(ctx, cgroup.Group{
+		Name:        fmt.Sprintf("ferry-vm-%.40s-%d", vm, pids[0]),
+		Description: "Ferry VM " + vm,
+		Pids:        pids,
+	})
+	if err != nil {
+		return fmt.Errorf("move the keeper out of the agent's cgroup: %w", err)
+	}
+	return nil
 }
 
 // reap collects a keeper when it ends, without holding a thread until then.

@@ -45,15 +45,27 @@ var small = writer(8*fleet.MiB, 50*fleet.MBps)
 
 func start(t testing.TB, spec fleet.Spec, staged bool) *rig {
 	t.Helper()
+	r, tap := newRig(t)
+	defer tap.Close()
+	var err error
+	r.Copy, err = Launch(t.Context(), r.config, spec, []byte("launched"), tap, staged)
+	must.Do(t, err)
+	return r
+}
+
+// newRig returns a rig that has no copy yet, and the TAP to launch one with.
+func newRig(t testing.TB) (*rig, *os.File) {
+	t.Helper()
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	must.Do(t, err)
-	tap := os.NewFile(uintptr(ends[1]), "tap")
-	defer tap.Close()
 	dir, err := os.MkdirTemp("", "keeper") // a test's name would not fit in a socket's path
 	must.Do(t, err)
 
 	r := &rig{TB: t, config: Config{Dir: dir, Witness: dir}, wire: ends[0]}
 	t.Cleanup(func() {
+		if r.Copy != nil {
+			r.Close()
+		}
 		left, _ := Adopt(dir)
 		for _, c := range left {
 			c.Destroy()
@@ -63,10 +75,7 @@ func start(t testing.TB, spec fleet.Spec, staged bool) *rig {
 		unix.Close(r.wire)
 		os.RemoveAll(dir)
 	})
-	r.Copy, err = Launch(t.Context(), r.config, spec, []byte("launched"), tap, staged)
-	must.Do(t, err)
-	t.Cleanup(func() { r.Close() })
-	return r
+	return r, os.NewFile(uintptr(ends[1]), "tap")
 }
 
 // restartAgent adopts the copy, as the next agent would.
