@@ -1,6 +1,6 @@
 # The baseline
 
-Commit 459ba98, tagged `baseline`, is the first that drains a rack from start to finish with every real part in place.
+The baseline is commit 459ba98, the first that drains a rack from start to finish with every real part in place.
 Later work is measured against it. It moves one VM at a time on each shared link, and has the ledger's commit inside
 the pause.
 

@@ -1,7 +1,7 @@
 # What held the drain back, in turn
 
 Each entry is what limited `rack-slice` once the one before was gone. These are single runs on a shared 32-vCPU VM while
-other work used from 2 to 12 of its cores, so they show causes and prove no gain. [The results](../docs/results.md) has the alternating runs.
+other work used from 2 to 12 of its cores, so they show causes and prove no gain. [The results](../docs/results.md) and [the earlier runs](earlier-runs.md) have the alternating runs.
 
 | | times the wire bound | silence p50 / p99, ms | convergence p50 / worst, ms |
 | --- | --- | --- | --- |

@@ -4,7 +4,7 @@
 
 The machines were Firecracker guests with 4 or 8 vCPUs and 4 GiB for each, about 1 ms apart: on Linux 6.18 for the full rack, and 7.3
 for the slices, the hunt for long gaps and the real power cuts. Their network is a tunnel, over TCP, that runs on their own cores, and their processors differ by up to a factor of two. So links ran at
-`--scale 0.04`, 400 Mb/s a host. Every figure is from one run. [The results](../docs/results.md#a-full-rack-on-separate-machines) has a later slice.
+`--scale 0.04`, 400 Mb/s a host. Every figure is from one run. [The earlier runs](earlier-runs.md#slices-of-a-rack-on-separate-machines) include a later slice.
 
 ## The full rack
 
@@ -96,7 +96,7 @@ core against everything ordinary. For a stand-in of 1.5 GiB with no writer, on t
 
 These are **slices, not the rack**: its VMs and traffic for each host, its uplink in proportion, and all 4,000 endpoints and
 120,000 routes, at `--scale 0.04`. The last two are `scenarios/separate-slice.yaml`. The machines' network also capped the
-uplink, at 1.3 times the lab's rate. [The results](../docs/results.md#a-full-rack-on-separate-machines) has every bar.
+uplink, at 1.3 times the lab's rate. [The earlier runs](earlier-runs.md#slices-of-a-rack-on-separate-machines) give every target.
 
 | | machines; source hosts | requests lost | silence p50, worst | stalls of over 50 ms |
 | --- | --- | --- | --- | --- |

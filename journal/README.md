@@ -1,0 +1,73 @@
+# The journal
+
+The journal records why Ferry is built as it is. Each entry covers one decision: the problem, the options with their numbers, and the guesses
+that turned out wrong. An entry describes the code at the commits that it names. For the present state, read [the architecture](../docs/architecture.md)
+and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defines the terms.
+
+If you read only three entries, read [the handover](handover.md), [the bottlenecks](bottlenecks.md) and [the audit](audit.md).
+
+## Moving one VM
+
+| Entry | Decision |
+| --- | --- |
+| [The handover](handover.md) | The two hosts pass ownership directly, and write the ledger afterwards. |
+| [The gate](gate.md) | A separate process for each copy of a VM decides whether that copy may run. |
+| [Dirty page tracking](dirty-tracking.md) | Asynchronous userfaultfd write-protection finds the written pages, under any hypervisor. |
+| [The stop rule](stop-rule.md) | The duration of the latest passes decides when to pause, and when to throttle. |
+| [Compression and deltas](encoding.md) | Pages are compressed one at a time with S2, and only where that pays. |
+| [Large VMs](large-vms.md) | A large VM gets one channel for every 2 GiB. |
+| [Driving QEMU](qemu.md) | Ferry copies an unmodified QEMU's memory from outside, and relays its frames. |
+
+## Draining a rack
+
+| Entry | Decision |
+| --- | --- |
+| [The schedule](schedule.md) | Moves share links according to the bandwidth that each needs to converge. |
+| [Jobs are goals](controller.md) | The controller stores what was asked for, and works out the next step afresh each time. |
+| [The operator's API](operator-api.md) | Every call can safely be repeated. |
+
+## The network
+
+| Entry | Decision |
+| --- | --- |
+| [The forwarder](forwarder.md) | Forwarding state lives in the kernel, and a paused VM's frames wait in its TAP device. |
+| [The reflector](reflector.md) | Ferry has its own route reflector, which checks each route against the ledger. |
+| [Catching up](catching-up.md) | An endpoint that reconnects compares checksums, and downloads only what differs. |
+| [Moving a VM under FRR](third-parties.md) | Other EVPN speakers get the old route's withdrawal a second after the new route. |
+
+## The store, and security
+
+| Entry | Decision |
+| --- | --- |
+| [Store recovery](store-recovery.md) | A restarted member never votes with the disk that it finds. |
+| [The cost of a ledger write](store-swap.md) | Ferry puts its own protocol in front of etcd, and keeps etcd's flush setting. |
+| [Certificates](certificates.md) | Controllers issue certificates, and revoke them by generation. |
+
+## The lab, and testing
+
+| Entry | Decision |
+| --- | --- |
+| [The judge](judge.md) | The lab records evidence from outside the agents, and judges it afterwards. |
+| [Fault testing](fault-testing.md) | Agents hold a move at a phase, so that a fault lands exactly there. |
+| [The audits](audit.md) | A second set of checks shares no client, fault or judge with the lab. |
+| [Tests that failed by chance](chance-failures.md) | Tests must pass on a machine that stalls. |
+| [The stand-in](stand-in.md) | The lab's VM is a process whose threads avoid Go's scheduler. |
+| [The lab's sandbox](lab-sandbox.md) | The whole lab runs inside namespaces, so that it cannot leak. |
+| [The lab's switches](lab-switches.md) | Switches route, and shape each link with `htb`. |
+
+## Measurements
+
+| Entry | Subject |
+| --- | --- |
+| [The baseline](baseline.md) | Commit 459ba98, against which later work is measured. |
+| [The bottlenecks](bottlenecks.md) | What limited a drain, one cause after another. |
+| [Earlier runs](earlier-runs.md) | The history behind the results, bad runs included. |
+| [Separate machines](separate-machines.md) | A full rack on 106 machines, and real power cuts. |
+
+## Writing an entry
+
+1. Open with the decision, in two sentences.
+2. State the problem, and how you knew that it was one.
+3. List every option that you tried, with its numbers, the commit and the machine. Say which options were only considered.
+4. Record what failed, and your wrong guesses.
+5. Add a row for the entry above.
