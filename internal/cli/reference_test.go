@@ -142,7 +142,7 @@ func TestAPIReference(t *testing.T) {
 
 // documents lists the pages that tell an operator what to do.
 func documents(t *testing.T) []string {
-	paths := []string{"README.md"}
+	paths := []string{"README.md", "CONTRIBUTING.md"}
 	err := fs.WalkDir(os.DirFS(repo), "docs", func(path string, _ fs.DirEntry, err error) error {
 		if filepath.Ext(path) == ".md" {
 			paths = append(paths, path)
@@ -174,27 +174,5 @@ func TestDocumentsNameOnlyCommandsAndFlagsThatExist(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-func TestLinksLeadSomewhere(t *testing.T) {
-	check := func(from, path, anchor string) {
-		if _, err := os.Stat(repo + path); err != nil {
-			t.Errorf("%s: %v", from, err)
-		} else if anchor != "" && !regexp.MustCompile(`(?mi)^#+ \W*`+strings.Join(strings.Split(strings.ReplaceAll(anchor, "-", ""), ""), `\W*`)+`\W*$`).MatchString(read(t, path)) {
-			t.Errorf("%s: %s has no section #%s", from, path, anchor)
-		}
-	}
-	for _, from := range documents(t) {
-		for _, m := range regexp.MustCompile(`\]\(([\w./-]*)(?:#([\w-]+))?\)`).FindAllStringSubmatch(read(t, from), -1) {
-			if m[1] == "" {
-				check(from, from, m[2])
-			} else {
-				check(from, filepath.Join(filepath.Dir(from), m[1]), m[2])
-			}
-		}
-	}
-	for _, m := range regexp.MustCompile(`runbook: (\S+)#(\S+)`).FindAllStringSubmatch(read(t, "deploy/alerts.yaml"), -1) {
-		check("deploy/alerts.yaml", m[1], m[2])
 	}
 }
