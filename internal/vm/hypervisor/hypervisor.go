@@ -1,8 +1,9 @@
-// Package hypervisor is what a keeper asks of whatever runs a VM, and what the
-// drivers share.
+// Package hypervisor is the one seam between a keeper and whatever runs a VM.
 //
-// A driver only starts, pauses, resumes and carries device state. Copying
-// memory, throttling and deciding who may run are all done from outside.
+// A keeper knows a kind of VM only as a Backend, and one VM only as a Driver. It
+// decides when the VM may run and when it is throttled; how either is done is the
+// driver's business. process.go holds what the drivers share whose hypervisor is
+// a child of the keeper.
 package hypervisor
 
 import (
@@ -14,27 +15,79 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
-// A Machine is what a driver is given to start one copy of a VM.
-type Machine struct {
-	Spec    fleet.Spec
-	Staged  bool   // leave Memory untouched: it is about to be copied in
-	Witness string // the directory that records when the guest ran, if any
+// A Backend is one kind of hypervisor.
+type Backend struct {
+	// Admit says why this host cannot run a VM, or returns nil. It starts nothing.
+	Admit func(fleet.Spec) error
 
-	Memory *os.File `json:"-"` // a memfd of Spec.Memory bytes, all holes
-	TAP    *os.File `json:"-"`
+	Costs func(fleet.Spec) Costs
+
+	// Start starts one copy of a VM, with its guest stopped.
+	Start func(Machine) (Driver, error)
 }
 
-// A Driver controls one hypervisor, which starts with its guest stopped. Its
-// methods are called one at a time, and each gives up after AnswerTimeout.
-type Driver interface {
-	Process() *Process
+// Costs are estimates of what a hypervisor adds to the silence of a VM's move.
+type Costs struct {
+	Devices time.Duration // for SaveDevices and LoadDevices together
+	WarmUp  time.Duration // from resuming on a new host until the guest answers
+}
 
+// A Machine is what a backend is given to start one copy of a VM.
+type Machine struct {
+	Spec    fleet.Spec
+	Staged  bool   // leave the memory untouched: it is about to be copied in
+	Witness string // the directory that records when the guest ran, if any
+
+	TAP *os.File `json:"-"`
+}
+
+// A Driver controls one copy of a VM. Its methods are called one at a time, and
+// each gives up when the hypervisor has not answered for AnswerTimeout.
+type Driver interface {
+	Execution
+	Lifetime
+	Transfer
+}
+
+// Execution is how a guest is stopped and started. The gate and the throttle rest
+// on these methods alone.
+type Execution interface {
 	// Pause returns once no byte of guest memory will change and the TAP will
 	// not be read. Nothing but Resume undoes that: no signal, and no failure.
 	Pause() error
 	Resume() error
+
+	// Stall holds a running guest still until Unstall, which is told how long the
+	// stall was. They are called about once a millisecond and must not wait. A
+	// stall may end early, since safety does not depend on it.
+	Stall()
+	Unstall(stalled time.Duration)
+}
+
+// Lifetime is how a copy ends.
+type Lifetime interface {
+	// Kill begins to end the copy. A guest that is paused never runs again.
+	Kill()
+
+	// ExitFd returns a descriptor that is readable once the copy has ended.
+	ExitFd() int
+
+	// Wait returns once the copy has ended. The first call says how it did.
+	Wait() (how string)
+
+	// ExitDetails are clauses that may tell an operator why the copy has ended.
+	ExitDetails() []string
+}
+
+// Transfer is how a VM's state gets from one copy to another: Ferry copies the
+// memory from outside, and the hypervisor saves and loads the rest. It is the only
+// part of a Driver that depends on who copies the memory.
+type Transfer interface {
+	// Memory returns the guest's memory, registered for tracking.
+	Memory() memory.Region
 
 	// SaveDevices returns all that a paused guest has besides its memory, in a
 	// file that the caller closes.
@@ -42,12 +95,6 @@ type Driver interface {
 
 	// LoadDevices reads that into a staged copy whose memory is complete.
 	LoadDevices(from *os.File) error
-
-	// AddStealTime is told of each stall just before it ends, as KVM is of steal time.
-	AddStealTime(time.Duration)
-
-	// ExitDetails are clauses that may tell an operator why the hypervisor has ended.
-	ExitDetails() []string
 }
 
 // NewStateFile returns an empty file in memory, for device state.
@@ -59,21 +106,5 @@ func NewStateFile() (*os.File, error) {
 	return os.NewFile(uintptr(fd), "devices"), nil
 }
 
-// AnswerTimeout is how long a driver waits for its hypervisor to answer.
-const AnswerTimeout = 2 * time.Second
-
 // AwaitAnswer waits for input on fd, and reports whether it came within AnswerTimeout.
-// That is counted in slices, so that time in which the keeper was frozen too is
-// not held against the hypervisor.
-func AwaitAnswer(fd int) bool {
-	const slices = 20
-	for range slices {
-		if ipc.Await(fd, time.Now().Add(AnswerTimeout/slices)) {
-			return true
-		}
-	}
-	return false
-}
-
-// MemoryName is what Machine.Memory is called in /proc.
-const MemoryName = "guest-memory"
+func AwaitAnswer(fd int) bool { return ipc.AwaitFor(fd, AnswerTimeout) }

@@ -8,19 +8,22 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
-// A Process is a running hypervisor.
+// A Process is a hypervisor that is a child of its keeper, and maps its guest's
+// memory from a file. A driver embeds it for the methods that all such hypervisors
+// have in common.
 type Process struct {
 	Pid    int
-	Handle int      // a pidfd: readable once the process has ended
-	Faults *os.File // a userfaultfd that it opened
-	Base   uintptr  // where it has mapped the guest's memory
+	Handle int // a pidfd
+	memory memory.Region
 }
 
-// Spawn starts a hypervisor that dies with the calling thread. The driver
-// fills in Faults and Base.
+// Spawn starts a hypervisor that dies with the calling thread.
 func Spawn(cmd *exec.Cmd) (*Process, error) {
 	p := new(Process)
 	if cmd.SysProcAttr == nil {
@@ -35,8 +38,54 @@ func Spawn(cmd *exec.Cmd) (*Process, error) {
 	return p, nil
 }
 
-// Signal sends a signal. If the process has ended, Handle says so.
-func (p *Process) Signal(signal unix.Signal) { unix.PidfdSendSignal(p.Handle, signal, nil, 0) }
+// MemoryName is what the file of a guest's memory is called in /proc.
+const MemoryName = "guest-memory"
+
+// NewMemory makes a guest's memory, all holes and not yet mapped. Its size is sealed,
+// or a guest that broke into its hypervisor could shrink it under the agent's feet.
+func NewMemory(size fleet.Bytes) (memory.Region, error) {
+	fd, err := unix.MemfdCreate(MemoryName, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err == nil {
+		err = unix.Ftruncate(fd, int64(size))
+	}
+	if err == nil {
+		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL)
+	}
+	if err != nil {
+		return memory.Region{}, fmt.Errorf("make %v of memory: %w", size, err)
+	}
+	return memory.Region{File: os.NewFile(uintptr(fd), MemoryName), Size: size}, nil
+}
+
+// RegisterMemory makes the guest's writes trackable. The driver has filled in where
+// the process maps the region, and the userfaultfd that the process opened.
+func (p *Process) RegisterMemory(region memory.Region) error {
+	region.Pid = p.Pid
+	p.memory = region
+	return memory.Register(region)
+}
+
+// Memory returns the region that was registered.
+func (p *Process) Memory() memory.Region { return p.memory }
+
+// Stall stops the whole process. Anybody's SIGCONT undoes that, so it is no pause.
+func (p *Process) Stall() { p.signal(unix.SIGSTOP) }
+
+// Unstall lets the process run again.
+func (p *Process) Unstall(time.Duration) { p.signal(unix.SIGCONT) }
+
+// Kill ends the process, long before the kernel has taken a large one apart.
+func (p *Process) Kill() {
+	p.signal(unix.SIGKILL)
+	// Its last thread unmaps all its memory, and at real-time priority would hold a core meanwhile.
+	priority.YieldProcess(p.Pid)
+}
+
+// signal cannot fail unless the process has ended, and ExitFd tells of that.
+func (p *Process) signal(signal unix.Signal) { unix.PidfdSendSignal(p.Handle, signal, nil, 0) }
+
+// ExitFd returns a descriptor that is readable once the process has ended.
+func (p *Process) ExitFd() int { return p.Handle }
 
 // Wait returns once the process has ended. The first call says how it did.
 func (p *Process) Wait() (how string) {

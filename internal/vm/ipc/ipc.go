@@ -22,7 +22,6 @@ const (
 	socketType = unix.SOCK_SEQPACKET | unix.SOCK_CLOEXEC
 	maxMessage = 32 << 10 // a VM's spec and label, with room to spare
 	maxFiles   = 4
-	spin       = 400 * time.Microsecond
 )
 
 // A Conn is one end of a connection. Only Shutdown may be called concurrently.
@@ -132,7 +131,7 @@ func (c *Conn) Receive(message any) ([]*os.File, error) {
 func (c *Conn) Expect() {
 	fd := Readable(c.Fd())
 	var now unix.Timespec
-	for began := time.Now(); fd.Revents == 0 && time.Since(began) < spin; {
+	for began := time.Now(); fd.Revents == 0 && time.Since(began) < spinTime; {
 		unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&fd)), 1, uintptr(unsafe.Pointer(&now)), 0, 0, 0)
 	}
 }
@@ -202,4 +201,16 @@ func Await(fd int, deadline time.Time) bool {
 			return fds[0].Revents != 0
 		}
 	}
+}
+
+// AwaitFor waits for input on fd, and reports whether it came within the timeout.
+// That is counted in slices, so that time in which the caller was frozen too is
+// not held against its peer.
+func AwaitFor(fd int, timeout time.Duration) bool {
+	for range timeoutSlices {
+		if Await(fd, time.Now().Add(timeout/timeoutSlices)) {
+			return true
+		}
+	}
+	return false
 }

@@ -96,9 +96,6 @@ const maxDevices = 32 << 20
 // SaveDevices returns all that a paused VM has besides its memory. It changes
 // no memory, so it may overlap the last pages.
 func (c *Copy) SaveDevices() ([]byte, error) {
-	if !hasDevices(c.spec) {
-		return nil, nil
-	}
 	_, files, err := c.call(request{Op: opSave})
 	if err != nil || len(files) == 0 {
 		return nil, err
@@ -106,7 +103,7 @@ func (c *Copy) SaveDevices() ([]byte, error) {
 	defer ipc.CloseAll(files)
 	size, err := files[0].Seek(0, io.SeekEnd)
 	if err != nil || size > maxDevices {
-		return nil, fmt.Errorf("save %s: its devices take %d bytes: %v", c.spec.Name, size, err)
+		return nil, fmt.Errorf("save %s: the device state takes %d bytes of at most %d: %v", c.spec.Name, size, maxDevices, err)
 	}
 	state := make([]byte, size)
 	_, err = files[0].ReadAt(state, 0)
@@ -116,9 +113,6 @@ func (c *Copy) SaveDevices() ([]byte, error) {
 // LoadDevices gives a staged copy what SaveDevices returned. Call it once,
 // after the last page has landed: devices read memory as they load.
 func (c *Copy) LoadDevices(state []byte) error {
-	if !hasDevices(c.spec) {
-		return nil
-	}
 	file, err := hypervisor.NewStateFile()
 	if err != nil {
 		return err
@@ -138,14 +132,11 @@ func (c *Copy) Destroy() error {
 		select {
 		case <-c.gone:
 			return nil
-		case <-time.After(exitPatience):
+		case <-time.After(exitTimeout):
 		}
 	}
 	return err
 }
-
-// exitPatience is how long a keeper that has hung up may take to end.
-const exitPatience = 2 * time.Second
 
 // Gone is closed when the keeper has ended, by Destroy or because the VM died,
 // if that is before Close. After Destroy, the memory is free by then.
@@ -156,7 +147,7 @@ func (c *Copy) CauseOfDeath() string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.receive() // the keeper has hung up, so this does not wait
-	return cmp.Or(c.died, "its keeper ended without a word, as if it had been killed")
+	return cmp.Or(c.died, "the keeper ended without giving a reason, as it does when it is killed")
 }
 
 // Close lets go of the copy and leaves it be. Every Copy must be closed, even

@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -9,13 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
-
-// retryEvery is how often a hypervisor that has not resumed is told again.
-const retryEvery = 100 * time.Millisecond
 
 // A keeper is the process. One goroutine does everything in turn, which is what
 // makes each change of the gate atomic.
@@ -26,18 +21,18 @@ type keeper struct {
 	listener *os.File
 	agent    *ipc.Conn // nil while there is none
 
-	gate      gate
-	throttle  throttle
-	lagging   bool // the gate is open, and the hypervisor has yet to follow
-	destroyed bool
+	gate          gate
+	throttle      throttle
+	resumePending bool // the gate is open, and the hypervisor has yet to follow
+	destroyed     bool
 }
 
 // serve returns when the copy has been destroyed or its hypervisor has died.
 func (k *keeper) serve() {
 	for !k.destroyed {
-		k.keepTime()
+		k.runTimers()
 		fds := []unix.PollFd{
-			ipc.Readable(k.driver.Process().Handle),
+			ipc.Readable(k.driver.ExitFd()),
 			ipc.Readable(int(k.listener.Fd())),
 			ipc.Readable(-1),
 		}
@@ -46,8 +41,8 @@ func (k *keeper) serve() {
 		}
 		now := time.Now()
 		wait := min(k.gate.wait(now), k.throttle.wait(now))
-		if k.lagging {
-			wait = min(wait, retryEvery)
+		if k.resumePending {
+			wait = min(wait, resumeRetryInterval)
 		}
 		ipc.Poll(fds, wait)
 
@@ -57,49 +52,48 @@ func (k *keeper) serve() {
 		case fds[0].Revents != 0:
 			return
 		case fds[1].Revents != 0:
-			k.welcome()
+			k.acceptAgent()
 		case fds[2].Revents != 0:
-			k.answer()
+			k.handleRequest()
 		}
 	}
 }
 
-// keepTime does what falls due without being asked: the watchdog and stalls.
-func (k *keeper) keepTime() {
+// runTimers does what falls due without being asked: the watchdog and stalls.
+func (k *keeper) runTimers() {
 	now := time.Now()
 	if k.gate.overdue(now) {
 		k.resume(k.gate.label)
-	} else if k.lagging {
-		k.wake()
+	} else if k.resumePending {
+		k.resumeHypervisor()
 	}
 	if k.throttle.wait(now) > 0 {
 		return
 	}
 	k.throttle.flip(now)
 	if k.throttle.stalled {
-		k.driver.Process().Signal(unix.SIGSTOP)
+		k.driver.Stall()
 	} else {
-		k.driver.AddStealTime(k.throttle.stall)
-		k.driver.Process().Signal(unix.SIGCONT)
+		k.driver.Unstall(k.throttle.stall)
 	}
 }
 
-func (k *keeper) welcome() {
+func (k *keeper) acceptAgent() {
 	agent, err := ipc.Accept(k.listener)
 	if err != nil {
 		return
 	}
-	k.dismiss()
+	k.dropAgent()
 	k.agent = agent
-	p := k.driver.Process()
-	hello := greeting{Spec: k.machine.Spec, Pid: p.Pid, Base: p.Base}
-	if agent.Send(hello, k.machine.Memory, p.Faults, k.machine.TAP, k.self) != nil {
-		k.dismiss()
+	memory := k.driver.Memory()
+	hello := greeting{Spec: k.machine.Spec, Pid: memory.Pid, Base: memory.Base}
+	if agent.Send(hello, memory.File, memory.Faults, k.machine.TAP, k.self) != nil {
+		k.dropAgent()
 	}
 }
 
-// dismiss drops the agent, and with it any pause or throttle that it had imposed.
-func (k *keeper) dismiss() {
+// dropAgent hangs up on the agent, and ends any pause or throttle that it had imposed.
+func (k *keeper) dropAgent() {
 	if k.agent != nil {
 		k.agent.Close()
 		k.agent = nil
@@ -108,11 +102,11 @@ func (k *keeper) dismiss() {
 	k.throttle.end()
 }
 
-func (k *keeper) answer() {
+func (k *keeper) handleRequest() {
 	var q request
 	given, err := k.agent.Receive(&q)
 	if err != nil {
-		k.dismiss()
+		k.dropAgent()
 		return
 	}
 	defer ipc.CloseAll(given)
@@ -127,7 +121,7 @@ func (k *keeper) answer() {
 		r.Error = err.Error()
 	}
 	if k.agent.Send(r, result...) != nil {
-		k.dismiss()
+		k.dropAgent()
 	}
 }
 
@@ -155,23 +149,23 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 	case opDestroy:
 		k.destroy()
 	default:
-		err = errors.New("its keeper is older than the agent and cannot; move the VM to renew it")
+		err = fmt.Errorf("the keeper is too old to support %q; move the VM to start a new keeper", q.Op)
 	}
 	return result, err
 }
 
 func (k *keeper) pause(watchdog time.Duration) error {
 	if k.gate.state != fleet.Running {
-		return fmt.Errorf("it is already %s", k.gate.state)
+		return fmt.Errorf("the copy is already %s", k.gate.state)
 	}
 	k.throttle.end()
-	k.keepTime()
+	k.runTimers()
 	if err := k.driver.Pause(); err != nil {
 		// The hypervisor may yet obey, and then it must find the opposite order next.
-		k.wake()
+		k.resumeHypervisor()
 		return err
 	}
-	k.lagging = false
+	k.resumePending = false
 	k.gate.pause(time.Now().Add(watchdog))
 	return nil
 }
@@ -189,7 +183,7 @@ func (k *keeper) save() ([]*os.File, error) {
 
 func (k *keeper) load(given []*os.File) error {
 	if k.gate.state != fleet.Staged || len(given) != 1 {
-		return fmt.Errorf("it is %s, and only a staged copy takes device state", k.gate.state)
+		return fmt.Errorf("the copy is %s, and only a staged copy takes device state", k.gate.state)
 	}
 	return k.driver.LoadDevices(given[0])
 }
@@ -203,15 +197,15 @@ func (k *keeper) resume(label []byte) error {
 	}
 	// A copy that has run before may be the VM's last, so it is not given up
 	// for being slow. If it has died, the agent hears of that anyway.
-	if err := k.wake(); staged {
+	if err := k.resumeHypervisor(); staged {
 		return err
 	}
 	return nil
 }
 
-func (k *keeper) wake() error {
+func (k *keeper) resumeHypervisor() error {
 	err := k.driver.Resume()
-	k.lagging = err != nil
+	k.resumePending = err != nil
 	return err
 }
 
@@ -219,10 +213,8 @@ func (k *keeper) wake() error {
 // once, long before the kernel has taken a large process apart.
 func (k *keeper) destroy() {
 	k.destroyed = true
-	k.driver.Process().Signal(unix.SIGKILL)
-	// Its last thread unmaps all its memory, and if hurried would hold a core meanwhile.
-	priority.YieldProcess(k.driver.Process().Pid)
+	k.driver.Kill()
 	if k.gate.state == fleet.Running {
-		k.driver.Process().Wait()
+		k.driver.Wait()
 	}
 }

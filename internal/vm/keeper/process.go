@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"fmt"
 	"os"
 	"strings"
 
@@ -9,9 +8,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/priority"
-	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
-	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
 const processName = "ferry-keeper"
@@ -48,12 +45,11 @@ func keep() {
 	k.serve()
 	priority.Yield()
 
-	how := k.driver.Process().Wait()
+	how := k.driver.Wait()
 	if k.destroyed {
-		// Free the memory here and now, whoever still holds the file.
-		unix.Fallocate(int(k.machine.Memory.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(k.machine.Spec.Memory))
+		k.driver.Memory().Clear() // frees it here and now, whoever still holds the file
 	} else if k.agent != nil {
-		k.agent.Send(reply{Died: strings.Join(append([]string{"its hypervisor " + how}, k.driver.ExitDetails()...), "; ")})
+		k.agent.Send(reply{Died: strings.Join(append([]string{"the hypervisor " + how}, k.driver.ExitDetails()...), "; ")})
 	}
 }
 
@@ -64,32 +60,8 @@ func (k *keeper) start() (err error) {
 	}
 	k.self = os.NewFile(uintptr(self), "keeper")
 
-	if k.machine.Memory, err = newMemory(k.machine.Spec); err != nil {
-		return err
-	}
-	if k.driver, err = startHypervisor(k.machine); err != nil {
-		return err
-	}
-	p := k.driver.Process()
-	region := memory.Region{File: k.machine.Memory, Faults: p.Faults, Pid: p.Pid, Base: p.Base, Size: k.machine.Spec.Memory}
-	if err := memory.Register(region); err != nil || k.machine.Staged {
+	if k.driver, err = backends[k.machine.Spec.Hypervisor].Start(k.machine); err != nil || k.machine.Staged {
 		return err
 	}
 	return k.resume(k.gate.label)
-}
-
-// newMemory makes a VM's memory. Its size is sealed, or a guest that broke into
-// its hypervisor could shrink it under the agent's feet.
-func newMemory(spec fleet.Spec) (*os.File, error) {
-	fd, err := unix.MemfdCreate(hypervisor.MemoryName, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
-	if err == nil {
-		err = unix.Ftruncate(fd, int64(spec.Memory))
-	}
-	if err == nil {
-		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("make %v of memory: %w", spec.Memory, err)
-	}
-	return os.NewFile(uintptr(fd), hypervisor.MemoryName), nil
 }

@@ -177,7 +177,7 @@ func TestTheAgentHearsWhyQEMUDied(t *testing.T) {
 		t.Error(err)
 	}
 	r.wantGone()
-	const want = `its hypervisor was ended by SIGKILL; it said "assertion failed"; the console ends "Kernel panic"`
+	const want = `the hypervisor was ended by SIGKILL; QEMU said "assertion failed"; the console ends "Kernel panic"`
 	if got := r.CauseOfDeath(); got != want {
 		t.Errorf("got %s", got)
 	}

@@ -6,14 +6,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-const (
-	// stallLength is short enough to hide among a client's round trips.
-	stallLength = time.Millisecond
-
-	// maxShare leaves the guest 50 µs between stalls, to answer its clients in.
-	maxShare = 0.95
-)
-
 // A throttle decides when a running VM is stalled. It does no I/O and reads no
 // clock. Each stall is paid for by a run in proportion to how long the stall
 // really was, so a late wake-up never takes the VM past its share.

@@ -64,7 +64,7 @@ func Register(r Region) error {
 	}
 	register := struct{ start, length, mode, ioctls uint64 }{uint64(r.Base), uint64(r.Size), uffdRegisterModeWP, 0}
 	if _, err := ioctl(r.Faults, ioctlUffdRegister, unsafe.Pointer(&register)); err != nil {
-		return fmt.Errorf("register %v at %#x of process %d for tracking: %w (it must be one shared mapping of the memfd)", r.Size, r.Base, r.Pid, err)
+		return fmt.Errorf("register %v at %#x of process %d for tracking: %w (the range must be one shared mapping of the memfd)", r.Size, r.Base, r.Pid, err)
 	}
 	return nil
 }
@@ -82,7 +82,7 @@ func Supported() error {
 func negotiate(faults *os.File) error {
 	api := struct{ api, features, ioctls uint64 }{uffdAPI, uffdFeatureWPShmem | uffdFeatureWPAsync, 0}
 	if _, err := ioctl(faults, ioctlUffdAPI, unsafe.Pointer(&api)); err != nil {
-		return fmt.Errorf("enable asynchronous write tracking: %w (it needs Linux 6.7 or later)", err)
+		return fmt.Errorf("enable asynchronous write tracking: %w (Ferry needs Linux 6.7 or later)", err)
 	}
 	return nil
 }

@@ -94,7 +94,7 @@ func (t *Tracker) scan(s Span, flags uint64, runs []Span) ([]Span, error) {
 			return runs, fmt.Errorf("scan process %d for written pages: %w", t.region.Pid, err)
 		}
 		if arg.walkEnd <= start {
-			return runs, fmt.Errorf("scan process %d for written pages: it has exited", t.region.Pid)
+			return runs, fmt.Errorf("scan process %d for written pages: the process has exited", t.region.Pid)
 		}
 		for _, f := range found[:n] {
 			runs = append(runs, Span{page(f.start), page(f.end)})
@@ -114,7 +114,7 @@ func (t *Tracker) Dirtied() (fleet.Bytes, error) {
 	const minorFaults = 7            // proc_pid_stat(5), counting from the field after the name
 	fields := bytes.Fields(buf[bytes.LastIndexByte(buf[:n], ')')+1 : n])
 	if len(fields) <= minorFaults {
-		return 0, fmt.Errorf("count the page faults of process %d: it has exited", t.region.Pid)
+		return 0, fmt.Errorf("count the page faults of process %d: the process has exited", t.region.Pid)
 	}
 	faults, err := strconv.ParseInt(string(fields[minorFaults]), 10, 64)
 	return fleet.Bytes(faults) * fleet.PageSize, err

@@ -18,7 +18,7 @@ import (
 )
 
 type driver struct {
-	process *hypervisor.Process
+	*hypervisor.Process
 	monitor *Monitor
 	relay   *relay
 	witness *witness.Writer
@@ -33,12 +33,6 @@ type driver struct {
 	stopped   time.Time // zero while the guest runs
 	migration string
 }
-
-func (d *driver) Process() *hypervisor.Process { return d.process }
-
-// AddStealTime has nobody to tell: under emulation there is no steal time, and under
-// KVM the kernel keeps it.
-func (d *driver) AddStealTime(time.Duration) {}
 
 // hear takes QEMU's events. The witness goes by their own timestamps.
 func (d *driver) hear(e Event) {

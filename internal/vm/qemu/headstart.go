@@ -26,13 +26,13 @@ func (d *driver) hurry() {
 	if d.favoured != nil {
 		d.favoured.Stop()
 	}
-	priority.HurryProcess(d.process.Pid)
+	priority.HurryProcess(d.Pid)
 }
 
 // favour ends hurry, and gives the guest more than its share for a moment.
 func (d *driver) favour() {
-	priority.Favour(d.process.Pid)
-	d.favoured = time.AfterFunc(headStart, func() { priority.Disfavour(d.process.Pid) })
+	priority.Favour(d.Pid)
+	d.favoured = time.AfterFunc(headStart, func() { priority.Disfavour(d.Pid) })
 }
 
 // touchCodeBuffers has the kernel allocate the memory into which each CPU of a

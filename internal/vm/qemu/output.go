@@ -42,7 +42,7 @@ func tail(log *os.File) string {
 // ExitDetails quotes both logs: a guest can write what it likes on its console.
 func (d *driver) ExitDetails() (words []string) {
 	if said := tail(d.complaints); said != "" {
-		words = append(words, fmt.Sprintf("it said %q", said))
+		words = append(words, fmt.Sprintf("QEMU said %q", said))
 	}
 	if said := tail(d.console); said != "" {
 		words = append(words, fmt.Sprintf("the console ends %q", said))

@@ -43,11 +43,15 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 }
 
 func (d *driver) start(m hypervisor.Machine) error {
-	monitor, err := d.spawn(m)
+	ram, err := hypervisor.NewMemory(m.Spec.Memory)
 	if err != nil {
 		return err
 	}
-	if d.process.Faults, err = takeFaults(d.process); err != nil {
+	monitor, err := d.spawn(m, ram.File)
+	if err != nil {
+		return err
+	}
+	if ram.Faults, err = takeFaults(d.Process); err != nil {
 		return fmt.Errorf("open a userfaultfd inside it: %w (the agent needs CAP_SYS_PTRACE)", err)
 	}
 	if d.monitor, err = NewMonitor(monitor, d.hear); err != nil {
@@ -66,27 +70,29 @@ func (d *driver) start(m hypervisor.Machine) error {
 	if err := cmp.Or(err, d.prepareStream()); err != nil {
 		return err
 	}
-	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", d.process.Pid))
+	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", d.Pid))
 	if err != nil {
 		return err
 	}
 	if m.Staged {
-		touchCodeBuffers(d.process.Pid, string(maps), m.Spec.Guest.CPUs)
+		touchCodeBuffers(d.Pid, string(maps), m.Spec.Guest.CPUs)
 	}
 	d.hurry()
-	d.process.Base, err = findMemory(string(maps))
-	return err
+	if ram.Base, err = findMemory(string(maps)); err != nil {
+		return err
+	}
+	return d.RegisterMemory(ram)
 }
 
 // spawn leaves QEMU traced and stopped at its first instruction.
-func (d *driver) spawn(m hypervisor.Machine) (monitor *os.File, err error) {
+func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, err error) {
 	c := NewCommandLine(m.Spec)
 	defer func() { ipc.CloseAll(c.ExtraFiles) }()
 	lend := func(fd int) int {
 		duplicate, _ := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0) // QEMU will complain
 		return c.Pass(os.NewFile(uintptr(duplicate), "lent"))
 	}
-	c.Add("-object", fmt.Sprintf("memory-backend-file,id=ram,share=on,size=%d,mem-path=/proc/self/fd/%d", m.Spec.Memory, lend(int(m.Memory.Fd()))))
+	c.Add("-object", fmt.Sprintf("memory-backend-file,id=ram,share=on,size=%d,mem-path=/proc/self/fd/%d", m.Spec.Memory, lend(int(ram.Fd()))))
 	c.Add("-netdev", fmt.Sprintf("socket,id=net,fd=%d", lend(d.relay.theirs)))
 	if m.Staged {
 		c.Add("-incoming", "defer")
@@ -98,7 +104,7 @@ func (d *driver) spawn(m hypervisor.Machine) (monitor *os.File, err error) {
 
 	c.Stdout, c.Stderr = d.console, d.complaints
 	c.SysProcAttr = &syscall.SysProcAttr{Ptrace: true, Credential: credential(m.Spec.Guest)}
-	d.process, err = hypervisor.Spawn(c.Cmd)
+	d.Process, err = hypervisor.Spawn(c.Cmd)
 	return monitor, err
 }
 

@@ -51,15 +51,22 @@ func Admit(spec fleet.Spec) error {
 	return nil
 }
 
+// Costs are none: a stand-in has no devices, and answers as soon as it resumes.
+func Costs(fleet.Spec) hypervisor.Costs { return hypervisor.Costs{} }
+
 type driver struct {
-	process *hypervisor.Process
-	conn    *ipc.Conn
-	sent    int
-	stolen  *atomic.Int64
+	*hypervisor.Process
+	conn   *ipc.Conn
+	sent   int
+	stolen *atomic.Int64
 }
 
 // Start returns once the stand-in has filled its memory, unless it is staged.
 func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
+	ram, err := hypervisor.NewMemory(m.Spec.Memory)
+	if err != nil {
+		return nil, err
+	}
 	page, stolen, err := newStealPage()
 	if err != nil {
 		return nil, fmt.Errorf("make the steal page: %w", err)
@@ -77,7 +84,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 		return nil, err
 	}
 
-	if err := conn.Send(boot{m, hypervisor.GuestID()}, m.Memory, m.TAP, page); err != nil {
+	if err := conn.Send(boot{m, hypervisor.GuestID()}, ram.File, m.TAP, page); err != nil {
 		return nil, err
 	}
 	var answer booted
@@ -88,17 +95,24 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if len(files) != 1 {
 		return nil, fmt.Errorf("boot the stand-in: %s", answer.Error)
 	}
-	process.Faults, process.Base = files[0], answer.Base
-	return &driver{process: process, conn: conn, stolen: stolen}, nil
+	ram.Faults, ram.Base = files[0], answer.Base
+	if err := process.RegisterMemory(ram); err != nil {
+		return nil, err
+	}
+	return &driver{Process: process, conn: conn, stolen: stolen}, nil
 }
 
-func (d *driver) Process() *hypervisor.Process     { return d.process }
-func (d *driver) Pause() error                     { return d.order(false) }
-func (d *driver) Resume() error                    { return d.order(true) }
-func (d *driver) SaveDevices() (*os.File, error)   { return hypervisor.NewStateFile() }
-func (d *driver) LoadDevices(*os.File) error       { return nil }
-func (d *driver) AddStealTime(stall time.Duration) { d.stolen.Add(int64(stall)) }
-func (d *driver) ExitDetails() []string            { return nil }
+func (d *driver) Pause() error                   { return d.order(false) }
+func (d *driver) Resume() error                  { return d.order(true) }
+func (d *driver) SaveDevices() (*os.File, error) { return hypervisor.NewStateFile() }
+func (d *driver) LoadDevices(*os.File) error     { return nil }
+func (d *driver) ExitDetails() []string          { return nil }
+
+// Unstall first tells the guest how long it was stalled, as KVM does with steal time.
+func (d *driver) Unstall(stalled time.Duration) {
+	d.stolen.Add(int64(stalled))
+	d.Process.Unstall(stalled)
+}
 
 func (d *driver) order(run bool) error {
 	d.sent++

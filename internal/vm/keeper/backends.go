@@ -1,0 +1,31 @@
+package keeper
+
+import (
+	"fmt"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/qemu"
+	"github.com/tallowmere/ferry/internal/vm/standin"
+)
+
+// backends is all that this package knows of the kinds of VM.
+var backends = map[fleet.Hypervisor]hypervisor.Backend{
+	fleet.QEMU:    {Admit: qemu.Admit, Costs: qemu.Costs, Start: qemu.Start},
+	fleet.Standin: {Admit: standin.Admit, Costs: standin.Costs, Start: standin.Start},
+}
+
+// Admit says why this host cannot run a VM, or returns nil. It starts nothing.
+func Admit(spec fleet.Spec) error {
+	if spec.Memory <= 0 || spec.Memory%fleet.PageSize != 0 {
+		return fmt.Errorf("%s has %d bytes of memory, which is not a whole number of pages", spec.Name, spec.Memory)
+	}
+	backend, known := backends[spec.Hypervisor]
+	if !known {
+		return fmt.Errorf("%s needs the hypervisor %q, which this agent does not have", spec.Name, spec.Hypervisor)
+	}
+	return backend.Admit(spec)
+}
+
+// Costs are what the hypervisor of an admitted VM adds to the silence of a move.
+func Costs(spec fleet.Spec) hypervisor.Costs { return backends[spec.Hypervisor].Costs(spec) }
