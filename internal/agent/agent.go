@@ -95,7 +95,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	// A copy keeps several goroutines busy, and Go would let them hold up a
 	// handover for 10ms at a time. With threads to spare, the kernel decides.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 16))
-	priority.Prompt()
+	priority.SetLowLatency()
 
 	group, ctx := errgroup.WithContext(ctx)
 	a, err := open(ctx, node, config)

@@ -136,7 +136,7 @@ func (c *copier) round(pass func(context.Context) error) (time.Duration, error) 
 // that the pause may come next.
 func expectPause(pass time.Duration) {
 	if pass < 10*time.Millisecond {
-		priority.Rush()
+		priority.SetRealtimeBriefly()
 	}
 }
 

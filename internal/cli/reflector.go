@@ -40,7 +40,7 @@ func reflectorCommand() *cobra.Command {
 		config.Ledger = ledger.Open(node.Identity, node.Store)
 		defer config.Ledger.Close()
 		r := reflector.New(config)
-		priority.Prompt()
+		priority.SetLowLatency()
 		node.Check(r.Ready)
 
 		g, ctx := errgroup.WithContext(ctx)

@@ -61,7 +61,7 @@ func (l *lab) run(ctx context.Context) (err error) {
 
 	// Until the lab has told the probers that a move began, they probe its VM only
 	// every 10ms, and those gaps would count as the move's silence.
-	priority.Prompt()
+	priority.SetLowLatency()
 	l.progress.say("every VM answers its clients")
 	span := record.Span{Start: time.Now()}
 	l.play(ctx, span.Start, faults)

@@ -53,7 +53,7 @@ type hall struct {
 func Serve(in io.Reader, out io.Writer) (err error) {
 	// A move wakes every process at once. Each need not also wake every core.
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4))
-	priority.Prompt() // as an agent is
+	priority.SetLowLatency() // as an agent is
 
 	orders := json.NewDecoder(in)
 	var s share

@@ -121,7 +121,7 @@ type client struct {
 func (c *client) run(ready io.Writer) {
 	threads := 1
 	if c.prober {
-		priority.Hurry()
+		priority.SetRealtime()
 		threads = min(2, runtime.NumCPU())
 	}
 	runtime.GOMAXPROCS(threads + 1) // each keeps one, even as it sleeps

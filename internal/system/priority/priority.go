@@ -1,85 +1,75 @@
-// Package priority says how soon the kernel should run a thread that wakes.
+// Package priority sets how soon the kernel runs a thread that wakes.
 //
-// A paused VM waits for a dozen wakings in a row, in its keepers and its
-// agents. On a busy host each could wait out another thread's time slice.
-// Every call does what the kernel and the caller's privileges allow, since only
-// speed depends on it.
+// A paused VM waits for a dozen threads to wake in a row, in its keepers and its
+// agents. On a busy host each of them could wait out another thread's time slice.
+// Every call does what the kernel and the caller's privileges allow, and ignores
+// failure, since only speed depends on it.
 package priority
 
 import (
 	"os"
 	"strconv"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// Real-time priorities.
-const rushed, hurried = 1, 2
+// SetRealtime puts every thread of this process, and those that they start,
+// ahead of all ordinary work. It is for a process that only ever works briefly.
+func SetRealtime() { SetProcessRealtime(os.Getpid()) }
 
-// Niceness: the lower it is, the larger a thread's weight.
-const ordinary, prompted, favoured = 0, -10, -20
+// SetProcessRealtime is SetRealtime for another process.
+func SetProcessRealtime(pid int) { eachThread(pid, SetThreadRealtime) }
 
-// slice is how long a prompted thread runs at a time.
-const slice = 500 * time.Microsecond
-
-// Hurry puts every thread of this process, and those that they start, ahead of
-// all ordinary work. It is for a process that only ever works briefly.
-func Hurry() { HurryProcess(os.Getpid()) }
-
-// HurryProcess is Hurry for another process.
-func HurryProcess(pid int) { eachThread(pid, HurryThread) }
-
-// HurryThread is Hurry for one thread: the caller's, if id is 0.
-func HurryThread(id int) {
-	unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_RR, Priority: hurried}, 0)
+// SetThreadRealtime is SetRealtime for one thread: the caller's, if id is 0.
+func SetThreadRealtime(id int) {
+	setScheduling(id, unix.SchedAttr{Policy: unix.SCHED_RR, Priority: realtimePriority})
 }
 
-// Prompt gives this process a large weight and short time slices, so that it
-// runs soon after it wakes. It is for a daemon that also does long work, which
+// ResetThread returns the calling thread to ordinary priority, for long work.
+func ResetThread() { setThreadNice(0, ordinaryNice) }
+
+// ResetProcess undoes SetProcessRealtime.
+func ResetProcess(pid int) { eachThread(pid, func(id int) { setThreadNice(id, ordinaryNice) }) }
+
+// SetLowLatency gives this process a large weight and short time slices, so that
+// it runs soon after it wakes. It is for a daemon that also does long work, which
 // must not starve the VMs beside it.
-func Prompt() {
-	weighSession(prompted)
-	eachThread(os.Getpid(), prompt)
+func SetLowLatency() {
+	setSessionNice(lowLatencyNice)
+	eachThread(os.Getpid(), setThreadLowLatency)
 }
 
-func prompt(id int) {
-	unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: prompted, Runtime: uint64(slice)}, 0)
+func setThreadLowLatency(id int) {
+	setScheduling(id, unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: lowLatencyNice, Runtime: uint64(lowLatencySlice)})
 }
 
-// Favour gives a child of this process the largest weight that there is. Unlike
-// HurryProcess it shuts nobody out, so it is safe for a running guest.
-func Favour(pid int) { weigh(pid, favoured) }
+// SetMaxWeight gives a child of this process the largest weight that there is.
+// Unlike real-time priority that shuts nobody out, so it is safe for a running guest.
+func SetMaxWeight(pid int) { setProcessNice(pid, maxWeightNice) }
 
-// Disfavour undoes Favour.
-func Disfavour(pid int) { weigh(pid, ordinary) }
+// ResetWeight undoes SetMaxWeight.
+func ResetWeight(pid int) { setProcessNice(pid, ordinaryNice) }
 
-func weigh(pid, nice int) {
-	weighSession(nice)
-	eachThread(pid, func(id int) { weighThread(id, nice) })
+func setProcessNice(pid, nice int) {
+	setSessionNice(nice)
+	eachThread(pid, func(id int) { setThreadNice(id, nice) })
 }
 
-func weighThread(id, nice int) {
-	unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: int32(nice)}, 0)
+func setThreadNice(id, nice int) {
+	setScheduling(id, unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: int32(nice)})
 }
 
-// weighSession is for autogroups, with which niceness counts only within a
-// session. It leaves alone a session that is somebody else's.
-func weighSession(nice int) {
+func setScheduling(thread int, attr unix.SchedAttr) { _ = unix.SchedSetAttr(thread, &attr, 0) }
+
+// setSessionNice is needed with autogroups, where niceness counts only within a
+// session. It leaves alone a session that another process leads.
+func setSessionNice(nice int) {
 	if session, _ := unix.Getsid(0); session == os.Getpid() {
-		os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(nice)), 0)
+		_ = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(nice)), 0)
 	}
 }
 
-// Yield returns the calling thread to ordinary priority, for long work.
-func Yield() { yield(0) }
-
-// YieldProcess undoes HurryProcess.
-func YieldProcess(pid int) { eachThread(pid, yield) }
-
-func yield(id int) { weighThread(id, ordinary) }
-
-// eachThread goes round twice, for a thread that was being born the first time.
+// eachThread goes round twice, to catch a thread that was being created the first time.
 func eachThread(pid int, do func(id int)) {
 	for range 2 {
 		for _, id := range threads(pid) {

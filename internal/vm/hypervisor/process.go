@@ -78,7 +78,7 @@ func (p *Process) Unstall(time.Duration) { p.signal(unix.SIGCONT) }
 func (p *Process) Kill() {
 	p.signal(unix.SIGKILL)
 	// Its last thread unmaps all its memory, and at real-time priority would hold a core meanwhile.
-	priority.YieldProcess(p.Pid)
+	priority.ResetProcess(p.Pid)
 }
 
 // signal cannot fail unless the process has ended, and ExitFd tells of that.

@@ -41,9 +41,9 @@ func keep() {
 		return
 	}
 
-	priority.Hurry()
+	priority.SetRealtime()
 	k.serve()
-	priority.Yield()
+	priority.ResetThread()
 
 	how := k.driver.Wait()
 	if k.destroyed {

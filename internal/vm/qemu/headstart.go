@@ -26,13 +26,13 @@ func (d *driver) hurry() {
 	if d.favoured != nil {
 		d.favoured.Stop()
 	}
-	priority.HurryProcess(d.Pid)
+	priority.SetProcessRealtime(d.Pid)
 }
 
 // favour ends hurry, and gives the guest more than its share for a moment.
 func (d *driver) favour() {
-	priority.Favour(d.Pid)
-	d.favoured = time.AfterFunc(headStart, func() { priority.Disfavour(d.Pid) })
+	priority.SetMaxWeight(d.Pid)
+	d.favoured = time.AfterFunc(headStart, func() { priority.ResetWeight(d.Pid) })
 }
 
 // touchCodeBuffers has the kernel allocate the memory into which each CPU of a

@@ -61,7 +61,7 @@ func RunOnLinux(name string, w fleet.Workload, size fleet.Bytes, disk string) (e
 	p.startWriters()
 	p.resume()
 	runtime.LockOSThread()
-	priority.HurryThread(0)
+	priority.SetThreadRealtime(0)
 	var spare unix.CPUSet
 	spare.Set(runtime.NumCPU())
 	unix.SchedSetaffinity(0, &spare) // if there is one

@@ -177,7 +177,7 @@ func (m *machine) startWriters() {
 // write runs until the process ends.
 func (m *machine) write(i int) {
 	runtime.LockOSThread()
-	priority.Yield()
+	priority.ResetThread()
 	pin()
 	for !m.open.Load() {
 		sleepWhileFalse(&m.open)

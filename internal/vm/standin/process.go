@@ -76,7 +76,7 @@ func powerOn(keeper *ipc.Conn) (*machine, error) {
 		runtime.GOMAXPROCS(runtime.NumCPU())
 		m.guest.Boot(func(pages []byte) { unix.Madvise(pages, unix.MADV_POPULATE_WRITE) })
 	}
-	priority.Hurry()
+	priority.SetRealtime()
 	if err := become(b.User); err != nil {
 		return nil, fmt.Errorf("become user %d: %w", b.User, err)
 	}

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func rushedThreads() (n int) {
+func realtimeThreads() (n int) {
 	for _, id := range threads(os.Getpid()) {
 		if attr, err := unix.SchedGetAttr(id, 0); err == nil && attr.Policy == unix.SCHED_RR {
 			n++
@@ -17,12 +17,12 @@ func rushedThreads() (n int) {
 	return n
 }
 
-func TestARushEndsByItself(t *testing.T) {
+func TestBriefRealtimeEndsByItself(t *testing.T) {
 	for range 3 {
-		Rush()
-		for giveUp := time.Now().Add(time.Minute); rushedThreads() > 0; time.Sleep(lease) {
+		SetRealtimeBriefly()
+		for giveUp := time.Now().Add(time.Minute); realtimeThreads() > 0; time.Sleep(briefRealtime) {
 			if time.Now().After(giveUp) {
-				t.Fatalf("%d threads are still rushed", rushedThreads())
+				t.Fatalf("%d threads are still real-time", realtimeThreads())
 			}
 		}
 	}
