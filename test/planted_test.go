@@ -75,7 +75,7 @@ faults: [{when: {vm: db-0, phase: transferred}, do: cut, target: destination, fr
 	},
 	{
 		"no redirect",
-		plant{"agent/release.go", "case handover.Redirect:", "case handover.Redirect: break"},
+		plant{"agent/source/handover.go", "case handover.Redirect:", "case handover.Redirect: break"},
 		`steps: [{at: 100ms, move: db-0, to: r1h0}, {wait: 5s}, {move: db-1, to: r1h0}]
 faults:
   - {when: {vm: db-0, phase: copying}, do: lag, target: reflectors, by: 800ms, for: 3s}

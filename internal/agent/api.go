@@ -2,8 +2,10 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"sync"
 	"time"
@@ -11,19 +13,32 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
 // api answers the controller. agent.proto says what each call means.
-type api struct{ *agent }
+type api struct {
+	self         string
+	vms          *localvm.Host
+	sender       *source.Sender
+	records      localvm.Records
+	registration *registration
+	kernel       *forwarder.Forwarder
+	metrics      *metrics
+	log          *slog.Logger
+}
 
 // reply gives an error the code that tells the controller whether to ask again.
 func reply[T any](msg *T, err error) (*connect.Response[T], error) {
 	switch {
 	case err == nil:
 		return connect.NewResponse(msg), nil
-	case errors.Is(err, errStore):
+	case errors.Is(err, localvm.ErrStoreUnavailable):
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	case errors.As(err, new(*connect.Error)):
 		return nil, err
@@ -31,56 +46,70 @@ func reply[T any](msg *T, err error) (*connect.Response[T], error) {
 	return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 }
 
-func (a api) notHere(what string) error {
-	return connect.NewError(connect.CodeNotFound, fmt.Errorf("%s has no %s", a.host.Name, what))
+func (a *api) notHere(what string) error {
+	return connect.NewError(connect.CodeNotFound, fmt.Errorf("%s has no %s", a.self, what))
 }
 
-func (a api) Start(ctx context.Context, req *connect.Request[agentv1.StartRequest]) (*connect.Response[agentv1.StartResponse], error) {
-	return reply(&agentv1.StartResponse{}, a.start(ctx, req.Msg.Vm))
+func (a *api) Start(ctx context.Context, req *connect.Request[agentv1.StartRequest]) (*connect.Response[agentv1.StartResponse], error) {
+	return reply(&agentv1.StartResponse{}, a.vms.Boot(ctx, req.Msg.Vm))
 }
 
-func (a api) Stop(ctx context.Context, req *connect.Request[agentv1.StopRequest]) (*connect.Response[agentv1.StopResponse], error) {
+func (a *api) Stop(ctx context.Context, req *connect.Request[agentv1.StopRequest]) (*connect.Response[agentv1.StopResponse], error) {
+	vm := a.vms.Find(req.Msg.Vm)
+	if vm == nil {
+		return reply(&agentv1.StopResponse{}, nil)
+	}
 	var err error
-	if r := a.roster.find(req.Msg.Vm); r != nil {
-		if now := r.state(); now.inDoubt {
-			err = now.moving.rule(ctx, ruling{delete: true})
-		} else {
-			err = r.order(ctx, r.destroy)
-		}
-		if err == nil {
-			<-r.left
-		}
+	now := vm.State()
+	if move := a.sender.Find(now.Leaving.ID); move != nil && now.InDoubt {
+		err = move.Delete(ctx)
+	} else {
+		err = vm.Do(ctx, vm.Destroy)
+	}
+	if err == nil {
+		<-vm.Removed()
 	}
 	return reply(&agentv1.StopResponse{}, err)
 }
 
-func (a api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
-	packets, err := a.forwarder.Counters()
+func (a *api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
+	packets, err := a.kernel.Counters()
 	if err != nil {
 		a.log.Warn("cannot read the forwarder's counts", "error", err)
 	}
 	in, out := a.metrics.traffic()
-	status := &agentv1.StatusResponse{Incarnation: a.incarnation.Load().(string), Packets: packets, TenantIn: float64(in), TenantOut: float64(out)}
-	for _, r := range a.roster.all() {
-		now := r.state()
-		if now.gate == "" {
+	status := &agentv1.StatusResponse{Incarnation: a.registration.incarnation(), Packets: packets, TenantIn: float64(in), TenantOut: float64(out)}
+	for _, vm := range a.vms.All() {
+		now := vm.State()
+		if now.Gate == "" {
 			continue
 		}
-		mayRunHere := now.gate != fleet.Staged && !now.inDoubt
-		if mayRunHere && now.label.Incarnation != status.Incarnation || now.gate == fleet.Running && now.moving == nil && !now.claimed {
+		if !ledgerAgrees(now, status.Incarnation) {
 			status.Incarnation = ""
 		}
-		c := &agentv1.Copy{Vm: r.spec.Name, Gate: string(now.gate), Sequence: now.label.Sequence, Move: now.label.Move.ID, Memory: int64(r.spec.Memory), InDoubt: now.inDoubt}
-		if now.moving != nil {
-			c.Move, c.To = now.moving.move.ID, now.moving.move.To
-		}
-		status.Copies = append(status.Copies, c)
+		status.Copies = append(status.Copies, describeCopy(vm.Spec(), now))
 	}
 	return reply(status, nil)
 }
 
-func (a api) NextHops(context.Context, *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {
-	routes, err := a.forwarder.Routes()
+// ledgerAgrees reports whether the ledger, under that incarnation, is known to
+// show the copy if the copy may run here.
+func ledgerAgrees(copy localvm.State, incarnation string) bool {
+	mayRunHere := copy.Gate != fleet.Staged && !copy.InDoubt
+	awaitsClaim := copy.Gate == fleet.Running && copy.Leaving.ID == "" && !copy.Claimed
+	return !awaitsClaim && (!mayRunHere || copy.Label.Incarnation == incarnation)
+}
+
+func describeCopy(spec fleet.Spec, now localvm.State) *agentv1.Copy {
+	c := &agentv1.Copy{Vm: spec.Name, Gate: string(now.Gate), Sequence: now.Label.Sequence, Move: now.Label.Move.ID, Memory: int64(spec.Memory), InDoubt: now.InDoubt}
+	if now.Leaving.ID != "" {
+		c.Move, c.To = now.Leaving.ID, now.Leaving.To
+	}
+	return c
+}
+
+func (a *api) NextHops(context.Context, *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {
+	routes, err := a.kernel.Routes()
 	hops, seen := &agentv1.NextHopsResponse{}, map[netip.Addr]bool{}
 	for _, route := range routes {
 		if !seen[route.Host] {
@@ -90,31 +119,37 @@ func (a api) NextHops(context.Context, *connect.Request[agentv1.NextHopsRequest]
 	return reply(hops, err)
 }
 
-func (a api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {
-	var watching sync.WaitGroup
-	var residents []*resident
+func (a *api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {
+	var profiling sync.WaitGroup
+	var vms []*localvm.Copy
 	for _, name := range req.Msg.Vms {
-		if r := a.roster.find(name); r != nil && r.vm != nil {
-			residents = append(residents, r)
-			if r.state().moving == nil { // else its last profile must do
-				watching.Go(func() { r.order(ctx, r.profile) })
-			}
+		vm := a.vms.Find(name)
+		if vm == nil || vm.Keeper() == nil {
+			continue
+		}
+		vms = append(vms, vm)
+		if vm.State().Leaving.ID == "" { // else its last profile must do
+			profiling.Go(func() {
+				if err := vm.Profile(ctx); err != nil {
+					vm.Log().Debug("cannot profile the VM", "error", err)
+				}
+			})
 		}
 	}
-	watching.Wait()
+	profiling.Wait()
 	profiles := map[string]*agentv1.Profile{}
-	for _, r := range residents {
-		if now := r.state(); now.gate == fleet.Running && now.profile.Memory > 0 {
-			profiles[r.spec.Name] = agentv1.ProfileOf(now.profile)
+	for _, vm := range vms {
+		if now := vm.State(); now.Gate == fleet.Running && now.Profile.Memory > 0 {
+			profiles[vm.Spec().Name] = agentv1.ProfileOf(now.Profile)
 		}
 	}
 	return reply(&agentv1.ProfileResponse{Profiles: profiles}, nil)
 }
 
-func (a api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitRequest]) (*connect.Response[agentv1.AdmitResponse], error) {
+func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitRequest]) (*connect.Response[agentv1.AdmitResponse], error) {
 	obstacles := map[string]string{}
 	for _, name := range req.Msg.Vms {
-		record, err := a.read(ctx, name)
+		record, err := a.records.Read(ctx, name)
 		if err != nil {
 			return reply[agentv1.AdmitResponse](nil, err)
 		}
@@ -125,31 +160,21 @@ func (a api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReques
 	return reply(&agentv1.AdmitResponse{Obstacles: obstacles}, nil)
 }
 
-func (a api) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest], out *connect.ServerStream[agentv1.Progress]) error {
-	o := a.sent.find(req.Msg.Move)
-	if o == nil {
-		r := a.roster.find(req.Msg.Vm)
-		switch {
-		case req.Msg.To == "":
-			if r != nil {
-				r.nudge() // an earlier agent's opening may have landed after this one's claim
-			}
-			return a.notHere("move " + req.Msg.Move)
-		case r == nil || r.vm == nil:
-			return a.notHere("movable VM " + req.Msg.Vm)
-		}
-		o = r.begin(req.Msg)
+func (a *api) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest], out *connect.ServerStream[agentv1.Progress]) error {
+	move, err := a.findOrSend(req.Msg)
+	if err != nil {
+		return err
 	}
-
-	tick := time.NewTicker(100 * time.Millisecond)
+	tick := time.NewTicker(progressEvery)
 	defer tick.Stop()
-	for due, shown := true, agentv1.Progress_STAGE_UNSPECIFIED; ; {
-		now, changed := o.gauge.read()
-		if due || now.stage != shown {
-			if err := out.Send(now.progress()); err != nil || now.report != nil {
+	var shown source.Progress
+	for due := true; ; {
+		now, changed := move.Progress()
+		if due || now.Phase != shown.Phase || now.Waiting != shown.Waiting {
+			if err := out.Send(describeProgress(now)); err != nil || now.Report != nil {
 				return err
 			}
-			due, shown = false, now.stage
+			due, shown = false, now
 		}
 		select {
 		case <-changed:
@@ -161,47 +186,90 @@ func (a api) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest]
 	}
 }
 
-func (a api) Grant(_ context.Context, req *connect.Request[agentv1.GrantRequest]) (*connect.Response[agentv1.GrantResponse], error) {
-	o := a.sent.find(req.Msg.Move)
-	if o == nil {
+func (a *api) findOrSend(req *agentv1.SendRequest) (*source.Move, error) {
+	if move := a.sender.Find(req.Move); move != nil {
+		return move, nil
+	}
+	vm := a.vms.Find(req.Vm)
+	switch {
+	case req.To == "":
+		if vm != nil {
+			vm.Recheck() // an earlier agent's opening may have landed after this one's claim
+		}
+		return nil, a.notHere("move " + req.Move)
+	case vm == nil || vm.Keeper() == nil:
+		return nil, a.notHere("movable VM " + req.Vm)
+	}
+	return a.sender.Send(vm, source.Order{
+		ID: req.Move, To: req.To, Deadline: time.Now().Add(time.Duration(req.DeadlineNs)),
+		Path: fleet.Rate(req.PathRate), Profile: req.Profile.Precopy(), Share: shareOf(req.Share),
+	}), nil
+}
+
+func shareOf(share *agentv1.Share) source.Share {
+	return source.Share{Rate: fleet.Rate(share.GetRate()), Finish: share.GetFinish()}
+}
+
+var stages = map[trace.Phase]agentv1.Progress_Stage{
+	trace.Staging:    agentv1.Progress_STAGE_STAGING,
+	trace.Copying:    agentv1.Progress_STAGE_COLD,
+	trace.Converging: agentv1.Progress_STAGE_HOT,
+	trace.Paused:     agentv1.Progress_STAGE_HANDED,
+	trace.Ended:      agentv1.Progress_STAGE_ENDED,
+}
+
+func describeProgress(now source.Progress) *agentv1.Progress {
+	p := &agentv1.Progress{Stage: stages[now.Phase], Sent: int64(now.Sent), Left: int64(now.Left), Round: int32(now.Round), Rate: float64(now.Rate), Resumed: now.Resumed}
+	if now.Waiting {
+		p.Stage = agentv1.Progress_STAGE_WAITING
+	}
+	if now.Report != nil {
+		p.Sent, p.Left = int64(now.Report.Sent), 0
+		p.Report, _ = json.Marshal(now.Report) // of plain fields, so it cannot fail
+	}
+	return p
+}
+
+func (a *api) Grant(_ context.Context, req *connect.Request[agentv1.GrantRequest]) (*connect.Response[agentv1.GrantResponse], error) {
+	move := a.sender.Find(req.Msg.Move)
+	if move == nil {
 		return nil, a.notHere("move " + req.Msg.Move)
 	}
-	o.gauge.grant(req.Msg.Share)
+	move.Grant(shareOf(req.Msg.Share))
 	return reply(&agentv1.GrantResponse{}, nil)
 }
 
-func (a api) Cancel(_ context.Context, req *connect.Request[agentv1.CancelRequest]) (*connect.Response[agentv1.CancelResponse], error) {
-	o := a.sent.find(req.Msg.Move)
-	if o == nil {
+func (a *api) Cancel(_ context.Context, req *connect.Request[agentv1.CancelRequest]) (*connect.Response[agentv1.CancelResponse], error) {
+	move := a.sender.Find(req.Msg.Move)
+	if move == nil {
 		return nil, a.notHere("move " + req.Msg.Move)
 	}
-	if now, _ := o.gauge.read(); now.stage != agentv1.Progress_STAGE_HANDED {
-		o.giveUp(errors.New(req.Msg.Reason))
-	}
+	move.Cancel(errors.New(req.Msg.Reason))
 	return reply(&agentv1.CancelResponse{}, nil)
 }
 
-func (a api) Recover(ctx context.Context, req *connect.Request[agentv1.RecoverRequest]) (*connect.Response[agentv1.RecoverResponse], error) {
-	r := a.roster.find(req.Msg.Vm)
-	if r == nil {
+func (a *api) Recover(ctx context.Context, req *connect.Request[agentv1.RecoverRequest]) (*connect.Response[agentv1.RecoverResponse], error) {
+	vm := a.vms.Find(req.Msg.Vm)
+	if vm == nil {
 		return nil, a.notHere("copy of " + req.Msg.Vm)
 	}
-	ctx, cancel := context.WithTimeout(ctx, 5*storeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, recoverTimeout)
 	defer cancel()
-	if now := r.state(); now.gate == fleet.Released && now.moving != nil {
-		if err := now.moving.rule(ctx, ruling{fenced: req.Msg.Fenced}); err != nil {
-			return reply[agentv1.RecoverResponse](nil, fmt.Errorf("%s was not recovered: %w", r.spec.Name, err))
+	now := vm.State()
+	if move := a.sender.Find(now.Leaving.ID); move != nil && now.Gate == fleet.Released {
+		if err := move.Recover(ctx, req.Msg.Fenced); err != nil {
+			return reply[agentv1.RecoverResponse](nil, fmt.Errorf("%s was not recovered: %w", req.Msg.Vm, err))
 		}
 	}
-	sequence, err := r.reassert(ctx, 0)
+	sequence, err := vm.Reassert(ctx, 0)
 	return reply(&agentv1.RecoverResponse{Sequence: sequence}, err)
 }
 
-func (a api) Reassert(ctx context.Context, req *connect.Request[agentv1.ReassertRequest]) (*connect.Response[agentv1.ReassertResponse], error) {
-	r := a.roster.find(req.Msg.Vm)
-	if r == nil {
+func (a *api) Reassert(ctx context.Context, req *connect.Request[agentv1.ReassertRequest]) (*connect.Response[agentv1.ReassertResponse], error) {
+	vm := a.vms.Find(req.Msg.Vm)
+	if vm == nil {
 		return nil, a.notHere("copy of " + req.Msg.Vm)
 	}
-	sequence, err := r.reassert(ctx, req.Msg.Above)
+	sequence, err := vm.Reassert(ctx, req.Msg.Above)
 	return reply(&agentv1.ReassertResponse{Sequence: sequence}, err)
 }

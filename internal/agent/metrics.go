@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/endpoint"
@@ -30,20 +31,8 @@ type metrics struct {
 	in, out  fleet.Rate        // tenants'
 }
 
-func newMetrics(registry *prometheus.Registry, ro *roster) *metrics {
+func newMetrics(registry *prometheus.Registry) *metrics {
 	with := promauto.With(registry)
-	copies := func(name, help string, counts func(state) bool) {
-		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() (n float64) {
-			for _, r := range ro.all() {
-				if counts(r.state()) {
-					n++
-				}
-			}
-			return n
-		})
-	}
-	copies("ferry_agent_vms_running", "VMs that run on this host.", func(s state) bool { return s.gate == fleet.Running })
-	copies("ferry_agent_vms_in_doubt", "Paused copies here that wait for an operator.", func(s state) bool { return s.inDoubt })
 	m := &metrics{
 		moves:      with.NewCounterVec(prometheus.CounterOpts{Name: "ferry_agent_moves_total", Help: "Moves from this host, by outcome."}, []string{"outcome"}),
 		pauses:     with.NewHistogram(prometheus.HistogramOpts{Name: "ferry_agent_pause_seconds", Help: "How long VMs stood still in moves from this host.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 11)}),
@@ -58,6 +47,21 @@ func newMetrics(registry *prometheus.Registry, ro *roster) *metrics {
 		m.moves.WithLabelValues(string(outcome))
 	}
 	return m
+}
+
+func measureCopies(registry *prometheus.Registry, vms *localvm.Host) {
+	gauge := func(name, help string, counts func(localvm.State) bool) {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() (n float64) {
+			for _, vm := range vms.All() {
+				if counts(vm.State()) {
+					n++
+				}
+			}
+			return n
+		})
+	}
+	gauge("ferry_agent_vms_running", "VMs that run on this host.", func(s localvm.State) bool { return s.Gate == fleet.Running })
+	gauge("ferry_agent_vms_in_doubt", "Paused copies here that wait for an operator.", func(s localvm.State) bool { return s.InDoubt })
 }
 
 func measureEndpoint(registry *prometheus.Registry, e *endpoint.Endpoint) {
@@ -81,7 +85,15 @@ func (m *metrics) forwarded(name string) prometheus.Counter {
 	return m.frames.WithLabelValues(name)
 }
 
-func (m *metrics) ended(report trace.Report) {
+// observe counts the moves that end, and those that fail the whole-memory check.
+func (m *metrics) observe(e trace.Event) {
+	if e.Mismatch {
+		m.mismatches.Inc()
+	}
+	report := e.Report
+	if report == nil {
+		return
+	}
 	m.moves.WithLabelValues(string(report.Outcome)).Inc()
 	m.sent.Add(float64(report.Sent))
 	if report.Pause.Total > 0 {
@@ -91,13 +103,12 @@ func (m *metrics) ended(report trace.Report) {
 
 // follow reads the forwarder's counts until ctx ends.
 func (m *metrics) follow(ctx context.Context, f *forwarder.Forwarder) {
-	const every = 500 * time.Millisecond
-	for last := time.Now(); ctx.Err() == nil; time.Sleep(every) {
+	for last := time.Now(); ctx.Err() == nil; time.Sleep(countersEvery) {
 		counters, err := f.Counters()
 		if err != nil {
 			continue
 		}
-		// The kernel forwards while the agent stalls, so this may be far more than every.
+		// The kernel forwards while the agent stalls, so this may be far more than countersEvery.
 		span := time.Since(last)
 		last = last.Add(span)
 		m.mu.Lock()

@@ -29,8 +29,8 @@ func agentCommand() *cobra.Command {
 	flags.Var(rateValue(&config.Uplink), "uplink", "the rate of the rack's uplink, if that can be the bottleneck")
 	flags.Var((*daemon.Addrs)(&config.Reflectors), "reflectors", "the pair of reflectors that serves this host")
 	flags.StringVar(&config.Run, "run", "/run/ferry", "a `directory` for what lasts only until the host reboots")
-	flags.StringVar(&config.Witness, "witness", "", "for rehearsals: a `directory` where hypervisors record when their VMs ran")
-	flags.StringVar(&config.Observer, "observer", "", "for rehearsals: a local `socket` that is told of every phase of every move")
+	flags.StringVar(&config.Rehearsal.Witness, "witness", "", "for rehearsals: a `directory` where hypervisors record when their VMs ran")
+	flags.StringVar(&config.Rehearsal.Observer, "observer", "", "for rehearsals: a local `socket` that is told of every phase of every move")
 	hold := flags.StringSlice("hold", nil, "for rehearsals: the `phases` at which a move waits for the observer")
 
 	return asDaemon(cmd, pki.Host, func(ctx context.Context, node *daemon.Node) error {
@@ -43,7 +43,7 @@ func agentCommand() *cobra.Command {
 			return badInput(fmt.Errorf("--link is %v; give the host's real rate, such as 10Gbit", config.Link.Bits()))
 		}
 		for _, phase := range *hold {
-			config.Hold = append(config.Hold, trace.Phase(phase))
+			config.Rehearsal.Hold = append(config.Rehearsal.Hold, trace.Phase(phase))
 		}
 		return agent.Run(ctx, node, config)
 	})

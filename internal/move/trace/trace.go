@@ -11,17 +11,20 @@ import (
 // A Phase is a point that a move passes. Both sides use the same names.
 type Phase string
 
-// The phases, in order. The source reports Copying, Paused, Checked and Ended, and
-// the destination the others.
+// The phases of a move, in order, and the host that reports each.
 const (
-	Copying     Phase = "copying"     // early in the first pass
-	Paused      Phase = "paused"      // the VM has stopped; its last pages are not yet sent
-	Transferred Phase = "transferred" // the destination holds every byte
-	Committed   Phase = "committed"   // it owns the VM, and has not yet resumed it
-	Resumed     Phase = "resumed"
-	Advertised  Phase = "advertised"
-	Checked     Phase = "checked" // the source has hashed its whole frozen copy
-	Ended       Phase = "ended"   // settled or aborted, and the source knows which
+	Staging     Phase = "staging"     // both: the move is opened, and the destination makes an empty copy
+	Copying     Phase = "copying"     // source: early in the first pass over the memory
+	Converging  Phase = "converging"  // source: further passes send what the VM has written since
+	Paused      Phase = "paused"      // source: the VM has stopped; its last pages are not yet sent
+	Transferred Phase = "transferred" // destination: it holds every byte
+	Released    Phase = "released"    // source: it has let go of the VM
+	Committed   Phase = "committed"   // destination: it owns the VM, and has not yet resumed it
+	Resumed     Phase = "resumed"     // destination: the VM runs
+	Advertised  Phase = "advertised"  // destination: the new route is on its way to the reflectors
+	Settled     Phase = "settled"     // destination: the ledger gives it the VM
+	Checked     Phase = "checked"     // source: it has hashed its whole frozen copy
+	Ended       Phase = "ended"       // source: it knows the move's outcome
 )
 
 // An Event is one move passing one phase. Paused can repeat: a pause that runs
@@ -35,6 +38,9 @@ type Event struct {
 	Sequence uint32     `json:"sequence"`        // the copy's, at this phase
 	Digest   uint64     `json:"digest,omitzero"` // at Transferred, of the pages as they landed; at Checked, of the frozen copy
 	Report   *Report    `json:"report,omitzero"` // at Ended
+
+	// Mismatch, at Checked, means that the frozen copy is not what was sent.
+	Mismatch bool `json:"mismatch,omitzero"`
 
 	// Held means that the agent goes no further until the observer has written
 	// one byte back, or hung up.

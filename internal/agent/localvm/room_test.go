@@ -1,14 +1,11 @@
-package agent
+package localvm
 
 import (
-	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 )
-
-// Whole agents are tested from outside, on a running fleet: see test/.
 
 func TestWhoIsGivenRoom(t *testing.T) {
 	vm := func(name string, size fleet.Bytes) fleet.Spec {
@@ -29,10 +26,10 @@ func TestWhoIsGivenRoom(t *testing.T) {
 		{"except from a copy that has been let go", fleet.Released, vm("db-1", 1), "room"},
 	}
 	for _, test := range tests {
-		ro := newRoster(4 * fleet.GiB)
-		ro.seat(&resident{spec: vm("db-0", 3), now: state{gate: test.gate}})
+		r := newRoom(4 * fleet.GiB)
+		r.occupy(&Copy{spec: vm("db-0", 3), state: State{Gate: test.gate}})
 		got := "room"
-		if passing, err := ro.obstacle(test.comes, true); passing {
+		if temporary, err := r.obstacle(test.comes, true); temporary {
 			got = "wait"
 		} else if err != nil {
 			got = "refused"
@@ -44,25 +41,15 @@ func TestWhoIsGivenRoom(t *testing.T) {
 }
 
 func TestMemoryCountsUntilItIsFreed(t *testing.T) {
-	ro := newRoster(fleet.GiB)
+	r := newRoom(fleet.GiB)
 	old, next := fleet.Spec{Name: "old", Memory: fleet.GiB}, fleet.Spec{Name: "next", Memory: fleet.GiB}
-	ro.seat(&resident{spec: old})
-	freed := ro.vacate(old)
-	if _, err := ro.obstacle(next, false); err == nil {
+	r.occupy(&Copy{spec: old})
+	freed := r.vacate(old)
+	if _, err := r.obstacle(next, false); err == nil {
 		t.Error("memory that was still being freed was given away")
 	}
 	go freed()
-	if err := ro.reserve(t.Context(), next, false); err != nil {
+	if err := r.reserve(t.Context(), next, false); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestOnlyTheLatestMovesAreRemembered(t *testing.T) {
-	var moves recent[int]
-	for i := range remembered + 1 {
-		moves.keep(strconv.Itoa(i), i+1)
-	}
-	if first, second := moves.find("0"), moves.keep("1", 99); first != 0 || second != 2 {
-		t.Errorf("the first move is remembered as %d, and the second as %d", first, second)
 	}
 }

@@ -1,20 +1,19 @@
-package agent
+package source
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"runtime"
 	"testing"
 	"testing/synctest"
 
+	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
-	"github.com/tallowmere/ferry/internal/move/handover"
-	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // A fate is what becomes of one swap.
@@ -77,23 +76,30 @@ func (l *slowLedger) Swap(_ context.Context, old ledger.Entry, next fleet.VM) (l
 	return ledger.Entry{}, false, ledger.ErrUnavailable
 }
 
-type noKernel struct{}
+// noNetwork stands where the kernel would: opening a move sends no packet.
+type noNetwork struct {
+	localvm.Network
+	localvm.Port
+}
 
-func (noKernel) Install(location.Route) error      { return nil }
-func (noKernel) Routes() ([]location.Route, error) { return nil, nil }
+func (n noNetwork) Attach(string, fleet.NIC) (localvm.Port, error) { return n, nil }
+func (noNetwork) Deliver() error                                   { return nil }
+func (noNetwork) Advertise(location.Route) error                   { return nil }
+func (noNetwork) Learn(location.Route) error                       { return nil }
+func (noNetwork) Withdraw(location.Key)                            {}
 
-// moveFrom is a move of a VM that runs on host A, as the ledger has it.
-func moveFrom(t *testing.T, l *slowLedger) *outgoing {
-	host := fleet.Host{Name: "A", Addr: netip.MustParseAddr("10.0.0.1")}
-	routes, err := endpoint.New(endpoint.Config{Addr: host.Addr}, noKernel{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	a := &agent{ctx: t.Context(), host: host, log: slog.New(slog.DiscardHandler), records: l, endpoint: routes, sent: new(recent[*outgoing])}
-	agreed := label{Label: handover.Label{}.Agree(handover.Record(l.entry))}
-	o := a.newResident(l.entry.VM.Spec, nil, nil, fleet.Running, agreed).newOutgoing(fleet.Move{ID: "m", From: "A", To: "B"})
-	l.expire = func() { o.giveUp(errors.New("its deadline has passed")) }
-	return o
+// moveFrom is a move of a VM that runs on host A, as the ledger has it. The VM is
+// External, which needs no keeper and opens its move like any other.
+func moveFrom(t *testing.T, l *slowLedger) *Move {
+	records := localvm.Records{Ledger: l}
+	host := localvm.NewHost(t.Context(), localvm.Config{
+		Self: fleet.Host{Name: "A"}, Records: records, Network: noNetwork{}, Routes: noNetwork{}, ExternalsDir: t.TempDir(),
+		Log: slog.New(slog.DiscardHandler), Agreed: func(*localvm.Copy, fleet.Move) {},
+	})
+	must.Do(t, host.Boot(t.Context(), "db"))
+	m := NewSender(t.Context(), Config{Self: "A", FindHost: records.Host}).newMove(host.Find("db"), Order{ID: "m", To: "B"})
+	l.expire = func() { m.giveUp(errors.New("the move's deadline has passed")) }
+	return m
 }
 
 // An abort that landed under a move that went ahead would run the VM twice, and an
@@ -103,16 +109,16 @@ func TestTheLedgerHasAMoveOpenJustIfItWentAhead(t *testing.T) {
 	for _, story := range everyStory(4) {
 		t.Run(fmt.Sprint(story), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				vm := fleet.VM{Spec: fleet.Spec{Name: "db"}, Host: "A", Sequence: 1, Incarnation: "now"}
+				vm := fleet.VM{Spec: fleet.Spec{Name: "db", Hypervisor: fleet.External}, Host: "A", Sequence: 1, Incarnation: "now"}
 				l := &slowLedger{entry: ledger.Entry{VM: vm, Exists: true, Incarnation: "now"}, fates: story}
-				o := moveFrom(t, l)
+				m := moveFrom(t, l)
 
-				_, err := o.open()
-				if err != nil {
-					for o.abortInLedger(); !o.state().claimed; { // as live would
-						o.claim(t.Context(), 0)
+				err := m.vm.Do(t.Context(), func() error {
+					_, err := m.openInLedger()
+					for err != nil && !abortedInLedger(t, m) { // as the copy's goroutine would
 					}
-				}
+					return err
+				})
 				landAll(append(l.afterRead, l.atLast...))
 				if move := l.entry.VM.Move; move.UnderWay() != (err == nil) {
 					t.Errorf("opening it gave %v, and the ledger has %+v", err, move)
@@ -120,6 +126,11 @@ func TestTheLedgerHasAMoveOpenJustIfItWentAhead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func abortedInLedger(t *testing.T, m *Move) bool {
+	m.vm.AbortMove(t.Context())
+	return m.vm.State().Claimed
 }
 
 func everyStory(swaps int) (stories [][]fate) {

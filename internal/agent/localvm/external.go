@@ -1,4 +1,4 @@
-package agent
+package localvm
 
 import (
 	"encoding/json"
@@ -11,8 +11,8 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// An external is the body of a VM that Ferry does not run. In place of a keeper
-// it has a note in the run directory.
+// An external holds a VM that Ferry does not run. In place of a keeper it has a
+// note in a file.
 type external struct {
 	path string
 	spec fleet.Spec
@@ -24,35 +24,46 @@ type note struct {
 	Label json.RawMessage `json:"label"`
 }
 
-// attach connects an External VM's interface.
-func (a *agent) attach(spec fleet.Spec, l label) (*resident, error) {
-	port, err := a.forwarder.Attach(spec.Interface, spec.NIC)
+// attachExternal connects an External VM's interface.
+func (h *Host) attachExternal(spec fleet.Spec, label Label) (*Copy, error) {
+	port, err := h.config.Network.Attach(spec.Interface, spec.NIC)
 	if err != nil {
 		return nil, err
 	}
-	e := external{filepath.Join(a.externals, url.PathEscape(spec.Name)+".json"), spec, make(chan struct{})}
-	if err := e.Relabel(l.bytes()); err != nil {
+	e := external{filepath.Join(h.config.ExternalsDir, url.PathEscape(spec.Name)+".json"), spec, make(chan struct{})}
+	if err := e.Relabel(label.bytes()); err != nil {
 		port.Close()
 		return nil, err
 	}
-	return a.newResident(spec, e, port, fleet.Running, l), nil
+	return h.newCopy(spec, e, port, fleet.Running, label), nil
 }
 
-func (a *agent) adoptExternal(path string) error {
+func (h *Host) adoptExternals() error {
+	notes, err := filepath.Glob(filepath.Join(h.config.ExternalsDir, "*.json"))
+	for _, path := range notes {
+		if err := h.adoptExternal(path); err != nil {
+			h.config.Log.Warn("an external VM is gone", "note", path, "error", err)
+			os.Remove(path)
+		}
+	}
+	return err
+}
+
+func (h *Host) adoptExternal(path string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
 	var n note
-	var l label
-	if err := errors.Join(json.Unmarshal(text, &n), json.Unmarshal(n.Label, &l)); err != nil {
+	var label Label
+	if err := errors.Join(json.Unmarshal(text, &n), json.Unmarshal(n.Label, &label)); err != nil {
 		return err
 	}
-	r, err := a.attach(n.Spec, l)
+	c, err := h.attachExternal(n.Spec, label)
 	if err != nil {
 		return err
 	}
-	return a.takeIn(r)
+	return h.Start(c, nil)
 }
 
 func (e external) Relabel(label []byte) error {

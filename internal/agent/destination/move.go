@@ -1,0 +1,236 @@
+package destination
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// A move is one attempt to receive a VM. It feeds a handover.Destination its
+// events, and does its actions. The goroutine of the staged copy runs it.
+type move struct {
+	ctx     context.Context // ends when the agent stops
+	move    fleet.Move
+	machine handover.Destination
+	vm      *localvm.Copy
+	pages   *pages.Receiver // nil if the copy was adopted
+	log     *slog.Logger
+
+	noteDiscarded func(id string)
+
+	inbox    localvm.Inbox
+	messages chan message
+	overdue  *time.Timer
+	settled  chan struct{} // closed when the ledger gives the VM to this host
+
+	link       *stream.Link          // on which the source last spoke
+	prepare    stream.Message        // the source's account of its last pass
+	firstError atomic.Pointer[error] // the reason to give if the copy is discarded
+}
+
+// A message is what the source said, and the link on which to answer.
+type message struct {
+	stream.Message
+	link *stream.Link
+}
+
+func newMove(ctx context.Context, vm *localvm.Copy, machine handover.Destination, received *pages.Receiver, noteDiscarded func(string)) *move {
+	named := machine.Label().Move
+	return &move{
+		ctx: ctx, move: named, machine: machine, vm: vm, pages: received, log: vm.Log().With("move", named.ID), noteDiscarded: noteDiscarded,
+		inbox: localvm.NewInbox(), messages: make(chan message), overdue: time.NewTimer(fleet.Forever), settled: make(chan struct{}),
+	}
+}
+
+// run is a move as its destination sees it, from an empty copy until that copy
+// runs or is destroyed. In any phase the state machine may discard the copy
+// instead, which skips the rest. After a resume, the copy's own goroutine settles
+// the move in the ledger.
+func (m *move) run() {
+	defer close(m.inbox.Closed)
+	defer m.overdue.Stop()
+	for _, phase := range []func() error{m.receivePages, m.verifyMemory, m.commitOnRelease, m.decideAfterRestart} {
+		if err := phase(); err != nil {
+			if m.ctx.Err() == nil { // else the next agent carries the move on
+				m.vm.Abandon(err)
+			}
+			return
+		}
+	}
+}
+
+// receivePages lasts until the source has paused the VM and sent its last pages.
+// The goroutines of the source's connections store the pages meanwhile.
+func (m *move) receivePages() error { return m.handleEventsWhile(handover.Receiving) }
+
+// verifyMemory lasts until checkLastPages has found the copy whole.
+func (m *move) verifyMemory() error { return m.handleEventsWhile(handover.Checking) }
+
+// commitOnRelease waits until the source has let go. The destination then commits,
+// which is its point of no return, resumes the VM and advertises it.
+func (m *move) commitOnRelease() error { return m.handleEventsWhile(handover.Ready) }
+
+// decideAfterRestart is the only phase of a copy that an earlier agent staged: it
+// is resumed if it was committed, and otherwise destroyed.
+func (m *move) decideAfterRestart() error {
+	m.overdue.Reset(0)
+	return m.handleEventsWhile(handover.Adopted)
+}
+
+// handleEventsWhile returns when the state machine has left a stage. An error
+// means that the keeper has failed, or the agent is stopping.
+func (m *move) handleEventsWhile(stage handover.DestinationStage) error {
+	for m.machine.Stage() == stage {
+		event, err := m.nextEvent()
+		if err != nil {
+			return err
+		}
+		for _, action := range m.machine.Step(event) {
+			if err := m.do(action); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (m *move) nextEvent() (handover.Event, error) {
+	select {
+	case said := <-m.messages:
+		m.link = said.link
+		if said.Word == handover.Prepare {
+			m.prepare = said.Message
+			m.overdue.Reset(said.Within)
+		}
+		return handover.Heard{Word: said.Word}, nil
+	case event := <-m.inbox.Events:
+		return event, nil
+	case <-m.overdue.C:
+		m.overdue.Reset(overdueInterval)
+		m.noteError(errors.New("the source did not let go in time"))
+		return handover.Overdue{}, nil
+	case <-m.vm.Keeper().Gone():
+		m.noteError(fmt.Errorf("the staged copy died: %s", m.vm.Keeper().CauseOfDeath()))
+		return handover.Checked{Whole: false}, nil
+	case <-m.ctx.Done():
+		return nil, m.ctx.Err()
+	}
+}
+
+func (m *move) do(action handover.Action) error {
+	switch action := action.(type) {
+	case handover.Check:
+		go m.checkLastPages(m.prepare)
+		return nil
+	case handover.Tell:
+		m.tell(action.Word)
+		if action.Word == handover.Resumed {
+			m.passed(trace.Event{Phase: trace.Resumed})
+		}
+		return nil
+	}
+	if err := m.vm.Apply(m.ctx, action, m.inbox); err != nil {
+		return err
+	}
+	switch action.(type) {
+	case handover.Commit:
+		m.passed(trace.Event{Phase: trace.Committed})
+	case handover.Advertise:
+		m.passed(trace.Event{Phase: trace.Advertised})
+	case handover.Destroy:
+		m.noteDiscarded(m.move.ID)
+		go m.log.Info("the staged copy is discarded", "reason", m.reason()) // the source is waiting to be told
+	}
+	return nil
+}
+
+// checkLastPages waits for the last pages, compares the two hosts' digests, and
+// loads the device state.
+func (m *move) checkLastPages(prepare stream.Message) {
+	digest, err := m.pages.Seal(prepare.Passes)
+	if err == nil && digest != prepare.Digest {
+		err = fmt.Errorf("the pages that landed have digest %x, and those sent %x", digest, prepare.Digest)
+		m.log.Error("a copy is not identical", "error", err)
+	}
+	if err == nil && len(prepare.Devices) > 0 {
+		err = m.vm.Keeper().LoadDevices(prepare.Devices)
+	}
+	if err == nil {
+		m.passed(trace.Event{Phase: trace.Transferred, Digest: digest})
+	}
+	m.noteError(err)
+	m.inbox.Post(handover.Checked{Whole: err == nil})
+}
+
+func (m *move) tell(word handover.Word) {
+	answer := stream.Message{Word: word}
+	if word == handover.Destroyed {
+		answer.Reason = m.reason()
+	}
+	if m.link != nil {
+		m.link.Send(answer)
+	}
+}
+
+func (m *move) passed(e trace.Event) { m.vm.Passed(m.move, e) }
+
+func (m *move) noteError(err error) {
+	if err != nil {
+		m.firstError.CompareAndSwap(nil, &err)
+	}
+}
+
+func (m *move) reason() string {
+	if err := m.firstError.Load(); err != nil {
+		return (*err).Error()
+	}
+	return ""
+}
+
+// The goroutines of the source's connections call the methods below.
+
+// deliver passes on what the source says, and reports false if the copy is no
+// longer staged.
+func (m *move) deliver(said stream.Message, link *stream.Link) bool {
+	select {
+	case m.messages <- message{said, link}:
+		return true
+	case <-m.inbox.Closed:
+		return false
+	}
+}
+
+// storePages stores the pages that one connection carries.
+func (m *move) storePages(conn *stream.Conn) {
+	if m.pages == nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(m.ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-m.inbox.Closed:
+		case <-ctx.Done():
+		}
+		conn.Close()
+	}()
+	if err := m.pages.Serve(conn); !errors.As(err, new(*pages.PeerError)) && m.vm.State().Gate == fleet.Staged {
+		m.log.Error("cannot store the VM's pages", "error", err)
+	}
+}
+
+// sourceHungUp notes that the link on which the move was offered has ended.
+func (m *move) sourceHungUp() {
+	m.pages.Fail(errors.New("the source went away"))
+	m.inbox.Post(handover.Overdue{})
+}

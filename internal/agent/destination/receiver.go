@@ -1,0 +1,201 @@
+// Package destination is the side of a move that takes the VM.
+//
+// To follow a move, start at [Receiver.stage], which makes an empty copy, and go
+// on to run in move.go, which lists the phases. Package handover decides when the
+// copy may run; this package does what it decides.
+//
+// Until it has committed, a destination can always destroy its copy, because the
+// source keeps its own.
+package destination
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/agent/recent"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// Config is what a destination needs of its host.
+type Config struct {
+	Self       string // the host's name
+	Identity   *pki.Identity
+	VMs        VMs
+	ReadRecord func(ctx context.Context, vm string) (handover.Record, error)
+	Log        *slog.Logger
+}
+
+// VMs is the copies on the host. See [localvm.Host].
+type VMs interface {
+	Stage(context.Context, fleet.Spec, handover.Label) (*localvm.Copy, error)
+	Start(c *localvm.Copy, finishMove func()) error
+	Find(vm string) *localvm.Copy
+}
+
+// A Receiver is the moves to one host. It is safe for concurrent use.
+type Receiver struct {
+	ctx    context.Context // ends when the agent stops
+	config Config
+
+	// discarded holds the moves whose copy was destroyed here without having run.
+	discarded recent.Moves[bool]
+
+	mu    sync.Mutex
+	moves map[string]*move // by VM, from staging until the move has settled or its copy is removed
+}
+
+// NewReceiver returns a receiver whose moves go on until ctx ends.
+func NewReceiver(ctx context.Context, config Config) *Receiver {
+	return &Receiver{ctx: ctx, config: config, moves: map[string]*move{}}
+}
+
+// Serve takes connections from the sources of moves, until the receiver's context ends.
+func (r *Receiver) Serve(listener net.Listener) {
+	context.AfterFunc(r.ctx, func() { listener.Close() })
+	for r.ctx.Err() == nil {
+		socket, err := listener.Accept()
+		if err != nil {
+			time.Sleep(acceptRetryInterval)
+			continue
+		}
+		go r.serveConn(socket)
+	}
+}
+
+func (r *Receiver) serveConn(socket net.Conn) {
+	conn, from, hello, err := stream.Accept(socket, r.config.Identity)
+	if err != nil {
+		r.config.Log.Warn("bad connection", "error", err)
+		return
+	}
+	defer conn.Close()
+	if hello.Purpose == stream.Lane {
+		if m := r.find(hello.VM, hello.Move, from); m != nil {
+			m.storePages(conn)
+		}
+		return
+	}
+
+	link := stream.NewLink(r.ctx, func(context.Context) (*stream.Conn, error) { return conn, nil })
+	if hello.Purpose == stream.Offer {
+		if m, err := r.stage(link.Broken(), hello, from, conn.Peer()); err != nil {
+			link.Send(stream.Message{Reason: err.Error()})
+		} else {
+			defer m.sourceHungUp()
+			link.Send(stream.Message{Ready: true})
+		}
+	}
+	for message := range link.In {
+		if m := r.find(hello.VM, hello.Move, from); m == nil || !m.deliver(message, link) {
+			link.Send(stream.Message{Word: r.answerWithoutCopy(hello)})
+		}
+	}
+}
+
+// stage makes an empty copy for a move, if the ledger names that move.
+func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, fromAddr netip.Addr) (*move, error) {
+	opened, err := r.config.ReadRecord(ctx, offer.VM)
+	for errors.Is(err, localvm.ErrStoreUnavailable) && ctx.Err() == nil {
+		time.Sleep(localvm.StoreRetryInterval) // the source gives up when its deadline is near
+		opened, err = r.config.ReadRecord(ctx, offer.VM)
+	}
+	spec, self := opened.VM.Spec, r.config.Self
+	switch {
+	case err != nil:
+		return nil, err
+	case !handover.Names(opened, fleet.Move{ID: offer.Move, From: from, To: self}) || r.discarded.Find(offer.Move):
+		return nil, fmt.Errorf("the ledger has no open move of %s from %s to %s", offer.VM, from, self)
+	case spec.Hypervisor == fleet.External || offer.Lanes < 1 || offer.Lanes > pages.MaxLanes:
+		return nil, fmt.Errorf("%s cannot take a %s VM over %d lanes", self, spec.Hypervisor, offer.Lanes)
+	}
+
+	machine := handover.NewDestination(opened)
+	vm, err := r.config.VMs.Stage(ctx, spec, machine.Label())
+	if err != nil {
+		return nil, err
+	}
+	region := vm.Keeper().Memory()
+	received := pages.NewReceiver(region, offer.Lanes)
+	received.Passed = localvm.ExpectPause
+	m := r.add(vm, machine, received)
+	m.passed(trace.Event{Phase: trace.Staging})
+	// Packets that the source redirects must have somewhere to wait until the resume.
+	err = errors.Join(region.Clear(), vm.Port().Expect(fromAddr), r.config.VMs.Start(vm, m.run))
+	if err != nil {
+		m.sourceHungUp()
+	}
+	return m, err
+}
+
+// Adopt takes over the move of a copy that an earlier agent had staged. The copy's
+// goroutine must call the function that it returns.
+func (r *Receiver) Adopt(vm *localvm.Copy) (finishMove func()) {
+	return r.add(vm, handover.AdoptDestination(vm.State().Label.Label), nil).run
+}
+
+// NoteSettled tells the source of a move that the ledger now gives the VM to this
+// host. The copy's goroutine calls it.
+func (r *Receiver) NoteSettled(vm *localvm.Copy, settled fleet.Move) {
+	if m := r.find(vm.Spec().Name, settled.ID, settled.From); m != nil {
+		m.tell(handover.Settled)
+		m.passed(trace.Event{Phase: trace.Settled})
+		close(m.settled)
+		r.forget(m)
+	}
+}
+
+func (r *Receiver) add(vm *localvm.Copy, machine handover.Destination, received *pages.Receiver) *move {
+	m := newMove(r.ctx, vm, machine, received, func(id string) { r.discarded.Keep(id, true) })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.moves[vm.Spec().Name] = m
+	go func() {
+		select {
+		case <-vm.Removed():
+			r.forget(m)
+		case <-m.settled:
+		case <-r.ctx.Done():
+		}
+	}()
+	return m
+}
+
+func (r *Receiver) forget(m *move) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if name := m.vm.Spec().Name; r.moves[name] == m {
+		delete(r.moves, name)
+	}
+}
+
+// find returns a move for its own source only, and nil for any other host.
+func (r *Receiver) find(vm, id, from string) *move {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m := r.moves[vm]; m != nil && m.move.ID == id && m.move.From == from {
+		return m
+	}
+	return nil
+}
+
+// answerWithoutCopy speaks of a move that has no staged copy here.
+func (r *Receiver) answerWithoutCopy(hello stream.Hello) handover.Word {
+	ran := false
+	if vm := r.config.VMs.Find(hello.VM); vm != nil {
+		now := vm.State()
+		ran = now.Gate == fleet.Running && now.Label.Move.ID == hello.Move
+	}
+	return handover.Answer(ran, r.discarded.Find(hello.Move))
+}

@@ -1,0 +1,13 @@
+package destination
+
+import "time"
+
+// No promise about safety depends on these numbers, and both are guesses.
+const (
+	// acceptRetryInterval is the rest after the listener fails, as when the agent
+	// is out of file descriptors.
+	acceptRetryInterval = 100 * time.Millisecond
+
+	// overdueInterval is how often an adopted copy asks the ledger what to do.
+	overdueInterval = 100 * time.Millisecond
+)

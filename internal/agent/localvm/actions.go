@@ -1,0 +1,107 @@
+package localvm
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/priority"
+)
+
+// This file is what both sides of a move do to a copy. Only the copy's own
+// goroutine may call its methods.
+
+// An Inbox brings the results of slow actions back to a handover's loop.
+type Inbox struct {
+	Events chan handover.Event
+	Closed chan struct{} // the loop closes this when it ends
+}
+
+// NewInbox returns an open inbox.
+func NewInbox() Inbox { return Inbox{make(chan handover.Event), make(chan struct{})} }
+
+// Post waits until the loop takes the event, or has ended.
+func (in Inbox) Post(e handover.Event) {
+	select {
+	case in.Events <- e:
+	case <-in.Closed:
+	}
+}
+
+// Apply does those of a handover's actions that mean the same on both sides. An
+// error means that the copy's keeper has failed.
+func (c *Copy) Apply(ctx context.Context, action handover.Action, results Inbox) error {
+	// A call to the store that fails brings no event. The handover repeats it.
+	post := func(record handover.Record, err error) {
+		if err == nil {
+			results.Post(handover.Saw{Record: record})
+		}
+	}
+	switch action := action.(type) {
+	case handover.Swap:
+		go func() { post(c.host.Records.Swap(ctx, action.Old, action.New)) }()
+	case handover.Read:
+		go func() { post(c.host.Records.Read(ctx, c.spec.Name)) }()
+	case handover.Commit:
+		return c.holder.Relabel(Label{Label: action.Label}.bytes())
+	case handover.Resume:
+		return c.resume(Label{Label: action.Label})
+	case handover.Advertise:
+		c.advertise(action.Sequence)
+	case handover.Destroy:
+		return c.Destroy()
+	}
+	return nil
+}
+
+func (c *Copy) resume(label Label) error {
+	if err := c.port.Deliver(); err != nil {
+		c.log.Error("cannot deliver the VM's packets", "error", err)
+	}
+	if err := c.Keeper().Resume(label.bytes()); err != nil {
+		return err
+	}
+	c.update(func(s *State) { s.Gate, s.Label, s.Claimed, s.InDoubt = fleet.Running, label, false, false })
+	return nil
+}
+
+// CallOffPause resumes a copy that was paused and never released.
+func (c *Copy) CallOffPause() error { return c.Keeper().Resume(c.State().Label.bytes()) }
+
+// Release lets go of a paused copy. The error is keeper.ErrNotPaused if the
+// keeper's watchdog has resumed it first.
+func (c *Copy) Release(label Label) error {
+	if err := c.Keeper().Release(label.bytes()); err != nil {
+		return err
+	}
+	c.update(func(s *State) { s.Gate, s.Label = fleet.Released, label })
+	return nil
+}
+
+// Destroy returns once the copy can never run.
+func (c *Copy) Destroy() error {
+	if err := c.holder.Destroy(); err != nil {
+		return err
+	}
+	c.update(func(s *State) { s.Gate, s.InDoubt = "", false })
+	return nil
+}
+
+// Abandon ends a copy whose keeper has failed in the middle of a handover. The
+// other host is told nothing, and decides as if this one had lost power.
+func (c *Copy) Abandon(cause error) {
+	c.log.Error("lost a copy during its handover", "error", cause)
+	if err := c.holder.Destroy(); err != nil {
+		c.log.Error("cannot destroy the copy", "error", err)
+	}
+	c.update(func(s *State) { s.Gate, s.InDoubt = "", false })
+}
+
+// ExpectPause raises the agent's priority, at either end of a move, after a pass
+// so short that the pause may come next.
+func ExpectPause(pass time.Duration) {
+	if pass < shortPass {
+		priority.SetRealtimeBriefly()
+	}
+}

@@ -1,0 +1,103 @@
+package localvm
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// Claim makes the ledger agree with a running copy, at a sequence above the one
+// given, and advertises the copy. That settles the move that brought the VM here,
+// and aborts one that was to take it away. Only the copy's goroutine may call it.
+func (c *Copy) Claim(ctx context.Context, above uint32) (handover.Record, error) {
+	label, self := c.State().Label, c.host.Self.Name
+	record, err := c.ReadRecord(ctx)
+	for err == nil {
+		want, conflict := handover.Claim(record, c.spec, label.Label, self)
+		if conflict != nil {
+			c.log.Error("the VM runs here, but the ledger disagrees; stop the VM or delete it", "because", conflict)
+			c.update(func(s *State) { s.Claimed = true })
+			return record, fmt.Errorf("%s runs on %s, but %w", c.spec.Name, self, conflict)
+		}
+		want.Sequence = max(want.Sequence, above+1)
+		if want == record.VM {
+			return record, c.agree(record)
+		}
+		// The source deletes its copy on this swap, so the swap must not speak for a
+		// hypervisor that died as it resumed.
+		if kept := c.Keeper(); kept != nil {
+			if _, _, err := kept.State(); err != nil {
+				return record, err
+			}
+		}
+		record, err = c.host.Records.Swap(ctx, record, want)
+	}
+	return record, err
+}
+
+// agree takes the record's sequence. The keeper learns it before the fabric
+// does, so that after a restore no sequence in use is unknown to the next claim.
+func (c *Copy) agree(record handover.Record) error {
+	old := c.State().Label
+	label := Label{Label: old.Agree(record)}
+	if label != old {
+		if err := c.holder.Relabel(label.bytes()); err != nil {
+			return err
+		}
+	}
+	c.update(func(s *State) { s.Label, s.Claimed = label, true })
+	c.advertise(label.Sequence)
+	c.host.Agreed(c, record.VM.Move)
+	return nil
+}
+
+func (c *Copy) advertise(sequence uint32) {
+	if err := c.host.Routes.Advertise(location.At(c.spec.NIC, c.host.Self.Addr, sequence)); err != nil {
+		c.log.Warn("cannot install the VM's own route", "error", err)
+	}
+}
+
+// OpenMove notes the swap that opens a move in the claimed record. The next
+// ReadRecord makes the swap.
+func (c *Copy) OpenMove(claimed handover.Record, move fleet.Move) {
+	c.opening = &handover.Swap{Old: claimed, New: handover.Open(claimed, move.ID, move.To)}
+}
+
+// ReadRecord returns the VM's record, once the swap that opens its move has been
+// answered. A swap that was only given up could still land, after the claim that
+// should have aborted the move, and leave the move open for good.
+func (c *Copy) ReadRecord(ctx context.Context) (handover.Record, error) {
+	if c.opening == nil {
+		return c.host.Records.Read(ctx, c.spec.Name)
+	}
+	record, err := c.host.Records.Swap(ctx, c.opening.Old, c.opening.New)
+	if err == nil {
+		c.opening = nil
+	}
+	return record, err
+}
+
+// AbortMove claims the record of a VM that still runs here, which aborts its open
+// move. If the store is away, the copy's goroutine keeps trying afterwards.
+func (c *Copy) AbortMove(ctx context.Context) {
+	c.update(func(s *State) { s.Claimed = false })
+	if c.State().Gate != fleet.Running {
+		return
+	}
+	if _, err := c.Claim(ctx, 0); err != nil {
+		c.log.Warn("the ledger does not yet show that the move was aborted", "error", err)
+	}
+}
+
+// Reassert waits until the VM runs here, claims its record at a sequence above
+// the one given, and returns its sequence. Any goroutine may call it.
+func (c *Copy) Reassert(ctx context.Context, above uint32) (uint32, error) {
+	err := c.Do(ctx, func() error {
+		_, err := c.Claim(ctx, above)
+		return err
+	})
+	return c.State().Label.Sequence, err
+}

@@ -1,0 +1,186 @@
+package localvm
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// A Copy is one copy of a VM on this host.
+//
+// Each copy has one goroutine, which does everything that touches its gate, its
+// record or its write tracking; other goroutines get there through [Copy.Do]. So
+// a running copy that claims its record is still running when the claim lands,
+// and a profile cannot erase dirty pages from under a move.
+type Copy struct {
+	spec   fleet.Spec
+	holder holder
+	port   Port
+	host   *Config
+	log    *slog.Logger
+
+	// opening is the swap that opens the copy's move, until the store has answered it.
+	opening *handover.Swap
+
+	tasks   chan func()   // run while the VM runs here and is in no move
+	recheck chan struct{} // the record must be read again
+	removed chan struct{} // closed when the copy has given up its room
+
+	mu    sync.Mutex
+	state State
+}
+
+// A holder is what outlives the agent: a keeper, or an External VM's note.
+type holder interface {
+	Relabel(label []byte) error
+	Destroy() error
+	Gone() <-chan struct{}
+	CauseOfDeath() string
+	Close() error
+}
+
+// State is what any goroutine may know of a copy.
+type State struct {
+	Gate    fleet.Gate // empty once the copy is destroyed
+	Label   Label
+	Claimed bool            // the ledger has been read since the gate last changed
+	InDoubt bool            // the copy is released, and nobody knows whether the VM ran elsewhere
+	Leaving fleet.Move      // the move that is taking the VM away, if there is one
+	Profile precopy.Profile // the latest
+}
+
+// A Label is all that the next agent will know of a copy.
+type Label struct {
+	handover.Label
+	Digest uint64 `json:"digest,omitzero"` // of a released copy's pages, as they were sent
+}
+
+func (l Label) bytes() []byte {
+	text, _ := json.Marshal(l) // of plain fields, so it cannot fail
+	return text
+}
+
+func (h *Host) newCopy(spec fleet.Spec, held holder, port Port, gate fleet.Gate, label Label) *Copy {
+	return &Copy{
+		spec: spec, holder: held, port: port, host: &h.config, log: h.config.Log.With("vm", spec.Name),
+		tasks: make(chan func()), recheck: make(chan struct{}, 1), removed: make(chan struct{}),
+		state: State{Gate: gate, Label: label},
+	}
+}
+
+// Spec says what the VM is.
+func (c *Copy) Spec() fleet.Spec { return c.spec }
+
+// Keeper returns the copy's keeper. It is nil for an External VM, which cannot move.
+func (c *Copy) Keeper() *keeper.Copy {
+	kept, _ := c.holder.(*keeper.Copy)
+	return kept
+}
+
+// Port is the copy's connection to its tenant's network.
+func (c *Copy) Port() Port { return c.port }
+
+// Log names the VM in every line.
+func (c *Copy) Log() *slog.Logger { return c.log }
+
+// Removed is closed when the copy has ended and given up its room.
+func (c *Copy) Removed() <-chan struct{} { return c.removed }
+
+// State returns the copy's state at this instant.
+func (c *Copy) State() State {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.state
+}
+
+func (c *Copy) update(edit func(*State)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	edit(&c.state)
+}
+
+// SetLeaving notes the move that is taking the VM away. The zero Move means none.
+func (c *Copy) SetLeaving(move fleet.Move) { c.update(func(s *State) { s.Leaving = move }) }
+
+// SetInDoubt notes whether only an operator can say where the VM is.
+func (c *Copy) SetInDoubt(inDoubt bool) { c.update(func(s *State) { s.InDoubt = inDoubt }) }
+
+// Passed announces that the copy has reached a phase of a move.
+func (c *Copy) Passed(move fleet.Move, e trace.Event) {
+	e.At, e.Host, e.VM, e.Move = time.Now(), c.host.Self.Name, c.spec.Name, move
+	e.Sequence = max(e.Sequence, c.State().Label.Sequence)
+	c.host.Observe(e)
+}
+
+// serve is the goroutine of a copy that runs. It keeps the copy's record true and
+// does the tasks that it is given, until the copy runs no more or ctx ends.
+func (c *Copy) serve(ctx context.Context) {
+	var retry <-chan time.Time
+	for c.State().Gate == fleet.Running && ctx.Err() == nil {
+		if retry == nil && !c.State().Claimed {
+			if _, err := c.Claim(ctx, 0); errors.Is(err, ErrStoreUnavailable) {
+				retry = time.After(StoreRetryInterval)
+			}
+		}
+		select {
+		case task := <-c.tasks:
+			task()
+		case <-c.recheck:
+			c.update(func(s *State) { s.Claimed = false })
+		case <-retry:
+			retry = nil
+		case <-c.holder.Gone():
+			c.log.Error("the VM has died", "cause", c.holder.CauseOfDeath())
+			c.update(func(s *State) { s.Gate = "" })
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Recheck has the copy compare itself with its record again, once it is in no move.
+func (c *Copy) Recheck() { wait.Wake(c.recheck) }
+
+// Do runs task on the copy's goroutine, once the VM runs here and is in no move.
+func (c *Copy) Do(ctx context.Context, task func() error) error {
+	done := make(chan error, 1)
+	select {
+	case c.tasks <- func() { done <- task() }:
+		return <-done
+	case <-c.removed:
+		return fmt.Errorf("%s is no longer on %s", c.spec.Name, c.host.Self.Name)
+	case <-ctx.Done():
+		return fmt.Errorf("%s is in a move: %w", c.spec.Name, context.Cause(ctx))
+	}
+}
+
+// Profile watches how the VM writes, and keeps the result in the copy's State.
+func (c *Copy) Profile(ctx context.Context) error {
+	return c.Do(ctx, func() error {
+		region := c.Keeper().Memory()
+		tracker, err := memory.Track(region)
+		if err != nil {
+			return err
+		}
+		defer tracker.Close()
+		profile, err := pages.Profile(region, tracker)
+		if err != nil {
+			return err
+		}
+		profile.Devices, profile.WarmUp = keeper.DeviceTime(c.spec), keeper.WarmUp(c.spec)
+		c.update(func(s *State) { s.Profile = profile })
+		return nil
+	})
+}

@@ -1,0 +1,242 @@
+// Package localvm holds the copies of VMs that are on one host.
+//
+// A [Host] gives each [Copy] its room, its keeper and its network port, and finds
+// them all again after the agent has restarted. A copy that runs keeps its record
+// in the ledger true, and advertises its route.
+//
+// Packages source and destination move copies between hosts. This package knows
+// nothing of how.
+package localvm
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+)
+
+// Config is all that the copies on a host depend on.
+type Config struct {
+	Self    fleet.Host
+	Records Records
+	Network Network
+	Routes  Routes
+	Log     *slog.Logger
+
+	Keepers      keeper.Config
+	ExternalsDir string // holds a note for each External VM
+
+	// Observe is told of each phase of each move. The move waits for it to return.
+	Observe func(trace.Event)
+
+	// Agreed is told the last move in a running copy's record, whenever the copy
+	// and the ledger have come to agree.
+	Agreed func(*Copy, fleet.Move)
+}
+
+// A Network connects copies to their tenants' networks.
+type Network interface {
+	NewTAP(fleet.NIC) (Port, *os.File, error)
+	Adopt(nic fleet.NIC, tap *os.File) (Port, error)
+	Attach(ifname string, nic fleet.NIC) (Port, error)
+}
+
+// A Port is one copy's connection to its tenant's network.
+type Port interface {
+	Expect(source netip.Addr) error // hold the packets that this host redirects
+	Deliver() error                 // take all the VM's packets
+	Redirect() error                // pass waiting and later packets to the VM's new host
+	Close() error
+}
+
+// Routes is the host's table of where VMs are.
+type Routes interface {
+	Advertise(location.Route) error
+	Withdraw(location.Key)
+	Learn(location.Route) error
+}
+
+// A Host is the copies on this host, one at most for each VM. It is safe for
+// concurrent use.
+type Host struct {
+	// ctx ends when the agent stops. Copies live by it, and not by the calls that
+	// made them.
+	ctx    context.Context
+	config Config
+	room   *room
+}
+
+// NewHost returns a host with no copies. Call Adopt before anybody is answered.
+func NewHost(ctx context.Context, config Config) *Host {
+	return &Host{ctx: ctx, config: config, room: newRoom(config.Self.Memory)}
+}
+
+// Find returns the host's copy of a VM, or nil.
+func (h *Host) Find(vm string) *Copy { return h.room.find(vm) }
+
+// All returns the host's copies, by name.
+func (h *Host) All() []*Copy { return h.room.all() }
+
+// Boot starts a VM that the ledger gives to this host, unless it runs already.
+func (h *Host) Boot(ctx context.Context, name string) error {
+	if c := h.Find(name); c != nil && c.State().Gate == fleet.Running {
+		return nil
+	}
+	record, err := h.config.Records.Read(ctx, name)
+	if err != nil {
+		return err
+	}
+	spec := record.VM.Spec
+	if err := h.reserve(ctx, spec, false); err != nil {
+		return err
+	}
+	// Only this second reading counts: with the room reserved, no copy can have
+	// run here and left since.
+	record, err = h.config.Records.Read(ctx, name)
+	if err == nil && !handover.MayBoot(record, spec, h.config.Self.Name) {
+		err = fmt.Errorf("the ledger does not give %s to %s as a new VM", name, h.config.Self.Name)
+	}
+	if err != nil {
+		h.room.vacate(spec)()
+		return err
+	}
+	c, err := h.launch(ctx, spec, fleet.Running, Label{Label: handover.Label{}.Agree(record)})
+	if err != nil {
+		return err
+	}
+	return h.Start(c, nil)
+}
+
+// Stage reserves room for a VM that is to move here, and launches an empty copy.
+// The caller must then pass the copy to Start.
+func (h *Host) Stage(ctx context.Context, spec fleet.Spec, label handover.Label) (*Copy, error) {
+	if err := h.reserve(ctx, spec, true); err != nil {
+		return nil, err
+	}
+	c, err := h.launch(ctx, spec, fleet.Staged, Label{Label: label})
+	if err != nil {
+		return nil, fmt.Errorf("%s cannot run %s: %w", h.config.Self.Name, spec.Name, err)
+	}
+	return c, nil
+}
+
+func (h *Host) reserve(ctx context.Context, spec fleet.Spec, moving bool) error {
+	ctx, cancel := context.WithTimeout(ctx, roomTimeout)
+	defer cancel()
+	if err := h.room.reserve(ctx, spec, moving); err != nil {
+		return fmt.Errorf("%s has no room: %w", h.config.Self.Name, err)
+	}
+	return nil
+}
+
+// launch makes a copy in the room reserved for it, and gives the room up if it cannot.
+func (h *Host) launch(ctx context.Context, spec fleet.Spec, gate fleet.Gate, label Label) (c *Copy, err error) {
+	defer func() {
+		if err != nil {
+			h.room.vacate(spec)()
+		}
+	}()
+	if spec.Hypervisor == fleet.External {
+		return h.attachExternal(spec, label)
+	}
+	port, tap, err := h.config.Network.NewTAP(spec.NIC)
+	if err != nil {
+		return nil, err
+	}
+	defer tap.Close()
+	kept, err := keeper.Launch(ctx, h.config.Keepers, spec, label.bytes(), tap, gate == fleet.Staged)
+	if err != nil {
+		port.Close()
+		return nil, err
+	}
+	return h.newCopy(spec, kept, port, gate, label), nil
+}
+
+// Start gives a copy its goroutine. A copy that is staged or released is in the
+// middle of a move, and finishMove carries that to its end first.
+func (h *Host) Start(c *Copy, finishMove func()) (err error) {
+	if now := c.State(); now.Gate == fleet.Running {
+		// A running copy's own sequence is true, whatever the store says.
+		err = c.port.Deliver()
+		c.advertise(now.Label.Sequence)
+	}
+	h.room.occupy(c)
+	go func() {
+		if finishMove != nil {
+			finishMove()
+		}
+		c.serve(h.ctx)
+		if h.ctx.Err() == nil {
+			h.remove(c)
+		}
+	}()
+	return err
+}
+
+// remove clears up after a copy that has ended. Its route stays in the table, so
+// packets that still come here are redirected.
+func (h *Host) remove(c *Copy) {
+	h.config.Routes.Withdraw(location.KeyOf(c.spec.NIC))
+	if err := c.port.Close(); err != nil {
+		c.log.Warn("cannot close the VM's port", "error", err)
+	}
+	freed := h.room.vacate(c.spec)
+	close(c.removed)
+	select {
+	case <-c.holder.Gone():
+	case <-h.ctx.Done():
+	}
+	c.holder.Close()
+	freed()
+}
+
+// Adopt takes over every copy that an earlier agent left on this host. It calls
+// finisher for each, to learn what Start should be given for that copy.
+func (h *Host) Adopt(finisher func(*Copy) (finishMove func())) error {
+	found, err := keeper.Adopt(h.config.Keepers.Dir)
+	if err != nil {
+		return err
+	}
+	for _, kept := range found {
+		c, err := h.adopt(kept)
+		if err == nil {
+			err = h.Start(c, finisher(c))
+		}
+		if err != nil {
+			return fmt.Errorf("adopt %s: %w", kept.Spec().Name, err)
+		}
+	}
+	return h.adoptExternals()
+}
+
+func (h *Host) adopt(kept *keeper.Copy) (*Copy, error) {
+	gate, text, err := kept.State()
+	if err != nil {
+		return nil, err
+	}
+	var label Label
+	if err := json.Unmarshal(text, &label); err != nil {
+		return nil, fmt.Errorf("read the copy's label: %w", err)
+	}
+	if gate == fleet.Paused { // and so not released: no other copy can run
+		if err := kept.Resume(text); err != nil {
+			return nil, err
+		}
+		gate = fleet.Running
+	}
+	port, err := h.config.Network.Adopt(kept.Spec().NIC, kept.TAP())
+	if err != nil {
+		return nil, err
+	}
+	c := h.newCopy(kept.Spec(), kept, port, gate, label)
+	c.log.Info("adopted", "gate", gate, "sequence", label.Sequence)
+	return c, nil
+}

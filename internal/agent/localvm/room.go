@@ -1,0 +1,140 @@
+package localvm
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// room is the host's memory, and the copies that take it.
+type room struct {
+	capacity fleet.Bytes
+
+	mu           sync.Mutex
+	reservations map[string]*reservation // by VM
+	used         fleet.Bytes             // by reservations, and by copies whose memory is still being freed
+	freeing      fleet.Bytes             // of used, the latter
+	changed      wait.News               // when room may have come free
+}
+
+// A reservation is held for a copy from before it is launched until it is destroyed.
+type reservation struct {
+	spec fleet.Spec
+	copy *Copy // nil while it is being launched
+}
+
+func newRoom(capacity fleet.Bytes) *room {
+	return &room{capacity: capacity, reservations: map[string]*reservation{}}
+}
+
+// reserve holds room for a new copy. It waits for copies that are on their way
+// out, as when a VM comes straight back, and otherwise refuses at once.
+func (r *room) reserve(ctx context.Context, spec fleet.Spec, moving bool) error {
+	for {
+		r.mu.Lock()
+		temporary, obstacle := r.obstacle(spec, moving)
+		if obstacle == nil {
+			r.add(spec)
+		}
+		changed := r.changed.Next()
+		r.mu.Unlock()
+		if obstacle == nil || !temporary {
+			return obstacle
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return obstacle
+		}
+	}
+}
+
+// obstacle says why there is no room for the VM, and whether that may pass by itself.
+func (r *room) obstacle(spec fleet.Spec, moving bool) (temporary bool, err error) {
+	if _, taken := r.reservations[spec.Name]; taken {
+		return true, fmt.Errorf("the host still holds another copy of %s", spec.Name)
+	}
+	staying := r.used - r.freeing
+	for _, other := range r.reservations {
+		gate := fleet.Staged
+		if other.copy != nil {
+			gate = other.copy.State().Gate
+		}
+		if gate == fleet.Released || gate == fleet.Staged {
+			staying -= other.spec.Memory // the staged copy of an aborted move leaves too
+		}
+		if moving && spec.Policy.Spread && spec.Group != "" && other.spec.Group == spec.Group && gate != fleet.Released {
+			return gate == fleet.Staged, fmt.Errorf("the host holds %s, and the VMs of %s are to be spread", other.spec.Name, spec.Group)
+		}
+	}
+	if r.used+spec.Memory > r.capacity {
+		free := max(r.capacity-r.used, 0)
+		return staying+spec.Memory <= r.capacity, fmt.Errorf("%s needs %v, and the host has %v free of %v", spec.Name, spec.Memory, free, r.capacity)
+	}
+	return false, nil
+}
+
+func (r *room) add(spec fleet.Spec) *reservation {
+	held := &reservation{spec: spec}
+	r.reservations[spec.Name] = held
+	r.used += spec.Memory
+	return held
+}
+
+// occupy puts a copy in the room reserved for it. An adopted copy has no
+// reservation, and gets one whatever the host's capacity.
+func (r *room) occupy(c *Copy) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	held := r.reservations[c.spec.Name]
+	if held == nil {
+		held = r.add(c.spec)
+	}
+	held.copy = c
+}
+
+// vacate ends a VM's reservation. Its memory counts until freed is called.
+func (r *room) vacate(spec fleet.Spec) (freed func()) {
+	r.change(func() {
+		delete(r.reservations, spec.Name)
+		r.freeing += spec.Memory
+	})
+	return func() {
+		r.change(func() {
+			r.freeing -= spec.Memory
+			r.used -= spec.Memory
+		})
+	}
+}
+
+func (r *room) change(edit func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	edit()
+	r.changed.Tell()
+}
+
+func (r *room) find(vm string) *Copy {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if held := r.reservations[vm]; held != nil {
+		return held.copy
+	}
+	return nil
+}
+
+func (r *room) all() (copies []*Copy) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(r.reservations)) {
+		if c := r.reservations[name].copy; c != nil {
+			copies = append(copies, c)
+		}
+	}
+	return copies
+}

@@ -1,0 +1,71 @@
+package agent
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tallowmere/ferry/internal/agent/destination"
+	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/agent/source"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// A mover is a host's copies of VMs, and both sides of their moves. It needs no
+// privileges of its own, so tests put two of them together.
+type mover struct {
+	self     string
+	vms      *localvm.Host
+	sender   *source.Sender
+	receiver *destination.Receiver
+}
+
+// startMover adopts the copies that an earlier agent left, and carries on their moves.
+func startMover(ctx context.Context, id *pki.Identity, host localvm.Config) (*mover, error) {
+	m := &mover{self: host.Self.Name}
+	host.Agreed = m.ledgerAgreed
+	m.vms = localvm.NewHost(ctx, host)
+	m.sender = source.NewSender(ctx, source.Config{
+		Self: m.self, FindHost: host.Records.Host, LearnRoute: host.Routes.Learn,
+		Dial: func(ctx context.Context, to fleet.Host, hello stream.Hello) (*stream.Conn, error) {
+			return stream.Dial(ctx, id, to, hello)
+		},
+	})
+	m.receiver = destination.NewReceiver(ctx, destination.Config{Self: m.self, Identity: id, VMs: m.vms, ReadRecord: host.Records.Read, Log: host.Log})
+	return m, m.vms.Adopt(m.adoptMove)
+}
+
+// adoptMove hands a copy that was left in the middle of a move to its side of that move.
+func (m *mover) adoptMove(vm *localvm.Copy) (finishMove func()) {
+	switch vm.State().Gate {
+	case fleet.Staged:
+		return m.receiver.Adopt(vm)
+	case fleet.Released:
+		return m.sender.Adopt(vm)
+	}
+	return nil
+}
+
+// ledgerAgreed passes on how a running copy's last move has ended.
+func (m *mover) ledgerAgreed(vm *localvm.Copy, last fleet.Move) {
+	switch {
+	case last.State == fleet.Settled:
+		m.receiver.NoteSettled(vm, last)
+	case last.State == fleet.Aborted && last.From == m.self:
+		m.sender.NoteAborted(vm, last)
+	}
+}
+
+// storeChanged has every copy check its record under a new incarnation of the store.
+func (m *mover) storeChanged(incarnation string) {
+	for _, vm := range m.vms.All() {
+		// The ledger may have forgotten a move that was opened before. A move that is
+		// waiting for its turn would keep its VM from claiming its record.
+		now := vm.State()
+		if move := m.sender.Find(now.Leaving.ID); move != nil && now.Gate == fleet.Running && now.Label.Incarnation != incarnation {
+			move.Cancel(errors.New("the store has been restored since the move began"))
+		}
+		vm.Recheck()
+	}
+}

@@ -1,0 +1,86 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// A source that has let go, and cannot learn what became of the VM, goes on asking
+// for ever. Meanwhile it tells the operator that the VM is in doubt, and the
+// operator may overrule it.
+
+// updateDoubt shows whether only an operator can say where the VM is, and reports
+// the move as in doubt once that has lasted.
+func (h *sourceHandover) updateDoubt() {
+	inDoubt := h.machine.Stage() == handover.Waiting && (h.machine.Vanished() || time.Since(h.heardAt) > doubtAfter)
+	h.vm.SetInDoubt(inDoubt)
+	h.progress.update(func(p *Progress) { p.Resumed = h.answer.Word == handover.Resumed && !inDoubt })
+	if !inDoubt {
+		h.inDoubtSince = time.Time{}
+		return
+	}
+	if h.inDoubtSince.IsZero() {
+		h.inDoubtSince = time.Now()
+	}
+
+	reportAfter := reportSilentAfter
+	if h.machine.Vanished() {
+		reportAfter = reportVanishedAfter
+	}
+	pastDeadline := !h.deadline.IsZero() && time.Now().After(h.deadline)
+	if pastDeadline || time.Since(h.inDoubtSince) > reportAfter {
+		h.reportDoubt()
+	}
+}
+
+// reportDoubt is the one report that comes before its move has ended, since the
+// controller cannot wait for ever.
+func (m *Move) reportDoubt(check memoryCheck) {
+	m.account.Frozen, _ = check.result() // the other copy may have run
+	m.report(trace.InDoubt, destinationError{fmt.Errorf(
+		"%s may have resumed %s, and does not say; the copy on %s is paused and whole; see ferry recover", m.move.To, m.spec.Name, m.move.From)})
+}
+
+// An operatorRequest is an order about a released copy: run it again, or delete it.
+type operatorRequest struct {
+	delete, fenced bool
+	answer         chan error // takes one value: why the request is refused, or nil
+}
+
+var errDeleted = errors.New("an operator deleted the VM")
+
+// Recover asks that a released copy run again, although the other may have run.
+// fenced is the operator's word that the destination is powered off.
+func (m *Move) Recover(ctx context.Context, fenced bool) error {
+	return m.request(ctx, operatorRequest{fenced: fenced})
+}
+
+// Delete asks that a released copy be destroyed.
+func (m *Move) Delete(ctx context.Context) error {
+	return m.request(ctx, operatorRequest{delete: true})
+}
+
+func (m *Move) request(ctx context.Context, r operatorRequest) error {
+	r.answer = make(chan error, 1)
+	select {
+	case m.requests <- r:
+		return <-r.answer
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (h *sourceHandover) handleOperatorRequest(r operatorRequest) error {
+	if r.delete {
+		r.answer <- nil
+		return errDeleted
+	}
+	actions, err := h.machine.Recover(r.fenced)
+	r.answer <- err
+	return h.do(actions)
+}

@@ -1,0 +1,221 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+)
+
+// handOver gives a paused VM to the destination, and returns once it is known
+// which copy runs. That may be never: see doubt.go.
+func (m *Move) handOver(machine handover.Source, last lastPass) (trace.Outcome, error) {
+	check := m.newMemoryCheck()
+	h := &sourceHandover{
+		ctx: m.ctx, machine: machine, spec: m.spec, last: last, deadline: m.order.Deadline,
+		vm: m.vm, peer: m.peer, learnRoute: m.host.LearnRoute, check: check, requests: m.requests,
+		progress: &m.progress, account: &m.account, passed: m.passed, log: m.log,
+		inbox: localvm.NewInbox(), heardAt: time.Now(),
+		reportDoubt: func() { m.reportDoubt(check) },
+	}
+	defer check.cancel()
+	err := h.run()
+	m.redirected = h.redirectedAt
+	switch {
+	case m.ctx.Err() != nil:
+		return trace.InDoubt, m.ctx.Err() // the next agent carries the move on
+	case err != nil:
+		check.cancel()
+		m.vm.Abandon(err)
+		return trace.Lost, err
+	case h.machine.Stage() == handover.TakenBack:
+		return m.abort(takenBack{m.move.To, h.answer.Reason, precopy.Watchdog(m.spec.Policy)})
+	}
+	// The VM has moved even if the check fails, which is then the move's reason.
+	m.account.Frozen, err = check.result()
+	return trace.Moved, err
+}
+
+// takenBack says why a handover ended with the VM running on its source.
+type takenBack struct {
+	to     string
+	reason string // the destination's, if it gave one
+	limit  time.Duration
+}
+
+func (t takenBack) Error() string {
+	if t.reason != "" {
+		return fmt.Sprintf("%s gave the move up: %s", t.to, t.reason)
+	}
+	return fmt.Sprintf("%s did not take the VM over within %v, so the source took it back", t.to, t.limit)
+}
+
+// A releasableVM is what a handover needs of the source's copy.
+type releasableVM interface {
+	Release(localvm.Label) error
+	Apply(context.Context, handover.Action, localvm.Inbox) error
+	Port() localvm.Port
+	SetInDoubt(bool)
+}
+
+// A sourceHandover feeds a handover.Source its events, and does its actions.
+type sourceHandover struct {
+	ctx      context.Context // ends when the agent stops
+	machine  handover.Source
+	spec     fleet.Spec
+	last     lastPass
+	deadline time.Time // zero in a move that was adopted
+
+	vm         releasableVM
+	peer       *peer
+	learnRoute func(location.Route) error
+	check      memoryCheck
+	inbox      localvm.Inbox
+	requests   <-chan operatorRequest
+
+	progress    *progress
+	account     *trace.Report
+	passed      func(trace.Event)
+	reportDoubt func()
+	log         *slog.Logger
+
+	answer       stream.Message // the destination's latest
+	heardAt      time.Time      // when that came, or else when the handover began
+	redirectedAt time.Time
+	inDoubtSince time.Time // zero unless the VM is in doubt
+}
+
+// run returns when the source knows where the VM is. An error means that the
+// keeper has failed, an operator has deleted the VM, or the agent is stopping.
+func (h *sourceHandover) run() error {
+	defer close(h.inbox.Closed)
+	if h.machine.Stage() == handover.Waiting {
+		go h.check.runSoon()
+	}
+	err := h.step(handover.Sent{})
+	h.progress.enter(trace.Paused)
+
+	overdue := time.NewTimer(time.Until(h.last.pausedAt.Add(precopy.Overdue(h.spec.Policy))))
+	defer overdue.Stop()
+	var brokenLink *stream.Link
+	for retry := firstRetry; err == nil && h.machine.Stage() <= handover.Waiting; {
+		messages := h.peer.link.In
+		if h.peer.link == brokenLink {
+			messages = nil
+		}
+		select {
+		case message, ok := <-messages:
+			if ok {
+				err = h.hear(message)
+			} else if brokenLink = h.peer.link; retry == firstRetry {
+				overdue.Reset(0)
+			}
+		case event := <-h.inbox.Events:
+			err = h.step(event)
+		case <-overdue.C:
+			overdue.Reset(retry)
+			retry = min(time.Duration(float64(retry)*retryGrowth), lastRetry)
+			err = h.step(handover.Overdue{})
+			h.updateDoubt()
+		case request := <-h.requests:
+			err = h.handleOperatorRequest(request)
+		case <-h.ctx.Done():
+			err = h.ctx.Err()
+		}
+	}
+	return err
+}
+
+func (h *sourceHandover) hear(message stream.Message) error {
+	h.heardAt, h.answer = time.Now(), message
+	switch pause := &h.account.Pause; {
+	case message.Word == handover.Owned && !h.last.pausedAt.IsZero():
+		pause.Commit = time.Since(h.last.pausedAt) - pause.Stop - pause.Pages
+	case message.Word == handover.Resumed:
+		h.notePauseEnded()
+	}
+	return h.step(handover.Heard{Word: message.Word})
+}
+
+func (h *sourceHandover) notePauseEnded() {
+	if h.account.Pause.Total == 0 && !h.last.pausedAt.IsZero() {
+		h.account.Pause.Total = time.Since(h.last.pausedAt)
+	}
+}
+
+func (h *sourceHandover) step(e handover.Event) error { return h.do(h.machine.Step(e)) }
+
+func (h *sourceHandover) do(actions []handover.Action) (err error) {
+	for _, action := range actions {
+		switch action := action.(type) {
+		case handover.LetGo:
+			err = h.letGo(localvm.Label{Label: action.Label, Digest: h.last.prepare.Digest})
+		case handover.Tell:
+			h.tell(action.Word)
+		case handover.Redirect:
+			h.redirect(action)
+		case handover.Destroy:
+			// This is a handover's last action. Move.finish does it, after the copy has
+			// been checked.
+		case handover.Resume:
+			h.check.cancel()
+			err = h.vm.Apply(h.ctx, action, h.inbox)
+			h.account.Sequence = 0 // the source's own, after all
+			h.notePauseEnded()
+		default:
+			err = h.vm.Apply(h.ctx, action, h.inbox)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// letGo is the point of no return, unless the keeper's watchdog has come first.
+func (h *sourceHandover) letGo(label localvm.Label) error {
+	err := h.vm.Release(label)
+	if errors.Is(err, keeper.ErrNotPaused) {
+		return h.step(handover.Released{InTime: false})
+	}
+	if err != nil {
+		return err
+	}
+	go h.check.runSoon()
+	err = h.step(handover.Released{InTime: true})
+	h.passed(trace.Event{Phase: trace.Released})
+	return err
+}
+
+func (h *sourceHandover) tell(word handover.Word) {
+	message := stream.Message{Word: word}
+	if word == handover.Prepare {
+		message, message.Word = h.last.prepare, word
+	} else if h.peer.link.Broken().Err() != nil {
+		h.peer.call(h.ctx, stream.Ask)
+	}
+	h.peer.link.Send(message)
+}
+
+// redirect only logs its failures: the VM's other copy runs either way, and the
+// reflectors will bring the same route.
+func (h *sourceHandover) redirect(to handover.Redirect) {
+	h.redirectedAt, h.account.Sequence = time.Now(), to.Sequence
+	host, err := h.peer.resolve(h.ctx, to.Host)
+	if err == nil {
+		err = h.learnRoute(location.At(h.spec.NIC, host.Addr, to.Sequence))
+	}
+	if err = errors.Join(err, h.vm.Port().Redirect()); err != nil {
+		h.log.Error("cannot redirect the VM's packets", "to", to.Host, "error", err)
+	}
+}

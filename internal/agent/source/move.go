@@ -1,0 +1,234 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// A Move is one attempt to send a VM to another host. The goroutine of the VM's
+// copy runs it; its exported methods are for any goroutine.
+type Move struct {
+	ctx   context.Context // ends when the agent stops
+	host  Config
+	vm    *localvm.Copy
+	spec  fleet.Spec
+	move  fleet.Move
+	order Order
+	log   *slog.Logger
+
+	// copying ends when the move should be given up. That has no effect once the
+	// last pages have been sent.
+	copying context.Context
+	giveUp  context.CancelCauseFunc
+
+	peer       *peer
+	progress   progress
+	requests   chan operatorRequest
+	account    trace.Report // filled in as the move goes
+	redirected time.Time    // when the VM's packets began to follow it
+	reported   sync.Once
+}
+
+func (s *Sender) newMove(vm *localvm.Copy, order Order) *Move {
+	m := &Move{
+		ctx: s.ctx, host: s.config, vm: vm, spec: vm.Spec(), order: order, log: vm.Log().With("move", order.ID),
+		move:     fleet.Move{ID: order.ID, From: s.config.Self, To: order.To},
+		requests: make(chan operatorRequest),
+		account:  trace.Report{Started: time.Now()},
+	}
+	m.copying, m.giveUp = context.WithCancelCause(s.ctx)
+	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: stream.Hello{VM: m.spec.Name, Move: order.ID, Lanes: pages.Lanes(m.spec.Memory)}}
+	m.progress.update(func(p *Progress) { p.Phase, p.Share = trace.Staging, order.Share })
+	return m
+}
+
+// run is a whole move, as its source sees it.
+func (m *Move) run() (trace.Outcome, error) {
+	m.passed(trace.Event{Phase: trace.Staging})
+	opened, err := m.openInLedger()
+	if err != nil {
+		return m.abort(err)
+	}
+	conns, err := m.connect()
+	if err != nil {
+		return m.abort(err)
+	}
+	copier, err := m.newCopier(conns)
+	if err != nil {
+		return m.abort(err)
+	}
+	defer copier.close()
+	if err := copier.copyColdPages(); err != nil {
+		return m.abort(err)
+	}
+	last, err := copier.convergeAndPause()
+	if err != nil {
+		return m.abort(err)
+	}
+	// Past the release inside handOver, the VM may resume here only on proof that
+	// the other copy never will.
+	return m.handOver(handover.NewSource(opened), last)
+}
+
+// runAdopted is the rest of a move whose copy an earlier agent had released.
+func (m *Move) runAdopted(label localvm.Label) (trace.Outcome, error) {
+	m.account.Digest = label.Digest
+	m.peer.call(m.ctx, stream.Ask)
+	return m.handOver(handover.AdoptSource(m.spec, label.Label), lastPass{})
+}
+
+// openInLedger writes the move into the ledger, waiting out an election if need be.
+//
+// It never claims the record between trying to open the move and going ahead. A
+// claim aborts an open move, and one that landed late would have the source take
+// back a VM that runs on the destination.
+func (m *Move) openInLedger() (handover.Record, error) {
+	claimed, err := m.retryWhileStoreUnavailable(func() (handover.Record, error) {
+		to, err := m.host.FindHost(m.copying, m.move.To)
+		if err != nil {
+			return handover.Record{}, err
+		}
+		m.peer.to = to
+		return m.vm.Claim(m.copying, 0)
+	})
+	if err != nil {
+		return claimed, err
+	}
+	if claimed.VM.Move.ID == m.move.ID {
+		return claimed, errors.New("the move had already ended")
+	}
+	m.vm.OpenMove(claimed, m.move)
+	opened, err := m.retryWhileStoreUnavailable(func() (handover.Record, error) { return m.vm.ReadRecord(m.copying) })
+	if err == nil && !m.vm.State().Label.Opened(opened, m.move.ID) {
+		err = fmt.Errorf("the record of %s changed while its move was being opened", m.spec.Name)
+	}
+	return opened, err
+}
+
+func (m *Move) retryWhileStoreUnavailable(call func() (handover.Record, error)) (handover.Record, error) {
+	for {
+		record, err := call()
+		if !errors.Is(err, localvm.ErrStoreUnavailable) || m.copying.Err() != nil {
+			return record, err
+		}
+		time.Sleep(localvm.StoreRetryInterval)
+		if time.Since(m.account.Started) > openTimeout {
+			return record, err
+		}
+	}
+}
+
+// connect has the destination stage a copy, and opens the connections for its
+// pages. From here on, losing the destination gives the move up.
+func (m *Move) connect() ([]*stream.Conn, error) {
+	broken := m.peer.call(m.ctx, stream.Offer).Broken()
+	context.AfterFunc(broken, func() { m.giveUp(lostDestination(m.move.To, context.Cause(broken))) })
+	if err := m.peer.awaitStaged(m.copying); err != nil {
+		return nil, destinationError{err}
+	}
+	conns, err := m.peer.dialPageConns(m.copying)
+	if err != nil {
+		return nil, destinationError{err}
+	}
+	return conns, nil
+}
+
+// abort is the one way to unwind a move whose VM has stayed here.
+func (m *Move) abort(err error) (trace.Outcome, error) {
+	err = m.rootCause(err)
+	m.peer.hangUp() // a destination that is still receiving discards its copy
+	if m.ctx.Err() != nil {
+		return trace.Aborted, err
+	}
+	select {
+	case <-m.vm.Keeper().Gone():
+		return trace.Lost, fmt.Errorf("%s died on %s: %s", m.spec.Name, m.move.From, m.vm.Keeper().CauseOfDeath())
+	default:
+	}
+	m.vm.AbortMove(m.ctx)
+	if errors.As(err, new(refusal)) {
+		return trace.Refused, err
+	}
+	return trace.Aborted, err
+}
+
+// rootCause replaces an error that is only a symptom by what caused it.
+func (m *Move) rootCause(err error) error {
+	switch {
+	case errors.As(err, new(refusal)), errors.As(err, new(takenBack)):
+		return err
+	case m.copying.Err() != nil:
+		return context.Cause(m.copying)
+	case errors.As(err, new(*pages.PeerError)):
+		return lostDestination(m.move.To, err)
+	}
+	return err
+}
+
+// finish reports how the move ended, and deletes the copy if the VM has moved. An
+// agent that is stopping does neither, and leaves the copy to the next agent.
+func (m *Move) finish(outcome trace.Outcome, reason error) {
+	defer m.vm.SetLeaving(fleet.Move{})
+	defer m.peer.hangUp()
+	if m.ctx.Err() != nil {
+		return
+	}
+	m.report(outcome, reason)
+	if outcome == trace.Moved {
+		time.Sleep(time.Until(m.redirected.Add(stragglerGrace)))
+		if err := m.vm.Destroy(); err != nil {
+			m.vm.Abandon(err)
+		}
+	}
+}
+
+// report tells the controller and the log how the move ended. Only the first call counts.
+func (m *Move) report(outcome trace.Outcome, reason error) {
+	m.reported.Do(func() {
+		m.giveUp(errors.New("the move has ended"))
+		report := m.account
+		report.Outcome, report.Took = outcome, time.Since(report.Started)
+		report.Sequence = max(report.Sequence, m.vm.State().Label.Sequence)
+		if reason != nil {
+			report.Reason = reason.Error()
+			report.DestinationFailed = errors.As(reason, new(destinationError))
+		}
+		m.log.Info("move ended", "to", m.move.To, "outcome", outcome, "reason", report.Reason, "took", report.Took, "pause", report.Pause.Total)
+		m.passed(trace.Event{Phase: trace.Ended, Sequence: report.Sequence, Report: &report})
+		m.progress.update(func(p *Progress) { p.Phase, p.Waiting, p.Report = trace.Ended, false, &report })
+	})
+}
+
+func (m *Move) passed(e trace.Event) { m.vm.Passed(m.move, e) }
+
+// Cancel aborts the move, unless its last pages have been sent.
+func (m *Move) Cancel(reason error) {
+	if now, _ := m.progress.read(); now.Phase != trace.Paused {
+		m.giveUp(reason)
+	}
+}
+
+// A refusal is a destination's reason not to take the VM.
+type refusal struct{ reason string }
+
+func (r refusal) Error() string { return r.reason }
+
+// A destinationError is a failure that another destination might not have.
+type destinationError struct{ error }
+
+func (e destinationError) Unwrap() error { return e.error }
+
+func lostDestination(name string, cause error) error {
+	return destinationError{fmt.Errorf("lost %s: %w", name, cause)}
+}

@@ -1,0 +1,75 @@
+package source
+
+import (
+	"context"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/stream"
+)
+
+// A peer is a move's destination, as its source reaches it.
+type peer struct {
+	host  Config
+	to    fleet.Host // only its name is known in a move that was adopted
+	hello stream.Hello
+	link  *stream.Link // the latest; nil before the first call
+}
+
+// call opens a new link to the destination, without waiting for it to connect.
+func (p *peer) call(ctx context.Context, purpose stream.Purpose) *stream.Link {
+	hello := p.hello
+	hello.Purpose = purpose
+	p.link = stream.NewLink(ctx, func(ctx context.Context) (*stream.Conn, error) {
+		to, err := p.resolve(ctx, p.to.Name)
+		if err != nil {
+			return nil, err
+		}
+		return p.host.Dial(ctx, to, hello)
+	})
+	return p.link
+}
+
+// resolve returns a host's record, and asks the store only if it must.
+func (p *peer) resolve(ctx context.Context, name string) (fleet.Host, error) {
+	if p.to.Name == name && p.to.Addr.IsValid() {
+		return p.to, nil
+	}
+	return p.host.FindHost(ctx, name)
+}
+
+// awaitStaged waits for the destination's answer to the offer. A link that breaks
+// must end ctx, whose cause is then the error.
+func (p *peer) awaitStaged(ctx context.Context) error {
+	select {
+	case answer, ok := <-p.link.In:
+		if ok && answer.Ready {
+			return nil
+		}
+		if ok {
+			return refusal{answer.Reason}
+		}
+		<-ctx.Done()
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
+
+// dialPageConns opens the connections that carry pages. They close when ctx ends.
+func (p *peer) dialPageConns(ctx context.Context) ([]*stream.Conn, error) {
+	var conns []*stream.Conn
+	for range p.hello.Lanes {
+		conn, err := p.host.Dial(ctx, p.to, stream.Hello{Purpose: stream.Lane, VM: p.hello.VM, Move: p.hello.Move})
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, func() { conn.Close() })
+		conns = append(conns, conn)
+	}
+	return conns, nil
+}
+
+func (p *peer) hangUp() {
+	if p.link != nil {
+		p.link.Close()
+	}
+}

@@ -1,0 +1,280 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// A pausableVM is what a copier needs of a keeper.
+type pausableVM interface {
+	Pause(watchdog time.Duration) error
+	SaveDevices() ([]byte, error)
+	Throttle(share float64, lease time.Duration) error
+}
+
+// A copier takes a move from its first page to its last.
+type copier struct {
+	ctx    context.Context // ends when the move is given up
+	giveUp context.CancelCauseFunc
+	spec   fleet.Spec
+	order  Order
+
+	vm           pausableVM
+	callOffPause func() error
+	tracker      *memory.Tracker
+	conns        []*stream.Conn
+	sender       *pages.Sender
+
+	progress *progress
+	account  *trace.Report
+	passed   func(trace.Event)
+	log      *slog.Logger
+
+	forecast     precopy.Forecast
+	mustThrottle bool   // the VM is to be throttled during hot passes
+	stopSteering func() // nil unless the VM is being throttled now
+}
+
+// A lastPass is what the handover needs to know of the pause.
+type lastPass struct {
+	pausedAt time.Time      // zero in a move that was adopted
+	prepare  stream.Message // tells the destination what it should now hold
+}
+
+func (m *Move) newCopier(conns []*stream.Conn) (*copier, error) {
+	region := m.vm.Keeper().Memory()
+	tracker, err := memory.Track(region)
+	if err != nil {
+		return nil, err
+	}
+	pageConns := make([]pages.Conn, len(conns))
+	for i, conn := range conns {
+		pageConns[i] = conn
+	}
+	c := &copier{
+		ctx: m.copying, giveUp: m.giveUp, spec: m.spec, order: m.order,
+		vm: m.vm.Keeper(), callOffPause: m.vm.CallOffPause,
+		tracker: tracker, conns: conns, sender: pages.NewSender(region, tracker, pageConns),
+		progress: &m.progress, account: &m.account, passed: m.passed, log: m.log,
+	}
+	go c.supervise()
+	return c, nil
+}
+
+func (c *copier) close() {
+	c.sender.Close()
+	c.tracker.Close()
+}
+
+// copyColdPages is the first pass, which leaves out the pages that the VM is writing.
+func (c *copier) copyColdPages() error {
+	if err := c.awaitShare(trace.Copying, func(s Share) bool { return s.Rate > 0 }); err != nil {
+		return err
+	}
+	c.tune(stream.Bulk)
+	_, err := c.round(func(ctx context.Context) error {
+		return c.sender.Cold(ctx, func() { c.passed(trace.Event{Phase: trace.Copying}) })
+	})
+	if err != nil {
+		return err
+	}
+	return c.sender.Drain(0) // or hot pages would overtake these
+}
+
+// convergeAndPause sends hot pages until few are left, and then pauses the VM and
+// sends the rest. Without an error the VM is paused; with one it runs.
+func (c *copier) convergeAndPause() (lastPass, error) {
+	c.passed(trace.Event{Phase: trace.Converging})
+	defer c.unthrottle()
+	rule := precopy.NewStopRule(c.spec.Policy, keeper.DeviceTime(c.spec), c.order.Path.Time(c.spec.Memory))
+	c.forecast = precopy.Estimate(c.order.Profile, c.spec.Policy, c.order.Path*precopy.Goodput)
+	if c.mustThrottle = c.forecast.Slowdown > 0; c.mustThrottle {
+		rule.Throttled()
+	}
+	c.sender.UseDeltas(c.forecast.DeltaCache(c.order.Profile))
+	for {
+		if err := c.converge(rule); err != nil {
+			return lastPass{}, err
+		}
+		last, err := c.pause(rule)
+		if !errors.Is(err, errPauseRanLate) {
+			return last, err
+		}
+		rule.CalledOff()
+		// Let the VM answer what has queued up, so that a client does not see two
+		// pauses as one.
+		time.Sleep(c.spec.Policy.MaxSilence)
+	}
+}
+
+// converge makes passes until the stop rule says that it is time to pause.
+func (c *copier) converge(rule *precopy.StopRule) error {
+	c.tune(stream.Hot)
+	for {
+		if err := c.awaitShare(trace.Converging, func(s Share) bool { return s.Finish && s.Rate > 0 }); err != nil {
+			return err
+		}
+		if c.mustThrottle && c.stopSteering == nil {
+			c.throttle()
+		}
+		took, err := c.round(c.sender.Hot)
+		if err != nil {
+			return err
+		}
+		switch rule.After(took) {
+		case precopy.Pause:
+			return nil
+		case precopy.Throttle:
+			c.mustThrottle = true
+		case precopy.GiveUp:
+			return rule.Reason()
+		}
+	}
+}
+
+// round is one pass, which ends when it is sent and the one before is stored.
+func (c *copier) round(pass func(context.Context) error) (time.Duration, error) {
+	began, before := time.Now(), c.sender.Sent()
+	err := pass(c.ctx)
+	if err == nil {
+		err = c.sender.Drain(1)
+	}
+	round := trace.Round{Sent: c.sender.Sent() - before, Took: time.Since(began)}
+	localvm.ExpectPause(round.Took)
+
+	c.account.Sent = c.sender.Sent()
+	c.account.Rounds = append(c.account.Rounds[:min(len(c.account.Rounds), maxRoundsReported-1)], round)
+	c.progress.update(func(p *Progress) { p.Round, p.Left = p.Round+1, c.order.Profile.Written(round.Took) })
+	return round.Took, err
+}
+
+var errPauseRanLate = errors.New("the pause ran late")
+
+// pause stops the VM and sends what is left of it. If that fails or takes too
+// long, the pause is called off: the VM runs, and the move is still open.
+func (c *copier) pause(rule *precopy.StopRule) (lastPass, error) {
+	if time.Until(c.order.Deadline) < precopy.Closing(c.spec.Memory, c.spec.Policy) {
+		return lastPass{}, errors.New("the move's deadline came before its pause")
+	}
+	c.leaveThrottle()
+	c.account.Pauses++
+	began, before, watchdog := time.Now(), c.sender.Sent(), precopy.Watchdog(c.spec.Policy)
+	if err := c.vm.Pause(watchdog); err != nil {
+		return lastPass{}, err
+	}
+	c.account.Pause = trace.Pause{Stop: time.Since(began)}
+	c.passed(trace.Event{Phase: trace.Paused})
+
+	devices, err := c.sendLastPages(rule.WaitsToLand())
+	took := time.Since(began)
+	if err == nil && took > watchdog {
+		err = errPauseRanLate
+	}
+	if err != nil {
+		resumed := c.callOffPause()
+		c.log.Warn("the pause is called off", "after", took, "error", errors.Join(err, resumed))
+		return lastPass{}, err
+	}
+	c.account.Sent, c.account.Digest = c.sender.Sent(), c.sender.Digest()
+	c.account.Pause.Sent = c.account.Sent - before
+	c.account.Pause.Pages = time.Since(began) - c.account.Pause.Stop
+
+	within := precopy.Overdue(c.spec.Policy) - time.Since(began)
+	return lastPass{began, stream.Message{Passes: c.sender.Passes(), Digest: c.account.Digest, Within: within, Devices: devices}}, nil
+}
+
+// sendLastPages sends a paused VM's last pages, and saves its device state meanwhile.
+func (c *copier) sendLastPages(waitToLand bool) (devices []byte, err error) {
+	var saving sync.WaitGroup
+	var unsaved error
+	saving.Go(func() { devices, unsaved = c.vm.SaveDevices() })
+	if err = c.sender.Last(c.ctx); err == nil && waitToLand {
+		err = c.sender.Drain(0)
+	}
+	saving.Wait()
+	if err == nil && unsaved != nil {
+		err = fmt.Errorf("%w: %w", errPauseRanLate, unsaved)
+	}
+	return devices, err
+}
+
+func (c *copier) tune(class stream.Class) {
+	for _, conn := range c.conns {
+		conn.Tune(class, c.order.Path/fleet.Rate(len(c.conns)))
+	}
+}
+
+// awaitShare waits until the controller has granted enough of the path for a
+// phase, and enters that phase. The VM is not throttled while it waits.
+func (c *copier) awaitShare(phase trace.Phase, enough func(Share) bool) error {
+	began := time.Now()
+	defer func() { c.account.Waited += time.Since(began) }()
+	if now, _ := c.progress.read(); !enough(now.Share) {
+		c.unthrottle()
+		c.progress.update(func(p *Progress) { p.Phase, p.Waiting = phase, true })
+	}
+	for {
+		now, changed := c.progress.read()
+		if c.ctx.Err() != nil {
+			return context.Cause(c.ctx)
+		}
+		if enough(now.Share) {
+			c.limit(now.Share)
+			c.progress.enter(phase)
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-c.ctx.Done():
+		}
+	}
+}
+
+func (c *copier) limit(share Share) { c.sender.Limit(max(share.Rate, c.order.Path*leastShareOfPath)) }
+
+// supervise runs beside the passes. It applies new shares, measures progress, and
+// gives the move up as soon as it cannot meet its deadline.
+func (c *copier) supervise() {
+	tick := time.NewTicker(superviseEvery)
+	defer tick.Stop()
+	outlook := precopy.NewOutlook(c.order.Profile, c.spec.Policy, c.order.Path)
+	for {
+		now, changed := c.progress.read()
+		c.limit(now.Share)
+		select {
+		case <-changed:
+			continue
+		case <-c.ctx.Done():
+			return
+		case <-tick.C:
+		}
+		sent := c.sender.Sent()
+		c.progress.update(func(p *Progress) {
+			p.Rate, p.Sent = (sent - p.Sent).Per(superviseEvery), sent
+			if p.Round == 0 {
+				p.Left = max(c.order.Profile.NonZero-sent, 0)
+			}
+		})
+		var granted fleet.Rate
+		if sending := now.Phase == trace.Copying || now.Phase == trace.Converging; sending && !now.Waiting {
+			granted = now.Share.Rate
+		}
+		needs, has := outlook.Needs(superviseEvery, sent, granted), time.Until(c.order.Deadline)
+		if needs > has && now.Phase != trace.Paused {
+			c.giveUp(fmt.Errorf("the move needs at least %v more, and its deadline is in %v", needs.Round(time.Millisecond), has.Round(time.Millisecond)))
+		}
+	}
+}

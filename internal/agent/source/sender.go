@@ -1,0 +1,99 @@
+// Package source is the side of a move that gives the VM up.
+//
+// To follow a move, start at [Move.run] in move.go, which lists its phases.
+// Package precopy decides when to pause, and package handover decides which copy
+// may run; this package does what they decide.
+//
+// Until it has let go, a source can always abort, and the VM runs on where it was.
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/agent/recent"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// Config is what a source needs of its host, besides the copy that it moves.
+type Config struct {
+	Self     string // the host's name
+	FindHost func(ctx context.Context, name string) (fleet.Host, error)
+	Dial     func(context.Context, fleet.Host, stream.Hello) (*stream.Conn, error)
+
+	// LearnRoute has this host forward the VM's packets to its new host, without
+	// waiting for the reflectors.
+	LearnRoute func(location.Route) error
+}
+
+// An Order is what the controller asks of a move.
+type Order struct {
+	ID       string
+	To       string
+	Deadline time.Time
+	Path     fleet.Rate      // what the path carries with no other move on it
+	Profile  precopy.Profile // that the move was planned with
+	Share    Share           // until the controller grants another
+}
+
+// A Sender is the moves from one host. It is safe for concurrent use.
+type Sender struct {
+	ctx    context.Context // ends when the agent stops
+	config Config
+	moves  recent.Moves[*Move]
+}
+
+// NewSender returns a sender whose moves go on until ctx ends.
+func NewSender(ctx context.Context, config Config) *Sender { return &Sender{ctx: ctx, config: config} }
+
+// Find returns one of the host's latest moves, or nil.
+func (s *Sender) Find(id string) *Move { return s.moves.Find(id) }
+
+// Send queues a move, which begins when the copy is in no other. If a move of that
+// id has been asked for before, Send returns that one.
+func (s *Sender) Send(vm *localvm.Copy, order Order) *Move {
+	m := s.newMove(vm, order)
+	if known := s.moves.Keep(order.ID, m); known != m {
+		m.giveUp(errors.New("the move was asked for twice"))
+		return known
+	}
+	expiry := time.AfterFunc(time.Until(order.Deadline), func() { m.giveUp(errors.New("the move's deadline has passed")) })
+	go func() {
+		defer expiry.Stop()
+		err := vm.Do(m.copying, func() error {
+			vm.SetLeaving(m.move)
+			m.finish(m.run())
+			return nil
+		})
+		if err != nil {
+			m.report(trace.Aborted, err)
+		}
+	}()
+	return m
+}
+
+// Adopt takes over the move of a copy that an earlier agent had released. The
+// copy's goroutine must call the function that it returns.
+func (s *Sender) Adopt(vm *localvm.Copy) (finishMove func()) {
+	label := vm.State().Label
+	m := s.moves.Keep(label.Move.ID, s.newMove(vm, Order{ID: label.Move.ID, To: label.Move.To}))
+	vm.SetLeaving(m.move)
+	return func() { m.finish(m.runAdopted(label)) }
+}
+
+// NoteAborted reports a move from this host that the ledger shows as aborted,
+// unless this agent knows of it. An earlier agent began it, and the controller may
+// still be waiting to hear how it ended.
+func (s *Sender) NoteAborted(vm *localvm.Copy, move fleet.Move) {
+	if s.Find(move.ID) == nil {
+		m := s.moves.Keep(move.ID, s.newMove(vm, Order{ID: move.ID, To: move.To}))
+		m.report(trace.Aborted, fmt.Errorf("the agent of %s restarted", s.config.Self))
+	}
+}

@@ -1,0 +1,55 @@
+package source
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+)
+
+// throttle stalls the VM as the governor says, until unthrottle or leaveThrottle.
+func (c *copier) throttle() {
+	ctx, stop := context.WithCancel(c.ctx)
+	var steering sync.WaitGroup
+	c.stopSteering = func() { stop(); steering.Wait() }
+	steering.Go(func() {
+		governor := precopy.NewGovernor(c.spec.Policy, c.forecast.Slowdown)
+		if keeper.CatchesUp(c.spec) {
+			governor.AllowForCatchingUp(c.order.Profile, c.order.Path)
+		}
+		tick := time.NewTicker(steerEvery)
+		defer tick.Stop()
+		for {
+			dirtied, err := c.tracker.Dirtied()
+			share := governor.Steer(precopy.Sample{At: time.Since(c.account.Started), Dirtied: dirtied, Sent: c.sender.Sent()})
+			if err != nil || c.vm.Throttle(share, throttleLease) != nil {
+				return
+			}
+			c.account.Throttle = max(c.account.Throttle, share)
+			select {
+			case <-tick.C:
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+// leaveThrottle stops steering, and leaves the last order to run out or to be
+// ended by a pause.
+func (c *copier) leaveThrottle() (wasThrottled bool) {
+	if c.stopSteering == nil {
+		return false
+	}
+	c.stopSteering()
+	c.stopSteering = nil
+	return true
+}
+
+func (c *copier) unthrottle() {
+	if c.leaveThrottle() {
+		_ = c.vm.Throttle(0, 0) // if this fails, the lease ends the stalls
+	}
+}

@@ -1,0 +1,65 @@
+package source
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/agent/localvm"
+)
+
+// No promise about safety depends on these numbers. Those without a measurement
+// are guesses that have held up in the lab.
+
+// Opening a move.
+const (
+	// openTimeout is how long a move waits for the store before it is aborted: two
+	// calls, each of which outlasts an election.
+	openTimeout = 2 * localvm.StoreTimeout
+)
+
+// Copying.
+const (
+	// superviseEvery is how often a copy's progress is measured against its deadline.
+	superviseEvery = 100 * time.Millisecond
+
+	// A pass cannot be stopped, only slowed. One that is granted nothing still gets
+	// this share of its path, which shows that its connections work.
+	leastShareOfPath = 1.0 / 50
+
+	// maxRoundsReported bounds a report: a move that waits out a burst of writes
+	// can make thousands of tiny passes.
+	maxRoundsReported = 100
+
+	// A throttled VM's stalls are adjusted every steerEvery. Each order lasts for
+	// throttleLease, so the VM soon runs free if this agent dies or freezes.
+	steerEvery    = 10 * time.Millisecond
+	throttleLease = 100 * time.Millisecond
+)
+
+// Handing over.
+const (
+	// A source that has let go and heard nothing asks again after firstRetry, which
+	// is about one swap in the store. Each wait is retryGrowth times the last, up
+	// to lastRetry.
+	firstRetry  = 2 * time.Millisecond
+	retryGrowth = 1.25
+	lastRetry   = 250 * time.Millisecond
+
+	// stragglerGrace is how long the source's TAP is swept after the redirect.
+	// Packets have been seen to land there 44µs after it.
+	stragglerGrace = 10 * time.Millisecond
+
+	// checkAfter is how long a released copy waits for its move to settle before it
+	// is checked regardless: with the store gone, that may be never. Most moves
+	// settle within 5ms, and the wait keeps the hashing away from their pause.
+	checkAfter = 250 * time.Millisecond
+
+	// doubtAfter is how long a destination may be silent before the VM is shown as
+	// in doubt.
+	doubtAfter = 2 * time.Second
+
+	// The move is reported as in doubt after a further reportSilentAfter. If the
+	// destination is back without its copy, only the ledger can still say that the
+	// VM settled, and reportVanishedAfter is time to read the ledger again.
+	reportSilentAfter   = 8 * time.Second
+	reportVanishedAfter = lastRetry
+)

@@ -1,0 +1,23 @@
+package agent
+
+import "time"
+
+// No promise about safety depends on these numbers.
+const (
+	// minThreads is the least GOMAXPROCS. A copy keeps several goroutines busy, and
+	// Go would let them hold up a handover for 10ms at a time. With threads to
+	// spare, the kernel decides who runs.
+	minThreads = 16
+
+	// progressEvery is how often the controller hears of a move whose phase has not changed.
+	progressEvery = 100 * time.Millisecond
+
+	// countersEvery is how often the forwarder's counts are read.
+	countersEvery = 500 * time.Millisecond
+
+	// recoverTimeout bounds a recovery, which makes a few calls to the store.
+	recoverTimeout = 10 * time.Second
+
+	// maxPhasesQueued is far more lines than the moves of one host log at once.
+	maxPhasesQueued = 1024
+)
