@@ -20,6 +20,7 @@ type Receiver struct {
 
 	region memory.Region
 	digest *digest
+	design design
 
 	// Lanes hold storing for reading while they store. Once sealed, the memory
 	// may belong to a running VM, and nothing that arrives can change it.
@@ -105,7 +106,11 @@ func (r *Receiver) serve(conn Conn, lane int) error {
 		return err
 	}
 	defer r.unmapLater(view)
-	b := batch{buf: make([]byte, maxBatch*page)}
+	b := batch{buf: make([]byte, maxBatch*page), back: make([]byte, maxBatch*page)}
+	if r.design == trailing {
+		b.behind = r.trail()
+		defer close(b.behind.queue)
+	}
 	for began := time.Now(); ; {
 		if err := b.read(conn, view); err != nil {
 			return &PeerError{err}
@@ -115,6 +120,9 @@ func (r *Receiver) serve(conn Conn, lane int) error {
 				return err
 			}
 			continue
+		}
+		if b.behind != nil {
+			b.behind.pending.Wait()
 		}
 		r.mu.Lock()
 		r.passes[lane]++
@@ -162,14 +170,15 @@ func (r *Receiver) store(b *batch, view memory.View) error {
 			return err
 		}
 	}
-	r.digest.set(b.index, b.hashes)
-	return nil
+	return r.verify(b, view)
 }
 
 type batch struct {
 	index  []uint32
 	hashes []uint64
 	buf    []byte // the pages, decoded
+	back   []byte // the same, as read back
+	behind *trailer
 
 	entries [maxBatch * entrySize]byte
 	scratch [page]byte
