@@ -22,7 +22,7 @@ groups:
         expr: increase(ferry_agent_memory_mismatches_total[1h]) > 0
         labels: {severity: page}
         annotations:
-          summary: "a move from {{ $labels.instance }} missed a write to the VM's memory"
+          summary: "a move from {{ $labels.instance }} failed a check of the VM's memory"
           runbook: docs/runbook.md#the-memory-check-failed
 
       - alert: FerryFramesDropped

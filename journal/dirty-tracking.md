@@ -60,3 +60,4 @@ That needed no table of heat.
 Both ends keep a hash for each page and their sum, so the pause hashes only its own pages. That digest cannot see a
 write that tracking missed, so after the commit the source hashes its whole frozen copy.
 `TestOnlyTheWholeMemoryCheckSeesALostPage` shows one passing and the other failing.
+The destination's digest is [read from its memory](destination-digest.md).

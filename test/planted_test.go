@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/lab/judge"
+	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -108,6 +109,57 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			})
 			if !caught || ended.code != 1 || report.Promises[test.breaks] != judge.Broken {
 				t.Fatalf("want %s broken, saying %q; got %v", test.breaks, test.saying, ended)
+			}
+			t.Log(ended)
+		})
+	}
+}
+
+// Each of these bugs leaves the destination's memory different from the source's.
+// Ferry itself must notice before the commit, and leave the VM on its source, and
+// the judge must fail the run. A bug in a store strikes at its first chance, and then
+// once in 97.
+var plantedStoreBugs = map[string]plant{
+	"a resent page is not stored":         {"vm/memory/view.go", replacePage, counted + replacePage + "if sometimes() { return };"},
+	"a resent page goes to the next page": {"vm/memory/view.go", replacePage, counted + replacePage + "if sometimes() { page ^= 1 };"},
+	"a new page is not stored":            {"vm/memory/access.go", fillPages, counted + fillPages + "if sometimes() { return nil };"},
+	"a new page is stored with a wrong bit": {"vm/memory/access.go", fillPages,
+		counted + fillPages + "if sometimes() { data = append([]byte{data[0] ^ 1}, data[1:]...) };"},
+	"the copy does not start empty": {"vm/memory/access.go", "func (r Region) Clear() error {",
+		"func (r Region) Clear() error { for page := range r.Pages() { r.write(page, []byte{1}) }; return nil }\nfunc (r Region) clear() error {"},
+}
+
+const (
+	replacePage = "func (v View) Replace(page int, data []byte) {"
+	fillPages   = "func (r Region) Fill(page int, data []byte) error {"
+	counted     = "var calls int\nfunc sometimes() bool { calls++; return calls%97 == 1 }\n"
+
+	// The VM rewrites hundreds of pages while it is copied. Half of its memory is
+	// zeros, which are not sent.
+	slowMove = `
+name: planted-store
+fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB, host_link: 100Mbit, endpoints: 12}
+vms: [{group: db, count: 1, at: [r0h0], memory: 16MiB, fill: {zero: 0.5}, dirty: {rate: 2MB/s, working_set: 0.25}, policy: {max_silence: 1s}}]
+traffic: [{to: db, from: [r1h1], rate: 200}]
+steps: [{move: db-0, to: r1h0, deadline: 60s, expect: any}]
+`
+)
+
+func TestPlantedStoreBugsAbortTheMove(t *testing.T) {
+	t.Parallel()
+	for name, bug := range plantedStoreBugs {
+		t.Run(name, func(t *testing.T) {
+			l := newLab(t, slowMove)
+			l.bin = binary(t, "-overlay", bug.overlay(t))
+			report, ended := l.judged()
+			aborted := slices.ContainsFunc(report.Moves, func(m judge.Move) bool {
+				return m.Outcome == string(trace.Aborted) && strings.Contains(m.Reason, trace.NotIdentical)
+			})
+			if !aborted || report.Promises[judge.NeverLost] != judge.Held {
+				t.Fatalf("want a move aborted because %s; got %v", trace.NotIdentical, ended)
+			}
+			if ended.code != 1 || report.Promises[judge.IdenticalMemory] != judge.Broken {
+				t.Fatalf("want the judge to fail the run for that; got %v", ended)
 			}
 			t.Log(ended)
 		})

@@ -37,7 +37,7 @@ func newMetrics(registry *prometheus.Registry) *metrics {
 		moves:      with.NewCounterVec(prometheus.CounterOpts{Name: "ferry_agent_moves_total", Help: "Moves from this host, by outcome."}, []string{"outcome"}),
 		pauses:     with.NewHistogram(prometheus.HistogramOpts{Name: "ferry_agent_pause_seconds", Help: "How long VMs stood still in moves from this host.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 11)}),
 		sent:       with.NewCounter(prometheus.CounterOpts{Name: "ferry_agent_sent_bytes_total", Help: "Memory sent by moves that have ended."}),
-		mismatches: with.NewCounter(prometheus.CounterOpts{Name: "ferry_agent_memory_mismatches_total", Help: "Moves that failed the whole-memory check."}),
+		mismatches: with.NewCounter(prometheus.CounterOpts{Name: "ferry_agent_memory_mismatches_total", Help: "Moves from this host that failed a check of memory, before or after the commit."}),
 		bytes:      with.NewCounterVec(prometheus.CounterOpts{Name: "ferry_agent_tenant_bytes_total", Help: "Tenants' traffic on the host's link, in and out."}, []string{"direction"}),
 		frames:     with.NewCounterVec(prometheus.CounterOpts{Name: "ferry_agent_frames_total", Help: "Tenants' frames, by what the forwarder did with them. Those handed over are also counted as redirected."}, []string{"action"}),
 		drops:      with.NewCounterVec(prometheus.CounterOpts{Name: "ferry_agent_dropped_frames_total", Help: "Tenants' frames that the forwarder dropped, by reason."}, []string{"reason"}),
@@ -96,6 +96,9 @@ func (m *metrics) observe(e trace.Event) {
 	}
 	m.moves.WithLabelValues(string(report.Outcome)).Inc()
 	m.sent.Add(float64(report.Sent))
+	if report.AbortedAsNotIdentical() {
+		m.mismatches.Inc()
+	}
 	if report.Pause.Total > 0 {
 		m.pauses.Observe(report.Pause.Total.Seconds())
 	}

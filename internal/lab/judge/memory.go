@@ -12,6 +12,11 @@ import (
 // with the whole of the source's frozen memory.
 func (t *trial) checkDigests() {
 	for _, m := range t.moves {
+		// No fault in a scenario damages memory, so a later attempt that succeeds must
+		// not hide this one.
+		if m.report != nil && m.report.AbortedAsNotIdentical() {
+			t.fail(IdenticalMemory, "the move of %s was aborted before the damage could harm the VM: %s", m, m.report.Reason)
+		}
 		if m.resumed == never {
 			continue
 		}

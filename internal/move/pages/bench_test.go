@@ -17,15 +17,9 @@ import (
 )
 
 // BenchmarkReceiver measures what storing pages costs the destination, without
-// the network and the cipher. It reports the CPU time of a first pass and of a
-// pass of scattered pages, and the time on the clock of a last pass.
+// the network and the cipher. It reports the CPU time of a first pass, of a pass
+// of scattered pages and of unmapping, and the time on the clock of a last pass.
 func BenchmarkReceiver(b *testing.B) {
-	for i, name := range []string{"file", "unverified", "view", "hypervisor", "trailing", "mixed"} {
-		b.Run(name, func(b *testing.B) { benchmarkReceiver(b, design(i)) })
-	}
-}
-
-func benchmarkReceiver(b *testing.B, design design) {
 	const (
 		size      = 512 * fleet.MiB
 		hotShare  = 0.1
@@ -36,8 +30,6 @@ func benchmarkReceiver(b *testing.B, design design) {
 	for b.Loop() {
 		must.Do(b, region.Clear())
 		f := newFeeder(region)
-		f.receiver.design = design
-		f.start()
 		cpu, _ := f.pass(1)
 		first = append(first, cpu)
 		for range 3 {
@@ -92,15 +84,13 @@ func (f *feed) Read(p []byte) (int, error) {
 }
 
 func newFeeder(region memory.Region) *feeder {
-	return &feeder{receiver: NewReceiver(region, fewLanes), pages: region.Pages()}
-}
-
-func (f *feeder) start() {
+	f := &feeder{receiver: NewReceiver(region, fewLanes), pages: region.Pages()}
 	for range fewLanes {
 		conn := &feed{next: make(chan io.Reader), current: bytes.NewReader(nil)}
 		f.feeds = append(f.feeds, conn)
 		go f.receiver.Serve(conn)
 	}
+	return f
 }
 
 func (f *feeder) stop() {

@@ -2,17 +2,21 @@
 // another while the VM runs, in passes.
 //
 // After a pass during which the VM stood still, both copies are identical and
-// both ends have the same digest. When to pass, pause or give up is left to
+// both ends have the same digest. The destination's digest is read from the
+// memory that the VM will run on. When to pass, pause or give up is left to
 // package precopy.
 //
 // Memory is cut into stripes that are dealt to a few lanes, each with its own
 // connection and goroutine at either end. A page always travels on the same
 // lane, so its versions arrive in order and the lanes share no state. A lane
-// carries batches, and answers each empty one, which ends a pass, with one byte:
+// carries batches, of which an empty one ends a pass:
 //
 //	count     uint32
 //	entries   count × (page number uint32, rising; encoding uint16; size uint16)
 //	pages     each of its size
+//
+// The destination acknowledges each pass with a zero byte. If it cannot store a
+// batch, it sends a length byte and that much text to say why, and hangs up.
 package pages
 
 import (
@@ -54,10 +58,20 @@ func Lanes(size fleet.Bytes) int {
 	return max(min(cores, fewLanes), min(int(size/laneMemory), cores/2, MaxLanes))
 }
 
-// A Conn is one lane's connection.
+// A Conn is one lane's connection. A write may only fill a buffer. Once a write
+// or a flush has failed, a read must not wait for more to arrive.
 type Conn interface {
 	io.ReadWriter
 	Flush() error
+}
+
+func writeAndFlush(conn Conn, parts ...[]byte) error {
+	for _, part := range parts {
+		if _, err := conn.Write(part); err != nil {
+			return err
+		}
+	}
+	return conn.Flush()
 }
 
 // stripes yields the part of a memory of so many pages that belongs to one lane.

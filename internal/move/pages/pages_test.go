@@ -85,7 +85,10 @@ func join(t *testing.T, spec fleet.Spec) *pair {
 	for range fewLanes {
 		near, far := must.Get(net.Dial("tcp", listener.Addr().String())), must.Get(listener.Accept())
 		t.Cleanup(func() { near.Close(); far.Close() })
-		go p.receiver.Serve(plain{far})
+		go func() {
+			p.receiver.Serve(plain{far})
+			far.Close()
+		}()
 		lanes = append(lanes, plain{near})
 	}
 	p.sender = NewSender(p.from.Memory(), p.tracker, lanes)
@@ -241,6 +244,7 @@ func TestASealedCopyTakesNoMorePages(t *testing.T) {
 	near.Read(make([]byte, 1))
 	must.Get(r.Seal(1))
 	near.Write(batchOf(5))
+	go io.Copy(io.Discard, near)
 	if <-served == nil || must.Get(region.Allocated()) > 0 {
 		t.Error("a page was stored after the seal")
 	}
@@ -262,8 +266,8 @@ func FuzzReceiver(f *testing.F) {
 		if serve(r, stream) == nil {
 			t.Error("the lane ended without an error")
 		}
-		if whole := must.Get(Digest(t.Context(), region)); whole != r.digest.value() {
-			t.Errorf("the memory has digest %x, and the receiver says %x", whole, r.digest.value())
+		if whole := must.Get(Digest(t.Context(), region)); whole != r.memory.digest.value() {
+			t.Errorf("the memory has digest %x, and the receiver says %x", whole, r.memory.digest.value())
 		}
 	})
 }

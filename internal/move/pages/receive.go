@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,14 +19,7 @@ type Receiver struct {
 	// Passed, if set before any lane is served, is told how long each pass took.
 	Passed func(took time.Duration)
 
-	region memory.Region
-	digest *digest
-	design design
-
-	// Lanes hold storing for reading while they store. Once sealed, the memory
-	// may belong to a running VM, and nothing that arrives can change it.
-	storing sync.RWMutex
-	sealed  bool
+	memory *stagedMemory
 
 	unmapping sync.Mutex
 
@@ -38,7 +32,7 @@ type Receiver struct {
 
 // NewReceiver returns a receiver for so many lanes.
 func NewReceiver(region memory.Region, lanes int) *Receiver {
-	r := &Receiver{region: region, digest: newDigest(region.Pages()), lanes: lanes}
+	r := &Receiver{memory: newStagedMemory(region), lanes: lanes}
 	r.changed = sync.NewCond(&r.mu)
 	return r
 }
@@ -55,6 +49,9 @@ func (r *Receiver) Serve(conn Conn) error {
 		err = r.serve(conn, lane)
 	}
 	r.Fail(err)
+	if !errors.As(err, new(*PeerError)) {
+		sendFailure(conn, err)
+	}
 	return err
 }
 
@@ -69,68 +66,66 @@ func (r *Receiver) Fail(err error) {
 }
 
 // Seal waits until so many passes have arrived on every lane, accepts no more,
-// and returns the digest of the pages as they landed.
+// and returns the digest of the memory that the VM will run on.
 func (r *Receiver) Seal(passes int) (uint64, error) {
 	if err := r.await(passes); err != nil {
 		return 0, err
 	}
-	r.storing.Lock()
-	defer r.storing.Unlock()
-	r.sealed = true
-	return r.digest.value(), nil
+	return r.memory.seal()
 }
 
 func (r *Receiver) await(passes int) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for {
-		arrived := 0
-		for _, n := range r.passes {
-			if n >= passes {
-				arrived++
-			}
-		}
-		if arrived >= r.lanes {
-			return nil
-		}
+	for !r.arrived(passes) {
 		if r.err != nil {
 			return r.err
 		}
 		r.changed.Wait()
 	}
+	return nil
+}
+
+// arrived reports whether every lane has ended so many passes. The caller holds mu.
+func (r *Receiver) arrived(passes int) bool {
+	return len(r.passes) >= r.lanes && slices.Min(r.passes[:r.lanes]) >= passes
+}
+
+// endPass counts a pass on one lane, and reports whether that lane was the last
+// to end it.
+func (r *Receiver) endPass(lane int) (last bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.passes[lane]++
+	r.changed.Broadcast()
+	return r.arrived(r.passes[lane])
 }
 
 func (r *Receiver) serve(conn Conn, lane int) error {
-	view, err := r.region.Map()
+	view, err := r.memory.region.Map()
 	if err != nil {
 		return err
 	}
 	defer r.unmapLater(view)
-	b := batch{buf: make([]byte, maxBatch*page), back: make([]byte, maxBatch*page)}
-	if r.design == trailing {
-		b.behind = r.trail()
-		defer close(b.behind.queue)
-	}
+	b := batch{buf: make([]byte, maxBatch*page)}
 	for began := time.Now(); ; {
 		if err := b.read(conn, view); err != nil {
 			return &PeerError{err}
 		}
 		if len(b.index) > 0 {
-			if err := r.store(&b, view); err != nil {
+			if err := r.memory.store(&b, view); err != nil {
 				return err
 			}
 			continue
 		}
-		if b.behind != nil {
-			b.behind.pending.Wait()
+		// Sealing checks the holes too. Checking after each pass as well means that a
+		// search for harmless changes is not left for the pause.
+		if r.endPass(lane) {
+			if err := r.memory.checkHoles(); err != nil {
+				return err
+			}
 		}
-		r.mu.Lock()
-		r.passes[lane]++
-		r.changed.Broadcast()
-		r.mu.Unlock()
-
-		conn.Write(zeros[:1])
-		if err := conn.Flush(); err != nil {
+		if err := sendAck(conn); err != nil {
 			return &PeerError{err}
 		}
 		if lane == 0 && r.Passed != nil {
@@ -150,43 +145,20 @@ func (r *Receiver) unmapLater(view memory.View) {
 	})
 }
 
-// store fills each run of new pages in one step, and replaces the others.
-func (r *Receiver) store(b *batch, view memory.View) error {
-	r.storing.RLock()
-	defer r.storing.RUnlock()
-	if r.sealed {
-		return errors.New("the source sent pages after its last")
-	}
-	isNew := func(i int) bool { return r.digest.hashes[b.index[i]] == 0 }
-	for first, end := 0, 0; first < len(b.index); first = end {
-		if end = first + 1; !isNew(first) {
-			view.Replace(int(b.index[first]), b.buf[first*page:end*page])
-			continue
-		}
-		for end < len(b.index) && b.index[end] == b.index[end-1]+1 && isNew(end) {
-			end++
-		}
-		if err := r.region.Fill(int(b.index[first]), b.buf[first*page:end*page]); err != nil {
-			return err
-		}
-	}
-	return r.verify(b, view)
-}
-
 type batch struct {
-	index  []uint32
-	hashes []uint64
-	buf    []byte // the pages, decoded
-	back   []byte // the same, as read back
-	behind *trailer
+	index []uint32
+	buf   []byte // the pages, decoded
 
 	entries [maxBatch * entrySize]byte
 	scratch [page]byte
 }
 
+// page is the contents of the batch's ith page.
+func (b *batch) page(i int) []byte { return b.buf[i*page:][:page] }
+
 // read takes in one batch, and changes nothing in the region.
 func (b *batch) read(r io.Reader, view memory.View) error {
-	b.index, b.hashes = b.index[:0], b.hashes[:0]
+	b.index = b.index[:0]
 	if _, err := io.ReadFull(r, b.entries[:4]); err != nil {
 		return err
 	}
@@ -198,7 +170,7 @@ func (b *batch) read(r io.Reader, view memory.View) error {
 		return err
 	}
 	for i := range count {
-		entry, into := b.entries[i*entrySize:], b.buf[i*page:][:page]
+		entry, into := b.entries[i*entrySize:], b.page(i)
 		index := binary.BigEndian.Uint32(entry)
 		if int(index) >= len(view)/page || i > 0 && index <= b.index[i-1] {
 			return fmt.Errorf("page %d is out of order, or outside a memory of %v", index, fleet.Bytes(len(view)))
@@ -210,7 +182,7 @@ func (b *batch) read(r io.Reader, view memory.View) error {
 		if encoding == delta {
 			subtle.XORBytes(into, into, view.Page(int(index)))
 		}
-		b.index, b.hashes = append(b.index, index), append(b.hashes, hashPage(index, into))
+		b.index = append(b.index, index)
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -99,13 +98,13 @@ func (s *Sender) Last(ctx context.Context) error { return s.pass(ctx, false, (*s
 // Drain waits until the destination has stored every pass but the latest few.
 // Leaving one in flight keeps the link busy while the next is being scanned.
 func (s *Sender) Drain(but int) error {
-	answers := make([]byte, max(s.passes-but-s.drained, 0))
-	for _, l := range s.lanes {
-		if _, err := io.ReadFull(l.conn, answers); err != nil {
-			return &PeerError{err}
+	for ; s.drained < s.passes-but; s.drained++ {
+		for _, l := range s.lanes {
+			if err := readAck(l.conn); err != nil {
+				return &PeerError{err}
+			}
 		}
 	}
-	s.drained += len(answers)
 	return nil
 }
 
@@ -218,16 +217,16 @@ func (l *sendLane) send(ended bool) error {
 	if err := l.wait(len(l.data)); err != nil {
 		return err
 	}
+	var parts [][]byte
 	if len(l.index) > 0 {
 		header := binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(l.entries)), uint32(len(l.index)))
-		l.conn.Write(append(header, l.entries...)) // buffered: an error shows in Flush
-		l.conn.Write(l.data)
+		parts = append(parts, append(header, l.entries...), l.data)
 	}
 	if ended {
-		l.conn.Write(zeros[:4])
+		parts = append(parts, zeros[:4])
 	}
-	if err := l.conn.Flush(); err != nil {
-		return &PeerError{err}
+	if err := writeAndFlush(l.conn, parts...); err != nil {
+		return &PeerError{explain(l.conn, err)}
 	}
 	l.digest.set(l.index, l.hashes)
 	l.sent.Add(int64(len(l.index) * page))

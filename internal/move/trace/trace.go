@@ -3,6 +3,7 @@
 package trace
 
 import (
+	"strings"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -36,7 +37,7 @@ type Event struct {
 	Move     fleet.Move `json:"move"`
 	Phase    Phase      `json:"phase"`
 	Sequence uint32     `json:"sequence"`        // the copy's, at this phase
-	Digest   uint64     `json:"digest,omitzero"` // at Transferred, of the pages as they landed; at Checked, of the frozen copy
+	Digest   uint64     `json:"digest,omitzero"` // at Transferred, of the destination's memory; at Checked, of the frozen copy
 	Report   *Report    `json:"report,omitzero"` // at Ended
 
 	// Mismatch, at Checked, means that the frozen copy is not what was sent.
@@ -82,6 +83,14 @@ type Report struct {
 	Digest uint64 `json:"digest,omitzero"`
 	Frozen uint64 `json:"frozen,omitzero"`
 }
+
+// NotIdentical is part of the reason for a move that was aborted because the
+// destination's memory did not hold what the source had sent.
+const NotIdentical = "the destination's memory is not identical to the source's"
+
+// AbortedAsNotIdentical reports whether that is why the move was aborted. The VM
+// is unharmed, but the cause is a bug or faulty hardware.
+func (r Report) AbortedAsNotIdentical() bool { return strings.Contains(r.Reason, NotIdentical) }
 
 // A Round is one pass over a VM's memory while it runs.
 type Round struct {

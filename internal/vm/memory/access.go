@@ -63,3 +63,22 @@ func (r Region) Allocated() (fleet.Bytes, error) {
 	}
 	return min(fleet.Bytes(stat.Blocks)*512, r.Size), nil
 }
+
+// AllocatedSpans lists the parts of the region that are not holes, in order. It
+// takes time in proportion to the region's size, which Allocated does not.
+func (r Region) AllocatedSpans() (spans []Span, err error) {
+	for end := int64(0); end < int64(r.Size); {
+		first, err := r.File.Seek(end, unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) {
+			break // only holes are left
+		}
+		if err == nil {
+			end, err = r.File.Seek(first, unix.SEEK_HOLE)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("find the holes in the VM's memory: %w", err)
+		}
+		spans = append(spans, Span{int(first / fleet.PageSize), int(end / fleet.PageSize)})
+	}
+	return spans, nil
+}

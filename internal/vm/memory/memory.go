@@ -7,6 +7,7 @@
 package memory
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"unsafe"
@@ -68,6 +69,10 @@ func Register(r Region) error {
 	}
 	return nil
 }
+
+// HypervisorExited reports whether the process that mapped the region is gone. A
+// keeper frees the memory of a destroyed copy only after that.
+func (r Region) HypervisorExited() bool { return errors.Is(unix.Kill(r.Pid, 0), unix.ESRCH) }
 
 // Supported says what this kernel lacks to track memory, or nil.
 func Supported() error {

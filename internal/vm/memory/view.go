@@ -1,7 +1,6 @@
 package memory
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -10,9 +9,9 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// A View is a region mapped into this process, for scattered pages that are not
-// holes. Through the file each would cost a system call, and writers would take
-// turns at the file's lock. What is written through it is not tracked.
+// A View is a region mapped into this process, for reading and replacing pages
+// that are not holes. Through the file each would cost a system call, and writers
+// would take turns at the file's lock. What is written through it is not tracked.
 type View []byte
 
 // Map costs nothing until pages are touched.
@@ -30,13 +29,8 @@ func (r Region) Map() (view View, err error) {
 // Page is the memory of one page.
 func (v View) Page(page int) []byte { return v[page*fleet.PageSize:][:fleet.PageSize] }
 
-// Replace overwrites one page. It looks first, because a fault on reading maps
-// the page's neighbours too, and one on writing does not.
-func (v View) Replace(page int, data []byte) {
-	if into := v.Page(page); !bytes.Equal(into, data) {
-		copy(into, data)
-	}
-}
+// Replace overwrites one page.
+func (v View) Replace(page int, data []byte) { copy(v.Page(page), data) }
 
 // Close lets go a piece at a time. All at once would lock this process's address
 // space for long enough to hold up another move's pause.
