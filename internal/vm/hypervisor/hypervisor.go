@@ -7,6 +7,7 @@
 package hypervisor
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -55,6 +56,11 @@ type Driver interface {
 // Execution is how a guest is stopped and started. The gate and the throttle rest
 // on these methods alone.
 type Execution interface {
+	// PreparePause does what would otherwise lengthen the pause, while the guest
+	// runs. It returns within about a millisecond, and is called until it says ready.
+	// What it does wears off by itself if no Pause follows.
+	PreparePause() (ready bool, err error)
+
 	// Pause returns once no byte of guest memory will change and the TAP will
 	// not be read. Nothing but Resume undoes that: no signal, and no failure.
 	Pause() error
@@ -96,6 +102,10 @@ type Transfer interface {
 	// LoadDevices reads that into a staged copy whose memory is complete.
 	LoadDevices(from *os.File) error
 }
+
+// ErrNoDevices is how Resume refuses a staged copy that still needs LoadDevices. After
+// any other error, Resume is called again until the guest runs.
+var ErrNoDevices = errors.New("the copy has no device state yet")
 
 // NewStateFile returns an empty file in memory, for device state.
 func NewStateFile() (*os.File, error) {

@@ -33,6 +33,8 @@ var (
 	// ErrGone means that the keeper no longer listens to this Copy: the copy
 	// has ended, or was closed, or another agent has adopted it.
 	ErrGone = errors.New("the copy is gone")
+
+	errNotReady = errors.New("the VM is not ready to pause")
 )
 
 // A Copy is an agent's hold on one copy of a VM. It is safe for concurrent use.
@@ -64,6 +66,16 @@ func (c *Copy) State() (gate fleet.Gate, label []byte, err error) {
 	return r.Gate, r.Label, err
 }
 
+// PreparePause reports whether Pause would now stop the VM without waiting for its
+// disk. Call it between passes until it says so. The VM runs meanwhile, and its new
+// disk requests wait. An error means that the storage has stalled for too long.
+func (c *Copy) PreparePause() (ready bool, err error) {
+	if err = c.do(request{Op: opPrepare}); errors.Is(err, errNotReady) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // Pause stops a running VM. Once it returns, no byte of memory changes and the
 // TAP is not read. The VM runs again by itself, unless it has been released,
 // when watchdog has passed or this Copy is closed. On an error it still runs.
@@ -76,9 +88,18 @@ func (c *Copy) Pause(watchdog time.Duration) error {
 func (c *Copy) Release(label []byte) error { return c.do(request{Op: opRelease, Label: label}) }
 
 // Resume opens the gate, whatever it was. The caller must know that no other
-// copy can run. Only a staged copy fails for its hypervisor's sake: any other
-// is told again until it runs.
-func (c *Copy) Resume(label []byte) error { return c.do(request{Op: opResume, Label: label}) }
+// copy can run. A hypervisor that is slow is told again until the VM runs.
+//
+// For a staged copy, Resume waits for that, however long it takes, or fails if the
+// copy dies first. The source must keep its own copy until this one has run.
+func (c *Copy) Resume(label []byte) error {
+	r, _, err := c.call(request{Op: opResume, Label: label})
+	for err == nil && r.Starting {
+		time.Sleep(resumeRetryInterval)
+		r, _, err = c.call(request{Op: opState})
+	}
+	return err
+}
 
 // Relabel replaces the label and leaves the gate alone.
 func (c *Copy) Relabel(label []byte) error { return c.do(request{Op: opRelabel, Label: label}) }

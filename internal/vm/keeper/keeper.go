@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -24,6 +25,7 @@ type keeper struct {
 	gate          gate
 	throttle      throttle
 	resumePending bool // the gate is open, and the hypervisor has yet to follow
+	hasRun        bool
 	destroyed     bool
 }
 
@@ -113,7 +115,7 @@ func (k *keeper) handleRequest() {
 	result, err := k.do(q, given)
 	defer ipc.CloseAll(result)
 
-	r := reply{Gate: k.gate.state}
+	r := reply{Gate: k.gate.state, Starting: k.resumePending && !k.hasRun}
 	if q.Op == opState {
 		r.Label = k.gate.label
 	}
@@ -132,6 +134,8 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 		if k.gate.state == fleet.Running {
 			k.throttle.set(q.Share, time.Now().Add(q.For))
 		}
+	case opPrepare:
+		err = k.preparePause()
 	case opPause:
 		err = k.pause(q.For)
 	case opSave:
@@ -152,6 +156,14 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 		err = fmt.Errorf("the keeper is too old to support %q; move the VM to start a new keeper", q.Op)
 	}
 	return result, err
+}
+
+func (k *keeper) preparePause() error {
+	ready, err := k.driver.PreparePause()
+	if err == nil && !ready {
+		return errNotReady
+	}
+	return err
 }
 
 func (k *keeper) pause(watchdog time.Duration) error {
@@ -191,13 +203,12 @@ func (k *keeper) load(given []*os.File) error {
 // resume opens the gate first: if the hypervisor's answer is lost, the VM may
 // be running, and the gate must never say less than that.
 func (k *keeper) resume(label []byte) error {
-	staged := k.gate.state == fleet.Staged
 	if !k.gate.resume(label) {
 		return nil
 	}
-	// A copy that has run before may be the VM's last, so it is not given up
-	// for being slow. If it has died, the agent hears of that anyway.
-	if err := k.resumeHypervisor(); staged {
+	// This is now the only copy that may run, so it is not given up for being
+	// slow: runTimers tells it again. If it has died, the agent hears of that anyway.
+	if err := k.resumeHypervisor(); errors.Is(err, hypervisor.ErrNoDevices) {
 		return err
 	}
 	return nil
@@ -205,7 +216,7 @@ func (k *keeper) resume(label []byte) error {
 
 func (k *keeper) resumeHypervisor() error {
 	err := k.driver.Resume()
-	k.resumePending = err != nil
+	k.resumePending, k.hasRun = err != nil, k.hasRun || err == nil
 	return err
 }
 

@@ -37,6 +37,7 @@ type op string
 
 const (
 	opState    op = "inspect"
+	opPrepare  op = "prepare to pause"
 	opPause    op = "pause"
 	opRelease  op = "release"
 	opResume   op = "resume"
@@ -55,10 +56,11 @@ type request struct {
 }
 
 type reply struct {
-	Gate  fleet.Gate
-	Label []byte `json:",omitempty"`
-	Error string `json:",omitempty"`
-	Died  string `json:",omitempty"` // how; this reply answers no request, and is the last
+	Gate     fleet.Gate
+	Label    []byte `json:",omitempty"`
+	Error    string `json:",omitempty"`
+	Starting bool   `json:",omitempty"` // the gate of a staged copy has opened, and its hypervisor has yet to follow
+	Died     string `json:",omitempty"` // how; this reply answers no request, and is the last
 }
 
 func (r reply) err() error {
@@ -67,6 +69,8 @@ func (r reply) err() error {
 		return nil
 	case ErrNotPaused.Error():
 		return ErrNotPaused
+	case errNotReady.Error():
+		return errNotReady
 	}
 	return errors.New(r.Error)
 }

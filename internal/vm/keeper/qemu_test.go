@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 	"github.com/tallowmere/ferry/internal/vm/witness"
@@ -113,6 +115,60 @@ func TestAReleasedQEMUWaitsOutAFailedDestination(t *testing.T) {
 	must.Do(t, destination.Destroy())
 	must.Do(t, source.Resume(nil))
 	source.wantCounting()
+}
+
+// A frozen process is slow for whatever reason: its storage, swap, or a starved host.
+func TestACommittedCopyIsToldAgainUntilItRuns(t *testing.T) {
+	for _, end := range []unix.Signal{unix.SIGCONT, unix.SIGKILL} {
+		spec := counting(t)
+		source, destination := start(t, spec, false), start(t, spec, true)
+		source.wantCounting()
+		must.Do(t, destination.LoadDevices(handOver(source, destination)))
+		must.Do(t, unix.Kill(destination.Memory().Pid, unix.SIGSTOP))
+
+		resumed := make(chan error, 1)
+		go func() { resumed <- destination.Resume(nil) }()
+		select {
+		case err := <-resumed:
+			t.Fatalf("Resume returned before the guest ran: %v", err)
+		case <-time.After(hypervisor.AnswerTimeout + time.Second):
+		}
+		must.Do(t, unix.Kill(destination.Memory().Pid, end))
+		if err := <-resumed; end == unix.SIGCONT {
+			must.Do(t, err)
+			destination.wantCounting()
+		} else if !errors.Is(err, ErrGone) {
+			t.Errorf("Resume gave %v for a copy that died without running", err)
+		}
+	}
+}
+
+func TestAnImageHasOneVMAtATime(t *testing.T) {
+	spec := counting(t)
+	second, err := os.MkdirTemp("", "keeper")
+	must.Do(t, err)
+	defer os.RemoveAll(second)
+	wantInUse := func() {
+		t.Helper()
+		if _, err := Launch(t.Context(), Config{Dir: second}, spec, nil, os.Stdin, false); err == nil || !strings.Contains(err.Error(), "is in use") {
+			t.Errorf("booting a second VM from the image gave %v", err)
+		}
+		if out, _ := exec.Command("qemu-io", "-f", "raw", "-c", "write 4k 4k", spec.Guest.Disk).CombinedOutput(); !bytes.Contains(out, []byte("lock")) {
+			t.Errorf("qemu-io was not kept out: %s", out)
+		}
+	}
+	source, destination := start(t, spec, false), start(t, spec, true)
+	source.wantCounting()
+	must.Do(t, destination.LoadDevices(handOver(source, destination)))
+	wantInUse() // in the pause
+
+	must.Do(t, errors.Join(destination.Resume(nil), source.Destroy()))
+	source.wantGone()
+	wantInUse()
+
+	must.Do(t, destination.Destroy())
+	destination.wantGone()
+	start(t, spec, false).wantCounting()
 }
 
 func TestQEMUStaysPausedWhenItsMigrationFails(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // oldestVersion is the first QEMU that Ferry was tested with.
@@ -70,8 +71,10 @@ func checkHost(g fleet.Guest) error {
 			return fmt.Errorf("QEMU does not run as root, and cannot read %s; try chmod o+r", path)
 		}
 	}
-	if err := unix.Access(g.Disk, unix.R_OK|unix.W_OK); g.Disk != "" && err != nil {
-		return fmt.Errorf("disk %s: %w (it must be on storage that every host sees)", g.Disk, err)
+	if g.Disk != "" {
+		if err := disk.Check(g.Disk); err != nil {
+			return err
+		}
 	}
 	if g.Accelerator == fleet.KVM && Accelerator() != fleet.KVM {
 		return fmt.Errorf("it runs under KVM, which needs a CPU with vmx or svm, and %s open to its group", kvmDevice)

@@ -34,13 +34,16 @@ func platform(g fleet.Guest) []string {
 }
 
 // NewCommandLine describes the guest's machine, stopped, with its console on
-// standard output. The caller adds a memory backend "ram", a netdev "net" and
-// a monitor.
+// standard output. The caller adds a memory backend "ram", a netdev "net", a
+// monitor, and the disk if there is one.
 func NewCommandLine(spec fleet.Spec) *CommandLine {
 	g := spec.Guest
 	c := &CommandLine{Cmd: exec.Command(Program, platform(g)...)}
 	c.Add("-name", spec.Name, "-S", "-serial", "stdio", "-m", fmt.Sprint(int64(spec.Memory), "B"), "-machine", "memory-backend=ram")
-	c.Add("-device", fmt.Sprintf("virtio-net-pci,netdev=net,mac=%v,rx_queue_size=1024,romfile=", spec.MAC))
+	// A guest's route announces where it is, so the guest is not offered announcements of
+	// its own. If it were, "announce-rounds" 0 would make QEMU free a timer as the guest
+	// arrived, and crash on that timer at the guest's next reboot or poweroff.
+	c.Add("-device", fmt.Sprintf("virtio-net-pci,netdev=net,mac=%v,rx_queue_size=1024,romfile=,guest_announce=off", spec.MAC))
 	for device := range strings.FieldsSeq(g.Devices) {
 		c.Add("-device", device)
 	}
@@ -51,22 +54,7 @@ func NewCommandLine(spec fleet.Spec) *CommandLine {
 	if g.Initrd != "" {
 		c.Add("-initrd", c.open(g.Initrd))
 	}
-	if g.Disk != "" {
-		c.addDisk(g.Disk)
-	}
 	return c
-}
-
-// addDisk goes through the page cache. With O_DIRECT the device would write
-// into pinned pages, which tracking cannot see. Writing through means that a
-// pause never waits for a backlog, and that no host keeps a confirmed write.
-func (c *CommandLine) addDisk(path string) {
-	c.Add("-add-fd", fmt.Sprintf("set=1,fd=%d", c.passNamed(path, os.O_RDWR)))
-	format := "raw" // never guessed from the contents, which the guest controls
-	if strings.HasSuffix(path, ".qcow2") {
-		format = "qcow2"
-	}
-	c.Add("-drive", "file=/dev/fdset/1,if=virtio,auto-read-only=off,cache=writethrough,werror=report,format="+format)
 }
 
 // Add appends arguments.
@@ -81,14 +69,11 @@ func (c *CommandLine) Pass(file *os.File) int {
 // Err returns what is wrong with the guest's files, or nil.
 func (c *CommandLine) Err() error { return c.err }
 
-func (c *CommandLine) passNamed(path string, mode int) int {
-	file, err := os.OpenFile(path, mode, 0)
+// open passes a file for reading, and returns a path by which QEMU can find it.
+func (c *CommandLine) open(path string) string {
+	file, err := os.Open(path)
 	if c.err == nil {
 		c.err = err
 	}
-	return c.Pass(file)
-}
-
-func (c *CommandLine) open(path string) string {
-	return fmt.Sprint("/proc/self/fd/", c.passNamed(path, os.O_RDONLY))
+	return fmt.Sprint("/proc/self/fd/", c.Pass(file))
 }

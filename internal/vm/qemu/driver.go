@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
@@ -21,6 +22,7 @@ type driver struct {
 	*hypervisor.Process
 	monitor *Monitor
 	relay   *relay
+	disk    *disk.Disk // nil if the guest has none
 	witness *witness.Writer
 
 	console, complaints *os.File // QEMU's standard output and error
@@ -48,11 +50,12 @@ func (d *driver) hear(e Event) {
 }
 
 func (d *driver) Pause() error {
-	run := func(name string) func() error {
-		return func() error { return d.monitor.Run(Command{Name: name}) }
+	if err := d.awaitIdleDisk(); err != nil {
+		return err
 	}
+	askStatus := func() error { return d.monitor.Run(Command{Name: "query-status"}) }
 	// By the time of a second answer, QEMU has read all that it is going to.
-	if err := d.relay.stop(run("stop"), run("query-status")); err != nil {
+	if err := d.relay.stop(d.stopGuest, askStatus); err != nil {
 		return err
 	}
 	if d.stopped.IsZero() {
@@ -67,13 +70,16 @@ func (d *driver) Pause() error {
 func (d *driver) Resume() error {
 	if d.empty {
 		// QEMU would accept this, and start the guest whenever its devices came.
-		return errors.New("the copy has no device state yet")
+		return hypervisor.ErrNoDevices
 	}
 	// A migration that outlasted our patience would stop the guest as it ended.
 	if d.migrating() {
 		if err := errors.Join(d.monitor.Run(Command{Name: "migrate_cancel"}), d.awaitMigration()); err != nil {
 			return err
 		}
+	}
+	if d.disk != nil {
+		d.disk.AllowWrites()
 	}
 	d.favour()
 	if err := d.relay.start(d.cont); err != nil {
@@ -83,8 +89,7 @@ func (d *driver) Resume() error {
 	return nil
 }
 
-// cont is refused for a moment after a migration, and for as long as a copy that
-// is being destroyed still has the disk locked.
+// cont is refused for a moment after a migration.
 func (d *driver) cont() error {
 	for deadline := time.Now().Add(hypervisor.AnswerTimeout); ; {
 		if err := d.monitor.Run(Command{Name: "cont"}); !errors.As(err, new(Refusal)) || time.Now().After(deadline) {
@@ -111,7 +116,7 @@ func (d *driver) prepareStream() error {
 }
 
 // SaveDevices returns the frames that the guest had yet to take, and then QEMU's
-// migration stream. That ends with the disk flushed and unlocked.
+// migration stream.
 func (d *driver) SaveDevices() (*os.File, error) {
 	if err := d.prepareStream(); err != nil {
 		return nil, err
@@ -142,7 +147,9 @@ func (d *driver) LoadDevices(from *os.File) (err error) {
 	if err != nil {
 		return fmt.Errorf("read device state: %w", err)
 	}
-	err = d.migrate("migrate-incoming")
+	if err = d.migrate("migrate-incoming"); err == nil {
+		err = d.checkDiskLoaded()
+	}
 	d.empty = err != nil
 	return err
 }

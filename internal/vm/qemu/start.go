@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
@@ -28,6 +29,11 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	}
 	if d.relay, err = newRelay(ipc.Descriptor(m.TAP), d.witness); err != nil {
 		return nil, fmt.Errorf("make QEMU's network: %w", err)
+	}
+	if path := m.Spec.Guest.Disk; path != "" {
+		if d.disk, err = disk.Open(path, m.Staged); err != nil {
+			return nil, err
+		}
 	}
 	if d.console, err = newLog("console"); err != nil {
 		return nil, err
@@ -57,14 +63,16 @@ func (d *driver) start(m hypervisor.Machine) error {
 	if d.monitor, err = NewMonitor(monitor, d.hear); err != nil {
 		return err
 	}
+	// Without "late-block-activate", QEMU reads a qcow2 image's tables as it loads the
+	// devices. That is before the commit, when a failure still costs nothing.
 	capability := func(name string) Object { return Object{"capability": name, "state": true} }
 	err = d.monitor.Run(
 		Command{Name: "migrate-set-capabilities", Arguments: Object{"capabilities": []Object{
 			capability("events"),
-			capability("x-ignore-shared"),     // leave memory to us
-			capability("late-block-activate"), // lock the disk only on resuming
+			capability("x-ignore-shared"), // leave memory to us
 		}}},
 		// The guest's place is announced by its route, so QEMU need not broadcast it.
+		// This is safe only beside guest_announce=off: see NewCommandLine.
 		Command{Name: "migrate-set-parameters", Arguments: Object{"announce-rounds": 0, "max-bandwidth": 1 << 40}},
 	)
 	if err := cmp.Or(err, d.prepareStream()); err != nil {
@@ -96,6 +104,11 @@ func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, er
 	c.Add("-netdev", fmt.Sprintf("socket,id=net,fd=%d", lend(d.relay.theirs)))
 	if m.Staged {
 		c.Add("-incoming", "defer")
+	}
+	if d.disk != nil {
+		if err := c.addDisk(d.disk); err != nil {
+			return nil, err
+		}
 	}
 	monitor, unmonitored := c.AddMonitor()
 	if err := errors.Join(c.Err(), unmonitored); err != nil {

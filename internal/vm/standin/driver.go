@@ -102,6 +102,9 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	return &driver{Process: process, conn: conn, stolen: stolen}, nil
 }
 
+// PreparePause has nothing to do: a stand-in has no disk.
+func (d *driver) PreparePause() (bool, error) { return true, nil }
+
 func (d *driver) Pause() error                   { return d.order(false) }
 func (d *driver) Resume() error                  { return d.order(true) }
 func (d *driver) SaveDevices() (*os.File, error) { return hypervisor.NewStateFile() }

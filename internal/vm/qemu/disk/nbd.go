@@ -1,0 +1,189 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+)
+
+// This is as much of the NBD protocol as QEMU's client needs: fixed newstyle negotiation,
+// and reads and writes with simple replies. There is no flush, because every write is
+// durable. See doc/proto.md in github.com/NetworkBlockDevice/nbd.
+const (
+	serverMagic      = 0x4e42444d41474943 // "NBDMAGIC"
+	optionMagic      = 0x49484156454f5054 // "IHAVEOPT"
+	optionReplyMagic = 0x0003e889045565a9
+	requestMagic     = 0x25609513
+	replyMagic       = 0x67446698
+
+	flagFixedNewstyle = 1
+	flagHasFlags      = 1
+
+	optionGo         = 7
+	replyAck         = 1
+	replyInfo        = 3
+	replyUnsupported = 1<<31 | 1
+	infoExport       = 0
+	infoBlockSize    = 3
+
+	commandRead  = 0
+	commandWrite = 1
+
+	// QEMU is told to keep a request that fails with ENOSPC, and to retry it when the guest
+	// resumes. So a disk that really is full must answer EIO, which the guest sees.
+	errorIO      = 5
+	errorNoSpace = 28
+
+	requestSize = 28
+	replySize   = 16
+)
+
+var be = binary.BigEndian
+
+// A server speaks NBD to one QEMU, which it does not trust.
+type server struct {
+	socket          io.ReadWriteCloser
+	size, alignment int64
+	do              func(write bool, data []byte, offset int64) error
+
+	receiving sync.Mutex // held for one whole request
+	broken    error      // why no more can be received
+
+	replying sync.Mutex // held for one whole reply
+	header   [replySize]byte
+}
+
+type request struct {
+	cookie uint64
+	write  bool
+	offset int64
+	data   []byte // part of the worker's buffer
+}
+
+// serve shares the buffers out among workers. It returns when QEMU hangs up or breaks
+// the protocol, after which the guest gets I/O errors.
+func (s *server) serve(buffers []byte) {
+	defer s.socket.Close()
+	if s.negotiate() != nil {
+		return
+	}
+	var working sync.WaitGroup
+	for buffer := range slices.Chunk(buffers, maxRequest) {
+		working.Go(func() { s.work(buffer) })
+	}
+	working.Wait()
+}
+
+// work takes its turn at receiving a request, and then sees that request through.
+func (s *server) work(buffer []byte) {
+	for {
+		q, err := s.next(buffer)
+		if err != nil || s.reply(q, s.do(q.write, q.data, q.offset)) != nil {
+			return
+		}
+	}
+}
+
+func (s *server) next(buffer []byte) (q request, err error) {
+	s.receiving.Lock()
+	defer s.receiving.Unlock()
+	if s.broken == nil {
+		q, s.broken = s.receive(buffer)
+	}
+	return q, s.broken
+}
+
+// negotiate declines every option until the client asks for the export.
+func (s *server) negotiate() error {
+	greeting := be.AppendUint16(be.AppendUint64(be.AppendUint64(nil, serverMagic), optionMagic), flagFixedNewstyle)
+	var clientFlags uint32
+	if _, err := s.socket.Write(greeting); err != nil {
+		return err
+	}
+	if err := binary.Read(s.socket, be, &clientFlags); err != nil {
+		return err
+	}
+	for {
+		var option struct {
+			Magic        uint64
+			Kind, Length uint32
+		}
+		if err := binary.Read(s.socket, be, &option); err != nil {
+			return err
+		}
+		if option.Magic != optionMagic {
+			return errors.New("an NBD option has the wrong magic number")
+		}
+		if _, err := io.CopyN(io.Discard, s.socket, int64(option.Length)); err != nil {
+			return err
+		}
+		if option.Kind == optionGo {
+			return s.describeExport()
+		}
+		if err := s.replyToOption(option.Kind, replyUnsupported, nil); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *server) describeExport() error {
+	export := be.AppendUint16(be.AppendUint64(be.AppendUint16(nil, infoExport), uint64(s.size)), flagHasFlags)
+	blockSizes := be.AppendUint16(nil, infoBlockSize)
+	for _, size := range []int64{s.alignment, max(s.alignment, 4096), maxRequest} { // least, preferred, most
+		blockSizes = be.AppendUint32(blockSizes, uint32(size))
+	}
+	return errors.Join(
+		s.replyToOption(optionGo, replyInfo, export),
+		s.replyToOption(optionGo, replyInfo, blockSizes),
+		s.replyToOption(optionGo, replyAck, nil),
+	)
+}
+
+func (s *server) replyToOption(option, kind uint32, data []byte) error {
+	message := be.AppendUint32(be.AppendUint32(be.AppendUint64(nil, optionReplyMagic), option), kind)
+	_, err := s.socket.Write(append(be.AppendUint32(message, uint32(len(data))), data...))
+	return err
+}
+
+// receive reads one request, with its data if it is a write.
+func (s *server) receive(buffer []byte) (request, error) {
+	header := buffer[:requestSize]
+	if _, err := io.ReadFull(s.socket, header); err != nil {
+		return request{}, err
+	}
+	magic, command, cookie := be.Uint32(header), be.Uint16(header[6:]), be.Uint64(header[8:])
+	offset, length := int64(be.Uint64(header[16:])), int64(be.Uint32(header[24:]))
+	switch {
+	case magic != requestMagic || command != commandRead && command != commandWrite:
+		return request{}, fmt.Errorf("the NBD request %x is neither a read nor a write", header)
+	case length > maxRequest || offset < 0 || offset > s.size-length:
+		return request{}, fmt.Errorf("an NBD request for %d bytes at %d is out of bounds", length, offset)
+	}
+	q := request{cookie: cookie, write: command == commandWrite, offset: offset, data: buffer[:length]}
+	if !q.write {
+		return q, nil
+	}
+	_, err := io.ReadFull(s.socket, q.data)
+	return q, err
+}
+
+func (s *server) reply(q request, outcome error) error {
+	var code uint32
+	switch {
+	case errors.Is(outcome, errReturned):
+		code = errorNoSpace
+	case outcome != nil:
+		code = errorIO
+	}
+	s.replying.Lock()
+	defer s.replying.Unlock()
+	header := be.AppendUint64(be.AppendUint32(be.AppendUint32(s.header[:0], replyMagic), code), q.cookie)
+	if _, err := s.socket.Write(header); err != nil || q.write || outcome != nil {
+		return err
+	}
+	_, err := s.socket.Write(q.data)
+	return err
+}

@@ -1,0 +1,362 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/linux"
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+)
+
+// These tests move a real Linux between keepers by hand, so that they can stall its
+// storage at an exact step of the move.
+
+// checkDisk is a guest's script. Four workers each keep writing new data to their
+// own part of the disk, and read the last data back before they replace it.
+const checkDisk = `
+work() {
+	for round in $(seq 100000); do
+		block=$((round / 2 % 60 * 4 + $1))
+		head -c 131072 /dev/urandom >/tmp/wrote$1
+		dd if=/tmp/wrote$1 of=/dev/vda bs=128k seek=$block oflag=direct status=none || echo "FAILED to write"
+		dd if=/dev/vda bs=128k skip=$block count=1 iflag=direct status=none | cmp -s - /tmp/wrote$1 || echo "FAILED to read back"
+		echo "checked $1"
+	done
+}
+for worker in 0 1 2 3; do work $worker & done
+wait`
+
+// rereadDisk is a guest's script. It writes once, and then only reads that back.
+const rereadDisk = `
+head -c 1048576 /dev/urandom >/tmp/wrote
+dd if=/tmp/wrote of=/dev/vda bs=1M oflag=direct status=none || echo "FAILED to write"
+while :; do
+	dd if=/dev/vda bs=1M count=1 iflag=direct status=none | cmp -s - /tmp/wrote || echo "FAILED to read back"
+	echo checked
+done`
+
+// obeyDisk is a guest's script. It runs reboot or poweroff once its disk says so.
+const obeyDisk = `
+echo booted
+until order=$(dd if=/dev/vda count=1 iflag=direct status=none | grep -aoE 'reboot|poweroff'); do sleep 0.1; done
+dd if=/dev/zero of=/dev/vda count=1 oflag=direct status=none
+$order -f`
+
+// A diskGuest is a Linux guest that runs a script, and has a disk.
+type diskGuest struct {
+	*testing.T
+	dir, image string
+	spec       fleet.Spec
+}
+
+func newDiskGuest(t *testing.T, format, script string, mode os.FileMode) *diskGuest {
+	reserve(t, 2, fleet.GiB)
+	dir, err := os.MkdirTemp(workDir, "disk-")
+	must.Do(t, err)
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	image, err := linux.Recipe{Ferry: "busybox", Script: script}.Build(filepath.Join(dir, "initrd")) // the script never ends
+	must.Do(t, err)
+	g := &diskGuest{T: t, dir: dir, image: filepath.Join(dir, "disk."+format), spec: fleet.Spec{
+		Name: "linux", NIC: fleet.NIC{MAC: fleet.MAC{2}, IP: netip.MustParseAddr("100.64.0.1")}, Memory: 128 * fleet.MiB,
+		Hypervisor: fleet.QEMU, Guest: image.Guest("linux", fleet.Workload{}),
+	}}
+	g.spec.Guest.Accelerator, g.spec.Guest.CPUs = fleet.TCG, 1
+	g.qemuImg("create", "-f", format, g.image, "32M")
+	must.Do(t, os.Chmod(g.image, mode))
+	return g
+}
+
+// forEachFormat runs a test with a raw and with a qcow2 image.
+func forEachFormat(t *testing.T, script string, mode os.FileMode, test func(*diskGuest)) {
+	t.Parallel()
+	for _, format := range []string{"raw", "qcow2"} {
+		t.Run(format, func(t *testing.T) { test(newDiskGuest(t, format, script, mode)) })
+	}
+}
+
+func (g *diskGuest) qemuImg(args ...string) {
+	g.Helper()
+	if out, err := exec.Command("qemu-img", args...).CombinedOutput(); err != nil {
+		g.Fatalf("qemu-img %s: %v: %s", args[0], err, out)
+	}
+}
+
+// launch starts a copy on a host that sees the image at path.
+func (g *diskGuest) launch(path string, staged bool) *keeper.Copy {
+	g.Helper()
+	tap, other, err := os.Pipe() // no frame ever comes
+	must.Do(g, err)
+	defer tap.Close()
+	spec := g.spec
+	spec.Guest.Disk = path
+	vm, err := keeper.Launch(g.Context(), keeper.Config{Dir: g.dir}, spec, nil, tap, staged)
+	must.Do(g, err)
+	g.Cleanup(func() { vm.Destroy(); vm.Close(); other.Close() })
+	return vm
+}
+
+// await waits for something that must happen, however slow the machine is.
+func (g *diskGuest) await(what string, happened func() bool) {
+	g.Helper()
+	for deadline := time.Now().Add(3 * time.Minute); !happened(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			g.Fatalf("waited in vain until %s", what)
+		}
+	}
+}
+
+// console returns what the guest has printed on this copy, which must not be a failure.
+func (g *diskGuest) console(vm *keeper.Copy) string {
+	g.Helper()
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/fd/1", vm.Memory().Pid))
+	if err != nil {
+		<-vm.Gone()
+		g.Fatalf("the guest has died: %s", vm.CauseOfDeath())
+	}
+	if text = bytes.TrimRight(text, "\x00"); bytes.Contains(text, []byte("FAILED")) {
+		g.Fatalf("the guest says:\n%s", text)
+	}
+	return string(text)
+}
+
+// awaitLines waits for the guest to print a word so many more times.
+func (g *diskGuest) awaitLines(vm *keeper.Copy, word string, more int) {
+	g.Helper()
+	want := strings.Count(g.console(vm), word) + more
+	g.await("the guest says "+word, func() bool { return strings.Count(g.console(vm), word) >= want })
+}
+
+// pause takes a guest as far as its saved device state.
+func (g *diskGuest) pause(source *keeper.Copy) (devices []byte) {
+	g.Helper()
+	g.prepare(source)
+	must.Do(g, source.Pause(time.Hour))
+	devices, err := source.SaveDevices()
+	must.Do(g, err)
+	return devices
+}
+
+func (g *diskGuest) prepare(source *keeper.Copy) {
+	g.Helper()
+	g.await("the guest is ready to pause", func() bool {
+		ready, err := source.PreparePause()
+		must.Do(g, err)
+		return ready
+	})
+}
+
+// load gives a staged copy all of a paused one. That is the last step before the commit.
+func (g *diskGuest) load(source, destination *keeper.Copy, devices []byte) error {
+	g.Helper()
+	must.Do(g, destination.Memory().Clear())
+	must.Do(g, destination.Memory().Fill(0, dump(g.T, source)))
+	return destination.LoadDevices(devices)
+}
+
+// move stages a copy at path, and makes it the one that runs.
+func (g *diskGuest) move(source *keeper.Copy, path string) *keeper.Copy {
+	g.Helper()
+	destination := g.launch(path, true)
+	must.Do(g, g.load(source, destination, g.pause(source)))
+	g.console(source)
+	must.Do(g, source.Release(nil))
+	must.Do(g, destination.Resume(nil))
+	must.Do(g, source.Destroy())
+	return destination
+}
+
+func TestAMovedGuestRebootsAndPowersOff(t *testing.T) {
+	g := newDiskGuest(t, "raw", obeyDisk, 0o600)
+	order := func(command string) {
+		image, err := os.OpenFile(g.image, os.O_WRONLY, 0)
+		must.Do(t, err)
+		defer image.Close()
+		_, err = image.WriteString(command)
+		must.Do(t, err)
+	}
+	reboot := func(vm *keeper.Copy) {
+		boots := strings.Count(g.console(vm), "booted")
+		order("reboot")
+		g.await("the guest has rebooted", func() bool { return strings.Count(g.console(vm), "booted") > boots })
+	}
+	vm := g.launch(g.image, false)
+	g.await("the guest has booted", func() bool { return strings.Contains(g.console(vm), "booted") })
+
+	vm = g.move(vm, g.image)
+	reboot(vm)
+
+	vm = g.move(g.move(g.move(vm, g.image), g.image), g.image)
+	g.pause(vm)
+	must.Do(t, vm.Resume(nil)) // the pause is called off
+	reboot(vm)
+
+	vm = g.move(vm, g.image)
+	order("poweroff")
+	g.await("the guest has powered off", func() bool {
+		select {
+		case <-vm.Gone():
+			return true
+		default:
+			return false
+		}
+	})
+	if cause := vm.CauseOfDeath(); !strings.Contains(cause, "exited with status 0") {
+		t.Errorf("the guest did not power off cleanly: %s", cause)
+	}
+}
+
+func TestAGuestWritesToAnImageThatOnlyRootMayWrite(t *testing.T) {
+	forEachFormat(t, checkDisk, 0o600, func(g *diskGuest) {
+		vm := g.launch(mountImage(g.T, g.image).path, false)
+		g.awaitLines(vm, "checked", 8)
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", vm.Memory().Pid))
+		if err != nil || strings.Contains(string(status), "Uid:\t0") {
+			g.Errorf("QEMU runs as root: %s, %v", status, err)
+		}
+	})
+}
+
+func TestADestinationNeverReadsItsStalePageCache(t *testing.T) {
+	forEachFormat(t, rereadDisk, 0o666, func(g *diskGuest) {
+		here, there := mountImage(g.T, g.image), mountImage(g.T, g.image)
+		there.pinInCache(g.T)
+		vm := g.launch(here.path, false)
+		g.awaitLines(vm, "checked", 1)
+		g.awaitLines(g.move(vm, there.path), "checked", 3)
+	})
+}
+
+// The storage stalls on both hosts just before each step, and the step must still
+// end. A qcow2 image needs its storage until QEMU has loaded its tables.
+func TestNothingAfterTheCommitWaitsForStorage(t *testing.T) {
+	forEachFormat(t, checkDisk, 0o666, func(g *diskGuest) {
+		here, there := mountImage(g.T, g.image), mountImage(g.T, g.image)
+		source, destination := g.launch(here.path, false), g.launch(there.path, true)
+		g.awaitLines(source, "checked", 8)
+		must.Do(g, g.load(source, destination, g.pause(source)))
+		must.Do(g, source.Release(nil))
+
+		there.stall()
+		defer there.endStall()
+		g.resumeDespiteStall(destination)
+		there.endStall()
+		g.awaitLines(destination, "checked", 8)
+	})
+}
+
+// resumeDespiteStall returns once the guest's memory shows that it runs.
+func (g *diskGuest) resumeDespiteStall(vm *keeper.Copy) {
+	g.Helper()
+	before := dump(g.T, vm)
+	resumed := make(chan error, 1)
+	go func() { resumed <- vm.Resume(nil) }()
+	g.await("Resume returns", func() bool { return len(resumed) > 0 })
+	must.Do(g, <-resumed)
+	g.await("the guest runs", func() bool { return !bytes.Equal(before, dump(g.T, vm)) })
+}
+
+func TestARawImageTakesNoPartInAPause(t *testing.T) {
+	g := newDiskGuest(t, "raw", checkDisk, 0o666)
+	here, there := mountImage(t, g.image), mountImage(t, g.image)
+	source, destination := g.launch(here.path, false), g.launch(there.path, true)
+	defer here.endStall()
+	defer there.endStall()
+	pauseAndStall := func() []byte {
+		g.awaitLines(source, "checked", 8)
+		g.prepare(source)
+		must.Do(t, source.Pause(time.Hour))
+		here.stall()
+		devices, err := source.SaveDevices()
+		must.Do(t, err)
+		return devices
+	}
+	pauseAndStall()
+	g.resumeDespiteStall(source) // the pause is called off
+	here.endStall()
+
+	there.stall()
+	must.Do(t, g.load(source, destination, pauseAndStall()))
+	g.resumeDespiteStall(destination)
+	there.endStall()
+	g.awaitLines(destination, "checked", 8)
+}
+
+func TestAGuestIsNotPausedWhileItsStorageIsStalled(t *testing.T) {
+	forEachFormat(t, checkDisk, 0o666, func(g *diskGuest) {
+		here := mountImage(g.T, g.image)
+		vm := g.launch(here.path, false)
+		g.awaitLines(vm, "checked", 8)
+		here.stall()
+		defer here.endStall()
+		g.await("a request is stuck", func() bool { return here.waiting.Load() > 0 })
+
+		if ready, _ := vm.PreparePause(); ready {
+			g.Error("the guest is said to be ready for a pause")
+		}
+		if err := vm.Pause(time.Hour); err == nil || !strings.Contains(err.Error(), here.path) {
+			g.Errorf("the pause gave %v, and not an error that names the disk", err)
+		}
+		before := dump(g.T, vm)
+		g.await("the guest runs", func() bool { return !bytes.Equal(before, dump(g.T, vm)) })
+		here.endStall()
+		g.awaitLines(g.move(vm, g.image), "checked", 8)
+	})
+}
+
+func TestAnUnreadableQcow2FailsBeforeTheCommit(t *testing.T) {
+	g := newDiskGuest(t, "qcow2", checkDisk, 0o666)
+	for _, fault := range []func(*mount){(*mount).stall, func(m *mount) { m.failReads.Store(true) }} {
+		there := mountImage(t, g.image)
+		source, destination := g.launch(g.image, false), g.launch(there.path, true)
+		g.awaitLines(source, "checked", 8)
+		fault(there)
+		if err := g.load(source, destination, g.pause(source)); err == nil {
+			t.Error("the destination says that it is ready, and cannot read the image")
+		}
+		must.Do(t, source.Resume(nil)) // while the destination's copy still exists
+		g.awaitLines(source, "checked", 8)
+		there.endStall()
+		must.Do(t, destination.Destroy())
+		must.Do(t, source.Destroy())
+		<-source.Gone()
+		if n := there.written.Load(); n > 0 {
+			t.Errorf("a copy that never ran wrote to the image %d times", n)
+		}
+	}
+}
+
+// Every pause here finds requests that are waiting, and must carry them along.
+func TestABusyDiskLosesNothingThroughMovesAndCalledOffPauses(t *testing.T) {
+	forEachFormat(t, checkDisk, 0o666, func(g *diskGuest) {
+		hosts := []*mount{mountImage(g.T, g.image), mountImage(g.T, g.image)}
+		vm := g.launch(hosts[0].path, false)
+		for step := 1; step <= 12; step++ {
+			g.awaitLines(vm, "checked", 6)
+			for range 20 { // time for the workers' next requests to arrive
+				g.prepare(vm)
+				time.Sleep(10 * time.Millisecond)
+			}
+			if step%3 == 0 {
+				g.pause(vm)
+				must.Do(g, vm.Resume(nil))
+			} else {
+				vm = g.move(vm, hosts[step%2].path)
+			}
+		}
+		for worker := range 4 {
+			g.awaitLines(vm, fmt.Sprint("checked ", worker), 2)
+		}
+		if g.pause(vm); strings.HasSuffix(g.image, ".qcow2") {
+			g.qemuImg("check", "--force-share", g.image)
+		}
+	})
+}
