@@ -75,18 +75,26 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 	if err != nil {
 		return nil, err
 	}
-	runners := hostNames(slices.DeleteFunc(hosts, func(h inventory.Host) bool { return h.Memory == 0 }))
-	c.fleet.Ask(ctx, runners...)
+	withAgents := hostNames(slices.DeleteFunc(hosts, func(h inventory.Host) bool { return !h.HasAgent() }))
+	c.fleet.Ask(ctx, withAgents...)
 	if err := c.fleet.Sync(ctx); err != nil {
 		return nil, err
 	}
-	for _, name := range runners {
+	for _, name := range withAgents {
 		h, known := c.fleet.Host(name)
 		switch {
 		case h.Report.Silent() && h.Down:
 		case h.Report.Silent() || !known:
 			blockers = append(blockers, inventory.Unheard(name))
 		default:
+			for _, vm := range c.fleet.BootingOn(name) {
+				if h.Report.CopyOf(vm) == nil {
+					blockers = append(blockers, &ferryv1.Blocker{
+						Kind: ferryv1.BlockedByHost, Subject: vm,
+						Reason: fmt.Sprintf("%s is being started or deleted on %s", vm, name), Cure: "wait for that to finish, and check again",
+					})
+				}
+			}
 			for _, held := range h.Report.Copies {
 				vm, _ := c.fleet.VM(held.Vm)
 				if blocker := needed(name, held, vm, c.fleet.Incarnation()); blocker != nil {

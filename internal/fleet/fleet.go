@@ -23,7 +23,8 @@ const (
 	MetricsPort    = 7409
 )
 
-// A Host is a tunnel endpoint. One with Memory runs an agent and can take VMs.
+// A Host is a tunnel endpoint. Its Memory says only whether it can take more VMs:
+// any host with an agent may be running some, whatever it has declared.
 type Host struct {
 	Name   string     `json:"name"`
 	Rack   string     `json:"rack"`
@@ -37,10 +38,17 @@ type Host struct {
 	// ThirdParty means that the host is another EVPN speaker, and has no agent.
 	ThirdParty bool `json:"third_party,omitzero"`
 
+	// Simulated means that the host is one of a lab's extra endpoints. It has
+	// Ferry's sessions with the reflectors, but no agent.
+	Simulated bool `json:"simulated,omitzero"`
+
 	// The operator sets these. An agent that registers again leaves them alone.
 	Cordoned bool `json:"cordoned,omitzero"` // takes no more VMs
 	Down     bool `json:"down,omitzero"`     // declared powered off: nobody waits for it
 }
+
+// HasAgent reports whether an agent runs on the host, and so whether VMs may.
+func (h Host) HasAgent() bool { return h.Name != "" && !h.ThirdParty && !h.Simulated }
 
 // A VM is the ledger's record of who may run one machine.
 type VM struct {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ func (c *Client) Host(ctx context.Context, name string) (fleet.Host, error) {
 }
 
 // RegisterHost records hosts as they describe themselves, and keeps what the
-// operator has set on them.
+// operator has set on them. A host that names no rack has not left the one it was in.
 func (c *Client) RegisterHost(ctx context.Context, hosts ...fleet.Host) error {
 	for hosts := range slices.Chunk(hosts, batch) {
 		keys := make([]string, len(hosts))
@@ -36,7 +37,7 @@ func (c *Client) RegisterHost(ctx context.Context, hosts ...fleet.Host) error {
 		err := c.update(ctx, keys, func(i int, value []byte) ([]byte, error) {
 			old, err := decode[fleet.Host](keys[i], value)
 			host := hosts[i]
-			host.Cordoned, host.Down = old.Cordoned, old.Down
+			host.Rack, host.Cordoned, host.Down = cmp.Or(host.Rack, old.Rack), old.Cordoned, old.Down
 			return encode(host), err
 		})
 		if err != nil {

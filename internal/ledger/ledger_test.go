@@ -119,12 +119,13 @@ func TestDeletedVMStaysDeleted(t *testing.T) {
 	}
 }
 
-func TestRegisteringKeepsTheCordon(t *testing.T) {
+func TestRegisteringKeepsTheCordonAndTheRack(t *testing.T) {
 	s, client, _ := start(t)
 	agent := s.Client(pki.Host, "a")
 	must.Work(agent.RegisterHost(t.Context(), fleet.Host{Name: "a", Rack: "r0"}))
 	must.Work(client.UpdateHosts(t.Context(), []string{"a"}, func(h *fleet.Host) { h.Cordoned = true }))
 	must.Work(agent.RegisterHost(t.Context(), fleet.Host{Name: "a", Rack: "r1"}))
+	must.Work(agent.RegisterHost(t.Context(), fleet.Host{Name: "a"}))
 	if got := must.Get(client.Host(t.Context(), "a")); !got.Cordoned || got.Rack != "r1" {
 		t.Errorf("got %+v", got)
 	}

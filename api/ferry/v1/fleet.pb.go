@@ -172,7 +172,8 @@ type VM struct {
 	Host  string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	// The ownership epoch, and the mobility sequence of its route.
 	Sequence uint32 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// `running`, `moving`, `in-doubt`, `lost` (its host holds no copy), or
+	// `running`, `moving`, `in-doubt`, `lost` (its host holds no copy),
+	// `disconnected` (it is external, and its interface is missing), or
 	// `unknown` (its host has not vouched for it lately).
 	State         string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields

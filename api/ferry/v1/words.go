@@ -36,6 +36,9 @@ const (
 	InDoubt = "in-doubt"
 	Lost    = "lost"
 	Unknown = "unknown"
+
+	// Disconnected is the state of an External VM whose interface is missing.
+	Disconnected = "disconnected"
 )
 
 // The kinds of Blocker that keep a host from being powered off. Those of a plan

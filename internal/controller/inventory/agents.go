@@ -16,17 +16,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-const (
-	// answerWithin is how long an agent has to say how it is.
-	answerWithin = time.Second
-
-	// Each agent is asked every pollEvery, or as often as pollsPerSecond allows:
-	// every 8s at 4,000 hosts. One that is in trouble is asked at every pollTick.
-	pollEvery      = time.Second
-	pollsPerSecond = 500
-	pollTick       = 200 * time.Millisecond
-)
-
 // A Report is what a host's agent last said. It is zero if it was never asked.
 type Report struct {
 	Asked   time.Time
@@ -55,7 +44,7 @@ func (inv *Inventory) Agent(name string) (agentv1.AgentServiceClient, error) {
 	defer inv.mu.Unlock()
 	h := inv.hosts[name]
 	if h == nil || h.Name == "" {
-		return nil, fmt.Errorf("no host named %s has registered (is its agent running?)", name)
+		return nil, fmt.Errorf("no host named %s has registered; check that its agent is running", name)
 	}
 	if h.agent == nil {
 		h.agent = inv.dial(h.Host)
@@ -63,8 +52,8 @@ func (inv *Inventory) Agent(name string) (agentv1.AgentServiceClient, error) {
 	return h.agent, nil
 }
 
-// Poll keeps the reports of the hosts that can run VMs fresh, until ctx ends.
-// It calls reconnect for each External VM that a host turns out to have forgotten.
+// Poll keeps every agent's report fresh, until ctx ends. It calls reconnect for each
+// External VM that is disconnected.
 func (inv *Inventory) Poll(ctx context.Context, reconnect func(context.Context, fleet.VM)) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
@@ -72,7 +61,7 @@ func (inv *Inventory) Poll(ctx context.Context, reconnect func(context.Context, 
 		for _, h := range inv.due() {
 			polls.Go(func() {
 				inv.ask(ctx, h)
-				for _, vm := range inv.unplugged(h) {
+				for _, vm := range inv.disconnected(h) {
 					reconnect(ctx, vm)
 				}
 				inv.mu.Lock()
@@ -95,7 +84,7 @@ func (inv *Inventory) due() (names []string) {
 	var troubled, others []*host
 	for _, h := range inv.hosts {
 		switch {
-		case h.Memory == 0 || h.asking:
+		case !h.HasAgent() || h.asking:
 		case !h.Down && (h.report.Silent() || inv.unsure(h)):
 			troubled = append(troubled, h)
 		case time.Since(h.report.Asked) >= pollEvery:
@@ -126,11 +115,11 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		return
 	}
 	asked := time.Now()
-	patience, cancel := context.WithTimeout(ctx, answerWithin)
+	call, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	response, err := agent.Status(patience, connect.NewRequest(&agentv1.StatusRequest{}))
+	response, err := agent.Status(call, connect.NewRequest(&agentv1.StatusRequest{}))
 	if ctx.Err() != nil {
-		return // the caller's impatience says nothing of the host
+		return // the caller gave up, which says nothing about the host
 	}
 
 	inv.mu.Lock()
@@ -151,15 +140,15 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		h.report.Failing = time.Now()
 	}
 	if before.Silent() != h.report.Silent() {
-		slog.Info("a host's agent has changed", "host", name, "answers", err == nil, "error", err)
+		slog.Info("a host's agent has started or stopped answering", "host", name, "answers", err == nil, "error", err)
 	}
 	if before.Silent() != h.report.Silent() || before.Incarnation != h.report.Incarnation {
 		inv.notify()
 	}
 }
 
-// unplugged lists the External VMs that the host's agent should have and has not.
-func (inv *Inventory) unplugged(name string) (vms []fleet.VM) {
+// disconnected lists the External VMs that the host's agent should have and has not.
+func (inv *Inventory) disconnected(name string) (vms []fleet.VM) {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
 	h := inv.hosts[name]
@@ -190,7 +179,7 @@ func (inv *Inventory) mayBeElsewhere(vm fleet.VM) bool {
 		return false
 	}
 	for _, h := range inv.hosts {
-		if h.Memory > 0 && inv.unsure(h) {
+		if h.HasAgent() && inv.unsure(h) {
 			return true
 		}
 	}
@@ -216,6 +205,19 @@ func (inv *Inventory) Booting(names ...string) (done func()) {
 	return func() { count(-1) }
 }
 
+// BootingOn names the VMs that are being started or deleted on a host.
+func (inv *Inventory) BootingOn(host string) (names []string) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	for name := range inv.booting {
+		if vm := inv.vms[name]; vm.Host == host && vm.Hypervisor != fleet.External {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // State says how a VM is, in the API's words.
 func (inv *Inventory) State(vm fleet.VM) string {
 	inv.mu.RLock()
@@ -229,10 +231,12 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.Unknown
 	}
 	switch {
-	case inv.speaksOf(h, vm) && h.report.CopyOf(vm.Name).GetInDoubt():
+	case inv.hasFreshReport(h, vm) && h.report.CopyOf(vm.Name).GetInDoubt():
 		return ferryv1.InDoubt
 	case inv.booting[vm.Name] > 0:
 		return ferryv1.Unknown
+	case inv.lacks(h, vm) && vm.Hypervisor == fleet.External:
+		return ferryv1.Disconnected
 	case inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.lacks(inv.hosts[vm.Move.To], vm)) && !inv.mayBeElsewhere(vm):
 		return ferryv1.Lost
 	case vm.Move.UnderWay():
@@ -243,12 +247,12 @@ func (inv *Inventory) state(vm fleet.VM) string {
 	return ferryv1.Running
 }
 
-// speaksOf reports whether the host has answered since the VM's record last changed.
-func (inv *Inventory) speaksOf(h *host, vm fleet.VM) bool {
+// hasFreshReport reports whether the host has answered since the VM's record last changed.
+func (inv *Inventory) hasFreshReport(h *host, vm fleet.VM) bool {
 	return h != nil && !h.report.Silent() && h.report.Incarnation == inv.incarnation && h.report.Asked.After(inv.hosts[vm.Host].vms[vm.Name])
 }
 
 // lacks reports whether the host is known to hold no copy of the VM.
 func (inv *Inventory) lacks(h *host, vm fleet.VM) bool {
-	return vm.Hypervisor != fleet.External && inv.speaksOf(h, vm) && h.report.CopyOf(vm.Name) == nil
+	return inv.hasFreshReport(h, vm) && h.report.CopyOf(vm.Name) == nil
 }

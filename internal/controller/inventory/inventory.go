@@ -46,6 +46,9 @@ type host struct {
 	used   fleet.Bytes
 	groups map[string]int // replaced, never changed: snapshots share it
 
+	// heldVMs means that the ledger has given it a VM that takes memory.
+	heldVMs bool
+
 	// forgotten means that the store has lost the host's record, and its agent
 	// has not yet registered again. Whatever it runs may be missing too.
 	forgotten bool
@@ -108,7 +111,7 @@ func (inv *Inventory) apply(u ledger.Update) {
 }
 
 // reset forgets the records. If the store may have lost writes it remembers the
-// hosts that run VMs, so that a rack is not taken for empty or open meanwhile.
+// hosts that have agents, so that a rack is not taken for empty or open meanwhile.
 func (inv *Inventory) reset(incarnation string) {
 	restored := inv.incarnation != incarnation
 	inv.incarnation = incarnation
@@ -117,7 +120,7 @@ func (inv *Inventory) reset(incarnation string) {
 	clear(inv.stale)
 	for name, h := range inv.hosts {
 		h.vms, h.used, h.groups = map[string]time.Time{}, 0, nil
-		if h.Memory == 0 || !restored && !h.forgotten {
+		if !h.HasAgent() || !restored && !h.forgotten {
 			delete(inv.hosts, name)
 		} else {
 			h.forgotten, h.outlived, h.wasCordoned = true, true, h.wasCordoned || h.Cordoned
@@ -142,6 +145,7 @@ func (inv *Inventory) add(vm fleet.VM) {
 	}
 	h := inv.host(vm.Host)
 	h.vms[vm.Name] = time.Now()
+	h.heldVMs = h.heldVMs || vm.Memory > 0
 	h.count(vm.Spec, 1)
 }
 
@@ -275,8 +279,9 @@ type VM struct {
 	Stale bool // its host has not vouched for it since the store was restored
 }
 
-// Snapshot holds every host that can run VMs. Of the VMs it holds those named,
-// those in the places, and all that are moving, but none that is External.
+// Snapshot holds the hosts in the places, and every other host that offers memory
+// or has held VMs. Of the VMs it holds those named, those in the places, and all
+// that are moving, but none that is External.
 func (inv *Inventory) Snapshot(names, places []string) Snapshot {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
@@ -287,7 +292,8 @@ func (inv *Inventory) Snapshot(names, places []string) Snapshot {
 		}
 	}
 	for name, h := range inv.hosts {
-		if h.Memory == 0 {
+		inPlace := slices.Contains(places, name) || slices.Contains(places, h.Rack)
+		if !h.HasAgent() || !inPlace && h.Memory == 0 && !h.heldVMs {
 			continue
 		}
 		if inv.unsure(h) {
@@ -298,7 +304,7 @@ func (inv *Inventory) Snapshot(names, places []string) Snapshot {
 			In: h.report.TenantIn, Out: h.report.TenantOut, Silent: h.report.Silent() || s.Unsure[name],
 		}
 		s.Fleet[name].Cordoned = h.Cordoned || h.wasCordoned
-		if slices.Contains(places, name) || slices.Contains(places, h.Rack) {
+		if inPlace {
 			for vm := range h.vms {
 				include(vm)
 			}

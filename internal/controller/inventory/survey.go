@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -15,10 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/plan"
 )
 
-// nextHopsWithin is ample for a host to read 120,000 routes.
-const nextHopsWithin = 2 * time.Second
-
-// Survey looks for VMs in a place that the ledger may not show, and returns a
+// Survey looks for VMs in a place that the ledger may not show there, and returns a
 // blocker for each host that could have some. With none, the inventory has every
 // VM of the place once it is in Sync, and for as long as the incarnation lasts.
 //
@@ -26,24 +22,34 @@ const nextHopsWithin = 2 * time.Second
 // that starts afterwards cannot tell that others are missing. Hosts' kernels can:
 // their routes still lead to every host that had a VM.
 func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Blocker {
+	_, oneHost := inv.Host(place)
+	mayBeInPlace := func(h Host) bool {
+		return h.HasAgent() && !h.Down && (plan.In(h.Host, place) || h.Rack == "" && !oneHost)
+	}
 	var names []string
-	for _, h := range inv.Hosts(place) {
-		if h.Memory > 0 && !h.Down {
+	for _, h := range inv.Hosts("") {
+		// Polling goes on for a silent host outside the place; do not wait for it here.
+		if mayBeInPlace(h) && (plan.In(h.Host, place) || !h.Report.Silent()) {
 			names = append(names, h.Name)
 		}
 	}
 	inv.Ask(ctx, names...)
 
-	hops, blockers := inv.nextHops(ctx, witnesses(inv.Hosts(""), place))
-
+	hops, blockers := inv.nextHops(ctx, hostsToSample(inv.Hosts(""), place))
+	unregistered := maps.Clone(hops)
 	for _, h := range inv.Hosts("") {
-		vouched := h.Report.Incarnation == inv.Incarnation()
-		if hops[h.Addr.String()] && plan.In(h.Host, place) && h.Memory > 0 && !h.Down && !vouched {
+		delete(unregistered, h.Addr.String())
+		switch {
+		case !mayBeInPlace(h):
+		case !plan.In(h.Host, place):
+			if h.holdsVMs() {
+				blockers = append(blockers, withoutRack(h.Name, place))
+			}
+		case hops[h.Addr.String()] && h.Report.Incarnation != inv.Incarnation():
 			blockers = append(blockers, Unheard(h.Name))
 		}
-		delete(hops, h.Addr.String())
 	}
-	for _, addr := range slices.Sorted(maps.Keys(hops)) {
+	for _, addr := range slices.Sorted(maps.Keys(unregistered)) {
 		blockers = append(blockers, &ferryv1.Blocker{
 			Kind: ferryv1.BlockedByStranger, Subject: addr,
 			Reason: fmt.Sprintf("the store has forgotten the host at %s, which had VMs and may be in %s", addr, place),
@@ -53,17 +59,31 @@ func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Block
 	return blockers
 }
 
-// witnesses picks the hosts of a place, and one in each of a few racks besides. Any
-// of them may have rebooted, even all of a rack, and know only what the store does.
-func witnesses(hosts []Host, place string) (picked []Host) {
-	const otherRacks = 3
+// holdsVMs reports whether the ledger or the agent puts a VM on the host. External
+// VMs take no memory, and do not count.
+func (h Host) holdsVMs() bool {
+	return h.Used > 0 || slices.ContainsFunc(h.Report.Copies, func(c *agentv1.Copy) bool { return c.Memory > 0 })
+}
+
+func withoutRack(host, rack string) *ferryv1.Blocker {
+	return &ferryv1.Blocker{
+		Kind: ferryv1.BlockedByHost, Subject: host,
+		Reason: fmt.Sprintf("%s holds VMs but names no rack, so it may be in %s", host, rack),
+		Cure:   fmt.Sprintf("set rack and memory in /etc/ferry/agent.yaml on %s, and restart its agent", host),
+	}
+}
+
+// hostsToSample picks the hosts whose routes are read: those of the place, and one in
+// each of a few other racks. Any of them may have rebooted, even all of a rack, and
+// then knows only what the store does.
+func hostsToSample(hosts []Host, place string) (picked []Host) {
 	racks := map[string]bool{}
 	for _, h := range hosts {
 		switch {
-		case h.Memory == 0 || h.Down || h.Report.Silent():
+		case !h.HasAgent() || h.Down || h.Report.Silent():
 		case plan.In(h.Host, place):
 			picked = append(picked, h)
-		case !racks[h.Rack] && len(racks) < otherRacks:
+		case !racks[h.Rack] && len(racks) < otherRacksSampled:
 			picked, racks[h.Rack] = append(picked, h), true
 		}
 	}
@@ -72,7 +92,7 @@ func witnesses(hosts []Host, place string) (picked []Host) {
 
 // nextHops gathers the addresses that the hosts' routes lead to.
 func (inv *Inventory) nextHops(ctx context.Context, hosts []Host) (hops map[string]bool, unheard []*ferryv1.Blocker) {
-	ctx, cancel := context.WithTimeout(ctx, nextHopsWithin)
+	ctx, cancel := context.WithTimeout(ctx, nextHopsTimeout)
 	defer cancel()
 	answers := make([]*connect.Response[agentv1.NextHopsResponse], len(hosts))
 	var asks sync.WaitGroup
@@ -100,12 +120,12 @@ func (inv *Inventory) nextHops(ctx context.Context, hosts []Host) (hops map[stri
 func Unheard(host string) *ferryv1.Blocker {
 	return &ferryv1.Blocker{
 		Kind: ferryv1.BlockedByHost, Subject: host,
-		Reason: fmt.Sprintf("the agent of %s does not answer, so nobody knows what runs there", host),
+		Reason: fmt.Sprintf("the agent of %s does not answer, so Ferry does not know what runs there", host),
 		Cure:   Revive(host),
 	}
 }
 
 // Revive is the cure for a host that does not answer.
 func Revive(host string) string {
-	return fmt.Sprintf("start the agent of %s or mend its link; or if it is powered off, ferry host down %[1]s", host)
+	return fmt.Sprintf("start the agent of %s or repair its link; or if it is powered off, ferry host down %[1]s", host)
 }

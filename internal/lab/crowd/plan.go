@@ -34,7 +34,7 @@ const (
 func Hosts(n int) []fleet.Host {
 	hosts := make([]fleet.Host, n)
 	for i := range hosts {
-		hosts[i] = fleet.Host{Name: fmt.Sprint("crowd", i), Rack: fmt.Sprint("crowd-r", i/hostsPerRack), Addr: Addr(i + 1)}
+		hosts[i] = fleet.Host{Name: fmt.Sprint("crowd", i), Rack: fmt.Sprint("crowd-r", i/hostsPerRack), Addr: Addr(i + 1), Simulated: true}
 	}
 	return hosts
 }

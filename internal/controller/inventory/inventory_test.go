@@ -1,0 +1,198 @@
+package inventory
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+)
+
+func TestTheStateOfAVM(t *testing.T) {
+	db := vmOn("r0h0", "db")
+	moving := db
+	moving.Move = fleet.Move{ID: "m", From: "r0h0", To: "r1h0", State: fleet.Open}
+	holds := &answer{incarnation: firstIncarnation, copies: []*agentv1.Copy{copyOf(db)}}
+	doubts := &answer{incarnation: firstIncarnation, copies: []*agentv1.Copy{{Vm: "db", InDoubt: true}}}
+	empty := &answer{incarnation: firstIncarnation}
+
+	tests := []struct {
+		name                string
+		record              fleet.VM
+		source, destination *answer // nil does not answer
+		want                string
+	}{
+		{"its host holds it", db, holds, empty, ferryv1.Running},
+		{"its host has no copy", db, empty, empty, ferryv1.Lost},
+		{"its host does not answer", db, nil, empty, ferryv1.Unknown},
+		{"its move is open", moving, holds, holds, ferryv1.Moving},
+		{"only its destination holds it", moving, empty, holds, ferryv1.Moving},
+		{"its source has no copy, and its destination does not answer", moving, empty, nil, ferryv1.Moving},
+		{"neither host of its move holds it", moving, empty, empty, ferryv1.Lost},
+		{"its source cannot learn the outcome", moving, doubts, nil, ferryv1.InDoubt},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			withRig(t, allHosts, []fleet.VM{test.record}, func(_ *testing.T, r *rig) {
+				for host, says := range map[string]*answer{"r0h0": test.source, "r1h0": test.destination} {
+					if r.silence(host); says != nil {
+						r.says(host, *says)
+					}
+				}
+				r.awaitPoll()
+				r.wantState("db", test.want)
+			})
+		})
+	}
+}
+
+func TestAReportFromBeforeAMoveDoesNotMakeTheVMLost(t *testing.T) {
+	withRig(t, allHosts, []fleet.VM{vmOn("r0h0", "db")}, func(_ *testing.T, r *rig) {
+		r.apply(ledger.Update{VMs: []fleet.VM{vmOn("r1h0", "db")}})
+		r.wantState("db", ferryv1.Running)
+		r.awaitPoll()
+		r.wantState("db", ferryv1.Lost)
+	})
+}
+
+func TestAVMIsNotLostWhileItBoots(t *testing.T) {
+	withRig(t, allHosts, nil, func(_ *testing.T, r *rig) {
+		done := r.Booting("db")
+		r.apply(ledger.Update{VMs: []fleet.VM{vmOn("r0h0", "db")}})
+		r.awaitPoll()
+		r.wantState("db", ferryv1.Unknown)
+		done()
+		r.awaitPoll()
+		r.wantState("db", ferryv1.Lost)
+	})
+}
+
+func TestMemoryAndGroupsFollowTheRecords(t *testing.T) {
+	withRig(t, allHosts, []fleet.VM{vmOn("r0h0", "a"), vmOn("r0h0", "b"), vmOn("r0h0", "c"), portOn("r0h0", "port")}, func(t *testing.T, r *rig) {
+		before := r.Snapshot(nil, []string{"r0"})
+		r.apply(ledger.Update{VMs: []fleet.VM{vmOn("r1h0", "a")}, DeletedVMs: []string{"b"}})
+		after := r.Snapshot(nil, []string{"r0"})
+
+		wantKeys(t, "the VMs to drain at first", before.VMs, "a", "b", "c")
+		wantKeys(t, "the VMs to drain afterwards", after.VMs, "c")
+		if h := before.Fleet["r0h0"]; h.Used != 3*fleet.MiB || h.Groups["group"] != 3 {
+			t.Errorf("the first snapshot has changed: r0h0 is %+v", h)
+		}
+		for _, name := range []string{"r0h0", "r1h0"} {
+			if h := after.Fleet[name]; h.Used != fleet.MiB || h.Groups["group"] != 1 {
+				t.Errorf("%s has one VM, and is %+v", name, h)
+			}
+		}
+	})
+}
+
+func TestACancelledCallDoesNotMarkAHostSilent(t *testing.T) {
+	withRig(t, allHosts, nil, func(t *testing.T, r *rig) {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		r.silence("r0h0")
+		r.Ask(ctx, "r0h0")
+		if h, _ := r.Host("r0h0"); h.Report.Silent() {
+			t.Error("r0h0 is marked silent")
+		}
+	})
+}
+
+func TestPollingALargeFleetIsBoundedAndReachesEveryHost(t *testing.T) {
+	hosts := make([]fleet.Host, 4*pollsPerSecond)
+	for i := range hosts {
+		hosts[i] = hostAt(1, fmt.Sprint("h", i), "r0", fleet.GiB)
+	}
+	withRig(t, hosts, nil, func(t *testing.T, r *rig) {
+		if len(r.asked()) > 2*pollsPerSecond {
+			t.Errorf("%d hosts were asked in under two seconds", len(r.asked()))
+		}
+		r.awaitPoll()
+		r.awaitPoll()
+		if len(r.asked()) != len(hosts) {
+			t.Errorf("only %d of %d hosts were asked", len(r.asked()), len(hosts))
+		}
+	})
+}
+
+func TestARestoreKeepsHostsAndCordonsUntilTheHostsHaveReported(t *testing.T) {
+	cordoned := r0h0
+	cordoned.Cordoned = true
+	withRig(t, []fleet.Host{cordoned, r1h0}, nil, func(t *testing.T, r *rig) {
+		r.apply(ledger.Update{Reset: true, Incarnation: "second"})
+		s := r.Snapshot(nil, nil)
+		wantKeys(t, "the hosts that may run unknown VMs", s.Unsure, "r0h0", "r1h0")
+		if !s.Fleet["r0h0"].Cordoned {
+			t.Error("r0h0 has lost its cordon")
+		}
+
+		r.apply(ledger.Update{Hosts: []fleet.Host{r0h0}})
+		r.says("r0h0", answer{incarnation: "second"})
+		r.awaitPoll()
+		wantKeys(t, "the hosts that may run unknown VMs", r.Snapshot(nil, nil).Unsure, "r1h0")
+		if lost := r.LostCordons(); !slices.Equal(lost, []string{"r0h0"}) {
+			t.Errorf("the cordons to put back are %v", lost)
+		}
+	})
+}
+
+func TestAfterARestoreAVMIsNotLostWhileAnyHostMayHoldIt(t *testing.T) {
+	for _, memory := range []fleet.Bytes{fleet.GiB, 0} {
+		hosts, backup := []fleet.Host{r0h0, hostAt(3, "r1h0", "r1", memory)}, []fleet.VM{vmOn("r0h0", "db")}
+		withRig(t, hosts, backup, func(_ *testing.T, r *rig) {
+			r.apply(ledger.Update{Reset: true, Incarnation: "second", Hosts: hosts, VMs: backup})
+			r.says("r0h0", answer{incarnation: "second"})
+			r.silence("r1h0")
+			r.awaitPoll()
+			r.wantState("db", ferryv1.Unknown)
+			r.says("r1h0", answer{incarnation: "second"})
+			r.awaitPoll()
+			r.wantState("db", ferryv1.Lost)
+		})
+	}
+}
+
+func TestAHostThatOffersNoMemoryIsStillDrained(t *testing.T) {
+	hosts := []fleet.Host{hostAt(1, "r0h0", "r0", 0), hostAt(2, "r0h1", "r0", 0), r1h0, gateway}
+	withRig(t, hosts, []fleet.VM{vmOn("r0h0", "db")}, func(t *testing.T, r *rig) {
+		s := r.Snapshot(nil, []string{"r0"})
+		wantKeys(t, "the VMs to drain", s.VMs, "db")
+		wantKeys(t, "the hosts of a drain", s.Fleet, "r0h0", "r0h1", "r1h0")
+		wantKeys(t, "the hosts of a move", r.Snapshot([]string{"db"}, nil).Fleet, "r0h0", "r1h0")
+	})
+}
+
+func TestAGatewaysPortIsDisconnectedUntilItsInterfaceIsBack(t *testing.T) {
+	port := portOn("gateway", "port")
+	withRig(t, allHosts, []fleet.VM{port}, func(t *testing.T, r *rig) {
+		r.wantState("port", ferryv1.Running)
+		r.says("gateway", answer{incarnation: firstIncarnation}) // it has rebooted
+		r.awaitPoll()
+		r.wantState("port", ferryv1.Disconnected)
+		if !r.triedToReconnect("port") {
+			t.Error("nobody tried to connect the port again")
+		}
+		r.says("gateway", answer{incarnation: firstIncarnation, copies: []*agentv1.Copy{copyOf(port)}})
+		r.awaitPoll()
+		r.wantState("port", ferryv1.Running)
+		r.silence("gateway")
+		r.awaitPoll()
+		r.wantState("port", ferryv1.Unknown)
+	})
+}
+
+func TestAnEndpointWithoutAnAgentIsNeverAsked(t *testing.T) {
+	frr := hostAt(9, "frr", "r0", 0)
+	frr.ThirdParty = true
+	withRig(t, []fleet.Host{r0h0, frr}, []fleet.VM{portOn("frr", "server")}, func(t *testing.T, r *rig) {
+		r.wantBlockers("r0")
+		r.wantState("server", ferryv1.Running)
+		if asked := r.asked(); !slices.Equal(asked, []string{"r0h0"}) {
+			t.Errorf("the hosts that were asked are %v", asked)
+		}
+	})
+}

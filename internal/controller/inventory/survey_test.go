@@ -1,0 +1,56 @@
+package inventory
+
+import (
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+)
+
+func TestASurveyFindsAHostThatOnlyRoutesStillName(t *testing.T) {
+	withRig(t, allHosts, nil, func(_ *testing.T, r *rig) {
+		r.wantBlockers("r0")
+		r.says("r1h0", answer{incarnation: firstIncarnation, nextHops: []string{"10.0.0.1", "10.0.0.77"}})
+		r.wantBlockers("r0", "10.0.0.77")
+	})
+}
+
+func TestASurveyWaitsForAHostThatHasNotReportedSinceARestore(t *testing.T) {
+	retired := hostAt(1, "r0-old", "r0", fleet.GiB)
+	retired.Down = true
+	for name, hosts := range map[string][]fleet.Host{
+		"an ordinary host":                     {r0h0, r1h0},
+		"a host that offers no memory":         {hostAt(1, "r0h0", "r0", 0), r1h0},
+		"a host with a retired host's address": {retired, r0h0, r1h0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, hosts, nil, func(_ *testing.T, r *rig) {
+				r.apply(ledger.Update{Reset: true, Incarnation: "second", Hosts: hosts})
+				r.says("r1h0", answer{incarnation: "second", nextHops: []string{"10.0.0.1"}})
+				r.silence("r0h0")
+				r.wantBlockers("r0", "r0h0")
+				r.says("r0h0", answer{incarnation: "second"})
+				r.wantBlockers("r0")
+			})
+		})
+	}
+}
+
+func TestAHostWithVMsAndNoRackMayStandInAnyRack(t *testing.T) {
+	db, rackless := vmOn("r0h0", "db"), hostAt(1, "r0h0", "", 0)
+	withRig(t, []fleet.Host{rackless, r0h1, r1h0, gateway}, []fleet.VM{db, portOn("gateway", "port")}, func(_ *testing.T, r *rig) {
+		r.wantBlockers("r0", "r0h0")
+		r.wantBlockers("r1", "r0h0")
+		r.wantBlockers("r0h1") // one host is not in doubt
+
+		r.apply(ledger.Update{DeletedVMs: []string{"db"}}) // as if a restore had lost the record
+		r.wantBlockers("r0", "r0h0")
+		r.says("r0h0", answer{incarnation: firstIncarnation})
+		r.wantBlockers("r0")
+
+		r.says("r0h0", answer{incarnation: firstIncarnation, copies: []*agentv1.Copy{copyOf(db)}})
+		r.apply(ledger.Update{Hosts: []fleet.Host{r0h0}})
+		r.wantBlockers("r1")
+	})
+}

@@ -1,0 +1,25 @@
+package inventory
+
+import "time"
+
+// Tuning: only how soon the controller notices a change depends on these.
+const (
+	// statusTimeout is how long an agent has to report on its host. It is a guess:
+	// a healthy agent answers from memory.
+	statusTimeout = time.Second
+
+	// Each agent is asked every pollEvery, or as often as pollsPerSecond allows,
+	// which is every 8s at 4,000 hosts. An agent that is in trouble is asked at
+	// every pollTick. All three are guesses.
+	pollEvery      = time.Second
+	pollsPerSecond = 500
+	pollTick       = 200 * time.Millisecond
+
+	// nextHopsTimeout is how long a host has to read its whole routing table, of
+	// up to 120,000 routes. It is a generous guess.
+	nextHopsTimeout = 2 * time.Second
+
+	// otherRacksSampled is how many racks, besides the one being surveyed, have one
+	// host's routes read. It is a guess at how many racks do not reboot together.
+	otherRacksSampled = 3
+)
