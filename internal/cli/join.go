@@ -1,23 +1,14 @@
 package cli
 
 import (
-	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/netip"
-	"os"
-	"path/filepath"
-	"slices"
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/ferry/api/client"
-	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/install"
-	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/pki/enroll"
 )
 
@@ -27,9 +18,14 @@ func joinCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "join TOKEN",
 		Short: "Add this machine to a cluster, with a token from an operator",
-		Long: `Join makes a key, has a controller certify it, and writes the configuration for
-the token's role: for a daemon with its systemd unit, and for a person so that
-the other commands need no flags. Give - to read the token from standard input.`,
+		Long: `Join creates a private key on this machine, has a controller sign a certificate for
+it, and writes the configuration for the token's role. A daemon also gets a systemd
+unit. Give - as the token to read it from standard input.
+
+To replace an expired or revoked certificate, join again with a token from
+"ferry token --role ROLE --name NAME". The machine keeps every setting that you do
+not pass again. A reinstalled host gets its rack, memory and link rates back from
+the cluster.`,
 		Example: `  ferry join "$TOKEN" --rack r0 --memory 480GiB --link 10Gbit`,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -47,78 +43,27 @@ the other commands need no flags. Give - to read the token from standard input.`
 			fmt.Fscan(cmd.InOrStdin(), &args[0])
 		}
 		token, err := enroll.ParseToken(args[0])
-		if err == nil {
-			err = completeNode(&node, token)
-		}
-		if err == nil {
-			*dir, err = makeHome(*dir, token.Role)
-		}
 		if err != nil {
 			return badInput(err)
 		}
-		return c.join(cmd.Context(), token, node, *dir)
+		join, err := install.PrepareJoin(token, node, *dir)
+		if err != nil {
+			return badInput(err)
+		}
+		announceCluster(cmd, fmt.Sprintf("controllers %s, named in the token", daemon.Addrs(token.Controllers)))
+		if err := join.Send(cmd.Context()); err != nil {
+			return err
+		}
+		return c.print(map[string]any{"role": join.Role, "name": join.Name, "config": join.ConfigFile()}, func(w io.Writer) { showJoin(w, join) })
 	})
 }
 
-// completeNode fills in the node's defaults, and finds its mistakes while the token
-// is still unspent.
-func completeNode(node *install.Node, token enroll.Token) error {
-	hostname, _ := os.Hostname()
-	node.Role, node.Name = token.Role, cmp.Or(node.Name, token.Name, hostname)
-	if !node.Addr.IsValid() {
-		// Connecting a UDP socket sends nothing, and picks the route.
-		conn, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(token.Controllers[0], fleet.EnrollPort)))
-		if err != nil {
-			return fmt.Errorf("%w (this machine needs a route to the controllers)", err)
-		}
-		defer conn.Close()
-		node.Addr = conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr()
+func showJoin(w io.Writer, join install.Join) {
+	joined, next := "joined", "ferry host list"
+	if join.Again {
+		joined, next = "joined again", "systemctl restart ferry-"+install.Verb(join.Role)
+	} else if join.IsDaemon() {
+		next = "systemctl enable --now " + install.UnitFile(join.Dir, join.Role)
 	}
-	switch {
-	case node.Role != pki.Host && node.Rack+node.Memory+node.Link+node.Uplink != "":
-		return fmt.Errorf("the token is for a %s, and only a host has a rack, memory and links", node.Role)
-	case node.Role == pki.Host && (node.Memory == "") != (node.Rack == ""):
-		return errors.New("a host that takes VMs needs both --rack and --memory; one that only connects to tenants needs neither")
-	}
-	_, memory := fleet.ParseBytes(cmp.Or(node.Memory, "0"))
-	_, link := fleet.ParseRate(cmp.Or(node.Link, "0"))
-	_, uplink := fleet.ParseRate(cmp.Or(node.Uplink, "0"))
-	return errors.Join(memory, link, uplink)
-}
-
-func makeHome(dir string, role pki.Role) (string, error) {
-	if dir == "" && slices.Contains(install.Daemons, role) {
-		dir = install.ConfigDir
-	} else if dir == "" {
-		config, err := os.UserConfigDir()
-		if err != nil {
-			return "", fmt.Errorf("%w; name a directory with --dir", err)
-		}
-		dir = filepath.Join(config, "ferry")
-	}
-	if err := os.MkdirAll(install.CertsDir(dir, role), 0o700); err != nil {
-		return "", fmt.Errorf("%w; use sudo, or name another directory with --dir", err)
-	}
-	return filepath.Abs(dir)
-}
-
-func (c *console) join(ctx context.Context, token enroll.Token, node install.Node, dir string) (err error) {
-	cluster := install.Cluster{Controllers: token.Controllers}
-	cluster.Store, cluster.Reflectors, err = enroll.Join(ctx, token, node.Name, node.Addr, install.CertsDir(dir, node.Role))
-	if err != nil {
-		return err
-	}
-	config, next := filepath.Join(dir, client.ConfigFile), "ferry host list"
-	if slices.Contains(install.Daemons, node.Role) {
-		config, next = install.ConfigFile(dir, node.Role), "systemctl enable --now "+install.UnitFile(dir, node.Role)
-		err = cluster.WriteDaemon(dir, dir, node)
-	} else {
-		err = cluster.WritePerson(dir, node.Role)
-	}
-	if err != nil {
-		return err
-	}
-	return c.print(map[string]any{"role": node.Role, "name": node.Name, "config": config}, func(w io.Writer) {
-		fmt.Fprintf(w, "joined as %s %s; its settings are in %s\n  next: %s\n", node.Role, node.Name, config, next)
-	})
+	fmt.Fprintf(w, "%s as %s %s; its settings are in %s\n  next: %s\n", joined, join.Role, join.Name, join.ConfigFile(), next)
 }

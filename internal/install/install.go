@@ -17,7 +17,6 @@ import (
 	"text/template"
 
 	"github.com/zeebo/xxh3"
-	"go.yaml.in/yaml/v3"
 
 	"github.com/tallowmere/ferry/api/client"
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -145,7 +144,7 @@ type settings struct {
 var unitTemplate string
 
 // WriteDaemon writes a daemon's configuration and unit into dir, which will be
-// at home on its machine.
+// at home on its machine. It keeps what an operator has added to either file.
 func (c Cluster) WriteDaemon(dir, home string, node Node) error {
 	verb := Verb(node.Role)
 	s := settings{
@@ -160,13 +159,18 @@ func (c Cluster) WriteDaemon(dir, home string, node Node) error {
 	case node.Role == pki.Reflector && len(c.Reflectors) > 2:
 		s.Mesh = c.Reflectors
 	}
-	config := bytes.NewBufferString(fmt.Sprintf("# The keys are the flags that `ferry %s --help` lists.\n", verb))
+	if err := writeSettings(ConfigFile(dir, node.Role), s); err != nil {
+		return err
+	}
+	if _, err := os.Stat(UnitFile(dir, node.Role)); err == nil {
+		return nil
+	}
 	var unit bytes.Buffer
-	return errors.Join(
-		yaml.NewEncoder(config).Encode(s),
-		template.Must(template.New("").Parse(unitTemplate)).Execute(&unit, map[string]string{"Daemon": verb, "Config": ConfigFile(home, node.Role), "Certs": s.Certs}),
-		os.WriteFile(ConfigFile(dir, node.Role), config.Bytes(), 0o644),
-		os.WriteFile(UnitFile(dir, node.Role), unit.Bytes(), 0o644))
+	fields := map[string]string{"Daemon": verb, "Config": ConfigFile(home, node.Role), "Certs": s.Certs}
+	if err := template.Must(template.New("").Parse(unitTemplate)).Execute(&unit, fields); err != nil {
+		return err
+	}
+	return os.WriteFile(UnitFile(dir, node.Role), unit.Bytes(), 0o644)
 }
 
 // pairFor shares hosts out among the pairs of reflectors.

@@ -5,9 +5,12 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"time"
 )
 
@@ -86,6 +89,20 @@ type Fingerprint [sha256.Size]byte
 
 // Fingerprint is that of the authority's certificate.
 func (a *Authority) Fingerprint() Fingerprint { return sha256.Sum256(a.cert.Raw) }
+
+// ReadFingerprint is that of the authority which the identity in dir trusts.
+func ReadFingerprint(dir string) (Fingerprint, error) {
+	path := filepath.Join(dir, AuthorityFile)
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return Fingerprint{}, err
+	}
+	block, _ := pem.Decode(file)
+	if block == nil {
+		return Fingerprint{}, fmt.Errorf("%s holds no certificate", path)
+	}
+	return sha256.Sum256(block.Bytes), nil
+}
 
 // WelcomeTLS is ServerTLS for a server that also talks to callers with no
 // certificate. It shows them the authority's, to check by its Fingerprint.

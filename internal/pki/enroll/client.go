@@ -73,13 +73,19 @@ func (c Client) Renew(ctx context.Context, dir string) error {
 	return request.Save(dir, pki.Certificate{Holder: resp.Holder, Authority: resp.Authority})
 }
 
-// Join writes a new identity into dir, and says where the cluster's parts are.
-func Join(ctx context.Context, token Token, name string, addr netip.Addr, dir string) (store, reflectors []netip.Addr, err error) {
+// Joined is what the cluster tells a machine that has joined it.
+type Joined struct {
+	Store, Reflectors []netip.Addr
+	Host              fleet.Host // the settings that a host of this name last registered, if any
+}
+
+// Join writes a new identity into dir.
+func Join(ctx context.Context, token Token, name string, addr netip.Addr, dir string) (joined Joined, err error) {
 	c := Client{token.Controllers, daemon.ClientTLS(nil, pki.StrangerTLS(token.Authority))}
 	request := pki.NewRequest()
 	resp, err := ask(ctx, c, enrollv1.EnrollClient.Join, &enrollv1.JoinRequest{Secret: token.Secret, Name: name, PublicKey: request.PublicKey(), Addr: addr.String()})
 	if err != nil {
-		return nil, nil, err
+		return joined, err
 	}
 	if len(resp.AuthorityKey) > 0 {
 		authority, err := pki.ParseAuthority(resp.AuthorityKey)
@@ -87,14 +93,16 @@ func Join(ctx context.Context, token Token, name string, addr netip.Addr, dir st
 			err = authority.Save(dir)
 		}
 		if err != nil {
-			return nil, nil, err
+			return joined, err
 		}
 	}
 	err = errors.Join(
 		request.Save(dir, pki.Certificate{Holder: resp.Certificate.GetHolder(), Authority: resp.Certificate.GetAuthority()}),
-		(*daemon.Addrs)(&store).Set(strings.Join(resp.Store, ",")),
-		(*daemon.Addrs)(&reflectors).Set(strings.Join(resp.Reflectors, ",")))
-	return store, reflectors, err
+		(*daemon.Addrs)(&joined.Store).Set(strings.Join(resp.Store, ",")),
+		(*daemon.Addrs)(&joined.Reflectors).Set(strings.Join(resp.Reflectors, ",")))
+	host := resp.Host
+	joined.Host = fleet.Host{Rack: host.GetRack(), Memory: fleet.Bytes(host.GetMemory()), Link: fleet.Rate(host.GetLink()), Uplink: fleet.Rate(host.GetUplink())}
+	return joined, err
 }
 
 // RenewWithin is how long before its end a certificate should be renewed. It

@@ -46,7 +46,7 @@ func (r rig) token(role pki.Role, name string, lifetime time.Duration) Token {
 
 func (r rig) join(token Token, name string) (dir string, err error) {
 	dir = r.TempDir()
-	_, _, err = Join(r.Context(), token, name, netip.Addr{}, dir)
+	_, err = Join(r.Context(), token, name, netip.Addr{}, dir)
 	return dir, err
 }
 

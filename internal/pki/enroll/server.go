@@ -141,6 +141,13 @@ func (s Server) Join(ctx context.Context, req *enrollv1.JoinRequest) (*enrollv1.
 	if holder.Role == pki.Controller {
 		resp.AuthorityKey = s.Authority.Marshal()
 	}
+	if holder.Role == pki.Host {
+		host, err := s.Ledger.Host(ctx, holder.Name)
+		if err != nil && !errors.Is(err, ledger.ErrNoHost) {
+			return nil, unavailable(err)
+		}
+		resp.Host = &enrollv1.HostSettings{Rack: host.Rack, Memory: int64(host.Memory), Link: float64(host.Link), Uplink: float64(host.Uplink)}
+	}
 	return resp, nil
 }
 

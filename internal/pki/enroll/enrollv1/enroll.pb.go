@@ -208,6 +208,7 @@ type JoinResponse struct {
 	Store         []string               `protobuf:"bytes,2,rep,name=store,proto3" json:"store,omitempty"`
 	Reflectors    []string               `protobuf:"bytes,3,rep,name=reflectors,proto3" json:"reflectors,omitempty"`
 	AuthorityKey  []byte                 `protobuf:"bytes,4,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"` // only for a controller
+	Host          *HostSettings          `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`                                     // only for a host that has registered before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +271,82 @@ func (x *JoinResponse) GetAuthorityKey() []byte {
 	return nil
 }
 
+func (x *JoinResponse) GetHost() *HostSettings {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+// HostSettings are what a host last registered, in bytes and bytes a second.
+type HostSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rack          string                 `protobuf:"bytes,1,opt,name=rack,proto3" json:"rack,omitempty"`
+	Memory        int64                  `protobuf:"varint,2,opt,name=memory,proto3" json:"memory,omitempty"`
+	Link          float64                `protobuf:"fixed64,3,opt,name=link,proto3" json:"link,omitempty"`
+	Uplink        float64                `protobuf:"fixed64,4,opt,name=uplink,proto3" json:"uplink,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostSettings) Reset() {
+	*x = HostSettings{}
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostSettings) ProtoMessage() {}
+
+func (x *HostSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostSettings.ProtoReflect.Descriptor instead.
+func (*HostSettings) Descriptor() ([]byte, []int) {
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HostSettings) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+func (x *HostSettings) GetMemory() int64 {
+	if x != nil {
+		return x.Memory
+	}
+	return 0
+}
+
+func (x *HostSettings) GetLink() float64 {
+	if x != nil {
+		return x.Link
+	}
+	return 0
+}
+
+func (x *HostSettings) GetUplink() float64 {
+	if x != nil {
+		return x.Uplink
+	}
+	return 0
+}
+
 type RenewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
@@ -279,7 +356,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[4]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +368,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[4]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +381,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{4}
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RenewRequest) GetPublicKey() []byte {
@@ -324,7 +401,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[5]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +413,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[5]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +426,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{5}
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Certificate) GetHolder() []byte {
@@ -376,7 +453,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[6]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +465,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[6]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +478,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{6}
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RevokeRequest) GetRole() string {
@@ -426,7 +503,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[7]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +515,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[7]
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +528,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{7}
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{8}
 }
 
 var File_internal_pki_enroll_enrollv1_enroll_proto protoreflect.FileDescriptor
@@ -471,14 +548,20 @@ const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x12\n" +
-	"\x04addr\x18\x04 \x01(\tR\x04addr\"\xa9\x01\n" +
+	"\x04addr\x18\x04 \x01(\tR\x04addr\"\xdc\x01\n" +
 	"\fJoinResponse\x12>\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1c.ferry.enroll.v1.CertificateR\vcertificate\x12\x14\n" +
 	"\x05store\x18\x02 \x03(\tR\x05store\x12\x1e\n" +
 	"\n" +
 	"reflectors\x18\x03 \x03(\tR\n" +
 	"reflectors\x12#\n" +
-	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\"-\n" +
+	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\x121\n" +
+	"\x04host\x18\x05 \x01(\v2\x1d.ferry.enroll.v1.HostSettingsR\x04host\"f\n" +
+	"\fHostSettings\x12\x12\n" +
+	"\x04rack\x18\x01 \x01(\tR\x04rack\x12\x16\n" +
+	"\x06memory\x18\x02 \x01(\x03R\x06memory\x12\x12\n" +
+	"\x04link\x18\x03 \x01(\x01R\x04link\x12\x16\n" +
+	"\x06uplink\x18\x04 \x01(\x01R\x06uplink\"-\n" +
 	"\fRenewRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\"C\n" +
@@ -507,34 +590,36 @@ func file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP() []byte {
 	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescData
 }
 
-var file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_pki_enroll_enrollv1_enroll_proto_goTypes = []any{
 	(*InviteRequest)(nil),       // 0: ferry.enroll.v1.InviteRequest
 	(*InviteResponse)(nil),      // 1: ferry.enroll.v1.InviteResponse
 	(*JoinRequest)(nil),         // 2: ferry.enroll.v1.JoinRequest
 	(*JoinResponse)(nil),        // 3: ferry.enroll.v1.JoinResponse
-	(*RenewRequest)(nil),        // 4: ferry.enroll.v1.RenewRequest
-	(*Certificate)(nil),         // 5: ferry.enroll.v1.Certificate
-	(*RevokeRequest)(nil),       // 6: ferry.enroll.v1.RevokeRequest
-	(*RevokeResponse)(nil),      // 7: ferry.enroll.v1.RevokeResponse
-	(*durationpb.Duration)(nil), // 8: google.protobuf.Duration
+	(*HostSettings)(nil),        // 4: ferry.enroll.v1.HostSettings
+	(*RenewRequest)(nil),        // 5: ferry.enroll.v1.RenewRequest
+	(*Certificate)(nil),         // 6: ferry.enroll.v1.Certificate
+	(*RevokeRequest)(nil),       // 7: ferry.enroll.v1.RevokeRequest
+	(*RevokeResponse)(nil),      // 8: ferry.enroll.v1.RevokeResponse
+	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
 }
 var file_internal_pki_enroll_enrollv1_enroll_proto_depIdxs = []int32{
-	8, // 0: ferry.enroll.v1.InviteRequest.lifetime:type_name -> google.protobuf.Duration
-	5, // 1: ferry.enroll.v1.JoinResponse.certificate:type_name -> ferry.enroll.v1.Certificate
-	0, // 2: ferry.enroll.v1.Enroll.Invite:input_type -> ferry.enroll.v1.InviteRequest
-	2, // 3: ferry.enroll.v1.Enroll.Join:input_type -> ferry.enroll.v1.JoinRequest
-	4, // 4: ferry.enroll.v1.Enroll.Renew:input_type -> ferry.enroll.v1.RenewRequest
-	6, // 5: ferry.enroll.v1.Enroll.Revoke:input_type -> ferry.enroll.v1.RevokeRequest
-	1, // 6: ferry.enroll.v1.Enroll.Invite:output_type -> ferry.enroll.v1.InviteResponse
-	3, // 7: ferry.enroll.v1.Enroll.Join:output_type -> ferry.enroll.v1.JoinResponse
-	5, // 8: ferry.enroll.v1.Enroll.Renew:output_type -> ferry.enroll.v1.Certificate
-	7, // 9: ferry.enroll.v1.Enroll.Revoke:output_type -> ferry.enroll.v1.RevokeResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	9, // 0: ferry.enroll.v1.InviteRequest.lifetime:type_name -> google.protobuf.Duration
+	6, // 1: ferry.enroll.v1.JoinResponse.certificate:type_name -> ferry.enroll.v1.Certificate
+	4, // 2: ferry.enroll.v1.JoinResponse.host:type_name -> ferry.enroll.v1.HostSettings
+	0, // 3: ferry.enroll.v1.Enroll.Invite:input_type -> ferry.enroll.v1.InviteRequest
+	2, // 4: ferry.enroll.v1.Enroll.Join:input_type -> ferry.enroll.v1.JoinRequest
+	5, // 5: ferry.enroll.v1.Enroll.Renew:input_type -> ferry.enroll.v1.RenewRequest
+	7, // 6: ferry.enroll.v1.Enroll.Revoke:input_type -> ferry.enroll.v1.RevokeRequest
+	1, // 7: ferry.enroll.v1.Enroll.Invite:output_type -> ferry.enroll.v1.InviteResponse
+	3, // 8: ferry.enroll.v1.Enroll.Join:output_type -> ferry.enroll.v1.JoinResponse
+	6, // 9: ferry.enroll.v1.Enroll.Renew:output_type -> ferry.enroll.v1.Certificate
+	8, // 10: ferry.enroll.v1.Enroll.Revoke:output_type -> ferry.enroll.v1.RevokeResponse
+	7, // [7:11] is the sub-list for method output_type
+	3, // [3:7] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_pki_enroll_enrollv1_enroll_proto_init() }
@@ -548,7 +633,7 @@ func file_internal_pki_enroll_enrollv1_enroll_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc), len(file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
