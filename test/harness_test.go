@@ -157,7 +157,7 @@ func (l *lab) command(args ...string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(l.t.Context(), 8*time.Minute)
 	l.t.Cleanup(cancel)
 	cmd := exec.CommandContext(ctx, l.bin, args...)
-	cmd.Env = append(os.Environ(), "FERRY_LAB="+l.dir, "FERRY_CONFIG=")
+	cmd.Env = append(os.Environ(), "FERRY_LAB="+l.dir, "FERRY_CONFIG=", "XDG_CONFIG_HOME="+l.dir) // so that the lab is the only cluster
 	return cmd
 }
 

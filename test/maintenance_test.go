@@ -83,11 +83,13 @@ func (l *lab) startPaused(places ...string) {
 	if err != nil || drain.Start() != nil {
 		l.t.Fatal("cannot start the drain:", err)
 	}
-	plan, _ := bufio.NewReader(progress).ReadString('\n')
+	lines := bufio.NewReader(progress)
+	cluster, _ := lines.ReadString('\n')
+	plan, _ := lines.ReadString('\n')
 	drain.Process.Signal(syscall.SIGHUP)
 	drain.Wait()
-	if !strings.Contains(plan, "bandwidth cap at 40Mbit (job slow)") {
-		l.t.Fatalf("the drain began with %q", plan)
+	if !strings.Contains(cluster, "the lab in "+l.dir) || !strings.Contains(plan, "bandwidth cap at 40Mbit (job slow)") {
+		l.t.Fatalf("the drain began with %q", cluster+plan)
 	}
 	l.expect(0, "pause", "paused: drain "+places[0])
 }

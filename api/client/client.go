@@ -75,7 +75,7 @@ func (c *Client) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 }
 
 // atLeader repeats call until a controller has answered it, or none has for the
-// client's patience. A long call reports with heard that it is being answered.
+// client's LeaderTimeout. A long call reports with heard that it is being answered.
 func (c *Client) atLeader(ctx context.Context, call func(ctx context.Context, heard func()) error) error {
 	var failingSince time.Time
 	for {
@@ -92,7 +92,7 @@ func (c *Client) atLeader(ctx context.Context, call func(ctx context.Context, he
 		c.leader.Store(nil)
 		if failingSince.IsZero() {
 			failingSince = time.Now()
-		} else if c.config.Patience > 0 && time.Since(failingSince) > c.config.Patience {
+		} else if c.config.LeaderTimeout > 0 && time.Since(failingSince) > c.config.LeaderTimeout {
 			return err
 		}
 		wait.For(ctx, askEvery)
@@ -129,8 +129,8 @@ func (c *Client) Leader(ctx context.Context) (netip.Addr, error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if c.config.Patience > 0 {
-		defer time.AfterFunc(c.config.Patience, cancel).Stop()
+	if c.config.LeaderTimeout > 0 {
+		defer time.AfterFunc(c.config.LeaderTimeout, cancel).Stop()
 	}
 	type answer struct {
 		from netip.Addr

@@ -81,9 +81,9 @@ func (s *scripted) heard() []*ferryv1.SubmitJobRequest {
 	return slices.Clone(s.orders)
 }
 
-func twoControllers(t *testing.T, patience time.Duration) (c *Client, first, second *scripted) {
+func twoControllers(t *testing.T, leaderTimeout time.Duration) (c *Client, first, second *scripted) {
 	authority := must.Get(pki.NewAuthority())
-	config := Config{Certs: t.TempDir(), Patience: patience}
+	config := Config{Certs: t.TempDir(), LeaderTimeout: leaderTimeout}
 	if err := authority.Issue(config.Certs, pki.Operator, "ann"); err != nil {
 		t.Fatal(err)
 	}
@@ -172,17 +172,34 @@ func TestTheWrongClustersCertificateIsNotWaitedOut(t *testing.T) {
 	}
 }
 
-func TestFindPrefersARunningLab(t *testing.T) {
-	lab, home := t.TempDir(), t.TempDir()
-	t.Setenv("FERRY_CONFIG", "")
-	t.Setenv("FERRY_LAB", lab)
-	t.Setenv("XDG_CONFIG_HOME", home)
-	for _, dir := range []string{filepath.Join(home, "ferry"), lab} {
-		if err := (Config{Certs: "certs"}).Write(dir); err != nil {
-			t.Fatal(err)
+func TestFindNeverGuessesBetweenClusters(t *testing.T) {
+	authorities := map[rune]*pki.Authority{'A': must.Get(pki.NewAuthority()), 'B': must.Get(pki.NewAuthority())}
+	tests := []struct{ clusters, want string }{ // of the lab, the user and the machine
+		{"---", "found no cluster"},
+		{"A--", "lab"},
+		{"-A-", "user"},
+		{"--A", "machine"},
+		{"-AA", "user"},
+		{"AB-", "found 2 clusters"},
+		{"A-B", "found 2 clusters"},
+		{"-AB", "found 2 clusters"},
+	}
+	for _, test := range tests {
+		root := t.TempDir()
+		dirs := []string{filepath.Join(root, "lab"), filepath.Join(root, "user"), filepath.Join(root, "machine")}
+		for i, cluster := range test.clusters {
+			if authority := authorities[cluster]; authority != nil {
+				must.Do(t, authority.Issue(filepath.Join(dirs[i], "certs"), pki.Operator, "ann"))
+				must.Do(t, Config{Certs: "certs"}.Write(dirs[i]))
+			}
 		}
-		if config, err := Find(); err != nil || config.Certs != filepath.Join(dir, "certs") {
-			t.Errorf("found %+v, %v; want the file in %s", config, err, dir)
+		config, err := findIn(dirs)
+		got := filepath.Base(filepath.Dir(config.Path))
+		if err != nil {
+			got = err.Error()
+		}
+		if !strings.HasPrefix(got, test.want) {
+			t.Errorf("%s: got %q, want %q", test.clusters, got, test.want)
 		}
 	}
 }

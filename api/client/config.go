@@ -11,11 +11,14 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/namespace"
 )
 
@@ -34,20 +37,34 @@ type Config struct {
 	// controllers cannot be reached from this one.
 	Netns string `yaml:"netns,omitempty"`
 
+	// Lab says that the cluster is a lab, where everything is a rehearsal.
+	Lab bool `yaml:"lab,omitempty"`
+
 	// Dial opens connections, if set. It overrides Netns.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error) `yaml:"-"`
 
-	// Patience is how long a call waits for a controller to lead. Zero means
+	// LeaderTimeout is how long a call waits for a controller to lead. Zero means
 	// for as long as its context lasts.
-	Patience time.Duration `yaml:"-"`
+	LeaderTimeout time.Duration `yaml:"-"`
+
+	// Path is the file that the Config was read from, if any.
+	Path string `yaml:"-"`
+}
+
+// String names the cluster for an operator.
+func (c Config) String() string {
+	if c.Lab {
+		return fmt.Sprintf("the lab in %s (a rehearsal; no real host is touched)", filepath.Dir(c.Path))
+	}
+	return fmt.Sprintf("controllers %s, from %s", daemon.Addrs(c.Controllers), c.Path)
 }
 
 // LabDir is where a lab keeps its files, and while it is up a ConfigFile.
 func LabDir() string { return cmp.Or(os.Getenv("FERRY_LAB"), "/var/tmp/ferry-lab") }
 
-// Find reads the file that $FERRY_CONFIG names, or else the first that exists
-// of the lab's, the user's and the machine's. The lab's comes first so that a
-// command meant as a rehearsal never reaches production.
+// Find reads the file that $FERRY_CONFIG names. Without that it looks for the lab's,
+// the user's and the machine's files, and fails if they name different clusters:
+// any order of preference would let a rehearsal answer for a real drain, or the reverse.
 func Find() (Config, error) {
 	if path := os.Getenv("FERRY_CONFIG"); path != "" {
 		return ReadConfig(path)
@@ -56,14 +73,47 @@ func Find() (Config, error) {
 	if home, err := os.UserConfigDir(); err == nil {
 		dirs = append(dirs, filepath.Join(home, "ferry"))
 	}
-	dirs = append(dirs, "/etc/ferry")
+	return findIn(append(dirs, "/etc/ferry"))
+}
+
+func findIn(dirs []string) (Config, error) {
+	var found []Config
+	var denied error
 	for _, dir := range dirs {
-		if config, err := ReadConfig(filepath.Join(dir, ConfigFile)); !errors.Is(err, fs.ErrNotExist) {
-			return config, err
+		config, err := ReadConfig(filepath.Join(dir, ConfigFile))
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+		case errors.Is(err, fs.ErrPermission):
+			denied = err // as is /etc/ferry on a control machine, for all but root
+		case err != nil:
+			return Config{}, err
+		case !slices.ContainsFunc(found, config.sameCluster):
+			found = append(found, config)
 		}
 	}
-	return Config{}, fmt.Errorf("found no cluster: there is no %s in %s\n  try: start a lab with `ferry lab up FILE`, or name a cluster's file with --config",
-		ConfigFile, strings.Join(dirs, " or "))
+	switch len(found) {
+	case 0:
+		return Config{}, cmp.Or(denied, fmt.Errorf("found no cluster: there is no %s in %s\n  try: start a lab with `ferry lab up FILE`, or name a cluster's file with --config",
+			ConfigFile, strings.Join(dirs, " or ")))
+	case 1:
+		return found[0], nil
+	}
+	choices, cure := "", "pass one of these flags, or set FERRY_CONFIG to one of these files"
+	for _, config := range found {
+		what := "controllers " + daemon.Addrs(config.Controllers).String()
+		if config.Lab {
+			what, cure = "a lab, for rehearsals", cure+"; or remove the lab with `ferry lab down`"
+		}
+		choices += fmt.Sprintf("\n  --config %s  (%s)", config.Path, what)
+	}
+	return Config{}, fmt.Errorf("found %d clusters, and will not guess which one you mean; nothing was done%s\n  try: %s", len(found), choices, cure)
+}
+
+// sameCluster reports whether both trust the same certificate authority.
+func (c Config) sameCluster(other Config) bool {
+	ours, err := pki.ReadFingerprint(c.Certs)
+	theirs, errOther := pki.ReadFingerprint(other.Certs)
+	return err == nil && errOther == nil && ours == theirs
 }
 
 // ReadConfig reads the file at path.
@@ -76,6 +126,7 @@ func ReadConfig(path string) (Config, error) {
 	if err != nil {
 		return Config{}, fmt.Errorf("read %s: %w", path, err)
 	}
+	config.Path = path
 	if !filepath.IsAbs(config.Certs) {
 		config.Certs = filepath.Join(filepath.Dir(path), config.Certs)
 	}

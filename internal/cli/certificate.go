@@ -29,12 +29,13 @@ func asEnrollment(cmd *cobra.Command, run func(ctx context.Context, e enrollment
 		if err != nil {
 			return badInput(err)
 		}
+		announceCluster(cmd, config.String())
 		id, err := pki.Load(config.Certs)
 		if err != nil {
 			return badInput(err)
 		}
-		if config.Netns != "" {
-			return badInput(errors.New("a lab is up, and its certificates are its own; name a cluster with --config, or run `ferry lab down`"))
+		if config.Lab {
+			return badInput(errors.New("a lab makes its own certificates, and this command does not work on one; name a real cluster with --config"))
 		}
 		return run(cmd.Context(), enrollment{c, enroll.NewClient(id, config.Controllers), config.Certs}, args)
 	})

@@ -95,6 +95,7 @@ func labUpCommand() *cobra.Command {
 		if err := lab.Up(cmd.Context(), config); err != nil {
 			return labExit(err)
 		}
+		warnIfLabIsNotTheDefault(cmd, config.Dir)
 		if flags.json {
 			return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{"up": true, "dir": config.Dir, "seed": config.Scenario.Seed})
 		}
@@ -102,6 +103,13 @@ func labUpCommand() *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+// warnIfLabIsNotTheDefault keeps an operator from rehearsing on a real cluster.
+func warnIfLabIsNotTheDefault(cmd *cobra.Command, dir string) {
+	if found, err := client.Find(); err != nil || !found.Lab {
+		printNotice(cmd, "WARNING: another cluster is configured here, so commands do not reach the lab by themselves.\n  To rehearse, first run: export FERRY_CONFIG="+filepath.Join(dir, client.ConfigFile))
+	}
 }
 
 func labDownCommand() *cobra.Command {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -51,7 +50,11 @@ func (kinds nameKinds) list(ctx context.Context, api *client.Client) (names []st
 
 // complete is the shell's completion of such a name.
 func (kinds nameKinds) complete(cmd *cobra.Command, _ []string, typed string) ([]string, cobra.ShellCompDirective) {
-	api, err := reach(cmd, time.Second)
+	config, err := findCluster(cmd)
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveNoFileComp
+	}
+	api, err := connectTo(config, completionTimeout)
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -16,10 +15,6 @@ import (
 
 	"github.com/tallowmere/ferry/api/client"
 )
-
-// patience is how long a verb waits for some controller to lead. It covers an
-// election in the store followed by one among the controllers.
-const patience = 15 * time.Second
 
 // A console is one run of an operator's verb: the cluster, and where to print.
 type console struct {
@@ -39,7 +34,12 @@ func asOperator(cmd *cobra.Command, kinds nameKinds, run func(ctx context.Contex
 			// The API takes an empty name for "all", and an unset shell variable must not.
 			return badInput(errors.New("a name is empty"))
 		}
-		api, err := reach(cmd, patience)
+		config, err := findCluster(cmd)
+		if err != nil {
+			return badInput(err)
+		}
+		announceCluster(cmd, config.String())
+		api, err := connectTo(config, leaderTimeout)
 		if err != nil {
 			return badInput(err)
 		}
@@ -65,26 +65,6 @@ func asLocal(cmd *cobra.Command, run func(cmd *cobra.Command, c *console, args [
 		return withExitCode(run(cmd, &console{out: cmd.OutOrStdout(), status: cmd.ErrOrStderr(), json: *asJSON}, args))
 	}
 	return cmd
-}
-
-func clusterFlag(cmd *cobra.Command) {
-	cmd.Flags().String("config", "", "the `file` that says how to reach the cluster (default: a running lab's, or ~/.config/ferry/operator.yaml, or /etc/ferry/operator.yaml)")
-}
-
-func findCluster(cmd *cobra.Command) (client.Config, error) {
-	if path := cmd.Flag("config").Value.String(); path != "" {
-		return client.ReadConfig(path)
-	}
-	return client.Find()
-}
-
-func reach(cmd *cobra.Command, patience time.Duration) (*client.Client, error) {
-	config, err := findCluster(cmd)
-	if err != nil {
-		return nil, err
-	}
-	config.Patience = patience
-	return client.New(config)
 }
 
 // withExitCode tells a mistake and a refusal from a failure.

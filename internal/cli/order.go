@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -17,10 +16,6 @@ import (
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
-
-// confirmWait is how long a drain waits for every endpoint to confirm its
-// routes before it names those that have not. They need well under a second.
-const confirmWait = 5 * time.Second
 
 // orderFlags adds the flags of every verb that starts a job, and returns the
 // order that they fill in.

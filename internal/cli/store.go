@@ -51,6 +51,7 @@ func onMember(cmd *cobra.Command, run func(ctx context.Context, s storeConsole, 
 		if err != nil {
 			return badInput(fmt.Errorf("%w\n  try: the same command as root, on a member of the store", err))
 		}
+		announceCluster(cmd, fmt.Sprintf("store members %s, from %s", daemon.Addrs(s.config.Store), *path))
 		return run(cmd.Context(), s, args)
 	})
 }

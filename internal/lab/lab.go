@@ -75,7 +75,7 @@ func Up(ctx context.Context, c Config) error {
 		return errors.Join(err, remove(c.Dir, nodesDir))
 	}
 	operator := layOut(c).operatorConfig(c.Dir)
-	operator.Netns = box.Netns()
+	operator.Netns, operator.Lab = box.Netns(), true
 	return operator.Write(c.Dir)
 }
 
