@@ -15,29 +15,55 @@ func init() { verbs = append(verbs, recoverCommand) }
 func recoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover VM",
-		Short: "Resume an in-doubt VM from the copy on its source",
-		Long: `A VM is in doubt when its destination vanished just as it took over. Nobody can
-know whether it ran there, so the source keeps its copy paused and whole.
+		Short: "Bring back a VM that is in doubt or lost",
+		Long: `A VM is in doubt when the destination host of its move vanished just as it took
+over. Ferry cannot know whether the VM ran there, so the source host keeps a
+paused copy. There are two ways to bring the VM back on the source:
 
-Recover resumes that copy. Whatever the VM did on the destination, if it ran at
-all, is lost. It is refused while the destination could still be running the VM:
-that host must have rebooted, or you must vouch for it with --fenced.`,
-		Args: cobra.ExactArgs(1),
+  --boot    Discard the paused memory, and boot the VM again. The guest finds its
+            disk as after a power cut. This is the safe choice for a VM with a
+            disk, and the only one for a lost VM, of which no copy is left.
+  --resume  Resume the paused memory. Whatever the VM did in memory on the
+            destination is lost. This is the default for a VM without a disk.
+
+WARNING: --resume can corrupt a VM's disk. If the VM ran on the destination, its
+writes are still on the disk, and the older memory knows nothing of them.
+
+Either way, the destination must not be running the VM. Ferry checks that by itself
+if the destination has rebooted. Otherwise power it off, and pass --fenced.
+
+WARNING: Ferry cannot verify --fenced. If the destination is still powered on, two
+copies of the VM will run.`,
+		Example: "  ferry recover db --boot\n  ferry recover db --boot --fenced",
+		Args:    cobra.ExactArgs(1),
 	}
-	fenced := cmd.Flags().Bool("fenced", false, "your word that the destination is powered off; if it is not, the VM runs twice")
+	var request ferryv1.RecoverVMRequest
+	cmd.Flags().BoolVar(&request.Boot, "boot", false, "discard the VM's memory, and boot it again")
+	cmd.Flags().BoolVar(&request.Resume, "resume", false, "resume the paused memory, even if the VM has a disk that this may corrupt")
+	cmd.Flags().BoolVar(&request.Fenced, "fenced", false, "state that you have confirmed that the destination is powered off")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
-		recovered, err := c.RecoverVM(ctx, &ferryv1.RecoverVMRequest{Name: args[0], Fenced: *fenced})
+		request.Name = args[0]
+		recovered, err := c.RecoverVM(ctx, &request)
 		if err != nil {
 			return err
 		}
-		vm := recovered.Vm
-		return c.print(vmJSON(vm), func(w io.Writer) {
-			if !recovered.Resumed {
-				fmt.Fprintf(w, "%s is not in doubt: it runs on %s, and nothing was changed\n", args[0], vm.Host)
-				return
-			}
-			fmt.Fprintf(w, "recovered: %s runs on %s at sequence %d, from the moment when it was paused\n", args[0], vm.Host, vm.Sequence)
-			fmt.Fprintln(w, "  if it ran on the destination, what it did there is lost, even what it confirmed to its clients")
-		})
+		return c.print(vmJSON(recovered.Vm), func(w io.Writer) { showRecovery(w, recovered) })
 	})
+}
+
+func showRecovery(w io.Writer, recovered *ferryv1.RecoverVMResponse) {
+	vm, name := recovered.Vm, recovered.Vm.Spec.Name
+	switch {
+	case recovered.Booted:
+		fmt.Fprintf(w, "recovered: %s has been booted again on %s, at sequence %d\n", name, vm.Host, vm.Sequence)
+		fmt.Fprintln(w, "  Everything that the VM held only in memory is lost, as after a power cut.")
+	case recovered.Resumed:
+		fmt.Fprintf(w, "recovered: %s runs on %s at sequence %d, from the moment when it was paused\n", name, vm.Host, vm.Sequence)
+		fmt.Fprintln(w, "  If the VM ran on the destination, what it did in memory there is lost, even work that it confirmed to its clients.")
+		if disk := vm.Spec.GetQemu().GetDisk(); disk != "" {
+			fmt.Fprintf(w, "  WARNING: any writes that it made to %s there remain. If it made some, its file systems are now at risk: check them.\n", disk)
+		}
+	default:
+		fmt.Fprintf(w, "%s is not in doubt: it runs on %s, and nothing was changed\n", name, vm.Host)
+	}
 }

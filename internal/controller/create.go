@@ -13,6 +13,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/address"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -33,6 +34,7 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 	for _, wanted := range req.Vms {
 		names = append(names, wanted.Spec.GetName())
 	}
+	existing := c.currentVMs(ctx, names...) // before Booting, which hides their states
 	defer c.fleet.Booting(names...)()
 	if err := c.answering(ctx, req.Vms); err != nil {
 		return nil, err
@@ -48,19 +50,41 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 		return nil, err
 	}
 
-	response := &ferryv1.CreateVMsResponse{}
+	response := &ferryv1.CreateVMsResponse{Vms: make([]*ferryv1.VM, len(vms))}
 	var boots errgroup.Group
 	boots.SetLimit(atOnce)
-	for _, vm := range vms {
-		state := ferryv1.Running
-		if vm.Move == (fleet.Move{}) {
-			boots.Go(func() error { return c.boot(ctx, vm) })
-		} else {
-			state = c.fleet.State(vm.VM)
-		}
-		response.Vms = append(response.Vms, ferryv1.VMOf(vm.VM, state))
+	for i, vm := range vms {
+		boots.Go(func() (err error) {
+			if old, existed := existing[vm.Name]; existed && vm.existed {
+				response.Vms[i], err = c.ensureRunning(ctx, old)
+				return err
+			}
+			response.Vms[i] = ferryv1.VMOf(vm.VM, ferryv1.Running)
+			return c.bootNew(ctx, vm)
+		})
 	}
 	return response, boots.Wait()
+}
+
+// ensureRunning handles a request to create a VM that exists. It succeeds only if
+// the VM runs afterwards.
+func (c *Controller) ensureRunning(ctx context.Context, vm inventory.VM) (*ferryv1.VM, error) {
+	switch host, _ := c.fleet.Host(vm.Host); {
+	case vm.State == ferryv1.InDoubt:
+		return nil, errorf(connect.CodeFailedPrecondition, "%s exists, and is in doubt: the destination of its move vanished\n  try: ferry recover %[1]s", vm.Name)
+	case vm.State == ferryv1.Running, vm.State == ferryv1.Moving && !host.Report.Silent():
+		return ferryv1.VMOf(vm.VM, vm.State), nil
+	case vm.State == ferryv1.Lost:
+		if err := c.checkHostOpen(vm.VM); err != nil {
+			return nil, err
+		}
+		record, err := c.reboot(ctx, vm.VM)
+		return ferryv1.VMOf(record, ferryv1.Running), err
+	case host.Report.Silent():
+		return nil, ownerSilent(vm.VM)
+	}
+	// The agent knows whether the VM runs, and boots it only if it has never moved.
+	return ferryv1.VMOf(vm.VM, ferryv1.Running), c.boot(ctx, vm.VM)
 }
 
 // answering fails if a host that is asked for by name does not answer, before
@@ -171,23 +195,39 @@ func (c *Controller) record(ctx context.Context, vms []newVM) error {
 	return cmp.Or(err, c.fleet.Sync(ctx))
 }
 
-func (c *Controller) boot(ctx context.Context, vm newVM) error {
-	if host, _ := c.fleet.Host(vm.Host); host.ThirdParty {
-		return nil // the reflectors announce it from its record
-	}
-	agent, err := c.fleet.Agent(vm.Host)
-	if err != nil {
-		return err
-	}
-	_, err = agent.Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vm.Name}))
+// bootNew boots a VM whose record has just been written. If its host refuses, the
+// VM will never boot, so its name is freed again.
+func (c *Controller) bootNew(ctx context.Context, vm newVM) error {
+	err := c.start(ctx, vm.VM)
 	if err == nil {
 		return nil
 	}
 	if connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable && !vm.existed {
-		// It will never boot, so free its name. If that fails too it is listed as lost.
-		c.delete(ctx, vm.Name)
+		if err := c.delete(ctx, vm.Name); err != nil {
+			slog.Warn("cannot delete a VM that failed to boot; it will be listed as lost", "vm", vm.Name, "error", err)
+		}
 	}
 	return fromAgent("boot "+vm.Name, vm.Host, err)
+}
+
+// boot has a VM's host boot it, unless it runs already.
+func (c *Controller) boot(ctx context.Context, vm fleet.VM) error {
+	if err := c.start(ctx, vm); err != nil {
+		return fromAgent("boot "+vm.Name, vm.Host, err)
+	}
+	return nil
+}
+
+// start returns the agent's own error.
+func (c *Controller) start(ctx context.Context, vm fleet.VM) error {
+	if host, known := c.fleet.Host(vm.Host); known && !host.HasAgent() {
+		return nil // the reflectors announce it from its record
+	}
+	agent, err := c.fleet.Agent(vm.Host)
+	if err == nil {
+		_, err = agent.Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vm.Name}))
+	}
+	return err
 }
 
 // reconnect puts an External VM back on its tenant's network, as after its host
@@ -195,7 +235,7 @@ func (c *Controller) boot(ctx context.Context, vm newVM) error {
 func (c *Controller) reconnect(ctx context.Context, vm fleet.VM) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	if err := c.boot(ctx, newVM{VM: vm, existed: true}); err != nil {
+	if err := c.boot(ctx, vm); err != nil {
 		slog.Debug("cannot reconnect an external VM yet", "vm", vm.Name, "error", err)
 		return
 	}

@@ -91,18 +91,14 @@ func (c *Controller) delete(ctx context.Context, name string) error {
 }
 
 func (c *Controller) stop(ctx context.Context, vm fleet.VM) error {
-	if host, _ := c.fleet.Host(vm.Host); host.ThirdParty {
+	if host, known := c.fleet.Host(vm.Host); known && !host.HasAgent() {
 		return nil
 	}
-	holders := []string{vm.Host}
-	if vm.Move.UnderWay() {
-		holders = []string{vm.Move.From, vm.Move.To}
-	}
 	down := func(name string) bool { h, _ := c.fleet.Host(name); return h.Down }
-	if c.fleet.State(vm) == ferryv1.Moving && !slices.ContainsFunc(holders, down) {
+	if c.fleet.State(vm) == ferryv1.Moving && !slices.ContainsFunc(holders(vm), down) {
 		return errorf(connect.CodeFailedPrecondition, "%s is moving from %s to %s; wait for that, or cancel its job (see `ferry history`)", vm.Name, vm.Move.From, vm.Move.To)
 	}
-	for _, host := range holders {
+	for _, host := range holders(vm) {
 		agent, err := c.fleet.Agent(host)
 		if err != nil {
 			return err
@@ -154,30 +150,4 @@ func (c *Controller) setPolicy(ctx context.Context, entry ledger.Entry, change *
 		}
 	}
 	return vm, err
-}
-
-// RecoverVM asks a VM's source to resume it. Whether that is safe is for the
-// source to decide, which holds the copy.
-func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMRequest) (*ferryv1.RecoverVMResponse, error) {
-	ctx, _, err := c.begin(ctx)
-	if err != nil {
-		return nil, err
-	}
-	vm, known := c.fleet.VM(req.Name)
-	if !known {
-		return nil, errorf(connect.CodeNotFound, "no VM is named %q; see `ferry vm list`", req.Name)
-	}
-	source := vm.Host
-	agent, err := c.fleet.Agent(source)
-	if err != nil {
-		return nil, err
-	}
-	recovered, err := agent.Recover(ctx, connect.NewRequest(&agentv1.RecoverRequest{Vm: vm.Name, Fenced: req.Fenced}))
-	if err != nil {
-		return nil, fromAgent("recover "+vm.Name, source, err)
-	}
-	c.fleet.Ask(ctx, source) // or a listing would still say in-doubt
-	resumed := recovered.Msg.Sequence != vm.Sequence || vm.Move.UnderWay()
-	vm.Host, vm.Sequence = source, recovered.Msg.Sequence
-	return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm, ferryv1.Running), Resumed: resumed}, nil
 }

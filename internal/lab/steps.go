@@ -174,7 +174,7 @@ func (l *lab) recoverVM(ctx context.Context, vm string, step scenario.Step) erro
 	notYet := await(ctx, func() error {
 		move := l.recorder.latest()[vm].Move
 		fenced := move.To != "" && !l.machines[move.To].powered()
-		_, answer = l.api.RecoverVM(ctx, &ferryv1.RecoverVMRequest{Name: vm, Fenced: fenced})
+		_, answer = l.api.RecoverVM(ctx, &ferryv1.RecoverVMRequest{Name: vm, Fenced: fenced, Resume: true})
 		if move.UnderWay() {
 			return answer // the source may not yet have given up on its destination
 		}

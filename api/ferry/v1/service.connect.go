@@ -78,7 +78,8 @@ type FerryServiceClient interface {
 	// GetLeader says whether this controller leads. It answers at once.
 	GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error)
 	// CreateVMs boots VMs and returns when they run. A VM that already exists
-	// with the same spec is left as it is; with another it is `already_exists`.
+	// with the same spec is left as it is, or booted again if it is lost. One with
+	// another spec is `already_exists`.
 	CreateVMs(context.Context, *CreateVMsRequest) (*CreateVMsResponse, error)
 	// ListVMs lists VMs by name.
 	ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error)
@@ -86,8 +87,9 @@ type FerryServiceClient interface {
 	DeleteVMs(context.Context, *DeleteVMsRequest) (*DeleteVMsResponse, error)
 	// SetPolicy changes what later moves may do to VMs.
 	SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error)
-	// RecoverVM resumes an in-doubt VM from its source's copy. It is
-	// `failed_precondition` while the destination could still be running the VM.
+	// RecoverVM resumes an in-doubt VM from its source's copy, or boots an in-doubt
+	// or lost VM again. It is `failed_precondition` while the destination could
+	// still be running the VM.
 	RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error)
 	// ListHosts lists hosts by rack and name.
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
@@ -436,7 +438,8 @@ type FerryServiceHandler interface {
 	// GetLeader says whether this controller leads. It answers at once.
 	GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error)
 	// CreateVMs boots VMs and returns when they run. A VM that already exists
-	// with the same spec is left as it is; with another it is `already_exists`.
+	// with the same spec is left as it is, or booted again if it is lost. One with
+	// another spec is `already_exists`.
 	CreateVMs(context.Context, *CreateVMsRequest) (*CreateVMsResponse, error)
 	// ListVMs lists VMs by name.
 	ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error)
@@ -444,8 +447,9 @@ type FerryServiceHandler interface {
 	DeleteVMs(context.Context, *DeleteVMsRequest) (*DeleteVMsResponse, error)
 	// SetPolicy changes what later moves may do to VMs.
 	SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error)
-	// RecoverVM resumes an in-doubt VM from its source's copy. It is
-	// `failed_precondition` while the destination could still be running the VM.
+	// RecoverVM resumes an in-doubt VM from its source's copy, or boots an in-doubt
+	// or lost VM again. It is `failed_precondition` while the destination could
+	// still be running the VM.
 	RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error)
 	// ListHosts lists hosts by rack and name.
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)

@@ -544,7 +544,12 @@ type RecoverVMRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The operator's word that the destination is powered off.
-	Fenced        bool `protobuf:"varint,2,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fenced bool `protobuf:"varint,2,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// Discard the VM's memory, and boot it again.
+	Boot bool `protobuf:"varint,3,opt,name=boot,proto3" json:"boot,omitempty"`
+	// Resume the source's copy. That is the default for a VM without a disk. For
+	// one with a disk it can corrupt the disk, so boot or resume must be set.
+	Resume        bool `protobuf:"varint,4,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,11 +598,26 @@ func (x *RecoverVMRequest) GetFenced() bool {
 	return false
 }
 
+func (x *RecoverVMRequest) GetBoot() bool {
+	if x != nil {
+		return x.Boot
+	}
+	return false
+}
+
+func (x *RecoverVMRequest) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
+}
+
 type RecoverVMResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	// False if it was running already.
+	// Both are false if it was running already.
 	Resumed       bool `protobuf:"varint,2,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	Booted        bool `protobuf:"varint,3,opt,name=booted,proto3" json:"booted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +662,13 @@ func (x *RecoverVMResponse) GetVm() *VM {
 func (x *RecoverVMResponse) GetResumed() bool {
 	if x != nil {
 		return x.Resumed
+	}
+	return false
+}
+
+func (x *RecoverVMResponse) GetBooted() bool {
+	if x != nil {
+		return x.Booted
 	}
 	return false
 }
@@ -1983,13 +2010,16 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12(\n" +
 	"\x06policy\x18\x02 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\"3\n" +
 	"\x11SetPolicyResponse\x12\x1e\n" +
-	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\">\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"j\n" +
 	"\x10RecoverVMRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"K\n" +
+	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
+	"\x04boot\x18\x03 \x01(\bR\x04boot\x12\x16\n" +
+	"\x06resume\x18\x04 \x01(\bR\x06resume\"c\n" +
 	"\x11RecoverVMResponse\x12\x1c\n" +
 	"\x02vm\x18\x01 \x01(\v2\f.ferry.v1.VMR\x02vm\x12\x18\n" +
-	"\aresumed\x18\x02 \x01(\bR\aresumed\"\"\n" +
+	"\aresumed\x18\x02 \x01(\bR\aresumed\x12\x16\n" +
+	"\x06booted\x18\x03 \x01(\bR\x06booted\"\"\n" +
 	"\x10ListHostsRequest\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\tR\x02at\"9\n" +
 	"\x11ListHostsResponse\x12$\n" +

@@ -100,11 +100,14 @@ func (inv *Inventory) due() (names []string) {
 	return names
 }
 
-// Ask brings the hosts' reports up to date, all at once.
+// Ask brings the hosts' reports up to date, all at once. It passes over hosts that
+// have no agent.
 func (inv *Inventory) Ask(ctx context.Context, hosts ...string) {
 	var asks sync.WaitGroup
-	for _, name := range hosts {
-		asks.Go(func() { inv.ask(ctx, name) })
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(hosts))) {
+		if h, _ := inv.Host(name); h.HasAgent() {
+			asks.Go(func() { inv.ask(ctx, name) })
+		}
 	}
 	asks.Wait()
 }

@@ -279,6 +279,18 @@ type VM struct {
 	Stale bool // its host has not vouched for it since the store was restored
 }
 
+// Describe returns a VM's record and its state, as they are at one instant.
+func (inv *Inventory) Describe(name string) (VM, bool) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	vm, known := inv.vms[name]
+	return inv.describe(vm), known
+}
+
+func (inv *Inventory) describe(vm fleet.VM) VM {
+	return VM{vm, inv.state(vm), vm.Incarnation != inv.incarnation}
+}
+
 // Snapshot holds the hosts in the places, and every other host that offers memory
 // or has held VMs. Of the VMs it holds those named, those in the places, and all
 // that are moving, but none that is External.
@@ -288,7 +300,7 @@ func (inv *Inventory) Snapshot(names, places []string) Snapshot {
 	s := Snapshot{Fleet: plan.Fleet{}, VMs: make(map[string]VM, len(names)), Unsure: map[string]bool{}}
 	include := func(name string) {
 		if vm, known := inv.vms[name]; known && vm.Hypervisor != fleet.External {
-			s.VMs[name] = VM{vm, inv.state(vm), vm.Incarnation != inv.incarnation}
+			s.VMs[name] = inv.describe(vm)
 		}
 	}
 	for name, h := range inv.hosts {

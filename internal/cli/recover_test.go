@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+const createDB = "vm create db --at r0h0 --disk /var/lib/ferry/images/db.img"
+
+// moveTo leaves the ledger and the hosts as a finished move would.
+func (r *rig) moveTo(name, to string) {
+	from := r.record(name).Host
+	r.editRecord(name, func(vm *fleet.VM) {
+		vm.Host, vm.Sequence, vm.Move = to, vm.Sequence+1, fleet.Move{ID: "done", From: from, To: to, State: fleet.Settled}
+	})
+	r.hold(to, name, runningCopy(r.record(name)))
+	r.hold(from, name, nil)
+}
+
+// leaveInDoubt leaves a VM of r0h0 as if r1h0 had vanished while taking it over.
+func (r *rig) leaveInDoubt(name string) {
+	r.editRecord(name, func(vm *fleet.VM) { vm.Move = fleet.Move{ID: "open", From: "r0h0", To: "r1h0", State: fleet.Open} })
+	r.hold("r0h0", name, &agentv1.Copy{Vm: name, Gate: string(fleet.Released), Sequence: r.record(name).Sequence, InDoubt: true})
+	r.setDead("r1h0", true)
+}
+
+// wantRebooted checks that the VM has kept its spec, at a sequence that no route can have had.
+func (r *rig) wantRebooted(before fleet.VM) {
+	r.Helper()
+	if now := r.record(before.Name); now.Spec != before.Spec || now.Sequence <= before.Sequence+1 || now.Move.UnderWay() {
+		r.Errorf("the record was %+v, and is %+v", before, now)
+	}
+}
+
+func TestCreatingALostVMBootsIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, createDB)
+	r.moveTo("db", "r1h0")
+	r.expect(0, createDB, "r1h0", "running")
+	r.wantBoots("db@r0h0")
+
+	before := r.record("db")
+	r.hold("r1h0", "db", nil)
+	r.expect(0, createDB, "r1h0", "running")
+	r.wantBoots("db@r0h0 db@r1h0")
+	r.wantRebooted(before)
+}
+
+func TestCreateFailsUnlessTheVMRunsAfterwards(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, createDB)
+	r.leaveInDoubt("db")
+	r.expect(3, createDB, "in doubt", "ferry recover db")
+
+	r.setDead("r1h0", false)
+	r.moveTo("db", "r0h1")
+	r.setDead("r0h1", true)
+	r.expect(1, createDB, "r0h1", "ferry vm delete db")
+
+	r.setDead("r0h1", false)
+	r.hold("r0h1", "db", nil)
+	r.expect(0, "cordon r0h1")
+	r.expect(3, createDB, "r0h1 is cordoned")
+	r.wantBoots("db@r0h0")
+}
+
+func TestRecoveringAVMWithADiskNeedsAChoice(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, createDB)
+	r.expect(0, "recover db", "not in doubt")
+	r.leaveInDoubt("db")
+	before := r.record("db")
+	r.expect(3, "recover db --fenced", "corrupt", "ferry recover db --boot --fenced", "--resume")
+	r.expect(2, "recover db --boot --resume")
+	if r.record("db") != before {
+		t.Fatal("a refusal has changed the record")
+	}
+	r.expect(0, "recover db --fenced --resume", "recovered", "WARNING", "db.img")
+	r.wantBoots("db@r0h0")
+}
+
+func TestRecoveringAVMWithoutADiskResumesIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h0")
+	r.leaveInDoubt("web")
+	r.expect(0, "recover web --fenced", "recovered: web runs on r0h0")
+	r.wantBoots("web@r0h0")
+}
+
+func TestAFreshBootNeverMakesASecondCopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, createDB)
+	r.expect(0, "recover db --boot --fenced", "not in doubt")
+	r.leaveInDoubt("db")
+	before := r.record("db")
+	r.expect(3, "recover db --boot", "may be running on r1h0", "--fenced")
+
+	r.setDead("r1h0", false)
+	r.hold("r1h0", "db", runningCopy(before))
+	r.expect(3, "recover db --boot --fenced", "r1h0 still holds a copy")
+	r.wantBoots("db@r0h0")
+
+	r.hold("r1h0", "db", nil) // it has rebooted
+	r.expect(0, "recover db --boot", "booted")
+	r.expect(0, "recover db --boot", "not in doubt")
+	r.wantBoots("db@r0h0 db@r0h0")
+	r.wantRebooted(before)
+}
+
+func TestRecoverBootsALostVMOnlyWhenAsked(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, createDB)
+	r.moveTo("db", "r1h0")
+	before := r.record("db")
+	r.hold("r1h0", "db", nil)
+	r.expect(3, "recover db", "lost", "ferry recover db --boot")
+	r.expect(0, "recover db --boot", "booted")
+	r.wantBoots("db@r0h0 db@r1h0")
+	r.wantRebooted(before)
+}

@@ -1,0 +1,266 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller"
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/reflector"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/pki/enroll"
+	"github.com/tallowmere/ferry/internal/store/storetest"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// A rig runs the verbs against a real store and a real controller, on loopback.
+// Real agents need root, so the rig's agents only keep a list of copies, and move
+// nothing. The tests in /test run the same verbs against real agents.
+type rig struct {
+	*testing.T
+	store  *storetest.Store
+	ledger *ledger.Client
+	config string // the operator's file
+
+	mu     sync.Mutex
+	copies map[string]map[string]*agentv1.Copy // by host, and then by VM
+	dead   map[string]bool                     // hosts that do not answer
+	boots  []string                            // "vm@host", in order
+}
+
+// newRig starts a cluster with the hosts r0h0, r0h1 and r1h0, of 1GiB each.
+func newRig(t *testing.T) *rig {
+	r := &rig{T: t, store: storetest.Start(t), copies: map[string]map[string]*agentv1.Copy{}, dead: map[string]bool{}}
+	addr, id := storetest.Loopback(), r.store.Identity(pki.Controller, "controller")
+	r.ledger = r.store.Client(pki.Controller, "controller")
+	for i, name := range []string{"r0h0", "r0h1", "r1h0"} {
+		r.register(fleet.Host{Name: name, Rack: name[:2], Addr: netip.AddrFrom4([4]byte{10, 0, 0, byte(1 + i)}), Memory: fleet.GiB, Link: 10 * fleet.Gbit})
+	}
+
+	dial := func(h fleet.Host) agentv1.AgentServiceClient { return listAgent{rig: r, host: h.Name} }
+	c := controller.New(ledger.Leader{Name: "controller", Addr: addr}, r.ledger, dial, settledRoutes{})
+	enrollment := enroll.Server{Authority: r.store.Authority, Identity: id, Ledger: r.ledger, Store: r.store.Addrs, Reflectors: r.store.Addrs}
+	listener := must.Get(net.Listen("tcp", netip.AddrPortFrom(addr, fleet.ControllerPort).String()))
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { c.Run(t.Context()) })
+	running.Go(func() { _ = daemon.Serve(t.Context(), listener, id, c.Handler()) })
+	running.Go(func() {
+		_ = enrollment.Serve(t.Context(), &daemon.Node{Config: daemon.Config{Addr: addr}, Identity: id})
+	})
+
+	home := t.TempDir()
+	must.Do(t, r.store.Authority.Issue(filepath.Join(home, "certs"), pki.Operator, "ann"))
+	config := client.Config{Controllers: []netip.Addr{addr}, Certs: filepath.Join(home, "certs")}
+	must.Do(t, config.Write(home))
+	r.config = filepath.Join(home, client.ConfigFile)
+
+	api := must.Get(client.New(config))
+	defer api.Close()
+	must.Get(api.Leader(t.Context())) // however long the election takes
+	return r
+}
+
+func (r *rig) register(host fleet.Host) { must.Do(r, r.ledger.RegisterHost(r.Context(), host)) }
+
+// A result is how a command ended.
+type result struct {
+	code           int
+	stdout, stderr string
+}
+
+// ferry runs a command line as it is given.
+func ferry(t *testing.T, line string) result {
+	var stdout, stderr strings.Builder
+	root := rootCommand()
+	root.SetOut(&stdout)
+	root.SetErr(&stderr)
+	code := execute(t.Context(), root, strings.Fields(line))
+	return result{code, stdout.String(), stderr.String()}
+}
+
+// expect runs a command that must end with the exit code, and say all these
+// things. It returns the standard output.
+func expect(t *testing.T, code int, line string, said ...string) string {
+	t.Helper()
+	got := ferry(t, line)
+	ok := got.code == code
+	for _, text := range said {
+		ok = ok && strings.Contains(got.stderr+got.stdout, text)
+	}
+	if !ok {
+		t.Fatalf("ferry %s: want exit code %d and %q; got exit code %d\n%s%s", line, code, said, got.code, got.stderr, got.stdout)
+	}
+	return got.stdout
+}
+
+// expect runs a command against the rig's cluster.
+func (r *rig) expect(code int, line string, said ...string) string {
+	r.Helper()
+	return expect(r.T, code, line+" --config "+r.config, said...)
+}
+
+func (r *rig) record(vm string) fleet.VM { return must.Get(r.ledger.VM(r.Context(), vm)).VM }
+
+func (r *rig) editRecord(vm string, edit func(*fleet.VM)) {
+	entry := must.Get(r.ledger.VM(r.Context(), vm))
+	next := entry.VM
+	edit(&next)
+	_, _, err := r.ledger.Swap(r.Context(), entry, next)
+	must.Do(r, err)
+}
+
+// hold gives a host a copy of a VM, or with nil takes its copy away.
+func (r *rig) hold(host, vm string, held *agentv1.Copy) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.copies[host] == nil {
+		r.copies[host] = map[string]*agentv1.Copy{}
+	}
+	if r.copies[host][vm] = held; held == nil {
+		delete(r.copies[host], vm)
+	}
+}
+
+func (r *rig) setDead(host string, dead bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.dead[host] = dead
+}
+
+func (r *rig) wantBoots(want string) {
+	r.Helper()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if got := strings.Join(r.boots, " "); got != want {
+		r.Fatalf("the boots were %q, want %q", got, want)
+	}
+}
+
+func runningCopy(vm fleet.VM) *agentv1.Copy {
+	return &agentv1.Copy{Vm: vm.Name, Gate: string(fleet.Running), Sequence: vm.Sequence, Memory: int64(vm.Memory)}
+}
+
+// A listAgent answers for one host from the rig's list of copies.
+type listAgent struct {
+	agentv1.AgentServiceClient
+	rig  *rig
+	host string
+}
+
+// held returns the host's copies, or the error of a host that does not answer.
+func (a listAgent) held() (copies []*agentv1.Copy, err error) {
+	a.rig.mu.Lock()
+	defer a.rig.mu.Unlock()
+	if a.rig.dead[a.host] {
+		return nil, errors.New("connection refused")
+	}
+	for _, held := range a.rig.copies[a.host] {
+		copies = append(copies, held)
+	}
+	return copies, nil
+}
+
+func (a listAgent) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
+	copies, err := a.held()
+	incarnation, errStore := a.rig.ledger.Incarnation(a.rig.Context()) // with no deadline, so that a slow store silences no host
+	return connect.NewResponse(&agentv1.StatusResponse{Incarnation: incarnation, Copies: copies}), errors.Join(err, errStore)
+}
+
+func (a listAgent) NextHops(context.Context, *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {
+	return connect.NewResponse(&agentv1.NextHopsResponse{}), nil
+}
+
+func (a listAgent) Admit(context.Context, *connect.Request[agentv1.AdmitRequest]) (*connect.Response[agentv1.AdmitResponse], error) {
+	return connect.NewResponse(&agentv1.AdmitResponse{}), nil
+}
+
+func (a listAgent) Profile(_ context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {
+	profiles := map[string]*agentv1.Profile{}
+	for _, vm := range req.Msg.Vms {
+		profiles[vm] = agentv1.ProfileOf(precopy.Profile{Memory: fleet.MiB, NonZero: fleet.MiB})
+	}
+	return connect.NewResponse(&agentv1.ProfileResponse{Profiles: profiles}), nil
+}
+
+var errNoMoves = errors.New("the rig's agents make no moves")
+
+// Send, Grant and Cancel are called when the controller finds an open move in the ledger.
+func (listAgent) Send(context.Context, *connect.Request[agentv1.SendRequest]) (*connect.ServerStreamForClient[agentv1.Progress], error) {
+	return nil, errNoMoves
+}
+
+func (listAgent) Grant(context.Context, *connect.Request[agentv1.GrantRequest]) (*connect.Response[agentv1.GrantResponse], error) {
+	return nil, errNoMoves
+}
+
+func (listAgent) Cancel(context.Context, *connect.Request[agentv1.CancelRequest]) (*connect.Response[agentv1.CancelResponse], error) {
+	return nil, errNoMoves
+}
+
+// Start boots a VM by the real agent's rule.
+func (a listAgent) Start(ctx context.Context, req *connect.Request[agentv1.StartRequest]) (*connect.Response[agentv1.StartResponse], error) {
+	copies, err := a.held()
+	if err != nil {
+		return nil, err
+	}
+	for _, held := range copies {
+		if held.Vm == req.Msg.Vm && held.Gate == string(fleet.Running) {
+			return connect.NewResponse(&agentv1.StartResponse{}), nil
+		}
+	}
+	entry, err := a.rig.ledger.VM(ctx, req.Msg.Vm)
+	if err != nil || !handover.MayBoot(handover.Record(entry), entry.VM.Spec, a.host) {
+		return nil, connect.NewWireError(connect.CodeFailedPrecondition, fmt.Errorf("the ledger does not let %s boot %s (%v)", a.host, req.Msg.Vm, err))
+	}
+	a.rig.hold(a.host, req.Msg.Vm, runningCopy(entry.VM))
+	a.rig.mu.Lock()
+	defer a.rig.mu.Unlock()
+	a.rig.boots = append(a.rig.boots, req.Msg.Vm+"@"+a.host)
+	return connect.NewResponse(&agentv1.StartResponse{}), nil
+}
+
+func (a listAgent) Stop(_ context.Context, req *connect.Request[agentv1.StopRequest]) (*connect.Response[agentv1.StopResponse], error) {
+	if _, err := a.held(); err != nil {
+		return nil, err
+	}
+	a.rig.hold(a.host, req.Msg.Vm, nil)
+	return connect.NewResponse(&agentv1.StopResponse{}), nil
+}
+
+// Recover resumes whatever it is asked to: the real source's checks have tests of their own.
+func (a listAgent) Recover(_ context.Context, req *connect.Request[agentv1.RecoverRequest]) (*connect.Response[agentv1.RecoverResponse], error) {
+	if a.rig.record(req.Msg.Vm).Move.UnderWay() {
+		a.rig.editRecord(req.Msg.Vm, func(vm *fleet.VM) { vm.Sequence, vm.Move.State = vm.Sequence+2, fleet.Aborted })
+	}
+	vm := a.rig.record(req.Msg.Vm)
+	a.rig.hold(a.host, vm.Name, runningCopy(vm))
+	return connect.NewResponse(&agentv1.RecoverResponse{Sequence: vm.Sequence}), nil
+}
+
+// settledRoutes says that every endpoint has every route.
+type settledRoutes struct{}
+
+func (settledRoutes) Unconfirmed(context.Context, []location.Route, []fleet.Host) []string {
+	return nil
+}
+
+func (settledRoutes) Audit(_ context.Context, hosts []fleet.Host) (reflector.Findings, error) {
+	return reflector.Findings{Audited: len(hosts)}, nil
+}

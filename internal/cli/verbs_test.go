@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+func TestAHostThatLostItsSettingsIsNotSafeToPowerOff(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	host := must.Get(r.ledger.Host(t.Context(), "r0h0"))
+	host.Rack, host.Memory = "", 0
+	r.register(host)
+	for _, place := range []string{"r0", "r0h0"} {
+		r.expect(3, "host check --wait 0 "+place, "NOT safe", "db runs on r0h0")
+		r.expect(0, "drain --dry-run "+place, "1 VM", "db")
+	}
+
+	must.Do(t, r.ledger.UpdateHosts(t.Context(), []string{"r0h0"}, func(h *fleet.Host) { h.Rack = "" }))
+	r.expect(3, "host check --wait 0 r0", "NOT safe", "r0h0 holds VMs but names no rack")
+}
+
+func TestVMsAreCreatedListedAndDeleted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --count 2 --at r0 --tenant shop", "web-0", "web-1", "r0h0", "r0h1")
+	r.expect(0, "vm create db --at r1 --ip 100.64.0.10 --mac 02:00:00:00:00:01")
+
+	var listed []map[string]any
+	must.Do(t, json.Unmarshal([]byte(r.expect(0, "vm list --at r1 --json")), &listed))
+	want := map[string]any{"name": "db", "host": "r1h0", "tenant": "default", "ip": "100.64.0.10", "mac": "02:00:00:00:00:01", "sequence": 1.0, "state": "running"}
+	for field, value := range want {
+		if len(listed) != 1 || listed[0][field] != value {
+			t.Fatalf("want one VM with %s = %v, got %v", field, value, listed)
+		}
+	}
+	if out := r.expect(0, "vm list --tenant shop", "web-1"); strings.Contains(out, "db") {
+		t.Errorf("another tenant's VM is listed:\n%s", out)
+	}
+
+	r.expect(0, "vm policy web --max-silence 20ms", "20ms", "0.9")
+	r.expect(0, "vm policy web-1 --max-slowdown 0.5", "20ms", "0.5")
+	r.expect(0, "vm delete web", "web-0 and web-1")
+	r.expect(2, "vm list web-0")
+
+	r.expect(0, "vm delete db")
+	r.expect(0, "vm create db2 --mac 02:00:00:00:00:01")
+	if sequence := r.record("db2").Sequence; sequence <= 2 {
+		t.Errorf("a reused MAC starts at sequence %d, which its tombstone outranks", sequence)
+	}
+}
+
+func TestHostsAreCordonedDeclaredDownAndRemoved(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "cordon r0", "cordoned: r0 (2 hosts)")
+	r.expect(3, "vm create db --at r0", "cordoned")
+	r.expect(0, "vm create db", "r1h0")
+	r.expect(3, "host remove r1h0", "db")
+
+	r.setDead("r0h1", true)
+	r.expect(3, "host check r0 --wait 0", "ferry host down r0h1")
+	r.expect(0, "host down r0h1")
+	r.expect(0, "host check r0", "r0 is safe to power off")
+	r.expect(0, "host list r0h1", "down,cordoned")
+	r.expect(0, "host remove r0h1")
+	r.expect(2, "host list r0h1")
+	r.expect(0, "undrain r0", "back in service: r0 (1 host)")
+
+	r.expect(2, "host add frr --addr 10.0.0.1", "r0h0")
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	r.expect(0, "audit", "3 endpoints")
+}
+
+func TestARefusedDrainChangesNothingAndCanBeExplained(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create big --count 2 --memory 768MiB --at r0")
+	r.expect(3, "drain r0 --id first", "no room", "nothing was changed")
+	if out := r.expect(0, "host list"); strings.Contains(out, "cordoned") {
+		t.Errorf("a refused drain has cordoned hosts:\n%s", out)
+	}
+	r.expect(0, "history", "first", "ann", "drain r0", "refused")
+	r.expect(0, "explain r0", "no room")
+	r.expect(3, "attach first")
+	r.expect(1, "pause first", "already ended")
+	r.expect(0, "drain r1", "r1 is safe to power off")
+}
+
+func TestMistakesExitWithTwoAndSayWhatToDo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --count 2")
+	for line, said := range map[string]string{
+		"drain":                             "ferry drain --help",
+		"drain r0 --deadline 0s":            "--deadline",
+		"drain r0 --bandwidth fast":         "10Gbit",
+		"drain r9":                          "did you mean r0 or r1?",
+		"move wbe-1":                        "did you mean web-1?",
+		"move web-1 --to r1-h0":             "did you mean r1h0?",
+		"undrain r0 --dry-run":              "--return",
+		"vm create web-0 --memory 1MiB":     "already a different VM",
+		"vm create guest --cpus 2":          "--kernel or --disk",
+		"vm create db --count 2 --disk /db": "one by one",
+		"vm policy web --max-slowdown 50":   "from 0 to 1",
+		"recover nobody":                    "ferry vm list",
+		"cancel":                            "nothing has been drained",
+		"token --role king --name ann":      "not a role",
+	} {
+		r.expect(2, line, said)
+	}
+	expect(t, 2, "vm lst", "did you mean list?")
+	expect(t, 2, "vm list --config /nonexistent", "ferry join")
+	expect(t, 2, "join nonsense", "ferry token")
+}

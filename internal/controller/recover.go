@@ -1,0 +1,198 @@
+package controller
+
+import (
+	"context"
+	"log/slog"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/handover"
+)
+
+// RecoverVM brings back a VM that is in doubt or lost, in one of two ways.
+//
+// Resuming runs the source's paused copy. That loses only what the VM did on the
+// destination, unless the VM has a disk: the destination's writes to the disk remain,
+// and the older memory's caches no longer match it. Booting discards the memory, and
+// the guest finds its disk as after a power cut.
+func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMRequest) (*ferryv1.RecoverVMResponse, error) {
+	ctx, _, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if req.Boot && req.Resume {
+		return nil, errorf(connect.CodeInvalidArgument, "choose one of --boot and --resume")
+	}
+	vm, known := c.currentVMs(ctx, req.Name)[req.Name]
+	switch {
+	case !known:
+		return nil, errorf(connect.CodeNotFound, "no VM is named %q; see `ferry vm list`", req.Name)
+	case vm.State == ferryv1.Running:
+		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm.VM, vm.State)}, nil
+	case vm.State == ferryv1.Disconnected:
+		return nil, errorf(connect.CodeFailedPrecondition, "%s is disconnected because %s has no interface %s\n  try: create that interface, and Ferry connects it by itself", vm.Name, vm.Host, vm.Interface)
+	case vm.State == ferryv1.Lost && !req.Boot:
+		return nil, errorf(connect.CodeFailedPrecondition, "%s is lost, so there is no copy of its memory to resume\n  try: ferry recover %[1]s --boot, which boots it again on %s", vm.Name, vm.Host)
+	case req.Boot:
+		return c.recoverByBooting(ctx, vm, req.Fenced)
+	case vm.Guest.Disk != "" && !req.Resume:
+		return nil, c.askForChoice(vm, req.Fenced)
+	}
+	return c.recoverByResuming(ctx, vm.VM, req.Fenced)
+}
+
+// currentVMs returns those of the named VMs that exist, each in the state that its
+// hosts report now.
+func (c *Controller) currentVMs(ctx context.Context, names ...string) map[string]inventory.VM {
+	var hosts []string
+	for _, name := range names {
+		if vm, known := c.fleet.VM(name); known {
+			hosts = append(hosts, holders(vm)...)
+		}
+	}
+	c.fleet.Ask(ctx, hosts...)
+	vms := map[string]inventory.VM{}
+	for _, name := range names {
+		if vm, known := c.fleet.Describe(name); known {
+			vms[name] = vm
+		}
+	}
+	return vms
+}
+
+// holders names the hosts that may hold a copy of the VM.
+func holders(vm fleet.VM) []string {
+	if vm.Move.UnderWay() {
+		return []string{vm.Move.From, vm.Move.To}
+	}
+	return []string{vm.Host}
+}
+
+func (c *Controller) askForChoice(vm inventory.VM, fenced bool) error {
+	if vm.State != ferryv1.InDoubt {
+		return c.notRecoverable(vm)
+	}
+	flag := ""
+	if fenced {
+		flag = " --fenced"
+	}
+	return errorf(connect.CodeFailedPrecondition, `%s may have written to its disk, %s, while it ran on %s
+  Those writes are still on the disk. Resuming the older memory on %s would then corrupt its file systems.
+  try: ferry recover %[1]s --boot%[5]s, which is safe: it discards the memory and boots from the disk
+  Pass --resume instead only if you know that the disk has not changed since the VM was paused.`,
+		vm.Name, vm.Guest.Disk, vm.Move.To, vm.Host, flag)
+}
+
+// notRecoverable is the refusal for a VM that is moving, or whose state is unknown.
+func (c *Controller) notRecoverable(vm inventory.VM) error {
+	switch host, _ := c.fleet.Host(vm.Host); {
+	case host.Report.Silent():
+		return ownerSilent(vm.VM)
+	case vm.State == ferryv1.Moving:
+		return errorf(connect.CodeFailedPrecondition, "%s is moving from %s to %s, and is not in doubt\n  try: wait a few seconds, and check `ferry vm list %[1]s`", vm.Name, vm.Move.From, vm.Move.To)
+	}
+	return errorf(connect.CodeFailedPrecondition, "Ferry does not yet know whether %s runs\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", vm.Name)
+}
+
+func ownerSilent(vm fleet.VM) error {
+	return errorf(connect.CodeAborted, `%s belongs to %s, whose agent does not answer, so Ferry cannot tell whether it runs
+  try: start that agent, and repeat this command
+  If %[2]s is powered off: ferry host down %[2]s, then ferry vm delete %[1]s, and create it again.`, vm.Name, vm.Host)
+}
+
+// recoverByResuming asks the source to resume its copy. The source decides whether
+// that is safe.
+func (c *Controller) recoverByResuming(ctx context.Context, vm fleet.VM, fenced bool) (*ferryv1.RecoverVMResponse, error) {
+	if host, _ := c.fleet.Host(vm.Host); host.Report.Silent() {
+		return nil, ownerSilent(vm)
+	}
+	agent, err := c.fleet.Agent(vm.Host)
+	if err != nil {
+		return nil, err
+	}
+	recovered, err := agent.Recover(ctx, connect.NewRequest(&agentv1.RecoverRequest{Vm: vm.Name, Fenced: fenced}))
+	if err != nil {
+		return nil, fromAgent("recover "+vm.Name, vm.Host, err)
+	}
+	c.fleet.Ask(ctx, vm.Host) // or a listing would still say in-doubt
+	resumed := recovered.Msg.Sequence != vm.Sequence || vm.Move.UnderWay()
+	vm.Sequence = recovered.Msg.Sequence
+	return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm, ferryv1.Running), Resumed: resumed}, nil
+}
+
+func (c *Controller) recoverByBooting(ctx context.Context, vm inventory.VM, fenced bool) (*ferryv1.RecoverVMResponse, error) {
+	var err error
+	switch vm.State {
+	case ferryv1.InDoubt:
+		err = c.checkDestinationGone(vm, fenced)
+	case ferryv1.Lost:
+		err = c.checkHostOpen(vm.VM)
+	default:
+		err = c.notRecoverable(vm)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer c.fleet.Booting(vm.Name)()
+	record, err := c.reboot(ctx, vm.VM)
+	if err != nil {
+		return nil, err
+	}
+	return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(record, ferryv1.Running), Booted: true}, nil
+}
+
+// checkDestinationGone fails unless the destination of an in-doubt VM cannot be
+// running it. It asks for the same proof as a source that is told to resume.
+func (c *Controller) checkDestinationGone(vm inventory.VM, fenced bool) error {
+	to, known := c.fleet.Host(vm.Move.To)
+	answered := known && !to.Report.Asked.IsZero() && !to.Report.Silent()
+	switch {
+	case answered && to.Report.CopyOf(vm.Name) != nil:
+		return errorf(connect.CodeFailedPrecondition, "%s still holds a copy of %s, and its agent answers\n  try: restore the network between %[1]s and %[3]s, and the move finishes by itself", to.Name, vm.Name, vm.Host)
+	case fenced:
+		return nil
+	case vm.Stale:
+		return errorf(connect.CodeFailedPrecondition, "the store was restored while %s was moving, so the VM may have moved on from %s\n  try: once every host has reported or is powered off, add --fenced", vm.Name, vm.Move.To)
+	case !answered:
+		return errorf(connect.CodeFailedPrecondition, "%s may be running on %s, whose agent does not answer\n  try: reboot %[2]s; or power it off, confirm that it is off, and add --fenced", vm.Name, vm.Move.To)
+	}
+	return nil
+}
+
+// checkHostOpen keeps a lost VM from being booted on a host that may soon lose power.
+func (c *Controller) checkHostOpen(vm fleet.VM) error {
+	if host, _ := c.fleet.Host(vm.Host); host.Cordoned || host.Down {
+		return errorf(connect.CodeFailedPrecondition, `%s is lost, and cannot be booted again because %s is cordoned or declared down
+  try: ferry undrain %[2]s, and repeat this command
+  To boot it on another host: ferry vm delete %[1]s, and create it again with --ip %[3]s --mac %[4]s`, vm.Name, vm.Host, vm.IP, vm.MAC)
+	}
+	return nil
+}
+
+// reboot boots a VM afresh on the host that owns it, and returns its new record. The
+// caller has found that no copy runs under the given record. The swap fails if the
+// record has changed since, as it does when a destination settles its move.
+//
+// The VM stays on its host so that the one agent sees both the old copy and the new,
+// and starts the new one only when the old one is gone.
+func (c *Controller) reboot(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
+	old := ledger.Entry{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()}
+	vm = handover.Reboot(handover.Record(old))
+	_, swapped, err := c.ledger.Swap(ctx, old, vm)
+	if err != nil {
+		return vm, err
+	}
+	if !swapped {
+		return vm, errorf(connect.CodeFailedPrecondition, "the record of %s has just changed, so it was not booted\n  try: check `ferry vm list %[1]s`, and repeat this command if the VM does not run", vm.Name)
+	}
+	slog.Warn("booting a VM again; its memory is discarded", "vm", vm.Name, "host", vm.Host, "sequence", vm.Sequence)
+	if err := c.fleet.Sync(ctx); err != nil {
+		return vm, err
+	}
+	return vm, c.boot(ctx, vm)
+}

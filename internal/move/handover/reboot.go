@@ -1,0 +1,11 @@
+package handover
+
+import "github.com/tallowmere/ferry/internal/fleet"
+
+// Reboot returns the record under which the VM's owner may boot it afresh. The
+// caller must know that no copy of the VM runs, or ever will by itself.
+//
+// The sequence rises above any that the old copies can have used. The record names
+// no move, so a source that still holds a released copy destroys that copy: had the
+// move been marked aborted, the source would resume it.
+func Reboot(r Record) fleet.VM { return takeOver(r, Label{}, r.VM.Host) }
