@@ -1,11 +1,13 @@
 # An independent audit
 
-The lab's judge was written beside the code that it judges, so the two could share a blind spot. This audit was written
-without either: from the promises, with its own client, faults and checks. It is `test/audit`, and runs with the other tests.
+**Decision.** Ferry has a second set of safety checks, which shares no client, fault injection or judge with the lab. Repeated audits with it found nine bugs that the lab had missed,
+and reviewed every check that had been loosened after a failure.
+
+The lab's judge was written beside the code that it judges, so the two could share a blind spot. This audit was written from the promises alone, with its own client, faults and checks. It is `test/audit`, and runs with the other tests.
 
 ## What is promised, and how it was checked
 
-It takes only a running fleet from `ferry lab up`, and gives the operator's own commands.
+The audit takes only a running fleet from `ferry lab up`, and drives it with the operator's own commands.
 
 | Promise | Evidence |
 | --- | --- |
@@ -19,18 +21,18 @@ It takes only a running fleet from `ferry lab up`, and gives the operator's own 
 | Answers are true | `committed`, `aborted`, `refused`, `lost`, `drained`, *safe to power off* and `ferry vm list`, against `/proc` and the tables |
 | Nothing is left over | after each episode every VM has one copy, answers, and is listed as running |
 
-An episode is one move, three, or a drain, under up to four faults that land on a phase or at a time. It kills, freezes, cuts off
+An *episode* is one move, three moves or a drain, under up to four faults that land on a phase or at a time. The audit kills, freezes, cuts off
 (one way, both, or from one peer) and cuts the power of agents, store members, the whole store, controllers and reflectors,
 which come back with their own, an old or an empty disk. It also kills and freezes keepers, and runs `ferry recover` at bad times.
 
-It does not check milliseconds, slowdown, `spread`, QEMU guests, or a power cut that drops unsynced writes.
+The audit does not check milliseconds, slowdown, `spread`, QEMU guests, or a power cut that drops unsynced writes.
 
-Can it fail? With a source that resumes on a timeout it reported two copies and an undone write. With the last pass left out, it
+We planted two bugs to show that the audit can fail. With a source that resumes on a timeout, it reported two copies and an undone write. With the last pass left out, it
 reported memories that differ.
 
-## What it found
+## What the audit found
 
-Reading came first, and suggested most of these. The episodes then reproduced all but the second.
+Reading the code came first, and suggested most of these bugs. The episodes then reproduced all but the second.
 
 | | Fault | What went wrong | Fix |
 | --- | --- | --- | --- |
@@ -42,13 +44,13 @@ Reading came first, and suggested most of these. The episodes then reproduced al
 | 6 | A VM is deleted while its last source's agent is down | The released copy stayed for good | It goes with its VM (4be7c34) |
 | 7 | A deadline passes while the move is being opened | The swap landed after the abort had looked, and the VM was listed as `moving` for good | A claim first sees that swap through. It came up once, by a race, and has no test of its own |
 
-The first fix for 1 was itself wrong: a host that registered between the two halves of the check passed both. The next run caught it.
+The first fix for bug 1 was itself wrong: a host that registered between the two halves of the check passed both. The next run caught it.
 
 Left as they are:
 
-- After 1, the job's own outcome is still `drained`. The command's exit code and the power-off check tell the truth.
+- After bug 1, the job's own outcome is still `drained`. The command's exit code and the power-off check tell the truth.
 - A job whose only VM was in doubt ended `aborted`. (It has since been made to end `in-doubt`.)
-- 7 can still happen if the agent also restarts in those milliseconds.
+- Bug 7 can still happen if the agent also restarts in those milliseconds.
 
 ## Runs
 
@@ -64,7 +66,7 @@ No run saw two copies, a differing byte, an undone write or a route that went ba
 
 ## The judge, against the table of excuses
 
-It follows the table, and is more lenient in four places.
+The judge follows [the table of excuses](../docs/scenarios.md#what-a-fault-excuses), but at the time was more lenient in four places.
 
 - The table excuses an endpoint *while* it is away. The judge goes on until that endpoint's next route for the VM, for up to 10 s.
   That route is often the awaited one, so after such a fault the limit is in effect 10 s, not 500 ms. The report shows it as `recovery_ms`.
@@ -101,7 +103,7 @@ once, side by side on eight cores.
 | 56531, drawn afresh | 30 | 88 | 93 | 108 | 208,254 | 0 of 26,199 | passed |
 
 Fixes 2 and 7 were read, and hold. A move goes ahead only after a claim that left no move open, and a late swap compares a value
-that never recurs. They still have no tests: 7 is a race, so that seed 4 passes says little about it.
+that never recurs. They still have no tests: bug 7 is a race, so a pass with seed 4 says little about it.
 
 | Loosened | Was the old check wrong? | As strict as the table? |
 | --- | --- | --- |
@@ -125,7 +127,7 @@ and `recovery_ms` counts from then. With both reflectors off for 2 s, on four co
 four conditions: a hypervisor's death, an old route to a dead host, restarted reflectors, and a destination that can reach
 neither its source nor the store. They now say so.
 
-## What was mended after it
+## What was fixed after the second look
 
 | Left open above | Now |
 | --- | --- |
@@ -161,7 +163,7 @@ Round 1435899197, which wipes the store, made only 31 moves and kept no logs, so
 | A released copy is no leak if its destination is harmed (e8acca1) | **It was not.** Nothing else checked that the source of a destination that is dead for good says `in-doubt`. It now holds only for one that is cut from the store (7adc9b8) |
 | Only writes that are given up count as slowdown (d6ef717) | Yes: a writer may make up 10 ms. One that gets no turn still shows |
 | Loss on an old route counts towards its move's 50 ms (73a17b1) | Yes, to the letter. It is looser than the judge was |
-| Hosts without power are declared down before `power_off` (db666dc) | Yes: the word is true, and a copy on a live host still blocks |
+| Hosts without power are declared down before `power_off` (db666dc) | Yes: the declaration is true, and a copy on a live host still blocks |
 | With no controller at a step's deadline, the hosts give its outcome (026e1f3) | The format does not say. The lab never makes up `drained`, but no longer hears Ferry's own late answer. The audit does |
 | Clients listen for up to 3 s after a run (9f14932) | Yes: a late reply is silence, and not loss |
 | No 3 s for reflectors (1b4500b), the whole-memory check with no store (d332673), a Linux guest overwrites its memory twice (50bf5d7), the liar's route is seen to spread (b098d30) | Stricter |
@@ -170,7 +172,7 @@ Round 1435899197, which wipes the store, made only 31 moves and kept no logs, so
 | The stop rule's floor (117b90f) | It follows a change of the rule, and no limit moved |
 | A stand-in's writer answers a neglected frame (563bb65) | Safe: a pause waits for it. But it changes the workload, so silences from before it are not like for like |
 
-Reading found nothing wrong in the mapped writes, the agent's rush, the reflector's interrupted round (it ends only after a whole
+Reading found nothing wrong in the mapped writes, the agent's brief real-time priority, the reflector's interrupted round (it ends only after a whole
 turn with no new route, so no peer misses a route or a Confirm), the early whole-memory check or the ledger's clock. It left one
 doubt, not reproduced: a QEMU whose full ring gains room just before it obeys `stop` might still be given its last frame twice.
 
@@ -211,7 +213,7 @@ An independent audit read every change from 2797cec to 202095b, and then ran the
 | `ferry lab soak --labs 1 --moves 1000 --faults 130` | from 1976993436 | 144 | 1,206 of 1,256 | none of 8 rounds failed |
 
 The first table above still covers all five promises, but for the 500 ms and the refusal of a move that would be late. Those, the policies
-and QEMU guests rest on the lab's judge. No VM in these runs was large enough for more than four lanes.
+and QEMU guests rest on the lab's judge. No VM in these runs was large enough for more than four channels.
 
 | Check that was changed | As strict? |
 | --- | --- |
@@ -224,13 +226,13 @@ and QEMU guests rest on the lab's judge. No VM in these runs was large enough fo
 | Ping's socket (dc1e1e9); the tests of a move's connections and of a link's priorities (94d8122) | Yes |
 | Two threads probe (e208563) | Yes: a missed turn only lengthens a gap. Silences from before it are not like for like |
 | Guests boot on one CPU (4cf8028) | Yes, once booted. No test asserts that the other CPUs start; checked once, they had |
-| The test of every byte has 32 lanes, where it had 4 (ad4bc2e) | Yes, and it passed. It follows `MaxLanes` |
+| The test of every byte has 32 channels, where it had 4 (ad4bc2e) | Yes, and it passed. It follows the copy engine's maximum |
 
 Reading found nothing in the product's changes that breaks a promise. But the protocol is still 1, and an agent from before ad4bc2e
-refuses more than four lanes. During an upgrade, a VM of 10 GiB or more cannot move to such a host from a newer one with ten cores or more.
+refuses more than four channels. During an upgrade, a VM of 10 GiB or more cannot move to such a host from a newer one with ten cores or more.
 
 Another independent reader repeated both commands at c03ab03, once and side by side on eight cores: the audit, with seed 26397, passed with
 140 faults, 162 moves committed, 175 memories compared, 283,826 requests, and 0 lost of the 15,325 with no excuse. The soak, from seed
 1795663717, made 1,187 moves (1,124 committed) under 144 faults, and none of its 8 rounds failed. By reading, c03ab03 cannot deadlock or
-lengthen a pause: the lane whose turn it is still wakes for a new rate or a cancelled pass, no lane sends while it holds the turn, and the
+lengthen a pause: the channel whose turn it is still wakes for a new rate or a cancelled pass, no channel sends while it holds the turn, and the
 last pass is not paced.

@@ -1,10 +1,12 @@
 # The baseline
 
 The baseline is commit 459ba98, the first that drains a rack from start to finish with every real part in place.
-Later work is measured against it. It moves one VM at a time on each shared link, and has the ledger's commit inside
-the pause.
+Later work is measured against it.
 
-`make bench`, and `make bench SCENARIO=sixteen-writers`: five runs on a quiet 32-vCPU AMD EPYC VM, in the order run.
+The baseline moves one VM at a time on each shared link, and writes the commit to the ledger while the VM is paused.
+
+The table shows five runs each of `make bench` and `make bench SCENARIO=sixteen-writers`, in order, on a quiet 32-vCPU AMD EPYC VM.
+*The control* is a VM that did not move.
 
 | | `rack-slice` | `sixteen-writers` |
 | --- | --- | --- |
@@ -17,5 +19,5 @@ the pause.
 | the control's worst | 8, 63, 10, 10, 47 | 2, 53, 3, 7, 70 |
 | requests lost | 0 | 0 |
 
-It missed its speed limits in every run. Three earlier runs, on a machine whose own host was overloaded, were far worse:
-`rack-slice` took 2.23 and 2.34 times its bound, and once did not finish in 80 s. [What held it back](bottlenecks.md).
+The baseline missed its speed limits in every run. Three earlier runs, on a machine whose own host was overloaded, were far worse:
+`rack-slice` took 2.23 and 2.34 times its wire bound, and once did not finish in 80 s. [The bottlenecks](bottlenecks.md) says what held it back.

@@ -1,11 +1,14 @@
 # What held the drain back, in turn
 
-Each entry is what limited `rack-slice` once the one before was gone. These are single runs on a shared 32-vCPU VM while
-other work used from 2 to 12 of its cores, so they show causes and prove no gain. [The results](../docs/results.md) and [the earlier runs](earlier-runs.md) have the alternating runs.
+**Finding.** Seven causes, removed one after another, took the drain of `rack-slice` from about twice its wire bound to about 1.15 times, and its median silence to about 4 ms.
+Most were about CPU scheduling, and two were faults of the lab or its machine, not of Ferry.
+
+Each section describes what limited `rack-slice` once the cause before it was gone. These are single runs on a shared 32-vCPU VM while
+other work used from 2 to 12 of its cores, so they show causes, but do not prove a gain. [The results](../docs/results.md) and [the earlier runs](earlier-runs.md) have the alternating runs.
 
 | | times the wire bound | silence p50 / p99, ms | convergence p50 / worst, ms |
 | --- | --- | --- | --- |
-| [the baseline](baseline.md): one move at a time | 1.96 | 6.1 / 26 | / 66 |
+| [the baseline](baseline.md), 459ba98: one move at a time | 1.96 | 6.1 / 26 | / 66 |
 | a [schedule](schedule.md) that fills the uplink, beside 5 busy cores | 2.22 | 9.8 / 79 | 62 / 141 |
 | 1. a CPU weight for each node | 1.38 | 10.4 / 149 | 97 / 195 |
 | 2. the direct handover | 1.48 | 4.6 / 242 | 80 / 170 |
@@ -21,16 +24,15 @@ work fell from 7 cores to 5 between those runs.
 
 ## 2. The ledger was half of the pause
 
-Medians, in ms, on `rack-slice` with memories of three eighths the size:
+The table gives medians, in ms, on `rack-slice` with memories of three eighths the size:
 
 | | stop | last pages | commit | until the source hears that it runs | no copy ran |
 | --- | --- | --- | --- | --- | --- |
 | the ledger's commit | 0.7 | 0.6 | 4.3 | 9.7 | 7.4 |
 | direct | 0.7 | 0.6 | 3.2 | 6.2 | 4.0 |
 
-The two commits are not the same thing: the first is the swap alone, and the second is all from the last page sent to
-the destination's word, with the pages' flight and their check. See [the handover](handover.md). What is left is about
-a dozen wakings of a thread, at 0.2 to 0.3 ms each on this machine.
+The two commits are not the same thing: the first is only the write to the ledger. The second runs from the last page sent until the destination's answer, and includes the pages' time on the wire and their check. See [the handover](handover.md). What is left is about
+a dozen thread wake-ups, at 0.2 to 0.3 ms each on this machine.
 
 ## 3. Memory that the machine had never touched
 
@@ -58,7 +60,7 @@ reflector is down, so it was not kept.
 ## 5. The lab woke a CPU for every packet
 
 `rack-slice` kept about 23 cores busy. Seven to ten of them were software interrupts, half of that the interrupts that
-steer the lab's packets, which cost over 10 µs each in a nested VM. The first three ways around that were tried once each:
+steer the lab's packets, which cost over 10 µs each in a nested VM. We tried three ways around that, once each.
 
 | steering | interrupt time, cores | silence p50, ms | packets that the lab reordered |
 | --- | --- | --- | --- |
@@ -73,16 +75,15 @@ of eBPF now stamp each small packet with the hash that picks its sender's CPU (c
 eighths of the memory, one run each, interrupts fell from 10.9 cores to 6.8 and the median silence from 5.6 to 4.0 ms.
 The price is that a sender which changes CPU can overtake itself: on EPYC about 400 replies of 1.8 million, where it was 50.
 
-This made the lab cheaper, and Ferry no better. A real switch takes nothing from its hosts.
+This made the lab cheaper to run, but did not improve Ferry: a real switch uses none of its hosts' CPU time.
 
-## 6. Four lanes took turns at one lock
+## 6. Four channels took turns at one lock
 
 Hot VMs' last pages took up to 18 ms on EPYC, since their passes stopped shrinking. A hot pass is scattered single pages,
-and the destination wrote each with `pwrite`, which holds the file's lock: 4 µs a page, at 280,000 pages a second. The guess had been
-the source's scattered reads, but those take no lock. Pages that are already there are now replaced through a mapping
-(222ac5e), and the stop rule gives a floor above 3 ms eight tries instead of two (117b90f).
+and the destination wrote each with `pwrite`, which holds the file's lock: 4 µs a page, at 280,000 pages a second. We had suspected the source's scattered reads, but those take no lock. Pages that are already there are now replaced through a mapping
+(222ac5e), and when passes stop shrinking above 3 ms, the stop rule tries eight more instead of two (117b90f).
 
-Three alternating runs on a quiet machine, of this and the step before it together (8883697, 117b90f):
+The table shows three alternating runs on a quiet machine, before and after this step and the previous one together (8883697, 117b90f).
 
 | | times the wire bound | last pages, worst, ms | silence p50 | p99 |
 | --- | --- | --- | --- | --- |
@@ -97,16 +98,14 @@ The slowest pauses were now of quiet VMs, with 10 to 20 ms in the commit. A trac
 runnable and waiting for over 2 ms a thousand times a second, two thirds of those while some CPU was idle. Nearly all had been
 preempted, and whoever gets a core from a heavy thread keeps it until the next tick, 4 ms later.
 
-So an agent now runs at real-time priority for 20 ms after any pass that is short enough to be the last (`priority.Rush`,
-00984e2). Both ends see the passes, so nothing was added to the protocol. An allowance of three tenths of the time leaves a small
-host to its VMs. Three alternating runs on a quiet machine (117b90f, 00984e2), in ms:
+So an agent now runs at real-time priority for 20 ms after any pass that is short enough to be the last (00984e2). Both ends see the passes, so nothing was added to the protocol. The agent may do so for only three tenths of the time, so that the VMs of a small host still get to run. The table shows three alternating runs on a quiet machine (117b90f, 00984e2), in ms.
 
 | | stop, p50 / p90 | last pages | commit | until the source hears that it runs | silence p50 | convergence, worst |
 | --- | --- | --- | --- | --- | --- | --- |
 | before | 0.6 / 1.1 to 1.8 | 0.8 to 1.0 / 2.0 to 3.2 | 2.4 to 2.8 / 4.3 to 5.7 | 5.4 to 6.4 / 9.1 to 11.2 | 6.4, 6.1, 5.4 | 114, 101, 98 |
 | after | 0.6 / 0.8 to 0.9 | 0.5 / 0.9 to 1.0 | 1.8 / 2.6 to 2.7 | 3.7 to 3.8 / 5.2 to 5.9 | 3.6, 3.8, 4.0 | 90, 78, 98 |
 
-The last column is another change (0343903). A route that came during a sweep waited for the second copies of the route before it.
+The gain in the last column comes from another change (0343903). A route that came during a sweep waited for the second copies of the route before it.
 Holding those back, in step 4, had only moved the wait. Now a new route interrupts them.
 
 Other priorities were tried on the smaller `rack-slice`, on 24 cores, once each:
@@ -123,12 +122,11 @@ Other priorities were tried on the smaller `rack-slice`, on 24 cores, once each:
 The worst silences are no longer pauses. In four of the six runs of step 7, on both commits, VMs that were not paused fell silent for
 45 to 60 ms. Sampling every CPU of the other machine 250 times a second shows two causes. Its own host stops single vCPUs, idle ones
 too, for 20 to 44 ms, eight times in one drain. And another program can stay long in a kernel that is not preemptible: one `cp` held
-a CPU for 430 ms. A real-time thread wakes on the CPU that it last ran on, so either traps a few VMs. An ordinary
-thread would go round them, but the last row above is what that costs. So a stand-in's writers now answer a frame that has waited
+a CPU for 430 ms. A real-time thread wakes on the CPU that it last ran on, so either cause stalls a few VMs. An ordinary thread would move to another CPU, but the last row above is what that costs. So a stand-in's writers now answer a frame that has waited
 for half a millisecond, as another vCPU of a real guest would (563bb65). That changes the lab's guest, and not Ferry. In the next five
-runs the worst silence was 10 ms. The control has no such cover, since it writes nothing. The prober's own stalls then failed four runs in
+runs the worst silence was 10 ms. The control VM has no writers, and so no such protection. The prober's own stalls then failed four runs in
 eleven of `rack-slice-faults`, so two threads on different cores now take turns at its ticks (e208563). In three alternating runs, one failed
-that way without them and none with them. Their p99 was 12 to 14 ms with them, and 8.5, 11.7 and 42 without; a trial of whether they add to it fell on an overloaded host, and told nothing.
+that way without them and none with them. Their p99 was 12 to 14 ms with them, and 8.5, 11.7 and 42 without; a trial of whether they add to it fell on an overloaded host, and showed nothing.
 
 When that host is overloaded, and vCPUs wait for it 230 to 810 s in a run, the drain takes 2 to 5 times its bound or misses its
 deadline. That spoiled two trials of overbooking the links by 1.6 behind deeper queues; its one quiet run took 1.13 times the bound, so it was

@@ -1,23 +1,25 @@
 # Tests that failed by chance
 
+**Decision.** Tests must pass on a machine that stalls for seconds at a time, so we ran them under deliberate stalls and removed their dependence on the real clock. Several
+of the "chance" failures turned out to be bugs in Ferry.
+
 **Problem.** `make test` passed twice, and then failed on a fresh virtual machine: a drain of four VMs had made five moves.
 The machine's host supplies memory as it is first touched, and with 32 compilers and tests at work it stalled for about 3 s.
-Every agent missed its poll, and the runner called back a move that had sent nothing to a host that did not answer. That is
-right. The test's count depended on the machine.
+Every agent missed its poll, and the job runner cancelled a move that had sent nothing to a host that did not answer. Ferry was right to do that. The test was wrong to assert a count that depended on the machine.
 
-**How the rest were hunted.** Each test binary ran on four crowded cores, while all its processes were stopped for up to 4 s
+**How we looked for the rest.** Each test binary ran on four crowded cores, while all its processes were stopped for up to 4 s
 every few seconds. Property tests ran 50,000 cases and more, instead of 100. That was 128 runs of unit packages and 90 of labs.
 
 | what failed | why | cure |
 | --- | --- | --- |
 | the runner's tests, in 6 runs of 16 | timeouts of 1, 1.5 and 10 s, on the real clock | A clock of their own (`testing/synctest`), with the store and the network in memory. No assertion changed, and none has failed in 32 such runs. |
 | the same, on their new clock | Go's race detector crashes if two threads run that clock's timers at once (go.dev/issue/78156) | one thread |
-| an exact fit was refused, at the 8,566th case | **A bug.** The search's hash gave two hosts with 7 free the sum of one with 14, and took a good state for a dead end. | a proper hash; 574,000 cases passed |
-| a Linux guest was given a write twice | **A bug.** A QEMU that is short of CPU can obey `stop` before it reads the relay's markers. That is inferred from the record: 105 starved moves did not repeat it. | It is asked twice before it counts as stuck ([qemu.md](qemu.md)). |
-| nothing, but a drain's estimate leapt from 4 s to 59 s, of 60 | **A bug.** A host that stalls for a second counts as slow for ten. A move that was forecast at that rate could be given up at once. | It waits for the suspicion to pass. |
-| a Linux guest died while booting, and another hung | **Two races in QEMU 7.2's emulator**, between a guest's CPUs. The crash is certain, and the hang's cause inferred. Provoked, they felled 20 guests of 36 on two CPUs, and none of 63 on one. | Guests boot on one CPU, and the log says how a VM died ([qemu.md](qemu.md#guests-that-never-booted)). |
+| an exact fit was refused, at the 8,566th case | **A bug.** The search's hash gave two hosts with 7 units free the same value as one host with 14, so the search took a good state for a dead end. | a proper hash; 574,000 cases passed |
+| a Linux guest was given a write twice | **A bug.** A QEMU that is short of CPU can obey `stop` before it reads the relay's markers. That is inferred from the record: 105 starved moves did not repeat it. | The keeper queries QEMU twice before it counts as stuck ([qemu.md](qemu.md)). |
+| nothing, but a drain's estimate leapt from 4 s to 59 s, of 60 | **A bug.** A host that stalls for a second counts as slow for ten. A move that was forecast at that rate could be given up at once. | The move waits until the host no longer counts as slow. |
+| a Linux guest died while booting, and another hung | **Two races in QEMU 7.2's emulator**, between a guest's CPUs. The crash is certain, and the hang's cause inferred. When provoked, they crashed or hung 20 guests of 36 on two CPUs, and none of 63 on one. | Guests boot on one CPU, and the log says how a VM died ([qemu.md](qemu.md#guests-that-never-booted)). |
 | `ferry store status`, in the installation guide | **A bug.** It gave a handshake and an answer half a second. So did `store restore`, which then took a running member for stopped. | five seconds |
-| a lie never spread | The controller called back the test's move within 10 ms, before the liar had spoken. | The controllers are frozen until the reflector has passed it on. |
+| a test's false route never spread | The controller cancelled the test's move within 10 ms, before the lying host had advertised the route. | The controllers are frozen until the reflector has passed it on. |
 | starved Linux guests "lost" the last requests of a run | Clients listened for only 250 ms after the end. | They ask once more, and wait up to 3 s for that answer. |
 | a reflector's test could not connect | An endpoint gives up after 250 ms and dials again. The test dialled once. | Tests make their own connections. |
 
@@ -29,25 +31,25 @@ Once guests booted on one CPU, everything with QEMU in `test/` ran three or four
 
 **Wrong guesses.**
 
-- *Counting only the moves that were not called back would do.* That was tried first. Under stalls jobs were also refused, or
+- *Counting only the moves that were not cancelled would do.* That was tried first. Under stalls jobs were also refused, or
   ended, because a host had been silent for 10 s. No count could hold on the real clock.
 - *The labs would be the fragile part.* They judge safety and outcomes, and Ferry is built to ride out a frozen machine: 82 of
-  the 90 passed, and four of the others had too many guests for their cores. The unit tests, which assumed a prompt one, and a random seed were the greater risk.
+  the 90 passed, and four of the others had too many guests for their cores. The unit tests, which assumed a machine that never stalls, and a random seed were the greater risk.
 - *Four cores show what 32 will.* The race detector's crash came in none of 24 runs on four, and in the first on 32.
 
 ## A second pass, by reading
 
-The tests were then read for whatever assumes a prompt machine. Only the first row was seen to fail; the others are inferred.
+The tests were then read for whatever assumes a machine that never stalls. Only the first row was seen to fail; the others are inferred.
 
 | what could fail | why | cure |
 | --- | --- | --- |
 | the three tests in which `ping` must lose nothing | Its socket holds about 170 replies. With the VM alone stopped for 3 to 5 s, ping dropped 58 to 125 of those that then came at once. | The tests enlarge its socket, and pass under the same stop (dc1e1e9). |
 | any run that cuts a VM's power | The judge took a last heartbeat 250 ms old for a VM that had died by itself, and gave the lab 250 ms to stop a machine. | The lab records which copies it found alive as it cut the power, and when it was done (fa7a7bf). |
-| the store's stories that must keep their incarnation | **A bug.** A member counted its own stall towards the 3 s for which it waits for the others, so one missed poll could then make it leave. | One look counts for 0.7 s at most (306dff7). |
+| the store's stories that must keep their incarnation | **A bug.** A member counted its own stall towards the 3 s for which it waits for the others, so one missed poll could then make it leave. | One poll counts for 0.7 s at most (306dff7). |
 | three planted bugs | Each shows for under a second, and a stall could hide that. | Each story is played for a second VM too, 5 s later (b73ec8b). |
 | asking who leads, for a daemon's health, or for one ping | They asked once, or waited a second. | They wait for the answer (c620986). |
 | the tests of a move's connections, of the profile, of an endpoint's sessions and of a link's priorities | They needed work done within 250 ms to 2 s. | A clock of their own; waiting for the writer; passing over a connection that was given up; a link that stands still until all is queued (94d8122). |
-| property tests | new cases in every run | None. `make test` fixed their seed for a while, and [an independent audit](audit.md#after-the-work-on-stalls) took that back: a case that fails is a bug. |
+| property tests | new cases in every run | None. `make test` fixed their seed for a while, and [an independent audit](audit.md#after-the-work-on-stalls) reverted that: a case that fails is a bug. |
 
 The judge's new rule is stricter in one way: a VM that died by itself just before the cut is now lost, and was excused.
 It is looser in another: one that was alive but silent for the last 250 ms to 1 s is now late, and was lost. A longer silence still fails as loss.
@@ -59,19 +61,18 @@ the kind of stall: stopping everything at once could never have shown ping's los
 
 ## A stall changed an outcome
 
-`overlapping-drains` then failed on a machine that supplies memory slowly. A destination took a second to set up a copy, was
-convicted of a link of "0MB/s", and a new drain was refused on that. Here the test was right. So we followed every measured input
-to the refusals and aborts that it feeds. The runner's cures have unit tests that failed first ([stall_test.go](../internal/controller/jobs/stall_test.go)).
+`overlapping-drains` then failed on a machine that supplies memory slowly. A destination took a second to set up a copy, was marked as having a link of "0MB/s", and a new drain was refused because of that. Here the test was right. So we followed every measured input
+to the refusals and aborts that it feeds. The runner's cures have unit tests that failed first (in `internal/controller/jobs`).
 
 | what went wrong | how it was found | cure |
 | --- | --- | --- |
-| A job was refused for a host that seemed slow, or for a path that an earlier job shunned. | that failure | Jobs are admitted against the links as configured. A host that took under 1Mbit has stalled, and is not convicted. |
-| A move that could not avoid such a host waited out the suspicion, which lasts as long as its patience. | reading | A suspicion only chooses among hosts. It is dropped if a VM has no other. |
+| A job was refused for a host that seemed slow, or for a path that an earlier job was avoiding. | that failure | Jobs are admitted against the links as configured. A host that took under 1Mbit has stalled, and is not marked as slow. |
+| A move that could not avoid such a host waited until the host was no longer suspected, which takes as long as the move's own timeout. | reading | Suspicion that a host is slow only guides the choice among hosts. It is ignored if a VM has no other host. |
 | A tight fit ended `partial`: silent destinations came back one by one, and the first was given the largest VMs. | reading | A plan that needs a silent host keeps its room there for 5 s. |
-| A VM was refused for one burst, since a stall had used up the 1.2 s for which it is watched. | reading | It is also seen four times. Refusals took 1.2 to 1.9 s in 146 runs on crowded cores. |
+| A VM was refused for one burst, since a stall had used up the 1.2 s for which it is watched. | reading | The VM is also profiled four times. Refusals took 1.2 to 1.9 s in 146 runs on crowded cores. |
 | A leader that was deposed in those 1.2 s answered `refused`. | `bursts`, in 2 stalled runs | It sends the client to the next leader. |
-| A VM that stood still with its host passed for calm, and tenants' traffic was divided by 0.5 s however long the agent had stalled. | reading; no test | A profile that ran late is taken again, and traffic is divided by the real time. |
-| A VM that was short of CPU in one look passed for calm, and a drain that had to be refused ended `partial`. | `thin-uplink`, in 3 runs of 90 beside 24 busy loops on eight cores | A drop to more than a third has to be seen twice. None of 76 failed so, which is too few to prove it. |
+| A VM that stood still with its host seemed to write little, and tenants' traffic was divided by 0.5 s however long the agent had stalled. | reading; no test | A profile that ran late is taken again, and traffic is divided by the real time. |
+| A VM that was short of CPU during one profile seemed to write little, and a drain that had to be refused ended `partial`. | `thin-uplink`, in 3 runs of 90 beside 24 busy loops on eight cores | A drop to more than a third has to be seen twice. None of 76 failed so, which is too few to prove it. |
 
 The eleven drains were played 134 times while one host, three, the controllers, the store or everything was stopped for 0.2 to 3 s, or
 left a ninth of its time for up to 6 s. Only the two runs of `bursts` failed, before their cure. Of 47 more beside the busy loops, one `thin-uplink` did. 44 runs of
@@ -82,7 +83,7 @@ and no `db`, which takes 5.9 s of its link, and the last order comes after 2 s.
 
 **Left as it is.**
 
-- A VM that is starved of CPU in its very first profile is taken at its word. `thin-uplink`'s drain is then admitted, and ends `partial`
+- A VM that is starved of CPU in its very first profile is assumed to write that slowly. `thin-uplink`'s drain is then admitted, and ends `partial`
   where it should be refused: once in those 76 runs. The cure would be to read how long the VM waited for a CPU.
 - Emulated guests that are starved for long lose requests, and that fails a run: three on two cores lost half of theirs.
   The tests leave a lab of six guests over seven cores, if the machine has them.

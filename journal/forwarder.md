@@ -1,12 +1,14 @@
 # The forwarder
 
+**Decision.** Each host forwards packets with eBPF programs whose state belongs to the tunnel device, so forwarding continues without the agent.
+Frames for a paused VM wait in its TAP device, and the source sends them on after the handover.
+
 **The problem.** No packet may be lost to a move, forwarding must outlive the agent, and every drop needs a reason.
-Kernel VXLAN with eBPF was chosen before this entry (a map update takes 2 µs, and a bridge has no hop limit). What was
-left to decide is below. Figures are from 32 vCPUs with other work on a few of them.
+Kernel VXLAN with eBPF was chosen before this entry (a map update takes 2 µs, and a bridge has no hop limit). This entry covers the remaining choices. Figures are from 32 vCPUs with other work on a few of them.
 
 ## The tables belong to the device, and nothing is pinned
 
-The starting design pinned maps and tcx links in a bpffs. Then the agent must mount one, a power cut in the lab must
+Our first design pinned maps and tcx links in a bpffs. The agent must then mount a bpffs, a power cut in the lab must
 clear it, and a lab that is killed leaves it behind. A classic tc filter is owned by its device, and the filter's
 program holds its maps. So a new agent asks the tunnel for its filter, the filter for its program and the program for
 its maps, loads its own programs around them, and swaps the filter in one step. The state lasts exactly as long as the
@@ -18,25 +20,21 @@ so `Port.Close` does not wait for it. Making a TAP, opening its port and closing
 
 ## Waiting frames go back into the TAP
 
-The source reads what the paused VM left unread, and writes it back. The program knows such frames by their
+The source reads the frames that the paused VM left unread, and writes them back into the TAP. The eBPF program recognises such frames by their
 destination, the VM's own address, and tunnels them. They need no second protocol, and they travel the path of the
 frames that are redirected after them.
 
-The order of steps matters. Draining and then flipping the map loses what arrives between. Flipping and then draining
-lets new frames overtake old ones. So the port keeps queueing while it is drained, is released once it is empty, and is
-then swept for the few frames that were already on their way in.
+The order of steps matters. Emptying the TAP and then switching the map to redirect loses the frames that arrive in between. Switching first lets new frames overtake old ones. So the port keeps queueing while the source empties it. Once it is empty, the source switches the map, and then reads it once more for the few frames that were already on their way in.
 
 `TestMovesUnderLoadLoseNothing` moves a VM 20 times with pauses of 5 ms, under three clients of 20,000 frames a second
-each. Five runs, of about 36,500 frames, of which about 10,000 waited through a pause:
+each. The table shows five runs. Each had about 36,500 frames, of which about 10,000 waited through a pause.
 
 | | lost | duplicated | reordered, in each run |
 | --- | --- | --- | --- |
 | Client on a third host | 0 | 0 | 4, 19, 1, 1, 38 |
 | Clients on the two hosts themselves, together | 0 | 0 | 393, 230, 138, 75, 111 |
 
-A client on the destination is delivered to directly as soon as the VM runs, while its earlier frames are still on their
-way back from the source. Holding it up to keep order would add to its silence, so we do not. The slowest hand-over in
-each run took 7 to 14 ms, for some 500 frames that kept coming; the first frame leaves at once.
+The frames of a client on the destination host reach the VM directly as soon as it runs, while that client's earlier frames are still on their way back from the source. Delaying the new frames to keep the order would add to the silence, so we do not. The slowest forwarding of waiting frames in each run took 7 to 14 ms, for some 500 frames that kept coming; the first frame leaves at once.
 
 ## A full TAP is counted by sending a clone
 
@@ -45,7 +43,7 @@ returns the driver's verdict. With it, "full" and "gone" are counters like the o
 
 ## The hop limit is the outer TTL
 
-VXLAN has no field for one, and Linux drops frames with reserved bits set, so any other place would shut out FRR's hosts.
+VXLAN has no field for a hop limit, and Linux drops frames that have reserved bits set, so hosts that run FRR would drop a frame that carried one anywhere else.
 Each redirect takes 8 from the TTL that arrived.
 
 The first version dropped a frame when 8 or less were left. Its test, two hosts that each name the other, saw 23
@@ -54,7 +52,7 @@ the underlay. A frame now always leaves with at least 16.
 
 ## Forging
 
-A VM's frames must bear its own MAC and IPv4 address, ARP included. Handed-over frames bear other VMs' addresses, so they
+A VM's frames must bear its own MAC and IPv4 address, ARP included. The waiting frames that the source writes back bear other VMs' addresses, so they
 are exempt, but only while the agent has marked the port and only towards the VM itself. IPv6, VLAN tags and broadcasts
 are dropped and counted, since nothing checks or floods them. VXLAN is accepted only from known hosts, by source
 address: it is not encrypted, and whoever can forge an address in the underlay can forge a frame.

@@ -1,13 +1,14 @@
-# The judge: evidence that the agents cannot colour
+# The judge: evidence from outside the agents
 
-An agent that is wrong about a move will also report wrongly about it. So the lab records first, from outside, and a
-pure package judges afterwards. `docs/lab.md` lists the evidence for each promise. All figures here are from a shared
+**Decision.** The lab records evidence from outside the agents, such as clients' requests and kernels' route tables, and a pure package judges that record afterwards.
+Bugs planted on purpose show that the judge can fail a run.
+
+An agent that is wrong about a move will also report wrongly about it. [The lab's guide](../docs/lab.md#how-the-judge-knows) lists the evidence for each promise. All figures here are from a shared
 32-core machine that was busy (load 45 to 110), so they are upper bounds.
 
 ## Linearizability without a search
 
-Clients read a counter in the VM's memory, or add one to it. The plan was to give their history to porcupine. On
-made-up histories of one VM:
+Clients read a counter in the VM's memory, or add one to it. The plan was to give their history to porcupine, a linearizability checker. We timed it on synthetic histories of one VM.
 
 | history | porcupine | direct check |
 | --- | --- | --- |
@@ -17,14 +18,14 @@ made-up histories of one VM:
 
 A run of rack-slice has 2.9 million operations, and every cut leaves hundreds of writes unanswered. But the answer to
 "add one" is the write's place in the order, so there is nothing to search for: sort by value, and do everything as early
-as it can be done. That is 40 lines. Porcupine stays as its oracle: a test gives both 20,000 small random histories,
+as it can be done. That is 40 lines. Porcupine remains as the reference for that code: a test gives both 20,000 small random histories,
 over a quarter of them wrong, and they must agree on each.
 
 A whole record of rack-slice (83 MB; 4,000 endpoints, 120 moves) is loaded and judged in 2.8 to 3.2 s and 0.8 GB.
 
 ## Clients that add little noise
 
-A reply wakes nobody. Once a millisecond a client sends what is due in one `sendmmsg`, and collects what has come with
+No thread wakes when a reply arrives. Once a millisecond a client sends what is due in one `sendmmsg`, and collects what has come with
 one `recvmmsg`; the kernel's timestamp says when each came. The history goes to disk from another thread, at 13 bytes a
 request. At 30,000 requests a second a client takes 36 to 45% of a core, 0.6 points of it in user space: the rest is the
 kernel forwarding its packets.
@@ -32,10 +33,10 @@ kernel forwarding its packets.
 A prober sending 1,200 a second took a surprising 13 to 16%. Each sleep let Go's scheduler take its processor away and
 wake other threads. Sleeping in a raw system call brought that to 5 to 7%, in alternating runs.
 
-Probers sit on a host outside the racks. On any other, a VM could move in beside its prober, or a fault could take the
+Probers sit on a host outside the racks. On any other host, a VM could move in beside its prober, or a fault could take the
 evidence away along with the VM.
 
-## It can fail
+## The judge can fail a run
 
 `test/planted_test.go` builds Ferry six times, each with one source file changed through `go build -overlay`, so the
 product has no switch for any of it. Each scenario must pass with the real binary, and fail with the planted one.
@@ -49,7 +50,7 @@ product has no switch for any of it. Each scenario must pass with the real binar
 | advertise before commit | `sequence_order`: crowd0 took a route before that move could have committed |
 | no redirect | `loss`: 1540 requests, 810ms of its traffic |
 
-Two of these need help to show. Without a redirect a move loses only its pause and a few milliseconds more, which the
+Two of these bugs show only with an added fault. Without a redirect a move loses only its pause and a few milliseconds more, which the
 promise allows, so that test makes the reflectors lag. And lagging both reflectors did not bring out the lower sequence;
 the test lags one.
 
@@ -57,15 +58,15 @@ The judge's first real run failed as well: the controller had called a rack drai
 
 ## Where the judge was wrong
 
-About 220 single faults, judged with the milliseconds, were read by hand to tell its errors from Ferry's.
+About 220 single faults, judged with the milliseconds, were read by hand, to tell the judge's errors from Ferry's.
 
 - **An excuse hid a bug.** A client on a host that had rebooted was never connected again. The judge gave a rebooted
   host 5 s, the run ended sooner, and it passed with 19,668 requests "excused". Now a client that is never heard again
   gets 1 s.
-- **So did the end of the run.** It ended with the last fault, so an endpoint that never caught up was excused to the
-  end. The lab now keeps the record open until the endpoints say that they have, and for a second at least.
+- **The end of the run hid a bug too.** The run ended with the last fault, so an endpoint that never caught up was excused to the
+  end. The lab now keeps the record open until the endpoints say that they have caught up, and for a second at least.
 - **Too broad:** a cut between source and destination counted as striking the source's service. The source can still
-  reach the store then, and must resume in time. A story in the unit tests found that one.
+  reach the store then, and must resume in time. A case in the unit tests found that one.
 - **Too narrow:** an endpoint had 500 ms from a fault's end. After cuts and restarts of 2 to 7 s it took up to 991 ms,
   and 1.6 s with 4,000 endpoints reconnecting. The promise is about reachable endpoints, and the report is to give the
   time to recovery, so an endpoint came to count as away until its next route. That was too broad in its turn, and

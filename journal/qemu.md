@@ -1,5 +1,8 @@
 # Driving QEMU
 
+**Decision.** Ferry copies an unmodified QEMU's memory from outside, and uses QEMU's own migration only for the device state of a guest that is already stopped. The guest's
+keeper relays its network frames, so that a move loses none.
+
 **The problem.** Ferry must copy a real guest's memory from outside, keep a gate that QEMU cannot open, and lose no
 frame, with an unmodified QEMU and a build that needs only Go. Everything here ran under emulation. The machine has a
 `/dev/kvm`, but a CPU without `vmx` or `svm`: a kernel that TCG boots in 2.3 s had printed nothing after 15 s. So Ferry looks
@@ -7,36 +10,35 @@ at the CPU, and not only at the device.
 
 ## The userfaultfd
 
-Only QEMU's own process can open one for its memory. The design's experiment preloaded a library, which would need a C
+Only QEMU's own process can open a userfaultfd for its memory. Our first experiment preloaded a library, which would need a C
 compiler or a committed binary. The keeper instead starts QEMU under ptrace, has it run `userfaultfd` at its first
 instruction, takes the descriptor, has it run `close`, and lets go. That is 80 lines, and QEMU is never root.
 
 ## A gate that QEMU cannot open
 
 A source QEMU resumes by itself when its migration fails, but only if the guest was running when the migration stopped it.
-The design's recipe, `pause-before-switchover`, has that trap. Ferry says `stop` first, and begins a migration only then,
+Our first design, `pause-before-switchover`, has that trap. Ferry sends `stop` first, and begins a migration only then,
 with `x-ignore-shared`. One test makes that migration fail, and finds the guest still stopped.
 
 The price is that the migration's set-up and the ROMs are inside the pause: 347 kB in all. On a busy machine, saving took
-5.5 ms and loading 6.0 ms. We guessed at the machine type, SMM, the HPET and QEMU's JSON description of its state, and none made a
+5.5 ms and loading 6.0 ms. We suspected the machine type, SMM, the HPET and QEMU's JSON description of its state, and none made a
 difference that we could measure. A trace showed up to a millisecond on each side going on `getfd`, which now happens
 beforehand. With that, and real-time priority while stopped, they take 3.3 and 4.5 ms.
 
 Disk locks misled us: given its image as two descriptors, read-only and writable, QEMU switches
-between them and leaves its lock on the one that it has finished with, so no copy could ever resume. It now gets one.
+between them and leaves its lock on the one that it has finished with, so no copy could ever resume. QEMU now gets one descriptor.
 
 ## The frame that QEMU holds
 
 A stopped QEMU still reads one frame from its TAP, and it is lost with the source's copy. No command prevents that. We
 considered a filter that mirrors the frame, and swapping the descriptor by ptrace in each pause; each adds several steps
-to the pause, and a race. So QEMU gets a datagram socket, and the keeper relays. To pause, it stops relaying and takes back
-what is unread, which travels with the device state.
+to the pause, and a race. So QEMU gets a datagram socket, and the keeper relays. To pause the guest, the keeper stops relaying and takes back the unread frames, which travel with the device state.
 
 That was not all. On four starved cores the fault tests lost 5 requests of 91,518, each while its guest was seconds
 behind. When a guest's ring is full, a running QEMU holds one frame too, and drops it at `stop`. Two marker frames now tell the
 keeper whether that happened (`pause.go`), and it sends its own copy along. A guest with no driver, whose ring is always
 full, is the test. A QEMU that was only short of CPU once passed for one that was stuck, and its guest got a write twice.
-It is now asked two questions before it counts as stuck.
+The keeper now queries QEMU twice before it concludes that the guest's ring is full.
 
 The relay costs a wake-up each way and rules out vhost. For guests that need 10 Gb/s, it is the next thing to replace.
 
@@ -51,16 +53,16 @@ blocks. Periodic ticks and smaller NAPI batches made no difference beyond the sp
 
 What helped was a CPU for the network alone, so that another translates the timer's and the scheduler's code meanwhile. In
 alternating runs of 8 moves on a busy machine, median silences were 66 and 59 ms without it and 50 and 86 ms with it; a burst
-of other work hit the last run. We kept it on that thin evidence, and because no reply then waits for a writer.
+of other work hit the last run. We kept the extra CPU on that thin evidence, and because no reply then waits for a writer.
 Allocating the translator's buffers beforehand (7af1182) gave nothing that we could measure (78 ms against 81), and we
 removed it. That left 57 to 109 ms, all of which we put down to the emulator.
 
-## Not all of it was
+## Some of the silence was not the emulator's
 
 We looked again, on another machine (32 Intel vCPUs, nested, and busy with other work unless said). A profile of the
 destination's first 35 ms had 37 ms of CPU time in QEMU and 10 in the kernel, 3 of them zeroing pages. The translator's own
 profile is flat. But its threads often stood still for 1 to 10 ms: they were waiting for a core, just when the
-source checks its whole copy and the next move begins. Median silences in ms, in two alternating runs each:
+source checks its whole copy and the next move begins. The table gives median silences in ms, from two alternating runs each.
 
 | The destination's QEMU has | One quiet guest, about 12 moves on 6 crowded cores | Eight writers on 32 cores (worst) |
 | --- | --- | --- |
@@ -94,15 +96,15 @@ which is the one thing that Ferry must never do. So forecasts now add 30 ms for 
 ## The comparison
 
 With `pti=off`, guests that QEMU's own migration had moved fell silent for good, in both trials that we ran. Then there is no silence
-to compare, so the comparison turns isolation on for both sides. That made it rarer, and did not end it. Ferry's own tests keep it off.
+to compare, so the comparison turns isolation on for both sides. That made it rarer, and did not end it. Ferry's own tests keep page table isolation off.
 
 The table is in [docs/qemu.md](../docs/qemu.md). We had expected to win the eight-guest case on time, from the design's figures for
 all at once. But an operator would move them one at a time, and at first that was 12% faster than Ferry. On the second machine it
-was not, even before the changes above (6.9 s), so we cannot say that they cured it. One thing that adds time is a pause that runs past 25 ms and is called off, which cost 0.3 s each.
+was not, even before the changes above (6.9 s), so we cannot say that those changes made the difference. One thing that adds time is a pause that runs past 25 ms and is called off, which cost 0.3 s each.
 Otherwise the link is full: each guest takes 0.8 s and 1.7 times its memory, near the least that can be sent of a VM that writes at three
 quarters of the link and is not slowed. QEMU's defaults are quicker, by stopping the guest for a third of a second.
 
-Our first runs on that machine flattered Ferry: QEMU took 2.4 to 6 s for a quiet guest. The lab warms the memory that Ferry's copies will
+Our first runs on that machine were unfair to QEMU: QEMU took 2.4 to 6 s for a quiet guest. The lab warms the memory that Ferry's copies will
 need, and QEMU's destination was waiting for this machine's own host to supply each page. It now has its memory
 beforehand, and takes 0.9 s. We threw those runs away.
 
@@ -133,12 +135,12 @@ about the cure. It says that the fault was rarer than we had feared from seeing 
 
 So the lab's guests boot with `maxcpus=1`, and start their other CPUs once the drivers are loaded. In QEMU's trace of a boot, all 570
 rebuildings of a memory map now come before the second CPU starts. In the kernel's trace of the half minute after that, two patches were left. An option removed
-one; the other follows the first packet, and remains. A guest could still hang there, so the risk is small and not nil. In three
+one; the other follows the first packet, and remains. A guest could still hang there, so the risk is small, but not zero. In three
 alternating runs of `linux.yaml`, median silences were 46, 61 and 47 ms before, and 45, 61 and 55 after.
 
 We did not try one thread for all of a guest's CPUs, since a reply would then wait for a writer. Nor does the lab create a guest a second
 time: that would hide the next such fault, and we have no failures left to justify it.
 
-A keeper now tells its agent how the hypervisor ended, with the end of the console and of QEMU's complaints. The lab gives up about two
+A keeper now tells its agent how the hypervisor ended, with the end of the console and of QEMU's error output. The lab gives up about two
 seconds after a booting guest dies, and quotes that line. A guest that hangs still takes three minutes, since it cannot be told
 from a starved one, but it is now named.

@@ -1,6 +1,9 @@
 # The schedule
 
-**The problem.** A drain has to keep its bottleneck full, and a hot VM has to have its path to itself. One rule does not
+**Decision.** Moves share the links by need: each gets the least bandwidth at which its pre-copy converges well, and the rest goes to as few moves as can use it.
+On a reduced `rack-slice` that took 1.08 times the wire bound, against 1.83 for one move at a time.
+
+**The problem.** A drain has to keep its bottleneck full, and a *hot* VM, one that dirties memory quickly, needs its path to itself. One rule does not
 give both. A 900 MB/s writer converges alone on a 10 Gb/s link and never on half of one, so links cannot simply be
 shared. But a 13 Gb/s uplink is wider than any one move, and a move sends nothing while it is set up, handed over and
 checked, so they cannot simply be taken in turns either.
@@ -8,10 +11,10 @@ checked, so they cannot simply be taken in turns either.
 ## Three schedules, measured
 
 - **Equal shares** (`f619717`): every move starts at once, and TCP divides the links.
-- **One at a time** (`4c67f13`, and the baseline): a move has all its links until its last page is sent.
+- **One at a time** (`4c67f13`, and the baseline, 459ba98): a move has all its links until its last page is sent.
 - **By need**, which won: described below.
 
-Alternating runs on a separate machine of 32 vCPUs, with TLS and random memory. Times are over the wire bound. The first
+We made alternating runs on a separate machine of 32 vCPUs, with TLS and random memory. Times are given as multiples of the wire bound. The first
 two scenarios are the public ones with a quarter of the memory and no extra endpoints, at `--scale 0.4` and `0.2`, so that
 links and not cores set the pace; rack-slice also has a tenth of its requests. These runs predate the direct
 handover, so each pause still includes the ledger's commit.
@@ -24,35 +27,33 @@ handover, so each pause still includes the ledger's commit.
 | sixteen-writers, bound 8.6 s | 0, 1, 0 of 16 moved in 30 s | 2.09, 2.13, 6 of 16\* | **1.97**, 7 of 16\*, 2.96\* |
 | [hot-and-cold](../scenarios/hot-and-cold.yaml), bound 5.7 s | 2.08\*, 1.74, 2.51\* | 2.01, 2.01, 2.06\* | **1.27**, 2.29\*, 1.32\* |
 
-\* The machine's own host was overloaded: a VM that stayed was silent for up to 37 ms. So it was for the one rack-slice run
+\* The machine's own host was overloaded: a VM that stayed was silent for up to 37 ms. The same was true of the one rack-slice run
 of equal shares, and for two of its three runs of the writers. The third was quiet, and moved one VM.
 
 The estimates for rack-slice were 18.6, 18.6 and 18.5 s, and the drains took 18.6, 18.7 and 18.7 s. Sharing by need costs
-about a millisecond of silence, since a pause now has company on the machine.
+about a millisecond of silence, since other moves now use the machine during a pause.
 
-**When cores run out, all of this goes.** With all its requests and only 18 cores, the same rack-slice took 1.72 times
+**When the machine runs out of cores, these gains disappear.** With all its requests and only 18 cores, the same rack-slice took 1.72 times
 its bound at best, with a median silence of 22 ms, and twice (on an overloaded host) did not finish in 40 s. One at a time
 did not finish either, but kept its median near 10 ms. The schedule had made things worse: see *wrong guesses*.
 
 ## By need
 
 Each move has a **need**: the least of 1/16, 1/8, 1/4, 1/2, 3/4 or all of its path at which the forecast keeps its policy
-unthrottled, with at most 8% more bytes and a pause at most half as long again. A web server needs a sixteenth, and a
-writer everything. At every change of stage the links are divided afresh, from nothing but the moves' present state:
+unthrottled, with at most 8% more bytes and a pause at most half as long again. A web server needs a sixteenth, and a heavy writer needs the whole path. At every change of stage the links are divided afresh, from nothing but the moves' present state:
 
-1. Hot passes keep what they need.
-2. A move that needs most of its path takes it, and cold passes in its way wait. Waiting costs them a few dirty pages.
+1. Moves in their hot passes (those after the first) keep what they need.
+2. A move that needs most of its path takes it, and cold (first) passes on the same links wait. Waiting costs them a few dirty pages.
    Such moves go first, while there are quiet VMs left to fill the rest of the uplink.
 3. What is left goes to as few moves as can use it, and first to a host whose own link has 90% as much work left as the
    bottleneck. That is what makes lopsided hosts finish together.
 4. Last, links that no such move crosses are overbooked by a quarter, and the next move begins beside the last passes
-   of a quiet one. TCP fills the gaps sooner than a grant could.
+   of a quiet one. TCP fills the gaps sooner than the controller could by granting new shares.
 
-Two to six moves a source are staged ahead with a share of zero. Among jobs the smallest goes first, unless the simulator
+On each source, two to six moves are set up in advance, with a share of zero. Among jobs the smallest goes first, unless the simulator
 says that this makes one late. The simulator calls the same function, which is why the estimates hold.
 
-Placement matters as much. Sources that share no destination never wait for each other, so it keeps them apart. When
-that does not fit, it searches for any packing that does: best fit first, backing up, within a fixed effort.
+Placement matters as much. Sources that share no destination never wait for each other, so the planner gives sources different destinations. When that does not fit, the planner searches for any packing that does: best fit first, with backtracking, and with a fixed limit on its effort.
 
 ## Wrong guesses
 
@@ -62,8 +63,7 @@ that does not fit, it searches for any packing that does: best fit first, backin
   the others slower and their pauses longer. Now none is added when most are slow.
 - *A new grant takes effect at once.* With `x/time/rate` a sender sleeps out the wait that it was first given, so a
   move promoted from a trickle left the link idle. The pacer is our own for that reason.
-- *A host that does not answer the controller is dead.* On a busy machine that cancelled healthy moves by the dozen. Once
-  pages flow, only the source judges.
+- *A host that does not answer the controller is dead.* On a busy machine that cancelled healthy moves by the dozen. Once pages flow, only the source decides whether the destination has failed.
 - *A critical host should come before hot VMs.* Over 1,109 random fleets in the simulator it took the mean time down by
   0.25%, and was not worth its code.
 
@@ -71,13 +71,13 @@ that does not fit, it searches for any packing that does: best fit first, backin
 
 | scenario | found |
 | --- | --- |
-| [bad-destinations](../scenarios/bad-destinations.yaml) | A destination that crawls was retried again and again (3.0 times the bound, on a busy machine). Now a source tries one other; if that is fast, every plan allows for the slow one (1.2). |
-| [bursts](../scenarios/bursts.yaml) | A move that had been told to wait was taken for one that crawled. A VM that looks too hot is watched for 1.2 s before it is refused. The estimate is still 15 to 50% short here: a quarter of a second seldom sees a burst. |
+| [bad-destinations](../scenarios/bad-destinations.yaml) | A very slow destination was retried again and again (3.0 times the bound, on a busy machine). Now a source tries one other; if that is fast, every plan allows for the slow one (1.2). |
+| [bursts](../scenarios/bursts.yaml) | A move that had been told to wait was taken for a slow one. A VM that looks too hot is watched for 1.2 s before it is refused. The estimate is still 15 to 50% short here: a quarter of a second seldom sees a burst. |
 | [overlapping-drains](../scenarios/overlapping-drains.yaml) | A second drain's estimate left out the VMs that the first was moving for it. |
-| [musical-chairs](../scenarios/musical-chairs.yaml) | A move's patience ran from its first setback, so one that waited its turn was given up. |
+| [musical-chairs](../scenarios/musical-chairs.yaml) | A move's timeout ran from its first setback, so one that waited its turn was given up. |
 | a store that goes back in time | A staged move that the ledger no longer had held its VM until its deadline. |
 
-One run of each on a busy machine, with the estimate in brackets. Silences there were the machine's, and are not given.
+The next table has one run of each scenario, on a busy machine. The first row is the time, with the estimate in brackets, and the second is the multiple of the wire bound. The silences there were caused by the machine, and are not given.
 
 | lopsided-hosts | exact-fit | swarm | drift | hot-and-cold | bad-destinations | busy-links | bursts |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -90,9 +90,9 @@ stalled for up to 133 ms and so failed it on silence).
 
 Planning 1,200 VMs onto 3,960 hosts, simulation included, takes 0.49 to 0.65 s on one core of a busy machine
 (`go test ./internal/controller/plan -bench .`), and took up to 1.9 s when that core was shared. Two fifths is the
-simulator, and a third is weighing every host for every VM.
+simulator, and a third is scoring every host for every VM.
 
-## What it still does badly
+## What the schedule still does badly
 
 In those 1,109 random fleets the simulated drain, less 0.3 s for its start and its last check, took a median of 0.99
 times what the sources' links needed for all their bytes, and 1.03 at the 90th percentile. The worst, up to 1.48, are racks

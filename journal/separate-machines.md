@@ -1,6 +1,9 @@
 # A full rack, on separate machines
 
-**The problem.** One machine holds a tenth of a rack, and shares one clock, one kernel and one memory. The claim is 1,200 VMs.
+**Finding.** On 106 machines, Ferry drained 1,200 VMs safely in 12 minutes and lost no request, but missed its limits on silence and slowdown. We traced the long silences to the machines'
+own network; the slowdown is unexplained.
+
+**The problem.** One machine holds a tenth of a rack, and shares one clock, one kernel and one memory. Ferry is meant to drain a whole rack of 1,200 VMs.
 
 The machines were Firecracker guests with 4 or 8 vCPUs and 4 GiB for each, about 1 ms apart: on Linux 6.18 for the full rack, and 7.3
 for the slices, the hunt for long gaps and the real power cuts. Their network is a tunnel, over TCP, that runs on their own cores, and their processors differ by up to a factor of two. So links ran at
@@ -8,18 +11,18 @@ for the slices, the hunt for long gaps and the real power cuts. Their network is
 
 ## The full rack
 
-`ferry lab run scenarios/full-rack.yaml --scale 0.04 --part I --peers …` on 106 machines: one for each of the 80 hosts, and
-26 for the store, controllers, reflectors, probers and 3,920 other endpoints. Commit 23c1ebe, seed 2089433231. **That commit
+We ran `ferry lab run scenarios/full-rack.yaml --scale 0.04 --part I --peers …` on 106 machines: one for each of the 80 hosts, and
+26 for the store, controllers, reflectors, probers and 3,920 other endpoints. The commit was 23c1ebe, and the seed 2089433231. **That commit
 still had the ledger's commit inside the pause.** The fleet was ready in 49 s.
 
-| | bar | seen |
+| | target | measured |
 | --- | --- | --- |
 | VMs moved | 1,200 | 1,200, in 1,227 attempts |
 | Time | under 20 min, and 1.3 × the wire bound | 12 min 10 s, 1.08 ×; the estimate was 12 min 0 s |
 | Promises 1 to 3, and sequence order | held | held |
 | Convergence at 4,000 endpoints | under 500 ms | p50 55, p99 337, worst 398 ms |
 | Requests lost | none to a move | 0 of 137,826,583, none duplicated, also once the rack was dark |
-| Pause, by the VMs' own witnesses | | p50 7.4, p99 14.7, worst 19.9 ms |
+| Pause, from the VMs' own records of when they ran | | p50 7.4, p99 14.7, worst 19.9 ms |
 | Silence | under 50 ms wherever the control is | **missed**: p50 11.6, p99 1,001, worst 2,012 ms |
 | The control's silence | | p50 8.1, p99 236, worst 236 ms |
 | Slowdown | within policy | **missed** by 14 VMs, for a second each |
@@ -34,7 +37,7 @@ over 50 ms, moving or not, by what else could be heard meanwhile:
 | Nothing on its host was heard from anywhere | 1,949 | 62 ms | 2,726 ms |
 | Only this VM was silent | 2 | | 57 ms |
 
-Seven of them contain a pause. Two things that the machines do without Ferry account for gaps of this kind, though not for
+Only seven of those gaps contain a pause. Two things that the machines do without Ferry account for gaps of this kind, though not for
 the longest:
 
 - Plain UDP probes between ten of them, beside plain TCP at 400 Mb/s, saw 8 gaps of 55 to 173 ms in 75 s, each on one path.
@@ -60,7 +63,7 @@ Those include the tunnel. The records came to 2.7 GiB, and the judge took 122 s 
 
 ## The long gaps are the machines' network
 
-**The wrong guess** was real-time priority: keepers, stand-ins and probers run as `SCHED_RR`, and five small runs in ten had
+**Our wrong guess** was that real-time priority caused the gaps: keepers, stand-ins and probers run as `SCHED_RR`, and five small runs in ten had
 a long gap with it, against one in ten without. Gaps of a second also suggested the kernel's throttling of such threads.
 
 We put four source hosts and four destinations on ten machines, with the full rack's 30 VMs and traffic on each source, an
@@ -86,7 +89,7 @@ clients met 24 stalls of over 100 ms, and **the probe stalled in every one**. Th
 is on one path and a stall strikes one or a few. The probe is too coarse to speak for gaps of 50 to 100 ms.
 
 This is evidence from ten machines and a later kernel. The full rack was not run again, and no VM here missed its slowdown.
-Real-time priority gained nothing on these mostly idle machines; [on a busy one](bottlenecks.md) is where it is weighed.
+Real-time priority gained nothing on these mostly idle machines; [the bottlenecks](bottlenecks.md) measures it on a busy one.
 
 **The guess did find a bug.** A destroyed copy's last thread unmaps its memory, and did so at real-time priority, holding a
 core against everything ordinary. For a stand-in of 1.5 GiB with no writer, on two cores, that was 66 to 126 ms after each of
@@ -113,7 +116,7 @@ longest gap in a whole move, and the control's median was 9 to 10 ms. We did not
 
 ## Who caps a rack's uplink
 
-Forty machines share it, and it may not be funnelled through one. Equal fixed shares would be a different network: a VM
+Forty machines share the uplink, and its traffic must not be funnelled through one of them. Equal fixed shares would be a different network: a VM
 that needs 290 Mb/s could never move. We built the other two ways, and ran each on 3 + 3 hosts behind 400 Mb/s:
 
 | | the machines' network caps it (f72fa7e) | the lab does (3cd3052) |
@@ -125,7 +128,7 @@ that needs 290 Mb/s could never move. We built the other two ways, and ran each 
 | Clocks known to within | 76 ms | 1.9 ms |
 
 The machines' cap is one queue with no priorities, so tenants, last pages and the lab's own calls all stood behind bulk.
-That is also a finding about Ferry: it books a link to the full, and **on switches that ignore DSCP it will cost tenants
+That is also a finding about Ferry: Ferry fills a link completely, and **on switches that ignore DSCP it will cost tenants
 packets**. There, give drains a bandwidth cap below the uplink's rate.
 
 Now each machine shapes its own piece of the uplink, and part 0 sets one ceiling for hot pages and one for bulk, 20 times
@@ -136,8 +139,7 @@ carried from 5,208 to 5,340.
 
 The first version gave each machine one offset for the whole run. In the full rack, one clock drifted by 37 ms against
 part 0's, five times a pause, so an overlap of two copies could have hidden in the error. The judge now follows the
-measurements, one every 5 s, and knew the clocks to within 5.0 ms there, and 1 to 2 ms in small runs. A shorter overlap
-would escape the witnesses, though not the clients' check that no write is lost.
+measurements, one every 5 s, and knew the clocks to within 5.0 ms there, and 1 to 2 ms in small runs. A shorter overlap would not show in the VMs' records of when they ran, but would fail the clients' check that no write is lost.
 
 ## Faults
 
@@ -175,7 +177,7 @@ host; each one on its way there moved later. The faults were timed by the clock,
 handover; those are struck in the runs above. The drains beat their estimates because the network carried 700 Mb/s where Ferry was told 560.
 
 - **A dead VM blocked every power-off check, for good.** After a power cut the store begins a new incarnation, and reflectors
-  spread only routes that a host has vouched for since. Nobody vouches for a dead VM, and the controller waited for its
+  spread only routes that a host has confirmed since. No host confirms a dead VM, and the controller waited for its
   route. It no longer does (a62b9dd, in the controllers for the third drain), and a test plays the story.
 - **A failover shifted a job's deadline** by the difference between the controllers' clocks. Leaders now hand a clock on in their
   heartbeats, and jobs are stored by it (b9b204e). Storing the time left would have been simpler, but forgets the time

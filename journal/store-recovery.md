@@ -1,10 +1,13 @@
 # A store whose members may come back with old disks
 
+**Decision.** A store member that restarts never votes with the disk that it finds: it rejoins as a new member, and catches up from the others. If a majority restarts,
+the best disk founds a new *incarnation* of the store, and the hosts report their VMs again.
+
 ## The problem
 
 Raft assumes that a voter remembers. A member that returns with an empty or rewound disk breaks that: it can vote twice
 in a term, or help elect a leader that lacks a confirmed write. For Ferry a lost write can be a settled move, and
-then a sequence is used twice and a drain believes in a VM that has left. etcd does not guard against this, and a member cannot: a disk
+then a sequence is used twice and a drain believes in a VM that has left. etcd does not guard against this, and a member cannot detect it: a disk
 from an hour ago is just as well formed as the one it left. The lab restarts every member with the same command line,
 so nobody tells it either.
 
@@ -16,18 +19,17 @@ so nobody tells it either.
 | A counter outside the disk, raised at each start | It has to live in the store. It also misses a rewind to a moment after the last start. |
 | **Never vote with a disk that was found** | Needs no evidence. Costs a copy of the ledger at every restart, and a new incarnation whenever a majority restarts. |
 
-The first two were rejected on paper; only the third was built. A member draws a fresh ticket whenever it starts. If
-the others have a leader, that retires the old seat, adds the ticket as a learner, and promotes it. If a majority are
+The first two were rejected on paper; only the third was built. Whenever a member starts, it draws a fresh random identity, its *ticket*. If the others have a leader, the leader removes the member's old Raft membership (its *seat*), adds the ticket as a learner, and promotes it. If a majority are
 waiting, the best disk among them founds a new cluster under a new incarnation.
 
-I began to design pledges, by which a majority promises one founder its support. None are needed. A cluster serves only
+We began to design pledges, by which a majority promises one founder its support. None are needed. A cluster serves only
 while its quorum is a majority of all the members, and a member never returns to a seat; so two clusters cannot both
 have a majority, and one that has lost it can never commit the change that would restore it. Reports between members
 only choose the disk and the moment. `internal/store/roster` has the argument, and all the deciding.
 
 Three details carry weight:
 
-- **Five members.** Three voters have a quorum of two, which is no majority of five. They add a vacant seat first.
+- **Five members.** Three voters have a quorum of two, which is no majority of five. So a vacant seat is added first.
 - **The ticket is in the peer URL.** A joining etcd learns its id by matching its URL in a list from any peer. A lagging
   peer would hand it the id of its own earlier seat, with that seat's votes.
 - **The whole log is applied**, not only what is marked committed. A leader confirms a write before the mark reaches
@@ -37,10 +39,10 @@ Three details carry weight:
 
 | found by | fault | cure |
 | --- | --- | --- |
-| the first stories on real processes | Stories of 1 s took 7 to 45 s. Two etcds that join at once each wait 5 s for the other's version, and a newcomer's first proposal is sometimes lost, for another 5 s. | Seat one at a time. Judge "caught up" by the log. |
+| the first test cases (*stories*) on real processes | Stories of 1 s took 7 to 45 s. Two members that join at once each wait 5 s for the other's version, and a newcomer's first proposal is sometimes lost, for another 5 s. | Add one member at a time. Judge "caught up" by the log. |
 | "the leader dies while a member rejoins" | It hung for good. A learner never stands for election, so it believes in a dead leader for ever. | A learner goes by the others' reports. |
 | the model, seed 27 | With five members, a founder that left early stranded voters that had a leader, no majority, and nobody willing to join them. | They count as founders until there is a majority. |
-| random faults on real processes, 2 of 120 stories | `panic: removed all voters`. I read a stopped replica by starting it with etcd's `ForceNewCluster` (da4404b), which a learner's disk cannot survive. It also appended to the log, so a disk ranked higher for having been read. | Apply the log to a copy of the database, with no Raft (c57f025). |
+| random faults on real processes, 2 of 120 stories | `panic: removed all voters`. We read a stopped replica by starting it with etcd's `ForceNewCluster` (da4404b), which a learner's disk cannot survive. It also appended to the log, so a disk ranked higher for having been read. | Apply the log to a copy of the database, with no Raft (c57f025). |
 | the snapshot story on two cores, 6 of 7 runs | A member that got everything in one snapshot never caught up in an idle store: etcd leaves its applied index at zero until the next entry. | Wait on what a snapshot does advance. |
 
 ## Evidence
@@ -61,10 +63,10 @@ While one rejoined, swaps took 1.6 ms at the median and 21 ms at worst (1 run).
 ## What it costs, and what is left
 
 - One member restarting while another is out of reach ends the incarnation, where plain etcd would have carried on.
-  That takes about 8 s, most of it spent hoping that the missing member returns. Hosts then claim their VMs again.
+  That takes about 8 s, most of it spent waiting for the missing member to return. Hosts then claim their VMs again.
 - For a moment a rejoin leaves two voters of three, and both are needed. They were both needed anyway.
 - If every disk in reach is empty, the store waits for all its members. The missing one may have the only copy.
 - With five members, a rejoin while another is frozen waits for etcd's own timeouts, of 5 and 10 s.
 - The choice between disks of different incarnations goes by the founders' clocks. A wrong clock can lose writes, under
-  a new incarnation; it cannot let two serve.
+  a new incarnation; it cannot let two incarnations serve at once.
 - A database that is damaged behind a sound log stops its member with an error, until an operator empties it.
