@@ -1,9 +1,11 @@
 # An independent audit
 
-**Decision.** Ferry has a second set of safety checks, which shares no client, fault injection or judge with the lab. Repeated audits with it found nine bugs that the lab had missed,
-and reviewed every check that had been loosened after a failure.
+**Decision.** Ferry has a second set of safety checks, which shares no client, fault injection or judge with the lab.
+Repeated audits with it found nine bugs that the lab had missed, and reviewed every check that had been loosened after a
+failure.
 
-The lab's judge was written beside the code that it judges, so the two could share a blind spot. This audit was written from the promises alone, with its own client, faults and checks. It is `test/audit`, and runs with the other tests.
+The lab's judge was written beside the code that it judges, so the two could share a blind spot. This audit was written from
+the promises alone, with its own client, faults and checks. It is `test/audit`, and runs with the other tests.
 
 ## What is promised, and how it was checked
 
@@ -21,14 +23,15 @@ The audit takes only a running fleet from `ferry lab up`, and drives it with the
 | Answers are true | `committed`, `aborted`, `refused`, `lost`, `drained`, *safe to power off* and `ferry vm list`, against `/proc` and the tables |
 | Nothing is left over | after each episode every VM has one copy, answers, and is listed as running |
 
-An *episode* is one move, three moves or a drain, under up to four faults that land on a phase or at a time. The audit kills, freezes, cuts off
-(one way, both, or from one peer) and cuts the power of agents, store members, the whole store, controllers and reflectors,
-which come back with their own, an old or an empty disk. It also kills and freezes keepers, and runs `ferry recover` at bad times.
+An *episode* is one move, three moves or a drain, under up to four faults that land on a phase or at a time. The audit kills,
+freezes, cuts off (one way, both, or from one peer) and cuts the power of agents, store members, the whole store, controllers
+and reflectors, which come back with their own, an old or an empty disk. It also kills and freezes keepers, and runs
+`ferry recover` at bad times.
 
 The audit does not check milliseconds, slowdown, `spread`, QEMU guests, or a power cut that drops unsynced writes.
 
-We planted two bugs to show that the audit can fail. With a source that resumes on a timeout, it reported two copies and an undone write. With the last pass left out, it
-reported memories that differ.
+We planted two bugs to show that the audit can fail. With a source that resumes on a timeout, it reported two copies and an
+undone write. With the last pass left out, it reported memories that differ.
 
 ## What the audit found
 
@@ -68,11 +71,13 @@ No run saw two copies, a differing byte, an undone write or a route that went ba
 
 The judge follows [the table of excuses](../docs/scenarios.md#what-a-fault-excuses), but at the time was more lenient in four places.
 
-- The table excuses an endpoint *while* it is away. The judge goes on until that endpoint's next route for the VM, for up to 10 s.
-  That route is often the awaited one, so after such a fault the limit is in effect 10 s, not 500 ms. The report shows it as `recovery_ms`.
+- The table excuses an endpoint *while* it is away. The judge goes on until that endpoint's next route for the VM, for up to
+  10 s. That route is often the awaited one, so after such a fault the limit is in effect 10 s, not 500 ms. The report shows
+  it as `recovery_ms`.
 - A destination that fails after saying that it is whole, and before `committed`, counts as having committed. No phase lands in that
   round trip. [The promises](../docs/promises.md) say so; the earlier handover took the VM back there.
-- Requests that followed an old route to a dead host have no excuse in the table. They fail a strict run, and are waived by `--judge safety`.
+- Requests that followed an old route to a dead host have no excuse in the table. They fail a strict run, and are waived by
+  `--judge safety`.
 - A request is excused if a fault struck within the same silence, up to 1 s after it was sent.
 
 ## Checks that were changed after they had failed
@@ -154,9 +159,10 @@ Each has a test that fails without its fix. These runs came after both, on two t
 | 128401 | d981e46 | 137 | 147 | 157 | 309,828 | 0 of 10,449 | passed |
 | 207214 | ccefebd | 139 | 135 | 144 | 275,853 | 0 of 18,833 | passed |
 
-`ferry lab soak --labs 1 --moves 1200 --faults 150` at ccefebd, from seed 1435899196, made 1,281 moves (1,161 committed) under 182
-faults, and no round failed. Nor did one in a soak at d981e46, from seed 66785083, that was stopped for time after 1,075 moves and 139 faults.
-Round 1435899197, which wipes the store, made only 31 moves and kept no logs, so why is not known. Played again it made 155.
+`ferry lab soak --labs 1 --moves 1200 --faults 150` at ccefebd, from seed 1435899196, made 1,281 moves (1,161 committed)
+under 182 faults, and no round failed. Nor did one in a soak at d981e46, from seed 66785083, that was stopped for time after
+1,075 moves and 139 faults. Round 1435899197, which wipes the store, made only 31 moves and kept no logs, so why is not
+known. Played again it made 155.
 
 | Check that was changed | As strict as the scenario format? |
 | --- | --- |
@@ -172,9 +178,10 @@ Round 1435899197, which wipes the store, made only 31 moves and kept no logs, so
 | The stop rule's floor (117b90f) | It follows a change of the rule, and no limit moved |
 | A stand-in's writer answers a neglected frame (563bb65) | Safe: a pause waits for it. But it changes the workload, so silences from before it are not like for like |
 
-Reading found nothing wrong in the mapped writes, the agent's brief real-time priority, the reflector's interrupted round (it ends only after a whole
-turn with no new route, so no peer misses a route or a Confirm), the early whole-memory check or the ledger's clock. It left one
-doubt, not reproduced: a QEMU whose full ring gains room just before it obeys `stop` might still be given its last frame twice.
+Reading found nothing wrong in the mapped writes, the agent's brief real-time priority, the reflector's interrupted round (it
+ends only after a whole turn with no new route, so no peer misses a route or a Confirm), the early whole-memory check or the
+ledger's clock. It left one doubt, not reproduced: a QEMU whose full ring gains room just before it obeys `stop` might still
+be given its last frame twice.
 
 Not checked here: milliseconds, deadlines, QEMU guests, clocks that differ, separate machines, and a power cut that drops unsynced writes.
 
@@ -205,7 +212,8 @@ if less would do; the refused scenario was not run again.
 
 ## After the work on stalls
 
-An independent audit read every change from 2797cec to 202095b, and then ran these once at 202095b, side by side on eight cores of a busy machine.
+An independent audit read every change from 2797cec to 202095b, and then ran these once at 202095b, side by side on eight
+cores of a busy machine.
 
 | Command | Seed | Faults | Moves committed | Result |
 | --- | --- | --- | --- | --- |
@@ -228,11 +236,12 @@ and QEMU guests rest on the lab's judge. No VM in these runs was large enough fo
 | Guests boot on one CPU (4cf8028) | Yes, once booted. No test asserts that the other CPUs start; checked once, they had |
 | The test of every byte has 32 channels, where it had 4 (ad4bc2e) | Yes, and it passed. It follows the copy engine's maximum |
 
-Reading found nothing in the product's changes that breaks a promise. But the protocol is still 1, and an agent from before ad4bc2e
-refuses more than four channels. During an upgrade, a VM of 10 GiB or more cannot move to such a host from a newer one with ten cores or more.
+Reading found nothing in the product's changes that breaks a promise. But the protocol is still 1, and an agent from before
+ad4bc2e refuses more than four channels. During an upgrade, a VM of 10 GiB or more cannot move to such a host from a newer
+one with ten cores or more.
 
-Another independent reader repeated both commands at c03ab03, once and side by side on eight cores: the audit, with seed 26397, passed with
-140 faults, 162 moves committed, 175 memories compared, 283,826 requests, and 0 lost of the 15,325 with no excuse. The soak, from seed
-1795663717, made 1,187 moves (1,124 committed) under 144 faults, and none of its 8 rounds failed. By reading, c03ab03 cannot deadlock or
-lengthen a pause: the channel whose turn it is still wakes for a new rate or a cancelled pass, no channel sends while it holds the turn, and the
-last pass is not paced.
+Another independent reader repeated both commands at c03ab03, once and side by side on eight cores: the audit, with seed
+26397, passed with 140 faults, 162 moves committed, 175 memories compared, 283,826 requests, and 0 lost of the 15,325 with no
+excuse. The soak, from seed 1795663717, made 1,187 moves (1,124 committed) under 144 faults, and none of its 8 rounds failed.
+By reading, c03ab03 cannot deadlock or lengthen a pause: the channel whose turn it is still wakes for a new rate or a
+cancelled pass, no channel sends while it holds the turn, and the last pass is not paced.

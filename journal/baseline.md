@@ -19,5 +19,6 @@ The table shows five runs each of `make bench` and `make bench SCENARIO=sixteen-
 | the control's worst | 8, 63, 10, 10, 47 | 2, 53, 3, 7, 70 |
 | requests lost | 0 | 0 |
 
-The baseline missed its speed limits in every run. Three earlier runs, on a machine whose own host was overloaded, were far worse:
-`rack-slice` took 2.23 and 2.34 times its wire bound, and once did not finish in 80 s. [The bottlenecks](bottlenecks.md) says what held it back.
+The baseline missed its speed limits in every run. Three earlier runs, on a machine whose own host was overloaded, were far
+worse: `rack-slice` took 2.23 and 2.34 times its wire bound, and once did not finish in 80 s.
+[The bottlenecks](bottlenecks.md) says what held it back.

@@ -1,10 +1,12 @@
 # What held the drain back, in turn
 
-**Finding.** Seven causes, removed one after another, took the drain of `rack-slice` from about twice its wire bound to about 1.15 times, and its median silence to about 4 ms.
-Most were about CPU scheduling, and two were faults of the lab or its machine, not of Ferry.
+**Finding.** Seven causes, removed one after another, took the drain of `rack-slice` from about twice its wire bound to about
+1.15 times, and its median silence to about 4 ms. Most were about CPU scheduling, and two were faults of the lab or its
+machine, not of Ferry.
 
-Each section describes what limited `rack-slice` once the cause before it was gone. These are single runs on a shared 32-vCPU VM while
-other work used from 2 to 12 of its cores, so they show causes, but do not prove a gain. [The results](../docs/results.md) and [the earlier runs](earlier-runs.md) have the alternating runs.
+Each section describes what limited `rack-slice` once the cause before it was gone. These are single runs on a shared 32-vCPU
+VM while other work used from 2 to 12 of its cores, so they show causes, but do not prove a gain.
+[The results](../docs/results.md) and [the earlier runs](earlier-runs.md) have the alternating runs.
 
 | | times the wire bound | silence p50 / p99, ms | convergence p50 / worst, ms |
 | --- | --- | --- | --- |
@@ -31,8 +33,9 @@ The table gives medians, in ms, on `rack-slice` with memories of three eighths t
 | the ledger's commit | 0.7 | 0.6 | 4.3 | 9.7 | 7.4 |
 | direct | 0.7 | 0.6 | 3.2 | 6.2 | 4.0 |
 
-The two commits are not the same thing: the first is only the write to the ledger. The second runs from the last page sent until the destination's answer, and includes the pages' time on the wire and their check. See [the handover](handover.md). What is left is about
-a dozen thread wake-ups, at 0.2 to 0.3 ms each on this machine.
+The two commits are not the same thing: the first is only the write to the ledger. The second runs from the last page sent
+until the destination's answer, and includes the pages' time on the wire and their check. See [the handover](handover.md).
+What is left is about a dozen thread wake-ups, at 0.2 to 0.3 ms each on this machine.
 
 ## 3. Memory that the machine had never touched
 
@@ -79,9 +82,10 @@ This made the lab cheaper to run, but did not improve Ferry: a real switch uses 
 
 ## 6. Four channels took turns at one lock
 
-Hot VMs' last pages took up to 18 ms on EPYC, since their passes stopped shrinking. A hot pass is scattered single pages,
-and the destination wrote each with `pwrite`, which holds the file's lock: 4 µs a page, at 280,000 pages a second. We had suspected the source's scattered reads, but those take no lock. Pages that are already there are now replaced through a mapping
-(222ac5e), and when passes stop shrinking above 3 ms, the stop rule tries eight more instead of two (117b90f).
+Hot VMs' last pages took up to 18 ms on EPYC, since their passes stopped shrinking. A hot pass is scattered single pages, and
+the destination wrote each with `pwrite`, which holds the file's lock: 4 µs a page, at 280,000 pages a second. We had
+suspected the source's scattered reads, but those take no lock. Pages that are already there are now replaced through a
+mapping (222ac5e), and when passes stop shrinking above 3 ms, the stop rule tries eight more instead of two (117b90f).
 
 The table shows three alternating runs on a quiet machine, before and after this step and the previous one together (8883697, 117b90f).
 
@@ -98,15 +102,17 @@ The slowest pauses were now of quiet VMs, with 10 to 20 ms in the commit. A trac
 runnable and waiting for over 2 ms a thousand times a second, two thirds of those while some CPU was idle. Nearly all had been
 preempted, and whoever gets a core from a heavy thread keeps it until the next tick, 4 ms later.
 
-So an agent now runs at real-time priority for 20 ms after any pass that is short enough to be the last (00984e2). Both ends see the passes, so nothing was added to the protocol. The agent may do so for only three tenths of the time, so that the VMs of a small host still get to run. The table shows three alternating runs on a quiet machine (117b90f, 00984e2), in ms.
+So an agent now runs at real-time priority for 20 ms after any pass that is short enough to be the last (00984e2). Both ends
+see the passes, so nothing was added to the protocol. The agent may do so for only three tenths of the time, so that the VMs
+of a small host still get to run. The table shows three alternating runs on a quiet machine (117b90f, 00984e2), in ms.
 
 | | stop, p50 / p90 | last pages | commit | until the source hears that it runs | silence p50 | convergence, worst |
 | --- | --- | --- | --- | --- | --- | --- |
 | before | 0.6 / 1.1 to 1.8 | 0.8 to 1.0 / 2.0 to 3.2 | 2.4 to 2.8 / 4.3 to 5.7 | 5.4 to 6.4 / 9.1 to 11.2 | 6.4, 6.1, 5.4 | 114, 101, 98 |
 | after | 0.6 / 0.8 to 0.9 | 0.5 / 0.9 to 1.0 | 1.8 / 2.6 to 2.7 | 3.7 to 3.8 / 5.2 to 5.9 | 3.6, 3.8, 4.0 | 90, 78, 98 |
 
-The gain in the last column comes from another change (0343903). A route that came during a sweep waited for the second copies of the route before it.
-Holding those back, in step 4, had only moved the wait. Now a new route interrupts them.
+The gain in the last column comes from another change (0343903). A route that came during a sweep waited for the second
+copies of the route before it. Holding those back, in step 4, had only moved the wait. Now a new route interrupts them.
 
 Other priorities were tried on the smaller `rack-slice`, on 24 cores, once each:
 
@@ -119,18 +125,22 @@ Other priorities were tried on the smaller `rack-slice`, on 24 cores, once each:
 
 ## What is left: the machine
 
-The worst silences are no longer pauses. In four of the six runs of step 7, on both commits, VMs that were not paused fell silent for
-45 to 60 ms. Sampling every CPU of the other machine 250 times a second shows two causes. Its own host stops single vCPUs, idle ones
-too, for 20 to 44 ms, eight times in one drain. And another program can stay long in a kernel that is not preemptible: one `cp` held
-a CPU for 430 ms. A real-time thread wakes on the CPU that it last ran on, so either cause stalls a few VMs. An ordinary thread would move to another CPU, but the last row above is what that costs. So a stand-in's writers now answer a frame that has waited
-for half a millisecond, as another vCPU of a real guest would (563bb65). That changes the lab's guest, and not Ferry. In the next five
-runs the worst silence was 10 ms. The control VM has no writers, and so no such protection. The prober's own stalls then failed four runs in
-eleven of `rack-slice-faults`, so two threads on different cores now take turns at its ticks (e208563). In three alternating runs, one failed
-that way without them and none with them. Their p99 was 12 to 14 ms with them, and 8.5, 11.7 and 42 without; a trial of whether they add to it fell on an overloaded host, and showed nothing.
+The worst silences are no longer pauses. In four of the six runs of step 7, on both commits, VMs that were not paused fell
+silent for 45 to 60 ms. Sampling every CPU of the other machine 250 times a second shows two causes. Its own host stops
+single vCPUs, idle ones too, for 20 to 44 ms, eight times in one drain. And another program can stay long in a kernel that is
+not preemptible: one `cp` held a CPU for 430 ms. A real-time thread wakes on the CPU that it last ran on, so either cause
+stalls a few VMs. An ordinary thread would move to another CPU, but the last row above is what that costs. So a stand-in's
+writers now answer a frame that has waited for half a millisecond, as another vCPU of a real guest would (563bb65). That
+changes the lab's guest, and not Ferry. In the next five runs the worst silence was 10 ms. The control VM has no writers, and
+so no such protection. The prober's own stalls then failed four runs in eleven of `rack-slice-faults`, so two threads on
+different cores now take turns at its ticks (e208563). In three alternating runs, one failed that way without them and none
+with them. Their p99 was 12 to 14 ms with them, and 8.5, 11.7 and 42 without; a trial of whether they add to it fell on an
+overloaded host, and showed nothing.
 
-When that host is overloaded, and vCPUs wait for it 230 to 810 s in a run, the drain takes 2 to 5 times its bound or misses its
-deadline. That spoiled two trials of overbooking the links by 1.6 behind deeper queues; its one quiet run took 1.13 times the bound, so it was
-dropped. Of the 3.5 s over the bound, about 1.1 s is pages sent again, 0.7 framing and tenants, 0.7 the profile and the last check, and the rest gaps.
+When that host is overloaded, and vCPUs wait for it 230 to 810 s in a run, the drain takes 2 to 5 times its bound or misses
+its deadline. That spoiled two trials of overbooking the links by 1.6 behind deeper queues; its one quiet run took 1.13 times
+the bound, so it was dropped. Of the 3.5 s over the bound, about 1.1 s is pages sent again, 0.7 framing and tenants, 0.7 the
+profile and the last check, and the rest gaps.
 
 VMs' writers also wait for a CPU now and then, and on 24 cores one that may not be slowed at all can miss its policy. Giving them the
 daemons' short time slices changed nothing in three alternating runs (worst slowdown 0.05, 0.04, 0.03 without; 0.04, 0.04, 0.08 with).

@@ -3,18 +3,20 @@
 **Decision.** An endpoint that reconnects sends checksums of its route table, and downloads only the parts that differ. Reflectors
 prompt endpoints to reconnect with a UDP datagram, the *knock*, because TCP alone recovers too slowly.
 
-**The problem.** Every endpoint holds all 120,000 routes, and the lab must fit 4,000 such tables beside its VMs. With plain BGP, a reflector that
-restarts would have to send those endpoints 23 GB. That takes 18 s at 10 Gb/s, and an endpoint that missed a route would lack it for all that time.
+**The problem.** Every endpoint holds all 120,000 routes, and the lab must fit 4,000 such tables beside its VMs. With plain
+BGP, a reflector that restarts would have to send those endpoints 23 GB. That takes 18 s at 10 Gb/s, and an endpoint that
+missed a route would lack it for all that time.
 
 ## The table
 
-Entries of 21 bytes are packed in arrays, and found through an index of 4-byte slots. A table of 120,000 routes takes 3.0 MiB, with almost no
-pointers. We had meant to map it outside Go's heap, but did not need to. The garbage collector does not scan it, and the processes that
-simulate the lab's endpoints only have to be told not to let their heaps double.
+Entries of 21 bytes are packed in arrays, and found through an index of 4-byte slots. A table of 120,000 routes takes
+3.0 MiB, with almost no pointers. We had meant to map it outside Go's heap, but did not need to. The garbage collector does
+not scan it, and the processes that simulate the lab's endpoints only have to be told not to let their heaps double.
 
-When a move's route arrives, the table is not in the CPU's cache. Finding the entry took 20% of all CPU time in a burst, so `ApplyAll` first touches the
-slots and entries of 32 routes, which lets the cache misses overlap. Ferry decodes updates with its own code, in 47 ns and with no allocation. GoBGP
-takes 3,207 ns and 38 allocations (on a busy machine). We fuzz our decoder against GoBGP's.
+When a move's route arrives, the table is not in the CPU's cache. Finding the entry took 20% of all CPU time in a burst, so
+`ApplyAll` first touches the slots and entries of 32 routes, which lets the cache misses overlap. Ferry decodes updates with
+its own code, in 47 ns and with no allocation. GoBGP takes 3,207 ns and 38 allocations (on a busy machine). We fuzz our
+decoder against GoBGP's.
 
 ## Catching up
 
@@ -24,8 +26,8 @@ takes 3,207 ns and 38 allocations (on a busy machine). We fuzz our decoder again
 | Resume from a position in the reflector's log | A position means nothing to the other reflector, or to one that has restarted. |
 | **Compare checksums** | Chosen. The endpoint sends 1,000 checksums, one for each bucket of routes, and gets the buckets that differ. |
 
-Routes are put in buckets by host, not by VM, because only routes to the same host can share an update. That costs 48 bytes a route instead of 130.
-This one mechanism serves five purposes:
+Routes are put in buckets by host, not by VM, because only routes to the same host can share an update. That costs 48 bytes a
+route instead of 130. This one mechanism serves five purposes:
 
 - An endpoint that reconnects gets only what it missed.
 - So does an endpoint that has fallen too far behind the log. The reflector simply disconnects it.
@@ -33,17 +35,20 @@ This one mechanism serves five purposes:
 - In a cold start, an endpoint asks its second reflector only when the first has finished, which halves the bytes.
 - An audit is the same comparison, made against the ledger.
 
-A reflector serves twelve downloads at a time, and sends new routes between their pieces. While 400 endpoints downloaded whole tables, the worst
-move took 85 to 115 ms to reach the rest (three runs, quiet machine).
+A reflector serves twelve downloads at a time, and sends new routes between their pieces. While 400 endpoints downloaded
+whole tables, the worst move took 85 to 115 ms to reach the rest (three runs, quiet machine).
 
 ## What is still slow
 
-With both reflectors down, the fabric converges 3.3 to 3.6 s after one is started. That reflector must first read 120,000 records and complete 4,000 TLS handshakes, which it now does in parallel. Keeping the table on disk would be quicker, but the saved table could be wrong. Old hosts redirect meanwhile.
+With both reflectors down, the fabric converges 3.3 to 3.6 s after one is started. That reflector must first read 120,000
+records and complete 4,000 TLS handshakes, which it now does in parallel. Keeping the table on disk would be quicker, but the
+saved table could be wrong. Old hosts redirect meanwhile.
 
 ## After a cut
 
-Routes must arrive within 500 ms after a network partition (a *cut*) ends. By then TCP may be waiting a second between retransmissions, and Linux allows no lower cap.
-At first the judge was made to allow for that. An independent audit objected, rightly, and the allowance is gone.
+Routes must arrive within 500 ms after a network partition (a *cut*) ends. By then TCP may be waiting a second between
+retransmissions, and Linux allows no lower cap. At first the judge was made to allow for that. An independent audit objected,
+rightly, and the allowance is gone.
 
 Noticing a cut at the endpoint would take keepalives several times a second on 8,000 sessions. But the reflector knows
 already, since its TCP is backing off. So it *knocks*, with a datagram every 100 ms, and the first to get through makes the
@@ -60,9 +65,12 @@ The table gives the time from the end of a cut until the missed routes arrived, 
 
 The judge also gave restarted reflectors 3 s to get their sessions back. That hid a bug, and was not even enough for it. A
 reflector that has lost power closes no connection, so an idle endpoint went on trusting a dead session until its next
-keepalive was reset. Now a reflector that starts knocks once at every host, and the host sends that keepalive at once. That knock ends no session by itself, so a forged one costs only a keepalive of 19 bytes. The allowance is gone.
+keepalive was reset. Now a reflector that starts knocks once at every host, and the host sends that keepalive at once. That
+knock ends no session by itself, so a forged one costs only a keepalive of 19 bytes. The allowance is gone.
 
-In these runs both reflectors fail while a VM is `paused`. Each figure is the time in ms from the VM's resume until the last endpoint had its route. The part after a reflector was healthy again is in brackets. There is one run of each, unless two are given.
+In these runs both reflectors fail while a VM is `paused`. Each figure is the time in ms from the VM's resume until the last
+endpoint had its route. The part after a reflector was healthy again is in brackets. There is one run of each, unless two are
+given.
 
 | | before | with the knock |
 | --- | --- | --- |

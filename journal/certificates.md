@@ -1,7 +1,7 @@
 # Joining, renewing and revoking
 
-**Decision.** The controllers hold the certificate authority's key, and issue certificates in exchange for tokens. Revoking a holder raises the
-lowest *generation* of its certificates that daemons accept, so a thief cannot escape by renewing.
+**Decision.** The controllers hold the certificate authority's key, and issue certificates in exchange for tokens. Revoking a
+holder raises the lowest *generation* of its certificates that daemons accept, so a thief cannot escape by renewing.
 
 **Who signs.** A token expires, so something must be online to honour it, and the controllers therefore hold the authority's key.
 A controller can already move or delete any VM. An offline root key would protect only against having to replace the authority.
@@ -10,7 +10,9 @@ A controller can already move or delete any VM. An offline root key would protec
 machine checks that before it sends the token's secret. Joining has its own port, so that every other port can demand a
 certificate in the handshake.
 
-**One token for a rack.** An operator adds forty hosts at once, so a token with no name admits many hosts. Its holder could then join under the name of a host that has VMs, and take them. So each name can join only once, and replacing a host requires a token made for that name.
+**One token for a rack.** An operator adds forty hosts at once, so a token with no name admits many hosts. Its holder could
+then join under the name of a host that has VMs, and take them. So each name can join only once, and replacing a host
+requires a token made for that name.
 
 **Revocation.** We considered three ways, and built only the last.
 

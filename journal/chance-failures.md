@@ -1,11 +1,12 @@
 # Tests that failed by chance
 
-**Decision.** Tests must pass on a machine that stalls for seconds at a time, so we ran them under deliberate stalls and removed their dependence on the real clock. Several
-of the "chance" failures turned out to be bugs in Ferry.
+**Decision.** Tests must pass on a machine that stalls for seconds at a time, so we ran them under deliberate stalls and
+removed their dependence on the real clock. Several of the "chance" failures turned out to be bugs in Ferry.
 
 **Problem.** `make test` passed twice, and then failed on a fresh virtual machine: a drain of four VMs had made five moves.
 The machine's host supplies memory as it is first touched, and with 32 compilers and tests at work it stalled for about 3 s.
-Every agent missed its poll, and the job runner cancelled a move that had sent nothing to a host that did not answer. Ferry was right to do that. The test was wrong to assert a count that depended on the machine.
+Every agent missed its poll, and the job runner cancelled a move that had sent nothing to a host that did not answer. Ferry
+was right to do that. The test was wrong to assert a count that depended on the machine.
 
 **How we looked for the rest.** Each test binary ran on four crowded cores, while all its processes were stopped for up to 4 s
 every few seconds. Property tests ran 50,000 cases and more, instead of 100. That was 128 runs of unit packages and 90 of labs.
@@ -33,8 +34,9 @@ Once guests booted on one CPU, everything with QEMU in `test/` ran three or four
 
 - *Counting only the moves that were not cancelled would do.* That was tried first. Under stalls jobs were also refused, or
   ended, because a host had been silent for 10 s. No count could hold on the real clock.
-- *The labs would be the fragile part.* They judge safety and outcomes, and Ferry is built to ride out a frozen machine: 82 of
-  the 90 passed, and four of the others had too many guests for their cores. The unit tests, which assumed a machine that never stalls, and a random seed were the greater risk.
+- *The labs would be the fragile part.* They judge safety and outcomes, and Ferry is built to ride out a frozen machine: 82
+  of the 90 passed, and four of the others had too many guests for their cores. The unit tests, which assumed a machine that
+  never stalls, and a random seed were the greater risk.
 - *Four cores show what 32 will.* The race detector's crash came in none of 24 runs on four, and in the first on 32.
 
 ## A second pass, by reading
@@ -51,8 +53,9 @@ The tests were then read for whatever assumes a machine that never stalls. Only 
 | the tests of a move's connections, of the profile, of an endpoint's sessions and of a link's priorities | They needed work done within 250 ms to 2 s. | A clock of their own; waiting for the writer; passing over a connection that was given up; a link that stands still until all is queued (94d8122). |
 | property tests | new cases in every run | None. `make test` fixed their seed for a while, and [an independent audit](audit.md#after-the-work-on-stalls) reverted that: a case that fails is a bug. |
 
-The judge's new rule is stricter in one way: a VM that died by itself just before the cut is now lost, and was excused.
-It is looser in another: one that was alive but silent for the last 250 ms to 1 s is now late, and was lost. A longer silence still fails as loss.
+The judge's new rule is stricter in one way: a VM that died by itself just before the cut is now lost, and was excused. It is
+looser in another: one that was alive but silent for the last 250 ms to 1 s is now late, and was lost. A longer silence still
+fails as loss.
 
 Afterwards, on two cores, with all processes stopped for 0.2 to 3.5 s every few seconds, 15 unit packages passed under 261 stalls,
 and so did 18 tests of whole labs and the audit. With a random third of the processes stopped each time, 11 lab tests passed;
@@ -61,8 +64,10 @@ the kind of stall: stopping everything at once could never have shown ping's los
 
 ## A stall changed an outcome
 
-`overlapping-drains` then failed on a machine that supplies memory slowly. A destination took a second to set up a copy, was marked as having a link of "0MB/s", and a new drain was refused because of that. Here the test was right. So we followed every measured input
-to the refusals and aborts that it feeds. The runner's cures have unit tests that failed first (in `internal/controller/jobs`).
+`overlapping-drains` then failed on a machine that supplies memory slowly. A destination took a second to set up a copy, was
+marked as having a link of "0MB/s", and a new drain was refused because of that. Here the test was right. So we followed
+every measured input to the refusals and aborts that it feeds. The runner's cures have unit tests that failed first (in
+`internal/controller/jobs`).
 
 | what went wrong | how it was found | cure |
 | --- | --- | --- |
@@ -74,19 +79,22 @@ to the refusals and aborts that it feeds. The runner's cures have unit tests tha
 | A VM that stood still with its host seemed to write little, and tenants' traffic was divided by 0.5 s however long the agent had stalled. | reading; no test | A profile that ran late is taken again, and traffic is divided by the real time. |
 | A VM that was short of CPU during one profile seemed to write little, and a drain that had to be refused ended `partial`. | `thin-uplink`, in 3 runs of 90 beside 24 busy loops on eight cores | A drop to more than a third has to be seen twice. None of 76 failed so, which is too few to prove it. |
 
-The eleven drains were played 134 times while one host, three, the controllers, the store or everything was stopped for 0.2 to 3 s, or
-left a ninth of its time for up to 6 s. Only the two runs of `bursts` failed, before their cure. Of 47 more beside the busy loops, one `thin-uplink` did. 44 runs of
-the other tests of drains and maintenance passed under such stalls. `bad-destinations` took 1.15 to 1.42 times its bound in six runs on a busy machine.
+The eleven drains were played 134 times while one host, three, the controllers, the store or everything was stopped for 0.2
+to 3 s, or left a ninth of its time for up to 6 s. Only the two runs of `bursts` failed, before their cure. Of 47 more beside
+the busy loops, one `thin-uplink` did. 44 runs of the other tests of drains and maintenance passed under such stalls.
+`bad-destinations` took 1.15 to 1.42 times its bound in six runs on a busy machine.
 
-The wrong guess was that `overlapping-drains` might be infeasible in some order of arrival. By our reckoning one host would have to hold eleven small VMs
-and no `db`, which takes 5.9 s of its link, and the last order comes after 2 s.
+The wrong guess was that `overlapping-drains` might be infeasible in some order of arrival. By our reckoning one host would
+have to hold eleven small VMs and no `db`, which takes 5.9 s of its link, and the last order comes after 2 s.
 
 **Left as it is.**
 
-- A VM that is starved of CPU in its very first profile is assumed to write that slowly. `thin-uplink`'s drain is then admitted, and ends `partial`
-  where it should be refused: once in those 76 runs. The cure would be to read how long the VM waited for a CPU.
+- A VM that is starved of CPU in its very first profile is assumed to write that slowly. `thin-uplink`'s drain is then
+  admitted, and ends `partial` where it should be refused: once in those 76 runs. The cure would be to read how long the VM
+  waited for a CPU.
 - Emulated guests that are starved for long lose requests, and that fails a run: three on two cores lost half of theirs.
   The tests leave a lab of six guests over seven cores, if the machine has them.
-- A VM that alone stands still for over a second, just as its host is struck, fails a run for loss. The record cannot tell it from one that hung.
+- A VM that alone stands still for over a second, just as its host is struck, fails a run for loss. The record cannot tell it
+  from one that hung.
 - Unit tests that call a daemon have the daemons' own 2 s to connect over loopback, and 5 s for an audit's answers.
 - A planted bug would go unseen if stalls covered both of its moments.

@@ -26,38 +26,40 @@ All these designs are in commit LOSERS. Each figure is the median of five altern
 
 The last one was chosen. It costs 65 ms a GiB more than no check, which is 0.08 of a core at 10 Gb/s, and 0.03 ms in the pause.
 
-We had guessed that reading new pages through the mapping would be the dearest, because each must first be mapped. But one fault maps sixteen
-pages, and later passes then find their pages mapped, which makes them cheaper than they were without any check. We had also
-guessed that a trailing goroutine would keep the work out of the pause. The pause has to wait for that goroutine anyway, and it costs the most CPU time,
-probably because the pages are not in the cache of its core.
+We had guessed that reading new pages through the mapping would be the dearest, because each must first be mapped. But one
+fault maps sixteen pages, and later passes then find their pages mapped, which makes them cheaper than they were without any
+check. We had also guessed that a trailing goroutine would keep the work out of the pause. The pause has to wait for that
+goroutine anyway, and it costs the most CPU time, probably because the pages are not in the cache of its core.
 
 The price of the mapping is that the agent's resident set now counts all of an arriving VM until the move ends. No more memory is used.
 
 ## Why reading back only the stored page is enough
 
-- **A store that goes to the wrong page** damages a page that is not read again. But a page is stored only when that changes it, so the
-  right page is left wrong, and reading it back shows that. The first difference ends the move. Merely adding the page's hash to the digest would not do:
-  a later version of the right page would mend the digest and leave the victim damaged.
-- **A mapping that is wrong for both the store and the read** would agree with itself. But each page is first stored through the hypervisor's
-  mapping, and read back through the receiver's, so the two must agree about every page.
-- **A copy that did not start empty, or a write into a hole,** touches pages that are never sent. The kernel counts a file's allocated pages, so one
-  `fstat` after each pass shows whether any page exists that the receiver did not store. If one does, it is found and read. It need not be an
-  error, since reading a hole through a mapping allocates a page of zeros.
+- **A store that goes to the wrong page** damages a page that is not read again. But a page is stored only when that changes
+  it, so the right page is left wrong, and reading it back shows that. The first difference ends the move. Merely adding the
+  page's hash to the digest would not do: a later version of the right page would mend the digest and leave the victim
+  damaged.
+- **A mapping that is wrong for both the store and the read** would agree with itself. But each page is first stored through
+  the hypervisor's mapping, and read back through the receiver's, so the two must agree about every page.
+- **A copy that did not start empty, or a write into a hole,** touches pages that are never sent. The kernel counts a file's
+  allocated pages, so one `fstat` after each pass shows whether any page exists that the receiver did not store. If one does,
+  it is found and read. It need not be an error, since reading a hole through a mapping allocates a page of zeros.
 - **A delta** is applied to the page in memory, so a damaged base gives a digest that differs from the source's.
-- **A page that is resent as zeros** stays allocated. The receiver used to take it for a hole afterwards, and reached the right result only
-  through the fallback for pages that the hypervisor had touched. It now records holes apart from hashes.
+- **A page that is resent as zeros** stays allocated. The receiver used to take it for a hole afterwards, and reached the
+  right result only through the fallback for pages that the hypervisor had touched. It now records holes apart from hashes.
 
-Five such bugs are planted in `test/planted_test.go`. With each, the move is aborted and the VM stays on its source. At first the run still
-passed, since an aborted move breaks no promise, and a job tries again: a rare bug would have been hidden by the second attempt. The judge
-now fails any run in which a move was aborted for this reason. The source also used to see only a broken connection, so the destination now
-sends its reason before it hangs up.
+Five such bugs are planted in `test/planted_test.go`. With each, the move is aborted and the VM stays on its source. At first
+the run still passed, since an aborted move breaks no promise, and a job tries again: a rare bug would have been hidden by
+the second attempt. The judge now fails any run in which a move was aborted for this reason. The source also used to see only
+a broken connection, so the destination now sends its reason before it hangs up.
 
 ## What it does not see
 
-**A page that something else overwrites after it was read back**: the stopped hypervisor, faulty RAM, or a bug that stores a page in the right
-place and in another too. Reading everything again in the pause would take about 100 ms a GiB for one thread. Reading it again in the background
-would only narrow the window. The complete way for the hypervisor is to write-protect the destination's memory and scan it in the pause, as the source
-does. That was not built: the scan takes [0.2 to 0.6 ms a GiB](dirty-tracking.md), and the VM would take a fault on every page that it first wrote after resuming.
+**A page that something else overwrites after it was read back**: the stopped hypervisor, faulty RAM, or a bug that stores a
+page in the right place and in another too. Reading everything again in the pause would take about 100 ms a GiB for one
+thread. Reading it again in the background would only narrow the window. The complete way for the hypervisor is to
+write-protect the destination's memory and scan it in the pause, as the source does. That was not built: the scan takes
+[0.2 to 0.6 ms a GiB](dirty-tracking.md), and the VM would take a fault on every page that it first wrote after resuming.
 `TestEveryByteOfALinuxGuestMatchesTwentyTimes` and the audit compare every byte, the first after QEMU has loaded its devices.
 
 **Device state.** QEMU stores it, and reading it back would be a second save of about 4 ms inside the pause.

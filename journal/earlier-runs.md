@@ -1,20 +1,21 @@
 # Earlier runs: the baseline, overloaded machines and slices of a rack
 
-[The results](../docs/results.md) show only where Ferry stands now. This entry keeps the runs that led there, the bad ones included, so that
-no run is left out.
+[The results](../docs/results.md) show only where Ferry stands now. This entry keeps the runs that led there, the bad ones
+included, so that no run is left out.
 
 The machines are the two that the results describe, *EPYC* and *Xeon*. Silences are in milliseconds, *the control* is a VM that did
 not move, and the *wire ratio* is a drain's time divided by its wire bound. Figures in **bold** miss their target.
 
 ## The baseline against 202095b
 
-[The baseline](baseline.md) is commit 459ba98. On EPYC, its runs of `rack-slice` alternated with five rounds of every public scenario at 202095b.
-Its runs of the other scenarios are from an earlier sitting.
+[The baseline](baseline.md) is commit 459ba98. On EPYC, its runs of `rack-slice` alternated with five rounds of every public
+scenario at 202095b. Its runs of the other scenarios are from an earlier sitting.
 
 The baseline also has the older lab, whose network cost more CPU time and whose guest and prober stalled more often. Part of the gain in
 silence is therefore the lab's, and not Ferry's. [The bottlenecks](bottlenecks.md) separates the steps.
 
-In the baseline's runs of `rack-slice`, no request was lost or duplicated. All 120 VMs moved, except in the third run, when the machine's own host was overloaded.
+In the baseline's runs of `rack-slice`, no request was lost or duplicated. All 120 VMs moved, except in the third run, when
+the machine's own host was overloaded.
 
 | Machine | Wire ratio | Seconds; estimate | Silence p50 | p99 | worst | The control's worst | Worst convergence |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -43,8 +44,9 @@ The baseline's lab cannot inject faults, so it has no runs of `rack-slice-faults
 
 ## c03ab03 against 202095b
 
-Commit c03ab03 saves the sender CPU time. These runs alternate with 202095b on EPYC, while that machine's own host was busy again. All 120 VMs moved,
-and no request was lost. "vCPUs waited" is the total time for which the machine's vCPUs were ready to run and its host did not run them.
+Commit c03ab03 saves the sender CPU time. These runs alternate with 202095b on EPYC, while that machine's own host was busy
+again. All 120 VMs moved, and no request was lost. "vCPUs waited" is the total time for which the machine's vCPUs were ready
+to run and its host did not run them.
 
 | | vCPUs waited, s | `rack-slice`: wire ratio | silence p50, p99, worst | the control's worst | convergence, worst | verdict | `big-vm`: wire ratio; silence |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -67,7 +69,8 @@ On Xeon, c03ab03 ran each of these scenarios once, and passed.
 
 ## Worse runs of earlier commits
 
-`rack-slice` keeps most of the 32 vCPUs busy, so its result depends on how promptly the machine's own host runs them. No request was lost in any of these runs.
+`rack-slice` keeps most of the 32 vCPUs busy, so its result depends on how promptly the machine's own host runs them. No
+request was lost in any of these runs.
 
 | commit | vCPUs waited, s | wire ratio | silence p50 | p99 | worst | convergence, worst | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -75,14 +78,15 @@ On Xeon, c03ab03 ran each of these scenarios once, and passed.
 | the same: two runs | 22, 31 | 1.19, 1.19 | 4.7, 5.9 | 12.8, 12.3 | 26 | 95 | one **fails**, on a slowdown of 0.10 where none is allowed |
 | 8935f3b, e208563: six runs | 71 to 286 | **1.30 to 1.70** | 5.1 to **18** | 16 to **58** | **66** | **141 to 377** | all **fail** |
 
-Before large VMs got [more channels](large-vms.md), the move of `big-vm` was given up five times in six on such an overloaded host. Since then it has
-moved in every run.
+Before large VMs got [more channels](large-vms.md), the move of `big-vm` was given up five times in six on such an overloaded
+host. Since then it has moved in every run.
 
 ## Slices of a rack, on separate machines
 
-The full rack ran only once, with the earlier handover. These four runs are **slices** of it with the direct handover. Each has three or four of the rack's 40 source hosts,
-with the same VMs and traffic on each, among all 4,000 endpoints and 120,000 routes. The last three are
-`separate-slice --scale 0.04` on nine machines. The first ran on ten, and its probers shared a machine with a reflector.
+The full rack ran only once, with the earlier handover. These four runs are **slices** of it with the direct handover. Each
+has three or four of the rack's 40 source hosts, with the same VMs and traffic on each, among all 4,000 endpoints and 120,000
+routes. The last three are `separate-slice --scale 0.04` on nine machines. The first ran on ten, and its probers shared a
+machine with a reflector.
 
 | | target | 60ab10d | 1a9f3d8 | 563bb65 | 202095b |
 | --- | --- | --- | --- | --- | --- |
@@ -97,7 +101,9 @@ with the same VMs and traffic on each, among all 4,000 endpoints and 120,000 rou
 | the control's | | 9.3, 63 | 9.9, 58 | 8.7, 35 | 5.8, 260 |
 | moves over 50 where the control was under | none | **9** | **2** | **1** | **1** |
 
-All four fail on silence, and also on gaps in the replies of VMs that were not moving. In the last run, the one move that missed was silent for 63 ms, and paused for 4.4 ms.
+All four fail on silence, and also on gaps in the replies of VMs that were not moving. In the last run, the one move that
+missed was silent for 63 ms, and paused for 4.4 ms.
 
-Over 100 s in the middle of the second run, the busiest host used 1.8 cores and 8.4 GiB, including the tunnel between the machines. A machine with a reflector and
-2,000 endpoints used 1.2 cores and 18 GiB. [Separate machines](separate-machines.md) has the search for the cause of the gaps.
+Over 100 s in the middle of the second run, the busiest host used 1.8 cores and 8.4 GiB, including the tunnel between the
+machines. A machine with a reflector and 2,000 endpoints used 1.2 cores and 18 GiB. [Separate machines](separate-machines.md)
+has the search for the cause of the gaps.

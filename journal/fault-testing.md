@@ -1,7 +1,8 @@
 # Injecting faults, and what they found
 
-**Decision.** To inject a fault at an exact phase of a move, the agent holds the move at that phase until the lab answers. During the hold the lab does only what makes the fault
-certain, so that the hold adds almost nothing to the downtime being measured.
+**Decision.** To inject a fault at an exact phase of a move, the agent holds the move at that phase until the lab answers.
+During the hold the lab does only what makes the fault certain, so that the hold adds almost nothing to the downtime being
+measured.
 
 **Problem.** The phases of a handover are a millisecond or two apart. A fault that is fired on seeing a phase lands on a later
 one. Holding the move makes it exact, but the hold is inside the pause, and so inside the silence that is being judged.
@@ -84,5 +85,8 @@ The matrix undoes each fault after 1.5 s. A later sweep played 94 single faults 
 | A `lag` with no `for` | It ended at the lab's next garbage collection, which closed its socket. The planted lower sequence went uncaught in 5 runs of 8 | The lab keeps hold of the socket: caught in 7 of 7 |
 | `store_members: 2` | The store's first member exited | The file is refused, with its line |
 
-A second sweep injected 57 such faults into a drain, and the drain finished under 54 of them. A drain ends `partial` at its deadline, and says why, if a destination
-is cut off from the store after a VM has begun to move there, or a source from the leading controller. In the first case, the source could settle the move itself, on the destination's report. But if the source's write landed after the destination had lost power, the only complete copy would be deleted, so the source does not do that.
+A second sweep injected 57 such faults into a drain, and the drain finished under 54 of them. A drain ends `partial` at its
+deadline, and says why, if a destination is cut off from the store after a VM has begun to move there, or a source from the
+leading controller. In the first case, the source could settle the move itself, on the destination's report. But if the
+source's write landed after the destination had lost power, the only complete copy would be deleted, so the source does not
+do that.

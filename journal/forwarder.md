@@ -1,10 +1,11 @@
 # The forwarder
 
-**Decision.** Each host forwards packets with eBPF programs whose state belongs to the tunnel device, so forwarding continues without the agent.
-Frames for a paused VM wait in its TAP device, and the source sends them on after the handover.
+**Decision.** Each host forwards packets with eBPF programs whose state belongs to the tunnel device, so forwarding continues
+without the agent. Frames for a paused VM wait in its TAP device, and the source sends them on after the handover.
 
-**The problem.** No packet may be lost to a move, forwarding must outlive the agent, and every drop needs a reason.
-Kernel VXLAN with eBPF was chosen before this entry (a map update takes 2 µs, and a bridge has no hop limit). This entry covers the remaining choices. Figures are from 32 vCPUs with other work on a few of them.
+**The problem.** No packet may be lost to a move, forwarding must outlive the agent, and every drop needs a reason. Kernel
+VXLAN with eBPF was chosen before this entry (a map update takes 2 µs, and a bridge has no hop limit). This entry covers the
+remaining choices. Figures are from 32 vCPUs with other work on a few of them.
 
 ## The tables belong to the device, and nothing is pinned
 
@@ -20,11 +21,13 @@ so `Port.Close` does not wait for it. Making a TAP, opening its port and closing
 
 ## Waiting frames go back into the TAP
 
-The source reads the frames that the paused VM left unread, and writes them back into the TAP. The eBPF program recognises such frames by their
-destination, the VM's own address, and tunnels them. They need no second protocol, and they travel the path of the
-frames that are redirected after them.
+The source reads the frames that the paused VM left unread, and writes them back into the TAP. The eBPF program recognises
+such frames by their destination, the VM's own address, and tunnels them. They need no second protocol, and they travel the
+path of the frames that are redirected after them.
 
-The order of steps matters. Emptying the TAP and then switching the map to redirect loses the frames that arrive in between. Switching first lets new frames overtake old ones. So the port keeps queueing while the source empties it. Once it is empty, the source switches the map, and then reads it once more for the few frames that were already on their way in.
+The order of steps matters. Emptying the TAP and then switching the map to redirect loses the frames that arrive in between.
+Switching first lets new frames overtake old ones. So the port keeps queueing while the source empties it. Once it is empty,
+the source switches the map, and then reads it once more for the few frames that were already on their way in.
 
 `TestMovesUnderLoadLoseNothing` moves a VM 20 times with pauses of 5 ms, under three clients of 20,000 frames a second
 each. The table shows five runs. Each had about 36,500 frames, of which about 10,000 waited through a pause.
@@ -34,7 +37,10 @@ each. The table shows five runs. Each had about 36,500 frames, of which about 10
 | Client on a third host | 0 | 0 | 4, 19, 1, 1, 38 |
 | Clients on the two hosts themselves, together | 0 | 0 | 393, 230, 138, 75, 111 |
 
-The frames of a client on the destination host reach the VM directly as soon as it runs, while that client's earlier frames are still on their way back from the source. Delaying the new frames to keep the order would add to the silence, so we do not. The slowest forwarding of waiting frames in each run took 7 to 14 ms, for some 500 frames that kept coming; the first frame leaves at once.
+The frames of a client on the destination host reach the VM directly as soon as it runs, while that client's earlier frames
+are still on their way back from the source. Delaying the new frames to keep the order would add to the silence, so we do
+not. The slowest forwarding of waiting frames in each run took 7 to 14 ms, for some 500 frames that kept coming; the first
+frame leaves at once.
 
 ## A full TAP is counted by sending a clone
 
@@ -43,8 +49,8 @@ returns the driver's verdict. With it, "full" and "gone" are counters like the o
 
 ## The hop limit is the outer TTL
 
-VXLAN has no field for a hop limit, and Linux drops frames that have reserved bits set, so hosts that run FRR would drop a frame that carried one anywhere else.
-Each redirect takes 8 from the TTL that arrived.
+VXLAN has no field for a hop limit, and Linux drops frames that have reserved bits set, so hosts that run FRR would drop a
+frame that carried one anywhere else. Each redirect takes 8 from the TTL that arrived.
 
 The first version dropped a frame when 8 or less were left. Its test, two hosts that each name the other, saw 23
 redirects and no drop: the last one was sent with a TTL too small to cross the three switches, and died uncounted in
@@ -52,7 +58,7 @@ the underlay. A frame now always leaves with at least 16.
 
 ## Forging
 
-A VM's frames must bear its own MAC and IPv4 address, ARP included. The waiting frames that the source writes back bear other VMs' addresses, so they
-are exempt, but only while the agent has marked the port and only towards the VM itself. IPv6, VLAN tags and broadcasts
-are dropped and counted, since nothing checks or floods them. VXLAN is accepted only from known hosts, by source
-address: it is not encrypted, and whoever can forge an address in the underlay can forge a frame.
+A VM's frames must bear its own MAC and IPv4 address, ARP included. The waiting frames that the source writes back bear other
+VMs' addresses, so they are exempt, but only while the agent has marked the port and only towards the VM itself. IPv6, VLAN
+tags and broadcasts are dropped and counted, since nothing checks or floods them. VXLAN is accepted only from known hosts, by
+source address: it is not encrypted, and whoever can forge an address in the underlay can forge a frame.

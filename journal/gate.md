@@ -1,7 +1,8 @@
 # The gate
 
-**Decision.** Each copy of a VM has its own small process, the *keeper*, which holds the *gate*: the state that says whether this copy may run. The keeper handles
-one event at a time and never waits for its agent, so its answer stays right however the agent fails.
+**Decision.** Each copy of a VM has its own small process, the *keeper*, which holds the *gate*: the state that says whether
+this copy may run. The keeper handles one event at a time and never waits for its agent, so its answer stays right however
+the agent fails.
 
 **The problem.** "One running copy" requires a source to stay stopped once it has released the VM. "Never lost" requires the source to
 run the VM again if its agent dies before the release. Both must hold when the agent is killed or frozen at any instruction. The gate
@@ -10,9 +11,10 @@ is also used three times during the downtime: to pause, to release and to resume
 ## A process of its own, with one goroutine
 
 The gate cannot live in the agent, which may die, nor in the hypervisor, because we do not modify QEMU. So each copy has a
-keeper, with a *watchdog* that resumes a paused VM that has not been released in time. The keeper does everything in turn on one goroutine, and that is the whole argument for atomicity. A release and the
-watchdog cannot both win, because each is a few lines of `gate.go`, and they run one after the other. The test adjusts the
-watchdog's timeout until it races with the release on whatever machine it runs on, and requires 100 wins for each side.
+keeper, with a *watchdog* that resumes a paused VM that has not been released in time. The keeper does everything in turn on
+one goroutine, and that is the whole argument for atomicity. A release and the watchdog cannot both win, because each is a
+few lines of `gate.go`, and they run one after the other. The test adjusts the watchdog's timeout until it races with the
+release on whatever machine it runs on, and requires 100 wins for each side.
 
 We noticed three things only when we wrote the test cases:
 
@@ -21,13 +23,17 @@ We noticed three things only when we wrote the test cases:
 - **The keeper may never wait for its agent.** On a stream socket, handing 350 kB of device state to a frozen agent
   would block the watchdog that exists for that very case. Messages are datagrams that are sent without waiting, and
   device state goes as a file.
-- **The gate opens before the hypervisor is told.** If the answer is lost, the VM may be running, and the gate must not claim that it is stopped. At first a slow answer to `resume` was an error, and the agent destroyed the copy: a hypervisor stopped for two
-  seconds would have cost the VM its last copy. Now the keeper repeats `resume` until the VM runs.
+- **The gate opens before the hypervisor is told.** If the answer is lost, the VM may be running, and the gate must not claim
+  that it is stopped. At first a slow answer to `resume` was an error, and the agent destroyed the copy: a hypervisor stopped
+  for two seconds would have cost the VM its last copy. Now the keeper repeats `resume` until the VM runs.
 
 ## Pausing is a message, and stalling is a signal
 
-SIGSTOP stops a process in 0.1 ms, but anybody's SIGCONT undoes it, and thawing a frozen host sends one to everything. So Ferry pauses a VM through its hypervisor: a message to the stand-in, `stop` to QEMU. Throttling does use SIGSTOP and SIGCONT,
-since there a stray signal only cuts one stall short. After each stall, the VM runs for a time in proportion to how long the stall really lasted. A keeper that wakes late therefore never slows a VM by more than was asked: with a slowdown of 0.7 requested, VMs lost 0.68 to 0.69.
+SIGSTOP stops a process in 0.1 ms, but anybody's SIGCONT undoes it, and thawing a frozen host sends one to everything. So
+Ferry pauses a VM through its hypervisor: a message to the stand-in, `stop` to QEMU. Throttling does use SIGSTOP and SIGCONT,
+since there a stray signal only cuts one stall short. After each stall, the VM runs for a time in proportion to how long the
+stall really lasted. A keeper that wakes late therefore never slows a VM by more than was asked: with a slowdown of 0.7
+requested, VMs lost 0.68 to 0.69.
 
 ## What it costs
 

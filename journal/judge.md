@@ -1,14 +1,16 @@
 # The judge: evidence from outside the agents
 
-**Decision.** The lab records evidence from outside the agents, such as clients' requests and kernels' route tables, and a pure package judges that record afterwards.
-Bugs planted on purpose show that the judge can fail a run.
+**Decision.** The lab records evidence from outside the agents, such as clients' requests and kernels' route tables, and a
+pure package judges that record afterwards. Bugs planted on purpose show that the judge can fail a run.
 
-An agent that is wrong about a move will also report wrongly about it. [The lab's guide](../docs/lab.md#how-the-judge-knows) lists the evidence for each promise. All figures here are from a shared
-32-core machine that was busy (load 45 to 110), so they are upper bounds.
+An agent that is wrong about a move will also report wrongly about it. [The lab's guide](../docs/lab.md#how-the-judge-knows)
+lists the evidence for each promise. All figures here are from a shared 32-core machine that was busy (load 45 to 110), so
+they are upper bounds.
 
 ## Linearizability without a search
 
-Clients read a counter in the VM's memory, or add one to it. The plan was to give their history to porcupine, a linearizability checker. We timed it on synthetic histories of one VM.
+Clients read a counter in the VM's memory, or add one to it. The plan was to give their history to porcupine, a
+linearizability checker. We timed it on synthetic histories of one VM.
 
 | history | porcupine | direct check |
 | --- | --- | --- |

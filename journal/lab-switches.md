@@ -1,7 +1,7 @@
 # How the lab models switches
 
-**Decision.** The lab's switches route packets instead of bridging them, and each link is shaped by `htb` with three strict priorities. Measured, the links carry their
-nominal rate, and marked bulk traffic barely delays tenants.
+**Decision.** The lab's switches route packets instead of bridging them, and each link is shaped by `htb` with three strict
+priorities. Measured, the links carry their nominal rate, and marked bulk traffic barely delays tenants.
 
 **The problem.** A drain's time is judged against the links' rates, so a link that carries more than its rate flatters Ferry, and
 one that carries less hides what it could do. Faults must be silent, as a pulled cable is. And the lab may use only
@@ -14,9 +14,10 @@ All figures are from Linux 7.3 on 32 vCPUs, a few of which had other work. Each 
 
 Our first design had a bridge in each switch. We did not build that one, for three reasons found on paper:
 
-- The kernel has one neighbour table for all namespaces, of 1,024 entries by default. On one Ethernet, 33 nodes that
-  all talk fill it, and 4,000 endpoints with two reflectors need 16,000. Raising it means changing the machine.
-  With a route for each node, and one next hop for each cable, the lab takes two entries a link, and the thousands of simulated endpoints need only one route.
+- The kernel has one neighbour table for all namespaces, of 1,024 entries by default. On one Ethernet, 33 nodes that all talk
+  fill it, and 4,000 endpoints with two reflectors need 16,000. Raising it means changing the machine. With a route for each
+  node, and one next hop for each cable, the lab takes two entries a link, and the thousands of simulated endpoints need only
+  one route.
 - A cut between two sets of nodes is then a `blackhole` rule. On a bridge it needs nftables or a program of our own.
 - Real EVPN underlays are routed.
 

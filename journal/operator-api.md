@@ -1,7 +1,7 @@
 # The operator's API: orders that can be repeated
 
-**Decision.** Every API call can safely be repeated, because the caller chooses each job's id and the job lives in the controller. A client therefore survives a closed
-terminal or a failed controller by finding the leader and asking again.
+**Decision.** Every API call can safely be repeated, because the caller chooses each job's id and the job lives in the
+controller. A client therefore survives a closed terminal or a failed controller by finding the leader and asking again.
 
 **The problem.** A drain takes twenty minutes. In that time a terminal closes, a controller dies and a script is run
 twice. Operators of other systems report jobs that cannot be found again, cancelled or explained, and progress that runs
@@ -41,7 +41,8 @@ rack has filled again: that exits 1.
 
 ## What using it showed
 
-Running the maintenance by hand found no crash, but five answers that were wrong because a call was *too* repeatable, or a report was too favourable:
+Running the maintenance by hand found no crash, but five answers that were wrong because a call was *too* repeatable, or a
+report was too favourable:
 
 | typed | it said | now |
 | --- | --- | --- |
@@ -53,9 +54,9 @@ Running the maintenance by hand found no crash, but five answers that were wrong
 
 ## At full size
 
-With 4,000 endpoints and 120,000 VMs, we timed each command twice, on a machine at load 130. Listing every VM took 2.1 to 3.1 s, one group 0.1
-to 0.3 s, the hosts 0.1 s, `host check` 0.2 s, saving the page 0.1 s, a scrape of the leader 0.14 s. Completing or
-correcting a VM's name takes 1.2 to 1.9 s, because it fetches every name; that is the one to improve.
+With 4,000 endpoints and 120,000 VMs, we timed each command twice, on a machine at load 130. Listing every VM took 2.1 to
+3.1 s, one group 0.1 to 0.3 s, the hosts 0.1 s, `host check` 0.2 s, saving the page 0.1 s, a scrape of the leader 0.14 s.
+Completing or correcting a VM's name takes 1.2 to 1.9 s, because it fetches every name; that is the one to improve.
 
 ## The page
 

@@ -1,7 +1,7 @@
 # Driving QEMU
 
-**Decision.** Ferry copies an unmodified QEMU's memory from outside, and uses QEMU's own migration only for the device state of a guest that is already stopped. The guest's
-keeper relays its network frames, so that a move loses none.
+**Decision.** Ferry copies an unmodified QEMU's memory from outside, and uses QEMU's own migration only for the device state
+of a guest that is already stopped. The guest's keeper relays its network frames, so that a move loses none.
 
 **The problem.** Ferry must copy a real guest's memory from outside, keep a gate that QEMU cannot open, and lose no
 frame, with an unmodified QEMU and a build that needs only Go. Everything here ran under emulation. The machine has a
@@ -31,8 +31,9 @@ between them and leaves its lock on the one that it has finished with, so no cop
 ## The frame that QEMU holds
 
 A stopped QEMU still reads one frame from its TAP, and it is lost with the source's copy. No command prevents that. We
-considered a filter that mirrors the frame, and swapping the descriptor by ptrace in each pause; each adds several steps
-to the pause, and a race. So QEMU gets a datagram socket, and the keeper relays. To pause the guest, the keeper stops relaying and takes back the unread frames, which travel with the device state.
+considered a filter that mirrors the frame, and swapping the descriptor by ptrace in each pause; each adds several steps to
+the pause, and a race. So QEMU gets a datagram socket, and the keeper relays. To pause the guest, the keeper stops relaying
+and takes back the unread frames, which travel with the device state.
 
 That was not all. On four starved cores the fault tests lost 5 requests of 91,518, each while its guest was seconds
 behind. When a guest's ring is full, a running QEMU holds one frame too, and drops it at `stop`. Two marker frames now tell the
@@ -82,11 +83,11 @@ before it looked at a packet. With `nohz_full` on that CPU, the median was 34 ms
 44 against 44 and 54 for eight. That is the lab's gain and not Ferry's, and QEMU's own migration gets it too. Turning off the
 guest's other mitigations gave nothing (44 against 41).
 
-**Device state.** Saving and loading take about 4 ms each. Without the vAPIC, whose ROM is mapped afresh on loading, and QEMU's
-JSON description, a load took 3.4 ms against 4.6. With one copy fewer on the way, the pause fell from 11.3 and 11.5 ms to 9.8
-and 10.1. A smaller BIOS would save 58 kB, but supports fewer devices. A different design, `xen-save-devices-state` in place of a migration, saves in
-1.9 ms against 4.6, and 74 kB against 320. It leaves out the ROMs, so the guest would not arrive as it left, or we would have to splice
-QEMU's streams. We did not build it further.
+**Device state.** Saving and loading take about 4 ms each. Without the vAPIC, whose ROM is mapped afresh on loading, and
+QEMU's JSON description, a load took 3.4 ms against 4.6. With one copy fewer on the way, the pause fell from 11.3 and 11.5 ms
+to 9.8 and 10.1. A smaller BIOS would save 58 kB, but supports fewer devices. A different design, `xen-save-devices-state` in
+place of a migration, saves in 1.9 ms against 4.6, and 74 kB against 320. It leaves out the ROMs, so the guest would not
+arrive as it left, or we would have to splice QEMU's streams. We did not build it further.
 
 **What is left** is a pause of 10 to 17 ms, and then 1,400 to 3,300 blocks that one CPU must translate in turn: in the slowest moves
 of a trace it was running nearly throughout. Which blocks depends on where the pause caught it, and a reply that was half made
@@ -95,24 +96,27 @@ which is the one thing that Ferry must never do. So forecasts now add 30 ms for 
 
 ## The comparison
 
-With `pti=off`, guests that QEMU's own migration had moved fell silent for good, in both trials that we ran. Then there is no silence
-to compare, so the comparison turns isolation on for both sides. That made it rarer, and did not end it. Ferry's own tests keep page table isolation off.
+With `pti=off`, guests that QEMU's own migration had moved fell silent for good, in both trials that we ran. Then there is no
+silence to compare, so the comparison turns isolation on for both sides. That made it rarer, and did not end it. Ferry's own
+tests keep page table isolation off.
 
-The table is in [docs/qemu.md](../docs/qemu.md). We had expected to win the eight-guest case on time, from the design's figures for
-all at once. But an operator would move them one at a time, and at first that was 12% faster than Ferry. On the second machine it
-was not, even before the changes above (6.9 s), so we cannot say that those changes made the difference. One thing that adds time is a pause that runs past 25 ms and is called off, which cost 0.3 s each.
-Otherwise the link is full: each guest takes 0.8 s and 1.7 times its memory, near the least that can be sent of a VM that writes at three
-quarters of the link and is not slowed. QEMU's defaults are quicker, by stopping the guest for a third of a second.
+The table is in [docs/qemu.md](../docs/qemu.md). We had expected to win the eight-guest case on time, from the design's
+figures for all at once. But an operator would move them one at a time, and at first that was 12% faster than Ferry. On the
+second machine it was not, even before the changes above (6.9 s), so we cannot say that those changes made the difference.
+One thing that adds time is a pause that runs past 25 ms and is called off, which cost 0.3 s each. Otherwise the link is
+full: each guest takes 0.8 s and 1.7 times its memory, near the least that can be sent of a VM that writes at three quarters
+of the link and is not slowed. QEMU's defaults are quicker, by stopping the guest for a third of a second.
 
-Our first runs on that machine were unfair to QEMU: QEMU took 2.4 to 6 s for a quiet guest. The lab warms the memory that Ferry's copies will
-need, and QEMU's destination was waiting for this machine's own host to supply each page. It now has its memory
-beforehand, and takes 0.9 s. We threw those runs away.
+Our first runs on that machine were unfair to QEMU: QEMU took 2.4 to 6 s for a quiet guest. The lab warms the memory that
+Ferry's copies will need, and QEMU's destination was waiting for this machine's own host to supply each page. It now has its
+memory beforehand, and takes 0.9 s. We threw those runs away.
 
 One guest of a few hundred hung while booting, with every CPU spinning just after its kernel had patched its own clock code
 (see below). We could not then rule out `nohz_full`, so only the comparison uses that, and the tests do not.
 
-The test of every byte used to make three passes and trust the writer. It now copies until the guest has overwritten twice its memory, in each
-of the 20 moves, which holds however slow the machine is. On six crowded cores it logged 350 to 942 MB/s, and 2 to 34 MiB in each pause.
+The test of every byte used to make three passes and trust the writer. It now copies until the guest has overwritten twice
+its memory, in each of the 20 moves, which holds however slow the machine is. On six crowded cores it logged 350 to 942 MB/s,
+and 2 to 34 MiB in each pause.
 
 ## Guests that never booted
 
@@ -130,13 +134,15 @@ neither, so we provoked each inside a guest. All of this ran on eight crowded co
 | The kernel patches its scheduler 600 times (`sched_schedstats`), while another process sleeps and wakes | 5 of 21 hung | 0 of 39 |
 | An ordinary boot, until the service has answered ten times | 0 of 925 | 0 of 1,767, starting the second CPU late |
 
-The first needs a tight loop: with a process that only slept and woke, 33 guests survived 3,000 remappings each. The last row proves nothing
-about the cure. It says that the fault was rarer than we had feared from seeing it twice, at least on those cores.
+The first needs a tight loop: with a process that only slept and woke, 33 guests survived 3,000 remappings each. The last row
+proves nothing about the cure. It says that the fault was rarer than we had feared from seeing it twice, at least on those
+cores.
 
-So the lab's guests boot with `maxcpus=1`, and start their other CPUs once the drivers are loaded. In QEMU's trace of a boot, all 570
-rebuildings of a memory map now come before the second CPU starts. In the kernel's trace of the half minute after that, two patches were left. An option removed
-one; the other follows the first packet, and remains. A guest could still hang there, so the risk is small, but not zero. In three
-alternating runs of `linux.yaml`, median silences were 46, 61 and 47 ms before, and 45, 61 and 55 after.
+So the lab's guests boot with `maxcpus=1`, and start their other CPUs once the drivers are loaded. In QEMU's trace of a boot,
+all 570 rebuildings of a memory map now come before the second CPU starts. In the kernel's trace of the half minute after
+that, two patches were left. An option removed one; the other follows the first packet, and remains. A guest could still hang
+there, so the risk is small, but not zero. In three alternating runs of `linux.yaml`, median silences were 46, 61 and 47 ms
+before, and 45, 61 and 55 after.
 
 We did not try one thread for all of a guest's CPUs, since a reply would then wait for a writer. Nor does the lab create a guest a second
 time: that would hide the next such fault, and we have no failures left to justify it.

@@ -1,12 +1,13 @@
 # The schedule
 
-**Decision.** Moves share the links by need: each gets the least bandwidth at which its pre-copy converges well, and the rest goes to as few moves as can use it.
-On a reduced `rack-slice` that took 1.08 times the wire bound, against 1.83 for one move at a time.
+**Decision.** Moves share the links by need: each gets the least bandwidth at which its pre-copy converges well, and the rest
+goes to as few moves as can use it. On a reduced `rack-slice` that took 1.08 times the wire bound, against 1.83 for one move
+at a time.
 
-**The problem.** A drain has to keep its bottleneck full, and a *hot* VM, one that dirties memory quickly, needs its path to itself. One rule does not
-give both. A 900 MB/s writer converges alone on a 10 Gb/s link and never on half of one, so links cannot simply be
-shared. But a 13 Gb/s uplink is wider than any one move, and a move sends nothing while it is set up, handed over and
-checked, so they cannot simply be taken in turns either.
+**The problem.** A drain has to keep its bottleneck full, and a *hot* VM, one that dirties memory quickly, needs its path to
+itself. One rule does not give both. A 900 MB/s writer converges alone on a 10 Gb/s link and never on half of one, so links
+cannot simply be shared. But a 13 Gb/s uplink is wider than any one move, and a move sends nothing while it is set up, handed
+over and checked, so they cannot simply be taken in turns either.
 
 ## Three schedules, measured
 
@@ -14,10 +15,10 @@ checked, so they cannot simply be taken in turns either.
 - **One at a time** (`4c67f13`, and the baseline, 459ba98): a move has all its links until its last page is sent.
 - **By need**, which won: described below.
 
-We made alternating runs on a separate machine of 32 vCPUs, with TLS and random memory. Times are given as multiples of the wire bound. The first
-two scenarios are the public ones with a quarter of the memory and no extra endpoints, at `--scale 0.4` and `0.2`, so that
-links and not cores set the pace; rack-slice also has a tenth of its requests. These runs predate the direct
-handover, so each pause still includes the ledger's commit.
+We made alternating runs on a separate machine of 32 vCPUs, with TLS and random memory. Times are given as multiples of the
+wire bound. The first two scenarios are the public ones with a quarter of the memory and no extra endpoints, at `--scale 0.4`
+and `0.2`, so that links and not cores set the pace; rack-slice also has a tenth of its requests. These runs predate the
+direct handover, so each pause still includes the ledger's commit.
 
 | | equal shares | one at a time | by need |
 | --- | --- | --- | --- |
@@ -33,14 +34,16 @@ of equal shares, and for two of its three runs of the writers. The third was qui
 The estimates for rack-slice were 18.6, 18.6 and 18.5 s, and the drains took 18.6, 18.7 and 18.7 s. Sharing by need costs
 about a millisecond of silence, since other moves now use the machine during a pause.
 
-**When the machine runs out of cores, these gains disappear.** With all its requests and only 18 cores, the same rack-slice took 1.72 times
-its bound at best, with a median silence of 22 ms, and twice (on an overloaded host) did not finish in 40 s. One at a time
-did not finish either, but kept its median near 10 ms. The schedule had made things worse: see *wrong guesses*.
+**When the machine runs out of cores, these gains disappear.** With all its requests and only 18 cores, the same rack-slice
+took 1.72 times its bound at best, with a median silence of 22 ms, and twice (on an overloaded host) did not finish in 40 s.
+One at a time did not finish either, but kept its median near 10 ms. The schedule had made things worse: see *wrong guesses*.
 
 ## By need
 
 Each move has a **need**: the least of 1/16, 1/8, 1/4, 1/2, 3/4 or all of its path at which the forecast keeps its policy
-unthrottled, with at most 8% more bytes and a pause at most half as long again. A web server needs a sixteenth, and a heavy writer needs the whole path. At every change of stage the links are divided afresh, from nothing but the moves' present state:
+unthrottled, with at most 8% more bytes and a pause at most half as long again. A web server needs a sixteenth, and a heavy
+writer needs the whole path. At every change of stage the links are divided afresh, from nothing but the moves' present
+state:
 
 1. Moves in their hot passes (those after the first) keep what they need.
 2. A move that needs most of its path takes it, and cold (first) passes on the same links wait. Waiting costs them a few dirty pages.
@@ -53,7 +56,9 @@ unthrottled, with at most 8% more bytes and a pause at most half as long again. 
 On each source, two to six moves are set up in advance, with a share of zero. Among jobs the smallest goes first, unless the simulator
 says that this makes one late. The simulator calls the same function, which is why the estimates hold.
 
-Placement matters as much. Sources that share no destination never wait for each other, so the planner gives sources different destinations. When that does not fit, the planner searches for any packing that does: best fit first, with backtracking, and with a fixed limit on its effort.
+Placement matters as much. Sources that share no destination never wait for each other, so the planner gives sources
+different destinations. When that does not fit, the planner searches for any packing that does: best fit first, with
+backtracking, and with a fixed limit on its effort.
 
 ## Wrong guesses
 
@@ -63,7 +68,8 @@ Placement matters as much. Sources that share no destination never wait for each
   the others slower and their pauses longer. Now none is added when most are slow.
 - *A new grant takes effect at once.* With `x/time/rate` a sender sleeps out the wait that it was first given, so a
   move promoted from a trickle left the link idle. The pacer is our own for that reason.
-- *A host that does not answer the controller is dead.* On a busy machine that cancelled healthy moves by the dozen. Once pages flow, only the source decides whether the destination has failed.
+- *A host that does not answer the controller is dead.* On a busy machine that cancelled healthy moves by the dozen. Once
+  pages flow, only the source decides whether the destination has failed.
 - *A critical host should come before hot VMs.* Over 1,109 random fleets in the simulator it took the mean time down by
   0.25%, and was not worth its code.
 
@@ -77,7 +83,8 @@ Placement matters as much. Sources that share no destination never wait for each
 | [musical-chairs](../scenarios/musical-chairs.yaml) | A move's timeout ran from its first setback, so one that waited its turn was given up. |
 | a store that goes back in time | A staged move that the ledger no longer had held its VM until its deadline. |
 
-The next table has one run of each scenario, on a busy machine. The first row is the time, with the estimate in brackets, and the second is the multiple of the wire bound. The silences there were caused by the machine, and are not given.
+The next table has one run of each scenario, on a busy machine. The first row is the time, with the estimate in brackets, and
+the second is the multiple of the wire bound. The silences there were caused by the machine, and are not given.
 
 | lopsided-hosts | exact-fit | swarm | drift | hot-and-cold | bad-destinations | busy-links | bursts |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -1,19 +1,21 @@
 # A full rack, on separate machines
 
-**Finding.** On 106 machines, Ferry drained 1,200 VMs safely in 12 minutes and lost no request, but missed its limits on silence and slowdown. We traced the long silences to the machines'
-own network; the slowdown is unexplained.
+**Finding.** On 106 machines, Ferry drained 1,200 VMs safely in 12 minutes and lost no request, but missed its limits on
+silence and slowdown. We traced the long silences to the machines' own network; the slowdown is unexplained.
 
-**The problem.** One machine holds a tenth of a rack, and shares one clock, one kernel and one memory. Ferry is meant to drain a whole rack of 1,200 VMs.
+**The problem.** One machine holds a tenth of a rack, and shares one clock, one kernel and one memory. Ferry is meant to
+drain a whole rack of 1,200 VMs.
 
-The machines were Firecracker guests with 4 or 8 vCPUs and 4 GiB for each, about 1 ms apart: on Linux 6.18 for the full rack, and 7.3
-for the slices, the hunt for long gaps and the real power cuts. Their network is a tunnel, over TCP, that runs on their own cores, and their processors differ by up to a factor of two. So links ran at
-`--scale 0.04`, 400 Mb/s a host. Every figure is from one run. [The earlier runs](earlier-runs.md#slices-of-a-rack-on-separate-machines) include a later slice.
+The machines were Firecracker guests with 4 or 8 vCPUs and 4 GiB for each, about 1 ms apart: on Linux 6.18 for the full rack,
+and 7.3 for the slices, the hunt for long gaps and the real power cuts. Their network is a tunnel, over TCP, that runs on
+their own cores, and their processors differ by up to a factor of two. So links ran at `--scale 0.04`, 400 Mb/s a host. Every
+figure is from one run. [The earlier runs](earlier-runs.md#slices-of-a-rack-on-separate-machines) include a later slice.
 
 ## The full rack
 
-We ran `ferry lab run scenarios/full-rack.yaml --scale 0.04 --part I --peers …` on 106 machines: one for each of the 80 hosts, and
-26 for the store, controllers, reflectors, probers and 3,920 other endpoints. The commit was 23c1ebe, and the seed 2089433231. **That commit
-still had the ledger's commit inside the pause.** The fleet was ready in 49 s.
+We ran `ferry lab run scenarios/full-rack.yaml --scale 0.04 --part I --peers …` on 106 machines: one for each of the 80
+hosts, and 26 for the store, controllers, reflectors, probers and 3,920 other endpoints. The commit was 23c1ebe, and the
+seed 2089433231. **That commit still had the ledger's commit inside the pause.** The fleet was ready in 49 s.
 
 | | target | measured |
 | --- | --- | --- |
@@ -63,8 +65,9 @@ Those include the tunnel. The records came to 2.7 GiB, and the judge took 122 s 
 
 ## The long gaps are the machines' network
 
-**Our wrong guess** was that real-time priority caused the gaps: keepers, stand-ins and probers run as `SCHED_RR`, and five small runs in ten had
-a long gap with it, against one in ten without. Gaps of a second also suggested the kernel's throttling of such threads.
+**Our wrong guess** was that real-time priority caused the gaps: keepers, stand-ins and probers run as `SCHED_RR`, and five
+small runs in ten had a long gap with it, against one in ten without. Gaps of a second also suggested the kernel's throttling
+of such threads.
 
 We put four source hosts and four destinations on ten machines, with the full rack's 30 VMs and traffic on each source, an
 eighth of the memory and 200 endpoints. A drain takes 92 s, and the gaps came back: 261, 258 and 1,014 ms in four runs.
@@ -116,8 +119,9 @@ longest gap in a whole move, and the control's median was 9 to 10 ms. We did not
 
 ## Who caps a rack's uplink
 
-Forty machines share the uplink, and its traffic must not be funnelled through one of them. Equal fixed shares would be a different network: a VM
-that needs 290 Mb/s could never move. We built the other two ways, and ran each on 3 + 3 hosts behind 400 Mb/s:
+Forty machines share the uplink, and its traffic must not be funnelled through one of them. Equal fixed shares would be a
+different network: a VM that needs 290 Mb/s could never move. We built the other two ways, and ran each on 3 + 3 hosts behind
+400 Mb/s:
 
 | | the machines' network caps it (f72fa7e) | the lab does (3cd3052) |
 | --- | --- | --- |
@@ -137,9 +141,10 @@ carried from 5,208 to 5,340.
 
 ## Clocks
 
-The first version gave each machine one offset for the whole run. In the full rack, one clock drifted by 37 ms against
-part 0's, five times a pause, so an overlap of two copies could have hidden in the error. The judge now follows the
-measurements, one every 5 s, and knew the clocks to within 5.0 ms there, and 1 to 2 ms in small runs. A shorter overlap would not show in the VMs' records of when they ran, but would fail the clients' check that no write is lost.
+The first version gave each machine one offset for the whole run. In the full rack, one clock drifted by 37 ms against part
+0's, five times a pause, so an overlap of two copies could have hidden in the error. The judge now follows the measurements,
+one every 5 s, and knew the clocks to within 5.0 ms there, and 1 to 2 ms in small runs. A shorter overlap would not show in
+the VMs' records of when they ran, but would fail the clients' check that no write is lost.
 
 ## Faults
 
@@ -160,10 +165,11 @@ looked, the same VMs answered other clients meanwhile.
 ## Real power cuts
 
 The lab's `crash` keeps writes that were never synced, and a part cannot outlive a real power cut. So we installed Ferry as
-[the guide](../docs/install.md) says, without systemd, on ten machines: three hosts in each of two racks, three for the control plane, and a
-gateway. A cut killed every process without closing its connections, and dropped unsynced writes; the kernel stayed up, so we
-cleared the forwarding state by hand. Clocks were from 5 minutes behind to 7 ahead, and the two controllers' were those two.
-A throwaway client added one to each VM's counter 100 times a second, and checked that no answer repeated or went back.
+[the guide](../docs/install.md) says, without systemd, on ten machines: three hosts in each of two racks, three for the
+control plane, and a gateway. A cut killed every process without closing its connections, and dropped unsynced writes; the
+kernel stayed up, so we cleared the forwarding state by hand. Clocks were from 5 minutes behind to 7 ahead, and the two
+controllers' were those two. A throwaway client added one to each VM's counter 100 times a second, and checked that no answer
+repeated or went back.
 
 | Drain, from c613ba5 | faults while it ran | took; estimate | confirmed writes |
 | --- | --- | --- | --- |
@@ -172,9 +178,10 @@ A throwaway client added one to each VM's counter 100 times a second, and checke
 | 75 VMs | power of the leading controller; a reflector and store member replaced by an empty machine; power of a destination; power of the whole control plane | 2 min 17 s; 2 min 32 s | 908,604, none lost |
 
 Every drain finished. In 250 handovers the witnesses show no overlap, by clocks measured once afterwards, and no agent
-reported a memory that differed. The 5, 10 and 17 VMs that were already running on a destination died with it, as any VM does with its
-host; each one on its way there moved later. The faults were timed by the clock, so they struck copies and probably no
-handover; those are struck in the runs above. The drains beat their estimates because the network carried 700 Mb/s where Ferry was told 560.
+reported a memory that differed. The 5, 10 and 17 VMs that were already running on a destination died with it, as any VM does
+with its host; each one on its way there moved later. The faults were timed by the clock, so they struck copies and probably
+no handover; those are struck in the runs above. The drains beat their estimates because the network carried 700 Mb/s where
+Ferry was told 560.
 
 - **A dead VM blocked every power-off check, for good.** After a power cut the store begins a new incarnation, and reflectors
   spread only routes that a host has confirmed since. No host confirms a dead VM, and the controller waited for its

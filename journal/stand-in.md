@@ -1,7 +1,7 @@
 # The stand-in
 
-**Decision.** The lab's stand-in for a VM runs on pinned threads that avoid Go's scheduler, with one writer thread for each 500 MB/s. It never makes up the writes that it misses
-while throttled, so a throttle costs exactly its share.
+**Decision.** The lab's stand-in for a VM runs on pinned threads that avoid Go's scheduler, with one writer thread for each
+500 MB/s. It never makes up the writes that it misses while throttled, so a throttle costs exactly its share.
 
 **The problem.** rack-slice runs 120 stand-ins beside the system that it measures, so a quiet one must cost next to
 nothing. A busy one must keep its rate while every write takes a fault, or a move would look better than it is. Figures
@@ -25,8 +25,9 @@ through sleeping cores, takes 104 to 129 µs, down from 172. The answering threa
 
 ## One writer for each 500 MB/s
 
-Before the design we had measured 3.2 GB/s for one thread under tracking, so we began with a thread for each 1,000 MB/s. That was too
-few when memory is write-protected again continuously (`go test -bench Tracking ./internal/vm/keeper`). The table gives the write speed that was lost.
+Before the design we had measured 3.2 GB/s for one thread under tracking, so we began with a thread for each 1,000 MB/s. That
+was too few when memory is write-protected again continuously (`go test -bench Tracking ./internal/vm/keeper`). The table
+gives the write speed that was lost.
 
 | MB/s for each thread | at 900 MB/s | at 1,800 MB/s |
 | --- | --- | --- |
@@ -38,11 +39,11 @@ Random bytes come from one multiplication for each eight. Untracked, 900 MB/s ta
 
 ## Stalls are not made up
 
-A writer may make up 10 ms of missed writes, and a throttling stall lasts one millisecond. A writer that can do several GB/s would therefore make
-up every stall, and throttling a 200 MB/s VM would do nothing until it took over 90% of its time. No guest that is busy
-computing behaves so. So the keeper reports stalled time on a shared page, as KVM reports steal time, and the stand-in
-gives up the writes that fell due in it. A throttle then costs exactly its share, which is also the strictest reading for
-the judge. Time lost to anything else, such as a busy host, is made up as usual.
+A writer may make up 10 ms of missed writes, and a throttling stall lasts one millisecond. A writer that can do several GB/s
+would therefore make up every stall, and throttling a 200 MB/s VM would do nothing until it took over 90% of its time. No
+guest that is busy computing behaves so. So the keeper reports stalled time on a shared page, as KVM reports steal time, and
+the stand-in gives up the writes that fell due in it. A throttle then costs exactly its share, which is also the strictest
+reading for the judge. Time lost to anything else, such as a busy host, is made up as usual.
 
 No information flows the other way: the copy engine still learns how a VM writes only by watching.
 

@@ -1,15 +1,16 @@
 # A store whose members may come back with old disks
 
-**Decision.** A store member that restarts never votes with the disk that it finds: it rejoins as a new member, and catches up from the others. If a majority restarts,
-the best disk founds a new *incarnation* of the store, and the hosts report their VMs again.
+**Decision.** A store member that restarts never votes with the disk that it finds: it rejoins as a new member, and catches
+up from the others. If a majority restarts, the best disk founds a new *incarnation* of the store, and the hosts report their
+VMs again.
 
 ## The problem
 
-Raft assumes that a voter remembers. A member that returns with an empty or rewound disk breaks that: it can vote twice
-in a term, or help elect a leader that lacks a confirmed write. For Ferry a lost write can be a settled move, and
-then a sequence is used twice and a drain believes in a VM that has left. etcd does not guard against this, and a member cannot detect it: a disk
-from an hour ago is just as well formed as the one it left. The lab restarts every member with the same command line,
-so nobody tells it either.
+Raft assumes that a voter remembers. A member that returns with an empty or rewound disk breaks that: it can vote twice in a
+term, or help elect a leader that lacks a confirmed write. For Ferry a lost write can be a settled move, and then a sequence
+is used twice and a drain believes in a VM that has left. etcd does not guard against this, and a member cannot detect it: a
+disk from an hour ago is just as well formed as the one it left. The lab restarts every member with the same command line, so
+nobody tells it either.
 
 ## Options
 
@@ -19,8 +20,10 @@ so nobody tells it either.
 | A counter outside the disk, raised at each start | It has to live in the store. It also misses a rewind to a moment after the last start. |
 | **Never vote with a disk that was found** | Needs no evidence. Costs a copy of the ledger at every restart, and a new incarnation whenever a majority restarts. |
 
-The first two were rejected on paper; only the third was built. Whenever a member starts, it draws a fresh random identity, its *ticket*. If the others have a leader, the leader removes the member's old Raft membership (its *seat*), adds the ticket as a learner, and promotes it. If a majority are
-waiting, the best disk among them founds a new cluster under a new incarnation.
+The first two were rejected on paper; only the third was built. Whenever a member starts, it draws a fresh random identity,
+its *ticket*. If the others have a leader, the leader removes the member's old Raft membership (its *seat*), adds the ticket
+as a learner, and promotes it. If a majority are waiting, the best disk among them founds a new cluster under a new
+incarnation.
 
 We began to design pledges, by which a majority promises one founder its support. None are needed. A cluster serves only
 while its quorum is a majority of all the members, and a member never returns to a seat; so two clusters cannot both

@@ -1,7 +1,7 @@
 # Moving a VM under FRR without losing a packet
 
-**Decision.** When a VM moves, Ferry sends third-party EVPN speakers the new route at once, and withdraws the old route a second later. With an immediate withdrawal, FRR
-briefly deletes the forwarding entry and can lose a packet.
+**Decision.** When a VM moves, Ferry sends third-party EVPN speakers the new route at once, and withdraws the old route a
+second later. With an immediate withdrawal, FRR briefly deletes the forwarding entry and can lose a packet.
 
 **Problem.** A server behind FRR 8.4 pinged a VM every 2 ms through 30 moves, and in 3 runs of 10 lost one ping. A capture
 showed the request enter FRR's VXLAN device and never leave it. `bridge monitor fdb` showed why: at nearly every move zebra
