@@ -112,9 +112,10 @@ func (l *lab) boot(ctx context.Context) ([]fleet.VM, error) {
 
 func (l *lab) wire() (err error) {
 	plan := wiring.Plan{
-		Nodes:  []wiring.Node{l.operator.Node},
-		Parts:  l.parts(),
-		Switch: func(name string) *exec.Cmd { return sandbox.Self(wiring.SwitchVerb, name) },
+		Nodes:    []wiring.Node{l.operator.Node},
+		Parts:    l.parts(),
+		OneQueue: !l.Scenario.Fleet.Priorities,
+		Switch:   func(name string) *exec.Cmd { return sandbox.Self(wiring.SwitchVerb, name) },
 	}
 	for _, rack := range l.Scenario.Fleet.RackNames() {
 		plan.Racks = append(plan.Racks, wiring.Rack{Name: rack, Uplink: l.Scenario.Fleet.RackUplink})

@@ -79,13 +79,14 @@ func Parse(data []byte) (*Scenario, error) {
 }
 
 func readFleet(f *Fleet) reader {
-	*f = Fleet{HostLink: 10 * fleet.Gbit, Reflectors: 2, Controllers: 2, StoreMembers: 3}
+	*f = Fleet{HostLink: 10 * fleet.Gbit, Priorities: true, Reflectors: 2, Controllers: 2, StoreMembers: 3}
 	return mapping(keys{
 		"racks":          number(&f.Racks, 1, maxRacks),
 		"hosts_per_rack": number(&f.HostsPerRack, 1, maxHosts),
 		"host_memory":    size(&f.HostMemory),
 		"host_link":      linkRate(&f.HostLink),
 		"rack_uplink":    linkRate(&f.RackUplink),
+		"priorities":     flag(&f.Priorities),
 		"endpoints":      number(&f.Endpoints, 0, maxEndpoints),
 		"routes":         number(&f.Routes, 0, maxRoutes),
 		"reflectors":     number(&f.Reflectors, 1, maxServices),

@@ -34,8 +34,9 @@ type Fleet struct {
 	HostMemory   fleet.Bytes `json:"host_memory"`
 	HostLink     fleet.Rate  `json:"host_link"`
 	RackUplink   fleet.Rate  `json:"rack_uplink"`
-	Endpoints    int         `json:"endpoints"` // in all, the racks' hosts included
-	Routes       int         `json:"routes"`    // in all, the groups' VMs included
+	Priorities   bool        `json:"priorities"` // if not, every link is one queue, whatever a packet's DSCP
+	Endpoints    int         `json:"endpoints"`  // in all, the racks' hosts included
+	Routes       int         `json:"routes"`     // in all, the groups' VMs included
 	Reflectors   int         `json:"reflectors"`
 	Controllers  int         `json:"controllers"`
 	StoreMembers int         `json:"store_members"`

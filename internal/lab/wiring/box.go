@@ -67,7 +67,7 @@ func (b *box) startSwitch(process *exec.Cmd) (err error) {
 }
 
 // plugIn joins b to the switch above it.
-func (b *box) plugIn(mtu int) error {
+func (b *box) plugIn(mtu int, oneQueue bool) error {
 	// A cable without a rate has no queue. To steer its packets would only cost an
 	// interrupt for each, which was a third of a reflector's time.
 	steer := b.planned > 0
@@ -75,7 +75,7 @@ func (b *box) plugIn(mtu int) error {
 	if err != nil {
 		return err
 	}
-	b.cable = c
+	b.cable, c.oneQueue = c, oneQueue
 	if b.node != nil {
 		if err := errors.Join(c.below.assign(*b.node), c.below.followSenders(usableCPUs())); err != nil {
 			return err

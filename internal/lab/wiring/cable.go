@@ -41,6 +41,7 @@ type port struct {
 // A cable joins a node or a rack's switch, below, to the switch above it.
 type cable struct {
 	below, above port
+	oneQueue     bool
 }
 
 // connect lays an unshaped cable from below's NIC to a new port of above.

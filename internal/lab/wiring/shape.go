@@ -49,13 +49,13 @@ func credit(rate fleet.Rate) fleet.Bytes { return max(rate.In(time.Millisecond),
 
 // setRate shapes both directions. The rate was old; zero means unshaped.
 func (c *cable) setRate(old, rate fleet.Rate) error {
-	if err := errors.Join(c.below.setRate(old, rate), c.above.setRate(old, rate)); err != nil {
+	if err := errors.Join(c.below.setRate(old, rate, c.oneQueue), c.above.setRate(old, rate, c.oneQueue)); err != nil {
 		return fmt.Errorf("shape link to %s: %w (the kernel needs sch_htb and cls_u32)", rate.Bits(), err)
 	}
 	return nil
 }
 
-func (p port) setRate(old, rate fleet.Rate) error {
+func (p port) setRate(old, rate fleet.Rate, oneQueue bool) error {
 	root := netlink.NewHtb(netlink.QdiscAttrs{LinkIndex: p.link.Attrs().Index, Handle: shaper, Parent: netlink.HANDLE_ROOT})
 	root.Defcls = firstQueue
 	switch {
@@ -63,6 +63,10 @@ func (p port) setRate(old, rate fleet.Rate) error {
 		return nil
 	case rate == 0:
 		return p.ns.netlink.QdiscDel(root)
+	case old == 0 && oneQueue:
+		// Every packet is bulk, which an Arbiter can hold to a share of an uplink.
+		root.Defcls = firstQueue + bulk
+		return errors.Join(p.ns.netlink.QdiscAdd(root), p.setClasses(rate))
 	case old == 0:
 		return errors.Join(p.ns.netlink.QdiscAdd(root), p.setClasses(rate), p.classify())
 	}

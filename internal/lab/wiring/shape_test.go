@@ -69,7 +69,23 @@ func TestALinkCarriesNoMoreThanItsRate(t *testing.T) {
 }
 
 func TestUrgentPacketsOvertakeBulk(t *testing.T) {
-	bed := newTestbed(t, testPlan(0, 0))
+	if got, want := finishingOrder(t, testPlan(0, 0)), []byte{0, 0x28, 0x20}; !slices.Equal(got, want) {
+		t.Errorf("the classes finished in the order %x, want %x", got, want)
+	}
+}
+
+func TestNothingOvertakesInOneQueue(t *testing.T) {
+	plan := testPlan(0, 0)
+	plan.OneQueue = true
+	if got, want := finishingOrder(t, plan), []byte{0x20, 0x28, 0}; !slices.Equal(got, want) {
+		t.Errorf("the classes finished in the order %x, want %x", got, want)
+	}
+}
+
+// finishingOrder queues packets of each class at an uplink, the least urgent
+// first, and returns their TOS bytes in the order in which the classes got through.
+func finishingOrder(t *testing.T, plan Plan) (finished []byte) {
+	bed := newTestbed(t, plan)
 	must.Do(t, bed.Slow("r0", fleet.Mbit/100))
 	receiver := bed.listenUDP("c", bed.addrs["c"])
 	must.Do(t, receiver.SetReadBuffer(int(fleet.MiB)))
@@ -94,7 +110,6 @@ func TestUrgentPacketsOvertakeBulk(t *testing.T) {
 		}
 	}
 	must.Do(t, bed.Slow("r0", fleet.Mbit))
-	var finished []byte
 	seen := map[byte]int{}
 	for buf := make([]byte, 1); len(finished) < len(priorities); {
 		_, err := receiver.Read(buf)
@@ -103,9 +118,7 @@ func TestUrgentPacketsOvertakeBulk(t *testing.T) {
 			finished = append(finished, buf[0])
 		}
 	}
-	if want := []byte{0, 0x28, 0x20}; !slices.Equal(finished, want) {
-		t.Errorf("the classes finished in the order %x, want %x", finished, want)
-	}
+	return finished
 }
 
 // BenchmarkBulk fills a 10 Gb/s link or a 13 Gb/s uplink. It reports what that

@@ -8,9 +8,9 @@
 //	r0h0 r0h1 r1h0 r1h1
 //
 // A link carries no more than its rate in each direction, in three strict
-// priorities, and counts what it carries. Links can be cut and slowed, and
-// nodes and racks powered off. Switches route, as the underlay of a real EVPN
-// fabric does; the kernel forwards for them.
+// priorities or in one queue, and counts what it carries. Links can be cut and
+// slowed, and nodes and racks powered off. Switches route, as the underlay of a
+// real EVPN fabric does; the kernel forwards for them.
 //
 // Nothing is made in the machine's own namespace or file system, so labs do not
 // collide, and all of a lab vanishes with its processes however they end. What
@@ -38,6 +38,10 @@ type Plan struct {
 	Racks []Rack
 	Nodes []Node
 	Parts Parts // zero for a network on one machine
+
+	// OneQueue makes every link serve packets in the order in which they came, as a
+	// switch that ignores DSCP does.
+	OneQueue bool
 
 	// Switch gives the command for a switch's process, which has only to wait
 	// until its standard input ends.
