@@ -48,6 +48,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | Entry | Decision |
 | --- | --- |
 | [The judge](judge.md) | The lab records evidence from outside the agents, and judges it afterwards. |
+| [Excuses that never ended](endless-excuses.md) | Every excuse has an end, and every VM must answer at the end of a run. |
 | [Fault testing](fault-testing.md) | Agents hold a move at a phase, so that a fault lands exactly there. |
 | [The audits](audit.md) | A second set of checks shares no client, fault or judge with the lab. |
 | [Tests that failed by chance](chance-failures.md) | Tests must pass on a machine that stalls. |

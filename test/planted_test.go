@@ -83,6 +83,13 @@ faults:
   - {when: {vm: db-1, phase: copying}, do: lag, target: reflectors, by: 800ms, for: 3s}`,
 		judge.Loss, "of its traffic",
 	},
+	{
+		"no watchdog",
+		plant{"vm/keeper/gate.go", "g.state, g.watchdog = fleet.Paused, until", "g.state, g.watchdog = fleet.Paused, until.Add(time.Hour)"},
+		`steps: [{move: db-0, to: r1h0, deadline: 10s, expect: any}]
+faults: [{when: {vm: db-0, phase: transferred}, do: freeze, target: source}]`,
+		judge.Silence, "does not answer at the end of the run",
+	},
 }
 
 const (

@@ -90,6 +90,25 @@ steps: [{move: web-0, to: r1h0, deadline: 30s, expect: [committed, aborted]}, {d
 faults: [{when: {phase: transferred}, do: cut, target: destination, from: store}]`).run()
 }
 
+// A fault that never ends leaves no VM unaccounted for: each answers at the end, or
+// died with its host, or is in doubt.
+func TestFaultsThatNeverEnd(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{
+		"{phase: transferred}, do: kill, target: source",
+		"{phase: transferred}, do: cut, target: source",
+		"{phase: paused}, do: freeze-all, target: source",
+		"{phase: committed}, do: kill, target: destination",
+		"{phase: committed}, do: crash, target: destination",
+		"{phase: committed}, do: freeze-all, target: destination",
+		"{phase: resumed}, do: cut, target: destination",
+	} {
+		t.Run(strings.NewReplacer("{phase: ", "", "}", "", ", do:", "", ", target:", "").Replace(fault), func(t *testing.T) {
+			newLab(t, smallRack+"steps: [{move: web-0, to: r1h0, deadline: 10s, expect: any}]\nfaults: [{when: "+fault+"}]").run()
+		})
+	}
+}
+
 func TestARunFails(t *testing.T) {
 	t.Parallel()
 	for _, tt := range []struct {

@@ -30,10 +30,10 @@ type stocktaking struct {
 
 	storeless []string // harmed hosts that cannot tell the ledger that a VM has come
 
-	// settling is false if a lasting fault has hold of the store, so that there
-	// may be no way to learn how a move ended.
+	// settling is false if a lasting fault has hold of most of the store, so that
+	// there may be no way to learn how a move ended.
 	settling bool
-	governed bool // nor has any of a controller
+	governed bool // and some controller can lead
 }
 
 // A holding is what is on one host.
@@ -108,10 +108,10 @@ func (l *lab) isPowered(endpoint string) bool {
 }
 
 func (l *lab) takeStock(ctx context.Context, harmed []string) (stocktaking, error) {
-	sound := func(nodes []node) bool {
-		return !slices.ContainsFunc(nodes, func(n node) bool { return slices.Contains(harmed, n.Name) })
+	sound := func(nodes []node) int {
+		return len(slices.DeleteFunc(names(nodes), func(name string) bool { return slices.Contains(harmed, name) }))
 	}
-	stock := stocktaking{records: l.recorder.latest(), hosts: map[string]holding{}, harmed: harmed, settling: sound(l.stores)}
+	stock := stocktaking{records: l.recorder.latest(), hosts: map[string]holding{}, harmed: harmed, settling: 2*sound(l.stores) > len(l.stores)}
 	for _, host := range l.pick(names(l.hosts)...) {
 		if !host.powered() || slices.Contains(harmed, host.Name) {
 			continue
@@ -122,7 +122,7 @@ func (l *lab) takeStock(ctx context.Context, harmed []string) (stocktaking, erro
 		}
 		stock.hosts[host.Name] = held
 	}
-	if stock.governed = stock.settling && sound(l.controllers); !stock.governed {
+	if stock.governed = stock.settling && sound(l.controllers) > 0; !stock.governed {
 		return stock, nil
 	}
 	jobs, err := l.api.ListJobs(ctx, &ferryv1.ListJobsRequest{})

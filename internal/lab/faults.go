@@ -39,6 +39,7 @@ type faults struct {
 	gone   map[string]int  // for good
 
 	storeless []string // the nodes that are cut from the store for good, and only from it
+	hiding    []hidingFault
 }
 
 func newFaults(l *lab) *faults {
@@ -157,12 +158,13 @@ func (f *faults) fire(ctx context.Context, index int, dice *rand.Rand, cause tra
 	places, from := f.resolve(fault.Target, cause.Move, dice), f.resolve(fault.From, cause.Move, dice)
 	entry := record.Fault{Index: index, Nodes: f.nodesOf(places), From: f.nodesOf(from), Move: cause.Move.ID, Start: time.Now()}
 	f.count(f.struck, entry.Nodes, +1)
-	if fault.For == 0 && slices.ContainsFunc(f.stores, func(n node) bool { return slices.Contains(entry.From, n.Name) }) {
+	if fault.For == 0 && fault.From == scenario.Store {
 		f.mu.Lock()
 		f.storeless = append(f.storeless, entry.Nodes...)
 		f.mu.Unlock()
 	}
 	blow, err := f.harms.strike(fault, places, from, f.pick(entry.Nodes...), cause.Host)
+	entry.Struck = time.Now()
 
 	f.active.Go(func() {
 		f.recorder.Add(record.Entry{Fault: &entry})
@@ -171,6 +173,11 @@ func (f *faults) fire(ctx context.Context, index int, dice *rand.Rand, cause tra
 			err = blow.finish()
 		}
 		back := f.takeAway(fault, entry.Nodes)
+		if fault.For == 0 && (fault.Do == scenario.FreezeAll || fault.Do == scenario.Cut && fault.From == "") {
+			f.mu.Lock()
+			f.hiding = append(f.hiding, hidingFault{fault, entry.Nodes, blow.undo})
+			f.mu.Unlock()
+		}
 		if err == nil && fault.For > 0 && wait.For(ctx, time.Until(entry.Start.Add(fault.For))) {
 			entry.Undone = time.Now()
 			err = blow.undo()

@@ -79,6 +79,7 @@ type Order struct {
 	Jitter time.Duration   `json:",omitzero"`
 	Port   fleet.Spec      `json:",omitzero"`
 	Client *traffic.Config `json:",omitzero"`
+	VM     netip.Addr      `json:",omitzero"`
 }
 
 // A Cut is one direction of a cut, as wiring has it.
@@ -267,6 +268,11 @@ func (f *Follower) Status(o Order, answer **agentv1.StatusResponse) error {
 		*answer, err = f.lab.recorder.status(f.ctx, m)
 		return err
 	})
+}
+
+// AskVM asks a VM for an answer, from a port.
+func (f *Follower) AskVM(o Order, _ *Nothing) error {
+	return f.on(o, func(m *machine) error { return m.askVM(o.Port, o.VM) })
 }
 
 // CountTAPs counts a host's TAPs.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +15,6 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
-	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
 
 func hasGuests(s *scenario.Scenario) bool {
@@ -109,24 +106,7 @@ func (p *port) awaitAnswer(ctx context.Context, vm fleet.VM) error {
 	// Under emulation, a guest takes some seconds to fill each GiB.
 	ctx, cancel := context.WithTimeout(ctx, bootPatience+time.Duration(vm.Memory/fleet.GiB)*10*time.Second)
 	defer cancel()
-	var conn net.Conn
-	err := p.ns.Do(func() (err error) {
-		conn, err = net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(vm.IP, service.Port)))
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	message := make([]byte, service.Size)
-	err = await(ctx, func() error {
-		service.Request{Op: service.Read}.Put(message)
-		conn.SetDeadline(time.Now().Add(100 * time.Millisecond))
-		conn.Write(message) // an error shows in the read too
-		_, err := conn.Read(message)
-		return err
-	})
-	if err != nil {
+	if err := await(ctx, func() error { return p.host.askVM(p.spec, vm.IP) }); err != nil {
 		return fmt.Errorf("%s has not booted: %w", vm.Name, err)
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -69,6 +68,9 @@ func (l *lab) run(ctx context.Context) (err error) {
 	leaks := l.awaitCalm(ctx, faults.lasting(), faults.storeless, ports)
 	if len(l.Scenario.Faults) > 0 {
 		l.watchRecovery(ctx, played, faults.lasting())
+		if err := l.awaitAnswers(ctx, faults, ports); err != nil {
+			return err
+		}
 	}
 	if !wait.For(ctx, max(afterCalm, time.Until(l.recorder.lastMoveEnded().Add(afterMove)))) {
 		return context.Cause(ctx)
@@ -134,6 +136,9 @@ func (l *lab) startClients(ctx context.Context, setup record.Setup) (ports []*po
 		if err != nil {
 			return err
 		}
+		if client.Prober {
+			p.probes = client.Targets
+		}
 		mu.Lock()
 		ports = append(ports, p)
 		mu.Unlock()
@@ -146,9 +151,7 @@ func (m *machine) startClient(client traffic.Config, at fleet.Spec) error {
 	if m.away() {
 		return m.ask("StartClient", Order{Client: &client, Port: at}, nil)
 	}
-	m.mu.Lock()
-	p := m.ports[slices.IndexFunc(m.ports, func(p *port) bool { return p.spec.Name == at.Name })]
-	m.mu.Unlock()
+	p := m.port(at.Name)
 	client.Record = m.lab.Record
 	return m.lab.recorder.clients.Start(client, sandbox.Self(traffic.Verb), p.ns.Start)
 }

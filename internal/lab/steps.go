@@ -67,7 +67,7 @@ func (l *lab) act(ctx context.Context, played *record.Step, step scenario.Step) 
 	case scenario.Recover:
 		err = each(l.Scenario.Members(step.Subject), func(vm string) error { return l.recoverVM(ctx, vm, step) })
 	case scenario.PowerOff:
-		err = l.powerOff(ctx, step)
+		err = l.powerOff(ctx, played, step)
 	case scenario.Undrain:
 		err = l.undrain(ctx, step)
 	}
@@ -183,7 +183,7 @@ func (l *lab) recoverVM(ctx context.Context, vm string, step scenario.Step) erro
 	return cmp.Or(notYet, answer)
 }
 
-func (l *lab) powerOff(ctx context.Context, step scenario.Step) error {
+func (l *lab) powerOff(ctx context.Context, played *record.Step, step scenario.Step) error {
 	check, err := l.checkPowerOff(ctx, step)
 	if err != nil {
 		return err
@@ -195,6 +195,7 @@ func (l *lab) powerOff(ctx context.Context, step scenario.Step) error {
 	}
 	hosts := l.pick(l.Scenario.Fleet.Hosts(step.Subject)...)
 	l.recorder.logStatus(ctx, hosts)
+	played.PoweredOff = time.Now()
 	if err := each(hosts, func(m *machine) error { return m.flipSwitch(false) }); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/lab/traffic"
 	"github.com/tallowmere/ferry/internal/lab/wiring"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -76,7 +77,9 @@ func (l *lab) specOf(vm scenario.VM) fleet.Spec {
 type port struct {
 	spec fleet.Spec
 	host *machine
-	ns   *wiring.Namespace
+	ns   *wiring.Namespace // nil on every part but its host's
+
+	probes []traffic.Target // the VMs that a prober asks from here
 }
 
 // ports numbers the ports, which take their addresses from the top of the
@@ -169,4 +172,11 @@ func (m *machine) unplug(p *port) error {
 	defer m.mu.Unlock()
 	m.ports = slices.DeleteFunc(m.ports, func(other *port) bool { return other == p })
 	return p.ns.Close()
+}
+
+// port finds one that plug has made.
+func (m *machine) port(name string) *port {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.ports[slices.IndexFunc(m.ports, func(p *port) bool { return p.spec.Name == name })]
 }

@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -87,18 +86,29 @@ func (t *trial) checkNeverLost() {
 // settleTime is how long after the last fault the ledger may still be behind.
 const settleTime = 3 * second
 
-func (t *trial) checkLedgerKnows(v *vm) {
+// ledgerMayLag reports whether a fault can have kept the ledger from learning that
+// a VM is on a host: a recent one on that host or on the store, or a lasting one
+// that keeps them apart.
+func (t *trial) ledgerMayLag(host string) bool {
 	lately := span{t.judged.to - settleTime, never}
-	if slices.ContainsFunc(t.faults, func(f *fault) bool { return !f.planned && f.overlaps(lately) }) {
+	recent := slices.ContainsFunc(t.faults, func(f *fault) bool {
+		involves := func(node string) bool { return f.strikes(node) || slices.Contains(f.others, node) }
+		changed := lately.holds(f.from) || lately.holds(f.to)
+		return changed && !f.planned && (involves(host) || slices.ContainsFunc(t.Stores, involves))
+	})
+	return recent || t.atEnd().serviceStopped(host) != nil || t.cannotReachStore(t.atEnd(), host) != nil
+}
+
+func (t *trial) checkLedgerKnows(v *vm) {
+	host := v.hostAt(t.judged.to)
+	if t.ledgerMayLag(host) {
 		return
 	}
 	last := record.Change{VM: v.VM}
-	for _, c := range v.ledger {
-		if c.At.UnixNano() <= t.judged.to {
-			last = c
-		}
+	if len(v.ledger) > 0 {
+		last = v.ledger[len(v.ledger)-1]
 	}
-	if host := v.hostAt(t.judged.to); last.Deleted {
+	if last.Deleted {
 		t.fail(NeverLost, "%s runs on %s, and the ledger has no record of it", v.Name, host)
 	} else if last.VM.Host != host && !last.VM.Move.UnderWay() {
 		t.fail(NeverLost, "%s runs on %s, and the ledger has it on %s", v.Name, host, last.VM.Host)
@@ -113,14 +123,11 @@ func (t *trial) checkStopped(v *vm) {
 		t.checkSourceHolds(m)
 		return
 	}
-	frozen := t.atEnd().find(func(f *fault) bool { return f.Do == scenario.FreezeAll && f.strikes(host) })
 	switch died := t.powerLoss(host, span{last.from, never}); {
 	case died != nil && died.planned:
 		t.fail(NeverLost, "%s was on %s when that was powered off, at %s", v.Name, host, t.clock(died.from))
 	case died != nil && (last.paused || t.livedUntilBlackout(last.copy)):
-		t.excuse(NeverLost, v, never, excuse{fault: died, because: "its host lost power while it owned the VM"})
-	case frozen != nil && died == nil && (last.paused || t.wasFrozen(host, last.to)):
-		// It is whole, and will run when its host thaws.
+		t.diedWithHost(v, died)
 	default:
 		t.fail(NeverLost, "%s last ran on %s at %s, and no fault accounts for it", v.Name, host, t.clock(last.to))
 	}
@@ -132,11 +139,9 @@ func (t *trial) livedUntilBlackout(copy *record.Witness) bool {
 	return slices.ContainsFunc(t.Blackouts, func(b record.Blackout) bool { return slices.Contains(b.Killed, copy.File) })
 }
 
-// wasFrozen reports whether a host was frozen with its VMs at about an instant.
-func (t *trial) wasFrozen(host string, at int64) bool {
-	return slices.ContainsFunc(t.faults, func(f *fault) bool {
-		return f.Do == scenario.FreezeAll && f.strikes(host) && f.overlaps(span{at, at + heartbeatSlack})
-	})
+func (t *trial) diedWithHost(v *vm, f *fault) {
+	v.mayBeSilent = true
+	t.excuse(NeverLost, v, never, excuse{fault: f, because: "its host lost power while it owned the VM"})
 }
 
 // unsettled is the move in the midst of whose handover a VM stopped, or nil.
@@ -164,28 +169,40 @@ func (t *trial) checkSourceHolds(m *move) {
 	v := m.vm
 	sourceDied, destinationDied := t.powerLoss(m.From, span{m.from, never}), t.powerLoss(m.To, span{m.from, never})
 	held, asked := t.copyAtEnd(m.From, v)
-	staged, _ := t.copyAtEnd(m.To, v)
-	inDoubt := m.granted && destinationDied != nil
-	// While a fault that is never undone is in the way, the move need not end.
-	stuck := cmp.Or(t.atEnd().find(func(f *fault) bool { return f.strikes(m.From) || f.strikes(m.To) }), t.cannotReachStore(t.atEnd(), m.To))
+	letGo := m.granted || held != nil && held.Gate == fleet.Released && m.landed != 0
+	inDoubt := letGo && (destinationDied != nil || t.destinationCannotSay(m))
 	switch {
 	case sourceDied != nil && !sourceDied.planned && (!m.granted || destinationDied != nil):
-		t.excuse(NeverLost, v, never, excuse{fault: sourceDied, because: "its host lost power while it owned the VM"})
-	case sourceDied != nil && stuck != nil && destinationDied == nil && (staged != nil || t.atEnd().serviceStopped(m.To) != nil):
-		// The destination owns it, and will resume it when the fault is undone.
+		t.diedWithHost(v, sourceDied)
+	case sourceDied != nil && destinationDied == nil && t.atEnd().serviceStopped(m.To) != nil:
+		// The destination owns the VM, and will resume it when its service is back.
+		v.mayBeSilent = true
 	case sourceDied != nil:
 		t.fail(NeverLost, "%s lost power during the move of %s, and no copy has run since %s", m.From, m, t.clock(v.lastRan()))
-	case !asked && t.atEnd().serviceStopped(m.From) != nil:
-		// A service that is dead or frozen cannot be asked, and deletes nothing.
-	case !asked:
-		t.cannotCheck(NeverLost, "%s does not run, and %s did not say whether it holds it", v.Name, m.From)
-	case held == nil:
+	case !asked && t.atEnd().serviceStopped(m.From) == nil:
+		t.cannotCheck(NeverLost, "%s does not run, and %s did not say whether it holds the VM", v.Name, m.From)
+	case asked && held == nil:
 		t.fail(NeverLost, "the move of %s never settled, and the source's copy is gone; none has run since %s", m, t.clock(v.lastRan()))
-	case inDoubt && !held.InDoubt && stuck == nil:
-		t.fail(NeverLost, "%s lost power before the move of %s had settled, and the source does not call it in-doubt", m.To, m)
-	case !inDoubt && stuck == nil:
-		t.fail(NeverLost, "%s has been paused on %s since %s, with no fault in the way", v.Name, m.From, t.clock(v.lastRan()))
+	case !inDoubt:
+		t.fail(NeverLost, "%s has been paused on %s since %s, and no fault leaves it in doubt", v.Name, m.From, t.clock(v.lastRan()))
+	case asked && !held.InDoubt:
+		t.fail(NeverLost, "%s failed before the move of %s had settled, and the source does not call the VM in-doubt", m.To, m)
+	default:
+		// A source whose service is dead or frozen cannot be asked, but deletes nothing.
+		v.mayBeSilent = true
 	}
+}
+
+// destinationCannotSay reports whether a lasting fault keeps the destination of a
+// move from resuming the VM, and from telling the source that it never will.
+func (t *trial) destinationCannotSay(m *move) bool {
+	end := t.atEnd()
+	if end.serviceStopped(m.To) != nil {
+		return true
+	}
+	_, committed := m.phases[trace.Committed] // after which it needs nobody to resume the VM
+	noLedger := t.cannotReachStore(end, m.From) != nil || t.cannotReachStore(end, m.To) != nil
+	return !committed && noLedger && end.cannotReach(m.From, m.To) != nil
 }
 
 // copyAtEnd is the copy of a VM that a host had at the end, if the host answered.

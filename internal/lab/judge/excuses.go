@@ -20,6 +20,28 @@ type excuse struct {
 	because string
 }
 
+// recoveryLimit is the longest that an excuse may outlast its fault.
+const recoveryLimit = 20 * second
+
+// newExcuse excuses a span, but for no longer than recoveryLimit after the fault.
+func newExcuse(s span, f *fault, because string) excuse {
+	return excuse{span{s.from, min(s.to, f.undone+recoveryLimit)}, f, because}
+}
+
+// untilHeard excuses a VM that a fault kept from running until runsAgain, from
+// the fault until the client next hears from it.
+func untilHeard(k talk, runsAgain int64, f *fault, because string) excuse {
+	return newExcuse(span{f.from, k.heardAfter(max(f.from, runsAgain))}, f, because)
+}
+
+// outlastsItsFault reports whether a VM that a power cut has stopped may stay so
+// beyond recoveryLimit. It may if it died, and so never runs again, or if it was
+// in doubt, and so runs again by the operator's order. Whether a VM that never
+// runs again had the right to is for checkNeverLost and checkAnswersAtEnd.
+func (t *trial) outlastsItsFault(v *vm, runsAgain int64) bool {
+	return runsAgain == never || t.recovering(v, runsAgain)
+}
+
 // while makes an excuse of every era in which ask finds a fault.
 func (t *trial) while(during span, because string, ask func(era) *fault) []excuse {
 	var excuses []excuse
@@ -58,7 +80,11 @@ func (t *trial) ownHostIsOut(v *vm, k talk) []excuse {
 		})...)
 		// The host comes back, and the VMs that died with it do not.
 		if f := t.powerLoss(host, stay); f != nil && !f.planned {
-			excuses = append(excuses, excuse{span{f.from, stay.to}, f, "its host was down, frozen or cut off"})
+			e := newExcuse(span{f.from, stay.to}, f, "its host was down, frozen or cut off")
+			if t.outlastsItsFault(v, stay.to) {
+				e.to = stay.to
+			}
+			excuses = append(excuses, e)
 		}
 	}
 	return excuses
@@ -82,7 +108,7 @@ func (t *trial) clientHostIsOut(k talk) []excuse {
 					out.to = f.to + rejoinTime
 				}
 			}
-			excuses = append(excuses, excuse{out, f, "the client's host was down, frozen or cut off"})
+			excuses = append(excuses, newExcuse(out, f, "the client's host was down, frozen or cut off"))
 		}
 	}
 	return excuses
@@ -102,9 +128,10 @@ func (t *trial) sourceIsStranded(v *vm, k talk) []excuse {
 			}
 			return later(store, destination)
 		})
-		if len(stranded) > 0 {
-			stranded[0].to = k.heardAfter(pause.to)
-			excuses = append(excuses, stranded[0])
+		for _, e := range stranded {
+			// Of the faults that strand the source, the one named may not be the first to end.
+			to := min(k.heardAfter(pause.to), e.to+recoveryLimit)
+			excuses = append(excuses, newExcuse(span{e.from, to}, e.fault, e.because))
 		}
 	}
 	return excuses
@@ -119,42 +146,60 @@ func (t *trial) handoverIsStruck(m *move, k talk) []excuse {
 	pause := span{paused, m.vm.runsAgain(paused)}
 	var excuses []excuse
 	for _, f := range t.faults {
-		because := ""
 		switch {
-		case f.planned || !m.window().holds(f.from):
-		case f.strikes(m.To) && m.struckWhileCommitted(f, span{m.phases[trace.Transferred], pause.to}):
-			because = "the destination was struck between the commit and the resume"
-		case m.struckAfterLettingGo(f, pause.from):
-			because = "the source's service was struck after it had let go"
-		}
-		if because != "" {
-			excuses = append(excuses, excuse{span{f.from, k.heardAfter(max(f.from, pause.to))}, f, because})
+		case f.planned:
+		case m.struckWhileCommitted(f, pause):
+			e := untilHeard(k, pause.to, f, "the destination was struck between the commit and the resume")
+			if f.cutsPowerOf(m.To) && t.outlastsItsFault(m.vm, pause.to) {
+				e.to = min(k.heardAfter(pause.to), pause.to+recoveryLimit)
+			}
+			excuses = append(excuses, e)
+		case m.struckAfterLettingGo(f, pause):
+			excuses = append(excuses, untilHeard(k, pause.to, f, "the source's service was struck after it had let go"))
 		}
 	}
 	return excuses
 }
 
-// struckWhileCommitted goes by the phase on which a fault landed. For any other
-// fault, nobody saw the instant of the commit: it lies between the last page and
-// the resume.
-func (m *move) struckWhileCommitted(f *fault, handover span) bool {
+// mayLetGo is the first instant at which the source can have let go: when the
+// destination held every byte. Nobody reports the letting go itself, or the
+// instant of the commit.
+func (m *move) mayLetGo() int64 {
+	if transferred, ok := m.phases[trace.Transferred]; ok {
+		return transferred
+	}
+	if m.granted { // the destination died with its report unsent
+		return m.phases[trace.Paused]
+	}
+	return never
+}
+
+// struckWhileCommitted goes by the phase on which a fault landed. A fault that
+// landed on no phase of this move counts from when the source may have let go.
+func (m *move) struckWhileCommitted(f *fault, pause span) bool {
+	if !f.strikes(m.To) {
+		return false
+	}
 	if f.move == m.ID {
 		return f.When.Phase == trace.Committed
 	}
-	return m.granted && handover.holds(f.from)
+	return m.granted && f.struck >= m.mayLetGo() && f.from < pause.to
 }
 
-// struckAfterLettingGo takes the source to have let go once it has sent the last
-// page. A fault strikes its service by stopping it, or cutting it off from all.
-func (m *move) struckAfterLettingGo(f *fault, paused int64) bool {
+// struckAfterLettingGo does the same for the source's service, which a fault strikes
+// by stopping it or by cutting it off from all. A fault that lands on transferred
+// comes before the source hears of that, and so before it lets go.
+func (m *move) struckAfterLettingGo(f *fault, pause span) bool {
 	if !f.stopsServiceOf(m.From) && !f.isolates(m.From) {
 		return false
 	}
 	if f.move == m.ID {
-		return f.When.Phase != trace.Copying && f.When.Phase != trace.Paused
+		return slices.Contains([]trace.Phase{trace.Committed, trace.Resumed, trace.Advertised}, f.When.Phase)
 	}
-	_, transferred := m.phases[trace.Transferred]
-	return f.from > paused && (transferred || m.report != nil && m.report.Digest != 0)
+	if m.resumed == never { // the source may take the VM back, and then has not let go of it
+		return f.struck >= m.mayLetGo() && f.from < pause.to
+	}
+	return f.struck >= m.mayLetGo() && f.from < m.window().to
 }
 
 // endpointExcuses are those for convergence at one endpoint.
@@ -172,8 +217,10 @@ func (t *trial) endpointExcuses(endpoint string, during span) []excuse {
 	})
 }
 
-// fabricExcuses are those for convergence at every endpoint.
-func (t *trial) fabricExcuses(m *move, during span) []excuse {
+// fabricExcuses are those for convergence at every endpoint, for a VM that began
+// to run on a host at the start of a span.
+func (t *trial) fabricExcuses(v *vm, host string, during span) []excuse {
+	const newHostIsOut = "the new host's service was dead or frozen, or could reach no reflector"
 	excuses := slices.Concat(
 		t.while(during, "every reflector was down, cut off or lagging", func(e era) *fault {
 			return atLeast(len(t.Reflectors), t.Reflectors, func(r string) *fault {
@@ -182,13 +229,14 @@ func (t *trial) fabricExcuses(m *move, during span) []excuse {
 				})
 			})
 		}),
-		t.while(during, "the new host's service was dead or frozen, or could reach no reflector", func(e era) *fault {
-			return cmp.Or(e.serviceStopped(m.To), t.cannotReachReflector(e, m.To))
+		t.while(during, newHostIsOut, func(e era) *fault {
+			return cmp.Or(e.serviceStopped(host), t.cannotReachReflector(e, host))
 		}),
 	)
 	// A host that comes back without the VM has nothing to advertise.
-	if f := t.powerLoss(m.To, span{m.resumed, m.vm.runsAgain(m.resumed)}); f != nil && !f.planned {
-		excuses = append(excuses, excuse{span{f.from, m.vm.runsAgain(m.resumed)}, f, "the new host's service was dead or frozen, or could reach no reflector"})
+	stay := span{during.from, v.runsAgain(during.from)}
+	if f := t.powerLoss(host, stay); f != nil && !f.planned {
+		excuses = append(excuses, excuse{span{f.from, stay.to}, f, newHostIsOut})
 	}
 	return excuses
 }
@@ -229,13 +277,14 @@ func (t *trial) listExcuse(promise Check, v *vm, recovered int64, e excuse) {
 	listed := t.excused[key]
 	if listed == nil {
 		listed = &Excuse{Promise: promise, Fault: e.fault.String(), At: time.Duration(e.fault.from - t.judged.from).Seconds(), Because: e.because, Recovery: new(Millis)}
+		listed.FaultEnded = e.fault.undone != never
 		t.excused[key] = listed
 		t.report.Excuses = append(t.report.Excuses, listed)
 	}
 	if !slices.Contains(listed.VMs, v.Name) {
 		listed.VMs = append(listed.VMs, v.Name)
 	}
-	if recovered == never || e.fault.to == never {
+	if recovered == never || !listed.FaultEnded {
 		listed.Recovery = nil
 	} else if listed.Recovery != nil {
 		*listed.Recovery = max(*listed.Recovery, millis(span{e.fault.undone, recovered}.length()))

@@ -13,6 +13,7 @@ import (
 type fault struct {
 	scenario.Fault
 	span                   // until a restarted target serves again
+	struck        int64    // when it was sure to have taken effect
 	undone        int64    // when its time was up
 	nodes, others []string // others is the far side of a cut; empty for everybody
 	move          string   // the id of the move on whose phase it landed
@@ -62,11 +63,13 @@ func (t *trial) gatherFaults() {
 	for _, fired := range t.Faults {
 		f := &fault{Fault: t.Scenario.Faults[fired.Index], span: between(fired.Start, fired.End), nodes: fired.Nodes, others: fired.From, move: fired.Move}
 		f.undone = between(fired.Start, cmp.Or(fired.Undone, fired.End)).to
+		f.struck = cmp.Or(fired.Struck, fired.Start).UnixNano()
+		f.to = min(f.to, f.undone+recoveryLimit) // the service has no say in how long it is excused
 		t.faults = append(t.faults, f)
 	}
 	for _, step := range t.Steps {
-		if planned := t.Scenario.Steps[step.Index]; planned.Verb == scenario.PowerOff && step.Outcome == scenario.Done {
-			t.gatherDarkness(planned.Subject, step.Start.UnixNano())
+		if !step.PoweredOff.IsZero() {
+			t.gatherDarkness(t.Scenario.Steps[step.Index].Subject, step.PoweredOff.UnixNano())
 		}
 	}
 	slices.SortStableFunc(t.faults, func(a, b *fault) int { return cmp.Compare(a.from, b.from) })
@@ -78,15 +81,16 @@ func (t *trial) gatherFaults() {
 func (t *trial) gatherDarkness(place string, from int64) {
 	byEnd := map[int64]*fault{}
 	for _, host := range t.Scenario.Fleet.Hosts(place) {
-		to := never
+		undone, to := never, never
 		for _, step := range t.Steps {
 			planned := t.Scenario.Steps[step.Index]
-			if planned.Verb == scenario.Undrain && step.Start.UnixNano() > from && slices.Contains(t.Scenario.Fleet.Hosts(planned.Subject), host) {
-				to = min(to, step.End.UnixNano())
+			if planned.Verb == scenario.Undrain && step.End.UnixNano() > from && slices.Contains(t.Scenario.Fleet.Hosts(planned.Subject), host) {
+				undone = min(undone, step.Start.UnixNano())
+				to = min(to, step.End.UnixNano(), undone+recoveryLimit)
 			}
 		}
 		if byEnd[to] == nil {
-			byEnd[to] = &fault{Fault: scenario.Fault{Do: scenario.Crash, Target: scenario.Target(place)}, span: span{from, to}, undone: to, planned: true}
+			byEnd[to] = &fault{Fault: scenario.Fault{Do: scenario.Crash, Target: scenario.Target(place)}, span: span{from, to}, struck: from, undone: undone, planned: true}
 			t.faults = append(t.faults, byEnd[to])
 		}
 		byEnd[to].nodes = append(byEnd[to].nodes, host)

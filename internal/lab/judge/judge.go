@@ -27,11 +27,14 @@ func Judge(run *record.Run, options Options) *Report {
 
 	t.checkOneCopy()
 	t.checkDigests()
+	t.checkEveryCopyWasMoved()
 	t.checkCounters()
 	t.checkNeverLost()
 	t.checkSequences()
 	t.checkConvergence()
+	t.checkFinalTables()
 	t.checkSilence()
+	t.checkAnswersAtEnd()
 	t.checkLoss()
 	t.checkSlowdown()
 

@@ -21,7 +21,7 @@ func TestSafety(t *testing.T) {
 		{"the destination resumes before the source stops", "one_copy broken", func(s *story) { s.runs("r0h0", -500, 2006) }},
 		{"an overlap within the clocks' error", "", func(s *story) { s.runs("r0h0", -500, 2006).ClockError = 2 * time.Millisecond }},
 		{"clocks too far apart to tell", "one_copy unchecked, convergence broken", func(s *story) { s.ClockError = time.Second }},
-		{"the old copy runs again after the new", "one_copy broken, never_lost broken", func(s *story) {
+		{"the old copy runs again after the new", "one_copy broken, never_lost broken, convergence broken", func(s *story) {
 			s.runs("r1h0", 2005, 3000)
 			s.runs("r0h0", -500, 2000, 3001, finish+300)
 		}},
@@ -37,7 +37,7 @@ func TestSafety(t *testing.T) {
 		{"a write is repeated", "identical_memory broken", func(s *story) { s.counter = shiftAt(2000, 1) }},
 		{"the VM dies for no reason", "never_lost broken, loss broken, silence broken", func(s *story) { s.dies("r1h0", 2005, 4000) }},
 		{"the ledger names the wrong host", "never_lost broken", func(s *story) { s.ledger(2500, "r0h0", 3, fleet.Settled) }},
-		{"an older route replaces a newer", "sequence_order broken", func(s *story) { s.install(2500, "r2h0", "r0h0", 1) }},
+		{"an older route replaces a newer", "sequence_order broken, convergence broken", func(s *story) { s.install(2500, "r2h0", "r0h0", 1) }},
 		{"an older route fills a table that lost power", "", func(s *story) {
 			s.fault(3000, 3500, "crash r0h1")
 			s.install(3600, "r0h1", "r0h0", 1)
@@ -53,7 +53,7 @@ func TestSafety(t *testing.T) {
 			}
 		}},
 		{"a route is advertised before the last page", "sequence_order broken", func(s *story) { s.converge(2001) }},
-		{"a route is advertised for a move that aborts", "sequence_order broken", func(s *story) {
+		{"a route is advertised for a move that aborts", "sequence_order broken, convergence broken", func(s *story) {
 			s.abort(2020)
 			s.converge(2010)
 		}},
@@ -211,7 +211,7 @@ func TestExcuses(t *testing.T) {
 			s.fault(4000, 5000, "crash r1h0")
 			s.diesWithHost("r1h0", 2005, 4000, 4001)
 		}},
-		{"which does not excuse a VM that had just died by itself", "never_lost broken, loss excused, silence excused", func(s *story) {
+		{"which does not excuse a VM that had just died by itself", "never_lost broken, loss excused, silence broken", func(s *story) {
 			s.fault(4000, 5000, "crash r1h0")
 			s.dies("r1h0", 2005, 3990)
 		}},
@@ -237,12 +237,12 @@ func TestExcuses(t *testing.T) {
 			s.dies("r1h0", 2005, 2015)
 			s.holds("r0h0", inDoubt)
 		}},
-		{"or has deleted its copy", "never_lost broken, loss excused, silence excused", func(s *story) {
+		{"or has deleted its copy", "never_lost broken, loss excused, silence broken", func(s *story) {
 			s.fault(2004, 3000, "crash r1h0 at committed")
 			s.stopAfter(2004)
 			s.holds("r0h0")
 		}},
-		{"or takes it back unasked, after it has run", "one_copy broken, loss excused", func(s *story) {
+		{"or takes it back unasked, after it has run", "one_copy broken, convergence broken, loss excused", func(s *story) {
 			s.fault(2006, 3000, "crash r1h0 at advertised")
 			s.dies("r1h0", 2005, 2006)
 			s.runs("r0h0", -500, 2000, 2030, finish+300)
@@ -251,7 +251,7 @@ func TestExcuses(t *testing.T) {
 		}},
 		{"a VM is on a host that the operator turns off", "never_lost broken, loss broken, silence broken", func(s *story) {
 			s.Scenario.Steps = append(s.Scenario.Steps, scenario.Step{Verb: scenario.PowerOff, Subject: "r1h0", Expect: []scenario.Outcome{scenario.Done}})
-			s.Steps = append(s.Steps, record.Step{Index: 1, Start: at(4000), End: at(4100), Outcome: scenario.Done})
+			s.Steps = append(s.Steps, record.Step{Index: 1, Start: at(4000), PoweredOff: at(4000), End: at(4100), Outcome: scenario.Done})
 			s.dies("r1h0", 2005, 4050)
 		}},
 	})

@@ -37,6 +37,19 @@ func (t *trial) checkDigests() {
 	}
 }
 
+// checkEveryCopyWasMoved asks that each copy that ran, but for the first, came by
+// a move. Of any other copy, nothing shows that it has the VM's memory.
+func (t *trial) checkEveryCopyWasMoved() {
+	for _, v := range t.vms {
+		for _, r := range v.runs {
+			began := r.copy.Runs[0].From.UnixNano()
+			if r.copy != v.runs[0].copy && r.from == began && !slices.ContainsFunc(v.moves, func(m *move) bool { return m.resumed == began }) {
+				t.cannotCheck(IdenticalMemory, "a copy of %s began to run on %s at %s, and no move had brought it there", v.Name, r.copy.Host, t.clock(began))
+			}
+		}
+	}
+}
+
 // acceptCommitDigest lets the digest at the commit stand in for the whole-memory
 // check, if a fault took a copy away before that, or the source's service for good.
 // The promise does not yield.
@@ -75,6 +88,10 @@ func (t *trial) checkCounters() {
 					o.to = never
 				}
 				ops = append(ops, o)
+			}
+			// A second answer is one more sight of the counter, perhaps from a stale copy.
+			for _, r := range k.repeats {
+				ops = append(ops, op{span{r.Sent - doubt, r.At + doubt}, r.Value, false})
 			}
 		}
 		if wrong, why := linearize(ops); why != "" {

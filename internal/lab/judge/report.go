@@ -90,6 +90,9 @@ type Excuse struct {
 	Because string   `json:"because"`
 	VMs     []string `json:"vms"`
 
+	// FaultEnded is false for a fault that lasted to the end of the run.
+	FaultEnded bool `json:"fault_ended"`
+
 	// Recovery runs from the fault's end, through any restart, until the last of the
 	// VMs had the promise kept again. It is null if the fault never ended, or one never did.
 	Recovery *Millis `json:"recovery_ms"`

@@ -132,7 +132,7 @@ func (t *trial) checkConvergence() {
 		// A VM's sequences rise from move to move, so each table is read once.
 		unread := slices.Clone(v.tables)
 		for _, m := range v.moves {
-			if m.resumed == never || !m.granted {
+			if m.resumed == never {
 				continue
 			}
 			for i, table := range unread {
@@ -148,7 +148,7 @@ func (t *trial) checkConvergence() {
 
 // checkConvergenceOf is given each table from its first route that is new enough.
 func (t *trial) checkConvergenceOf(m *move, tables [][]record.Install) {
-	fabric := t.fabricExcuses(m, span{m.resumed, never})
+	fabric := t.fabricExcuses(m.vm, m.To, span{m.resumed, never})
 	var worst time.Duration
 	var slowest string
 	var missed []string
@@ -171,8 +171,7 @@ func (t *trial) checkConvergenceOf(m *move, tables [][]record.Install) {
 		case late > worst && len(m.vm.tables[i]) > 0:
 			worst, slowest = late, endpoint
 		}
-		// An endpoint that the operator turned off is no longer one to reach.
-		used = slices.DeleteFunc(used, func(e excuse) bool { return e.fault.planned })
+		used = withoutPlanned(used)
 		if len(used) > 0 && late <= convergenceLimit && (installed == never || wait.length() > convergenceLimit) {
 			t.excuse(Convergence, m.vm, installed, used...)
 		}
@@ -186,4 +185,56 @@ func (t *trial) checkConvergenceOf(m *move, tables [][]record.Install) {
 	if limit := t.Scenario.Limits.ConvergenceMax; limit > 0 && worst > limit {
 		t.tooSlow(Limits, "the move of %s took %s to reach %s, convergence_max %s", m, millis(worst), slowest, millis(limit))
 	}
+}
+
+// checkFinalTables asks that every table end with a route to where each VM runs.
+// That covers what no move accounts for: a table that a power cut has emptied,
+// and a VM that the operator has recovered.
+func (t *trial) checkFinalTables() {
+	addrs := map[string]netip.Addr{}
+	for _, h := range t.Hosts {
+		addrs[h.Name] = h.Addr
+	}
+	emptied := make([]int64, len(t.Hosts))
+	for i, h := range t.Hosts {
+		for _, f := range t.faults {
+			if f.cutsPowerOf(h.Name) {
+				emptied[i] = f.from
+			}
+		}
+	}
+	for _, v := range t.vms {
+		if !v.runningAt(t.judged.to) {
+			continue
+		}
+		last := v.runs[len(v.runs)-1]
+		var wrong []string
+		for i, table := range v.tables {
+			if len(table) == 0 {
+				continue // checkSequences has said so
+			}
+			if in := table[len(table)-1]; in.Host == addrs[last.copy.Host] && in.At >= emptied[i] {
+				continue
+			}
+			wait := span{max(last.from, emptied[i]), t.judged.to}
+			excuses := slices.Concat(t.endpointExcuses(t.Hosts[i].Name, wait), t.fabricExcuses(v, last.copy.Host, span{last.from, never}))
+			late, used := unexcused(wait, excuses)
+			// An endpoint that is still off has no table to be wrong.
+			stillOff := t.atEnd().find(func(f *fault) bool { return f.cutsPowerOf(t.Hosts[i].Name) }) != nil
+			if used = withoutPlanned(used); late > convergenceLimit {
+				wrong = append(wrong, t.Hosts[i].Name)
+			} else if len(used) > 0 && !stillOff {
+				t.excuse(Convergence, v, never, used...)
+			}
+		}
+		if len(wrong) > 0 {
+			t.fail(Convergence, "%s runs on %s, and the run ends with no route to it there at %s, such as %s", v.Name, last.copy.Host, show.Count(len(wrong), "endpoint"), wrong[0])
+		}
+	}
+}
+
+// withoutPlanned drops the excuses for endpoints that the operator turned off,
+// which are no longer ones to reach.
+func withoutPlanned(excuses []excuse) []excuse {
+	return slices.DeleteFunc(excuses, func(e excuse) bool { return e.fault.planned })
 }

@@ -119,3 +119,20 @@ func (t *trial) controlSilence(during span) (longest time.Duration) {
 	}
 	return longest
 }
+
+// checkAnswersAtEnd asks that every VM answer its probers at the end of the run,
+// unless it died with its host or is in doubt. No fault excuses any other.
+func (t *trial) checkAnswersAtEnd() {
+	for _, v := range t.vms {
+		for _, k := range v.probes() {
+			if v.mayBeSilent || k.heardAfter(t.judged.to-int64(k.client.ClockError)) != never {
+				continue
+			}
+			last := t.judged.from
+			if n := len(k.replies); n > 0 {
+				last = k.replies[n-1].At
+			}
+			t.fail(Silence, "%s does not answer at the end of the run, and it neither died with its host nor is in doubt; it was last heard at %s", v.Name, t.clock(last))
+		}
+	}
+}

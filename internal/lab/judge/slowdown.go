@@ -1,6 +1,10 @@
 package judge
 
-import "github.com/tallowmere/ferry/internal/lab/record"
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
 
 // slowdownNoise is allowed on top of a policy's max_slowdown.
 const slowdownNoise = 0.05
@@ -28,26 +32,37 @@ func (t *trial) checkSlowdown() {
 
 func (t *trial) checkWriteSpeed(v *vm, k talk) {
 	excuses := t.clientExcuses(v, k)
+	excused := excusedWrites(k, excuses, v.Policy.MaxSilence)
 	limit := v.Policy.MaxSlowdown + slowdownNoise
+	pauses := v.pauses()
 	worst, worstAt, next := 0.0, always, 0
-	for _, first := range k.replies {
+	for i, first := range k.replies {
 		for next < len(k.replies) && k.replies[next].At < first.At+second {
 			next++
 		}
 		if next == len(k.replies) || k.replies[next].At > t.judged.to {
 			break
 		}
-		last := k.replies[next]
-		slowdown := slowdownBetween(first.Reply, last.Reply)
-		if first.At < t.judged.from || slowdown <= min(worst, limit) {
+		if first.At < t.judged.from {
 			continue
 		}
-		if _, used := unexcused(span{first.At, last.At}, excuses); len(used) == 0 {
-			if slowdown > worst {
-				worst, worstAt = slowdown, first.At
+		last := k.replies[next]
+		window := span{first.At, last.At}
+		due, done := int64(last.Due-first.Due), int64(last.Done-first.Done)
+		// A VM whose clock has stopped misses nothing by its own count.
+		if configured := v.writesIn(window.length()); due < configured/2 {
+			if _, used := unexcused(window, excuses); len(used) == 0 {
+				due = max(due, v.writesIn(withoutPauses(window, pauses)))
 			}
-		} else if slowdown > limit {
-			t.excuse(Slowdown, v, max(first.At, used[len(used)-1].fault.to), used...)
+		}
+		slowdown := shareLost(due, done+excused[next]-excused[i])
+		if slowdown > worst {
+			worst, worstAt = slowdown, first.At
+		}
+		if slowdown <= limit && shareLost(due, done) > limit {
+			if _, used := unexcused(window, excuses); len(used) > 0 {
+				t.excuse(Slowdown, v, max(first.At, used[len(used)-1].fault.to), used...)
+			}
 		}
 	}
 	t.report.Slowdown = max(t.report.Slowdown, worst)
@@ -56,9 +71,41 @@ func (t *trial) checkWriteSpeed(v *vm, k talk) {
 	}
 }
 
-func slowdownBetween(first, last record.Reply) float64 {
+// excusedWrites counts, up to each reply, the writes that the VM missed under an
+// excuse. It may count the last of them a little after the excuse has ended.
+func excusedWrites(k talk, excuses []excuse, lag time.Duration) []int64 {
+	sums := make([]int64, len(k.replies))
+	for i := 1; i < len(sums); i++ {
+		before, now := k.replies[i-1], k.replies[i]
+		sums[i] = sums[i-1]
+		if _, ok := firstExcuse(excuses, span{before.At - int64(lag), now.At}); ok {
+			sums[i] += int64(now.Due-before.Due) - int64(now.Done-before.Done)
+		}
+	}
+	return sums
+}
+
+// writesIn is the least number of page writes that the VM is configured to make
+// in some time.
+func (v *vm) writesIn(d time.Duration) int64 {
+	dirty := v.Workload.Dirty
+	rate := dirty.Rate
+	if dirty.Burst.For > 0 {
+		rate = min(rate, dirty.Burst.Rate)
+	}
+	return int64(rate.In(d) / fleet.PageSize)
+}
+
+func withoutPauses(s span, pauses []span) time.Duration {
+	running := s.length()
+	for _, pause := range pauses {
+		running -= pause.within(s).length()
+	}
+	return running
+}
+
+func shareLost(due, done int64) float64 {
 	// Counts are whole pages: a slow writer can be one short by rounding alone.
-	due, done := int64(last.Due-first.Due), int64(last.Done-first.Done)
 	if due <= 0 || due-done <= 1 {
 		return 0
 	}

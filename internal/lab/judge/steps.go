@@ -92,10 +92,6 @@ func aside(reason string) string {
 
 // checkAnswer asks whether what the service said is what happened.
 func (t *trial) checkAnswer(s step) {
-	// Another step may have moved the same VMs meanwhile.
-	alone := !slices.ContainsFunc(t.Steps, func(other record.Step) bool {
-		return other.Index != s.answer.Index && t.Scenario.Steps[other.Index].Verb != scenario.Wait && between(other.Start, other.End).overlaps(s.span)
-	})
 	switch {
 	case s.answer.Outcome == scenario.Drained:
 		for _, v := range t.vms {
@@ -103,20 +99,48 @@ func (t *trial) checkAnswer(s step) {
 				t.fail(Expect, "%s was said to be drained, with %s still on %s", s.Subject, v.Name, host)
 			}
 		}
-	case s.answer.Outcome == scenario.Refused && s.Verb != scenario.Bounce && alone && len(s.moves) > 0:
-		t.fail(Expect, "%s was said to be refused, and the move of %s had begun", s.Step, s.moves[0])
-	case s.Verb == scenario.Bounce && s.succeeded() && s.granted() < s.Moves:
-		t.fail(Expect, "%s was said to be committed, after %d of its %d moves", s.Step, s.granted(), s.Moves)
-	case s.Verb == scenario.Move && alone:
+	case s.Verb == scenario.Drain && s.answer.Outcome == scenario.Refused:
+		if i := slices.IndexFunc(s.moves, func(m *move) bool { return !t.anotherStepMayMove(m.vm, s) }); i >= 0 {
+			t.fail(Expect, "%s was said to be refused, and the move of %s had begun", s.Step, s.moves[i])
+		}
+	case s.Verb == scenario.Bounce && s.succeeded() && s.bounces() < s.Moves:
+		t.fail(Expect, "%s was said to be committed, after %d of its %d moves", s.Step, s.bounces(), s.Moves)
+	case s.Verb == scenario.Move:
 		for _, v := range s.vms {
-			t.checkMoveAnswer(s, v)
+			if !t.anotherStepMayMove(v, s) {
+				t.checkMoveAnswer(s, v)
+			}
+		}
+	case s.Verb == scenario.Recover && s.answer.Outcome == scenario.Done:
+		for _, name := range t.Scenario.Members(s.Subject) {
+			if v := t.byName[name]; v.lastRan() < s.from-int64(t.ClockError) {
+				t.fail(Expect, "%s was said to be done, and %s has not run since %s", s.Step, name, t.clock(v.lastRan()))
+			}
 		}
 	}
 }
 
-func (s step) granted() (n int) {
+// anotherStepMayMove reports whether a step that overlaps s could have moved the VM.
+func (t *trial) anotherStepMayMove(v *vm, s step) bool {
+	return slices.ContainsFunc(t.Steps, func(other record.Step) bool {
+		planned := t.Scenario.Steps[other.Index]
+		if other.Index == s.answer.Index || !between(other.Start, other.End).overlaps(s.span) {
+			return false
+		}
+		switch planned.Verb {
+		case scenario.Drain:
+			return slices.ContainsFunc(v.moves, func(m *move) bool { return inside(m.From, planned.Subject) })
+		case scenario.Move, scenario.Bounce, scenario.Recover:
+			return slices.Contains(t.Scenario.Members(planned.Subject), v.Name)
+		}
+		return false
+	})
+}
+
+// bounces counts the moves that handed a VM over to one of the step's places.
+func (s step) bounces() (n int) {
 	for _, m := range s.moves {
-		if m.granted {
+		if m.granted && slices.ContainsFunc(s.Via, func(place string) bool { return inside(m.To, place) }) {
 			n++
 		}
 	}
@@ -134,6 +158,8 @@ func (t *trial) checkMoveAnswer(s step, v *vm) {
 	switch {
 	case said == scenario.Committed && !moved:
 		t.fail(Expect, "%s was said to be committed, and %s was never handed over", s.Step, v.Name)
+	case said == scenario.Refused && slices.ContainsFunc(s.moves, func(m *move) bool { return m.vm == v }):
+		t.fail(Expect, "%s was said to be refused, and a move of %s had begun", s.Step, v.Name)
 	case said == scenario.Aborted && v.hostAt(s.to) != v.hostAt(s.from):
 		t.fail(Expect, "%s was said to be aborted, and %s ran on %s", s.Step, v.Name, v.hostAt(s.to))
 	}

@@ -42,8 +42,13 @@ type story struct {
 	// Requests to db-0, one a millisecond, wait while no copy runs.
 	lose    func(client string, ms int) bool
 	counter func(ms int, value uint64) uint64 // what it holds before a request
-	writing func(ms int) uint64               // pages, of the 100 due
+	writing func(ms int) uint64               // pages, of those due
+	due     func(ms int) uint64
 	stalled time.Duration
+	repeats []record.Request // second replies that the prober heard
+
+	finish     int
+	forgetting []string // endpoints that learn no route when they reboot
 }
 
 func newStory(t *testing.T) *story {
@@ -55,6 +60,8 @@ func newStory(t *testing.T) *story {
 		lose:    func(string, int) bool { return false },
 		counter: func(_ int, value uint64) uint64 { return value },
 		writing: func(int) uint64 { return 100 },
+		due:     func(int) uint64 { return 100 },
+		finish:  finish,
 	}
 	s.Setup = record.Setup{Scenario: file, Reflectors: []string{"ra", "rb"}, Stores: []string{"s0", "s1", "s2"}, Control: "control"}
 	s.Span = record.Span{Start: at(0), End: at(finish)}
@@ -119,7 +126,7 @@ func (s *story) runs(host string, times ...int) *record.Witness {
 	s.Witnesses = slices.DeleteFunc(s.Witnesses, func(w record.Witness) bool { return w.VM == "db-0" && w.Host == host })
 	w := record.Witness{Host: host, Copy: witness.Copy{VM: "db-0", File: "db-0 on " + host}}
 	for run := range slices.Chunk(times, 2) {
-		w.Runs = append(w.Runs, witness.Run{From: at(run[0]), To: at(run[1]), Paused: run[1] < finish})
+		w.Runs = append(w.Runs, witness.Run{From: at(run[0]), To: at(run[1]), Paused: run[1] < s.finish})
 	}
 	s.Witnesses = append(s.Witnesses, w)
 	return &s.Witnesses[len(s.Witnesses)-1]
@@ -167,11 +174,53 @@ func (s *story) abort(ms int) {
 	s.stopAfter(2002)
 	s.ledger(ms, "r0h0", 1, fleet.Aborted)
 	s.pass(ms, trace.Ended).Report = &trace.Report{Outcome: trace.Aborted, Sequence: 1}
-	s.runs("r0h0", -500, 2000, ms, finish+300)
+	s.runs("r0h0", -500, 2000, ms, s.finish+300)
+}
+
+// lastUntil makes the story longer.
+func (s *story) lastUntil(ms int) {
+	for _, w := range s.Witnesses {
+		if last := &w.Runs[len(w.Runs)-1]; !last.Paused {
+			last.To = at(ms + 300)
+		}
+	}
+	s.finish, s.Span.End = ms, at(ms)
+}
+
+// recovered adds a recover step for db-0, which is said to be done.
+func (s *story) recovered(ms int) {
+	s.Scenario.Steps = append(s.Scenario.Steps, scenario.Step{Verb: scenario.Recover, Subject: "db-0", Expect: []scenario.Outcome{scenario.Done}})
+	s.Steps = append(s.Steps, record.Step{Index: len(s.Steps), Start: at(ms), End: at(ms + 100), Outcome: scenario.Done})
+}
+
+func (s *story) forgetsRoutes(endpoint string) { s.forgetting = append(s.forgetting, endpoint) }
+
+// refillTables has each endpoint that reboots learn again the routes that it had.
+func (s *story) refillTables() {
+	for _, f := range s.Faults {
+		if !s.Scenario.Faults[f.Index].Do.CutsPower() || f.End.IsZero() {
+			continue
+		}
+		for _, h := range s.Hosts {
+			if !slices.Contains(f.Nodes, h.Name) || slices.Contains(s.forgetting, h.Name) {
+				continue
+			}
+			newest := map[uint32]record.Install{}
+			for _, in := range s.Installs {
+				if in.Endpoint == h.Addr {
+					newest[in.VNI] = in
+				}
+			}
+			for _, in := range newest {
+				in.At = max(in.At, f.End.UnixNano())
+				s.Installs = append(s.Installs, in)
+			}
+		}
+	}
 }
 
 func (s *story) holds(host string, copies ...record.Copy) {
-	s.Statuses = append(s.Statuses, record.Status{At: at(finish + 10), Host: host, Copies: copies})
+	s.Statuses = append(s.Statuses, record.Status{At: at(s.finish + 10), Host: host, Copies: copies})
 }
 
 // fault takes one such as "cut r0h0 from s0 s1 at paused".
@@ -213,15 +262,16 @@ func (s *story) answeredAt(sent time.Time) (when time.Time) {
 }
 
 func (s *story) judge(options Options) *Report {
+	s.refillTables()
 	s.Clients = []record.History{
-		{Client: record.Client{Host: "probe", Prober: true, VMs: []string{"db-0", "web-0", "control"}}, Whole: true},
+		{Client: record.Client{Host: "probe", Prober: true, VMs: []string{"db-0", "web-0", "control"}}, Whole: true, Repeats: s.repeats},
 		{Client: record.Client{Host: "r2h0", VMs: []string{"db-0"}}, Whole: true},
 	}
 	state := record.Reply{Stalled: s.stalled}
-	for ms := -10; ms < finish+10; ms++ {
+	for ms := -10; ms < s.finish+10; ms++ {
 		sent := at(ms).UnixNano()
 		state.Value = s.counter(ms, state.Value)
-		state.Done, state.Due = state.Done+s.writing(ms), state.Due+100
+		state.Done, state.Due = state.Done+s.writing(ms), state.Due+s.due(ms)
 		for i := range s.Clients {
 			c, request := &s.Clients[i], record.Request{Write: true, Sent: sent}
 			if when := s.answeredAt(at(ms)); !when.IsZero() && !s.lose(c.Host, ms) {

@@ -79,6 +79,8 @@ func (r *Report) writeExcuses(b *strings.Builder) {
 		}
 		if e.Recovery != nil {
 			recovery = fmt.Sprintf("recovered %s after its end", e.Recovery)
+		} else if !e.FaultEnded {
+			recovery = "the fault lasted to the end of the run"
 		}
 		fmt.Fprintf(b, "excused %s of %s: %s (%s, at %.3fs); %s\n", e.Promise, vms, e.Because, e.Fault, e.At, recovery)
 	}

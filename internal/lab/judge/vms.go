@@ -18,6 +18,10 @@ type vm struct {
 	ledger []record.Change // its record's history
 	talks  []talk
 	tables [][]record.Install // for each of the Hosts, in order
+
+	// mayBeSilent is set by checkNeverLost for a VM that died with its host or is
+	// in doubt. No other VM may be silent at the end of the run.
+	mayBeSilent bool
 }
 
 // A run is one stretch for which one copy really ran.
@@ -32,6 +36,7 @@ type talk struct {
 	client   *record.History
 	requests []*record.Request
 	replies  []*record.Request // those answered, in the order of the answers
+	repeats  []*record.Request // once for each answer after a request's first
 }
 
 func (t *trial) gatherVMs() {
@@ -40,7 +45,7 @@ func (t *trial) gatherVMs() {
 		v := &vm{VM: initial}
 		for _, g := range t.Scenario.Groups {
 			if g.Name == v.Group && v.Hypervisor == fleet.QEMU {
-				v.Workload.Fill = g.Fill // which only the guest was told
+				v.Workload.Fill, v.Workload.Dirty = g.Fill, g.Dirty // which only the guest was told
 			}
 		}
 		t.byName[v.Name] = v
@@ -80,6 +85,10 @@ func (t *trial) gatherTalks(client *record.History) {
 		if request.At != 0 {
 			talk.replies = append(talk.replies, request)
 		}
+	}
+	for i := range client.Repeats {
+		talk := &talks[client.Repeats[i].VM]
+		talk.repeats = append(talk.repeats, &client.Repeats[i])
 	}
 	for i, talk := range talks {
 		if v := t.byName[client.VMs[i]]; v != nil {

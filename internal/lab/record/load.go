@@ -125,10 +125,10 @@ func (r *Run) add(e Entry, clock timeline) {
 		clock.correct(&e.Span.Start, &e.Span.End)
 		r.Span = *e.Span
 	case e.Step != nil:
-		clock.correct(&e.Step.Start, &e.Step.End)
+		clock.correct(&e.Step.Start, &e.Step.PoweredOff, &e.Step.End)
 		r.Steps = append(r.Steps, *e.Step)
 	case e.Fault != nil:
-		clock.correct(&e.Fault.Start, &e.Fault.Undone, &e.Fault.End)
+		clock.correct(&e.Fault.Start, &e.Fault.Struck, &e.Fault.Undone, &e.Fault.End)
 		r.Faults = slices.DeleteFunc(r.Faults, func(f Fault) bool { return f.Index == e.Fault.Index && f.Start.Equal(e.Fault.Start) })
 		r.Faults = append(r.Faults, *e.Fault)
 	case e.Trace != nil:

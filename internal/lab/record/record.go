@@ -80,6 +80,9 @@ type Step struct {
 	Reason   string           `json:"reason,omitzero"`
 	Estimate time.Duration    `json:"estimate,omitzero"` // the service's, up front
 
+	// PoweredOff is when a power_off step began to cut the power, if it did.
+	PoweredOff time.Time `json:"powered_off,omitzero"`
+
 	// Results has the final outcome of each VM of a move, and of each single
 	// move of a bounce.
 	Results []Result `json:"results,omitzero"`
@@ -105,6 +108,7 @@ type Fault struct {
 	Move string `json:"move,omitzero"` // the id of the move that set it off
 
 	Start  time.Time `json:"start"`           // just before it struck
+	Struck time.Time `json:"struck,omitzero"` // by then it had taken effect
 	Undone time.Time `json:"undone,omitzero"` // its time was up
 	End    time.Time `json:"end,omitzero"`    // and a restarted target serves again
 }
