@@ -13,6 +13,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [The handover](handover.md) | The two hosts pass ownership directly, and write the ledger afterwards. |
 | [The gate](gate.md) | A separate process for each copy of a VM decides whether that copy may run. |
 | [Dirty page tracking](dirty-tracking.md) | Asynchronous userfaultfd write-protection finds the written pages, under any hypervisor. |
+| [The destination's digest](destination-digest.md) | The destination hashes each page where it has stored it, and aborts the move at the first difference. |
 | [The stop rule](stop-rule.md) | The duration of the latest passes decides when to pause, and when to throttle. |
 | [Compression and deltas](encoding.md) | Pages are compressed one at a time with S2, and only where that pays. |
 | [Large VMs](large-vms.md) | A large VM gets one channel for every 2 GiB. |

@@ -1,5 +1,8 @@
 # The destination's digest
 
+The destination reads each page back from the memory that the VM will run on, right after storing it, and hashes it there. Of five ways to
+do that, reading through the receiver's own mapping costs the least: 0.08 of a core at 10 Gb/s, and 0.03 ms in the pause.
+
 ## The problem
 
 The destination used to hash each page in its receive buffer, and then store it. Nothing read the memory that the VM would run on.
@@ -13,7 +16,7 @@ store in its own runs, but nobody asked what the digest proves in all the others
 ## The options
 
 `BenchmarkReceiver` feeds prepared passes to a real staged copy of 512 MiB, on four channels, with no network and no cipher.
-All these designs are in commit LOSERS. Each figure is the median of five alternating runs, on a 32-vCPU Xeon VM with a load of about 4.
+All these designs are in commit d33f5e1. Each figure is the median of five alternating runs, on a 32-vCPU Xeon VM with a load of about 4.
 
 | How the memory is read | CPU ms per GiB: first pass | scattered resent pages | unmapping afterwards | A last pass of 1 MiB, µs on the clock |
 | --- | --- | --- | --- | --- |

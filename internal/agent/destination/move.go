@@ -159,8 +159,7 @@ func (m *move) do(action handover.Action) error {
 func (m *move) checkLastPages(prepare stream.Message) {
 	digest, err := m.pages.Seal(prepare.Passes)
 	if err == nil && digest != prepare.Digest {
-		err = fmt.Errorf("the pages that landed have digest %x, and those sent %x", digest, prepare.Digest)
-		m.log.Error("a copy is not identical", "error", err)
+		err = fmt.Errorf("%w: its digest is %x, and that of the pages sent is %x", pages.ErrNotIdentical, digest, prepare.Digest)
 	}
 	if err == nil && len(prepare.Devices) > 0 {
 		err = m.vm.Keeper().LoadDevices(prepare.Devices)
