@@ -59,7 +59,7 @@ vms: [{group: db, count: 1, at: [r0h0], memory: 16MiB}]
 	} {
 		to, err := owner.Host(t.Context(), offer.to)
 		must.Do(t, err)
-		id, hello := keyOf(offer.from), stream.Hello{Purpose: stream.Offer, VM: "db-0", Move: offer.move, Lanes: 1}
+		id, hello := keyOf(offer.from), stream.Hello{Purpose: stream.Offer, VM: "db-0", Move: offer.move, Channels: 1}
 		link := stream.NewLink(t.Context(), func(ctx context.Context) (conn *stream.Conn, err error) {
 			err = underlay.Do(func() error {
 				conn, err = stream.Dial(ctx, id, to, hello)

@@ -91,12 +91,12 @@ func copyAndPause(t *testing.T, source, destination *keeper.Copy) (rate fleet.Ra
 	must.Do(t, err)
 	defer tracker.Close()
 	must.Do(t, destination.Memory().Clear())
-	receiver := pages.NewReceiver(destination.Memory(), pages.MaxLanes)
+	receiver := pages.NewReceiver(destination.Memory(), pages.MaxChannels)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must.Do(t, err)
 	defer listener.Close()
-	var lanes []pages.Conn
-	for range pages.MaxLanes {
+	var channels []pages.Conn
+	for range pages.MaxChannels {
 		near, err := net.Dial("tcp", listener.Addr().String())
 		must.Do(t, err)
 		defer near.Close()
@@ -104,9 +104,9 @@ func copyAndPause(t *testing.T, source, destination *keeper.Copy) (rate fleet.Ra
 		must.Do(t, err)
 		defer far.Close()
 		go receiver.Serve(unbuffered{far})
-		lanes = append(lanes, unbuffered{near})
+		channels = append(channels, unbuffered{near})
 	}
-	sender := pages.NewSender(source.Memory(), tracker, lanes)
+	sender := pages.NewSender(source.Memory(), tracker, channels)
 	defer sender.Close()
 
 	must.Do(t, sender.Cold(t.Context(), func() {}))
@@ -132,7 +132,7 @@ func chase(t *testing.T, sender *pages.Sender, want fleet.Bytes) fleet.Rate {
 			t.Fatalf("the guest has written only %v of %v", sender.Sent()-before, want)
 		}
 		must.Do(t, sender.Hot(t.Context()))
-		must.Do(t, sender.Drain(0))
+		must.Do(t, sender.WaitAcked(0))
 	}
 	return (sender.Sent() - before).Per(time.Since(began))
 }

@@ -631,7 +631,7 @@ type Profile struct {
 	Changed       float64                `protobuf:"fixed64,4,opt,name=changed,proto3" json:"changed,omitempty"`
 	DevicesNs     int64                  `protobuf:"varint,5,opt,name=devices_ns,json=devicesNs,proto3" json:"devices_ns,omitempty"`
 	WarmUpNs      int64                  `protobuf:"varint,6,opt,name=warm_up_ns,json=warmUpNs,proto3" json:"warm_up_ns,omitempty"`
-	Lanes         int32                  `protobuf:"varint,7,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	Channels      int32                  `protobuf:"varint,7,opt,name=channels,proto3" json:"channels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,9 +708,9 @@ func (x *Profile) GetWarmUpNs() int64 {
 	return 0
 }
 
-func (x *Profile) GetLanes() int32 {
+func (x *Profile) GetChannels() int32 {
 	if x != nil {
-		return x.Lanes
+		return x.Channels
 	}
 	return 0
 }
@@ -1531,7 +1531,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bprofiles\x18\x01 \x03(\v2-.ferry.agent.v1.ProfileResponse.ProfilesEntryR\bprofiles\x1aT\n" +
 	"\rProfilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\xd8\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\xde\x01\n" +
 	"\aProfile\x12\x16\n" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x19\n" +
 	"\bnon_zero\x18\x02 \x01(\x03R\anonZero\x12-\n" +
@@ -1540,8 +1540,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\n" +
 	"devices_ns\x18\x05 \x01(\x03R\tdevicesNs\x12\x1c\n" +
 	"\n" +
-	"warm_up_ns\x18\x06 \x01(\x03R\bwarmUpNs\x12\x14\n" +
-	"\x05lanes\x18\a \x01(\x05R\x05lanes\"<\n" +
+	"warm_up_ns\x18\x06 \x01(\x03R\bwarmUpNs\x12\x1a\n" +
+	"\bchannels\x18\a \x01(\x05R\bchannels\"<\n" +
 	"\aWritten\x12\x1b\n" +
 	"\twithin_ns\x18\x01 \x01(\x03R\bwithinNs\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\" \n" +

@@ -10,7 +10,7 @@ import (
 // ProfileOf is a profile as it travels.
 func ProfileOf(p precopy.Profile) *Profile {
 	msg := &Profile{
-		Memory: int64(p.Memory), NonZero: int64(p.NonZero), Lanes: int32(p.Lanes),
+		Memory: int64(p.Memory), NonZero: int64(p.NonZero), Channels: int32(p.Channels),
 		Changed: p.Changed, DevicesNs: int64(p.Devices), WarmUpNs: int64(p.WarmUp),
 	}
 	for _, point := range p.Curve {
@@ -22,7 +22,7 @@ func ProfileOf(p precopy.Profile) *Profile {
 // Precopy undoes ProfileOf.
 func (msg *Profile) Precopy() precopy.Profile {
 	p := precopy.Profile{
-		Memory: fleet.Bytes(msg.GetMemory()), NonZero: fleet.Bytes(msg.GetNonZero()), Lanes: int(msg.GetLanes()),
+		Memory: fleet.Bytes(msg.GetMemory()), NonZero: fleet.Bytes(msg.GetNonZero()), Channels: int(msg.GetChannels()),
 		Changed: msg.GetChanged(), Devices: time.Duration(msg.GetDevicesNs()), WarmUp: time.Duration(msg.GetWarmUpNs()),
 	}
 	for _, point := range msg.GetCurve() {

@@ -81,7 +81,7 @@ func (r *Receiver) serveConn(socket net.Conn) {
 		return
 	}
 	defer conn.Close()
-	if hello.Purpose == stream.Lane {
+	if hello.Purpose == stream.Channel {
 		if m := r.find(hello.VM, hello.Move, from); m != nil {
 			m.storePages(conn)
 		}
@@ -117,8 +117,8 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 		return nil, err
 	case !handover.Names(opened, fleet.Move{ID: offer.Move, From: from, To: self}) || r.discarded.Find(offer.Move):
 		return nil, fmt.Errorf("the ledger has no open move of %s from %s to %s", offer.VM, from, self)
-	case spec.Hypervisor == fleet.External || offer.Lanes < 1 || offer.Lanes > pages.MaxLanes:
-		return nil, fmt.Errorf("%s cannot take a %s VM over %d lanes", self, spec.Hypervisor, offer.Lanes)
+	case spec.Hypervisor == fleet.External || offer.Channels < 1 || offer.Channels > pages.MaxChannels:
+		return nil, fmt.Errorf("%s cannot take a %s VM over %d channels", self, spec.Hypervisor, offer.Channels)
 	}
 
 	machine := handover.NewDestination(opened)
@@ -127,7 +127,7 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 		return nil, err
 	}
 	region := vm.Keeper().Memory()
-	received := pages.NewReceiver(region, offer.Lanes)
+	received := pages.NewReceiver(region, offer.Channels)
 	received.Passed = localvm.ExpectPause
 	m := r.add(vm, machine, received)
 	m.passed(trace.Event{Phase: trace.Staging})

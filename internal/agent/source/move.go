@@ -48,7 +48,7 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Move {
 		account:  trace.Report{Started: time.Now()},
 	}
 	m.copying, m.giveUp = context.WithCancelCause(s.ctx)
-	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: stream.Hello{VM: m.spec.Name, Move: order.ID, Lanes: pages.Lanes(m.spec.Memory)}}
+	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: stream.Hello{VM: m.spec.Name, Move: order.ID, Channels: pages.Channels(m.spec.Memory)}}
 	m.progress.update(func(p *Progress) { p.Phase, p.Share = trace.Staging, order.Share })
 	return m
 }

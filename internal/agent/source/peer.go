@@ -57,8 +57,8 @@ func (p *peer) awaitStaged(ctx context.Context) error {
 // dialPageConns opens the connections that carry pages. They close when ctx ends.
 func (p *peer) dialPageConns(ctx context.Context) ([]*stream.Conn, error) {
 	var conns []*stream.Conn
-	for range p.hello.Lanes {
-		conn, err := p.host.Dial(ctx, p.to, stream.Hello{Purpose: stream.Lane, VM: p.hello.VM, Move: p.hello.Move})
+	for range p.hello.Channels {
+		conn, err := p.host.Dial(ctx, p.to, stream.Hello{Purpose: stream.Channel, VM: p.hello.VM, Move: p.hello.Move})
 		if err != nil {
 			return nil, err
 		}

@@ -91,7 +91,7 @@ func (c *copier) copyColdPages() error {
 	if err != nil {
 		return err
 	}
-	return c.sender.Drain(0) // or hot pages would overtake these
+	return c.sender.WaitAcked(0) // or hot pages would overtake these
 }
 
 // convergeAndPause sends hot pages until few are left, and then pauses the VM and
@@ -150,7 +150,7 @@ func (c *copier) round(pass func(context.Context) error) (time.Duration, error) 
 	began, before := time.Now(), c.sender.Sent()
 	err := pass(c.ctx)
 	if err == nil {
-		err = c.sender.Drain(1)
+		err = c.sender.WaitAcked(1)
 	}
 	round := trace.Round{Sent: c.sender.Sent() - before, Took: time.Since(began)}
 	localvm.ExpectPause(round.Took)
@@ -202,7 +202,7 @@ func (c *copier) sendLastPages(waitToLand bool) (devices []byte, err error) {
 	var unsaved error
 	saving.Go(func() { devices, unsaved = c.vm.SaveDevices() })
 	if err = c.sender.Last(c.ctx); err == nil && waitToLand {
-		err = c.sender.Drain(0)
+		err = c.sender.WaitAcked(0)
 	}
 	saving.Wait()
 	if err == nil && unsaved != nil {

@@ -15,8 +15,8 @@ func (f destinationFailure) Error() string { return string(f) }
 // sendAck tells the source that a pass has been stored.
 func sendAck(conn Conn) error { return sendAnswer(conn, "") }
 
-// sendFailure tells the source why the lane is about to close. If that cannot
-// be sent, the source still sees the lane close, and aborts the move.
+// sendFailure tells the source why the channel is about to close. If that cannot
+// be sent, the source still sees the channel close, and aborts the move.
 func sendFailure(conn Conn, failure error) { _ = sendAnswer(conn, failure.Error()) }
 
 func sendAnswer(conn Conn, text string) error {
@@ -37,9 +37,9 @@ func readAck(conn io.Reader) error {
 	return destinationFailure(text)
 }
 
-// explain replaces the error of a failed write by the reason that the destination
+// preferPeersReason replaces the error of a failed write by the reason that the destination
 // gave before it hung up, if it gave one.
-func explain(conn io.Reader, writeErr error) error {
+func preferPeersReason(conn io.Reader, writeErr error) error {
 	for {
 		switch err := readAck(conn); {
 		case errors.As(err, new(destinationFailure)):

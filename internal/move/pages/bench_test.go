@@ -84,8 +84,8 @@ func (f *feed) Read(p []byte) (int, error) {
 }
 
 func newFeeder(region memory.Region) *feeder {
-	f := &feeder{receiver: NewReceiver(region, fewLanes), pages: region.Pages()}
-	for range fewLanes {
+	f := &feeder{receiver: NewReceiver(region, usualChannels), pages: region.Pages()}
+	for range usualChannels {
 		conn := &feed{next: make(chan io.Reader), current: bytes.NewReader(nil)}
 		f.feeds = append(f.feeds, conn)
 		go f.receiver.Serve(conn)

@@ -23,17 +23,16 @@ const (
 	delta               // XORed with its last version, and then compressed
 )
 
-// worthwhile is the most that an encoded page may take. Past that, decoding
+// maxEncodedSize is the most that an encoded page may take. Past that, decoding
 // costs more than the bytes saved.
-const worthwhile = page * 3 / 4
+const maxEncodedSize = page * 3 / 4
 
-// compressing is the whole host's allowance of pages to compress: about half a
-// core. That is all of a slow link, and gains a sixth on a fast one.
-var compressing = rate.NewLimiter(rate.Limit(400*fleet.MBps), 16*maxBatch*page)
+// compressionBudget is shared by all the moves of this host.
+var compressionBudget = rate.NewLimiter(rate.Limit(compressionRate), compressionBurst)
 
-// An encoder makes one lane's pages smaller, where that is cheap.
+// An encoder makes one channel's pages smaller, where that is cheap.
 type encoder struct {
-	allowance int // pages, taken from compressing
+	allowance int // pages, taken from compressionBudget
 
 	// Versions of hot pages as they were last sent. The first to be written get
 	// the slots, and keep them.
@@ -51,13 +50,13 @@ func (e *encoder) encode(index uint32, data []byte) (encoding, []byte) {
 		subtle.XORBytes(e.xor[:], last, data)
 		copy(last, data)
 		if known && !looksRandom(e.xor[:]) {
-			if small := s2.Encode(e.out[:], e.xor[:]); len(small) <= worthwhile {
+			if small := s2.Encode(e.out[:], e.xor[:]); len(small) <= maxEncodedSize {
 				return delta, small
 			}
 		}
 	}
 	if !looksRandom(data) && e.mayCompress() {
-		if small := s2.Encode(e.out[:], data); len(small) <= worthwhile {
+		if small := s2.Encode(e.out[:], data); len(small) <= maxEncodedSize {
 			return compressed, small
 		}
 	}
@@ -78,9 +77,8 @@ func (e *encoder) slot(index uint32) (slot []byte, known bool) {
 }
 
 func (e *encoder) mayCompress() bool {
-	const atOnce = 8
-	if e.allowance == 0 && compressing.AllowN(time.Now(), atOnce*page) {
-		e.allowance = atOnce
+	if e.allowance == 0 && compressionBudget.AllowN(time.Now(), compressionGrant*page) {
+		e.allowance = compressionGrant
 	}
 	if e.allowance == 0 {
 		return false
@@ -113,7 +111,7 @@ func looksRandom(data []byte) bool {
 	for at := 0; at < page; at += page / 16 {
 		set += bits.OnesCount64(binary.LittleEndian.Uint64(data[at:]) & 0x8080808080808080)
 	}
-	return 44 <= set && set <= 84 // 3.5 standard deviations
+	return fewestRandomBits <= set && set <= mostRandomBits
 }
 
 // decompress fills one page.

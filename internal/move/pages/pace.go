@@ -9,15 +9,12 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// catchUp is how much lost time a pacer makes up for: timers fire late.
-const catchUp = 3 * time.Millisecond
-
 // A pacer is a token bucket whose waiters notice a new rate at once. With
 // x/time/rate each sleeps out the wait that it was first given, so a move that
 // is promoted from a trickle to the whole link would leave it idle meanwhile.
 // Its zero value holds nothing back.
 type pacer struct {
-	turn sync.Mutex // held while waiting, or every lane would wake for each batch
+	turn sync.Mutex // held while waiting, or every channel would wake for each batch
 
 	mu      sync.Mutex
 	rate    fleet.Rate
@@ -39,7 +36,7 @@ func (p *pacer) set(rate fleet.Rate) {
 
 func (p *pacer) refill() {
 	now := time.Now()
-	p.credit = min(p.credit+p.rate.In(min(now.Sub(p.at), time.Hour)), p.rate.In(catchUp))
+	p.credit = min(p.credit+p.rate.In(min(now.Sub(p.at), time.Hour)), p.rate.In(maxPacerCredit))
 	p.at = now
 }
 

@@ -6,10 +6,11 @@
 // memory that the VM will run on. When to pass, pause or give up is left to
 // package precopy.
 //
-// Memory is cut into stripes that are dealt to a few lanes, each with its own
-// connection and goroutine at either end. A page always travels on the same
-// lane, so its versions arrive in order and the lanes share no state. A lane
-// carries batches, of which an empty one ends a pass:
+// The pages travel on a few parallel channels, as in QEMU's multifd. Each channel
+// is a connection with one goroutine at either end, and the memory is dealt to them
+// in stripes. A page always travels on the same channel, so its versions arrive in
+// order and the channels share no state. A channel carries batches, of which an
+// empty one ends a pass:
 //
 //	count     uint32
 //	entries   count × (page number uint32, rising; encoding uint16; size uint16)
@@ -35,30 +36,24 @@ import (
 )
 
 const (
-	// fewLanes is enough for 10Gb/s into memory that the destination's kernel has
-	// never touched, which one thread fills at 0.5GB/s.
-	fewLanes = 4
-
-	// A large memory has more, up to MaxLanes, since its pause is mostly the scan
-	// for written pages: about a millisecond for laneMemory.
-	MaxLanes   = 32
-	laneMemory = 2 * fleet.GiB
-
-	// maxBatch is 256KiB: 0.2ms of a 10Gb/s link, and it stays in a core's cache
-	// from the read through the hash to the cipher.
-	maxBatch = 64
-
 	page      = fleet.PageSize
 	entrySize = 8
+
+	// MaxChannels is the most that a source may open for one move.
+	MaxChannels = 32
+
+	// maxBatch is the most pages in a batch. They make 256KiB, which is 0.2ms of a
+	// 10Gb/s link, and stays in a core's cache from the read to the cipher.
+	maxBatch = 64
 )
 
-// Lanes is how many this machine gives to a memory of that size.
-func Lanes(size fleet.Bytes) int {
+// Channels returns how many channels this machine uses to send a memory of that size.
+func Channels(size fleet.Bytes) int {
 	cores := runtime.NumCPU()
-	return max(min(cores, fewLanes), min(int(size/laneMemory), cores/2, MaxLanes))
+	return max(min(cores, usualChannels), min(int(size/memoryPerChannel), cores/2, MaxChannels))
 }
 
-// A Conn is one lane's connection. A write may only fill a buffer. Once a write
+// A Conn is one channel's connection. A write may only fill a buffer. Once a write
 // or a flush has failed, a read must not wait for more to arrive.
 type Conn interface {
 	io.ReadWriter
@@ -74,14 +69,13 @@ func writeAndFlush(conn Conn, parts ...[]byte) error {
 	return conn.Flush()
 }
 
-// stripes yields the part of a memory of so many pages that belongs to one lane.
-// A stripe is whole page tables, and a large memory has about a thousand: each
-// costs a system call in the pause.
-func stripes(pages, lane, lanes int) iter.Seq[memory.Span] {
+// stripes yields the part of a memory of so many pages that belongs to one channel.
+// A stripe covers whole page tables.
+func stripes(pages, channel, channels int) iter.Seq[memory.Span] {
 	const pageTable = 512
-	size := pageTable * max(1, pages/pageTable/1024)
+	size := pageTable * max(1, pages/pageTable/stripesPerLargeMemory)
 	return func(yield func(memory.Span) bool) {
-		for first := lane * size; first < pages; first += lanes * size {
+		for first := channel * size; first < pages; first += channels * size {
 			if !yield(memory.Span{First: first, End: min(first+size, pages)}) {
 				return
 			}
@@ -129,11 +123,11 @@ func hashPage(index uint32, data []byte) uint64 {
 func Digest(ctx context.Context, region memory.Region) (uint64, error) {
 	var whole digest
 	group, ctx := errgroup.WithContext(ctx)
-	threads := Lanes(region.Size)
-	for lane := range threads {
+	threads := Channels(region.Size)
+	for channel := range threads {
 		group.Go(func() error {
 			buf := make([]byte, maxBatch*page)
-			for stripe := range stripes(region.Pages(), lane, threads) {
+			for stripe := range stripes(region.Pages(), channel, threads) {
 				for first := stripe.First; first < stripe.End && ctx.Err() == nil; first += maxBatch {
 					n := min(maxBatch, stripe.End-first)
 					if err := region.Read(first, buf[:n*page]); err != nil {

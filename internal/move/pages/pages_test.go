@@ -66,7 +66,7 @@ type plain struct{ io.ReadWriter }
 
 func (plain) Flush() error { return nil }
 
-// A pair is a running VM and a staged copy, joined by lanes.
+// A pair is a running VM and a staged copy, joined by channels.
 type pair struct {
 	from, to *keeper.Copy
 	tracker  *memory.Tracker
@@ -78,20 +78,20 @@ func join(t *testing.T, spec fleet.Spec) *pair {
 	p := &pair{from: launch(t, spec, false), to: launch(t, spec, true)}
 	p.tracker = must.Get(memory.Track(p.from.Memory()))
 	t.Cleanup(p.tracker.Close)
-	p.receiver = NewReceiver(p.to.Memory(), fewLanes)
+	p.receiver = NewReceiver(p.to.Memory(), usualChannels)
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	var lanes []Conn
-	for range fewLanes {
+	var channels []Conn
+	for range usualChannels {
 		near, far := must.Get(net.Dial("tcp", listener.Addr().String())), must.Get(listener.Accept())
 		t.Cleanup(func() { near.Close(); far.Close() })
 		go func() {
 			p.receiver.Serve(plain{far})
 			far.Close()
 		}()
-		lanes = append(lanes, plain{near})
+		channels = append(channels, plain{near})
 	}
-	p.sender = NewSender(p.from.Memory(), p.tracker, lanes)
+	p.sender = NewSender(p.from.Memory(), p.tracker, channels)
 	return p
 }
 
@@ -103,7 +103,7 @@ func (p *pair) move(t *testing.T, paused func()) uint64 {
 	defer p.sender.Close()
 	for range 3 {
 		must.Do(t, p.sender.Hot(t.Context()))
-		must.Do(t, p.sender.Drain(1))
+		must.Do(t, p.sender.WaitAcked(1))
 	}
 	must.Do(t, p.from.Pause(time.Hour))
 	paused()
@@ -126,11 +126,11 @@ func differentPages(t *testing.T, a, b memory.Region) (n int) {
 func TestEveryByteOfBothCopiesIsTheSame(t *testing.T) {
 	const fast = 900 * fleet.MBps
 	tests := map[string]fleet.Spec{
-		"900MB/s everywhere":       standin(256*fleet.MiB, fleet.Workload{Dirty: fleet.Dirty{Rate: fast}}),
-		"900MB/s in sequence":      standin(64*fleet.MiB, fleet.Workload{Dirty: fleet.Dirty{Rate: fast, Pattern: fleet.Sequential}}),
-		"small writes into holes":  standin(64*fleet.MiB, fleet.Workload{Fill: fleet.Fill{Zero: 0.6, Text: 0.3}, Dirty: fleet.Dirty{Rate: fast, Pattern: fleet.Zipf, BytesPerPage: 16, Drift: 20 * time.Millisecond}}),
-		"text":                     standin(64*fleet.MiB, fleet.Workload{Fill: fleet.Fill{Text: 1}, Dirty: fleet.Dirty{Rate: 100 * fleet.MBps, BytesPerPage: 64}}),
-		"fewer stripes than lanes": standin(4*fleet.MiB+3*page, fleet.Workload{}),
+		"900MB/s everywhere":          standin(256*fleet.MiB, fleet.Workload{Dirty: fleet.Dirty{Rate: fast}}),
+		"900MB/s in sequence":         standin(64*fleet.MiB, fleet.Workload{Dirty: fleet.Dirty{Rate: fast, Pattern: fleet.Sequential}}),
+		"small writes into holes":     standin(64*fleet.MiB, fleet.Workload{Fill: fleet.Fill{Zero: 0.6, Text: 0.3}, Dirty: fleet.Dirty{Rate: fast, Pattern: fleet.Zipf, BytesPerPage: 16, Drift: 20 * time.Millisecond}}),
+		"text":                        standin(64*fleet.MiB, fleet.Workload{Fill: fleet.Fill{Text: 1}, Dirty: fleet.Dirty{Rate: 100 * fleet.MBps, BytesPerPage: 64}}),
+		"fewer stripes than channels": standin(4*fleet.MiB+3*page, fleet.Workload{}),
 	}
 	for name, spec := range tests {
 		t.Run(name, func(t *testing.T) {
@@ -250,7 +250,7 @@ func TestASealedCopyTakesNoMorePages(t *testing.T) {
 	}
 }
 
-// Whatever a lane carries, it ends in an error, and the digest is true.
+// Whatever a channel carries, it ends in an error, and the digest is true.
 func FuzzReceiver(f *testing.F) {
 	f.Add(append(batchOf(0, 1, 9), batchOf(1)...))
 	f.Add(batchOf(1 << 20))
@@ -264,7 +264,7 @@ func FuzzReceiver(f *testing.F) {
 		must.Do(t, region.Clear())
 		r := NewReceiver(region, 1)
 		if serve(r, stream) == nil {
-			t.Error("the lane ended without an error")
+			t.Error("the channel ended without an error")
 		}
 		if whole := must.Get(Digest(t.Context(), region)); whole != r.memory.digest.value() {
 			t.Errorf("the memory has digest %x, and the receiver says %x", whole, r.memory.digest.value())

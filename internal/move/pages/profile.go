@@ -16,49 +16,44 @@ import (
 // A VM writes nothing while its host stands still, and would pass for calm. If
 // that may have happened it is watched again.
 func Profile(region memory.Region, tracker *memory.Tracker) (precopy.Profile, error) {
-	const mostTries = 3
 	for try := 1; ; try++ {
-		profile, err := watch(region, tracker)
-		if err != nil || try == mostTries || !interrupted(profile.Curve) {
+		profile, err := measureProfile(region, tracker)
+		if err != nil || try == maxProfileTries || !interrupted(profile.Curve) {
 			return profile, err
 		}
 	}
 }
 
-// A curve's points are due after firstPoint, and then after twice as long each.
-const firstPoint, lastPoint = 16 * time.Millisecond, 256 * time.Millisecond
-
 // interrupted reports whether any of the points was taken far too late.
 func interrupted(curve []precopy.Point) bool {
-	const tooLate = 100 * time.Millisecond
 	for i, point := range curve {
-		if point.Within > firstPoint<<i+tooLate {
+		if point.Within > firstPoint<<i+maxPointDelay {
 			return true
 		}
 	}
 	return false
 }
 
-func watch(region memory.Region, tracker *memory.Tracker) (precopy.Profile, error) {
+func measureProfile(region memory.Region, tracker *memory.Tracker) (precopy.Profile, error) {
 	nonZero, err := region.Allocated()
 	if err != nil {
 		return precopy.Profile{}, err
 	}
-	profile := precopy.Profile{Memory: region.Size, NonZero: nonZero, Lanes: Lanes(region.Size)}
+	profile := precopy.Profile{Memory: region.Size, NonZero: nonZero, Channels: Channels(region.Size)}
 
-	windows, sampled := sample(region.Pages())
+	windows, sampled := chooseWindows(region.Pages())
 	before, err := firstPages(region, windows)
 	if err != nil {
 		return profile, err
 	}
-	start, err := timed(windows, tracker.Protect)
+	start, err := visitAll(windows, tracker.Protect)
 	if err != nil {
 		return profile, err
 	}
 	for within := firstPoint; within <= lastPoint; within *= 2 {
 		time.Sleep(max(time.Until(start.Add(within)), time.Millisecond))
 		var runs []memory.Span
-		at, err := timed(windows, func(window memory.Span) (err error) {
+		at, err := visitAll(windows, func(window memory.Span) (err error) {
 			runs, err = tracker.Written(window, runs)
 			return err
 		})
@@ -73,7 +68,7 @@ func watch(region memory.Region, tracker *memory.Tracker) (precopy.Profile, erro
 		profile.Curve = append(profile.Curve, precopy.Point{Within: at.Sub(start), Written: fleet.Bytes(share * float64(region.Size))})
 	}
 	after, err := firstPages(region, windows)
-	profile.Changed = changed(before, after)
+	profile.Changed = changedShare(before, after)
 	return profile, err
 }
 
@@ -88,8 +83,8 @@ func firstPages(region memory.Region, windows []memory.Span) ([]byte, error) {
 	return copies, nil
 }
 
-// changed is the share of bytes that differ, among the pages in which any do.
-func changed(before, after []byte) float64 {
+// changedShare is the share of bytes that differ, among the pages in which any do.
+func changedShare(before, after []byte) float64 {
 	const piece = 64
 	var pages, pieces int
 	for at := 0; at < len(after); at += page {
@@ -106,20 +101,19 @@ func changed(before, after []byte) float64 {
 	return float64(pieces*piece) / float64(max(pages, 1)*page)
 }
 
-// sample spreads windows evenly over a sixteenth of the memory, or over 64MiB
+// chooseWindows spreads windows evenly over a sixteenth of the memory, or over 64MiB
 // if that is more. They are many, so that a sequential writer crosses several.
-func sample(pages int) (windows []memory.Span, sampled int) {
-	const count = 512
-	stride := max(pages/count, 1)
-	size := min(max(stride/16, 32), stride)
+func chooseWindows(pages int) (windows []memory.Span, sampled int) {
+	stride := max(pages/sampleWindows, 1)
+	size := min(max(stride/sampledFraction, minWindowPages), stride)
 	for first := 0; first+size <= pages; first += stride {
 		windows = append(windows, memory.Span{First: first, End: first + size})
 	}
 	return windows, len(windows) * size
 }
 
-// timed visits every window, and returns the middle of the time that took.
-func timed(windows []memory.Span, visit func(memory.Span) error) (time.Time, error) {
+// visitAll visits every window, and returns the middle of the time that took.
+func visitAll(windows []memory.Span, visit func(memory.Span) error) (time.Time, error) {
 	began := time.Now()
 	for _, window := range windows {
 		if err := visit(window); err != nil {

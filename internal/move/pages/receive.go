@@ -16,37 +16,37 @@ import (
 
 // A Receiver fills the memory of a staged copy, which must start as all holes.
 type Receiver struct {
-	// Passed, if set before any lane is served, is told how long each pass took.
+	// Passed, if set before any channel is served, is told how long each pass took.
 	Passed func(took time.Duration)
 
 	memory *stagedMemory
 
 	unmapping sync.Mutex
 
-	mu      sync.Mutex
-	changed *sync.Cond
-	lanes   int
-	passes  []int // ended so far, for each lane that has begun
-	err     error
+	mu       sync.Mutex
+	changed  *sync.Cond
+	channels int
+	passes   []int // ended so far, for each channel that has begun
+	err      error
 }
 
-// NewReceiver returns a receiver for so many lanes.
-func NewReceiver(region memory.Region, lanes int) *Receiver {
-	r := &Receiver{memory: newStagedMemory(region), lanes: lanes}
+// NewReceiver returns a receiver for so many channels.
+func NewReceiver(region memory.Region, channels int) *Receiver {
+	r := &Receiver{memory: newStagedMemory(region), channels: channels}
 	r.changed = sync.NewCond(&r.mu)
 	return r
 }
 
-// Serve stores what one lane carries, until it fails or is closed.
+// Serve stores what one channel carries, until it fails or is closed.
 func (r *Receiver) Serve(conn Conn) error {
 	r.mu.Lock()
-	lane := len(r.passes)
+	channel := len(r.passes)
 	r.passes = append(r.passes, 0)
 	r.mu.Unlock()
 
-	err := fmt.Errorf("the source opened more than the %d lanes that it announced", r.lanes)
-	if lane < r.lanes {
-		err = r.serve(conn, lane)
+	err := fmt.Errorf("the source opened more than the %d channels that it announced", r.channels)
+	if channel < r.channels {
+		err = r.serve(conn, channel)
 	}
 	r.Fail(err)
 	if !errors.As(err, new(*PeerError)) {
@@ -65,7 +65,7 @@ func (r *Receiver) Fail(err error) {
 	r.changed.Broadcast()
 }
 
-// Seal waits until so many passes have arrived on every lane, accepts no more,
+// Seal waits until so many passes have arrived on every channel, accepts no more,
 // and returns the digest of the memory that the VM will run on.
 func (r *Receiver) Seal(passes int) (uint64, error) {
 	if err := r.await(passes); err != nil {
@@ -86,22 +86,22 @@ func (r *Receiver) await(passes int) error {
 	return nil
 }
 
-// arrived reports whether every lane has ended so many passes. The caller holds mu.
+// arrived reports whether every channel has ended so many passes. The caller holds mu.
 func (r *Receiver) arrived(passes int) bool {
-	return len(r.passes) >= r.lanes && slices.Min(r.passes[:r.lanes]) >= passes
+	return len(r.passes) >= r.channels && slices.Min(r.passes[:r.channels]) >= passes
 }
 
-// endPass counts a pass on one lane, and reports whether that lane was the last
+// endPass counts a pass on one channel, and reports whether that channel was the last
 // to end it.
-func (r *Receiver) endPass(lane int) (last bool) {
+func (r *Receiver) endPass(channel int) (last bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.passes[lane]++
+	r.passes[channel]++
 	r.changed.Broadcast()
-	return r.arrived(r.passes[lane])
+	return r.arrived(r.passes[channel])
 }
 
-func (r *Receiver) serve(conn Conn, lane int) error {
+func (r *Receiver) serve(conn Conn, channel int) error {
 	view, err := r.memory.region.Map()
 	if err != nil {
 		return err
@@ -120,7 +120,7 @@ func (r *Receiver) serve(conn Conn, lane int) error {
 		}
 		// Sealing checks the holes too. Checking after each pass as well means that a
 		// search for harmless changes is not left for the pause.
-		if r.endPass(lane) {
+		if r.endPass(channel) {
 			if err := r.memory.checkHoles(); err != nil {
 				return err
 			}
@@ -128,17 +128,17 @@ func (r *Receiver) serve(conn Conn, lane int) error {
 		if err := sendAck(conn); err != nil {
 			return &PeerError{err}
 		}
-		if lane == 0 && r.Passed != nil {
+		if channel == 0 && r.Passed != nil {
 			r.Passed(time.Since(began))
 			began = time.Now()
 		}
 	}
 }
 
-// unmapLater keeps long work in the kernel, on a core for every lane, away from the
-// moment at which the lanes end: the VM is just then looking for cores to resume on.
+// unmapLater unmaps the channels' views after a delay, and one at a time. The
+// channels end just as the VM resumes, and unmapping would take its cores.
 func (r *Receiver) unmapLater(view memory.View) {
-	time.AfterFunc(50*time.Millisecond, func() {
+	time.AfterFunc(unmapDelay, func() {
 		r.unmapping.Lock()
 		defer r.unmapping.Unlock()
 		view.Close()
@@ -192,7 +192,7 @@ func (b *batch) readPage(r io.Reader, encoding encoding, size int, into []byte) 
 		_, err := io.ReadFull(r, into)
 		return err
 	}
-	if encoding != compressed && encoding != delta || size > worthwhile {
+	if encoding != compressed && encoding != delta || size > maxEncodedSize {
 		return fmt.Errorf("encoding %d cannot have %d bytes", encoding, size)
 	}
 	if _, err := io.ReadFull(r, b.scratch[:size]); err != nil {

@@ -33,7 +33,7 @@ var ErrNotIdentical = errors.New(trace.NotIdentical)
 type stagedMemory struct {
 	region memory.Region
 
-	// Lanes hold mu for reading while they store, each to pages of its own. Whatever
+	// Channels hold mu for reading while they store, each to pages of its own. Whatever
 	// looks at the whole memory holds it for writing.
 	mu        sync.RWMutex
 	digest    *digest
@@ -41,7 +41,7 @@ type stagedMemory struct {
 	allocated atomic.Int64 // what region.Allocated should return
 	sealed    bool         // the memory may belong to a running VM, so nothing may change it
 
-	// failure is the first failure to store or to check. It ends every lane, and
+	// failure is the first failure to store or to check. It ends every channel, and
 	// a later version of the page cannot make up for it.
 	failure atomic.Pointer[error]
 }

@@ -116,7 +116,7 @@ func TestTheSourceLearnsWhyTheDestinationHungUp(t *testing.T) {
 			p.receiver.memory.failure.Store(&ErrNotIdentical)
 			err := p.sender.Cold(t.Context(), func() {})
 			if err == nil {
-				err = p.sender.Drain(0)
+				err = p.sender.WaitAcked(0)
 			}
 			if !errors.As(err, new(*PeerError)) || !strings.Contains(err.Error(), ErrNotIdentical.Error()) {
 				t.Errorf("the source's error is %v", err)

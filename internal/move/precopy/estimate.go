@@ -16,11 +16,11 @@ const (
 	// stopping, the hosts' few words, resuming.
 	handoverCost = 3 * time.Millisecond
 
-	// scanCostPerGiB is what finding the last dirty pages adds to it, on one lane.
+	// scanCostPerGiB is what finding the last dirty pages adds to it, on one channel.
 	scanCostPerGiB = 680 * time.Microsecond
 
-	// usualLanes stands in for a number that is not known.
-	usualLanes = 4
+	// usualChannels stands in for a number that is not known.
+	usualChannels = 4
 
 	// roundCost is what a pass costs beyond its bytes.
 	roundCost = 300 * time.Microsecond
@@ -89,8 +89,8 @@ func pauseLimit(policy fleet.Policy) time.Duration { return policy.MaxSilence / 
 
 // pauseFor predicts a pause that begins with so much memory dirty.
 func (p Profile) pauseFor(dirty fleet.Bytes, rate fleet.Rate) time.Duration {
-	perLane := float64(p.Memory) / float64(fleet.GiB) / float64(cmp.Or(p.Lanes, usualLanes))
-	return handoverCost + p.Devices + time.Duration(float64(scanCostPerGiB)*perLane) + rate.Time(dirty)
+	perChannel := float64(p.Memory) / float64(fleet.GiB) / float64(cmp.Or(p.Channels, usualChannels))
+	return handoverCost + p.Devices + time.Duration(float64(scanCostPerGiB)*perChannel) + rate.Time(dirty)
 }
 
 // simulate plays the copy engine's sweep over memory cut into a few parts. A

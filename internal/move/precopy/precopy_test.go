@@ -113,12 +113,12 @@ func TestALongCopyIsNotGivenUpForAShortSpell(t *testing.T) {
 	}
 }
 
-func TestMoreLanesLetALargerVMFit(t *testing.T) {
+func TestMoreChannelsLetALargerVMFit(t *testing.T) {
 	p := even(256*fleet.GiB, fleet.GiB, 0)
-	for lanes, fits := range map[int]bool{0: false, 4: false, 16: true} {
-		p.Lanes = lanes
+	for channels, fits := range map[int]bool{0: false, 4: false, 16: true} {
+		p.Channels = channels
 		if f := Estimate(p, policy(0), link); f.Fits != fits {
-			t.Errorf("on %d lanes: %+v", lanes, f)
+			t.Errorf("on %d channels: %+v", channels, f)
 		}
 	}
 }

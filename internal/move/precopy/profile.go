@@ -26,8 +26,8 @@ type Profile struct {
 	// zero if that was not seen.
 	Changed float64
 
-	// Lanes is how many threads its host would scan it with, or zero if unknown.
-	Lanes int
+	// Channels is how many threads its host would scan it with, or zero if unknown.
+	Channels int
 
 	// Devices is what saving and loading its device state adds to a pause.
 	Devices time.Duration

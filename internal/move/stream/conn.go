@@ -1,13 +1,13 @@
 // Package stream connects the two hosts of a move, over mutual TLS.
 //
-// A move has one [Link] for words and a few lanes for pages, so that a word
+// A move has one [Link] for messages and a few channels for pages, so that a message
 // never queues behind memory. Each is a [Conn] that opens with a [Hello]:
 //
-//	source                                 destination
-//	link:  Hello{Offer} ─────────────────►
-//	                    ◄───────────────── Message{Ready}, or {Reason}
-//	lanes: Hello{Lane}, pages ... ───────► (package pages)
-//	link:  Message{Word} ◄───────────────► Message{Word} (package handover)
+//	source                                       destination
+//	link:     Hello{Offer} ────────────────────►
+//	                       ◄──────────────────── Message{Ready}, or {Reason}
+//	channels: Hello{Channel}, pages ... ───────► (package pages)
+//	link:     Message{Word} ◄──────────────────► Message{Word} (package handover)
 //
 // A link that has broken is replaced by one that opens with Hello{Ask}.
 package stream
@@ -32,20 +32,17 @@ type Hello struct {
 	Purpose  Purpose `json:"purpose"`
 	VM       string  `json:"vm"`
 	Move     string  `json:"move"`
-	Lanes    int     `json:"lanes,omitzero"` // in an Offer: how many will follow
+	Channels int     `json:"lanes,omitzero"` // in an Offer: how many will follow
 }
 
 // A Purpose is a kind of connection.
 type Purpose string
 
 const (
-	Offer Purpose = "offer"
-	Lane  Purpose = "lane"
-	Ask   Purpose = "ask"
+	Offer   Purpose = "offer"
+	Channel Purpose = "lane" // protocol 1 calls a channel a lane, here and in Hello
+	Ask     Purpose = "ask"
 )
-
-// helloTimeout bounds connecting, the TLS handshake and the Hello together.
-const helloTimeout = 2 * time.Second
 
 // A Conn is one connection between two hosts. What is written stays in its
 // buffer until Flush.
@@ -62,10 +59,10 @@ func Dial(ctx context.Context, id *pki.Identity, to fleet.Host, hello Hello) (*C
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", to.Name, err)
 	}
-	return greet(ctx, socket, id, to.Name, hello)
+	return sendHello(ctx, socket, id, to.Name, hello)
 }
 
-func greet(ctx context.Context, socket net.Conn, id *pki.Identity, host string, hello Hello) (*Conn, error) {
+func sendHello(ctx context.Context, socket net.Conn, id *pki.Identity, host string, hello Hello) (*Conn, error) {
 	c := newConn(socket, tls.Client, id.ClientTLS(pki.Host, host))
 	hello.Protocol = daemon.Protocol
 	err := c.tls.HandshakeContext(ctx)
@@ -74,7 +71,7 @@ func greet(ctx context.Context, socket net.Conn, id *pki.Identity, host string, 
 	}
 	if err != nil {
 		c.Close()
-		return nil, fmt.Errorf("greet %s: %w", host, err)
+		return nil, fmt.Errorf("open a connection to %s: %w", host, err)
 	}
 	return c, nil
 }
@@ -95,7 +92,7 @@ func Accept(socket net.Conn, id *pki.Identity) (c *Conn, from string, hello Hell
 	}
 	if err != nil {
 		c.Close()
-		return nil, "", hello, fmt.Errorf("turn away %v: %w", socket.RemoteAddr(), err)
+		return nil, "", hello, fmt.Errorf("refuse the connection from %v: %w", socket.RemoteAddr(), err)
 	}
 	socket.SetDeadline(time.Time{})
 	return c, peer.Name, hello, nil
@@ -104,7 +101,7 @@ func Accept(socket net.Conn, id *pki.Identity) (c *Conn, from string, hello Hell
 func newConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *Conn {
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true
-	b := &buffered{Conn: socket, in: bufio.NewReaderSize(socket, 128<<10)}
+	b := &buffered{Conn: socket, in: bufio.NewReaderSize(socket, readBufferSize)}
 	return &Conn{side(b, config), b}
 }
 
@@ -122,7 +119,7 @@ func (c *Conn) Flush() error {
 	return err
 }
 
-// Close ends the connection at once, without TLS's farewell, which could block.
+// Close ends the connection at once, without TLS's close_notify, which could block.
 // Every frame states its length, so a cut cannot pass for an end.
 func (c *Conn) Close() error { return c.socket.Close() }
 

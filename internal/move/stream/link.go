@@ -22,23 +22,11 @@ type Message struct {
 	Reason string        `json:"reason,omitzero"` // for a refusal, or for Destroyed
 
 	// With Prepare:
-	Passes  int           `json:"passes,omitzero"` // how many the lanes have carried
+	Passes  int           `json:"passes,omitzero"` // how many the channels have carried
 	Digest  uint64        `json:"digest,omitzero"`
 	Within  time.Duration `json:"within,omitzero"` // how long to wait for Release
 	Devices []byte        `json:"-"`
 }
-
-const (
-	heartbeat = 200 * time.Millisecond
-
-	// silenceLimit is when a peer is taken for dead or frozen. Nothing that is
-	// safety depends on it, and a paused VM does not wait for it.
-	silenceLimit = 1500 * time.Millisecond
-
-	// queued is more than a whole handover says. Words are repeated until they
-	// are answered, so one that finds the queue full can be dropped.
-	queued = 16
-)
 
 // A Link carries messages both ways, and notices when the other host is gone.
 type Link struct {
@@ -52,8 +40,8 @@ type Link struct {
 
 // NewLink returns at once, with a link over whatever connect returns.
 func NewLink(ctx context.Context, connect func(context.Context) (*Conn, error)) *Link {
-	in := make(chan Message, queued)
-	l := &Link{In: in, out: make(chan Message, queued)}
+	in := make(chan Message, maxQueued)
+	l := &Link{In: in, out: make(chan Message, maxQueued)}
 	l.broken, l.fail = context.WithCancelCause(ctx)
 	go func() {
 		defer close(in)
@@ -81,10 +69,10 @@ func (l *Link) Send(m Message) {
 func (l *Link) Broken() context.Context { return l.broken }
 
 // Close hangs up. Messages that are still queued are lost.
-func (l *Link) Close() { l.fail(errors.New("hung up")) }
+func (l *Link) Close() { l.fail(errors.New("this host closed the link")) }
 
 func (l *Link) write(c *Conn) {
-	beat := time.NewTicker(heartbeat)
+	beat := time.NewTicker(heartbeatInterval)
 	defer beat.Stop()
 	for {
 		var m Message
@@ -102,14 +90,14 @@ func (l *Link) write(c *Conn) {
 
 func (l *Link) read(c *Conn, in chan<- Message) error {
 	for {
-		c.socket.SetReadDeadline(time.Now().Add(silenceLimit))
+		c.socket.SetReadDeadline(time.Now().Add(heartbeatTimeout))
 		var m Message
 		devices, err := readFrame(c, &m)
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded):
-			return fmt.Errorf("it said nothing for %v", silenceLimit)
+			return fmt.Errorf("no heartbeat from the host at %v for %v", c.socket.RemoteAddr(), heartbeatTimeout)
 		case errors.Is(err, io.EOF):
-			return errors.New("it hung up")
+			return fmt.Errorf("the host at %v closed the connection", c.socket.RemoteAddr())
 		case err != nil:
 			return err
 		case !m.Ready && m.Word == "" && m.Reason == "":

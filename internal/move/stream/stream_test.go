@@ -38,7 +38,7 @@ func call(t *testing.T, role pki.Role, listening string) (*Conn, accepted, error
 		conn, from, _, err := Accept(theirs, called)
 		far <- accepted{conn, from, err}
 	}()
-	near, err := greet(t.Context(), ours, caller, "r1h0", Hello{Purpose: Offer})
+	near, err := sendHello(t.Context(), ours, caller, "r1h0", Hello{Purpose: Offer})
 	return near, <-far, err
 }
 
@@ -69,7 +69,7 @@ func TestALinkCarriesWordsAndNoticesSilence(t *testing.T) {
 			t.Errorf("heard %v with %d bytes", got.Word, len(got.Devices))
 		}
 		// The near end has no link, and so sends no heartbeats.
-		if _, ok := <-link.In; ok || !strings.Contains(context.Cause(link.Broken()).Error(), "said nothing") {
+		if _, ok := <-link.In; ok || !strings.Contains(context.Cause(link.Broken()).Error(), "no heartbeat") {
 			t.Errorf("the link ended with %v", context.Cause(link.Broken()))
 		}
 	})

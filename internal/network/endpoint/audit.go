@@ -10,10 +10,6 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 )
 
-// maxListed bounds an answer to an audit at about 150 kB. An endpoint that
-// differs in more buckets than this is repaired in all of them alike.
-const maxListed = 32
-
 // answerAudit lists the buckets in which the routes in effect differ from want.
 func (e *Endpoint) answerAudit(want *location.Digest) ([]byte, error) {
 	inEffect, err := e.inEffect()
@@ -26,7 +22,7 @@ func (e *Endpoint) answerAudit(want *location.Digest) ([]byte, error) {
 	}
 	differing := has.Differs(want)
 	listed := make(map[int][]location.Route)
-	for _, bucket := range differing[:min(len(differing), maxListed)] {
+	for _, bucket := range differing[:min(len(differing), maxBucketsListed)] {
 		listed[bucket] = nil
 	}
 	if len(listed) > 0 {

@@ -93,7 +93,7 @@ func (e *Endpoint) Run(ctx context.Context) {
 	for _, l := range e.links {
 		links.Go(func() { l.run(ctx) })
 	}
-	e.answerKnocks(ctx)
+	e.handleKnocks(ctx)
 	<-ctx.Done()
 	links.Wait()
 }
@@ -106,7 +106,7 @@ func (e *Endpoint) Advertise(r location.Route) error {
 	defer e.mu.Unlock()
 	if old, ok := e.own[r.Key]; !ok || r.Beats(old) {
 		e.own[r.Key] = r
-		e.tellLinks(r)
+		e.queueOnLinks(r)
 	}
 	return e.learn(r)
 }
@@ -117,7 +117,7 @@ func (e *Endpoint) Withdraw(key location.Key) {
 	defer e.mu.Unlock()
 	if r, ok := e.own[key]; ok {
 		delete(e.own, key)
-		e.tellLinks(r)
+		e.queueOnLinks(r)
 	}
 }
 

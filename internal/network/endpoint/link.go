@@ -17,16 +17,6 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// The time from one attempt to the next doubles from one of these to the other. Half
-// of it is left to chance, since thousands lose a reflector at the same moment.
-const (
-	firstRetry = 50 * time.Millisecond
-	lastRetry  = 300 * time.Millisecond
-)
-
-// plainHold is BGP's usual hold time. Other reflectors need it when they are busy.
-const plainHold = 180 * time.Second
-
 // A link is an endpoint's connection to one reflector, over session after session.
 type link struct {
 	*Endpoint
@@ -35,9 +25,9 @@ type link struct {
 	session   atomic.Pointer[session.Session] // the latest
 	current   atomic.Bool                     // a session is up, and has caught up
 
-	// untold has the last route of each VM that was advertised or withdrawn since
+	// unsent has the last route of each VM that was advertised or withdrawn since
 	// the reflector was told. It is nil between sessions. Endpoint.mu guards it.
-	untold map[location.Key]location.Route
+	unsent map[location.Key]location.Route
 	wake   chan struct{}
 
 	heard []location.Route // and not yet learned; the receiving goroutine's
@@ -71,13 +61,13 @@ func (l *link) run(ctx context.Context) {
 	}
 }
 
-// answerKnocks ends each session that its reflector knocks for, so that the link
+// handleKnocks ends each session that its reflector knocks for, so that the link
 // opens a new one.
-func (e *Endpoint) answerKnocks(ctx context.Context) {
+func (e *Endpoint) handleKnocks(ctx context.Context) {
 	err := session.HearKnocks(ctx, netip.AddrPortFrom(e.config.Addr, fleet.RoutePort), func(k session.Knock) {
 		for _, l := range e.links {
 			if s := l.session.Load(); s != nil {
-				s.Answer(k)
+				s.HandleKnock(k)
 			}
 		}
 	})
@@ -97,39 +87,39 @@ func (l *link) dial(ctx context.Context) (*session.Session, error) {
 // serve returns, with the reason, once the session has ended and is quiet.
 func (l *link) serve(s *session.Session) error {
 	l.mu.Lock()
-	l.untold = maps.Clone(l.own)
+	l.unsent = maps.Clone(l.own)
 	l.mu.Unlock()
 
 	told := make(chan struct{})
 	go func() {
 		defer close(told)
-		l.tell(s)
+		l.sendLoop(s)
 	}()
 	err := s.Receive(func(m evpn.Message) error { return l.hear(s, m) })
 	<-told
 
 	l.mu.Lock()
-	l.untold = nil
+	l.unsent = nil
 	l.mu.Unlock()
 	return err
 }
 
-// tell keeps the reflector told of this host's VMs, and asks it once for the
+// sendLoop keeps the reflector informed of this host's VMs, and asks it once for the
 // routes that this table lacks.
 //
 // Until the table has been filled, only one session at a time may ask. The next
 // then finds little that differs, which halves the bytes of a cold start.
-func (l *link) tell(s *session.Session) {
+func (l *link) sendLoop(s *session.Session) {
 	synced, download := l.synced, l.download
 	if !s.Speaker.Ferry {
 		synced, download = nil, nil // it sends its table unasked
 	}
-	for messages := evpn.AppendEndOfRIB(l.appendUntold(nil)); s.Send(messages) == nil; {
+	for messages := evpn.AppendEndOfRIB(l.appendUnsent(nil)); s.Send(messages) == nil; {
 		select {
 		case <-s.Done():
 			return
 		case <-l.wake:
-			messages = l.appendUntold(nil)
+			messages = l.appendUnsent(nil)
 			continue
 		case download <- struct{}{}:
 			defer func() { <-l.download }()
@@ -140,27 +130,27 @@ func (l *link) tell(s *session.Session) {
 	}
 }
 
-func (e *Endpoint) tellLinks(r location.Route) {
+func (e *Endpoint) queueOnLinks(r location.Route) {
 	for _, l := range e.links {
-		if l.untold != nil {
-			l.untold[r.Key] = r
+		if l.unsent != nil {
+			l.unsent[r.Key] = r
 			wait.Wake(l.wake)
 		}
 	}
 }
 
-func (l *link) appendUntold(b []byte) []byte {
+func (l *link) appendUnsent(b []byte) []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var advertised []location.Route
-	for key, r := range l.untold {
+	for key, r := range l.unsent {
 		if _, here := l.own[key]; here {
 			advertised = append(advertised, r)
 		} else {
 			b = evpn.AppendWithdrawal(b, r)
 		}
 	}
-	clear(l.untold)
+	clear(l.unsent)
 	return evpn.AppendRoutes(b, advertised, netip.Addr{})
 }
 

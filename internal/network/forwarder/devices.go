@@ -14,10 +14,6 @@ import (
 // Everything here takes the kernel's one lock on network devices, which others
 // hold for tens of milliseconds at a time. None of it is used inside a pause.
 
-// tapFrames is how many frames wait for a paused VM: 0.8 s at 20,000 a second,
-// which is far beyond any max_silence. More are dropped and counted.
-const tapFrames = 16384
-
 func openLinks() (*netlink.Handle, error) { return netlink.NewHandle(unix.NETLINK_ROUTE) }
 
 // openTunnel finds or makes the one VXLAN device. It has no tenant or peer of

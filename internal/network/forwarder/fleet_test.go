@@ -117,7 +117,7 @@ func expectCount(name string, want uint64, hosts ...*host) {
 	t := hosts[0].t
 	t.Helper()
 	var got uint64
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(frameTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		got = 0
 		for _, h := range hosts {
 			got += h.count(name)
@@ -144,7 +144,7 @@ func (h *host) count(prefix string) (sum uint64) {
 	return sum
 }
 
-const patience = 10 * time.Second
+const frameTimeout = 10 * time.Second
 
 func (g *guest) send(frame []byte) {
 	if _, err := g.tap.Write(frame); err != nil {
@@ -170,7 +170,7 @@ func (g *guest) receive(wait time.Duration) []byte {
 func (g *guest) expect(frames ...[]byte) {
 	g.t.Helper()
 	for i, want := range frames {
-		if got := g.receive(patience); !slices.Equal(got, want) {
+		if got := g.receive(frameTimeout); !slices.Equal(got, want) {
 			g.t.Fatalf("frame %d to %s is\n%x, want\n%x", i, g.nic.IP, got, want)
 		}
 	}

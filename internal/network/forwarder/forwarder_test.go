@@ -141,7 +141,7 @@ func expectTCP(t *testing.T, from, to *wiring.Namespace, nic fleet.NIC) {
 		return err
 	}))
 	defer listener.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), frameTimeout)
 	defer cancel()
 	sender, err := from.DialContext(ctx, "tcp4", listener.Addr().String())
 	must.Do(t, err)

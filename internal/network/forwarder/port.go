@@ -81,11 +81,11 @@ func (f *Forwarder) mayAttach(link netlink.Link, nic fleet.NIC) error {
 		return err
 	}
 	if len(addrs) > 0 || link.Attrs().Name == tunnelName {
-		return errors.New("the host itself uses it; name one that has no address")
+		return errors.New("the host itself uses that interface; name one that has no address")
 	}
 	var guest kernelGuest
 	if f.kernel.Guests.Lookup(uint32(link.Attrs().Index), &guest) == nil && guest.Key != keyOf(location.KeyOf(nic)) {
-		return fmt.Errorf("it belongs to the VM with MAC %s", fleet.MAC(guest.Key.Mac.Bytes))
+		return fmt.Errorf("that interface belongs to the VM with MAC %s", fleet.MAC(guest.Key.Mac.Bytes))
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func (p *Port) handOver() error {
 // sweep hands over stragglers: frames that a CPU had already matched to the port
 // when it was released. They come within microseconds, unless that CPU stalls.
 func (p *Port) sweep(stop <-chan struct{}) {
-	for wait := 100 * time.Microsecond; ; wait = min(2*wait, time.Second) {
+	for wait := firstSweep; ; wait = min(2*wait, lastSweep) {
 		select {
 		case <-stop:
 			return

@@ -137,7 +137,7 @@ func TestMovesUnderLoadLoseNothing(t *testing.T) {
 	senders.Wait()
 
 	total := sent[0] + sent[1] + sent[2]
-	for deadline := time.Now().Add(patience); len(heard.seen) < total && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(frameTimeout); len(heard.seen) < total && time.Now().Before(deadline); {
 		heard.run(running, 10*time.Millisecond)
 	}
 	if len(heard.seen) != total || heard.duplicates != 0 {

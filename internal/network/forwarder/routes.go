@@ -57,8 +57,7 @@ func (t *Table) Lookup(key location.Key) (location.Route, bool, error) {
 
 // Routes returns every installed route.
 func (t *Table) Routes() ([]location.Route, error) {
-	const batch = 4096
-	keys, values := make([]kernelKey, batch), make([]kernelRoute, batch)
+	keys, values := make([]kernelKey, routesPerLookup), make([]kernelRoute, routesPerLookup)
 	var routes []location.Route
 	for cursor := new(ebpf.MapBatchCursor); ; {
 		n, err := t.routes.BatchLookup(cursor, keys, values, nil)

@@ -29,7 +29,7 @@ func (r *Reflector) listen(ctx context.Context, port uint16, secure *tls.Config,
 	for ctx.Err() == nil {
 		conn, err := listener.AcceptTCP()
 		if err != nil {
-			if wait.For(ctx, 100*time.Millisecond) {
+			if wait.For(ctx, retryInterval) {
 				r.config.Log.Error("cannot accept a session; a reflector needs an open file for each endpoint", "error", err)
 			}
 			continue
@@ -72,8 +72,8 @@ func (r *Reflector) admit(s *session.Session) error {
 	return nil
 }
 
-// knock asks the peers that have been cut off to open new sessions, until ctx ends.
-func (r *Reflector) knock(ctx context.Context) error {
+// sendKnocks asks the peers that have been cut off to open new sessions, until ctx ends.
+func (r *Reflector) sendKnocks(ctx context.Context) error {
 	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(r.config.Addr, 0)))
 	if err != nil {
 		return fmt.Errorf("open a socket for knocks: %w", err)

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -17,9 +16,6 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
-
-// confirmTick is how often Confirm looks for news.
-const confirmTick = 10 * time.Millisecond
 
 // Handler serves the API that Client calls.
 func (r *Reflector) Handler() http.Handler {
@@ -69,7 +65,7 @@ func (r *Reflector) askToConfirm(routes []*reflectorv1.Route) uint64 {
 	}
 	place := r.log.Load().end()
 	r.wanted.Store(place)
-	r.wakeLanes()
+	r.wakeSendWorkers()
 	return place
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/netip"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -13,14 +12,6 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector/reflectorv1"
 	"github.com/tallowmere/ferry/internal/pki"
-)
-
-const (
-	// auditTimeout is how long the endpoints have to answer.
-	auditTimeout = 5 * time.Second
-
-	// maxDifferences is more than anybody will read. The next audit finds the rest.
-	maxDifferences = 1000
 )
 
 var errAudited = errors.New("an audit found the peer's table behind the ledger")
@@ -42,9 +33,9 @@ type difference struct {
 	has location.Route
 }
 
-// An interview is one peer's part in an audit. The peer lists the buckets that
+// A peerAudit is one peer's part in an audit. The peer lists the buckets that
 // differ, one after the other.
-type interview struct {
+type peerAudit struct {
 	*audit
 	done   chan struct{}
 	bucket int
@@ -60,15 +51,15 @@ func (r api) Audit(ctx context.Context, _ *reflectorv1.AuditRequest) (*reflector
 	}
 	a := r.newAudit()
 	question := evpn.AppendDigest(nil, evpn.Audit, &a.digest)
-	patience, cancel := context.WithTimeout(ctx, auditTimeout)
+	answering, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
-	var interviews sync.WaitGroup
+	var asking sync.WaitGroup
 	for _, p := range r.allPeers() {
 		if p.Speaker.Ferry && p.Peer.Role != pki.Reflector && p.caughtUp.Load() {
-			interviews.Go(func() { p.interview(patience, a, question) })
+			asking.Go(func() { p.askForAudit(answering, a, question) })
 		}
 	}
-	interviews.Wait()
+	asking.Wait()
 
 	// An endpoint may be ahead only because a VM has moved meanwhile.
 	if err := r.mirror.Sync(ctx); err != nil {
@@ -96,11 +87,11 @@ func (r *Reflector) newAudit() *audit {
 	return a
 }
 
-// interview asks behind the log so far, so that the peer has heard all that the
+// askForAudit asks behind the log so far, so that the peer has heard all that the
 // audit expects of it. A peer that has yet to answer an earlier audit is not asked.
-func (p *peer) interview(ctx context.Context, a *audit, question []byte) {
-	in := &interview{audit: a, done: make(chan struct{}), bucket: -1, found: make(map[location.Key]location.Route)}
-	if !p.audit.CompareAndSwap(nil, in) {
+func (p *peer) askForAudit(ctx context.Context, a *audit, question []byte) {
+	pa := &peerAudit{audit: a, done: make(chan struct{}), bucket: -1, found: make(map[location.Key]location.Route)}
+	if !p.audit.CompareAndSwap(nil, pa) {
 		return
 	}
 	go func() {
@@ -110,70 +101,70 @@ func (p *peer) interview(ctx context.Context, a *audit, question []byte) {
 		p.send(question)
 	}()
 	select {
-	case <-in.done:
+	case <-pa.done:
 	case <-p.Done():
 	case <-ctx.Done():
 	}
 }
 
 func (p *peer) hearAudit(m evpn.Message) error {
-	in := p.audit.Load()
-	if in == nil {
+	pa := p.audit.Load()
+	if pa == nil {
 		return evpn.ErrOutOfTurn
 	}
 	if m.Type == evpn.Audited {
 		p.audit.Store(nil)
-		in.finish(p.Addr)
+		pa.finish(p.Addr)
 		return nil
 	}
 	bucket, routes, err := evpn.DecodeHolding(m.Body)
 	if err == nil {
-		in.hear(bucket, routes)
+		pa.hear(bucket, routes)
 	}
 	return err
 }
 
-func (in *interview) hear(bucket int, routes []location.Route) {
-	if bucket != in.bucket {
-		in.finishBucket()
-		in.bucket, in.unseen = bucket, make(map[location.Key]bool)
-		for _, want := range in.buckets[bucket] {
-			in.unseen[want.Key] = true
+func (pa *peerAudit) hear(bucket int, routes []location.Route) {
+	if bucket != pa.bucket {
+		pa.finishBucket()
+		pa.bucket, pa.unseen = bucket, make(map[location.Key]bool)
+		for _, want := range pa.buckets[bucket] {
+			pa.unseen[want.Key] = true
 		}
 	}
 	for _, has := range routes {
-		delete(in.unseen, has.Key)
+		delete(pa.unseen, has.Key)
 		// A tombstone that the ledger has forgotten does no harm.
-		if want, known := in.want[has.Key]; has != want && (known || !has.Deleted()) {
-			in.note(has.Key, has)
+		if want, known := pa.want[has.Key]; has != want && (known || !has.Deleted()) {
+			pa.note(has.Key, has)
 		}
 	}
 }
 
-func (in *interview) finishBucket() {
-	for key := range in.unseen {
-		if _, elsewhere := in.found[key]; !elsewhere {
-			in.note(key, location.Route{})
+func (pa *peerAudit) finishBucket() {
+	for key := range pa.unseen {
+		if _, elsewhere := pa.found[key]; !elsewhere {
+			pa.note(key, location.Route{})
 		}
 	}
 }
 
-func (in *interview) note(key location.Key, has location.Route) {
-	if _, known := in.found[key]; known || len(in.found) < maxDifferences {
-		in.found[key] = has
+func (pa *peerAudit) note(key location.Key, has location.Route) {
+	if _, known := pa.found[key]; known || len(pa.found) < maxDifferences {
+		pa.found[key] = has
 	}
 }
 
-func (in *interview) finish(endpoint netip.Addr) {
-	defer close(in.done)
-	in.finishBucket()
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.answered = append(in.answered, endpoint)
-	for key, has := range in.found {
+func (pa *peerAudit) finish(endpoint netip.Addr) {
+	defer close(pa.done)
+	pa.finishBucket()
+	pa.mu.Lock()
+	defer pa.mu.Unlock()
+	pa.answered = append(pa.answered, endpoint)
+	for key, has := range pa.found {
 		d := difference{key, has}
-		if endpoints, known := in.audit.found[d]; known || len(in.audit.found) < maxDifferences {
-			in.audit.found[d] = append(endpoints, endpoint)
+		if endpoints, known := pa.audit.found[d]; known || len(pa.audit.found) < maxDifferences {
+			pa.audit.found[d] = append(endpoints, endpoint)
 		}
 	}
 }

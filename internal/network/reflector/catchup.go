@@ -9,18 +9,6 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-const (
-	// maxDownloads fill a link, and between them queue about 2 ms on it. Without a
-	// limit, thousands of them would overflow the queue that fresh routes share.
-	maxDownloads = 12
-
-	// fewBuckets are about one write, and need not wait their turn.
-	fewBuckets = 10
-
-	// patience is how long a download may stall before another gets its turn.
-	patience = 200 * time.Millisecond
-)
-
 // catchUp starts sending the buckets in which the peer's digest differs from the
 // table, or all of them if it has given none. Any later change is in the log,
 // which the peer has been following since it joined.
@@ -41,7 +29,7 @@ func (p *peer) catchUp(has *location.Digest) error {
 
 func (p *peer) download(buckets []int) {
 	if lag := p.r.lag.Load(); lag != nil {
-		time.Sleep(lag.of(p.luck))
+		time.Sleep(lag.of(p.jitterShare))
 	}
 	for len(buckets) > fewBuckets && p.Err() == nil {
 		select {
@@ -59,7 +47,7 @@ func (p *peer) download(buckets []int) {
 	p.sendLog(newest, p.sendUpdates)
 	p.caughtUp.Store(p.send(evpn.AppendEndOfRIB(nil)))
 	p.sending.Unlock()
-	wait.Wake(p.nudge)
+	wait.Wake(p.backlogged)
 }
 
 // takeTurn sends buckets until the peer stalls, and returns those that are left.
@@ -67,13 +55,13 @@ func (p *peer) download(buckets []int) {
 func (p *peer) takeTurn(buckets []int) []int {
 	giveBack := sync.OnceFunc(func() { <-p.r.downloads })
 	defer giveBack()
-	stalled := time.AfterFunc(patience, giveBack)
+	stalled := time.AfterFunc(downloadStallTimeout, giveBack)
 	defer stalled.Stop()
 
 	var buffer []byte
 	for len(buckets) > 0 && p.Err() == nil {
 		buffer, buckets = p.sendBuckets(buffer[:0], buckets)
-		if !stalled.Reset(patience) {
+		if !stalled.Reset(downloadStallTimeout) {
 			break
 		}
 	}

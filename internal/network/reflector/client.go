@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -52,7 +51,7 @@ func (c *Client) Unconfirmed(ctx context.Context, routes []location.Route, hosts
 	for len(waiting) > 0 && ctx.Err() == nil {
 		select {
 		case endpoints := <-confirmed:
-			waiting.cross(endpoints)
+			waiting.markHeard(endpoints)
 		case <-ctx.Done():
 		}
 	}
@@ -61,7 +60,7 @@ func (c *Client) Unconfirmed(ctx context.Context, routes []location.Route, hosts
 
 // listen passes on what one reflector says, through any outage, until ctx ends.
 func listen(ctx context.Context, reflector reflectorv1.ReflectorServiceClient, req *reflectorv1.ConfirmRequest, confirmed chan<- []uint32) {
-	for again := true; again; again = wait.For(ctx, 100*time.Millisecond) {
+	for again := true; again; again = wait.For(ctx, retryInterval) {
 		stream, err := reflector.Confirm(ctx, req)
 		if err != nil {
 			continue
@@ -123,7 +122,7 @@ func merge(answers []*reflectorv1.AuditResponse, hosts []fleet.Host) Findings {
 	f.Audited = len(waiting)
 	index := make(map[[2]location.Route]int)
 	for _, answer := range answers {
-		waiting.cross(answer.GetEndpoints())
+		waiting.markHeard(answer.GetEndpoints())
 		for _, found := range answer.GetDifferences() {
 			key := [2]location.Route{routeOf(found.Want), routeOf(found.Has)}
 			if _, seen := index[key]; !seen {
@@ -151,11 +150,11 @@ func optional(m *reflectorv1.Route) *location.Route {
 	return new(routeOf(m))
 }
 
-// A roll has the names of the hosts that are still to be heard from, by address.
-type roll map[uint32]string
+// An awaitedHosts has the names of the hosts that are still to be heard from, by address.
+type awaitedHosts map[uint32]string
 
-func awaited(hosts []fleet.Host) roll {
-	waiting := make(roll, len(hosts))
+func awaited(hosts []fleet.Host) awaitedHosts {
+	waiting := make(awaitedHosts, len(hosts))
 	for _, host := range hosts {
 		if !host.Down {
 			waiting[numberOf(host.Addr)] = host.Name
@@ -164,10 +163,10 @@ func awaited(hosts []fleet.Host) roll {
 	return waiting
 }
 
-func (r roll) cross(endpoints []uint32) {
+func (r awaitedHosts) markHeard(endpoints []uint32) {
 	for _, endpoint := range endpoints {
 		delete(r, endpoint)
 	}
 }
 
-func (r roll) names() []string { return slices.Sorted(maps.Values(r)) }
+func (r awaitedHosts) names() []string { return slices.Sorted(maps.Values(r)) }

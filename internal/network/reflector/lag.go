@@ -14,9 +14,6 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// lagTick is how finely updates are released during a lag.
-const lagTick = 5 * time.Millisecond
-
 // Lag makes the reflector with that LagSocket send its updates late: by so much,
 // and for each peer by up to jitter more. It lasts until it is closed. It is for
 // rehearsals, and can be asked for only on the reflector's own machine.
@@ -38,7 +35,9 @@ func Lag(socket string, by, jitter time.Duration) (io.Closer, error) {
 
 type delay struct{ By, Jitter time.Duration }
 
-func (d delay) of(luck float64) time.Duration { return d.By + time.Duration(luck*float64(d.Jitter)) }
+func (d delay) of(jitterShare float64) time.Duration {
+	return d.By + time.Duration(jitterShare*float64(d.Jitter))
+}
 
 // A lag remembers when the log reached each place.
 type lag struct {
@@ -63,10 +62,10 @@ func (l *lag) note(now time.Time, place uint64) {
 }
 
 // due is the place up to which a peer may be sent the log.
-func (l *lag) due(now time.Time, luck float64) uint64 {
+func (l *lag) due(now time.Time, jitterShare float64) uint64 {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	then := now.Add(-l.of(luck))
+	then := now.Add(-l.of(jitterShare))
 	later := l.marks[1:]
 	return l.marks[sort.Search(len(later), func(i int) bool { return later[i].at.After(then) })].place
 }
@@ -111,8 +110,8 @@ func (r *Reflector) lagWhileOpen(ctx context.Context, conn net.Conn) {
 		closed()
 	}()
 	for wait.For(ctx, lagTick) {
-		r.wakeLanes()
+		r.wakeSendWorkers()
 	}
 	r.lag.CompareAndSwap(l, nil)
-	r.wakeLanes()
+	r.wakeSendWorkers()
 }

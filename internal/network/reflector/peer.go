@@ -13,10 +13,6 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// maxWrite is the most that a peer is sent at once, and so the most of the
-// reflector's memory that it pins by not reading.
-const maxWrite = 48 << 10
-
 var (
 	errReplaced = errors.New("the peer has opened a newer session")
 	errBehind   = errors.New("the peer is too far behind, and must catch up from the table")
@@ -24,36 +20,36 @@ var (
 
 // A peer is one session, and a place in the log.
 //
-// While it keeps up, its lane serves it. When it cannot take what is offered, the
-// waiting is done by a goroutine of its own, attend.
+// While it keeps up, its sendWorker serves it. When it cannot take what is offered,
+// the waiting is done by a goroutine of its own, sendBacklog.
 type peer struct {
 	*session.Session
-	r     *Reflector
-	nudge chan struct{} // wakes attend
-	luck  float64       // its share of a lag's jitter
+	r           *Reflector
+	backlogged  chan struct{} // wakes sendBacklog
+	jitterShare float64       // its share of a lag's jitter
 
 	sending sync.Mutex    // keeps what is sent in order; held to change these three
 	sent    atomic.Uint64 // the place that it has been sent up to
 	asked   uint64        // the last place that it was asked to confirm
-	plain   *plainSpeaker // nil unless it is a third party, which only attend serves
+	plain   *plainSpeaker // nil unless it is a third party, which only sendBacklog serves
 
 	caughtUp  atomic.Bool // it has been sent all that came before its session
 	confirmed atomic.Uint64
-	audit     atomic.Pointer[interview] // that it has yet to finish answering
+	audit     atomic.Pointer[peerAudit] // that it has yet to finish answering
 
 	catchingUp bool // the receiving goroutine's
 }
 
 // serve returns when the session has ended.
 func (r *Reflector) serve(s *session.Session) {
-	p := &peer{Session: s, r: r, nudge: make(chan struct{}, 1), luck: rand.Float64()}
+	p := &peer{Session: s, r: r, backlogged: make(chan struct{}, 1), jitterShare: rand.Float64()}
 	if !s.Speaker.Ferry {
 		p.plain = newPlainSpeaker(r.config.Addr)
 	}
-	lane := r.join(p)
-	defer r.leave(p, lane)
+	worker := r.join(p)
+	defer r.leave(p, worker)
 
-	go p.attend()
+	go p.sendBacklog()
 	go s.EndIfRevoked(r.config.Identity)
 	if !s.Speaker.Ferry {
 		p.catchUp(nil)
@@ -63,7 +59,7 @@ func (r *Reflector) serve(s *session.Session) {
 	r.config.Log.Debug("a session ended", "peer", s.Addr, "error", err)
 }
 
-func (r *Reflector) join(p *peer) *lane {
+func (r *Reflector) join(p *peer) *sendWorker {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if old := r.peers[p.Addr]; old != nil {
@@ -72,13 +68,13 @@ func (r *Reflector) join(p *peer) *lane {
 	r.peers[p.Addr] = p
 	p.sent.Store(r.log.Load().end())
 	r.joined++
-	lane := r.lanes[r.joined%len(r.lanes)]
-	lane.add(p)
-	return lane
+	worker := r.workers[r.joined%len(r.workers)]
+	worker.add(p)
+	return worker
 }
 
-func (r *Reflector) leave(p *peer, lane *lane) {
-	lane.remove(p)
+func (r *Reflector) leave(p *peer, worker *sendWorker) {
+	worker.remove(p)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.peers[p.Addr] == p {
@@ -112,28 +108,28 @@ func (p *peer) hear(m evpn.Message) error {
 // returns how much it sent.
 func (p *peer) offer(to uint64) fleet.Bytes {
 	if p.plain != nil || !p.sending.TryLock() {
-		wait.Wake(p.nudge)
+		wait.Wake(p.backlogged)
 		return 0
 	}
 	defer p.sending.Unlock()
 	from := p.sent.Load()
 	if !p.sendLog(to, p.Offer) || p.mustAsk() {
-		wait.Wake(p.nudge)
+		wait.Wake(p.backlogged)
 	}
 	return fleet.Bytes(p.sent.Load() - from)
 }
 
-// attend does all that may have to wait for the peer, until the session ends.
-func (p *peer) attend() {
+// sendBacklog does all that may have to wait for the peer, until the session ends.
+func (p *peer) sendBacklog() {
 	var withdrawals <-chan time.Time
 	if p.plain != nil {
-		withdrawals = time.Tick(overlap)
+		withdrawals = time.Tick(routeOverlap)
 	}
 	for {
 		select {
 		case <-p.Done():
 			return
-		case <-p.nudge:
+		case <-p.backlogged:
 		case now := <-withdrawals:
 			p.sending.Lock()
 			p.send(p.plain.withdrawals(now))
@@ -164,7 +160,7 @@ func (p *peer) sendUpdates(updates []byte) bool {
 func (p *peer) sendLog(to uint64, send func([]byte) bool) bool {
 	log := p.r.log.Load()
 	if lag := p.r.lag.Load(); lag != nil {
-		to = min(to, lag.due(time.Now(), p.luck))
+		to = min(to, lag.due(time.Now(), p.jitterShare))
 	}
 	updates, ok := log.between(p.sent.Load(), to)
 	if !ok {

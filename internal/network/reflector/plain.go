@@ -9,11 +9,6 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 )
 
-// overlap is how long a third party keeps a VM's old route beside the new one.
-// FRR cannot use a route to a host that it has not heard of until it has looked
-// the host up, and drops packets meanwhile if it has no other.
-const overlap = time.Second
-
 // A plainSpeaker is what a third party has been told. Such a peer has no memory
 // of sequences, and keeps every route until it is withdrawn, so the reflector
 // remembers for it, at the cost of a table. It does no I/O and reads no clock.
@@ -74,7 +69,7 @@ func (s *plainSpeaker) apply(updates []byte) map[location.Key]location.Route {
 func (s *plainSpeaker) withdrawals(now time.Time) []byte {
 	var withdrawn []location.Route
 	for key, held := range s.beaten {
-		for len(held) > 0 && now.Sub(held[0].at) >= overlap {
+		for len(held) > 0 && now.Sub(held[0].at) >= routeOverlap {
 			withdrawn, held = append(withdrawn, held[0].Route), held[1:]
 		}
 		s.hold(key, held)

@@ -33,7 +33,7 @@ func TestWhatAThirdPartyIsTold(t *testing.T) {
 		for batch := range strings.SplitSeq(tt.routes, "|") {
 			told = append(told, retell(t, s.withdrawals(now))...)
 			if batch == " ." {
-				now = now.Add(overlap)
+				now = now.Add(routeOverlap)
 				told = append(append(told, "."), retell(t, s.withdrawals(now))...)
 				continue
 			}

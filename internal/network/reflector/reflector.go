@@ -7,7 +7,7 @@
 // disk: it takes from the ledger every location that is settled, and serves
 // nobody until it has.
 //
-//	host's UPDATE → registry (is it true?) → routes (is it new?) → log → lanes → peers
+//	host's UPDATE → registry (is it true?) → routes (is it new?) → log → workers → peers
 //	ledger ───────↗                                 buckets → a peer that catches up
 package reflector
 
@@ -65,28 +65,28 @@ type Reflector struct {
 	peers    map[netip.Addr]*peer
 	joined   int // sessions so far
 
-	// What the lanes and the peers read without the lock.
+	// What the send workers and the peers read without the lock.
 	log    atomic.Pointer[updateLog]
 	lag    atomic.Pointer[lag]
 	wanted atomic.Uint64 // the place in the log that peers are to confirm
 
-	lanes     []*lane
-	downloads chan struct{} // a token for each that is under way
-	doubts    chan struct{} // wakes resolve
-	auditing  sync.Mutex
+	workers      []*sendWorker
+	downloads    chan struct{} // a token for each that is under way
+	routesParked chan struct{} // wakes resolve
+	auditing     sync.Mutex
 }
 
 // New makes a reflector that knows nothing yet.
 func New(config Config) *Reflector {
 	r := &Reflector{
-		config:    config,
-		caughtUp:  make(chan struct{}),
-		registry:  newRegistry(),
-		routes:    routes{cluster: config.Addr},
-		peers:     make(map[netip.Addr]*peer),
-		lanes:     newLanes(),
-		downloads: make(chan struct{}, maxDownloads),
-		doubts:    make(chan struct{}, 1),
+		config:       config,
+		caughtUp:     make(chan struct{}),
+		registry:     newRegistry(),
+		routes:       routes{cluster: config.Addr},
+		peers:        make(map[netip.Addr]*peer),
+		workers:      newSendWorkers(),
+		downloads:    make(chan struct{}, maxDownloads),
+		routesParked: make(chan struct{}, 1),
 	}
 	r.log.Store(newLog())
 	r.mirror = config.Ledger.Mirror(r.follow)
@@ -110,10 +110,10 @@ func (r *Reflector) Run(ctx context.Context) error {
 	start := func(f func(context.Context)) { g.Go(func() error { f(ctx); return nil }) }
 	start(r.mirror.Run)
 	start(r.resolve)
-	for _, l := range r.lanes {
-		start(func(ctx context.Context) { r.sweep(ctx, l) })
+	for _, w := range r.workers {
+		start(func(ctx context.Context) { r.sweep(ctx, w) })
 	}
-	g.Go(func() error { return r.knock(ctx) })
+	g.Go(func() error { return r.sendKnocks(ctx) })
 	g.Go(func() error { return r.serveLag(ctx) })
 
 	// The ports open at once, so that thousands of handshakes are done while the
@@ -124,7 +124,7 @@ func (r *Reflector) Run(ctx context.Context) error {
 	}
 	g.Go(func() error {
 		for r.mirror.Sync(ctx) != nil {
-			if !wait.For(ctx, 100*time.Millisecond) {
+			if !wait.For(ctx, retryInterval) {
 				return nil
 			}
 		}
@@ -164,7 +164,7 @@ func (r *Reflector) hear(from netip.Addr, claims []location.Route) {
 		case accepted:
 			facts = append(facts, claim)
 		case parked:
-			wait.Wake(r.doubts)
+			wait.Wake(r.routesParked)
 		}
 	}
 	r.publish(facts)
@@ -181,7 +181,7 @@ func (r *Reflector) publish(facts []location.Route) {
 		lag.note(time.Now(), log.end())
 	}
 	r.log.Store(log)
-	r.wakeLanes()
+	r.wakeSendWorkers()
 }
 
 // joinMesh listens to the other reflectors as an endpoint would. They have

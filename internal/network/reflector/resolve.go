@@ -2,21 +2,11 @@ package reflector
 
 import (
 	"context"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/system/wait"
-)
-
-const (
-	// mirrorGrace is for a mirror that is only a moment behind. It also bounds how
-	// often a host that keeps lying can make the reflector ask.
-	mirrorGrace = 50 * time.Millisecond
-
-	maxDoubts      = 256 // asked about at a time; the others wait for the mirror
-	resolveTimeout = time.Second
 )
 
 // resolve asks the store about routes that stay parked, until ctx ends. After a
@@ -26,11 +16,11 @@ func (r *Reflector) resolve(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-r.doubts:
+		case <-r.routesParked:
 		}
 		wait.For(ctx, mirrorGrace)
 		r.mu.Lock()
-		names := r.registry.doubted(maxDoubts)
+		names := r.registry.doubted(maxLookups)
 		r.mu.Unlock()
 		if len(names) > 0 {
 			r.lookUp(ctx, names)
@@ -46,7 +36,7 @@ func (r *Reflector) lookUp(ctx context.Context, names []string) {
 	defer store.Close()
 
 	var reads errgroup.Group
-	reads.SetLimit(16)
+	reads.SetLimit(parallelLookups)
 	for _, name := range names {
 		reads.Go(func() error {
 			entry, err := store.VM(ctx, name)

@@ -63,10 +63,6 @@ func (t *routes) encoded(n int) []byte {
 	return bucket.updates
 }
 
-// logSize is 30,000 moves, or 25 rack drains. A peer further behind than that
-// loses its session, and in the next one is sent only what differs.
-const logSize = 4 << 20
-
 // An updateLog is the latest updates, as every peer is to get them. A place in
 // it counts bytes from the reflector's start. It is never changed, so it can be
 // read without a lock: append makes a new one, which mostly shares its memory.

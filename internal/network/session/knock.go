@@ -11,18 +11,15 @@ import (
 	"github.com/tallowmere/ferry/internal/network/evpn"
 )
 
-// KnockEvery is how often to call KnockIfCut.
-const KnockEvery = 100 * time.Millisecond
+var errKnocked = errors.New("the peer's packets were not getting through, so it asked for a new session")
 
-var errKnocked = errors.New("the peer could not get through, and asks for a new session")
-
-// A Knock is a datagram by which the accepting end of a session says that its
-// bytes are not getting through.
+// A Knock is a UDP datagram with which a reflector prompts an endpoint to reconnect
+// at once. The reflector sends knocks while the session's bytes are not getting through.
 //
-// During a cut TCP tries ever more seldom, down to once a second, and the end that
-// has nothing to send does not even know. The first knock to arrive shows that the
-// cut has healed, and a new session then catches up in milliseconds. A forged one
-// can cause no more than that.
+// During a network partition TCP retransmits ever more seldom, down to once a second,
+// and the end that has nothing to send does not even notice. The first knock to arrive
+// shows that the partition has healed, and a new session then catches up in
+// milliseconds. A forged knock can cause no more than such a new session.
 type Knock struct {
 	from netip.Addr
 	port uint16 // of the dialing end, so that a late knock spares the new session; zero from Announce
@@ -30,7 +27,7 @@ type Knock struct {
 
 // KnockIfCut knocks at the peer's port, if TCP has begun to back off.
 func (s *Session) KnockIfCut(via *net.UDPConn, port uint16) {
-	if tcp := s.wire.info(); tcp.Retransmits >= 2 && time.Duration(tcp.Rto)*time.Microsecond >= 2*KnockEvery {
+	if tcp := s.wire.info(); tcp.Retransmits >= retransmitsBeforeKnock && time.Duration(tcp.Rto)*time.Microsecond >= backoffBeforeKnock {
 		theirs := uint16(s.wire.RemoteAddr().(*net.TCPAddr).Port)
 		via.WriteToUDPAddrPort(binary.BigEndian.AppendUint16(nil, theirs), netip.AddrPortFrom(s.Addr, port))
 	}
@@ -60,14 +57,13 @@ func HearKnocks(ctx context.Context, addr netip.AddrPort, hear func(Knock)) erro
 	}
 }
 
-// Answer ends the session if the knock is about it, and it is indeed quiet. A
-// long queue also makes TCP back off, but then the bytes arrive before the knock.
-func (s *Session) Answer(k Knock) {
-	const quiet = 4 * KnockEvery
+// HandleKnock ends the session if the knock is about it and nothing has arrived lately.
+// A long queue also makes TCP back off, but then the bytes arrive before the knock.
+func (s *Session) HandleKnock(k Knock) {
 	if k == (Knock{from: s.Addr}) {
 		s.Offer(evpn.AppendKeepalive(nil)) // a kernel that has forgotten the session resets it
 	}
-	if k == (Knock{s.Addr, uint16(s.wire.LocalAddr().(*net.TCPAddr).Port)}) && time.Duration(s.wire.info().Last_data_recv)*time.Millisecond >= quiet {
+	if k == (Knock{s.Addr, uint16(s.wire.LocalAddr().(*net.TCPAddr).Port)}) && time.Duration(s.wire.info().Last_data_recv)*time.Millisecond >= quietBeforeReconnect {
 		s.End(errKnocked)
 	}
 }

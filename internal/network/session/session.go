@@ -23,24 +23,8 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
-const (
-	// Hold is how long a peer may be silent, or refuse to read, unless the local
-	// Speaker says otherwise. Forwarding does not depend on sessions, so this decides
-	// only how soon one is replaced.
-	Hold = 9 * time.Second
-
-	// beats is the number of keepalives in a hold time (RFC 4271, section 10).
-	beats = 3
-
-	// connectTimeout is short because a SYN that met a cut is repeated ever more
-	// slowly, and a new attempt is not.
-	connectTimeout = 250 * time.Millisecond
-
-	// unacknowledged is when a host takes its session for cut, and starts dialing.
-	unacknowledged = 500 * time.Millisecond
-
-	farewellTimeout = 100 * time.Millisecond
-)
+// keepalivesPerHold is the number of keepalives in a hold time (RFC 4271, section 10).
+const keepalivesPerHold = 3
 
 // A Session is an established BGP session.
 type Session struct {
@@ -56,7 +40,7 @@ type Session struct {
 	end context.CancelCauseFunc
 
 	sending      sync.Mutex  // held until the kernel has taken the last byte
-	heard, spoke atomic.Bool // since the last beat
+	heard, spoke atomic.Bool // in this keepalive interval
 
 	// Only the receiving goroutine uses these. unread is a part of buffer.
 	buffer, unread []byte
@@ -74,15 +58,16 @@ func Dial(ctx context.Context, local evpn.Speaker, to netip.AddrPort, secure *tl
 	return Initiate(ctx, local, tcp, secure)
 }
 
-// Initiate is Dial on a connection that the caller has made, with its own patience.
+// Initiate is Dial on a connection that the caller has made, under a timeout of
+// its own choosing.
 func Initiate(ctx context.Context, local evpn.Speaker, tcp *net.TCPConn, secure *tls.Config) (*Session, error) {
 	s, err := newSession(ctx, tcp)
 	if err != nil {
 		return nil, err
 	}
 	if secure != nil {
-		s.wire.giveUpAfter(unacknowledged)
-		s.conn = tls.Client(s.wire, tuned(secure))
+		s.wire.setUserTimeout(unacknowledgedTimeout)
+		s.conn = tls.Client(s.wire, withLargeRecords(secure))
 	}
 	return s.establish(local, func(*Session) error { return nil })
 }
@@ -95,13 +80,13 @@ func Accept(ctx context.Context, local evpn.Speaker, tcp *net.TCPConn, secure *t
 		return nil, err
 	}
 	if secure != nil {
-		s.conn = tls.Server(s.wire, tuned(secure))
+		s.conn = tls.Server(s.wire, withLargeRecords(secure))
 	}
 	return s.establish(local, admit)
 }
 
-// tuned keeps TLS from cutting the first writes of a session into small records.
-func tuned(config *tls.Config) *tls.Config {
+// withLargeRecords keeps TLS from cutting the first writes of a session into small records.
+func withLargeRecords(config *tls.Config) *tls.Config {
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true
 	return config
@@ -128,12 +113,12 @@ func (s *Session) establish(local evpn.Speaker, admit func(*Session) error) (*Se
 		err = admit(s)
 	}
 	if err == nil {
-		err = s.greet(local)
+		err = s.exchangeOpens(local)
 	}
 	if err != nil {
 		return nil, s.End(err)
 	}
-	s.beat(0)
+	s.keepAlive(0)
 	return s, nil
 }
 
@@ -148,8 +133,8 @@ func (s *Session) handshake() error {
 	return nil
 }
 
-// greet goes through the states OpenSent and OpenConfirm.
-func (s *Session) greet(local evpn.Speaker) error {
+// exchangeOpens goes through the states OpenSent and OpenConfirm.
+func (s *Session) exchangeOpens(local evpn.Speaker) error {
 	local.Hold = s.hold
 	open, err := evpn.AppendOpen(nil, local)
 	if err != nil {
@@ -178,16 +163,16 @@ func (s *Session) exchange(message []byte, answer evpn.Type) ([]byte, error) {
 	return m.Body, err
 }
 
-// beat sends a keepalive, unless something else was sent, and sets up the next.
-// It counts silent beats instead of reading a clock, so a process that was itself
+// keepAlive sends a keepalive, unless something else was sent, and sets up the next.
+// It counts silent intervals instead of reading a clock, so a process that was itself
 // frozen blames no peer.
-func (s *Session) beat(silent int) {
-	time.AfterFunc(s.hold/beats, func() {
+func (s *Session) keepAlive(silent int) {
+	time.AfterFunc(s.hold/keepalivesPerHold, func() {
 		silent++
 		if s.heard.Swap(false) {
 			silent = 0
 		}
-		if silent == beats {
+		if silent == keepalivesPerHold {
 			s.End(evpn.ErrSilent)
 		}
 		if s.ctx.Err() == nil {
@@ -195,7 +180,7 @@ func (s *Session) beat(silent int) {
 				s.Offer(evpn.AppendKeepalive(nil))
 			}
 			s.spoke.Store(false)
-			s.beat(silent)
+			s.keepAlive(silent)
 		}
 	})
 }
@@ -322,7 +307,7 @@ func (s *Session) Err() error { return context.Cause(s.ctx) }
 
 // hangUp tells the peer why, if that can be done at once, and closes the connection.
 func (s *Session) hangUp() {
-	closing := time.AfterFunc(farewellTimeout, func() { s.wire.Close() })
+	closing := time.AfterFunc(notificationTimeout, func() { s.wire.Close() })
 	defer closing.Stop()
 	defer s.wire.Close()
 	if s.wire.gathering() {

@@ -129,7 +129,7 @@ func TestGarbageEndsASession(t *testing.T) {
 func TestOnlyTheRightKeyConnects(t *testing.T) {
 	t.Parallel()
 	_, addr := listen(t, map[netip.Addr]string{here.ID: "right"})
-	for key, patience := range map[string]time.Duration{"": 2 * time.Second, "wrong": 2 * time.Second, "right": time.Minute} {
+	for key, timeout := range map[string]time.Duration{"": 2 * time.Second, "wrong": 2 * time.Second, "right": time.Minute} {
 		dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
 			if key != "" {
 				raw.Control(func(fd uintptr) { err = sign(int(fd), here.ID, key) })
@@ -137,7 +137,7 @@ func TestOnlyTheRightKeyConnects(t *testing.T) {
 			return err
 		}}
 		dialer.SetMultipathTCP(false)
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		conn, err := dialer.DialContext(ctx, "tcp", addr.String())
 		cancel()
 		if (err == nil) != (key == "right") {
@@ -157,14 +157,14 @@ func TestAKnockEndsOnlyTheQuietSessionThatItNames(t *testing.T) {
 	}
 	port := uint16(host.wire.LocalAddr().(*net.TCPAddr).Port)
 	time.Sleep(5 * KnockEvery)
-	host.Answer(Knock{from: host.Addr})
-	host.Answer(Knock{host.Addr, port + 1})
-	host.Answer(Knock{host.Addr.Next(), port})
+	host.HandleKnock(Knock{from: host.Addr})
+	host.HandleKnock(Knock{host.Addr, port + 1})
+	host.HandleKnock(Knock{host.Addr.Next(), port})
 	if host.Err() != nil {
 		t.Errorf("another session's knock ended it: %v", host.Err())
 	}
 	for ; host.Err() == nil; time.Sleep(KnockEvery) {
-		host.Answer(Knock{host.Addr, port})
+		host.HandleKnock(Knock{host.Addr, port})
 	}
 	if host.Err() != errKnocked {
 		t.Errorf("the session ended with: %v", host.Err())

@@ -13,17 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sendBuffer is what the kernel holds for one peer, give or take its doubling.
-// A fresh route waits behind no more of a table download than this, and a peer
-// that stops reading pins no more. It still fills 1 Gb/s at a round trip of 1 ms.
-const sendBuffer = 128 << 10
-
-// Socket options of Linux 6.15, which package unix does not name yet.
-const (
-	tcpRTOMaxMillis = 44
-	tcpRTOMinMicros = 45
-)
-
 // A wire is a TCP connection whose writes, once gather is called, only collect
 // in memory until they are flushed. TLS cannot resume a write that stopped half
 // way, so this is what lets it be used without waiting.
@@ -43,11 +32,10 @@ func newWire(tcp *net.TCPConn) (*wire, error) {
 	if err != nil {
 		return nil, err
 	}
-	// One lost packet would otherwise hold a route up for 200 ms, and a cut for as
-	// long again after it healed. An older kernel refuses these, and does just that.
+	// Only speed depends on these options. Linux before 6.15 refuses the first two.
 	raw.Control(func(fd uintptr) {
-		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMinMicros, 50_000)
-		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMaxMillis, 1000)
+		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(minRetransmitTimeout.Microseconds()))
+		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(maxRetransmitTimeout.Milliseconds()))
 		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 
 		// BBR would pace a burst by what it has measured of a trickle.
@@ -117,7 +105,7 @@ func (w *wire) flush(timeout time.Duration) error {
 	return err
 }
 
-func (w *wire) giveUpAfter(d time.Duration) {
+func (w *wire) setUserTimeout(d time.Duration) {
 	w.raw.Control(func(fd uintptr) {
 		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
 	})

@@ -19,23 +19,18 @@ const (
 	Hot  Class = 0x28 // AF11: all later ones, and the last
 )
 
-// tcpRTOMin is TCP_RTO_MIN_US, which Linux has had since 6.15.
-const tcpRTOMin = 45
-
-// Tune readies a lane to carry pages of a class at up to the given rate. Call it
-// when nothing is in flight, or later packets overtake earlier ones. It does what
-// this kernel allows: nothing but speed depends on it.
+// Tune readies a channel to carry pages of a class at up to the given rate. Call it
+// when nothing is in flight, or later packets overtake earlier ones. Only speed
+// depends on it, so it ignores options that the kernel refuses: the retransmission
+// timeout needs Linux 6.15.
 func (c *Conn) Tune(class Class, rate fleet.Rate) {
-	// Bulk needs slack for a sender that is slow to get a CPU, and is starved on
-	// purpose, so it must not retransmit what is only queued. Hot pages go stale
-	// in a queue, and inside a pause a lost one cannot wait for 200ms.
-	slack, timeout := 1500*time.Microsecond, 200*time.Millisecond
+	slack, timeout := bulkSlack, bulkRetransmitTimeout
 	if class == Hot {
-		slack, timeout = 500*time.Microsecond, 8*time.Millisecond
+		slack, timeout = hotSlack, hotRetransmitTimeout
 	}
 	c.control(func(fd int) {
 		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, int(class))
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMin, int(timeout.Microseconds()))
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(timeout.Microseconds()))
 
 		// BBR would pace the last pages at whatever rate the move had lately, and
 		// holds a flow to four packets for 200ms every ten seconds.
@@ -44,7 +39,7 @@ func (c *Conn) Tune(class Class, rate fleet.Rate) {
 		// Cubic fills whatever it is given, so this bounds the queue at a switch.
 		// The kernel doubles the figure.
 		inFlight := rate.In(roundTrip(fd) + slack)
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, int(max(inFlight, 64*fleet.KiB)))
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, int(max(inFlight, minSendBuffer)))
 	})
 }
 

@@ -1,0 +1,67 @@
+package pages
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// Only speed and the quality of forecasts depend on these numbers. The two hosts of
+// a move need not agree on them.
+
+// Channels. See journal/dirty-tracking.md and journal/large-vms.md.
+const (
+	// usualChannels is enough for 10Gb/s into memory that the destination's machine
+	// has never touched, which one thread was measured to fill at 0.5GB/s.
+	usualChannels = 4
+
+	// A large VM gets a channel for each memoryPerChannel, because its pause is mostly
+	// the scan for written pages. One thread scans this much in about a millisecond.
+	memoryPerChannel = 2 * fleet.GiB
+
+	// Each stripe costs a system call in the pause. Scanning 1GiB took 0.22ms in one
+	// call and 0.57ms in 512, so stripes grow with the memory to stay near this count.
+	stripesPerLargeMemory = 1024
+
+	// maxPacerCredit is how much lost time the pacer makes up for, since timers fire
+	// late. It is a guess.
+	maxPacerCredit = 3 * time.Millisecond
+
+	// unmapDelay lets a resumed VM find its cores first. Without it, a VM of 32GiB
+	// wrote nothing for 85ms after it resumed.
+	unmapDelay = 50 * time.Millisecond
+)
+
+// Compression. See journal/encoding.md.
+const (
+	// compressionRate takes about half a core. That is enough for all the pages of a
+	// slow link, and gains a sixth on a fast one.
+	compressionRate = 400 * fleet.MBps
+
+	// A channel takes compressionGrant pages from the host's budget at a time, and the
+	// budget saves up to compressionBurst bytes. Both are guesses.
+	compressionGrant = 8
+	compressionBurst = 16 * maxBatch * page
+
+	// Of 128 random bits, the number that are set lies between these bounds almost
+	// always: they are 3.5 standard deviations from the mean.
+	fewestRandomBits, mostRandomBits = 44, 84
+)
+
+// Profiles. These are guesses that have held up in the lab.
+const (
+	// A profile's first point is taken after firstPoint, and each later one after
+	// twice as long, up to lastPoint.
+	firstPoint, lastPoint = 16 * time.Millisecond, 256 * time.Millisecond
+
+	// A point that is later than this shows that the host stood still, so the profile
+	// is taken again, up to maxProfileTries times in all.
+	maxPointDelay   = 100 * time.Millisecond
+	maxProfileTries = 3
+
+	// A profile watches sampleWindows windows. Together they cover one page in
+	// sampledFraction, and each has at least minWindowPages.
+	sampleWindows   = 512
+	sampledFraction = 16
+	minWindowPages  = 32
+)

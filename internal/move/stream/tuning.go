@@ -1,0 +1,43 @@
+package stream
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// No promise about safety depends on these numbers. Those without a measurement
+// are guesses that have held up in the lab.
+
+// Links.
+const (
+	// helloTimeout bounds connecting, the TLS handshake and the Hello together.
+	helloTimeout = 2 * time.Second
+
+	// A host that has sent no heartbeat for heartbeatTimeout is taken for dead or
+	// frozen. A paused VM does not wait for that.
+	heartbeatInterval = 200 * time.Millisecond
+	heartbeatTimeout  = 1500 * time.Millisecond
+
+	// maxQueued is more messages than a whole handover sends. A message is repeated
+	// until it is answered, so one that finds the queue full can be dropped.
+	maxQueued = 16
+)
+
+// Channels.
+const (
+	// A channel's send buffer holds one round trip of data plus its slack. The first
+	// pass needs slack for a sender that waits for a CPU: on a busy machine it ran at
+	// 1,135MB/s with hotSlack, and at 1,210 with bulkSlack. Hot pages go stale in a queue.
+	bulkSlack     = 1500 * time.Microsecond
+	hotSlack      = 500 * time.Microsecond
+	minSendBuffer = 64 * fleet.KiB
+
+	// Switches hold the first pass back on purpose, so it must not retransmit what is
+	// only queued. Inside a pause, a lost packet cannot wait for the usual 200ms.
+	bulkRetransmitTimeout = 200 * time.Millisecond
+	hotRetransmitTimeout  = 8 * time.Millisecond
+
+	// readBufferSize saves a system call for seven of every eight TLS records.
+	readBufferSize = 128 << 10
+)

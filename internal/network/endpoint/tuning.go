@@ -1,0 +1,20 @@
+package endpoint
+
+import "time"
+
+// No promise about safety depends on these numbers, and all are guesses that have
+// held up in the lab.
+const (
+	// The time between attempts to connect doubles from firstRetry to lastRetry. Half
+	// of it is random, because thousands of endpoints lose a reflector at one moment.
+	firstRetry = 50 * time.Millisecond
+	lastRetry  = 300 * time.Millisecond
+
+	// plainHold is BGP's usual hold time. Reflectors that are not Ferry's need it when
+	// they are busy.
+	plainHold = 180 * time.Second
+
+	// maxBucketsListed bounds an answer to an audit at about 150kB. An endpoint that
+	// differs in more buckets than this is still repaired in all of them.
+	maxBucketsListed = 32
+)

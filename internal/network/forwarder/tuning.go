@@ -1,0 +1,17 @@
+package forwarder
+
+import "time"
+
+const (
+	// tapFrames is how many frames wait for a paused VM: 0.8s at 20,000 a second,
+	// which is far beyond any max_silence. More are dropped and counted.
+	tapFrames = 16384
+
+	// After a redirect, the old TAP is checked for late frames at intervals that double
+	// from firstSweep to lastSweep. Frames have been seen to land there 44µs late.
+	firstSweep = 100 * time.Microsecond
+	lastSweep  = time.Second
+
+	// routesPerLookup is how many routes one system call reads back. It is a guess.
+	routesPerLookup = 4096
+)

@@ -1,0 +1,89 @@
+package reflector
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// No promise about safety depends on these numbers. Those without a measurement
+// are guesses that have held up in the lab. See journal/reflector.md and
+// journal/catching-up.md.
+
+// Sending new routes.
+const (
+	// maxSendWorkers were measured to sweep 4,000 peers in about 15ms.
+	maxSendWorkers = 8
+
+	// A sweep starts once no new route has come for gatherLull, or after maxGather.
+	gatherLull = 2 * time.Millisecond
+	maxGather  = 40 * time.Millisecond
+
+	// A standby peer gets its routes from the other reflector first. It is served here
+	// once the other peers' bytes would have left on a link of assumedLink, or after
+	// maxStandbyWait. For one move that is no wait at all. In a burst it keeps the
+	// second copies from halving the speed of the first.
+	assumedLink    = 10 * fleet.Gbit
+	maxStandbyWait = 250 * time.Millisecond
+
+	// A new route interrupts a round of the standby peers, unless the round is this old.
+	maxStandbyRound = 150 * time.Millisecond
+
+	// maxWrite is the most that a peer is sent at once, and so the most of the
+	// reflector's memory that it pins by not reading.
+	maxWrite = 48 << 10
+
+	// logSize is 30,000 moves, or 25 rack drains. A peer further behind than that
+	// loses its session, and in the next one is sent only what differs.
+	logSize = 4 << 20
+
+	// routeOverlap is how long a third party keeps a VM's old route beside the new one.
+	// FRR cannot use a route to a host that it has not heard of until it has looked
+	// the host up, and drops packets meanwhile if it has no other route.
+	routeOverlap = time.Second
+)
+
+// Sending the table to peers that are catching up.
+const (
+	// maxDownloads at a time fill a link, and between them queue about 2ms on it. While
+	// 400 endpoints downloaded, a new route took at most 115ms to reach the others.
+	maxDownloads = 12
+
+	// A download of fewBuckets is about one write, and need not wait for its turn.
+	fewBuckets = 10
+
+	// A download that stalls for downloadStallTimeout gives its turn to another.
+	downloadStallTimeout = 200 * time.Millisecond
+)
+
+// Asking the store about parked routes.
+const (
+	// mirrorGrace lets a mirror that is only a moment behind catch up first. It also
+	// bounds how often a host that keeps lying can make the reflector ask.
+	mirrorGrace = 50 * time.Millisecond
+
+	// At most maxLookups VMs are looked up in one round, parallelLookups at a time and
+	// within resolveTimeout. The others wait for the mirror.
+	maxLookups      = 256
+	parallelLookups = 16
+	resolveTimeout  = time.Second
+)
+
+// Audits, confirmations and rehearsals.
+const (
+	// auditTimeout is how long the endpoints have to answer an audit.
+	auditTimeout = 5 * time.Second
+
+	// maxDifferences is more than anybody will read. The next audit finds the rest.
+	maxDifferences = 1000
+
+	// confirmTick is how often Confirm looks for newly confirmed endpoints.
+	confirmTick = 10 * time.Millisecond
+
+	// lagTick is how finely updates are released during a rehearsed lag.
+	lagTick = 5 * time.Millisecond
+
+	// retryInterval is the wait after a failure to reach the store or a reflector, or
+	// to accept a session.
+	retryInterval = 100 * time.Millisecond
+)
