@@ -17,6 +17,11 @@ const module = "github.com/tallowmere/ferry/"
 // pure lists the packages that decide. They touch no socket, disk or clock, so
 // that a test can put any story to them.
 var pure = []string{
+	"internal/controller/jobs/admission",
+	"internal/controller/jobs/attempt",
+	"internal/controller/jobs/health",
+	"internal/controller/jobs/job",
+	"internal/controller/jobs/reconcile",
 	"internal/controller/plan",
 	"internal/fleet",
 	"internal/move/handover",
@@ -27,6 +32,10 @@ var pure = []string{
 	"internal/store/roster",
 	"internal/vm/standin/service",
 }
+
+// messages is the public API, whose messages and words a pure package may use. Calling
+// the API takes a context, which a pure package cannot have.
+const messages = "api/ferry/v1"
 
 // A source is one file of the repository, other than a test.
 type source struct {
@@ -90,14 +99,14 @@ func TestTheProductNeverImportsTheLab(t *testing.T) {
 }
 
 func TestDecidingDoesNoIO(t *testing.T) {
-	impure := []string{"context", "crypto/rand", "log", "log/slog", "net/http", "os", "os/exec", "syscall", "golang.org/x/sys/unix"}
+	impure := []string{"connectrpc.com/connect", "context", "crypto/rand", "log", "log/slog", "net/http", "os", "os/exec", "syscall", "golang.org/x/sys/unix"}
 	calls := []string{"time.Now(", "time.Since(", "time.Until(", "time.Sleep(", "time.After", "time.NewTi", "net.Dial", "net.Listen"}
 	for _, s := range sources(t) {
 		if !slices.Contains(pure, path.Dir(s.path)) {
 			continue
 		}
 		for _, imported := range s.imports {
-			if ours, ok := strings.CutPrefix(imported, module); ok && !slices.Contains(pure, ours) || slices.Contains(impure, imported) {
+			if ours, ok := strings.CutPrefix(imported, module); ok && ours != messages && !slices.Contains(pure, ours) || slices.Contains(impure, imported) {
 				t.Errorf("%s imports %s, which is not pure", s.path, imported)
 			}
 		}

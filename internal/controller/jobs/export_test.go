@@ -3,14 +3,15 @@ package jobs
 import (
 	"time"
 
+	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// TakeForSlow is what comes of a move that crawls to a host, and the next that
-// does not to another.
+// TakeForSlow leaves the runner as it would be after a move had crawled from one host to
+// the other, and the source's next move had been fast.
 func (r *Runner) TakeForSlow(from, to string) {
-	r.update(func() {
-		r.shun(path{from, to}, shunSlow, "it is slow", time.Now())
-		r.convict(suspicion{of: to, rate: fleet.Mbit}, time.Now())
+	r.state.update(func(s *state, now time.Time) {
+		s.health.Suspect(health.Path{From: from, To: to}, fleet.Mbit, "the path is slow", now)
+		s.health.ConfirmSuspect(health.Path{From: from, To: "another"}, fleet.Gbit, now)
 	})
 }

@@ -1,4 +1,4 @@
-package jobs
+package admission
 
 import (
 	"testing"
@@ -11,21 +11,21 @@ import (
 func TestWhichProfileIsPlannedBy(t *testing.T) {
 	tests := []struct {
 		name string
-		seen []fleet.Bytes // MiB written in each look
+		seen []fleet.Bytes // MiB written in each sample
 		want fleet.Bytes
 	}{
-		{"one look", []fleet.Bytes{12}, 12},
+		{"one sample", []fleet.Bytes{12}, 12},
 		{"a burst has ended", []fleet.Bytes{60, 58, 2}, 2},
 		{"the next has begun", []fleet.Bytes{60, 2, 58}, 2},
 		{"it was short of CPU once", []fleet.Bytes{12, 13, 5}, 12},
 		{"a mild burst has ended", []fleet.Bytes{12, 5, 6}, 6},
 	}
 	for _, test := range tests {
-		var task task
+		var samples []precopy.Profile
 		for _, written := range test.seen {
-			task.see(precopy.Profile{Memory: fleet.GiB, Curve: []precopy.Point{{Within: 256 * time.Millisecond, Written: written * fleet.MiB}}})
+			samples = append(samples, precopy.Profile{Memory: fleet.GiB, Curve: []precopy.Point{{Within: 256 * time.Millisecond, Written: written * fleet.MiB}}})
 		}
-		if got := task.Profile().Curve[0].Written; got != test.want*fleet.MiB {
+		if got := chooseProfile(samples).Curve[0].Written; got != test.want*fleet.MiB {
 			t.Errorf("%s: got %v, want %dMiB", test.name, got, test.want)
 		}
 	}

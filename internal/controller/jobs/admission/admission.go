@@ -1,0 +1,149 @@
+// Package admission decides whether a new job may start.
+//
+// It plans the job beside those that are running, and says what has to be found out
+// before the verdict is firm: no job is refused because of an old profile, a short
+// burst of writing, or a host that is only restarting. The package does no I/O and
+// reads no clock. Package jobs asks the hosts, and repeats these steps:
+//
+//	trial := a.NewTrial(view, bookings, now)
+//	trial.Plan()
+//	step := a.Next(trial, now) // until that is Decide
+package admission
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+// An Admission is what has been found out about one new job so far.
+type Admission struct {
+	// draft is a private copy of the job, so that no watcher sees a plan half made.
+	draft *job.Job
+
+	profileSamples map[string][]precopy.Profile // by VM
+	profileRounds  int                          // how often the hosts have given new profiles
+}
+
+// New begins the admission of a draft, which has a task for each of its VMs.
+func New(draft *job.Job) *Admission {
+	return &Admission{draft: draft, profileSamples: map[string][]precopy.Profile{}}
+}
+
+// A Step is what the caller has to do next.
+type Step struct {
+	Kind  StepKind
+	Tasks []*job.Task // those to ask about
+}
+
+// A StepKind is one of the things that the caller may have to do.
+type StepKind int
+
+const (
+	// Decide means that the trial's verdict is firm. Call Apply.
+	Decide StepKind = iota
+	// ProfileAgain means that the tasks' VMs write too fast, perhaps only in a burst.
+	// Have their hosts profile them, and call AddProfiles.
+	ProfileAgain
+	// CheckHosts means that the tasks' destinations have not said whether they can run
+	// the VMs. Ask them, and call SetCompatibility.
+	CheckHosts
+	// WaitForHosts means that the job is blocked only because hosts do not answer.
+	WaitForHosts
+)
+
+// Next says what to do about a trial that has been planned.
+func (a *Admission) Next(t *Trial, now time.Time) Step {
+	elapsed, left := now.Sub(a.draft.Started), a.draft.Due.Sub(now)
+	outOfTime := elapsed > min(admissionTimeout, left)
+	watchedEnough := a.profileRounds >= minProfileRounds && elapsed > burstWatchTime
+
+	if hot := a.blockedByWriting(t, left); len(hot) > 0 && !watchedEnough && !outOfTime {
+		return Step{ProfileAgain, hot}
+	}
+	if unchecked := a.withUncheckedHosts(); len(unchecked) > 0 {
+		return Step{CheckHosts, unchecked}
+	}
+	if t.blockedBySilentHost && !outOfTime {
+		return Step{Kind: WaitForHosts}
+	}
+	return Step{Kind: Decide}
+}
+
+// blockedByWriting returns the tasks for which a calmer profile could lift a blocker.
+func (a *Admission) blockedByWriting(t *Trial, left time.Duration) (tasks []*job.Task) {
+	lateFromWriting := t.WireBound < left && float64(t.Estimate) > writingOverhead*float64(t.WireBound)
+	for _, b := range t.Blockers {
+		switch {
+		case b.Kind == plan.Policy && b.Move != nil:
+			tasks = append(tasks, a.draft.ByVM[b.Move.VM.Name])
+		case b.Kind == plan.Deadline && (a.profileRounds == 0 || lateFromWriting):
+			return a.draft.Tasks
+		}
+	}
+	return tasks
+}
+
+// withUncheckedHosts returns the tasks of QEMU guests whose destination has not been
+// asked whether it can run them. Any host can run a stand-in.
+func (a *Admission) withUncheckedHosts() (tasks []*job.Task) {
+	for _, t := range a.draft.Tasks {
+		if _, asked := t.Incompatible[t.To]; t.VM.Hypervisor == fleet.QEMU && t.To != "" && !asked {
+			tasks = append(tasks, t)
+		}
+	}
+	return tasks
+}
+
+// SetCompatibility notes why a task's destination cannot run its VM. The obstacle is
+// empty if the destination can, or has not said: it is asked again when the move begins.
+func (a *Admission) SetCompatibility(t *job.Task, obstacle string) {
+	if t.Incompatible == nil {
+		t.Incompatible = map[string]string{}
+	}
+	t.Incompatible[t.To] = obstacle
+}
+
+// Apply gives the job its draft's tasks and the trial's plan. It ends the job if that
+// is refused or is a dry run. Otherwise the job is ready to run.
+func (a *Admission) Apply(j *job.Job, t *Trial, now time.Time) {
+	j.TakeTasks(a.draft)
+	j.Expected = t.at.Add(t.Estimate)
+	j.Plan = &ferryv1.Plan{
+		Estimate: durationpb.New(j.Expected.Sub(j.Started)), WireBound: durationpb.New(t.WireBound),
+		Bottleneck: t.Bottleneck, BottleneckRate: float64(t.BottleneckRate), Bytes: int64(t.Bytes),
+	}
+	for _, task := range j.Tasks {
+		if task.To != "" {
+			task.RecordForecast()
+		}
+	}
+	for _, b := range t.Blockers {
+		subject := ""
+		if b.Move != nil {
+			subject = b.Move.VM.Name
+			j.ByVM[subject].SetState(ferryv1.Refused, b.Reason)
+		}
+		j.Plan.Blockers = append(j.Plan.Blockers, &ferryv1.Blocker{Kind: string(b.Kind), Subject: subject, Reason: b.Reason, Detail: b.Detail, Cure: b.Cure})
+	}
+
+	// A job that is worth doing in part only leaves out the VMs that are blocked.
+	refuses := func(b plan.Blocker) bool { return !j.Partial || b.Move == nil }
+	switch {
+	case slices.ContainsFunc(t.Blockers, refuses):
+		for _, task := range j.Tasks {
+			task.SetState(ferryv1.Refused, cmp.Or(task.Reason, "the job was refused as a whole"))
+		}
+		j.End(ferryv1.Refused, now)
+	case j.Order.DryRun:
+		j.End(ferryv1.Planned, now)
+	}
+}

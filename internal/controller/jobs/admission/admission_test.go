@@ -1,0 +1,84 @@
+package admission
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+// Each case orders the VM "a" to move from r0h0, and r1h0 is the only other host.
+func TestWhenTheVerdictIsFirm(t *testing.T) {
+	const second = time.Second
+	tests := []struct {
+		name       string
+		hot        bool // too hot to move
+		silent     bool // the destination
+		hypervisor fleet.Hypervisor
+		vmState    string
+		obstacle   *string // the destination's answer, if it has been asked
+		rounds     int     // of fresh profiles
+		deadline   time.Duration
+		elapsed    time.Duration
+		want       StepKind
+		outcome    string // of a firm verdict; empty if the job runs
+	}{
+		{name: "an easy move", rounds: 1, want: Decide},
+		{name: "a cached profile admits", want: Decide},
+		{name: "a hot VM may be in a burst", hot: true, rounds: 4, elapsed: second, want: ProfileAgain},
+		{name: "a hot VM has been seen too seldom", hot: true, rounds: 2, elapsed: 3 * second, want: ProfileAgain},
+		{name: "a hot VM stays hot", hot: true, rounds: 4, elapsed: 1300 * time.Millisecond, want: Decide, outcome: ferryv1.Refused},
+		{name: "a hot VM's host gives no more profiles", hot: true, rounds: 1, elapsed: 11 * second, want: Decide, outcome: ferryv1.Refused},
+		{name: "a cached profile does not refuse a deadline", deadline: second / 2, want: ProfileAgain},
+		{name: "no profile could meet the deadline", rounds: 1, deadline: second / 2, want: Decide, outcome: ferryv1.Refused},
+		{name: "a silent host may be restarting", silent: true, rounds: 1, elapsed: 9 * second, want: WaitForHosts},
+		{name: "a silent host stays silent", silent: true, rounds: 1, elapsed: 11 * second, want: Decide, outcome: ferryv1.Refused},
+		{name: "the deadline ends the wait", silent: true, rounds: 1, deadline: 5 * second, elapsed: 3 * second, want: Decide, outcome: ferryv1.Refused},
+		{name: "a guest's destination is asked", hypervisor: fleet.QEMU, rounds: 1, want: CheckHosts},
+		{name: "and can run it", hypervisor: fleet.QEMU, obstacle: new(""), rounds: 1, want: Decide},
+		{name: "or cannot", hypervisor: fleet.QEMU, obstacle: new("no KVM"), rounds: 1, want: Decide, outcome: ferryv1.Refused},
+		{name: "a VM in doubt", vmState: ferryv1.InDoubt, rounds: 1, want: Decide, outcome: ferryv1.Refused},
+	}
+	for _, test := range tests {
+		start := time.Unix(1e9, 0)
+		order := &ferryv1.Order{Move: []string{"a"}, Deadline: durationpb.New(cmp.Or(test.deadline, time.Minute))}
+		vm := fleet.Spec{Name: "a", Memory: fleet.GiB, Policy: fleet.DefaultPolicy, Hypervisor: cmp.Or(test.hypervisor, fleet.Standin)}
+		view := &job.View{Fleet: plan.Fleet{}, VMs: map[string]job.VM{"a": {VM: fleet.VM{Spec: vm, Host: "r0h0"}, State: test.vmState}}}
+		for _, name := range []string{"r0h0", "r1h0"} {
+			view.Fleet[name] = &plan.Host{Host: fleet.Host{Name: name, Rack: name[:2], Memory: fleet.GiB, Link: 10 * fleet.Gbit}}
+		}
+		view.Fleet["r1h0"].Silent = test.silent
+
+		draft := job.New(order, "ann", start)
+		task, a := draft.Add(vm, "r0h0"), New(draft)
+		profile := precopy.Profile{Memory: fleet.GiB, NonZero: fleet.GiB}
+		if test.hot {
+			profile.Curve = []precopy.Point{{Within: time.Millisecond, Written: fleet.GiB}}
+		}
+		for round := range test.rounds + 1 {
+			a.AddProfiles(draft.Tasks, map[string]precopy.Profile{"a": profile}, round > 0)
+		}
+		if test.obstacle != nil {
+			task.To = "r1h0"
+			a.SetCompatibility(task, *test.obstacle)
+		}
+
+		now := start.Add(test.elapsed)
+		trial := a.NewTrial(view, job.Bookings{}, now)
+		trial.Plan()
+		j, step := job.New(order, "ann", start), a.Next(trial, now)
+		if step.Kind == Decide {
+			a.Apply(j, trial, now)
+		}
+		if step.Kind != test.want || j.Outcome != test.outcome {
+			t.Errorf("%s: got step %d and outcome %q, want %d and %q; blockers: %v", test.name, step.Kind, j.Outcome, test.want, test.outcome, trial.Blockers)
+		}
+	}
+}

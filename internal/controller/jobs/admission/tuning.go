@@ -1,0 +1,27 @@
+package admission
+
+import "time"
+
+// Tuning: these numbers trade how soon a job is refused against how often it is refused wrongly.
+const (
+	// A VM that writes too fast to move may be in a burst. It is refused only once it has been
+	// watched for burstWatchTime and profiled minProfileRounds times. Both were chosen so that a
+	// refusal comes within two seconds: it took 1.2 to 1.9 s in 146 runs (journal/chance-failures.md).
+	burstWatchTime   = 1200 * time.Millisecond
+	minProfileRounds = 4
+
+	// admissionTimeout bounds the wait for profiles and for silent hosts. It is a guess
+	// at how long an agent takes to restart.
+	admissionTimeout = 10 * time.Second
+
+	// A job whose estimate is over writingOverhead times its wire bound is taken to be
+	// slowed by its VMs' writing, and not by its links alone. This is a guess.
+	writingOverhead = 1.25
+
+	// Profiles are compared by what the VM writes in compareSpan, which is about as long
+	// as an agent watches it.
+	compareSpan = 250 * time.Millisecond
+
+	// A VM that writes burstRatio times less than before has ended a burst. This is a guess.
+	burstRatio = 3
+)

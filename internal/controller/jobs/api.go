@@ -1,0 +1,121 @@
+package jobs
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+)
+
+// Submit plans an order, and returns its job once that is running or has been refused. If
+// the order's id is already known, Submit returns that job and starts nothing.
+func (r *Runner) Submit(ctx context.Context, req *ferryv1.SubmitJobRequest, user string) (*ferryv1.Job, error) {
+	return r.admitter.submit(ctx, req, user)
+}
+
+// WithRoom calls use with the fleet as it will be once every booked move has arrived and
+// none has left. No job is admitted until use returns.
+func (r *Runner) WithRoom(use func(plan.Fleet) error) error { return r.admitter.withRoom(use) }
+
+// Get returns a job as it is now.
+func (r *Runner) Get(id string) (described *ferryv1.Job, err error) {
+	r.state.with(func(s *state, now time.Time) {
+		var j *entry
+		if j, err = s.known.find(id); err == nil {
+			described = j.Describe(now)
+		}
+	})
+	return described, err
+}
+
+// List returns jobs without their moves, newest first. Unless vm is empty, it returns only
+// those that concern that VM. Unless limit is zero, it returns at most that many.
+func (r *Runner) List(vm string, limit int) (list []*ferryv1.Job) {
+	r.state.with(func(s *state, now time.Time) {
+		for _, j := range s.known.newestFirst() {
+			if (vm == "" || j.ByVM[vm] != nil) && (limit == 0 || len(list) < limit) {
+				list = append(list, j.Summary(now))
+			}
+		}
+	})
+	return list
+}
+
+// Watch calls send with the whole job, and then again and again with the moves that have
+// changed, until the job has ended.
+func (r *Runner) Watch(ctx context.Context, id string, send func(*ferryv1.Job) error) error {
+	j, err := r.find(id)
+	if err != nil {
+		return err
+	}
+	for version, ticks := 0, time.Tick(tick); ; {
+		var update *ferryv1.Job
+		r.state.with(func(_ *state, now time.Time) { update, version = j.ChangesSince(version, now), j.Version })
+		if err := send(update); err != nil || update.Over() {
+			return err
+		}
+		select {
+		case <-ticks:
+		case <-j.ended:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.term.Done():
+			return errDeposed
+		}
+	}
+}
+
+// Steer pauses, resumes, cancels or caps a job, and returns once the ledger has recorded
+// that. It only notes what is wanted, and the runner's loop does the rest.
+func (r *Runner) Steer(ctx context.Context, req *ferryv1.SteerJobRequest, user string) (*ferryv1.Job, error) {
+	if err := job.CheckBandwidth(req.GetBandwidth()); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	j, err := r.find(req.Id)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.await(ctx, j.admitted); err != nil {
+		return nil, err
+	}
+
+	var (
+		steered *ferryv1.Job
+		durable <-chan struct{}
+	)
+	r.state.update(func(s *state, now time.Time) {
+		if j.Outcome == "" && s.known[j.ID()] == j {
+			for _, change := range j.Steer(req, user, now) {
+				slog.Info("a job has been steered", "job", j.ID(), "user", user, "change", change)
+			}
+			durable = r.records.saveJob(j.Job, now)
+			s.running.PlaceAgain()
+		}
+		steered = j.Summary(now)
+	})
+	if durable == nil {
+		return steered, nil
+	}
+	return steered, r.await(ctx, durable)
+}
+
+func (r *Runner) find(id string) (j *entry, err error) {
+	r.state.with(func(s *state, _ time.Time) { j, err = s.known.find(id) })
+	return j, err
+}
+
+func (r *Runner) await(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.term.Done():
+		return errDeposed
+	}
+}

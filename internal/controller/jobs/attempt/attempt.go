@@ -1,0 +1,108 @@
+// Package attempt holds what the controller knows about one try at moving a VM,
+// and decides from that whether the move is slow, stuck or over.
+//
+// An attempt is one move in the ledger. The source's agent reports on it, but the
+// ledger has the last word on how it ended. The package does no I/O and reads no
+// clock. Talking to the source is left to package jobs, and trying again to
+// package reconcile.
+package attempt
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// ErrUnknownMove means that the source's agent answers, but does not know the
+// move. The agent has restarted since the move began.
+var ErrUnknownMove = errors.New("the source does not know the move")
+
+// Progress is one report from the source on a move that is under way.
+type Progress struct {
+	Stage   plan.Stage
+	Round   int32
+	Sent    fleet.Bytes
+	Left    fleet.Bytes // unsent or dirty
+	Rate    fleet.Rate  // lately achieved
+	Resumed bool        // the destination has told the source that the VM runs there
+}
+
+// An Attempt is one move of one VM, from one host to another.
+type Attempt struct {
+	fleet.Move
+	Started  time.Time
+	Progress Progress // the latest, or zero if the source has not reported yet
+
+	heard         bool      // the source has reported, so it knows the move
+	lastSentAt    time.Time // when the source last sent any pages
+	shareRaisedAt time.Time
+	cancelReason  string
+	undelivered   bool // a share or a cancellation waits for the source's next report
+
+	// While the move crawls (see Measure): since when, and what it had sent by then.
+	crawlingSince   time.Time
+	sentBeforeCrawl fleet.Bytes
+
+	// At most one of these is set, once the source has nothing more to say.
+	report   *trace.Report
+	lostWith error
+
+	orphaned bool
+}
+
+// New returns an attempt that begins now.
+func New(move fleet.Move, now time.Time) *Attempt {
+	return &Attempt{Move: move, Started: now, lastSentAt: now, shareRaisedAt: now}
+}
+
+// RecordProgress takes in a report from the source. It says whether the source has
+// sent pages since its last report, and whether instructions are waiting for it.
+func (a *Attempt) RecordProgress(p Progress, now time.Time) (sentPages, instruct bool) {
+	sentPages, instruct = p.Sent > a.Progress.Sent, a.undelivered
+	if sentPages {
+		a.lastSentAt = now
+	}
+	a.Progress, a.heard, a.undelivered, a.lostWith = p, true, false, nil
+	return sentPages, instruct
+}
+
+// RecordEnd takes in the source's final report, or else the error with which
+// contact was lost. The caller's view of the ledger must already include all that
+// the source wrote, or a move that succeeded could be taken for aborted.
+func (a *Attempt) RecordEnd(report *trace.Report, err error) { a.report, a.lostWith = report, err }
+
+// HasReport reports whether the source has said how the move ended.
+func (a *Attempt) HasReport() bool { return a.report != nil }
+
+// SourceIsDone reports whether the source has ended the move or cannot be reached.
+func (a *Attempt) SourceIsDone() bool { return a.report != nil || a.lostWith != nil }
+
+// ChangeShare notes a new share of the path, and reports whether the source can be
+// told now. A source that has not reported yet may not know the move.
+func (a *Attempt) ChangeShare(from, to fleet.Rate, now time.Time) (instruct bool) {
+	if to > from*notableRaise {
+		a.shareRaisedAt = now
+	}
+	a.undelivered = a.undelivered || !a.heard
+	return a.heard
+}
+
+// Cancel notes that the source should abort the move, and reports whether that is
+// new. The first reason is kept. The move may be too far along to abort.
+func (a *Attempt) Cancel(reason string) (instruct bool) {
+	if a.cancelReason != "" {
+		return false
+	}
+	a.cancelReason, a.undelivered = reason, true
+	return true
+}
+
+// CancelReason says why the move was cancelled. It is empty if the move was not.
+func (a *Attempt) CancelReason() string { return a.cancelReason }
+
+// Orphaned reports whether the last Review found the source gone and nothing at the
+// destination, although the ledger still has the move open. Such a move holds no memory.
+func (a *Attempt) Orphaned() bool { return a.orphaned }

@@ -1,0 +1,61 @@
+package attempt
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A move can fall short of its share in two degrees. If it lags, the schedule lends
+// the rest of the share to other moves. If it crawls, another destination is tried.
+
+// Measure compares the latest progress with the move's share. If the move lags,
+// Measure returns the rate that it achieves, and otherwise zero.
+func (a *Attempt) Measure(share fleet.Rate, now time.Time) (lagRate fleet.Rate) {
+	p := a.Progress
+	// Only the first pass always has pages to send, so only its rate says anything about the path.
+	firstPass := p.Stage == plan.Staging || p.Stage == plan.Cold
+	measurable := firstPass && share > 0 && now.Sub(a.shareRaisedAt) > rampUpTime
+
+	switch crawls := measurable && p.Rate < crawlFraction*share; {
+	case crawls && !a.Crawling():
+		a.RestartCrawl(now)
+	case !crawls && (measurable || p.Stage > plan.Cold || share == 0):
+		a.crawlingSince = time.Time{}
+	}
+	if measurable && p.Rate < lagFraction*share {
+		return max(p.Rate, 1)
+	}
+	return 0
+}
+
+// Crawling reports whether the move achieves only a small part of its share.
+func (a *Attempt) Crawling() bool { return !a.crawlingSince.IsZero() }
+
+// RestartCrawl counts the move as crawling from now on.
+func (a *Attempt) RestartCrawl(now time.Time) {
+	a.crawlingSince, a.sentBeforeCrawl = now, a.Progress.Sent
+}
+
+// CrawlRate is the move's mean rate since it began to crawl.
+func (a *Attempt) CrawlRate(now time.Time) fleet.Rate {
+	return (a.Progress.Sent - a.sentBeforeCrawl).Per(now.Sub(a.crawlingSince))
+}
+
+// WorthRestarting reports whether the move has crawled for so long that it should
+// start again elsewhere. The more it has sent, the longer it is given: as long as
+// sending that again would take at pathRate.
+func (a *Attempt) WorthRestarting(pathRate fleet.Rate, now time.Time) bool {
+	if !a.Crawling() || a.cancelReason != "" {
+		return false
+	}
+	nearlyDone := a.Progress.Left < a.Progress.Sent/nearlyDoneRatio
+	return !nearlyDone && now.Sub(a.crawlingSince) >= max(minCrawlTime, pathRate.Time(a.Progress.Sent))
+}
+
+// AboveCrawl reports whether the move is too fast to count as crawling on a path
+// of that rate, whatever its share.
+func (a *Attempt) AboveCrawl(pathRate fleet.Rate) bool {
+	return a.Progress.Rate > crawlFraction*pathRate
+}

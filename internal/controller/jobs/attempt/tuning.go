@@ -1,0 +1,32 @@
+package attempt
+
+import "time"
+
+// Tuning: no promise depends on these numbers.
+
+// When a move counts as slow. These are guesses, which were tried together on
+// scenarios/bad-destinations.yaml: that drain took 3.0 times its wire bound while a
+// slow destination was simply retried, and 1.2 times afterwards (journal/schedule.md).
+const (
+	lagFraction   = 0.6  // a move lags below this part of its share
+	crawlFraction = 0.25 // and crawls below this part
+
+	// A move is not measured for rampUpTime after its share has grown by the factor notableRaise.
+	rampUpTime   = 250 * time.Millisecond
+	notableRaise = 1.25
+
+	// A move is restarted elsewhere only if it has crawled for minCrawlTime, and never
+	// once it has sent nearlyDoneRatio times what it has left.
+	minCrawlTime    = time.Second
+	nearlyDoneRatio = 4
+)
+
+const (
+	// settleTimeout is how long the destination may take to tell the ledger that
+	// the VM runs there. It is a guess at how long the store takes to recover.
+	settleTimeout = 10 * time.Second
+
+	// handoverGrace is how long after its deadline a job waits to hear how a handover
+	// has ended. It was chosen so that the job's answer is under two seconds late.
+	handoverGrace = 1500 * time.Millisecond
+)

@@ -1,0 +1,144 @@
+package jobs
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/jobs/reconcile"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// An executor carries out the actions that package reconcile asks for. It is called under
+// the state's lock, so it does all slow work in goroutines.
+type executor struct {
+	term     context.Context
+	ledger   *ledger.Client
+	fleet    *inventory.Inventory
+	state    *guardedState
+	records  *records
+	profiler *profiler
+	submit   func(context.Context, *ferryv1.SubmitJobRequest, string) (*ferryv1.Job, error)
+	work     *sync.WaitGroup
+
+	followers  map[*attempt.Attempt]*follower // used only under the state's lock
+	inProgress sync.Map                       // the names that were given to startOnce
+}
+
+func (e *executor) execute(s *state, action reconcile.Action, now time.Time) {
+	switch a := action.(type) {
+	case reconcile.StartMove:
+		e.follow(a.Task, a.Attempt, startRequest(a))
+	case reconcile.AttachToMove:
+		slog.Info("attaching to a move", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID())
+		e.follow(a.Task, a.Attempt, attachRequest(a.Task.VM.Name, a.Attempt.ID))
+	case reconcile.InstructSource:
+		wait.Wake(e.followers[a.Attempt].instruct)
+	case reconcile.MoveEnded:
+		e.followers[a.Attempt].stop()
+		delete(e.followers, a.Attempt)
+		slog.Info("a move has ended", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID(), "outcome", a.Report.Outcome, "reason", a.Report.Reason)
+	case reconcile.FetchProfiles:
+		vms := vmNames(a.Tasks)
+		e.startOnce("profile "+a.Host, func() { e.fetchProfiles(a.Host, vms, a.Tasks) })
+	case reconcile.ForgetProfile:
+		e.profiler.forget(a.VM)
+	case reconcile.Survey:
+		e.startOnce("survey "+a.Job.ID(), func() { e.survey(a.Job) })
+	case reconcile.Cordon:
+		e.startOnce("cordon", func() { e.cordon(a.Hosts) })
+	case reconcile.SaveTask:
+		e.records.saveTask(a.Task)
+	case reconcile.JobEnded:
+		e.records.saveJob(a.Job, now)
+		close(s.known[a.Job.ID()].ended)
+		e.startNextDrain(s, a.Job, now)
+		slog.Info("a job has ended", "job", a.Job.ID(), "outcome", a.Job.Outcome, "took", now.Sub(a.Job.Started))
+	case reconcile.WarnOfSlowHost:
+		slog.Warn("a host takes pages slowly", "host", a.Host, "rate", a.Rate.String())
+	default:
+		panic(fmt.Sprintf("the job runner cannot execute %T", action))
+	}
+}
+
+// follow sends the request to the attempt's source, and stays in touch until the move has ended.
+func (e *executor) follow(t *job.Task, a *attempt.Attempt, request *agentv1.SendRequest) {
+	ctx, stop := context.WithCancel(e.term)
+	f := &follower{fleet: e.fleet, state: e.state, task: t, attempt: a, vm: request.Vm, instruct: make(chan struct{}, 1), stop: stop}
+	e.followers[a] = f
+	e.work.Go(func() { f.receiveReports(ctx, request) })
+	e.work.Go(func() { f.sendInstructions(ctx) })
+}
+
+// startOnce does work in the background, unless work of that name is already being done.
+func (e *executor) startOnce(name string, do func()) {
+	if _, started := e.inProgress.LoadOrStore(name, true); started {
+		return
+	}
+	e.work.Go(func() {
+		do()
+		e.inProgress.Delete(name)
+		e.state.wakeLoop()
+	})
+}
+
+func (e *executor) fetchProfiles(host string, vms []string, tasks []*job.Task) {
+	profiles := e.profiler.fetch(e.term, map[string][]string{host: vms})
+	e.state.update(func(s *state, _ time.Time) {
+		for i, t := range tasks {
+			if p, answered := profiles[vms[i]]; answered {
+				s.running.SetProfile(t, p)
+			}
+		}
+	})
+	if len(profiles) < len(vms) {
+		wait.For(e.term, tick) // the next turn will ask again
+	}
+}
+
+func (e *executor) survey(j *job.Job) {
+	place := j.Order.Drain
+	blockers := e.fleet.Survey(e.term, place)
+	if _, isOneHost := e.fleet.Host(place); isOneHost {
+		// A host that the store has forgotten may be in any rack, but it is not this host.
+		blockers = slices.DeleteFunc(blockers, func(b *ferryv1.Blocker) bool { return b.Kind == ferryv1.BlockedByStranger })
+	}
+	err := e.fleet.Sync(e.term)
+	e.state.update(func(*state, time.Time) { j.Unaccounted, j.Surveyed = blockers, len(blockers) == 0 && err == nil })
+	if len(blockers) > 0 {
+		wait.For(e.term, surveyInterval)
+	}
+}
+
+func (e *executor) cordon(hosts []string) {
+	err := e.ledger.UpdateHosts(e.term, hosts, func(h *fleet.Host) { h.Cordoned = true })
+	if err == nil {
+		err = e.fleet.Sync(e.term)
+	}
+	if err != nil && wait.For(e.term, tick) {
+		slog.Warn("could not cordon yet", "hosts", hosts, "error", err)
+	}
+}
+
+// startNextDrain submits the drain that is to follow a job, if there is one.
+func (e *executor) startNextDrain(s *state, j *job.Job, now time.Time) {
+	next := j.NextDrain(now)
+	if next == nil || s.known[next.Id] != nil {
+		return
+	}
+	e.startOnce("submit "+next.Id, func() {
+		if _, err := e.submit(e.term, &ferryv1.SubmitJobRequest{Order: next}, j.User); err != nil {
+			slog.Warn("the next drain could not begin", "job", next.Id, "error", err)
+		}
+	})
+}

@@ -1,0 +1,173 @@
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/jobs/reconcile"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// startRequest is the one request that makes a source begin a move.
+func startRequest(a reconcile.StartMove) *agentv1.SendRequest {
+	return &agentv1.SendRequest{
+		Vm: a.Task.VM.Name, Move: a.Attempt.ID, To: a.Attempt.To, DeadlineNs: int64(a.TimeLeft),
+		PathRate: float64(a.PathRate), Share: shareMessage(a.Task.Share), Profile: agentv1.ProfileOf(a.Task.Profile()),
+	}
+}
+
+// attachRequest asks a source to report on a move that it has begun. It can start nothing.
+func attachRequest(vm, move string) *agentv1.SendRequest {
+	return &agentv1.SendRequest{Vm: vm, Move: move}
+}
+
+func shareMessage(s plan.Share) *agentv1.Share {
+	return &agentv1.Share{Rate: float64(s.Rate), Finish: s.Finish}
+}
+
+// A follower stays in touch with the source of one attempt. One goroutine receives the
+// source's reports, and another sends it instructions.
+type follower struct {
+	fleet *inventory.Inventory
+	state *guardedState
+	vm    string
+
+	// Apart from attempt.Move, which never changes, these need the state's lock.
+	task    *job.Task
+	attempt *attempt.Attempt
+
+	instruct chan struct{}      // wakes sendInstructions
+	stop     context.CancelFunc // ends both goroutines
+}
+
+// receiveReports listens to the source until that has said how the move ended. Whenever
+// contact is lost, it attaches to the move again.
+func (f *follower) receiveReports(ctx context.Context, request *agentv1.SendRequest) {
+	for {
+		report, err := f.listen(ctx, request)
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			err = attempt.ErrUnknownMove
+		}
+		f.state.update(func(*state, time.Time) { reconcile.ReleaseLinks(f.task, f.attempt) })
+
+		// The outcome is judged against the ledger, so the inventory must show all that the source wrote.
+		for f.fleet.Sync(ctx) != nil {
+			if !wait.For(ctx, tick) {
+				return
+			}
+		}
+		f.state.update(func(*state, time.Time) { f.attempt.RecordEnd(report, err) })
+		if report != nil || !wait.For(ctx, tick) {
+			return
+		}
+		// A source that has restarted must not start the move again under the same id.
+		request = attachRequest(f.vm, f.attempt.ID)
+	}
+}
+
+// listen makes one call of Send, and returns the source's final report or why none came.
+func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*trace.Report, error) {
+	agent, err := f.fleet.Agent(f.attempt.From)
+	if err != nil {
+		return nil, err
+	}
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	timeout := time.AfterFunc(sourceTimeout, hangUp)
+	defer timeout.Stop()
+
+	stream, err := agent.Send(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	attaching := request.To == ""
+	for first := true; stream.Receive(); first = false {
+		timeout.Reset(sourceTimeout)
+		message := stream.Msg()
+		if message.Stage == agentv1.Progress_STAGE_ENDED {
+			report := &trace.Report{}
+			if err := json.Unmarshal(message.Report, report); err != nil {
+				return nil, fmt.Errorf("read its report: %w", err)
+			}
+			return report, nil
+		}
+		f.state.with(func(s *state, now time.Time) {
+			if newStage := s.running.RecordProgress(f.task, f.attempt, progressOf(message), now); newStage {
+				f.state.wakeLoop()
+			}
+		})
+		if first && attaching {
+			wait.Wake(f.instruct) // the controller does not know which share the source has
+		}
+	}
+	var refusal *connect.Error
+	if err = stream.Err(); !attaching && connect.IsWireError(err) && errors.As(err, &refusal) {
+		return &trace.Report{Outcome: trace.Refused, Reason: refusal.Message()}, nil
+	}
+	return nil, cmp.Or(err, errors.New("it hung up"))
+}
+
+var stages = map[agentv1.Progress_Stage]plan.Stage{
+	agentv1.Progress_STAGE_COLD:    plan.Cold,
+	agentv1.Progress_STAGE_WAITING: plan.Waiting,
+	agentv1.Progress_STAGE_HOT:     plan.Hot,
+	agentv1.Progress_STAGE_HANDED:  plan.Handed,
+}
+
+func progressOf(p *agentv1.Progress) attempt.Progress {
+	stage := cmp.Or(stages[p.Stage], plan.Staging)
+	if stage == plan.Waiting && p.Round == 0 {
+		stage = plan.Ready
+	}
+	return attempt.Progress{Stage: stage, Round: p.Round, Sent: fleet.Bytes(p.Sent), Left: fleet.Bytes(p.Left), Rate: fleet.Rate(p.Rate), Resumed: p.Resumed}
+}
+
+// sendInstructions tells the source its share, or to abort, one call at a time. It repeats
+// itself now and then, since a late call, or one from a deposed leader, may have said otherwise.
+func (f *follower) sendInstructions(ctx context.Context) {
+	for {
+		select {
+		case <-f.instruct:
+		case <-time.After(repeatInstructionsInterval):
+		case <-ctx.Done():
+			return
+		}
+		var (
+			latest reconcile.Instructions
+			ended  bool
+		)
+		f.state.with(func(*state, time.Time) { latest, ended = reconcile.InstructionsFor(f.task, f.attempt) })
+		if !ended && f.send(ctx, latest) != nil && wait.For(ctx, tick) {
+			wait.Wake(f.instruct)
+		}
+	}
+}
+
+func (f *follower) send(ctx context.Context, in reconcile.Instructions) error {
+	agent, err := f.fleet.Agent(f.attempt.From)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
+	defer cancel()
+	if in.CancelReason != "" {
+		_, err = agent.Cancel(ctx, connect.NewRequest(&agentv1.CancelRequest{Vm: f.vm, Move: f.attempt.ID, Reason: in.CancelReason}))
+	} else {
+		_, err = agent.Grant(ctx, connect.NewRequest(&agentv1.GrantRequest{Vm: f.vm, Move: f.attempt.ID, Share: shareMessage(in.Share)}))
+	}
+	return err
+}

@@ -1,0 +1,26 @@
+package health
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// Tuning: only speed depends on these numbers. All are guesses, which were tried together
+// on scenarios/bad-destinations.yaml (1.2 times its wire bound; journal/schedule.md).
+const (
+	// The first backoff of a path lasts this long. Finding out that a path is slow
+	// costs more than finding out that it fails, so a slow one is retried less often.
+	failedPathBackoff = time.Second
+	slowPathBackoff   = 10 * time.Second
+	maxPathBackoff    = 30 * time.Second
+
+	// A suspect is marked slow once its source sends this many times faster to another host.
+	confirmingSpeedup = 3
+
+	// slowHostExpiry is how long a host stays marked slow.
+	slowHostExpiry = 10 * time.Second
+
+	// minLinkRate is the least rate that is believed to be that of a link.
+	minLinkRate = fleet.Mbit
+)

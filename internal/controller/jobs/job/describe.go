@@ -1,0 +1,153 @@
+package job
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// Summary describes the job without its tasks.
+func (j *Job) Summary(now time.Time) *ferryv1.Job {
+	out := &ferryv1.Job{
+		Order: j.Order, User: j.User, Started: timestamppb.New(j.Started), Due: timestamppb.New(j.Due),
+		Outcome: j.Outcome, Plan: j.Plan, Progress: j.progress(now), Holdup: j.Holdup,
+		Bandwidth: float64(j.Limit), Paused: j.Paused && j.Outcome == "", Interventions: slices.Clip(j.Interventions),
+	}
+	if j.Outcome != "" {
+		out.Ended = timestamppb.New(j.Ended)
+	}
+	return out
+}
+
+// ChangesSince describes the job, and the tasks that have changed since it had that
+// Version. At version zero, that is all of them.
+func (j *Job) ChangesSince(version int, now time.Time) *ferryv1.Job {
+	out := j.Summary(now)
+	for _, t := range j.Tasks {
+		if t.version > version {
+			out.Moves = append(out.Moves, t.Describe())
+		}
+	}
+	return out
+}
+
+// Describe tells all there is to tell about the job.
+func (j *Job) Describe(now time.Time) *ferryv1.Job {
+	out := j.ChangesSince(0, now)
+	out.Samples = slices.Clip(j.samples)
+	return out
+}
+
+// Describe tells all there is to tell about the task.
+func (t *Task) Describe() *ferryv1.Move {
+	m := &ferryv1.Move{
+		Vm: t.VM.Name, From: t.Origin, To: t.To, Memory: int64(t.VM.Memory), Within: t.Within, Policy: ferryv1.PolicyOf(t.VM.Policy),
+		State: t.State, Reason: t.Reason, Forecast: t.forecast, Attempts: slices.Clip(t.attempts),
+	}
+	m.To = cmp.Or(m.To, m.LastAttempt().GetTo())
+	if a := t.Attempt; a != nil && !t.Over() {
+		m.Sent, m.Left, m.Round, m.Rate = int64(a.Progress.Sent), int64(a.Progress.Left), a.Progress.Round, float64(a.Progress.Rate)
+		m.Started = timestamppb.New(a.Started)
+	}
+	return m
+}
+
+func (j *Job) progress(now time.Time) *ferryv1.Progress {
+	p := &ferryv1.Progress{Vms: int32(len(j.Tasks))}
+	var done, all float64
+	for _, t := range j.Tasks {
+		bytes := float64(cmp.Or(t.forecast.GetBytes(), int64(t.VM.Memory)))
+		all += bytes
+		for _, a := range t.attempts {
+			p.Sent += a.Sent
+		}
+		switch {
+		case t.State == ferryv1.Committed:
+			p.Moved++
+			done += bytes
+		case t.State == ferryv1.Copying && t.Attempt != nil:
+			p.Moving++
+			p.Sent += int64(t.Sent)
+			done += min(float64(t.Sent), maxDoneWhileCopying*bytes)
+			if t.Stage == plan.Cold || t.Stage == plan.Hot {
+				p.Rate += float64(t.Attempt.Progress.Rate)
+			}
+		}
+	}
+	if all > 0 {
+		j.fractionDone = max(j.fractionDone, done/all)
+	}
+	p.Done = j.fractionDone
+	if j.Outcome == "" {
+		p.Left = durationpb.New(max(j.Expected.Sub(now), 0))
+	}
+	return p
+}
+
+// Restore is the inverse of Describe. Attempts that were under way are not restored:
+// the ledger says which moves are open.
+func Restore(record *ferryv1.Job) *Job {
+	j := New(record.Order, record.User, record.Started.AsTime())
+	j.Plan, j.fractionDone, j.Due, j.samples = record.Plan, record.Progress.GetDone(), record.Due.AsTime(), record.Samples
+	j.Expected = j.Started.Add(record.Plan.GetEstimate().AsDuration())
+	if j.Interventions = record.Interventions; len(j.Interventions) > 0 {
+		// The record's deadline is as of its last intervention.
+		j.Paused, j.Limit = record.Paused, fleet.Rate(record.Bandwidth)
+		j.ExtendedAt = j.Interventions[len(j.Interventions)-1].At.AsTime()
+	}
+	for _, m := range record.Moves {
+		t := j.Add(fleet.Spec{Name: m.Vm, Memory: fleet.Bytes(m.Memory)}, m.From)
+		t.To, t.Within, t.forecast, t.attempts = m.To, m.Within, m.Forecast, m.Attempts
+		if m.Policy != nil {
+			t.VM.Policy, _ = m.Policy.Apply(fleet.Policy{}) // only for the report; a move obeys the policy in the ledger
+		}
+		if m.Over() {
+			t.SetState(m.State, m.Reason)
+		}
+	}
+	if record.Over() {
+		j.Holdup = record.Holdup
+		j.End(record.Outcome, record.Ended.AsTime())
+	}
+	return j
+}
+
+// SampleIfDue calls Sample if enough time has passed. The older the job, the further
+// apart its samples are.
+func (j *Job) SampleIfDue(f plan.Fleet, now time.Time) {
+	age, n := now.Sub(j.Started), len(j.samples)
+	if n == 0 || age-j.samples[n-1].At.AsDuration() >= max(minSampleInterval, 2*age/maxSamples) {
+		j.Sample(f, now)
+	}
+}
+
+// Sample notes how much the job has sent over its bottleneck so far, for its report.
+func (j *Job) Sample(f plan.Fleet, now time.Time) {
+	crosses := plan.Crosses(f, &j.Job, j.Plan.GetBottleneck())
+	var carried int64
+	for _, t := range j.Tasks {
+		for _, a := range t.attempts {
+			if crosses(a.From, a.To) {
+				carried += a.Sent
+			}
+		}
+		if t.Attempt != nil && crosses(t.From, t.To) {
+			carried += int64(t.Sent)
+		}
+	}
+	if len(j.samples) >= maxSamples {
+		var thinned []*ferryv1.Sample // a new slice, since readers may hold the old one
+		for pair := range slices.Chunk(j.samples, 2) {
+			thinned = append(thinned, pair[0])
+		}
+		j.samples = thinned
+	}
+	j.samples = append(j.samples, &ferryv1.Sample{At: durationpb.New(now.Sub(j.Started)), Carried: carried})
+}

@@ -1,0 +1,51 @@
+package job
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A job's id becomes part of keys in the ledger.
+var validID = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
+
+// CheckOrder says what is wrong with an order, whatever the state of the fleet.
+func CheckOrder(order *ferryv1.Order) error {
+	goals := 0
+	for _, named := range []bool{order.Drain != "", len(order.Move) > 0, order.ReturnTo != ""} {
+		if named {
+			goals++
+		}
+	}
+	switch {
+	case !validID.MatchString(order.Id):
+		return fmt.Errorf("%q is not an id for a job; use up to 63 letters, digits, dots, dashes and underscores", order.Id)
+	case goals != 1:
+		return errors.New("name one of: a rack or host to drain, VMs to move, or a rack or host to return VMs to")
+	case len(order.Move) == 0 && order.To != "":
+		return errors.New("only a move takes `to`; leave it out, and cordon the hosts that should not be used")
+	case len(order.Then) > 0 && (order.Drain == "" || slices.Contains(order.Then, "")):
+		return errors.New("`then` names the racks or hosts to drain after the first")
+	case order.Deadline.AsDuration() < 0 || order.Deadline.AsDuration() >= fleet.Forever:
+		return fmt.Errorf("the deadline is %v; give it a time such as 20m", order.Deadline.AsDuration())
+	}
+	return CheckBandwidth(order.Bandwidth)
+}
+
+// CheckBandwidth says what is wrong with a job's bandwidth cap, in bytes a second.
+func CheckBandwidth(rate float64) error {
+	if rate == 0 || rate >= float64(fleet.Mbit) && !math.IsInf(rate, 1) {
+		return nil
+	}
+	return fmt.Errorf("a cap of %g bytes a second would move nothing; give 1Mbit or more, or 0 for no cap", rate)
+}
+
+// SameGoal reports whether two orders ask for the same VMs in the same places.
+func SameGoal(a, b *ferryv1.Order) bool {
+	return a.Drain == b.Drain && a.To == b.To && a.ReturnTo == b.ReturnTo && slices.Equal(a.Move, b.Move) && slices.Equal(a.Then, b.Then)
+}

@@ -1,0 +1,144 @@
+package job
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+// A Task is one VM's part in a job. It takes as many attempts as it needs.
+type Task struct {
+	plan.Move
+	Parent *Job
+	Origin string // where the job found the VM; empty until a host has confirmed that
+
+	State   string // in the API's words; change it with SetState
+	Reason  string
+	Attempt *attempt.Attempt // the one under way, or nil
+
+	Profiled       bool              // its profile was measured, and is still believed
+	NeedsWholePath bool              // it has failed while it shared its path
+	Incompatible   map[string]string // for each host that was asked, why it cannot run the VM; empty if it can
+	NotBefore      time.Time         // no attempt starts before this
+	Failures       int               // attempts that aborted without being cancelled
+	BlockedSince   time.Time         // zero unless it is unable even to try
+
+	forecast *ferryv1.Forecast
+	attempts []*ferryv1.Attempt // those that have ended
+	version  int                // the job's Version when the task last changed
+}
+
+// Add gives the job a task for a VM that is on that host.
+func (j *Job) Add(vm fleet.Spec, from string) *Task {
+	t := &Task{Move: plan.Move{Job: &j.Job, VM: vm, From: from, Within: j.Order.GetTo()}, Parent: j, Origin: from}
+	t.SetState(ferryv1.Queued, "")
+	j.Tasks, j.ByVM[vm.Name] = append(j.Tasks, t), t
+	return t
+}
+
+// Over reports whether the task has its final state. Its last attempt may still be open.
+func (t *Task) Over() bool { return t.State != ferryv1.Queued && t.State != ferryv1.Copying }
+
+// SatisfiedBy reports whether the task is done once its VM is on that host.
+func (t *Task) SatisfiedBy(h fleet.Host) bool {
+	switch {
+	case t.Parent.IsDrain():
+		return !plan.In(h, t.Parent.Order.Drain)
+	case t.Within != "":
+		return plan.In(h, t.Within)
+	}
+	return t.Origin != "" && h.Name != t.Origin
+}
+
+// SetState changes the task's state and the reason for it.
+func (t *Task) SetState(state, reason string) {
+	if t.State != state || t.Reason != reason {
+		t.State, t.Reason = state, reason
+		t.MarkChanged()
+	}
+}
+
+// MarkChanged makes the job's watchers hear of the task again.
+func (t *Task) MarkChanged() {
+	t.Parent.Version++
+	t.version = t.Parent.Version
+}
+
+// MarkBlocked notes why the task cannot even try.
+func (t *Task) MarkBlocked(reason string, now time.Time) {
+	if !t.Blocked() {
+		t.BlockedSince = now
+	}
+	t.SetState(t.State, reason)
+}
+
+// ClearBlocked undoes MarkBlocked.
+func (t *Task) ClearBlocked() { t.BlockedSince = time.Time{} }
+
+// Blocked reports whether the task is unable even to try.
+func (t *Task) Blocked() bool { return !t.BlockedSince.IsZero() }
+
+// AssumeIdle plans for a VM that has not been profiled as if it wrote nothing. That
+// books the VM's room at a destination, and refuses nothing.
+func (t *Task) AssumeIdle() {
+	t.SetProfile(precopy.Profile{Memory: t.VM.Memory, NonZero: t.VM.Memory})
+}
+
+// RecordForecast keeps what the plan now expects of the task, for the job's report.
+func (t *Task) RecordForecast() {
+	c := t.Cost()
+	t.forecast = &ferryv1.Forecast{
+		WriteRate: float64(t.Profile().WriteRate()), PathRate: float64(c.Path), Bytes: int64(c.Bytes()),
+		Time: durationpb.New(c.Time), Pause: durationpb.New(c.Silence), Slowdown: c.Slowdown,
+	}
+}
+
+// RecordAttempt adds an attempt that has ended to the job's report. A drain may try
+// for twenty minutes, so only the first attempts and the last are kept.
+func (t *Task) RecordAttempt(ended *ferryv1.Attempt) {
+	const half = keptAttempts / 2
+	if t.attempts = append(t.attempts, ended); len(t.attempts) > keptAttempts {
+		t.attempts = append(t.attempts[:half:half], t.attempts[half+1:]...)
+	}
+	t.MarkChanged()
+}
+
+// UnsettledReason says what keeps a move open although its VM runs on the destination.
+func (t *Task) UnsettledReason() string {
+	return fmt.Sprintf("%s has not told the ledger that %s runs there; see whether it can reach the store", t.To, t.VM.Name)
+}
+
+// Moves returns the tasks' own moves, for package plan to change.
+func Moves(tasks []*Task) []*plan.Move {
+	moves := make([]*plan.Move, len(tasks))
+	for i, t := range tasks {
+		moves[i] = &t.Move
+	}
+	return moves
+}
+
+// ByMove leads back from the result of Moves to the tasks.
+func ByMove(tasks []*Task) map[*plan.Move]*Task {
+	byMove := make(map[*plan.Move]*Task, len(tasks))
+	for _, t := range tasks {
+		byMove[&t.Move] = t
+	}
+	return byMove
+}
+
+// CloneWithoutBackoffs copies the tasks' moves. Each copy is barred only from the
+// hosts that cannot run its VM, and not from paths that have lately failed.
+func CloneWithoutBackoffs(tasks []*Task) []*plan.Move {
+	clones := plan.Clone(Moves(tasks))
+	for i, t := range tasks {
+		clones[i].Barred = t.Incompatible
+	}
+	return clones
+}

@@ -1,0 +1,111 @@
+package jobs
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+// A profiler asks hosts how their VMs write to memory, and caches the answers. It is safe
+// for concurrent use.
+type profiler struct {
+	fleet *inventory.Inventory
+
+	mu    sync.Mutex
+	cache map[string]cachedProfile // by VM
+}
+
+type cachedProfile struct {
+	precopy.Profile
+	expires time.Time
+}
+
+func newProfiler(hosts *inventory.Inventory) *profiler {
+	return &profiler{fleet: hosts, cache: map[string]cachedProfile{}}
+}
+
+// fetch has each host profile some of its VMs. It leaves out VMs for which no answer came.
+func (p *profiler) fetch(ctx context.Context, vmsByHost map[string][]string) map[string]precopy.Profile {
+	answers := askAll(ctx, p.fleet, vmsByHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.ProfileResponse], error) {
+		return agent.Profile(ctx, connect.NewRequest(&agentv1.ProfileRequest{Vms: vms}))
+	})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	profiles, expires := map[string]precopy.Profile{}, time.Now().Add(profileLifetime)
+	for _, answer := range answers {
+		for vm, message := range answer.Profiles {
+			profiles[vm] = message.Precopy()
+			p.cache[vm] = cachedProfile{profiles[vm], expires}
+		}
+	}
+	return profiles
+}
+
+// cached returns the recent profiles that it has of those VMs.
+func (p *profiler) cached(vms []string) map[string]precopy.Profile {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	profiles, now := map[string]precopy.Profile{}, time.Now()
+	for _, vm := range vms {
+		if c := p.cache[vm]; now.Before(c.expires) {
+			profiles[vm] = c.Profile
+		}
+	}
+	return profiles
+}
+
+func (p *profiler) forget(vm string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.cache, vm)
+}
+
+func (p *profiler) prune(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.cache, func(_ string, c cachedProfile) bool { return now.After(c.expires) })
+}
+
+func vmNames(tasks []*job.Task) []string {
+	names := make([]string, len(tasks))
+	for i, t := range tasks {
+		names[i] = t.VM.Name
+	}
+	return names
+}
+
+// askAll makes one call to each host, about some of its VMs. It makes all the calls at
+// once, and returns the answers that came in time, by host.
+func askAll[T any](
+	ctx context.Context, hosts *inventory.Inventory, vmsByHost map[string][]string,
+	call func(context.Context, agentv1.AgentServiceClient, []string) (*connect.Response[T], error),
+) map[string]*T {
+	ctx, cancel := context.WithTimeout(ctx, agentCallTimeout)
+	defer cancel()
+	var (
+		calls   sync.WaitGroup
+		mu      sync.Mutex
+		answers = map[string]*T{}
+	)
+	for host, vms := range vmsByHost {
+		if agent, err := hosts.Agent(host); err == nil {
+			calls.Go(func() {
+				if answer, err := call(ctx, agent, vms); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					answers[host] = answer.Msg
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return answers
+}

@@ -1,0 +1,54 @@
+package reconcile
+
+import (
+	"maps"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A Forecast is a copy of the booked moves, which can be simulated while the state goes on changing.
+type Forecast struct {
+	hosts plan.Fleet
+	moves []*plan.Move
+	jobs  []*job.Job // of each move
+}
+
+// Forecast copies what Simulate needs. The view must be of Scope.
+func (s *State) Forecast(v *job.View) Forecast {
+	v.ApplyCordons(s.running)
+	booked := s.Bookings(v).Tasks
+	f := Forecast{hosts: s.health.Derate(v.Fleet), moves: plan.Clone(job.Moves(booked))}
+	for _, t := range booked {
+		f.jobs = append(f.jobs, t.Parent)
+	}
+	return f
+}
+
+// Simulate says how long each job has left. It leaves out jobs of which no move can end.
+func (f Forecast) Simulate() map[*job.Job]time.Duration {
+	left := map[*job.Job]time.Duration{}
+	for i, end := range plan.Simulate(f.hosts, f.moves) {
+		if end < fleet.Forever {
+			left[f.jobs[i]] = max(left[f.jobs[i]], end)
+		}
+	}
+	return left
+}
+
+// Room returns the view's fleet as it will be once every booked move has arrived and none
+// has left. The view must be of Scope, and is changed.
+func (s *State) Room(v *job.View) plan.Fleet {
+	v.ApplyCordons(s.running)
+	for _, t := range s.Bookings(v).Tasks {
+		if h := v.Fleet[t.To]; h != nil {
+			groups := map[string]int{} // a copy, since the inventory shares the host's own
+			maps.Copy(groups, h.Groups)
+			groups[t.VM.Group]++
+			h.Used, h.Groups = h.Used+t.VM.Memory, groups
+		}
+	}
+	return v.Fleet
+}

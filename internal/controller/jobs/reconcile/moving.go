@@ -1,0 +1,236 @@
+package reconcile
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
+	"github.com/tallowmere/ferry/internal/controller/jobs/health"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// This file follows a task that has an attempt, from the attempt's start to its end.
+
+// jobPaused is why a move that was set up ahead of its turn is cancelled. A pause may last
+// for days, and a VM with an open move can be neither deleted nor given another policy.
+const jobPaused = "its job is paused"
+
+func (s *State) startAttempt(t *job.Task, grant plan.Grant, now time.Time) {
+	t.Share = grant.Share
+	t.RecordForecast()
+	s.addAttempt(t, fleet.Move{ID: s.newMoveID(), From: t.From, To: t.To}, now)
+	s.out.add(StartMove{Task: t, Attempt: t.Attempt, PathRate: grant.Path, TimeLeft: t.Parent.Cutoff().Sub(now)})
+}
+
+// attachToOpenMoves follows the moves that another leader began. A move that no job wants
+// is followed too, since it holds memory, but it gets a task that is already over, and so
+// is cancelled.
+func (s *State) attachToOpenMoves(t turn) {
+	next := s.nextTasks()
+	for name, vm := range t.view.VMs {
+		if !vm.Move.UnderWay() || s.moving[name] != nil {
+			continue
+		}
+		task, to := next[name], t.view.Fleet[vm.Move.To]
+		if task == nil || to == nil || !task.SatisfiedBy(to.Host) {
+			task = job.New(nil, "", t.now).Add(vm.Spec, vm.Move.From)
+			task.SetState(ferryv1.Aborted, "no job asks for this move")
+		}
+		task.VM = vm.Spec
+		if !task.Profiled {
+			task.AssumeIdle()
+		}
+		s.addAttempt(task, vm.Move, t.now)
+		s.out.add(AttachToMove{task, task.Attempt})
+	}
+}
+
+func (s *State) addAttempt(t *job.Task, move fleet.Move, now time.Time) {
+	t.Attempt, t.From, t.To, t.Stage = attempt.New(move, now), move.From, move.To, plan.Staging
+	t.Origin = cmp.Or(t.Origin, move.From)
+	s.moving[t.VM.Name] = t
+}
+
+// RecordProgress takes in a source's report on an attempt of the task. It reports whether
+// the move has reached another stage, in which case the links should be shared anew.
+func (s *State) RecordProgress(t *job.Task, a *attempt.Attempt, p attempt.Progress, now time.Time) (newStage bool) {
+	if t.Attempt != a {
+		return false
+	}
+	sentPages, instruct := a.RecordProgress(p, now)
+	if instruct {
+		s.out.add(InstructSource{a})
+	}
+	if sentPages && !t.Over() {
+		t.SetState(ferryv1.Copying, "")
+		t.MarkChanged()
+	}
+	newStage = p.Stage != t.Stage
+	t.Stage, t.Sent, t.Left, t.Lags = p.Stage, p.Sent, p.Left, a.Measure(t.Share.Rate, now)
+	t.ClearBlocked()
+
+	if a.AboveCrawl(t.Cost().Path) {
+		if host, rate := s.health.ConfirmSuspect(pathOf(t), p.Rate, now); host != "" {
+			s.out.add(WarnOfSlowHost{host, rate})
+			s.unplaceMovesTo(host)
+		}
+	}
+	return newStage
+}
+
+// ReleaseLinks is for an attempt whose source has stopped reporting. Whatever has become
+// of the move, the links are not kept idle for it.
+func ReleaseLinks(t *job.Task, a *attempt.Attempt) {
+	if t.Attempt == a {
+		t.Stage = plan.Handed
+	}
+}
+
+func pathOf(t *job.Task) health.Path { return health.Path{From: t.From, To: t.To} }
+
+// reviewAttempts closes the attempts that have ended, cancels those that should not go on,
+// and gives up the tasks that cannot wait for theirs any longer.
+func (s *State) reviewAttempts(t turn) {
+	next := s.nextTasks()
+	for name, task := range s.moving {
+		a, vm := task.Attempt, t.view.VMs[name]
+		evidence := attempt.Evidence{Record: vm.VM, Destination: t.view.Destinations[name], Cutoff: task.Parent.Cutoff(), Due: task.Parent.Due}
+		status := a.Review(evidence, t.now)
+		if status == attempt.Closed {
+			s.closeAttempt(task, a.FinalReport(vm.VM, vm.Stale, t.now), t.now)
+			continue
+		}
+
+		if reason := cancelReason(task, next[name], s.health, t); reason != "" {
+			s.out.cancel(a, reason)
+		} else if !a.SourceIsDone() && a.WorthRestarting(task.Cost().Path, t.now) {
+			s.restartElsewhere(task, t)
+		}
+
+		if task.Over() {
+			continue
+		}
+		switch status {
+		case attempt.Unsettled:
+			s.out.finish(task, ferryv1.Committed, "") // its memory stays booked, and a drain waits for the ledger
+		case attempt.Overdue:
+			likely := a.LikelyOutcome(vm.VM, vm.State)
+			s.out.finish(task, likely.State, likely.Reason)
+		case attempt.Stuck:
+			likely := a.LikelyOutcome(vm.VM, vm.State)
+			s.failIfStuck(task, likely.State, likely.Reason, t)
+		}
+	}
+}
+
+// cancelReason says why the task's attempt should be cancelled. It is empty if the attempt
+// should go on. next is the task that has the best claim on the VM.
+func cancelReason(task, next *job.Task, hosts *health.Tracker, t turn) string {
+	a := task.Attempt
+	to := t.view.Fleet[a.To]
+	notBegun := task.Share.Rate == 0 && task.Sent == 0
+	slowSince, _ := hosts.SlowSince(a.To)
+	switch {
+	case task.Over():
+		return cmp.Or(task.Reason, "its job has ended")
+	case t.now.After(task.Parent.Cutoff()):
+		return "its deadline has come"
+	case !t.view.Fleet.Welcomes(&task.Move, a.To):
+		return a.To + " has stopped taking VMs"
+	case next != nil && next != task && (notBegun || !next.SatisfiedBy(to.Host)):
+		return "job " + next.Parent.ID() + " has taken it over"
+	case notBegun && task.Stage == plan.Ready && task.Parent.Paused:
+		return jobPaused
+	case a.To == task.Within:
+		return "" // the remaining cases look for a better destination, and the order allows no other
+	case to.Silent && task.Sent == 0:
+		// Once pages flow, the source is the better judge of whether the destination is alive.
+		return a.To + " does not answer"
+	case slowSince.After(a.Started) && float64(task.Sent) <= maxSentToLeaveSlowHost*float64(task.Cost().Bytes()):
+		return a.To + " has turned out to be slow"
+	case notBegun:
+		return hosts.BackoffReason(pathOf(task), t.now)
+	}
+	return ""
+}
+
+// restartElsewhere cancels a move that crawls, if another destination might be faster.
+func (s *State) restartElsewhere(task *job.Task, t turn) {
+	if s.health.BlameSource(pathOf(task), t.now) {
+		return
+	}
+	var intake fleet.Rate // of the destination, from all the moves that crawl to it
+	for _, other := range s.moving {
+		switch a := other.Attempt; {
+		case !a.Crawling():
+		case a.To == task.To:
+			intake += a.CrawlRate(t.now)
+		case a.From != task.From && other.Stage == plan.Cold && !t.view.In(a.To, t.view.Fleet[task.To].Rack):
+			return // a move between other hosts crawls too, so the cause is not this destination
+		}
+	}
+	if !s.placer.hasAlternative(task, s.Bookings(t.view).Tasks, t) {
+		task.Attempt.RestartCrawl(t.now)
+		return
+	}
+	reason := fmt.Sprintf("the path to %s carries only %v", task.To, intake)
+	s.health.Suspect(pathOf(task), intake, reason, t.now)
+	s.out.cancel(task.Attempt, reason)
+}
+
+// closeAttempt ends the task's attempt, which frees the memory that was booked for it.
+func (s *State) closeAttempt(t *job.Task, report trace.Report, now time.Time) {
+	a := t.Attempt
+	delete(s.moving, t.VM.Name)
+	t.Attempt, t.Stage, t.Share, t.Sent, t.Left, t.Lags = nil, plan.Queued, plan.Share{}, 0, 0, 0
+	s.out.add(MoveEnded{t, a, report})
+
+	unwanted := t.Parent.ID() == ""
+	neverBegan := a.CancelReason() == jobPaused && report.Outcome == trace.Aborted && report.Sent == 0
+	if unwanted || neverBegan {
+		return // no job's report should mention it
+	}
+	t.RecordAttempt(ferryv1.AttemptOf(a.Move, report))
+	switch {
+	case t.Over():
+	case report.Outcome == trace.Moved:
+		t.SetState(ferryv1.Committed, "")
+	case report.Outcome == trace.Lost:
+		t.SetState(ferryv1.Lost, report.Reason)
+	default:
+		s.retry(t, a, report, now)
+	}
+	s.out.add(SaveTask{t})
+}
+
+// retry queues a task again after an attempt that aborted, and avoids what caused that.
+func (s *State) retry(t *job.Task, a *attempt.Attempt, report trace.Report, now time.Time) {
+	t.SetState(ferryv1.Queued, report.Reason)
+	t.To = ""
+	t.ClearBlocked()
+	s.PlaceAgain()
+	if a.CancelReason() != "" {
+		return
+	}
+	if t.Failures++; t.Failures >= maxFailures && !t.Parent.IsDrain() {
+		t.SetState(ferryv1.Aborted, report.Reason)
+		return
+	}
+	delay := min(firstRetryDelay<<min(t.Failures-1, maxFailures), maxRetryDelay)
+	switch {
+	case report.DestinationFailed && a.To != t.Within:
+		s.health.BackOffPath(health.Path{From: a.From, To: a.To}, "the last move there failed: "+report.Reason, now)
+		delay = 0 // there are other destinations to try
+	case !report.DestinationFailed && a.HasReport() && report.Sent > 0 && t.Failures > 1:
+		// One abort may be due to a burst. After two, either the profile is wrong or
+		// the move cannot share its path.
+		t.Profiled, t.NeedsWholePath = false, true
+		s.out.add(ForgetProfile{t.VM.Name})
+	}
+	t.NotBefore = now.Add(delay)
+}

@@ -1,0 +1,126 @@
+package reconcile
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/controller/jobs/health"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+)
+
+// A placer keeps the destinations of queued tasks good, and away from unhealthy hosts.
+type placer struct {
+	health        *health.Tracker
+	dueAt         time.Time // of the next routine placement
+	usesUnhealthy bool      // the last placement could not do without unhealthy hosts
+}
+
+// place finds destinations for the tasks that lack a good one. Now and then it checks the
+// others too, since free memory and link rates change. It reports whether it did either.
+func (p *placer) place(booked []*job.Task, t turn) bool {
+	urgent := false
+	for _, task := range booked {
+		if task.Attempt != nil {
+			continue
+		}
+		task.Barred = p.barred(task, t.now)
+		if task.To != "" && task.To != task.Within {
+			unhealthy := t.view.Fleet[task.To].Silent || task.Barred[task.To] != ""
+			urgent = urgent || unhealthy && !p.usesUnhealthy || !t.view.Fleet.Welcomes(&task.Move, task.To)
+		}
+	}
+	if len(booked) == 0 || !urgent && t.now.Before(p.dueAt) {
+		return false
+	}
+	byMove := job.ByMove(booked)
+	for _, b := range p.placePreferringHealthy(booked, t) {
+		task := byMove[b.Move]
+		task.MarkBlocked(b.Reason, t.now)
+		if b.Kind == plan.Policy && task.Profiled {
+			task.Profiled, task.NotBefore = false, t.now.Add(reprofileDelay) // the VM may be in a burst
+		}
+	}
+	p.dueAt = t.now.Add(placementInterval)
+	return true
+}
+
+// barred returns the hosts that a task may not go to now, and why. A host that its order
+// names is never barred for having failed, since there is no other.
+func (p *placer) barred(task *job.Task, now time.Time) map[string]string {
+	avoided := p.health.Avoided(task.From, now)
+	delete(avoided, task.Within)
+	barred := map[string]string{}
+	maps.Copy(barred, task.Incompatible)
+	maps.Copy(barred, avoided)
+	return barred
+}
+
+// placePreferringHealthy avoids silent hosts, slow hosts and failed paths, unless that
+// leaves a VM with nowhere to go. Such trouble often passes, while a plan made around it
+// could fill the other hosts in such a way that the last VMs never fit.
+func (p *placer) placePreferringHealthy(booked []*job.Task, t turn) []plan.Blocker {
+	moves, fallback := job.Moves(booked), job.CloneWithoutBackoffs(booked)
+	p.usesUnhealthy = false
+	blockers := plan.Place(t.derated, moves)
+	if len(blockers) == 0 {
+		return nil
+	}
+	recovered, anySilent := t.view.AssumeAnswering(func(host string) bool {
+		since, silent := t.view.SilentSince[host]
+		return !silent || t.now.Sub(since) < silentHostGrace
+	})
+	if !anySilent && p.health.AllHealthy() {
+		return blockers
+	}
+	fewer := plan.Place(recovered, fallback)
+	if len(fewer) >= len(blockers) {
+		return blockers
+	}
+	p.useUnhealthy(booked, fallback, t)
+	for i, b := range fewer {
+		fewer[i].Move = moves[slices.Index(fallback, b.Move)]
+	}
+	return fewer
+}
+
+// useUnhealthy gives the tasks the destinations of their clones, and lifts the marks and
+// backoffs that stand in the way.
+func (p *placer) useUnhealthy(booked []*job.Task, clones []*plan.Move, t turn) {
+	p.usesUnhealthy = true
+	for _, m := range clones {
+		if m.Stage == plan.Queued && p.health.ClearSlow(m.To) {
+			unplace(booked, m.To)
+			t.derated[m.To] = t.view.Fleet[m.To]
+		}
+	}
+	for i, task := range booked {
+		task.Follow(clones[i])
+		if task.Attempt != nil {
+			continue
+		}
+		if notBefore := p.health.Insist(pathOf(task)); notBefore.After(task.NotBefore) && task.To != task.Within {
+			task.NotBefore, task.Held = notBefore, true
+		}
+	}
+}
+
+// hasAlternative reports whether another host would take the task's VM, without some other
+// VM having to go to its present destination in exchange.
+func (p *placer) hasAlternative(task *job.Task, booked []*job.Task, t turn) bool {
+	i := slices.Index(booked, task)
+	if i < 0 {
+		return false
+	}
+	moves := plan.Clone(job.Moves(booked))
+	moves[i].Stage, moves[i].Sent, moves[i].Barred = plan.Queued, 0, p.barred(task, t.now)
+	moves[i].Barred[task.To] = "the host is slow"
+	plan.Place(t.derated, moves)
+	for k, m := range moves {
+		if m.To == task.To && booked[k].To != task.To {
+			return false
+		}
+	}
+	return moves[i].To != ""
+}

@@ -1,0 +1,153 @@
+// Package reconcile decides what to do next for the jobs that are running.
+//
+// A job is a goal, not a script: "these VMs are off that rack". Each call of Reconcile
+// compares every goal with the ledger, and asks package plan what to do about the
+// difference. A failed move, a dead host, a job that overlaps another and a change of
+// leader are thus all the same case. Bookings are worked out anew each time, so none can leak.
+//
+// A VM counts as moved when the ledger says that its move has settled. If the ledger
+// does not hear of it for long, a move takes the hosts' word, but a drain never does.
+//
+// The package does no I/O, reads no clock and takes no lock. It returns actions, which
+// package jobs carries out.
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+)
+
+// Reconcile is one turn of the runner's loop. The view must be of Scope. Reconcile
+// reports whether it placed tasks, in which case the caller should call PacePlacement.
+func (s *State) Reconcile(v *job.View, now time.Time) (placed bool) {
+	v.ApplyCordons(s.running)
+	s.clearSlowHosts(now)
+	t := turn{view: v, derated: s.health.Derate(v.Fleet), now: now}
+
+	// Learn what has happened.
+	s.reviewAttempts(t)
+	s.updateJobs(t)
+	s.attachToOpenMoves(t)
+	s.reviewWaitingTasks(t)
+
+	// Do what is left to do.
+	booked := s.Bookings(v).Tasks
+	s.fetchMissingProfiles(booked, t)
+	placed = s.placer.place(booked, t)
+	s.shareLinks(booked, t)
+	s.recordCordons(v)
+
+	s.running = slices.DeleteFunc(s.running, func(j *job.Job) bool { return s.endIfDone(j, booked, t) })
+	return placed
+}
+
+// A turn is what all the steps of one call of Reconcile go by.
+type turn struct {
+	view *job.View
+	// derated is the view's fleet with the link rates that slow hosts seem to have. It
+	// serves to choose destinations and to share links, never to give anything up.
+	derated plan.Fleet
+	now     time.Time
+}
+
+// clearSlowHosts clears the marks that have expired, and those on hosts that some move
+// cannot avoid. A mark serves only to choose among hosts.
+func (s *State) clearSlowHosts(now time.Time) {
+	if len(s.health.SlowHosts()) == 0 {
+		return
+	}
+	cleared := s.health.ExpireSlow(now)
+	for _, t := range s.nextTasks() {
+		for _, host := range []string{t.From, t.Within} {
+			if s.health.ClearSlow(host) {
+				cleared = append(cleared, host)
+			}
+		}
+	}
+	s.unplaceMovesTo(cleared...)
+}
+
+// updateJobs brings the jobs' deadlines up to date, and finds the VMs that drains have to move.
+func (s *State) updateJobs(t turn) {
+	for _, j := range s.running {
+		j.ExtendIfPaused(t.now)
+		j.SampleIfDue(t.view.Fleet, t.now)
+		j.Deadline = j.Due.Sub(t.now)
+		j.AddVMsToDrain(t.view)
+		if j.IsDrain() && !j.Surveyed {
+			s.out.add(Survey{j})
+		}
+	}
+}
+
+// fetchMissingProfiles asks for the profiles that tasks lack. Until it has one, a queued
+// task is held, and a move that is under way gets its whole path.
+func (s *State) fetchMissingProfiles(booked []*job.Task, t turn) {
+	lacking := map[string][]*job.Task{}
+	for _, task := range booked {
+		task.Alone = task.NeedsWholePath || !task.Profiled && task.Attempt != nil
+		if task.Profiled || task.Over() || task.Stage == plan.Handed {
+			continue
+		}
+		if task.Profile().Memory == 0 {
+			task.AssumeIdle()
+		}
+		if !t.now.Before(task.NotBefore) && !t.view.Fleet[task.From].Silent {
+			lacking[task.From] = append(lacking[task.From], task)
+		}
+	}
+	for host, tasks := range lacking {
+		s.out.add(FetchProfiles{host, tasks})
+	}
+}
+
+// shareLinks starts moves and changes their shares of the links, as the schedule says.
+func (s *State) shareLinks(booked []*job.Task, t turn) {
+	byMove := job.ByMove(booked)
+	for _, grant := range plan.Schedule(t.derated, job.Moves(booked)) {
+		task := byMove[grant.Move]
+		if task.Attempt == nil {
+			s.startAttempt(task, grant, t.now)
+			continue
+		}
+		if task.Attempt.ChangeShare(task.Share.Rate, grant.Share.Rate, t.now) {
+			s.out.add(InstructSource{task.Attempt})
+		}
+		task.Share = grant.Share
+	}
+}
+
+// recordCordons has the ledger say that drained hosts take no VMs, and puts back the
+// cordons that a restored store has lost.
+func (s *State) recordCordons(v *job.View) {
+	hosts := slices.DeleteFunc(slices.Concat(v.PendingCordons, v.LostCordons), func(h string) bool { return v.Unsure[h] != nil })
+	if len(hosts) > 0 {
+		s.out.add(Cordon{hosts})
+	}
+}
+
+// endIfDone ends the job if nothing is left to do for it, and reports whether it did.
+func (s *State) endIfDone(j *job.Job, booked []*job.Task, t turn) bool {
+	j.Holdup = nil
+	if slices.ContainsFunc(j.Tasks, func(task *job.Task) bool { return !task.Over() }) {
+		return false
+	}
+	outcome := j.Result()
+	if j.IsDrain() {
+		j.Holdup = j.FindHoldup(booked, t.view)
+	}
+	if j.Holdup != nil {
+		if t.now.Before(j.Cutoff()) && j.Cancellation() == nil {
+			return false
+		}
+		outcome = ferryv1.Partial
+	}
+	j.Sample(t.view.Fleet, t.now)
+	j.End(outcome, t.now)
+	s.out.add(JobEnded{j})
+	return true
+}

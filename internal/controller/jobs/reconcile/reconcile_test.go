@@ -1,0 +1,193 @@
+package reconcile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
+	"github.com/tallowmere/ferry/internal/controller/jobs/health"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// A story is one job for the VM "a", which is on r0h0 and can go to r1h0 or r2h0.
+type story struct {
+	*State
+	now   time.Time
+	hosts map[string]*plan.Host
+	vm    job.VM
+	job   *job.Job
+	task  *job.Task
+}
+
+func newStory(order *ferryv1.Order) *story {
+	moves := 0
+	s := &story{now: time.Unix(1e9, 0), hosts: map[string]*plan.Host{}}
+	s.State = NewState(health.NewTracker(), func() string { moves++; return fmt.Sprint("move", moves) })
+	for _, name := range []string{"r0h0", "r1h0", "r2h0"} {
+		s.hosts[name] = &plan.Host{Host: fleet.Host{Name: name, Rack: name[:2], Memory: fleet.GiB, Link: 10 * fleet.Gbit}}
+	}
+	s.vm = job.VM{VM: fleet.VM{Spec: fleet.Spec{Name: "a", Memory: fleet.GiB, Policy: fleet.DefaultPolicy}, Host: "r0h0"}, State: ferryv1.Running}
+	s.hosts["r0h0"].Cordoned = order.Drain != ""
+
+	order.Id, order.Deadline = "j", durationpb.New(time.Minute)
+	s.job = job.New(order, "ann", s.now)
+	s.job.Surveyed = true
+	s.task = s.job.Add(s.vm.Spec, s.vm.Host)
+	s.task.AssumeIdle()
+	s.task.Profiled = true
+	s.Start(s.job)
+	return s
+}
+
+func (s *story) view() *job.View {
+	v := &job.View{Fleet: plan.Fleet{}, VMs: map[string]job.VM{"a": s.vm}, SilentSince: map[string]time.Time{}}
+	for name, h := range s.hosts {
+		if v.Fleet[name] = new(*h); h.Silent {
+			v.SilentSince[name] = s.job.Started
+		}
+	}
+	return v
+}
+
+// turn lets time pass, reconciles, and sums up the actions that an agent or a watcher would notice.
+func (s *story) turn(after time.Duration) string {
+	s.now = s.now.Add(after)
+	s.Reconcile(s.view(), s.now)
+	var did []string
+	for _, action := range s.TakeActions() {
+		switch a := action.(type) {
+		case StartMove:
+			s.vm.Move = a.Attempt.Move
+			s.vm.Move.State = fleet.Open
+			did = append(did, "start to "+a.Attempt.To)
+		case AttachToMove:
+			did = append(did, "attach to "+a.Attempt.ID)
+		case InstructSource:
+			if a.Attempt.CancelReason() != "" {
+				did = append(did, "cancel")
+			}
+		case FetchProfiles:
+			did = append(did, "profile")
+		case WarnOfSlowHost:
+			did = append(did, a.Host+" is slow")
+		case JobEnded:
+			did = append(did, "end "+a.Job.Outcome)
+		}
+	}
+	return strings.Join(slices.Compact(did), ", ")
+}
+
+// sends has the source report that its first pass runs at that rate, for that long.
+func (s *story) sends(rate fleet.Rate, span time.Duration) {
+	for end := s.now.Add(span); s.now.Before(end); {
+		s.now = s.now.Add(100 * time.Millisecond)
+		sent := s.task.Sent + rate.In(100*time.Millisecond)
+		s.RecordProgress(s.task, s.task.Attempt, attempt.Progress{Stage: plan.Cold, Round: 1, Sent: sent, Left: fleet.GiB - sent, Rate: rate}, s.now)
+	}
+}
+
+// ends has the source close the move in the ledger, and report.
+func (s *story) ends(report trace.Report) {
+	if s.vm.Move.State = fleet.Aborted; report.Outcome == trace.Moved {
+		s.vm.Move.State, s.vm.Host = fleet.Settled, s.vm.Move.To
+	}
+	s.task.Attempt.RecordEnd(&report, nil)
+}
+
+// A step changes the world, lets time pass, and says what the next turn must do.
+type step struct {
+	change func(*story)
+	after  time.Duration
+	want   string
+}
+
+func TestStories(t *testing.T) {
+	var (
+		drain = func() *ferryv1.Order { return &ferryv1.Order{Drain: "r0"} }
+		named = func() *ferryv1.Order { return &ferryv1.Order{Move: []string{"a"}, To: "r1h0"} }
+
+		starts   = step{want: "start to r1h0"}
+		commits  = func(s *story) { s.ends(trace.Report{Outcome: trace.Moved}) }
+		aborts   = func(s *story) { s.ends(trace.Report{Outcome: trace.Aborted, Sent: 1}) }
+		breaks   = func(s *story) { s.ends(trace.Report{Outcome: trace.Aborted, DestinationFailed: true}) }
+		crawls   = func(s *story) { s.sends(100*fleet.Mbit, 2*time.Second) }
+		runsFast = func(s *story) { s.sends(9*fleet.Gbit, 300*time.Millisecond) }
+		silent   = func(host string) func(*story) { return func(s *story) { s.hosts[host].Silent = true } }
+		openMove = func(to string) func(*story) {
+			return func(s *story) { s.vm.Move = fleet.Move{ID: "old", From: "r0h0", To: to, State: fleet.Open} }
+		}
+		cancelJob = func(s *story) { s.job.Steer(&ferryv1.SteerJobRequest{Cancel: true}, "bob", s.now) }
+	)
+	tests := []struct {
+		name  string
+		order *ferryv1.Order
+		steps []step
+	}{
+		{"a drain", drain(), []step{starts, {}, {change: commits, want: "end drained"}}},
+		{"a failed destination is replaced at once", drain(), []step{starts, {change: breaks, want: "start to r2h0"}}},
+		{"a named destination is retried after a delay", named(), []step{starts, {change: breaks}, {after: firstRetryDelay, want: "start to r1h0"}}},
+		{"after two aborts the VM is profiled again", named(), []step{
+			starts, {change: aborts}, {after: time.Second, want: "start to r1h0"}, {change: aborts}, {after: time.Second, want: "profile"},
+		}},
+		{"a move waits a while for its source", named(), []step{
+			{change: silent("r0h0")}, {after: blockedTimeout}, {after: time.Second, want: "end aborted"},
+		}},
+		{"a drain waits for its source until its deadline", drain(), []step{
+			{change: silent("r0h0")}, {after: 59 * time.Second}, {after: time.Second, want: "end partial"},
+		}},
+		{"a destination falls silent before any page is sent", drain(), []step{starts, {change: silent("r1h0"), want: "cancel"}}},
+		{"once pages flow, the source judges the destination", drain(), []step{starts, {change: runsFast}, {change: silent("r1h0")}}},
+		{"a crawl is tried elsewhere, and the destination blamed", drain(), []step{
+			starts, {change: crawls, want: "cancel"}, {change: aborts, want: "start to r2h0"}, {change: runsFast, want: "r1h0 is slow"},
+		}},
+		{"a source that crawls everywhere is left to finish", drain(), []step{
+			starts, {change: crawls, want: "cancel"}, {change: aborts, want: "start to r2h0"}, {change: crawls}, {change: crawls},
+		}},
+		{"a crawl to a named destination goes on", named(), []step{starts, {change: crawls}}},
+		{"another leader's move is taken over", named(), []step{{change: openMove("r1h0"), want: "attach to old"}, {}}},
+		{"a move that no job wants is cancelled", named(), []step{{change: openMove("r2h0"), want: "attach to old"}, {want: "cancel"}}},
+		{"a cancelled job waits for its move, which may still commit", named(), []step{
+			starts, {change: cancelJob, want: "cancel"}, {change: commits, want: "end committed"},
+		}},
+		{"the ledger outweighs a source that has vanished", named(), []step{starts, {want: "end committed", change: func(s *story) {
+			s.vm.Host, s.vm.Move.State = "r1h0", fleet.Settled
+			s.task.Attempt.RecordEnd(nil, errors.New("no route to host"))
+		}}}},
+	}
+	for _, test := range tests {
+		s := newStory(test.order)
+		for i, step := range test.steps {
+			if step.change != nil {
+				step.change(s)
+			}
+			if got := s.turn(step.after); got != step.want {
+				t.Errorf("%s: step %d did %s, want %s", test.name, i, cmp.Or(got, "nothing"), cmp.Or(step.want, "nothing"))
+				break
+			}
+		}
+	}
+}
+
+// A host that stalls for a second looks slow for ten, and a deadline is far longer.
+func TestNoMoveIsGivenUpForWhatItsDestinationOnlySeemsToCarry(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0"})
+	delete(s.hosts, "r2h0")
+	s.health.MarkSlow("r1h0", fleet.Mbit, s.now)
+	v := s.view()
+	derated := s.health.Derate(v.Fleet)
+	plan.Place(derated, []*plan.Move{&s.task.Move})
+	if s.reviewWaitingTasks(turn{v, derated, s.now}); s.task.Over() || s.task.Cost().Time < time.Minute {
+		t.Errorf("the move is %s (%s), and forecast to take %v", s.task.State, s.task.Reason, s.task.Cost().Time)
+	}
+}

@@ -1,0 +1,136 @@
+package reconcile
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/health"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+// A State is the running jobs and the moves that are under way.
+type State struct {
+	running []*job.Job           // oldest first
+	moving  map[string]*job.Task // by VM: the tasks that have an attempt
+
+	health    *health.Tracker
+	placer    placer
+	out       outbox
+	newMoveID func() string
+}
+
+// NewState returns a state without jobs. newMoveID must never repeat itself.
+func NewState(hosts *health.Tracker, newMoveID func() string) *State {
+	return &State{moving: map[string]*job.Task{}, health: hosts, placer: placer{health: hosts}, newMoveID: newMoveID}
+}
+
+// Start adds a job that has been admitted, and is recorded in the ledger.
+func (s *State) Start(j *job.Job) {
+	s.running = append(s.running, j)
+	s.unplaceMovesTo(s.health.SlowHosts()...) // admission has placed moves as if no host were slow
+}
+
+// Jobs returns the jobs that have not ended, oldest first.
+func (s *State) Jobs() []*job.Job { return slices.Clip(s.running) }
+
+// TakeActions returns what has to be done since it was last called, in order.
+func (s *State) TakeActions() []Action {
+	actions := s.out
+	s.out = nil
+	return actions
+}
+
+// Scope is the part of the fleet that the running jobs and moves concern.
+func (s *State) Scope() job.Scope {
+	scope := job.Scope{VMs: slices.Collect(maps.Keys(s.moving)), Destinations: map[string]string{}}
+	for vm, t := range s.moving {
+		scope.Destinations[vm] = t.Attempt.To
+	}
+	for _, j := range s.running {
+		scope.Include(j)
+	}
+	return scope
+}
+
+// Bookings works out what the running jobs have claimed.
+func (s *State) Bookings(v *job.View) job.Bookings {
+	b := job.Bookings{Next: s.nextTasks(), Moving: s.moving}
+	for _, j := range s.running {
+		for _, t := range j.Tasks {
+			startsNext := b.Next[t.VM.Name] == t && s.moving[t.VM.Name] == nil
+			if (startsNext || t.Attempt != nil) && needsRoom(t, v) {
+				b.Tasks = append(b.Tasks, t)
+			}
+		}
+	}
+	for _, t := range s.moving {
+		if !slices.Contains(s.running, t.Parent) && needsRoom(t, v) {
+			b.Tasks = append(b.Tasks, t)
+		}
+	}
+	return b
+}
+
+// needsRoom reports whether memory has to be set aside for the task's VM at a destination.
+func needsRoom(t *job.Task, v *job.View) bool {
+	vm, exists := v.VMs[t.VM.Name]
+	if !exists || vm.State == ferryv1.Lost || t.Attempt != nil && t.Attempt.Orphaned() {
+		return false
+	}
+	// Once its move has settled, a VM counts at its destination by itself.
+	atSource := vm.Host == t.From
+	hostsKnown := v.Fleet[t.From] != nil && (t.To == "" || v.Fleet[t.To] != nil)
+	return atSource && hostsKnown
+}
+
+// nextTasks picks, for each VM, the one task that may move it next.
+func (s *State) nextTasks() map[string]*job.Task {
+	next := map[string]*job.Task{}
+	for _, j := range s.running {
+		for _, t := range j.Tasks {
+			if ahead := next[t.VM.Name]; !t.Over() && (ahead == nil || j.Overtakes(ahead.Parent)) {
+				next[t.VM.Name] = t
+			}
+		}
+	}
+	return next
+}
+
+// SetProfile takes in the answer to FetchProfiles.
+func (s *State) SetProfile(t *job.Task, p precopy.Profile) {
+	t.SetProfile(p)
+	t.Profiled = true
+	s.PlaceAgain()
+}
+
+// PlaceAgain makes the next turn check every queued task's destination.
+func (s *State) PlaceAgain() { s.placer.dueAt = time.Time{} }
+
+// PacePlacement puts off the next routine placement, by more the longer this turn took.
+// Searching a full fleet can be slow, and must leave the loop time to share the links.
+func (s *State) PacePlacement(took time.Duration) {
+	s.placer.dueAt = s.placer.dueAt.Add(placementRestFactor * took)
+}
+
+// unplaceMovesTo takes away the destination of the moves that are queued for those hosts,
+// and with it the forecasts that were made for their links.
+func (s *State) unplaceMovesTo(hosts ...string) {
+	for _, host := range hosts {
+		s.PlaceAgain()
+		for _, j := range s.running {
+			unplace(j.Tasks, host)
+		}
+	}
+}
+
+func unplace(tasks []*job.Task, host string) {
+	for _, t := range tasks {
+		if t.To == host && t.Stage == plan.Queued && !t.Over() {
+			t.To = ""
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package reconcile
+
+import (
+	"cmp"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+)
+
+// reviewWaitingTasks looks at each task that has no attempt. The task may be done, have to
+// be given up, or be ready for an attempt.
+func (s *State) reviewWaitingTasks(t turn) {
+	next := s.nextTasks()
+	for _, j := range s.running {
+		for _, task := range j.Tasks {
+			if task.Over() || task.Attempt != nil {
+				continue
+			}
+			task.Held = true // until prepare finds that it can start
+			if name := task.VM.Name; next[name] == task && s.moving[name] == nil {
+				s.compareWithLedger(task, t)
+			} else {
+				task.To = "" // another task moves the VM first, and nobody knows where to
+				task.ClearBlocked()
+			}
+			s.failIfTooLate(task, t.now)
+		}
+		s.stopIfCancelled(j)
+	}
+}
+
+// compareWithLedger decides what is left to do for a task whose turn has come.
+func (s *State) compareWithLedger(task *job.Task, t turn) {
+	vm, exists := t.view.VMs[task.VM.Name]
+	here := t.view.Fleet[vm.Host]
+	switch {
+	case !exists && len(t.view.Unsure) == 0:
+		s.out.finish(task, ferryv1.Lost, "it has been deleted")
+	case !exists || here == nil || vm.Stale && vm.State != ferryv1.Lost:
+		s.failIfStuck(task, ferryv1.Aborted, "its host has not vouched for it since the store was restored", t)
+	case task.SatisfiedBy(here.Host):
+		task.Origin, task.To = cmp.Or(task.Origin, task.From, vm.Host), vm.Host
+		s.out.finish(task, ferryv1.Committed, "")
+	case vm.State == ferryv1.Lost:
+		s.failIfStuck(task, ferryv1.Lost, vm.Host+" holds no copy of it", t)
+	default:
+		s.prepare(task, vm, t)
+	}
+}
+
+// prepare brings a task up to date with its VM, and lets it start if it can.
+func (s *State) prepare(task *job.Task, vm job.VM, t turn) {
+	destinationGone := task.To != "" && t.view.Fleet[task.To] == nil
+	newlyUnplaced := task.To == "" && !task.Blocked()
+	if task.From != vm.Host || destinationGone || newlyUnplaced {
+		task.From, task.To = vm.Host, ""
+		s.PlaceAgain()
+	}
+	if task.VM.Policy != vm.Policy {
+		task.SetProfile(task.Profile()) // this drops the forecasts that were made under the old policy
+	}
+	task.VM, task.Origin = vm.Spec, cmp.Or(task.Origin, vm.Host)
+	for _, host := range []string{task.From, task.To} {
+		if h := t.view.Fleet[host]; h != nil && h.Silent {
+			s.failIfStuck(task, ferryv1.Aborted, host+" does not answer", t)
+			return
+		}
+	}
+	task.Held = !task.Profiled || t.now.Before(task.NotBefore)
+	if task.To != "" {
+		task.ClearBlocked()
+	} else if task.Blocked() {
+		s.failIfStuck(task, ferryv1.Aborted, task.Reason, t)
+	}
+}
+
+// failIfStuck marks a task as blocked, and ends it in that state once it has been blocked
+// for too long. A drain waits until its deadline for a host to come back, but not for a VM
+// that is lost or in doubt, nor for a source that the operator has declared down.
+func (s *State) failIfStuck(task *job.Task, state, reason string, t turn) {
+	task.MarkBlocked(reason, t.now)
+	if from := t.view.Fleet[task.From]; task.Parent.IsDrain() && state == ferryv1.Aborted && from != nil && !from.Down {
+		return
+	}
+	timeout := blockedTimeout
+	if state == ferryv1.Lost {
+		timeout = lostVMTimeout
+	}
+	if t.now.Sub(task.BlockedSince) > timeout {
+		s.out.finish(task, state, reason)
+	}
+}
+
+// failIfTooLate gives up a task whose move could no longer end before its job's deadline.
+func (s *State) failIfTooLate(task *job.Task, now time.Time) {
+	needs := task.Cost().Time
+	if _, slow := s.health.SlowSince(task.To); task.Held || task.To == "" || slow {
+		needs = 0 // its forecast may still change
+	}
+	if task.Over() || !now.Add(needs).After(task.Parent.Cutoff()) {
+		return
+	}
+	if ahead := s.moving[task.VM.Name]; ahead != nil && ahead.Attempt.Progress.Resumed {
+		task.Origin, task.Reason = ahead.To, ahead.UnsettledReason()
+	}
+	s.out.finish(task, ferryv1.Aborted, cmp.Or(task.Reason, "its turn did not come before the deadline"))
+}
+
+// stopIfCancelled ends the tasks of a cancelled job. A task that has an attempt ends with
+// that attempt, since the VM may be past the point of no return.
+func (s *State) stopIfCancelled(j *job.Job) {
+	cancellation := j.Cancellation()
+	if cancellation == nil {
+		return
+	}
+	reason := ferryv1.Cancelled + " by " + cancellation.User
+	for _, task := range j.Tasks {
+		if task.Attempt != nil {
+			s.out.cancel(task.Attempt, reason)
+		} else if !task.Over() {
+			task.SetState(ferryv1.Aborted, reason)
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package jobs
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/ledger"
+)
+
+// No document may keep a new leader from taking over.
+func FuzzRestore(f *testing.F) {
+	move := &ferryv1.Move{Vm: "a", From: "r0h0", State: ferryv1.Committed, Attempts: []*ferryv1.Attempt{{To: "r1h0"}}}
+	whole, _ := proto.Marshal(&ferryv1.Job{Order: &ferryv1.Order{Id: "j", Drain: "r0"}, Moves: []*ferryv1.Move{move}})
+	task, _ := proto.Marshal(move)
+	f.Add(whole, task)
+	f.Fuzz(func(t *testing.T, whole, task []byte) {
+		for _, record := range decode([]ledger.Document{{Key: prefix + "j", Value: whole}, {Key: prefix + "j/a", Value: task}}) {
+			if j := job.Restore(record); j.Describe(time.Time{}).Order.Id != "j" {
+				t.Errorf("restored %v under another's key", record)
+			}
+		}
+	})
+}
+
+func TestDeadlineOutlivesALeaderWithAnotherClock(t *testing.T) {
+	const skew = 7 * time.Minute
+	old := job.New(&ferryv1.Order{Id: "j", Drain: "r0"}, "dana", time.Unix(1e9, 0))
+	old.Steer(&ferryv1.SteerJobRequest{Paused: new(true)}, "dana", old.Started.Add(time.Second))
+	record := old.Describe(time.Time{})
+
+	j := job.Restore(shifted(record, skew))
+	if j.Started.Sub(old.Started) != skew || j.Due.Sub(old.Due) != skew || j.ExtendedAt.Sub(old.ExtendedAt) != skew {
+		t.Errorf("started %v, due %v and paused %v; want each %v after %v", j.Started, j.Due, j.ExtendedAt, skew, record)
+	}
+	if !proto.Equal(old.Interventions[0].At, timestamppb.New(old.ExtendedAt)) {
+		t.Error("the old leader's own job was changed")
+	}
+}

@@ -1,0 +1,35 @@
+package jobs
+
+import "time"
+
+// Tuning: no promise depends on these numbers. They are guesses, except where they
+// follow from what the agents do.
+const (
+	// tick is how often the runner's loop turns when nothing wakes it, how often watchers
+	// hear of a job, and how soon a failed call is tried again.
+	tick = 100 * time.Millisecond
+
+	// frozenAfter is how late a tick must be to show that the process was frozen.
+	frozenAfter = time.Second
+
+	// sourceTimeout is how long a source may say nothing before contact counts as lost. A
+	// source reports ten times a second.
+	sourceTimeout = 1500 * time.Millisecond
+
+	// agentCallTimeout bounds a call for profiles, which an agent measures in a quarter of
+	// a second, and a call that asks whether a host can run a guest.
+	agentCallTimeout = 3 * time.Second
+
+	// profileLifetime is how long a profile is good enough to admit a move. No move is
+	// refused on a cached profile.
+	profileLifetime = 10 * time.Second
+
+	// hostClaimsTimeout is how long a new leader waits for the hosts to say which VMs they
+	// run, after the store has been restored or wiped.
+	hostClaimsTimeout = 3 * time.Second
+
+	repeatInstructionsInterval = time.Second            // to each source
+	surveyInterval             = 500 * time.Millisecond // while a drain's hosts are unaccounted for
+	forecastInterval           = time.Second            // of each job's end
+	pruneInterval              = 10 * time.Second       // of the history
+)
