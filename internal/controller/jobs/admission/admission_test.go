@@ -44,6 +44,7 @@ func TestWhenTheVerdictIsFirm(t *testing.T) {
 		{name: "a guest's destination is asked", hypervisor: fleet.QEMU, rounds: 1, want: CheckHosts},
 		{name: "and can run it", hypervisor: fleet.QEMU, obstacle: new(""), rounds: 1, want: Decide},
 		{name: "or cannot", hypervisor: fleet.QEMU, obstacle: new("no KVM"), rounds: 1, want: Decide, outcome: ferryv1.Refused},
+		{name: "a lost VM", vmState: ferryv1.Lost, rounds: 1, want: Decide, outcome: ferryv1.Refused},
 		{name: "a VM in doubt", vmState: ferryv1.InDoubt, rounds: 1, want: Decide, outcome: ferryv1.Refused},
 	}
 	for _, test := range tests {

@@ -160,6 +160,10 @@ func TestStories(t *testing.T) {
 		{"a cancelled job waits for its move, which may still commit", named(), []step{
 			starts, {change: cancelJob, want: "cancel"}, {change: commits, want: "end committed"},
 		}},
+		{"a restored record puts a lost VM at its destination", named(), []step{
+			{change: func(s *story) { s.vm.Host, s.vm.Stale, s.vm.State = "r1h0", true, ferryv1.Lost }},
+			{after: lostVMTimeout + time.Second, want: "end lost"},
+		}},
 		{"the ledger outweighs a source that has vanished", named(), []step{starts, {want: "end committed", change: func(s *story) {
 			s.vm.Host, s.vm.Move.State = "r1h0", fleet.Settled
 			s.task.Attempt.RecordEnd(nil, errors.New("no route to host"))

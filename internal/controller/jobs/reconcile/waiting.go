@@ -39,11 +39,11 @@ func (s *State) compareWithLedger(task *job.Task, t turn) {
 		s.out.finish(task, ferryv1.Lost, "it has been deleted")
 	case !exists || here == nil || vm.Stale && vm.State != ferryv1.Lost:
 		s.failIfStuck(task, ferryv1.Aborted, "its host has not vouched for it since the store was restored", t)
+	case vm.State == ferryv1.Lost: // wherever its record says that it is
+		s.failIfStuck(task, ferryv1.Lost, vm.Host+" holds no copy of it", t)
 	case task.SatisfiedBy(here.Host):
 		task.Origin, task.To = cmp.Or(task.Origin, task.From, vm.Host), vm.Host
 		s.out.finish(task, ferryv1.Committed, "")
-	case vm.State == ferryv1.Lost:
-		s.failIfStuck(task, ferryv1.Lost, vm.Host+" holds no copy of it", t)
 	default:
 		s.prepare(task, vm, t)
 	}
