@@ -8,7 +8,7 @@ one that carries less hides what it could do. Faults must be silent, as a pulled
 what every kernel we run on has: `htb`, `tbf` and `pfifo`, but no `netem`, `fq` or `prio`.
 
 All figures are from Linux 7.3 on 32 vCPUs, a few of which had other work. Each is one run of 3 s, from
-`go test -run - -bench Bulk -benchtime 3s ./internal/lab/wiring`. A path between racks crosses four shaped ports.
+`go test -run - -bench Bulk -benchtime 3s ./internal/lab/topology`. A path between racks crosses four shaped ports.
 
 ## Switches route; they do not bridge
 

@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -24,7 +24,7 @@ name: break-in
 fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB}
 vms: [{group: db, count: 1, at: [r0h0], memory: 16MiB}]
 `).up()
-	underlay, err := wiring.OpenNamespace(l.cluster().Netns)
+	underlay, err := topology.OpenNamespace(l.cluster().Netns)
 	must.Do(t, err)
 	defer underlay.Close()
 	keyOf := func(host string) *pki.Identity {

@@ -13,7 +13,7 @@ import (
 
 // A mishap is one row of the fault matrix: what is done, and to whom.
 type mishap struct {
-	do     scenario.Harm
+	do     scenario.FaultKind
 	target scenario.Target
 	from   scenario.Target
 	oneWay bool
@@ -24,7 +24,7 @@ func mishaps() (all []mishap) {
 		scenario.Source, scenario.Destination, scenario.StoreLeader, scenario.Store,
 		scenario.Controller, scenario.Controllers, scenario.Reflectors,
 	} {
-		for _, do := range []scenario.Harm{scenario.Kill, scenario.Crash, scenario.Wipe, scenario.Rewind, scenario.Freeze, scenario.Cut} {
+		for _, do := range []scenario.FaultKind{scenario.Kill, scenario.Crash, scenario.Wipe, scenario.Rewind, scenario.Freeze, scenario.Cut} {
 			all = append(all, mishap{do: do, target: target})
 		}
 		all = append(all, mishap{do: scenario.Cut, target: target, oneWay: true})

@@ -16,7 +16,7 @@ import (
 
 	"github.com/tallowmere/ferry/api/client"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -29,7 +29,7 @@ vms: [{group: db, at: r0h0, memory: 16MiB, tenant: acme, dirty: {rate: 1MB/s}, p
 // own namespace, at 10.0.0.1.
 type bystander struct {
 	*lab
-	ns  *wiring.Namespace
+	ns  *topology.Namespace
 	dir string
 }
 
@@ -37,7 +37,7 @@ func (l *lab) bystander() *bystander {
 	config, err := client.ReadConfig(filepath.Join(l.dir, client.ConfigFile))
 	must.Do(l.t, err)
 	b := &bystander{lab: l, dir: filepath.Join(filepath.Dir(l.file), "frr")}
-	b.ns, err = wiring.OpenNamespace(config.Netns)
+	b.ns, err = topology.OpenNamespace(config.Netns)
 	must.Do(l.t, err)
 	l.t.Cleanup(func() { b.ns.Close() })
 	must.Do(l.t, os.Mkdir(b.dir, 0o777))
@@ -55,14 +55,14 @@ func (l *lab) until(what string, done func() bool) {
 	}
 }
 
-func (b *bystander) in(ns *wiring.Namespace, args ...string) *exec.Cmd {
+func (b *bystander) in(ns *topology.Namespace, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(b.t.Context(), "nsenter", append([]string{"--net=" + ns.Path()}, args...)...)
 	cmd.Dir, cmd.WaitDelay = b.dir, 5*time.Second
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	return cmd
 }
 
-func (b *bystander) sh(ns *wiring.Namespace, script string) string {
+func (b *bystander) sh(ns *topology.Namespace, script string) string {
 	b.t.Helper()
 	out, err := b.in(ns, "sh", "-ec", script).CombinedOutput()
 	if err != nil {
@@ -117,7 +117,7 @@ func TestFRRFollowsAVM(t *testing.T) {
 	nic := fleet.NIC{MAC: fleet.MAC{2, 0, 0, 0, 0xf, 0xf}, IP: netip.MustParseAddr("100.100.0.1")}
 	l.ferry("host", "add", "frr", "--addr", "10.0.0.1")
 	l.ferry("vm", "create", "server", "--at", "frr", "--interface", "server", "--tenant", "acme", "--mac", nic.MAC.String(), "--ip", nic.IP.String())
-	server, err := wiring.Plug(b.ns, "server", nic)
+	server, err := topology.Plug(b.ns, "server", nic)
 	must.Do(l.t, err)
 	defer server.Close()
 	b.sh(b.ns, b.documented("sh", db.VNI))

@@ -10,26 +10,26 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/lab/judge"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 )
 
 // separateMachines are namespaces that stand for machines, each with one address.
 type separateMachines struct {
 	*lab
-	network *wiring.Network
+	network *topology.Network
 	peers   []string
 }
 
 func (l *lab) onMachines(count byte) *separateMachines {
 	m := &separateMachines{lab: l}
-	plan := wiring.Plan{Switch: func(string) *exec.Cmd { return exec.Command("cat") }}
+	plan := topology.Plan{Switch: func(string) *exec.Cmd { return exec.Command("cat") }}
 	for i := range count {
 		addr := netip.AddrFrom4([4]byte{192, 0, 2, 1 + i})
-		plan.Nodes = append(plan.Nodes, wiring.Node{Name: addr.String(), Addr: addr})
+		plan.Nodes = append(plan.Nodes, topology.Node{Name: addr.String(), Addr: addr})
 		m.peers = append(m.peers, addr.String())
 	}
 	var err error
-	if m.network, err = wiring.Build(plan); err != nil {
+	if m.network, err = topology.Build(plan); err != nil {
 		l.t.Fatal(err)
 	}
 	l.t.Cleanup(func() { m.network.Close() })

@@ -7,11 +7,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/ferry/internal/lab"
-	"github.com/tallowmere/ferry/internal/lab/crowd"
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
+	"github.com/tallowmere/ferry/internal/lab/simhosts"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
 )
 
 // The lab's own processes are this binary too, under verbs that --help leaves out.
@@ -22,15 +22,15 @@ func init() {
 		return labExit(lab.Inside(cmd.Context(), args[0]))
 	})
 	// A switch owns its namespace until standard input ends.
-	hidden(wiring.SwitchVerb, 1, func(cmd *cobra.Command, _ []string) error {
+	hidden(topology.SwitchVerb, 1, func(cmd *cobra.Command, _ []string) error {
 		_, err := io.Copy(io.Discard, cmd.InOrStdin())
 		return err
 	})
 	hidden(traffic.Verb, 0, func(cmd *cobra.Command, _ []string) error {
 		return traffic.Serve(cmd.InOrStdin(), cmd.OutOrStdout())
 	})
-	hidden(crowd.Verb, 0, func(cmd *cobra.Command, _ []string) error {
-		return crowd.Serve(cmd.InOrStdin(), cmd.OutOrStdout())
+	hidden(simhosts.Verb, 0, func(cmd *cobra.Command, _ []string) error {
+		return simhosts.Serve(cmd.InOrStdin(), cmd.OutOrStdout())
 	})
 	// The first process of a Linux guest.
 	hidden(linux.Verb, 1, func(_ *cobra.Command, args []string) error { return linux.Init(args[0]) })

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/ferry/internal/lab"
-	"github.com/tallowmere/ferry/internal/lab/parts"
+	"github.com/tallowmere/ferry/internal/lab/multimachine"
 )
 
 // partFlags spread a run over several machines.
@@ -21,7 +21,7 @@ type partFlags struct {
 
 func addPartFlags(cmd *cobra.Command) *partFlags {
 	f := &partFlags{cmd: cmd}
-	cmd.Flags().StringSliceVar(&f.peers, "peers", nil, fmt.Sprintf("spread the run over these `machines`, which reach each other on TCP and UDP port %d", parts.Port))
+	cmd.Flags().StringSliceVar(&f.peers, "peers", nil, fmt.Sprintf("spread the run over these `machines`, which reach each other on TCP and UDP port %d", multimachine.Port))
 	cmd.Flags().IntVar(&f.part, "part", 0, "this machine's place in --peers, from 0; part 0 leads")
 	return f
 }
@@ -37,7 +37,7 @@ func (f *partFlags) apply(config *lab.Config) (err error) {
 	case len(f.peers) > 1 && f.cmd.Flags().Changed("report"):
 		return badInput(errors.New("one part cannot write the report\n  try: ferry lab judge DIR... --report FILE, on the records of all the parts"))
 	}
-	if config.Peers, err = parts.Resolve(f.cmd.Context(), f.peers); err != nil {
+	if config.Peers, err = multimachine.Resolve(f.cmd.Context(), f.peers); err != nil {
 		return badInput(err)
 	}
 	// The machines may share a file system.

@@ -19,11 +19,11 @@ import (
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/linux"
-	"github.com/tallowmere/ferry/internal/lab/parts"
+	"github.com/tallowmere/ferry/internal/lab/multimachine"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 )
@@ -45,11 +45,11 @@ type lab struct {
 	ungovern context.CancelFunc
 
 	// These are nil on one machine.
-	outside *wiring.Namespace // the machine's own
-	peers   []*parts.Peer     // of part 0, all the others; of another, part 0
+	outside *topology.Namespace  // the machine's own
+	peers   []*multimachine.Peer // of part 0, all the others; of another, part 0
 
 	// These are set by boot.
-	net       *wiring.Network
+	net       *topology.Network
 	authority *pki.Authority
 	machines  map[string]*machine
 	api       *client.Client
@@ -111,14 +111,14 @@ func (l *lab) boot(ctx context.Context) ([]fleet.VM, error) {
 }
 
 func (l *lab) wire() (err error) {
-	plan := wiring.Plan{
-		Nodes:    []wiring.Node{l.operator.Node},
+	plan := topology.Plan{
+		Nodes:    []topology.Node{l.operator.Node},
 		Parts:    l.parts(),
 		OneQueue: !l.Scenario.Fleet.Priorities,
-		Switch:   func(name string) *exec.Cmd { return sandbox.Self(wiring.SwitchVerb, name) },
+		Switch:   func(name string) *exec.Cmd { return sandbox.Self(topology.SwitchVerb, name) },
 	}
 	for _, rack := range l.Scenario.Fleet.RackNames() {
-		plan.Racks = append(plan.Racks, wiring.Rack{Name: rack, Uplink: l.Scenario.Fleet.RackUplink})
+		plan.Racks = append(plan.Racks, topology.Rack{Name: rack, Uplink: l.Scenario.Fleet.RackUplink})
 	}
 	for _, n := range l.crowds {
 		plan.Nodes = append(plan.Nodes, n.Node)
@@ -126,9 +126,9 @@ func (l *lab) wire() (err error) {
 	l.machines = map[string]*machine{}
 	for _, n := range l.daemons() {
 		plan.Nodes = append(plan.Nodes, n.Node)
-		l.machines[n.Name] = &machine{node: n, lab: l, args: l.commandLine(n), harms: map[scenario.Harm]int{}}
+		l.machines[n.Name] = &machine{node: n, lab: l, args: l.commandLine(n), harms: map[scenario.FaultKind]int{}}
 	}
-	if l.net, err = wiring.Build(plan); err != nil {
+	if l.net, err = topology.Build(plan); err != nil {
 		return err
 	}
 	return netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}})

@@ -5,10 +5,10 @@ import (
 	"math/bits"
 	"net/netip"
 
-	"github.com/tallowmere/ferry/internal/lab/crowd"
 	"github.com/tallowmere/ferry/internal/lab/fit"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/simhosts"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 )
 
 // What one machine is given when there are others to share the work.
@@ -45,8 +45,8 @@ func crowdNodes(f scenario.Fleet, machines int) []node {
 	}
 	nodes := make([]node, count)
 	for i := range nodes {
-		block := netip.PrefixFrom(crowd.Addr(i<<addressBits), 32-addressBits)
-		nodes[i].Node = wiring.Node{Name: fmt.Sprint("crowd", i), Addr: addr(0, 5, i), Block: block}
+		block := netip.PrefixFrom(simhosts.Addr(i<<addressBits), 32-addressBits)
+		nodes[i].Node = topology.Node{Name: fmt.Sprint("crowd", i), Addr: addr(0, 5, i), Block: block}
 	}
 	return nodes
 }

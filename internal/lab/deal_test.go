@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallowmere/ferry/internal/lab/crowd"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/lab/simhosts"
 )
 
 func dealt(t *testing.T, text string, machines int) layout {
@@ -51,7 +51,7 @@ func TestEveryEndpointIsInOneCrowdAndNoMachineHasTwo(t *testing.T) {
 	for _, extra := range []int{1, 511, 512, 513, 3920} {
 		for _, machines := range []int{1, 2, 3, 7, 30} {
 			lay := dealt(t, fmt.Sprintf("fleet: {racks: 1, hosts_per_rack: 2, host_memory: 1GiB, endpoints: %d}", 2+extra), machines)
-			for _, member := range crowd.Hosts(extra) {
+			for _, member := range simhosts.Hosts(extra) {
 				if in := slices.DeleteFunc(slices.Clone(lay.crowds), func(n node) bool { return !n.Block.Contains(member.Addr) }); len(in) != 1 {
 					t.Fatalf("%d on %d machines: %s is in %v", extra, machines, member.Addr, names(in))
 				}

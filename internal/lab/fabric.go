@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/lab/crowd"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/lab/simhosts"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/network/location"
 )
@@ -18,7 +18,7 @@ import (
 type extras struct {
 	hosts   []fleet.Host
 	fillers []fleet.VM
-	running *crowd.Crowd // nil if there are none
+	running *simhosts.Group // nil if there are none
 }
 
 func extraEndpoints(f scenario.Fleet) int { return f.Endpoints - f.Racks*f.HostsPerRack }
@@ -62,8 +62,8 @@ func (l *lab) keepCrowdRegistered(ctx context.Context, known string) {
 
 func (l *lab) planCrowd(incarnation string) {
 	if f := l.Scenario.Fleet; extraEndpoints(f) > 0 {
-		l.extras.hosts = crowd.Hosts(extraEndpoints(f))
-		l.extras.fillers = crowd.Fillers(l.extras.hosts, f.Routes-len(l.Scenario.VMs()), incarnation)
+		l.extras.hosts = simhosts.Hosts(extraEndpoints(f))
+		l.extras.fillers = simhosts.Fillers(l.extras.hosts, f.Routes-len(l.Scenario.VMs()), incarnation)
 	}
 }
 
@@ -78,13 +78,13 @@ func (l *lab) startCrowd(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config := crowd.Config{
+	config := simhosts.Config{
 		Hosts: members, VMs: l.extras.fillers, Reflectors: addrs(l.reflectors),
 		Authority: l.authorityDir(), Record: l.Record,
 	}
 	ctx, cancel := context.WithTimeout(ctx, bootPatience)
 	defer cancel()
-	l.extras.running, err = crowd.Start(ctx, config, func() *exec.Cmd { return sandbox.Self(crowd.Verb) }, ns.Start)
+	l.extras.running, err = simhosts.Start(ctx, config, func() *exec.Cmd { return sandbox.Self(simhosts.Verb) }, ns.Start)
 	return err
 }
 

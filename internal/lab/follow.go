@@ -18,11 +18,11 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/lab/parts"
+	"github.com/tallowmere/ferry/internal/lab/multimachine"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
 )
@@ -48,7 +48,7 @@ func (l *lab) follow(ctx context.Context) (err error) {
 	f := &Follower{lab: l, ctx: ctx}
 	left, leave := context.WithCancel(ctx)
 	defer leave()
-	if err := parts.Serve(l.parts(), f, func(int) { leave() }); err != nil {
+	if err := multimachine.Serve(l.parts(), f, func(int) { leave() }); err != nil {
 		return err
 	}
 	l.progress.say("part %d has %s; waiting for part 0", l.Part, show.Names(names(l.here(slices.Concat(l.daemons(), l.crowds)))))
@@ -72,17 +72,17 @@ type Invitation struct {
 // An Order names a node, or a rack. Each call uses the other fields that it needs.
 type Order struct {
 	Node   string
-	Harm   scenario.Harm   `json:",omitzero"`
-	On     bool            `json:",omitzero"`
-	Rate   fleet.Rate      `json:",omitzero"`
-	By     time.Duration   `json:",omitzero"`
-	Jitter time.Duration   `json:",omitzero"`
-	Port   fleet.Spec      `json:",omitzero"`
-	Client *traffic.Config `json:",omitzero"`
-	VM     netip.Addr      `json:",omitzero"`
+	Harm   scenario.FaultKind `json:",omitzero"`
+	On     bool               `json:",omitzero"`
+	Rate   fleet.Rate         `json:",omitzero"`
+	By     time.Duration      `json:",omitzero"`
+	Jitter time.Duration      `json:",omitzero"`
+	Port   fleet.Spec         `json:",omitzero"`
+	Client *traffic.Config    `json:",omitzero"`
+	VM     netip.Addr         `json:",omitzero"`
 }
 
-// A Cut is one direction of a cut, as wiring has it.
+// A Cut is one direction of a cut, as topology has it.
 type Cut struct{ From, To []string }
 
 // Join builds this machine's share of the network, with its nodes powered off.
@@ -136,11 +136,11 @@ func (f *Follower) Begin(vms []fleet.VM, _ *Nothing) error {
 	l := f.lab
 	dialing, cancel := context.WithTimeout(f.ctx, bootPatience)
 	defer cancel()
-	leader, err := parts.Dial(dialing, l.parts(), 0)
+	leader, err := multimachine.Dial(dialing, l.parts(), 0)
 	if err != nil {
 		return err
 	}
-	l.peers = []*parts.Peer{leader}
+	l.peers = []*multimachine.Peer{leader}
 	l.relay(f.ctx)
 	if err := l.recorder.followTables(f.ctx, vms); err != nil {
 		return err
@@ -176,20 +176,20 @@ func (f *Follower) StartClient(o Order, _ *Nothing) error {
 }
 
 // Hear takes in what the agents of the other parts have reported.
-func (f *Follower) Hear(news parts.News, _ *Nothing) error {
+func (f *Follower) Hear(news multimachine.News, _ *Nothing) error {
 	f.lab.recorder.spread(news)
 	return nil
 }
 
 // ReadLinks reads the counters of this machine's links.
-func (f *Follower) ReadLinks(_ Nothing, readings *[]wiring.Reading) (err error) {
+func (f *Follower) ReadLinks(_ Nothing, readings *[]topology.Reading) (err error) {
 	*readings, err = f.lab.net.Read()
-	*readings = append([]wiring.Reading{}, *readings...) // a reply may not be null
+	*readings = append([]topology.Reading{}, *readings...) // a reply may not be null
 	return err
 }
 
 // ReadUplink reads this machine's piece of an uplink.
-func (f *Follower) ReadUplink(d wiring.Direction, usage *wiring.Usage) (err error) {
+func (f *Follower) ReadUplink(d topology.Direction, usage *topology.Usage) (err error) {
 	*usage, err = f.lab.net.Used(d)
 	return err
 }

@@ -69,7 +69,7 @@ func (h *harms) cut(places, from []string, oneWay bool) (heal func() error, err 
 // cutPower silences the machines on the wire first, which is quick, and then
 // takes them down. If the held agent is among them, nothing is kept waiting but
 // what is about to die.
-func (h *harms) cutPower(harm scenario.Harm, places []string, machines []*machine, held string) (blow, error) {
+func (h *harms) cutPower(harm scenario.FaultKind, places []string, machines []*machine, held string) (blow, error) {
 	heal, err := h.cut(places, nil, false)
 	if err != nil {
 		return blow{}, err

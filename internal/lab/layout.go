@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/ferry/api/client"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
@@ -29,7 +29,7 @@ const (
 
 // A node is one machine of the fleet, as planned.
 type node struct {
-	wiring.Node
+	topology.Node
 	role   pki.Role
 	memory fleet.Bytes // of a host
 }
@@ -76,7 +76,7 @@ func layOut(c Config) layout {
 func services(role pki.Role, subnet, count int) []node {
 	nodes := make([]node, count)
 	for i := range nodes {
-		nodes[i] = node{Node: wiring.Node{Name: fmt.Sprint(role, i), Addr: addr(0, subnet, i)}, role: role}
+		nodes[i] = node{Node: topology.Node{Name: fmt.Sprint(role, i), Addr: addr(0, subnet, i)}, role: role}
 	}
 	return nodes
 }
@@ -85,7 +85,7 @@ func (lay *layout) addHost(name, rack string, addr netip.Addr, link fleet.Rate, 
 	if name == lay.controlAt {
 		memory += controlMemory // so that the scenario's VMs have all that it gave them
 	}
-	lay.hosts = append(lay.hosts, node{wiring.Node{Name: name, Rack: rack, Addr: addr, Link: link}, pki.Host, memory})
+	lay.hosts = append(lay.hosts, node{topology.Node{Name: name, Rack: rack, Addr: addr, Link: link}, pki.Host, memory})
 }
 
 func addr(rack, subnet, i int) netip.Addr {

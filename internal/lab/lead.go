@@ -11,9 +11,9 @@ import (
 
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/lab/parts"
+	"github.com/tallowmere/ferry/internal/lab/multimachine"
 	"github.com/tallowmere/ferry/internal/lab/record"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -39,7 +39,7 @@ func (l *lab) gather(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, bootPatience)
 	defer cancel()
 	for part := 1; part < len(l.Peers); part++ {
-		peer, err := parts.Dial(ctx, l.parts(), part)
+		peer, err := multimachine.Dial(ctx, l.parts(), part)
 		if err != nil {
 			return err
 		}
@@ -48,12 +48,12 @@ func (l *lab) gather(ctx context.Context) error {
 	return l.elsewhere("Join", Invitation{l.Scenario, l.Peers, authority})
 }
 
-func (l *lab) parts() wiring.Parts {
-	return wiring.Parts{Addrs: l.Peers, Self: l.Part, Outside: l.outside}
+func (l *lab) parts() topology.Parts {
+	return topology.Parts{Addrs: l.Peers, Self: l.Part, Outside: l.outside}
 }
 
 // followers are the other parts if this one leads, and otherwise none.
-func (l *lab) followers() []*parts.Peer {
+func (l *lab) followers() []*multimachine.Peer {
 	if l.Part > 0 {
 		return nil
 	}
@@ -62,7 +62,7 @@ func (l *lab) followers() []*parts.Peer {
 
 // elsewhere calls a method of every Follower.
 func (l *lab) elsewhere(method string, args any) error {
-	return each(l.followers(), func(p *parts.Peer) error { return p.Call(method, args, nil) })
+	return each(l.followers(), func(p *multimachine.Peer) error { return p.Call(method, args, nil) })
 }
 
 // everywhere does something here, while the followers do the same.
@@ -80,10 +80,10 @@ func (m *machine) ask(method string, order Order, reply any) error {
 	return m.follower().Call(method, order, reply)
 }
 
-func (m *machine) follower() *parts.Peer { return m.lab.peers[m.Part-1] }
+func (m *machine) follower() *multimachine.Peer { return m.lab.peers[m.Part-1] }
 
 // undoable calls a method of a Follower that answers with a token for Undo.
-func undoable(p *parts.Peer, method string, args any) (undo func() error, err error) {
+func undoable(p *multimachine.Peer, method string, args any) (undo func() error, err error) {
 	var token int
 	err = p.Call(method, args, &token)
 	return func() error { return p.Call("Undo", token, nil) }, err
@@ -96,7 +96,7 @@ func (l *lab) cutOneWay(from, to []string) (heal func() error, err error) {
 		return nil, err
 	}
 	heals := append(make([]func() error, len(l.followers())), healHere)
-	err = each(l.followers(), func(p *parts.Peer) (err error) {
+	err = each(l.followers(), func(p *multimachine.Peer) (err error) {
 		heals[p.Part-1], err = undoable(p, "Cut", Cut{from, to})
 		return err
 	})
@@ -115,8 +115,8 @@ func (l *lab) powerOffSwitch(rack string) error {
 // are added up, so the judge checks the uplink as a whole.
 func (l *lab) links() ([]record.Link, error) {
 	here, err := l.net.Read()
-	pieces := append(make([][]wiring.Reading, len(l.followers())), here)
-	err = cmp.Or(err, each(l.followers(), func(p *parts.Peer) error {
+	pieces := append(make([][]topology.Reading, len(l.followers())), here)
+	err = cmp.Or(err, each(l.followers(), func(p *multimachine.Peer) error {
 		asked := time.Now()
 		err := p.Call("ReadLinks", Nothing{}, &pieces[p.Part-1])
 		for i := range pieces[p.Part-1] {
@@ -127,7 +127,7 @@ func (l *lab) links() ([]record.Link, error) {
 	return addUp(slices.Concat(pieces...)), err
 }
 
-func addUp(readings []wiring.Reading) (links []record.Link) {
+func addUp(readings []topology.Reading) (links []record.Link) {
 	at, pieces := map[string]int{}, map[string]int{}
 	for _, r := range readings {
 		i, seen := at[r.Link]
@@ -137,9 +137,9 @@ func addUp(readings []wiring.Reading) (links []record.Link) {
 			links = append(links, blank, blank)
 			links[i+1].Out = true
 		}
-		burst := wiring.Burst(r.Rate)
+		burst := topology.Burst(r.Rate)
 		if pieces[r.Link]++; pieces[r.Link] == 2 {
-			burst += wiring.SharedBurst(r.Rate)
+			burst += topology.SharedBurst(r.Rate)
 		}
 		for direction, bytes := range []fleet.Bytes{r.In, r.Out} {
 			link := &links[i+direction]
@@ -165,7 +165,7 @@ func (s Leader) Phase(e trace.Event, _ *Nothing) error {
 }
 
 // Hear takes in what a follower's agents have reported, and tells the others.
-func (s Leader) Hear(news parts.News, _ *Nothing) error {
+func (s Leader) Hear(news multimachine.News, _ *Nothing) error {
 	s.lab.recorder.spread(news)
 	return nil
 }
@@ -177,7 +177,7 @@ func (l *lab) lead(ctx context.Context, vms []fleet.VM, onPhase func(trace.Event
 		return nil
 	}
 	gone := func(part int) { l.fail(fmt.Errorf("part %d has gone; its own output says why", part)) }
-	if err := parts.Serve(l.parts(), Leader{l, onPhase}, gone); err != nil {
+	if err := multimachine.Serve(l.parts(), Leader{l, onPhase}, gone); err != nil {
 		return err
 	}
 	l.relay(ctx)
@@ -203,7 +203,7 @@ func (l *lab) relay(ctx context.Context) {
 }
 
 func (l *lab) measureClocks() error {
-	return each(l.followers(), func(p *parts.Peer) error {
+	return each(l.followers(), func(p *multimachine.Peer) error {
 		clock, err := p.MeasureClock()
 		if err != nil {
 			return err

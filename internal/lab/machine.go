@@ -19,7 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 )
 
 // A machine is a node as it runs: a namespace, a disk, and a service.
@@ -33,19 +33,19 @@ type machine struct {
 
 	mu       sync.Mutex
 	on       bool
-	harms    map[scenario.Harm]int
-	ns       *wiring.Namespace // nil while the power is off
-	service  *process          // nil while it is dead
-	rebooted func()            // if not nil; must not block
-	lags     []io.Closer       // of a reflector
-	ports    []*port           // of tenants' programs
+	harms    map[scenario.FaultKind]int
+	ns       *topology.Namespace // nil while the power is off
+	service  *process            // nil while it is dead
+	rebooted func()              // if not nil; must not block
+	lags     []io.Closer         // of a reflector
+	ports    []*port             // of tenants' programs
 }
 
 func (m *machine) snapshot() string { return m.disk(m.lab.Dir) + ".began" }
 
 // suffer does one harm to the machine's processes, and returns when it is sure
 // that they can do no more than the harm allows.
-func (m *machine) suffer(harm scenario.Harm) error {
+func (m *machine) suffer(harm scenario.FaultKind) error {
 	if m.away() {
 		return m.ask("Suffer", Order{Harm: harm}, nil)
 	}
@@ -65,7 +65,7 @@ func (m *machine) suffer(harm scenario.Harm) error {
 }
 
 // recover undoes one harm.
-func (m *machine) recover(harm scenario.Harm) error {
+func (m *machine) recover(harm scenario.FaultKind) error {
 	if m.away() {
 		return m.ask("Recover", Order{Harm: harm}, nil)
 	}
@@ -99,7 +99,7 @@ func (m *machine) dark() bool {
 func (m *machine) frozen() bool { return m.harms[scenario.Freeze]+m.harms[scenario.FreezeAll] > 0 }
 
 // namespace is nil while the power is off, and on every part but its own.
-func (m *machine) namespace() *wiring.Namespace {
+func (m *machine) namespace() *topology.Namespace {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.ns
@@ -213,7 +213,7 @@ func (m *machine) powerOn() (err error) {
 		return err
 	}
 	for _, p := range m.ports {
-		err = errors.Join(err, wiring.Replug(p.ns, m.ns, p.spec.Interface, p.spec.NIC))
+		err = errors.Join(err, topology.Replug(p.ns, m.ns, p.spec.Interface, p.spec.NIC))
 	}
 	if m.rebooted != nil {
 		m.rebooted()

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 )
 
 // A process is one that the lab started, and that must not end by itself.
@@ -22,7 +22,7 @@ type process struct {
 }
 
 // spawn starts cmd in ns, with its output in the log of that name.
-func (l *lab) spawn(name string, ns *wiring.Namespace, cmd *exec.Cmd) (*process, error) {
+func (l *lab) spawn(name string, ns *topology.Namespace, cmd *exec.Cmd) (*process, error) {
 	log, err := l.openLog(name)
 	if err != nil {
 		return nil, err
@@ -59,7 +59,7 @@ func (p *process) freeze() {
 
 // signalAll signals every process in ns, and returns them. It looks again until
 // it finds no more, in case one of them was just starting another.
-func signalAll(ns *wiring.Namespace, sig unix.Signal) (map[int]bool, error) {
+func signalAll(ns *topology.Namespace, sig unix.Signal) (map[int]bool, error) {
 	signalled := map[int]bool{}
 	for more := true; more; {
 		pids, err := ns.Pids()

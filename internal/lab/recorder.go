@@ -18,7 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/lab/parts"
+	"github.com/tallowmere/ferry/internal/lab/multimachine"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/tables"
@@ -87,14 +87,14 @@ func (r *recorder) hear(conn net.Conn, onPhase func(trace.Event)) {
 		if e.Held {
 			conn.Write([]byte{1})
 		}
-		r.spread(parts.News{From: r.lab.Part, Events: []trace.Event{e}})
+		r.spread(multimachine.News{From: r.lab.Part, Events: []trace.Event{e}})
 		r.Add(record.Entry{Trace: &e})
 	}
 }
 
 // spread tells the probers and the tables' watchers what to look at closely: on
 // this machine, and on the others that have not heard.
-func (r *recorder) spread(news parts.News) {
+func (r *recorder) spread(news multimachine.News) {
 	for _, e := range news.Events {
 		r.clients.Observe(e)
 		r.tables.Observe(e)

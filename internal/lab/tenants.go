@@ -14,8 +14,8 @@ import (
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -77,7 +77,7 @@ func (l *lab) specOf(vm scenario.VM) fleet.Spec {
 type port struct {
 	spec fleet.Spec
 	host *machine
-	ns   *wiring.Namespace // nil on every part but its host's
+	ns   *topology.Namespace // nil on every part but its host's
 
 	probes []traffic.Target // the VMs that a prober asks from here
 }
@@ -158,7 +158,7 @@ func (m *machine) plug(p *port) (err error) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if p.ns, err = wiring.Plug(m.ns, p.spec.Interface, p.spec.NIC); err == nil {
+	if p.ns, err = topology.Plug(m.ns, p.spec.Interface, p.spec.NIC); err == nil {
 		m.ports = append(m.ports, p)
 	}
 	return err

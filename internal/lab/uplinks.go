@@ -5,14 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A Share is an order to one piece of an uplink that is on several machines.
 type Share struct {
-	wiring.Direction
-	wiring.Ceilings
+	topology.Direction
+	topology.Ceilings
 }
 
 // shareUplinks caps each such uplink as a whole, until ctx ends. Its packets go
@@ -28,8 +28,8 @@ func (l *lab) shareUplinks(ctx context.Context) {
 }
 
 func (l *lab) arbitrate(ctx context.Context, index int) error {
-	var arbiter wiring.Arbiter
-	for last := time.Now(); wait.For(ctx, wiring.ShareEvery); {
+	var arbiter topology.Arbiter
+	for last := time.Now(); wait.For(ctx, topology.ShareEvery); {
 		split := l.net.Splits()[index] // a fault may have changed its rate
 		elapsed := time.Since(last)
 		last = last.Add(elapsed)
@@ -51,8 +51,8 @@ func (l *lab) arbitrate(ctx context.Context, index int) error {
 	return nil
 }
 
-func (l *lab) readPieces(split wiring.Split) ([]wiring.Usage, error) {
-	pieces := make([]wiring.Usage, len(split.Parts))
+func (l *lab) readPieces(split topology.Split) ([]topology.Usage, error) {
+	pieces := make([]topology.Usage, len(split.Parts))
 	return pieces, each(split.Parts, func(part int) (err error) {
 		piece := &pieces[slices.Index(split.Parts, part)]
 		if part == l.Part {

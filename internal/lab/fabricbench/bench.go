@@ -1,7 +1,7 @@
 // Package fabricbench measures how soon a move reaches the last of thousands of
 // endpoints, and what that costs.
 //
-// It runs the real store and reflectors, and a crowd, with no VMs: a move is
+// It runs the real store and reflectors, and simulated hosts, with no VMs: a move is
 // opened in the ledger, and then its destination is told to advertise. Time runs
 // from that order until the last endpoint's table has the route. A move that some
 // table never gets, or a table that goes back, fails the run.
@@ -59,7 +59,7 @@ type Result struct {
 	// ColdSync runs from starting the reflectors until every table is whole.
 	ColdSync time.Duration `json:"cold_sync_ns"`
 
-	// The most that any one reflector took, and what the crowd's processes hold
+	// The most that any one reflector took, and what the simulated hosts' processes hold
 	// for each endpoint: its table, its sessions and its share of the runtime.
 	ReflectorMemory fleet.Bytes `json:"reflector_memory"`
 	EndpointMemory  fleet.Bytes `json:"endpoint_memory"`
@@ -115,7 +115,7 @@ func Run(ctx context.Context, s Setup, dir string) (Result, error) {
 		return result, err
 	}
 	result.ColdSync = time.Since(start)
-	result.EndpointMemory = sum(r.crowd.Pids(), resident) / fleet.Bytes(s.Endpoints)
+	result.EndpointMemory = sum(r.simHosts.Pids(), resident) / fleet.Bytes(s.Endpoints)
 
 	var played []*trial
 	for _, name := range s.Trials {
@@ -128,7 +128,7 @@ func Run(ctx context.Context, s Setup, dir string) (Result, error) {
 	for _, pid := range r.reflectorPids() {
 		result.ReflectorMemory = max(result.ReflectorMemory, sum([]int{pid}, peak))
 	}
-	err := r.crowd.Stop()
+	err := r.simHosts.Stop()
 	if err == nil {
 		result.Trials, err = measure(r.recordDir(), played, s.Endpoints)
 	}

@@ -27,7 +27,7 @@ type version struct {
 	sequence uint32
 }
 
-// measure reads from the crowd's record when each move reached its last endpoint.
+// measure reads from the simulated hosts' record when each move reached its last endpoint.
 func measure(dir string, played []*trial, endpoints int) ([]Outcome, error) {
 	spreads := make(map[version]*spread)
 	for _, t := range played {

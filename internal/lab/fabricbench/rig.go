@@ -16,9 +16,9 @@ import (
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/lab/crowd"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/simhosts"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -39,10 +39,10 @@ type rig struct {
 	Setup
 	dir string
 
-	net                *wiring.Network
+	net                *topology.Network
 	stores, reflectors []*node
 	ledger             *ledger.Client
-	crowd              *crowd.Crowd
+	simHosts           *simhosts.Group
 
 	hosts  []fleet.Host
 	vms    []fleet.VM
@@ -50,7 +50,7 @@ type rig struct {
 }
 
 type node struct {
-	wiring.Node
+	topology.Node
 	role pki.Role
 	cmd  *exec.Cmd
 }
@@ -58,7 +58,7 @@ type node struct {
 func nodes(role pki.Role, subnet byte, count int) (list []*node) {
 	for i := range count {
 		addr := netip.AddrFrom4([4]byte{10, 0, subnet, byte(1 + i)})
-		list = append(list, &node{Node: wiring.Node{Name: fmt.Sprint(role, i), Addr: addr}, role: role})
+		list = append(list, &node{Node: topology.Node{Name: fmt.Sprint(role, i), Addr: addr}, role: role})
 	}
 	return list
 }
@@ -94,8 +94,8 @@ func (r *rig) build(ctx context.Context) (err error) {
 	if err != nil {
 		return fmt.Errorf("wait for the store: %w (its logs are in %s)", err, r.dir)
 	}
-	r.hosts = crowd.Hosts(r.Endpoints)
-	r.vms = crowd.Fillers(r.hosts, r.Routes, incarnation)
+	r.hosts = simhosts.Hosts(r.Endpoints)
+	r.vms = simhosts.Fillers(r.hosts, r.Routes, incarnation)
 	r.movers = r.vms[:min(movers, r.Routes)]
 	for i := range r.movers {
 		r.movers[i].MAC = fleet.MAC(binary.BigEndian.AppendUint32([]byte{2, 0}, uint32(i))) // not a filler's, so it is recorded
@@ -104,17 +104,17 @@ func (r *rig) build(ctx context.Context) (err error) {
 }
 
 func (r *rig) wire() (err error) {
-	plan := wiring.Plan{
-		Switch: func(name string) *exec.Cmd { return sandbox.Self(wiring.SwitchVerb, name) },
-		Nodes: []wiring.Node{
+	plan := topology.Plan{
+		Switch: func(name string) *exec.Cmd { return sandbox.Self(topology.SwitchVerb, name) },
+		Nodes: []topology.Node{
 			{Name: "operator", Addr: netip.MustParseAddr("10.0.0.1"), Here: true},
-			{Name: "crowd", Addr: netip.MustParseAddr("10.0.0.2"), Block: crowd.Block},
+			{Name: "simhosts", Addr: netip.MustParseAddr("10.0.0.2"), Block: simhosts.Block},
 		},
 	}
 	for _, n := range slices.Concat(r.stores, r.reflectors) {
 		plan.Nodes = append(plan.Nodes, n.Node)
 	}
-	if r.net, err = wiring.Build(plan); err != nil {
+	if r.net, err = topology.Build(plan); err != nil {
 		return err
 	}
 	return errors.Join(r.shape(r.Link), netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}))
@@ -148,19 +148,19 @@ func (r *rig) certify() (operator *pki.Identity, err error) {
 func (r *rig) startFabric(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	config := crowd.Config{Hosts: r.hosts, VMs: r.vms, Reflectors: addrs(r.reflectors), Record: r.recordDir()}
+	config := simhosts.Config{Hosts: r.hosts, VMs: r.vms, Reflectors: addrs(r.reflectors), Record: r.recordDir()}
 	if !r.FRR {
 		config.Authority = r.authorityDir()
 	}
-	ns, err := r.net.Namespace("crowd")
+	ns, err := r.net.Namespace("simhosts")
 	if err == nil {
 		err = r.start(r.reflectors...)
 	}
 	if err == nil {
-		r.crowd, err = crowd.Start(ctx, config, func() *exec.Cmd { return sandbox.Self(crowd.Verb) }, ns.Start)
+		r.simHosts, err = simhosts.Start(ctx, config, func() *exec.Cmd { return sandbox.Self(simhosts.Verb) }, ns.Start)
 	}
 	if err == nil {
-		_, err = r.crowd.Await(ctx, r.Routes)
+		_, err = r.simHosts.Await(ctx, r.Routes)
 	}
 	return err
 }
@@ -222,7 +222,7 @@ func frrReflector(n *node) (*exec.Cmd, error) {
 	}
 	dir := filepath.Join(sandbox.RunDir, "frr", n.Name)
 	config := filepath.Join(dir, "bgpd.conf")
-	err := errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(config, fmt.Appendf(nil, frrConfig, evpn.AS, n.Addr, crowd.Block), 0o644))
+	err := errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(config, fmt.Appendf(nil, frrConfig, evpn.AS, n.Addr, simhosts.Block), 0o644))
 	return exec.Command(bgpd, "--no_zebra", "--skip_runas", "--vty_port", "0", "--vty_socket", dir,
 		"--pid_file", filepath.Join(dir, "pid"), "--config_file", config), err
 }

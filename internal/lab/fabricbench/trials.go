@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/lab/crowd"
+	"github.com/tallowmere/ferry/internal/lab/simhosts"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/network/location"
 )
@@ -55,15 +55,15 @@ var trials = map[string]func(*trial) error{
 		defer frozen.Signal(syscall.SIGCONT)
 		return t.steady(func() error { return frozen.Signal(syscall.SIGSTOP) })
 	},
-	"reconnect": func(t *trial) error { return t.steady(t.harm(crowd.Reconnect, t.victims)) },
+	"reconnect": func(t *trial) error { return t.steady(t.inject(simhosts.Reconnect, t.victims)) },
 	"reboot": func(t *trial) error {
 		t.untimed = true
-		return t.steady(t.harm(crowd.Reboot, t.victims))
+		return t.steady(t.inject(simhosts.Reboot, t.victims))
 	},
 	"stick": func(t *trial) error {
 		t.untimed, t.victims = true, t.victims[:len(t.victims)/10]
-		defer t.crowd.Harm(crowd.Unstick, t.victims)
-		return t.steady(t.harm(crowd.Stick, t.victims))
+		defer t.simHosts.Inject(simhosts.Unstick, t.victims)
+		return t.steady(t.inject(simhosts.Stick, t.victims))
 	},
 	"outage": (*trial).outage,
 }
@@ -86,7 +86,7 @@ func (r *rig) play(ctx context.Context, name string) (*trial, error) {
 	if err := t.open(ctx, destinations); err != nil {
 		return nil, err
 	}
-	reflectors, endpoints := r.reflectorPids(), r.crowd.Pids()
+	reflectors, endpoints := r.reflectorPids(), r.simHosts.Pids()
 	reflectorCPU, endpointCPU := sum(reflectors, busy), sum(endpoints, busy)
 	if err := trials[name](t); err != nil {
 		return nil, err
@@ -98,10 +98,10 @@ func (r *rig) play(ctx context.Context, name string) (*trial, error) {
 	t.EndpointCPU = (sum(endpoints, busy) - endpointCPU) / time.Duration(t.Moves)
 
 	// The ledger is told last, or the reflectors would have the routes from it.
-	if err := r.crowd.AwaitRoutes(ctx, t.routes); err != nil {
+	if err := r.simHosts.AwaitRoutes(ctx, t.routes); err != nil {
 		return nil, err
 	}
-	if _, err := r.crowd.Await(ctx, r.Routes); err != nil {
+	if _, err := r.simHosts.Await(ctx, r.Routes); err != nil {
 		return nil, err
 	}
 	return t, t.settle(ctx)
@@ -121,7 +121,7 @@ func (t *trial) steady(fault func() error) error {
 		due := start.Add(time.Duration(i) * time.Second / time.Duration(t.Rate))
 		time.Sleep(time.Until(due))
 		t.ordered = append(t.ordered, due)
-		t.crowd.Move(due, route)
+		t.simHosts.Move(due, route)
 	}
 	time.Sleep(time.Second / 2) // so that the last ones are not slowed by being checked
 	return g.Wait()
@@ -130,7 +130,7 @@ func (t *trial) steady(fault func() error) error {
 func (t *trial) burst(moves int) error {
 	at := time.Now().Add(time.Second / 2) // once every process has read its orders
 	t.ordered = slices.Repeat([]time.Time{at}, moves)
-	t.crowd.Move(at, t.routes[:moves]...)
+	t.simHosts.Move(at, t.routes[:moves]...)
 	time.Sleep(2 * time.Second)
 	return nil
 }
@@ -149,12 +149,12 @@ func (t *trial) outage() error {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	return errors.Join(t.start(first...), t.crowd.AwaitRoutes(ctx, t.routes[:len(t.ordered)]), t.start(second...))
+	return errors.Join(t.start(first...), t.simHosts.AwaitRoutes(ctx, t.routes[:len(t.ordered)]), t.start(second...))
 }
 
-func (t *trial) harm(harm crowd.Harm, members []netip.Addr) func() error {
+func (t *trial) inject(fault simhosts.Fault, members []netip.Addr) func() error {
 	return func() error {
-		t.crowd.Harm(harm, members)
+		t.simHosts.Inject(fault, members)
 		return nil
 	}
 }

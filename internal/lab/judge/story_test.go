@@ -236,7 +236,7 @@ func (s *story) fault(from, to int, what string) {
 		fired.Move = theMove.ID
 	}
 	s.Faults = append(s.Faults, fired)
-	s.Scenario.Faults = append(s.Scenario.Faults, scenario.Fault{Do: scenario.Harm(words[0]), Target: scenario.Target(words[1]), When: scenario.When{Phase: trace.Phase(phase)}})
+	s.Scenario.Faults = append(s.Scenario.Faults, scenario.Fault{Do: scenario.FaultKind(words[0]), Target: scenario.Target(words[1]), When: scenario.When{Phase: trace.Phase(phase)}})
 }
 
 // drop loses the requests to db-0 from some clients' hosts, or from all.

@@ -12,22 +12,22 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 )
 
 var destinationAddr = netip.MustParseAddr("10.2.0.1")
 
-// hosts is the lab's wiring with no Ferry on it. The tenant's network is the
+// hosts is the lab's topology with no Ferry on it. The tenant's network is the
 // usual one for plain QEMU: Linux bridges and VXLAN that flood and learn.
 type hosts struct {
-	network                     *wiring.Network
+	network                     *topology.Network
 	source, destination, client *host
-	tenant                      *wiring.Namespace // at client
+	tenant                      *topology.Namespace // at client
 }
 
 type host struct {
-	wiring.Node
-	ns     *wiring.Namespace
+	topology.Node
+	ns     *topology.Namespace
 	bridge *netlink.Bridge
 }
 
@@ -37,16 +37,16 @@ func nic(i int) fleet.NIC {
 
 func buildHosts(link fleet.Rate) (h *hosts, err error) {
 	h = &hosts{
-		source:      &host{Node: wiring.Node{Name: "r0h0", Rack: "r0", Addr: netip.MustParseAddr("10.1.0.1"), Link: link}},
-		destination: &host{Node: wiring.Node{Name: "r1h0", Rack: "r1", Addr: destinationAddr, Link: link}},
-		client:      &host{Node: wiring.Node{Name: "probe", Addr: netip.MustParseAddr("10.0.4.1")}},
+		source:      &host{Node: topology.Node{Name: "r0h0", Rack: "r0", Addr: netip.MustParseAddr("10.1.0.1"), Link: link}},
+		destination: &host{Node: topology.Node{Name: "r1h0", Rack: "r1", Addr: destinationAddr, Link: link}},
+		client:      &host{Node: topology.Node{Name: "probe", Addr: netip.MustParseAddr("10.0.4.1")}},
 	}
-	plan := wiring.Plan{
-		Racks:  []wiring.Rack{{Name: "r0", Uplink: link}, {Name: "r1", Uplink: link}},
-		Nodes:  []wiring.Node{h.source.Node, h.destination.Node, h.client.Node},
-		Switch: func(name string) *exec.Cmd { return sandbox.Self(wiring.SwitchVerb, name) },
+	plan := topology.Plan{
+		Racks:  []topology.Rack{{Name: "r0", Uplink: link}, {Name: "r1", Uplink: link}},
+		Nodes:  []topology.Node{h.source.Node, h.destination.Node, h.client.Node},
+		Switch: func(name string) *exec.Cmd { return sandbox.Self(topology.SwitchVerb, name) },
 	}
-	if h.network, err = wiring.Build(plan); err != nil {
+	if h.network, err = topology.Build(plan); err != nil {
 		return nil, err
 	}
 	for _, host := range []*host{h.source, h.destination, h.client} {
@@ -57,13 +57,13 @@ func buildHosts(link fleet.Rate) (h *hosts, err error) {
 			return nil, err
 		}
 	}
-	if h.tenant, err = wiring.Plug(h.client.ns, "port", nic(200)); err != nil {
+	if h.tenant, err = topology.Plug(h.client.ns, "port", nic(200)); err != nil {
 		return nil, err
 	}
 	return h, h.client.ns.Do(func() error { return h.client.attach(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "port"}}) })
 }
 
-func (h *host) join(peers []wiring.Node) error {
+func (h *host) join(peers []topology.Node) error {
 	h.bridge = &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: "tenant"}}
 	tunnel := &netlink.Vxlan{LinkAttrs: netlink.LinkAttrs{Name: "tunnel"}, VxlanId: 1, SrcAddr: h.Addr.AsSlice(), Port: 4789, Learning: true}
 	err := errors.Join(netlink.LinkAdd(h.bridge), netlink.LinkSetUp(h.bridge), netlink.LinkAdd(tunnel), h.attach(tunnel))

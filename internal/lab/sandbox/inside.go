@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 )
 
 // An Inside is the lab's own view of its sandbox.
@@ -44,13 +44,13 @@ func Enter(dir string) (*Inside, error) {
 }
 
 // Outside opens the machine's own network namespace: the tether was made there.
-func (in *Inside) Outside() (*wiring.Namespace, error) {
+func (in *Inside) Outside() (*topology.Namespace, error) {
 	fd, err := unix.IoctlRetInt(tetherFD, unix.SIOCGSKNS)
 	if err != nil {
 		return nil, fmt.Errorf("find the machine's own network: %w", err)
 	}
 	defer unix.Close(fd)
-	return wiring.OpenNamespace(fmt.Sprint("/proc/self/fd/", fd))
+	return topology.OpenNamespace(fmt.Sprint("/proc/self/fd/", fd))
 }
 
 // Detach makes Start return, and lets the sandbox outlive its caller. From now

@@ -136,23 +136,23 @@ type Limits struct {
 	ConvergenceMax time.Duration `json:"convergence_max,omitzero"`
 }
 
-// A Harm is what a fault does to its target.
-type Harm string
+// A FaultKind is what a fault does to its target.
+type FaultKind string
 
 const (
-	Kill      Harm = "kill"
-	Crash     Harm = "crash"
-	Wipe      Harm = "wipe"
-	Rewind    Harm = "rewind"
-	Freeze    Harm = "freeze"
-	FreezeAll Harm = "freeze-all"
-	Cut       Harm = "cut"
-	Slow      Harm = "slow"
-	Lag       Harm = "lag"
+	Kill      FaultKind = "kill"
+	Crash     FaultKind = "crash"
+	Wipe      FaultKind = "wipe"
+	Rewind    FaultKind = "rewind"
+	Freeze    FaultKind = "freeze"
+	FreezeAll FaultKind = "freeze-all"
+	Cut       FaultKind = "cut"
+	Slow      FaultKind = "slow"
+	Lag       FaultKind = "lag"
 )
 
 // CutsPower reports whether every process and VM of the target dies.
-func (h Harm) CutsPower() bool { return h == Crash || h == Wipe || h == Rewind }
+func (k FaultKind) CutsPower() bool { return k == Crash || k == Wipe || k == Rewind }
 
 // A Target is one of the words below, or the name of a rack or a host.
 type Target string
@@ -186,7 +186,7 @@ type When struct {
 // A Fault is one thing that goes wrong.
 type Fault struct {
 	When   When          `json:"when"`
-	Do     Harm          `json:"do"`
+	Do     FaultKind     `json:"do"`
 	Target Target        `json:"target"`
 	For    time.Duration `json:"for,omitzero"` // zero means for good
 

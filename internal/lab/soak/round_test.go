@@ -7,7 +7,7 @@ import (
 )
 
 func TestASeedIsAScenario(t *testing.T) {
-	harms := map[scenario.Harm]bool{}
+	harms := map[scenario.FaultKind]bool{}
 	for seed := range uint64(300) {
 		text := Round(seed)
 		s, err := scenario.Parse([]byte(text))

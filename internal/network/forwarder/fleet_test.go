@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -24,7 +24,7 @@ import (
 type host struct {
 	*Forwarder
 	t    testing.TB
-	ns   *wiring.Namespace
+	ns   *topology.Namespace
 	addr netip.Addr
 }
 
@@ -37,13 +37,13 @@ type guest struct {
 
 // newHosts starts three hosts, each in a rack of its own.
 func newHosts(t testing.TB) (a, b, c *host) {
-	plan := wiring.Plan{Switch: func(string) *exec.Cmd { return exec.Command("cat") }}
+	plan := topology.Plan{Switch: func(string) *exec.Cmd { return exec.Command("cat") }}
 	for i := range byte(3) {
 		rack := fmt.Sprint("r", i)
-		plan.Racks = append(plan.Racks, wiring.Rack{Name: rack, Uplink: 10 * fleet.Gbit})
-		plan.Nodes = append(plan.Nodes, wiring.Node{Name: rack + "h0", Rack: rack, Addr: netip.AddrFrom4([4]byte{10, i, 0, 1}), Link: 10 * fleet.Gbit})
+		plan.Racks = append(plan.Racks, topology.Rack{Name: rack, Uplink: 10 * fleet.Gbit})
+		plan.Nodes = append(plan.Nodes, topology.Node{Name: rack + "h0", Rack: rack, Addr: netip.AddrFrom4([4]byte{10, i, 0, 1}), Link: 10 * fleet.Gbit})
 	}
-	network, err := wiring.Build(plan)
+	network, err := topology.Build(plan)
 	must.Do(t, err)
 	t.Cleanup(func() { network.Close() })
 	var hosts []*host

@@ -13,7 +13,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -122,8 +122,8 @@ func TestAttachSparesWhatIsInUse(t *testing.T) {
 }
 
 // plug puts a Linux network stack on the tenant's network at h.
-func (h *host) plug(nic fleet.NIC, others ...*host) *wiring.Namespace {
-	ns, err := wiring.Plug(h.ns, "client", nic)
+func (h *host) plug(nic fleet.NIC, others ...*host) *topology.Namespace {
+	ns, err := topology.Plug(h.ns, "client", nic)
 	must.Do(h.t, err)
 	h.t.Cleanup(func() { ns.Close() })
 	port, err := h.Attach("client", nic)
@@ -134,7 +134,7 @@ func (h *host) plug(nic fleet.NIC, others ...*host) *wiring.Namespace {
 }
 
 // expectTCP streams 4 MiB from one stack to another, which has nic.
-func expectTCP(t *testing.T, from, to *wiring.Namespace, nic fleet.NIC) {
+func expectTCP(t *testing.T, from, to *topology.Namespace, nic fleet.NIC) {
 	var listener net.Listener
 	must.Do(t, to.Do(func() (err error) {
 		listener, err = net.Listen("tcp4", netip.AddrPortFrom(nic.IP, 0).String())

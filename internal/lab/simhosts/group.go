@@ -1,4 +1,4 @@
-package crowd
+package simhosts
 
 import (
 	"bytes"
@@ -19,27 +19,27 @@ import (
 )
 
 // Verb is the hidden verb that must call Serve.
-const Verb = "lab-crowd"
+const Verb = "lab-simhosts"
 
 // perProcess keeps a process to about a thousand open files, and 2 GiB.
 const perProcess = 500
 
-// Config says what crowd to start. Its hosts and VMs must be in the ledger.
+// Config says which hosts to simulate. They and their VMs must be in the ledger.
 type Config struct {
 	Hosts      []fleet.Host
 	VMs        []fleet.VM
 	Reflectors []netip.Addr
 
 	// Authority is the directory of one that pki.Authority.Save wrote. Without it
-	// the members speak plain BGP.
+	// the hosts speak plain BGP.
 	Authority string
 
 	// Record is the directory of the run's record, if there is one.
 	Record string
 }
 
-// A Crowd is the processes that hold the members.
-type Crowd struct {
+// A Group is the processes that hold the hosts.
+type Group struct {
 	processes []*process
 }
 
@@ -50,27 +50,27 @@ type process struct {
 	stderr  bytes.Buffer
 }
 
-// Start starts the members, and returns once each has a whole table and all its
+// Start starts the hosts, and returns once each has a whole table and all its
 // sessions. The command must run Verb, and start must start it where Block is.
-func Start(ctx context.Context, config Config, command func() *exec.Cmd, start func(*exec.Cmd) error) (*Crowd, error) {
+func Start(ctx context.Context, config Config, command func() *exec.Cmd, start func(*exec.Cmd) error) (*Group, error) {
 	routes := routesByHost(config)
-	c := new(Crowd)
+	g := new(Group)
 	for hosts := range slices.Chunk(config.Hosts, perProcess) {
 		p, err := startProcess(command(), start)
 		if err != nil {
-			return nil, errors.Join(err, c.Stop())
+			return nil, errors.Join(err, g.Stop())
 		}
-		c.processes = append(c.processes, p)
+		g.processes = append(g.processes, p)
 		s := share{Hosts: hosts, Reflectors: config.Reflectors, Authority: config.Authority, Record: config.Record}
 		for _, host := range hosts {
 			s.Routes = append(s.Routes, routes[host.Name]...)
 		}
 		p.tell(s)
 	}
-	if _, err := c.Await(ctx, 0); err != nil {
-		return nil, errors.Join(err, c.Stop())
+	if _, err := g.Await(ctx, 0); err != nil {
+		return nil, errors.Join(err, g.Stop())
 	}
-	return c, nil
+	return g, nil
 }
 
 func routesByHost(config Config) map[string][]location.Route {
@@ -95,7 +95,7 @@ func startProcess(cmd *exec.Cmd, start func(*exec.Cmd) error) (*process, error) 
 		err = start(cmd)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("start the crowd: %w", err)
+		return nil, fmt.Errorf("start the simulated hosts: %w", err)
 	}
 	p.orders, p.answers = orders, json.NewDecoder(answers)
 	return p, nil
@@ -104,31 +104,31 @@ func startProcess(cmd *exec.Cmd, start func(*exec.Cmd) error) (*process, error) 
 // tell leaves it to Await and Stop to report a process that has died.
 func (p *process) tell(message any) { _ = json.NewEncoder(p.orders).Encode(message) }
 
-// Await waits until every member has all its sessions, and at least so many
+// Await waits until every host has all its sessions, and at least so many
 // routes. It returns how many the smallest table has. If ctx ends first, the
-// crowd can only be stopped.
-func (c *Crowd) Await(ctx context.Context, routes int) (fewest int, err error) {
-	return c.await(ctx, goal{Count: routes})
+// group can only be stopped.
+func (g *Group) Await(ctx context.Context, routes int) (fewest int, err error) {
+	return g.await(ctx, goal{Count: routes})
 }
 
-// AwaitRoutes waits until every member has the routes, or newer ones.
-func (c *Crowd) AwaitRoutes(ctx context.Context, routes []location.Route) error {
-	_, err := c.await(ctx, goal{Routes: routes})
+// AwaitRoutes waits until every host has the routes, or newer ones.
+func (g *Group) AwaitRoutes(ctx context.Context, routes []location.Route) error {
+	_, err := g.await(ctx, goal{Routes: routes})
 	return err
 }
 
-func (c *Crowd) await(ctx context.Context, goal goal) (fewest int, err error) {
-	counts := make([]int, len(c.processes))
-	var g errgroup.Group
-	for i, p := range c.processes {
+func (g *Group) await(ctx context.Context, goal goal) (fewest int, err error) {
+	counts := make([]int, len(g.processes))
+	var all errgroup.Group
+	for i, p := range g.processes {
 		p.tell(order{Await: &goal})
-		g.Go(func() error {
+		all.Go(func() error {
 			defer context.AfterFunc(ctx, func() { p.orders.Close() })()
 			return p.answers.Decode(&counts[i])
 		})
 	}
-	if err := g.Wait(); err != nil {
-		return 0, fmt.Errorf("the crowd did not get its tables: %w", errors.Join(context.Cause(ctx), err))
+	if err := all.Wait(); err != nil {
+		return 0, fmt.Errorf("the simulated hosts did not get their tables: %w", errors.Join(context.Cause(ctx), err))
 	}
 	if len(counts) == 0 {
 		return 0, nil
@@ -138,37 +138,37 @@ func (c *Crowd) await(ctx context.Context, goal goal) (fewest int, err error) {
 
 // Move has the host of each route advertise it at a given time, and the VM's
 // last host withdraw.
-func (c *Crowd) Move(at time.Time, routes ...location.Route) {
-	for _, p := range c.processes {
+func (g *Group) Move(at time.Time, routes ...location.Route) {
+	for _, p := range g.processes {
 		p.tell(order{At: at, Move: routes})
 	}
 }
 
-// Harm does something to the members at those addresses.
-func (c *Crowd) Harm(harm Harm, members []netip.Addr) {
-	for _, p := range c.processes {
-		p.tell(order{Harm: harm, Members: members})
+// Inject makes a fault happen to the hosts at those addresses.
+func (g *Group) Inject(fault Fault, hosts []netip.Addr) {
+	for _, p := range g.processes {
+		p.tell(order{Fault: fault, Hosts: hosts})
 	}
 }
 
-// Pids lists the crowd's processes.
-func (c *Crowd) Pids() (pids []int) {
-	for _, p := range c.processes {
+// Pids lists the group's processes.
+func (g *Group) Pids() (pids []int) {
+	for _, p := range g.processes {
 		pids = append(pids, p.cmd.Process.Pid)
 	}
 	return pids
 }
 
-// Stop ends the members, and returns once their record is whole.
-func (c *Crowd) Stop() (err error) {
-	for _, p := range c.processes {
+// Stop ends the hosts, and returns once their record is whole.
+func (g *Group) Stop() (err error) {
+	for _, p := range g.processes {
 		p.orders.Close()
 	}
-	for _, p := range c.processes {
+	for _, p := range g.processes {
 		if exit := p.cmd.Wait(); exit != nil {
-			err = errors.Join(err, fmt.Errorf("a process of the crowd: %w: %.2000s", exit, bytes.TrimSpace(p.stderr.Bytes())))
+			err = errors.Join(err, fmt.Errorf("a process of simulated hosts: %w: %.2000s", exit, bytes.TrimSpace(p.stderr.Bytes())))
 		}
 	}
-	c.processes = nil
+	g.processes = nil
 	return err
 }

@@ -1,12 +1,12 @@
-// Package crowd stands in for the thousands of hosts that a scenario has beyond
+// Package simhosts simulates the thousands of hosts that a scenario has beyond
 // its racks.
 //
-// Each member is the agent's own endpoint, with its own address, certificate,
+// Each host is the agent's own endpoint, with its own address, certificate,
 // sessions and full table; only the kernel's map is left out. A few hundred
 // share a process. They advertise filler VMs, which exist only in the ledger,
 // and record when they install the route of any other VM. What the record
 // means is left to the judge.
-package crowd
+package simhosts
 
 import (
 	"encoding/binary"
@@ -16,7 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// Block has the addresses of all the members.
+// Block has the addresses of all the hosts.
 var Block = netip.MustParsePrefix("172.16.0.0/16")
 
 const (
@@ -30,19 +30,19 @@ const (
 	fillerPrefix = "\x0e\xfe" // of a MAC
 )
 
-// Hosts are the ledger's records of n members.
+// Hosts are the ledger's records of n hosts.
 func Hosts(n int) []fleet.Host {
 	hosts := make([]fleet.Host, n)
 	for i := range hosts {
-		hosts[i] = fleet.Host{Name: fmt.Sprint("crowd", i), Rack: fmt.Sprint("crowd-r", i/hostsPerRack), Addr: Addr(i + 1), Simulated: true}
+		hosts[i] = fleet.Host{Name: fmt.Sprint("sim", i), Rack: fmt.Sprint("sim-r", i/hostsPerRack), Addr: Addr(i + 1), Simulated: true}
 	}
 	return hosts
 }
 
-// Addr is the nth address of Block. The members have them from the first on.
+// Addr is the nth address of Block. The hosts have them from the first on.
 func Addr(n int) netip.Addr { return nth(Block, n) }
 
-// Fillers are the ledger's records of n VMs, dealt over hosts.
+// Fillers are the ledger's records of n VMs, spread over the hosts in turn.
 func Fillers(hosts []fleet.Host, n int, incarnation string) []fleet.VM {
 	vms := make([]fleet.VM, n)
 	for i := range vms {
@@ -71,7 +71,7 @@ func nth(block netip.Prefix, n int) netip.Addr {
 	return netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, binary.BigEndian.Uint32(first[:])+uint32(n))))
 }
 
-// shareOf gives the member at addr two of the reflectors, so that each pair
+// shareOf gives the host at addr two of the reflectors, so that each pair
 // serves an equal share.
 func shareOf(addr netip.Addr, reflectors []netip.Addr) []netip.Addr {
 	if len(reflectors) <= 2 {

@@ -1,4 +1,4 @@
-// Package parts connects the machines that play one scenario together.
+// Package multimachine connects the machines that play one scenario together.
 //
 // Part 0 leads and the others follow. Each serves a few fixed calls to the
 // other side, over the machines' own network, where no fault of the scenario
@@ -6,7 +6,7 @@
 //
 // A part hears only the addresses that it was given, but nothing is encrypted:
 // a lab is for a network that its user trusts.
-package parts
+package multimachine
 
 import (
 	"context"
@@ -19,18 +19,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // Port is where a part listens: the same number as its trunks', but for TCP.
-const Port = wiring.TrunkPort
+const Port = topology.TrunkPort
 
 // Resolve turns the machines' names or addresses into distinct IPv4 addresses.
 func Resolve(ctx context.Context, names []string) ([]netip.Addr, error) {
-	if len(names) > wiring.MaxParts {
-		return nil, fmt.Errorf("%d peers are too many; the most is %d", len(names), wiring.MaxParts)
+	if len(names) > topology.MaxParts {
+		return nil, fmt.Errorf("%d peers are too many; the most is %d", len(names), topology.MaxParts)
 	}
 	var addrs []netip.Addr
 	for _, name := range names {
@@ -49,7 +49,7 @@ func Resolve(ctx context.Context, names []string) ([]netip.Addr, error) {
 
 // Serve answers the other parts' calls to the exported methods of service, which
 // have the form that net/rpc wants. It calls hungUp whenever a caller has gone.
-func Serve(p wiring.Parts, service any, hungUp func(part int)) error {
+func Serve(p topology.Parts, service any, hungUp func(part int)) error {
 	server := rpc.NewServer()
 	if err := errors.Join(server.RegisterName("Part", service), server.Register(Clock{})); err != nil {
 		return err
@@ -106,7 +106,7 @@ type Peer struct {
 }
 
 // Dial waits for a part to be started, until ctx ends.
-func Dial(ctx context.Context, p wiring.Parts, part int) (*Peer, error) {
+func Dial(ctx context.Context, p topology.Parts, part int) (*Peer, error) {
 	peer := &Peer{Part: part, addr: p.Addrs[part], news: make(chan trace.Event, maxNews)}
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: p.Addrs[p.Self].AsSlice()}, Timeout: 5 * time.Second}
 	for {

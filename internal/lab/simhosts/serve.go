@@ -1,4 +1,4 @@
-package crowd
+package simhosts
 
 import (
 	"context"
@@ -19,7 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/priority"
 )
 
-// A share is the part of the crowd that one process holds.
+// A share is the part of a Group that one process holds.
 type share struct {
 	Hosts      []fleet.Host
 	Routes     []location.Route
@@ -30,11 +30,11 @@ type share struct {
 
 // An order is what a process is told after its share. Only Await is answered.
 type order struct {
-	At      time.Time        `json:",omitzero"`
-	Await   *goal            `json:",omitzero"`
-	Move    []location.Route `json:",omitzero"`
-	Harm    Harm             `json:",omitzero"`
-	Members []netip.Addr     `json:",omitzero"`
+	At    time.Time        `json:",omitzero"`
+	Await *goal            `json:",omitzero"`
+	Move  []location.Route `json:",omitzero"`
+	Fault Fault            `json:",omitzero"`
+	Hosts []netip.Addr     `json:",omitzero"`
 }
 
 // A goal is what every table is to come to have.
@@ -43,31 +43,31 @@ type goal struct {
 	Routes []location.Route
 }
 
-// A hall is one process's members.
-type hall struct {
-	members map[netip.Addr]*member
-	owners  map[location.Key]*member // of the VMs that are here
+// A server holds the hosts of one process.
+type server struct {
+	hosts  map[netip.Addr]*simHost
+	owners map[location.Key]*simHost // of the VMs that are here
 }
 
-// Serve is one process of a crowd. It returns when in ends.
+// Serve is one process of a Group. It returns when in ends.
 func Serve(in io.Reader, out io.Writer) (err error) {
 	// A move wakes every process at once. Each need not also wake every core.
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4))
 	priority.SetLowLatency() // as an agent is
 
 	orders := json.NewDecoder(in)
-	var s share
-	if err := orders.Decode(&s); err != nil {
-		return fmt.Errorf("read the crowd's share: %w", err)
+	var assigned share
+	if err := orders.Decode(&assigned); err != nil {
+		return fmt.Errorf("read which hosts to simulate: %w", err)
 	}
 	var installs *record.Installs
-	if s.Record != "" {
-		if installs, err = record.CreateInstalls(s.Record, s.Hosts[0].Name); err != nil {
+	if assigned.Record != "" {
+		if installs, err = record.CreateInstalls(assigned.Record, assigned.Hosts[0].Name); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, installs.Close()) }()
 	}
-	h, err := newHall(s, installs)
+	s, err := newServer(assigned, installs)
 	if err != nil {
 		return err
 	}
@@ -79,41 +79,41 @@ func Serve(in io.Reader, out io.Writer) (err error) {
 			return nil
 		}
 		time.Sleep(time.Until(o.At))
-		h.move(o.Move)
-		h.harm(o.Harm, o.Members)
+		s.move(o.Move)
+		s.inject(o.Fault, o.Hosts)
 		if o.Await != nil {
-			go h.await(ctx, *o.Await, out)
+			go s.await(ctx, *o.Await, out)
 		}
 	}
 }
 
-func newHall(s share, installs *record.Installs) (*hall, error) {
-	h := &hall{members: make(map[netip.Addr]*member), owners: make(map[location.Key]*member)}
+func newServer(assigned share, installs *record.Installs) (*server, error) {
+	s := &server{hosts: make(map[netip.Addr]*simHost), owners: make(map[location.Key]*simHost)}
 	var authority *pki.Authority
 	var err error
-	if s.Authority != "" {
-		if authority, err = pki.LoadAuthority(s.Authority); err != nil {
+	if assigned.Authority != "" {
+		if authority, err = pki.LoadAuthority(assigned.Authority); err != nil {
 			return nil, err
 		}
 	}
-	for _, host := range s.Hosts {
-		if h.members[host.Addr], err = newMember(host, shareOf(host.Addr, s.Reflectors), authority, installs); err != nil {
+	for _, host := range assigned.Hosts {
+		if s.hosts[host.Addr], err = newSimHost(host, shareOf(host.Addr, assigned.Reflectors), authority, installs); err != nil {
 			return nil, err
 		}
 	}
-	h.move(s.Routes)
-	for _, m := range h.members {
-		m.connect()
+	s.move(assigned.Routes)
+	for _, h := range s.hosts {
+		h.connect()
 	}
-	return h, nil
+	return s, nil
 }
 
-func (h *hall) move(routes []location.Route) {
+func (s *server) move(routes []location.Route) {
 	for _, r := range routes {
-		old, next := h.owners[r.Key], h.members[r.Host]
-		delete(h.owners, r.Key)
+		old, next := s.owners[r.Key], s.hosts[r.Host]
+		delete(s.owners, r.Key)
 		if next != nil {
-			h.owners[r.Key] = next
+			s.owners[r.Key] = next
 			next.endpoint.Load().Advertise(r)
 		}
 		if old != nil && old != next {
@@ -122,24 +122,24 @@ func (h *hall) move(routes []location.Route) {
 	}
 }
 
-func (h *hall) harm(harm Harm, members []netip.Addr) {
-	for _, addr := range members {
-		if m := h.members[addr]; m != nil {
-			m.suffer(harm)
+func (s *server) inject(fault Fault, hosts []netip.Addr) {
+	for _, addr := range hosts {
+		if h := s.hosts[addr]; h != nil {
+			h.inject(fault)
 		}
 	}
 }
 
-func (h *hall) await(ctx context.Context, g goal, out io.Writer) {
+func (s *server) await(ctx context.Context, g goal, out io.Writer) {
 	fewest := math.MaxInt
-	for _, m := range h.members {
-		for !m.reached(g) {
+	for _, h := range s.hosts {
+		for !h.reached(g) {
 			if ctx.Err() != nil {
 				return
 			}
 			time.Sleep(20 * time.Millisecond)
 		}
-		fewest = min(fewest, m.endpoint.Load().Len())
+		fewest = min(fewest, h.endpoint.Load().Len())
 	}
 	// From here on nearly all of the heap is tables, which never become garbage,
 	// and the VMs need the memory.

@@ -1,4 +1,4 @@
-package parts
+package multimachine
 
 import (
 	"testing"

@@ -1,4 +1,4 @@
-package wiring
+package topology
 
 import (
 	"context"
@@ -17,7 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
-// A testbed has racks r0 and r1, and a crowd on the spine.
+// A testbed has racks r0 and r1, and a node with many addresses on the spine.
 type testbed struct {
 	*Network
 	t      testing.TB

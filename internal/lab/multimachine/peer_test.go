@@ -1,10 +1,10 @@
-package parts
+package multimachine
 
 import (
 	"net/netip"
 	"testing"
 
-	"github.com/tallowmere/ferry/internal/lab/wiring"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 )
 
 type Echo struct{}
@@ -15,18 +15,18 @@ func (Echo) Say(word string, reply *string) error {
 }
 
 func TestOnlyPeersAreHeard(t *testing.T) {
-	machine, err := wiring.NewNamespace()
+	machine, err := topology.NewNamespace()
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer machine.Close()
 	leader, follower, stranger := netip.MustParseAddr("127.0.0.1"), netip.MustParseAddr("127.0.0.2"), netip.MustParseAddr("127.0.0.3")
 	gone := make(chan int, 1)
-	if err := Serve(wiring.Parts{Addrs: []netip.Addr{leader, follower}, Self: 1, Outside: machine}, Echo{}, func(part int) { gone <- part }); err != nil {
+	if err := Serve(topology.Parts{Addrs: []netip.Addr{leader, follower}, Self: 1, Outside: machine}, Echo{}, func(part int) { gone <- part }); err != nil {
 		t.Fatal(err)
 	}
 	for _, caller := range []netip.Addr{stranger, leader} {
-		peer, err := Dial(t.Context(), wiring.Parts{Addrs: []netip.Addr{caller, follower}, Outside: machine}, 1)
+		peer, err := Dial(t.Context(), topology.Parts{Addrs: []netip.Addr{caller, follower}, Outside: machine}, 1)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,7 +1,7 @@
-// Package wiring builds a lab's physical network out of namespaces: nodes, a
+// Package topology builds a lab's physical network out of namespaces: nodes, a
 // switch for each rack, a spine, and the links between them.
 //
-//	       spine ── reflectors, controllers, store, the crowd
+//	       spine ── reflectors, controllers, store, simulated hosts
 //	      ╱     ╲   uplinks
 //	    r0       r1
 //	   ╱  ╲     ╱  ╲   host links
@@ -15,7 +15,7 @@
 // Nothing is made in the machine's own namespace or file system, so labs do not
 // collide, and all of a lab vanishes with its processes however they end. What
 // runs on the nodes, and ending it, is left to the caller.
-package wiring
+package topology
 
 import (
 	"errors"
