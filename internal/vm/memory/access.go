@@ -49,7 +49,10 @@ func (r Region) Fill(page int, data []byte) error {
 
 // Clear turns the whole region into holes.
 func (r Region) Clear() error {
-	if err := unix.Fallocate(int(r.File.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(r.Size)); err != nil {
+	err := whileOpen(r.File, func(fd uintptr) error {
+		return unix.Fallocate(int(fd), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(r.Size))
+	})
+	if err != nil {
 		return fmt.Errorf("clear the VM's memory: %w", err)
 	}
 	return nil
@@ -58,7 +61,7 @@ func (r Region) Clear() error {
 // Allocated is how much of the region is not holes.
 func (r Region) Allocated() (fleet.Bytes, error) {
 	var stat unix.Stat_t
-	if err := unix.Fstat(int(r.File.Fd()), &stat); err != nil {
+	if err := whileOpen(r.File, func(fd uintptr) error { return unix.Fstat(int(fd), &stat) }); err != nil {
 		return 0, fmt.Errorf("measure the VM's memory: %w", err)
 	}
 	return min(fleet.Bytes(stat.Blocks)*512, r.Size), nil
