@@ -1,0 +1,302 @@
+package agent
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/agent/source"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+)
+
+// A rig is two hosts, A and B, and one VM that boots on A. The movers, keepers,
+// VMs and TLS connections are real. The ledger is in memory and the tenant's
+// network leads nowhere, so a rig needs no root.
+type rig struct {
+	t      *testing.T
+	ledger *memoryLedger
+	a, b   *host
+
+	latestID atomic.Value // of the last move that was sent
+
+	mu      sync.Mutex
+	onPhase func(trace.Event) // may hold the move up
+	phases  []string          // as "host phase"
+}
+
+const vmName = "db-0"
+
+// testVM has a max_silence so long that no timer in a move runs out by itself.
+var testVM = fleet.Spec{
+	Name: vmName, NIC: fleet.NIC{VNI: 1, MAC: fleet.MAC{2}, IP: netip.MustParseAddr("100.64.0.1")},
+	Memory: 4 * fleet.MiB, Hypervisor: fleet.Standin, Workload: fleet.Workload{Seed: 1, Dirty: fleet.Dirty{Rate: fleet.MBps}},
+	Policy: fleet.Policy{MaxSilence: time.Minute},
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{t: t, ledger: &memoryLedger{hosts: map[string]fleet.Host{}}}
+	r.ledger.entry = ledger.Entry{VM: fleet.VM{Spec: testVM, Host: "A", Sequence: 1, Incarnation: "first"}, Exists: true, Incarnation: "first"}
+	authority := must.Get(pki.NewAuthority())
+	r.a, r.b = r.newHost(authority, "A"), r.newHost(authority, "B")
+	must.Do(t, r.a.mover().vms.Boot(t.Context(), vmName))
+	return r
+}
+
+// send begins a move from A to B, which has the whole path.
+func (r *rig) send() *source.Move {
+	const path = 10 * fleet.Gbit
+	sender, id := r.a.mover(), rand.Text()
+	r.latestID.Store(id)
+	return sender.sender.Send(sender.vms.Find(vmName), source.Order{
+		ID: id, To: "B", Deadline: time.Now().Add(time.Hour), Path: path, Share: source.Share{Rate: path, Finish: true},
+		Profile: precopy.Profile{Memory: testVM.Memory, NonZero: testVM.Memory},
+	})
+}
+
+func (r *rig) latestMove() *source.Move { return r.a.mover().sender.Find(r.latestID.Load().(string)) }
+
+// report waits for the end of a move.
+func (r *rig) report(move *source.Move) (report *trace.Report) {
+	r.await("the move to end", func() bool {
+		now, _ := move.Progress()
+		report = now.Report
+		return report != nil
+	})
+	return report
+}
+
+func (r *rig) await(what string, done func() bool) {
+	r.t.Helper()
+	for giveUp := time.Now().Add(2 * time.Minute); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(giveUp) {
+			r.t.Fatalf("gave up waiting for %s; the phases were %v, and the ledger has %+v", what, r.passed(), r.ledger.read())
+		}
+	}
+}
+
+func (r *rig) atEachPhase(do func(trace.Event)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.onPhase = do
+}
+
+func (r *rig) observe(e trace.Event) {
+	r.mu.Lock()
+	r.phases = append(r.phases, fmt.Sprint(e.Host, " ", e.Phase))
+	do := r.onPhase
+	r.mu.Unlock()
+	if do != nil {
+		do(e)
+	}
+}
+
+func (r *rig) passed() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return append([]string(nil), r.phases...)
+}
+
+// A host runs one agent after another.
+type host struct {
+	rig      *rig
+	self     fleet.Host
+	identity *pki.Identity
+	keepers  string
+
+	mu       sync.Mutex
+	current  *mover
+	stop     context.CancelFunc
+	listener net.Listener
+	conns    []net.Conn // that it has accepted
+}
+
+func (r *rig) newHost(authority *pki.Authority, name string) *host {
+	var addr [4]byte
+	rand.Read(addr[:])
+	addr[0], addr[3] = 127, addr[3]%250+2 // each host listens on the same port
+	h := &host{
+		rig: r, self: fleet.Host{Name: name, Addr: netip.AddrFrom4(addr), Memory: fleet.GiB},
+		identity: must.Get(authority.Identity(pki.Host, name)),
+		keepers:  must.Get(os.MkdirTemp("", "agent")), // short enough for a socket's path
+	}
+	r.ledger.hosts[name] = h.self
+	h.startAgent()
+	r.t.Cleanup(func() {
+		h.killAgent()
+		h.killVMs()
+		os.RemoveAll(h.keepers)
+	})
+	return h
+}
+
+func (h *host) mover() *mover {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.current
+}
+
+// copy returns the host's copy of the VM, or nil.
+func (h *host) copy() *localvm.Copy { return h.mover().vms.Find(vmName) }
+
+func (h *host) startAgent() {
+	ctx, stop := context.WithCancel(context.Background())
+	started, err := startMover(ctx, h.identity, localvm.Config{
+		Self: h.self, Records: localvm.Records{Ledger: h.rig.ledger}, Network: nowhere{}, Routes: nowhere{},
+		Keepers: keeper.Config{Dir: h.keepers}, Log: slog.New(slog.DiscardHandler),
+		Observe: func(e trace.Event) {
+			if ctx.Err() == nil {
+				h.rig.observe(e)
+			}
+			if ctx.Err() != nil {
+				select {} // an agent that is killed at a phase goes no further
+			}
+		},
+	})
+	if err != nil {
+		h.rig.t.Error(err)
+	}
+	// A connection that is still closing can hold the port for a moment.
+	var listener net.Listener
+	for {
+		if listener, err = net.Listen("tcp", netip.AddrPortFrom(h.self.Addr, fleet.CopyPort).String()); !errors.Is(err, unix.EADDRINUSE) {
+			break
+		}
+		time.Sleep(time.Millisecond)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.current, h.stop, h.listener = started, stop, must.Get(listener, err)
+	go started.receiver.Serve(recordingListener{listener, h})
+}
+
+func (h *host) killAgent() {
+	h.mu.Lock()
+	h.stop()
+	h.listener.Close()
+	h.mu.Unlock()
+	h.resetConnections()
+}
+
+// killVMs is for a host whose agent is dead.
+func (h *host) killVMs() {
+	for _, kept := range must.Get(keeper.Adopt(h.keepers)) {
+		if err := kept.Destroy(); err != nil {
+			h.rig.t.Error(err)
+		}
+		<-kept.Gone()
+		kept.Close()
+	}
+}
+
+func (h *host) resetConnections() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, conn := range h.conns {
+		conn.Close()
+	}
+	h.conns = nil
+}
+
+type recordingListener struct {
+	net.Listener
+	host *host
+}
+
+func (l recordingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil {
+		l.host.mu.Lock()
+		defer l.host.mu.Unlock()
+		l.host.conns = append(l.host.conns, conn)
+	}
+	return conn, err
+}
+
+// wiped is what a store that has lost its disks says of any VM.
+var wiped = ledger.Entry{Incarnation: "second"}
+
+// A memoryLedger holds the record of one VM.
+type memoryLedger struct {
+	hosts map[string]fleet.Host
+
+	mu       sync.Mutex
+	entry    ledger.Entry
+	failures int // how many of the next calls fail
+}
+
+func (l *memoryLedger) read() ledger.Entry {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.entry
+}
+
+func (l *memoryLedger) edit(change func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change()
+}
+
+func (l *memoryLedger) call(ctx context.Context, do func()) (ledger.Entry, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if ctx.Err() != nil || l.failures > 0 {
+		l.failures = max(l.failures-1, 0)
+		return ledger.Entry{}, ledger.ErrUnavailable
+	}
+	do()
+	return l.entry, nil
+}
+
+func (l *memoryLedger) VM(ctx context.Context, _ string) (ledger.Entry, error) {
+	return l.call(ctx, func() {})
+}
+
+func (l *memoryLedger) Swap(ctx context.Context, old ledger.Entry, next fleet.VM) (now ledger.Entry, swapped bool, err error) {
+	now, err = l.call(ctx, func() {
+		if swapped = l.entry == old; swapped {
+			l.entry.VM, l.entry.Exists = next, true
+		}
+	})
+	return now, swapped, err
+}
+
+func (l *memoryLedger) Host(_ context.Context, name string) (fleet.Host, error) {
+	return l.hosts[name], nil
+}
+
+// nowhere is a tenant's network on which nothing is ever sent.
+type nowhere struct{ farEnd *os.File }
+
+func (nowhere) NewTAP(fleet.NIC) (localvm.Port, *os.File, error) {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	return nowhere{os.NewFile(uintptr(ends[0]), "wire")}, os.NewFile(uintptr(ends[1]), "tap"), err
+}
+
+func (nowhere) Adopt(fleet.NIC, *os.File) (localvm.Port, error) { return nowhere{}, nil }
+func (nowhere) Attach(string, fleet.NIC) (localvm.Port, error)  { return nowhere{}, nil }
+func (nowhere) Expect(netip.Addr) error                         { return nil }
+func (nowhere) Deliver() error                                  { return nil }
+func (nowhere) Redirect() error                                 { return nil }
+func (n nowhere) Close() error                                  { return n.farEnd.Close() }
+func (nowhere) Advertise(location.Route) error                  { return nil }
+func (nowhere) Learn(location.Route) error                      { return nil }
+func (nowhere) Withdraw(location.Key)                           {}
