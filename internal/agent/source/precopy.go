@@ -205,10 +205,15 @@ func (c *copier) sendLastPages(waitToLand bool) (devices []byte, err error) {
 		err = c.sender.WaitAcked(0)
 	}
 	saving.Wait()
-	if err == nil && unsaved != nil {
-		err = fmt.Errorf("%w: %w", errPauseRanLate, unsaved)
+	switch {
+	case err != nil:
+		return nil, err
+	case errors.Is(unsaved, keeper.ErrNotPaused): // the keeper's watchdog has resumed the VM
+		return nil, fmt.Errorf("%w: %w", errPauseRanLate, unsaved)
+	case unsaved != nil:
+		return nil, fmt.Errorf("the hypervisor could not save the VM's device state: %w", unsaved)
 	}
-	return devices, err
+	return devices, nil
 }
 
 func (c *copier) tune(class stream.Class) {
