@@ -2,7 +2,10 @@ package controller
 
 import (
 	"context"
+	"log/slog"
 	"slices"
+	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -132,7 +135,34 @@ func (c *Controller) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyReques
 		}
 		response.Vms = append(response.Vms, c.describeVM(vm))
 	}
+	c.announcePolicies(ctx, vms)
 	return response, nil
+}
+
+// announcePolicyTimeout is how long `ferry vm policy` waits for hosts to read the
+// change. Each needs one call to the store.
+const announcePolicyTimeout = 2 * time.Second
+
+// announcePolicies has the VMs' hosts read their records again. A move reads its
+// VM's policy from the ledger anyway; this is so that a store that loses its disks
+// is given the new policy back, and not the old one. A host that does not answer
+// reads the record when its agent next starts, or the VM next moves.
+func (c *Controller) announcePolicies(ctx context.Context, vms []fleet.VM) {
+	ctx, cancel := context.WithTimeout(ctx, announcePolicyTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, vm := range vms {
+		calls.Go(func() {
+			agent, err := c.fleet.Agent(vm.Host)
+			if err == nil {
+				_, err = agent.Reassert(ctx, connect.NewRequest(&agentv1.ReassertRequest{Vm: vm.Name}))
+			}
+			if err != nil {
+				slog.Warn("a host has not yet heard of a VM's new policy", "vm", vm.Name, "host", vm.Host, "error", err)
+			}
+		})
+	}
+	calls.Wait()
 }
 
 func (c *Controller) setPolicy(ctx context.Context, entry ledger.Entry, change *ferryv1.Policy) (vm fleet.VM, err error) {

@@ -44,9 +44,9 @@ func (c *Copy) Apply(ctx context.Context, action handover.Action, results Inbox)
 	case handover.Read:
 		go func() { post(c.host.Records.Read(ctx, c.spec.Name)) }()
 	case handover.Commit:
-		return c.holder.Relabel(Label{Label: action.Label}.bytes())
+		return c.holder.Relabel(c.withLabel(action.Label).bytes())
 	case handover.Resume:
-		return c.resume(Label{Label: action.Label})
+		return c.resume(c.withLabel(action.Label))
 	case handover.Advertise:
 		c.advertise(action.Sequence)
 	case handover.Destroy:
@@ -69,9 +69,11 @@ func (c *Copy) resume(label Label) error {
 // CallOffPause resumes a copy that was paused and never released.
 func (c *Copy) CallOffPause() error { return c.Keeper().Resume(c.State().Label.bytes()) }
 
-// Release lets go of a paused copy. The error is keeper.ErrNotPaused if the
-// keeper's watchdog has resumed it first.
-func (c *Copy) Release(label Label) error {
+// Release lets go of a paused copy whose pages were sent with that digest. The
+// error is keeper.ErrNotPaused if the keeper's watchdog has resumed it first.
+func (c *Copy) Release(next handover.Label, digest uint64) error {
+	label := c.withLabel(next)
+	label.Digest = digest
 	if err := c.Keeper().Release(label.bytes()); err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ func (c *Copy) Claim(ctx context.Context, above uint32) (handover.Record, error)
 	label, self := c.State().Label, c.host.Self.Name
 	record, err := c.ReadRecord(ctx)
 	for err == nil {
-		want, conflict := handover.Claim(record, c.spec, label.Label, self)
+		want, conflict := handover.Claim(record, c.Spec(), label.Label, self)
 		if conflict != nil {
 			c.log.Error("the VM runs here, but the ledger disagrees; stop the VM or delete it", "because", conflict)
 			c.update(func(s *State) { s.Claimed = true })
@@ -38,11 +38,11 @@ func (c *Copy) Claim(ctx context.Context, above uint32) (handover.Record, error)
 	return record, err
 }
 
-// agree takes the record's sequence. The keeper learns it before the fabric
+// agree takes the record's sequence and policy. The keeper learns them before the fabric
 // does, so that after a restore no sequence in use is unknown to the next claim.
 func (c *Copy) agree(record handover.Record) error {
 	old := c.State().Label
-	label := Label{Label: old.Agree(record)}
+	label := Label{Label: old.Agree(record), Policy: record.VM.Policy}
 	if label != old {
 		if err := c.holder.Relabel(label.bytes()); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package localvm
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -66,6 +67,10 @@ type State struct {
 type Label struct {
 	handover.Label
 	Digest uint64 `json:"digest,omitzero"` // of a released copy's pages, as they were sent
+
+	// Policy is the ledger's, when the copy last read its record. It is zero until
+	// then, and the policy that the copy was launched with holds.
+	Policy fleet.Policy `json:"policy,omitzero"`
 }
 
 func (l Label) bytes() []byte {
@@ -81,8 +86,17 @@ func (h *Host) newCopy(spec fleet.Spec, held holder, port Port, gate fleet.Gate,
 	}
 }
 
-// Spec says what the VM is.
-func (c *Copy) Spec() fleet.Spec { return c.spec }
+// Spec says what the VM is, with the latest policy that the copy has heard of.
+func (c *Copy) Spec() fleet.Spec {
+	spec := c.spec
+	spec.Policy = cmp.Or(c.State().Label.Policy, spec.Policy)
+	return spec
+}
+
+// withLabel returns the copy's label as a step of a handover changes it.
+func (c *Copy) withLabel(next handover.Label) Label {
+	return Label{Label: next, Policy: c.State().Label.Policy}
+}
 
 // Keeper returns the copy's keeper. It is nil for an External VM, which cannot move.
 func (c *Copy) Keeper() *keeper.Copy {

@@ -62,7 +62,7 @@ func (t takenBack) Error() string {
 
 // A releasableVM is what a handover needs of the source's copy.
 type releasableVM interface {
-	Release(localvm.Label) error
+	Release(label handover.Label, digest uint64) error
 	Apply(context.Context, handover.Action, localvm.Inbox) error
 	Port() localvm.Port
 	SetInDoubt(bool)
@@ -159,7 +159,7 @@ func (h *sourceHandover) do(actions []handover.Action) (err error) {
 	for _, action := range actions {
 		switch action := action.(type) {
 		case handover.LetGo:
-			err = h.letGo(localvm.Label{Label: action.Label, Digest: h.last.prepare.Digest})
+			err = h.letGo(action.Label)
 		case handover.Tell:
 			h.tell(action.Word)
 		case handover.Redirect:
@@ -183,8 +183,8 @@ func (h *sourceHandover) do(actions []handover.Action) (err error) {
 }
 
 // letGo is the point of no return, unless the keeper's watchdog has come first.
-func (h *sourceHandover) letGo(label localvm.Label) error {
-	err := h.vm.Release(label)
+func (h *sourceHandover) letGo(label handover.Label) error {
+	err := h.vm.Release(label, h.last.prepare.Digest)
 	if errors.Is(err, keeper.ErrNotPaused) {
 		return h.step(handover.Released{InTime: false})
 	}

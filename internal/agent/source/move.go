@@ -60,6 +60,7 @@ func (m *Move) run() (trace.Outcome, error) {
 	if err != nil {
 		return m.abort(err)
 	}
+	m.spec.Policy = opened.VM.Policy // no operator can change it while the move is open
 	conns, err := m.connect()
 	if err != nil {
 		return m.abort(err)
