@@ -191,6 +191,10 @@ func (a listAgent) Admit(context.Context, *connect.Request[agentv1.AdmitRequest]
 	return connect.NewResponse(&agentv1.AdmitResponse{}), nil
 }
 
+func (a listAgent) Reassert(context.Context, *connect.Request[agentv1.ReassertRequest]) (*connect.Response[agentv1.ReassertResponse], error) {
+	return connect.NewResponse(&agentv1.ReassertResponse{}), nil
+}
+
 func (a listAgent) Profile(_ context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {
 	profiles := map[string]*agentv1.Profile{}
 	for _, vm := range req.Msg.Vms {
