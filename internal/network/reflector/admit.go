@@ -54,19 +54,23 @@ func (r *Reflector) admit(s *session.Session) error {
 	case <-s.Done():
 		return s.Err()
 	}
-	if s.Peer.Role == pki.Reflector {
-		return nil
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.checkRegistered(s)
+}
+
+// checkRegistered needs r.mu.
+func (r *Reflector) checkRegistered(s *session.Session) error {
 	switch {
+	case s.Peer.Role == pki.Reflector:
+		return nil
 	case s.Peer.Role == pki.Host && r.registry.hosts[s.Peer.Name] == s.Addr:
 		return nil
 	case s.Peer != pki.Peer{}:
 		return evpn.Rejected("%s is not a host that is registered at %s", s.Peer, s.Addr)
 	case r.config.Keys[s.Addr] == "":
 		return evpn.Rejected("%s has no key in the reflector's --peer-keys", s.Addr)
-	case !r.registry.registered(s.Addr):
+	case !r.registry.hosts.Registered(s.Addr):
 		return evpn.Rejected("%s is not registered; run: ferry host add NAME --addr %[1]s", s.Addr)
 	}
 	return nil

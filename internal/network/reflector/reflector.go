@@ -142,7 +142,8 @@ func (r *Reflector) follow(u ledger.Update) {
 	facts, removed := r.registry.update(u)
 	r.publish(facts)
 	for _, addr := range removed {
-		if p := r.peers[addr]; p != nil {
+		// The session may be that of a new host at a retired one's address.
+		if p := r.peers[addr]; p != nil && r.checkRegistered(p.Session) != nil {
 			p.End(evpn.Rejected("%s is no longer registered", addr))
 		}
 	}

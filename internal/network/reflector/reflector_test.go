@@ -138,6 +138,30 @@ func TestOnlyRegisteredHostsMayPeer(t *testing.T) {
 	}
 }
 
+func TestRemovingARetiredNameLeavesTheNewHostAtItsAddressAlone(t *testing.T) {
+	r := newRig(t)
+	addr := r.register("new")
+	must.Do(r, r.ledger.RegisterHost(t.Context(), fleet.Host{Name: "retired", Addr: addr}))
+	s := r.reflector(Config{})
+	watcher := r.host("watcher", s)
+	conn, err := r.dial(s, evpn.Speaker{ID: addr}, r.store.Identity(pki.Host, "new"))
+	must.Do(r, err)
+	ended := make(chan error, 1)
+	go func() { ended <- conn.Receive(func(evpn.Message) error { return nil }) }()
+	r.barrier("new", conn, watcher)
+
+	must.Do(r, r.ledger.RemoveHost(t.Context(), "retired"))
+	must.Do(r, s.mirror.Sync(t.Context()))
+	r.barrier("new", conn, watcher)
+
+	// The reverse: a name that is removed loses its session, though its address stays in use.
+	must.Do(r, r.ledger.RegisterHost(t.Context(), fleet.Host{Name: "newer", Addr: addr}))
+	must.Do(r, r.ledger.RemoveHost(t.Context(), "new"))
+	if err := <-ended; !strings.Contains(err.Error(), "no longer registered") {
+		t.Errorf("a removed host was told: %v", err)
+	}
+}
+
 func TestConfirmationNamesWhoeverLacksTheRoutes(t *testing.T) {
 	r := newRig(t)
 	moved := r.open(r.write(r.newVM("a")), "b")

@@ -17,7 +17,7 @@ const maxParked = 1024
 // routes are true. It does no I/O and reads no clock.
 type registry struct {
 	incarnation string
-	hosts       map[string]netip.Addr
+	hosts       ledger.HostAddrs
 	vms         map[location.Key]record
 
 	// parked has the claims that the mirror may be too far behind to bear out,
@@ -50,7 +50,7 @@ const (
 
 func newRegistry() registry {
 	return registry{
-		hosts:    make(map[string]netip.Addr),
+		hosts:    ledger.HostAddrs{},
 		vms:      make(map[location.Key]record),
 		parked:   make(map[location.Key]map[netip.Addr]location.Route),
 		parkedBy: make(map[netip.Addr]int),
@@ -58,9 +58,9 @@ func newRegistry() registry {
 }
 
 // update returns the routes that u shows to be true, and the addresses that it
-// shows to be hosts no more.
+// shows a host to have left.
 func (g *registry) update(u ledger.Update) (facts []location.Route, removed []netip.Addr) {
-	removed = g.updateHosts(u)
+	removed = g.hosts.Apply(u, u.Incarnation == g.incarnation)
 	if u.Reset {
 		clear(g.vms)
 	}
@@ -98,41 +98,6 @@ func recordOf(vm fleet.VM, incarnation string) record {
 		rec.next = vm.Move.To
 	}
 	return rec
-}
-
-// updateHosts keeps hosts that a new incarnation lacks. The store may only have
-// forgotten them, and they need routes while they register again.
-func (g *registry) updateHosts(u ledger.Update) (removed []netip.Addr) {
-	gone := make(map[string]bool)
-	for _, name := range u.RemovedHosts {
-		gone[name] = true
-	}
-	if u.Reset && u.Incarnation == g.incarnation {
-		for name := range g.hosts {
-			gone[name] = true
-		}
-	}
-	for _, host := range u.Hosts {
-		if old, ok := g.hosts[host.Name]; ok && old != host.Addr {
-			removed = append(removed, old)
-		}
-		g.hosts[host.Name] = host.Addr
-		delete(gone, host.Name)
-	}
-	for name := range gone {
-		removed = append(removed, g.hosts[name])
-		delete(g.hosts, name)
-	}
-	return removed
-}
-
-func (g *registry) registered(addr netip.Addr) bool {
-	for _, registered := range g.hosts {
-		if registered == addr {
-			return true
-		}
-	}
-	return false
 }
 
 // fact returns the route that rec states, if that needs no host to vouch for it.

@@ -102,7 +102,7 @@ func TestHostsOutlastAStoreThatForgetsThemButNotTheirRemoval(t *testing.T) {
 		t.Errorf("a wiped store removed %v", removed)
 	}
 	_, removed := g.update(ledger.Update{Incarnation: "wiped", RemovedHosts: []string{"B"}})
-	if !slices.Equal(removed, []netip.Addr{addrNamed("B")}) || g.registered(addrNamed("B")) || !g.registered(addrNamed("A")) {
+	if !slices.Equal(removed, []netip.Addr{addrNamed("B")}) || g.hosts.Registered(addrNamed("B")) || !g.hosts.Registered(addrNamed("A")) {
 		t.Errorf("removing B removed %v, and left %v", removed, g.hosts)
 	}
 }
