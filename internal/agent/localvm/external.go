@@ -7,6 +7,8 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -14,9 +16,10 @@ import (
 // An external holds a VM that Ferry does not run. In place of a keeper it has a
 // note in a file.
 type external struct {
-	path string
-	spec fleet.Spec
-	gone chan struct{}
+	path    string
+	spec    fleet.Spec
+	gone    chan struct{}
+	destroy func() error // acts only once, so that a late call cannot remove a later copy's note
 }
 
 type note struct {
@@ -30,12 +33,32 @@ func (h *Host) attachExternal(spec fleet.Spec, label Label) (*Copy, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := external{filepath.Join(h.config.ExternalsDir, url.PathEscape(spec.Name)+".json"), spec, make(chan struct{})}
+	e := external{path: filepath.Join(h.config.ExternalsDir, url.PathEscape(spec.Name)+".json"), spec: spec, gone: make(chan struct{})}
+	e.destroy = sync.OnceValue(e.removeNote)
 	if err := e.Relabel(label.bytes()); err != nil {
 		port.Close()
 		return nil, err
 	}
+	go h.watchInterface(e, port)
 	return h.newCopy(spec, e, port, fleet.Running, label), nil
+}
+
+// watchInterface ends an External VM's copy when its interface is removed. The
+// controller then lists the VM as disconnected, and attaches the next interface of
+// that name.
+func (h *Host) watchInterface(e external, port Port) {
+	for !port.InterfaceRemoved() {
+		select {
+		case <-time.After(interfaceCheckInterval):
+		case <-e.gone:
+			return
+		case <-h.ctx.Done():
+			return
+		}
+	}
+	if err := e.Destroy(); err != nil {
+		h.config.Log.Warn("cannot remove an external VM's note", "vm", e.spec.Name, "error", err)
+	}
 }
 
 func (h *Host) adoptExternals() error {
@@ -77,14 +100,16 @@ func (e external) Relabel(label []byte) error {
 	return os.Rename(e.path+".new", e.path)
 }
 
-func (e external) Destroy() error {
+func (e external) Destroy() error { return e.destroy() }
+
+func (e external) removeNote() error {
+	defer close(e.gone)
 	if err := os.Remove(e.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	close(e.gone)
 	return nil
 }
 
 func (e external) Gone() <-chan struct{} { return e.gone }
 func (e external) Close() error          { return nil }
-func (e external) CauseOfDeath() string  { return "" } // only Destroy ends it
+func (e external) CauseOfDeath() string  { return "interface " + e.spec.Interface + " was removed" }

@@ -54,6 +54,7 @@ type Port interface {
 	Expect(source netip.Addr) error // hold the packets that this host redirects
 	Deliver() error                 // take all the VM's packets
 	Redirect() error                // pass waiting and later packets to the VM's new host
+	InterfaceRemoved() bool
 	Close() error
 }
 

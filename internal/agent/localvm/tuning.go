@@ -15,6 +15,10 @@ const (
 	// Freeing takes about 200ms for each GiB.
 	roomTimeout = 10 * time.Second
 
+	// interfaceCheckInterval is how often the agent checks that an External VM's
+	// interface still exists. It matches how often the controller polls the agent.
+	interfaceCheckInterval = time.Second
+
 	// shortPass is a pass so short that the pause may come next: a fifth of the
 	// default max_silence.
 	shortPass = 10 * time.Millisecond

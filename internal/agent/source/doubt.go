@@ -52,7 +52,10 @@ type operatorRequest struct {
 	answer         chan error // takes one value: why the request is refused, or nil
 }
 
-var errDeleted = errors.New("an operator deleted the VM")
+var (
+	errDeleted    = errors.New("an operator deleted the VM")
+	errSuperseded = errors.New("an operator discarded the VM's memory, to boot it afresh")
+)
 
 // Recover asks that a released copy run again, although the other may have run.
 // fenced is the operator's word that the destination is powered off.

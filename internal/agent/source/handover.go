@@ -30,6 +30,9 @@ func (m *Move) handOver(machine handover.Source, last lastPass) (trace.Outcome, 
 	}
 	defer check.cancel()
 	err := h.run()
+	if h.machine.Stage() == handover.Superseded {
+		err = errSuperseded
+	}
 	m.redirected = h.redirectedAt
 	switch {
 	case m.ctx.Err() != nil:

@@ -26,10 +26,11 @@ type Source struct {
 type SourceStage int
 
 const (
-	Holding   SourceStage = iota // the VM is paused, and still the source's
-	Waiting                      // it has let go
-	TakenBack                    // the VM runs here again, and the move is over
-	Gone                         // the VM has settled elsewhere
+	Holding    SourceStage = iota // the VM is paused, and still the source's
+	Waiting                       // it has let go
+	TakenBack                     // the VM runs here again, and the move is over
+	Gone                          // the VM has settled elsewhere
+	Superseded                    // an operator has given this copy up, and the VM is to boot afresh here
 )
 
 // NewSource begins the handover of a paused VM whose move is open in the record.
@@ -115,6 +116,10 @@ func (s *Source) saw(r Record) []Action {
 		// A recovery has raised the sequence above the destination's.
 		s.label.Sequence = max(s.label.Sequence, r.VM.Sequence)
 		return s.takeBack()
+	case r.Exists && r.VM.Sequence > s.label.Sequence && r.VM.Host == s.label.Move.From && r.VM.Move.ID == "":
+		// See Reboot. The VM has gone nowhere, so there is nothing to redirect.
+		s.stage = Superseded
+		return []Action{Destroy{}}
 	case r.Exists && r.VM.Sequence > s.label.Sequence:
 		// Settled, or moved on since: a later copy has run.
 		s.stage = Gone

@@ -6,10 +6,11 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-func TestAReleasedCopyGoesOnlyWhenItsVMWasDeleted(t *testing.T) {
+func TestAReleasedCopyGoesOnlyWhenItsVMWasDeletedOrBootedAfresh(t *testing.T) {
 	label := Label{Sequence: 5, Incarnation: "i", Move: fleet.Move{ID: "m", From: "A", To: "B"}}
 	namesake := fleet.VM{Host: "C", Sequence: 1, Incarnation: "i"}
 	namesake.VNI = 7
+	open := fleet.VM{Host: "A", Sequence: 5, Incarnation: "i", Move: fleet.Move{ID: "m", From: "A", To: "B", State: fleet.Open}}
 	for _, story := range []struct {
 		name   string
 		record Record
@@ -17,6 +18,8 @@ func TestAReleasedCopyGoesOnlyWhenItsVMWasDeleted(t *testing.T) {
 	}{
 		{"its record is gone", Record{Incarnation: "i"}, Gone},
 		{"another VM has its name", Record{namesake, true, "i"}, Gone},
+		{"an operator has had it booted afresh", Record{Reboot(Record{open, true, "i"}), true, "i"}, Superseded},
+		{"it was booted afresh after a restore", Record{Reboot(Record{open, true, "j"}), true, "j"}, Superseded},
 		{"a wiped store has only forgotten it", Record{Incarnation: "j"}, Waiting},
 		{"a rewound store has an earlier VM of that name", Record{namesake, true, "j"}, Waiting},
 	} {

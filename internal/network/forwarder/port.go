@@ -162,6 +162,13 @@ func (p *Port) Close() error {
 	return nil
 }
 
+// InterfaceRemoved reports whether the port's interface is known to be gone from the
+// host. Another that has been made with the same name does not count.
+func (p *Port) InterfaceRemoved() bool {
+	_, err := p.f.links.LinkByIndex(int(p.ifindex))
+	return errors.As(err, new(netlink.LinkNotFoundError))
+}
+
 func (p *Port) key() kernelKey { return keyOf(location.KeyOf(p.nic)) }
 
 // setGuest tells the kernel who may send from the port.
@@ -201,9 +208,9 @@ func (f *Forwarder) forgetVanishedPorts() error {
 	var guest kernelGuest
 	guests := f.kernel.Guests.Iterate()
 	for guests.Next(&ifindex, &guest) {
-		if _, err := f.links.LinkByIndex(int(ifindex)); errors.As(err, new(netlink.LinkNotFoundError)) {
-			nic := fleet.NIC{VNI: guest.Key.Vni, MAC: guest.Key.Mac.Bytes}
-			vanished = append(vanished, &Port{f: f, nic: nic, ifindex: ifindex, tap: noTAP})
+		nic := fleet.NIC{VNI: guest.Key.Vni, MAC: guest.Key.Mac.Bytes}
+		if port := (&Port{f: f, nic: nic, ifindex: ifindex, tap: noTAP}); port.InterfaceRemoved() {
+			vanished = append(vanished, port)
 		}
 	}
 	err := guests.Err()
