@@ -18,6 +18,14 @@ groups:
           summary: "{{ $value }} VMs no longer run on the host that owns them"
           runbook: docs/runbook.md#a-vm-is-lost
 
+      - alert: FerryExternalVMDisconnected
+        expr: ferry_controller_vms{state="disconnected"} > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} external VMs have no interface on their host"
+          runbook: docs/runbook.md#an-external-vm-is-disconnected
+
       - alert: FerryMemoryMismatch
         expr: increase(ferry_agent_memory_mismatches_total[1h]) > 0
         labels: {severity: page}

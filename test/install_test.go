@@ -28,37 +28,45 @@ timeout 30 sh -c "until [ \$(wc -l < ping.log) -gt $((seen + 100)) ]; do sleep 0
 
 func TestInstallationGuide(t *testing.T) {
 	reserve(t, 4, 3*fleet.GiB)
-	machines, err := os.MkdirTemp(workDir, "install-")
+	machines, out := runOnMachines(t, commandsOf(t, "../docs/install.md")+afterGuide, guideMachines)
+	if home := regexp.MustCompile(`(?ms)^\+ ferry vm list$.*?^db +r0h0 `); !home.Match(out) {
+		t.Error("db did not come home")
+	}
+	checkPingLog(t, filepath.Join(machines, guideMachines[0], "home", "ping.log"))
+}
+
+// runOnMachines makes an empty machine at each address, and runs a shell script on the
+// first. It returns the directory of the machines' files, and what the script printed.
+func runOnMachines(t *testing.T, script string, addresses []string) (machines string, out []byte) {
+	machines, err := os.MkdirTemp(workDir, "machines-")
 	if err != nil {
 		t.Fatal(err)
 	}
-	script := filepath.Join(machines, "guide.sh")
-	if err := os.WriteFile(script, []byte(commandsOf(t, "../docs/install.md")+afterGuide), 0o644); err != nil {
+	t.Cleanup(func() {
+		if !t.Failed() {
+			os.RemoveAll(machines)
+		}
+	})
+	path := filepath.Join(machines, "script.sh")
+	if err := os.WriteFile(path, []byte(script), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	tools, _ := filepath.Abs("testdata/machines")
 
 	built := filepath.Dir(binary(t))
-	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, "unshare", "--net", "--pid", "--mount-proc", "--kill-child", filepath.Join(tools, "build"), script)
-	cmd.Args = append(cmd.Args, guideMachines...)
+	cmd := exec.CommandContext(ctx, "unshare", "--net", "--pid", "--mount-proc", "--kill-child", filepath.Join(tools, "build"), path)
+	cmd.Args = append(cmd.Args, addresses...)
 	cmd.Env = []string{"MACHINES=" + machines, "BUILT=" + built, "PATH=" + tools + ":/usr/sbin:/usr/bin"}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	makeRoomForPings(t, "MACHINES="+machines)
-	out, err := cmd.CombinedOutput()
+	out, err = cmd.CombinedOutput()
 	t.Logf("%s", out)
 	if err != nil {
 		t.Fatalf("%v; the machines' files and logs are in %s", err, machines)
 	}
-
-	if home := regexp.MustCompile(`(?ms)^\+ ferry vm list$.*?^db +r0h0 `); !home.Match(out) {
-		t.Error("db did not come home")
-	}
-	checkPingLog(t, filepath.Join(machines, guideMachines[0], "home", "ping.log"))
-	if !t.Failed() {
-		os.RemoveAll(machines)
-	}
+	return machines, out
 }
 
 // commandsOf joins the sh blocks of a document.

@@ -1,0 +1,42 @@
+# The guest counts its boots in the first sector of its disk, and its seconds in the next.
+sector() { dd if="$GUESTS/disk.img" skip="$1" count=1 status=none | tr -dc 0-9; }
+booted() { [[ $(sector 0) == "$1" ]]; }
+ticks_past() { [[ $(sector 1) -gt $1 ]]; }
+reached() { grep -q "\"$1\"" "$MACHINES/$r1h0/home/ferry-agent.service.log"; }
+one_hypervisor() { [[ $(cat /proc/[0-9]*/comm 2> /dev/null | grep -c qemu-system) == 1 ]]; }
+
+guests=/var/lib/ferry/guests
+for machine in $r0h0 $r1h0; do ssh $machine "mkdir -p $guests && mount --bind $GUESTS $guests"; done
+truncate -s 1M "$GUESTS/disk.img"
+ferry vm create db --at r0h0 --ip 100.64.0.10 --memory 192MiB --max-silence 2s \
+    --kernel $guests/kernel --initrd $guests/initrd --cmdline "$CMDLINE" --disk $guests/disk.img
+eventually booted 1
+
+: 'The destination takes the VM over but cannot tell the store. The VM writes, and the power fails.'
+ferry move db --to r1h0 --id doomed --bandwidth 30Mbit &
+eventually reached staging
+ssh $r1h0 ip rule add ipproto 6 dport 7403 blackhole
+ferry cap doomed --bandwidth 0
+eventually reached resumed
+eventually ticks_past "$(sector 1)"
+powercut $r1h0
+eventually is db in-doubt
+
+: 'Recovery neither guesses, nor boots while the destination may be running.'
+expect 3 'ferry recover db --boot --fenced' ferry recover db --fenced
+expect 3 'may be running on r1h0' ferry recover db --boot
+is db in-doubt
+expect 0 'booted again on r0h0' ferry recover db --boot --fenced
+(($(sequence_of db) > 2))
+eventually booted 2
+eventually reaches 100.64.0.10
+eventually one_hypervisor
+if wait $!; then echo 'the move was reported as a success' && false; fi
+
+: 'The destination comes back, and the VM can move there.'
+ssh $r1h0 ip rule delete ipproto 6 dport 7403 blackhole
+start_agent $r1h0
+ferry move db --to r1h0
+eventually reaches 100.64.0.10
+booted 2
+ferry audit
