@@ -1,19 +1,65 @@
-.PHONY: ferry test bench bench-faults generate docs
+.PHONY: ferry check lint generated-is-current unit test test-all bench bench-faults generate generate-proto generate-ebpf docs
+
+# Tests share out the machine's cores, so two targets must not run at once.
+.NOTPARALLEL:
 
 ferry:
 	go build -o ferry ./cmd/ferry
 
-# test installs what the tests need, and runs them all. It needs root.
+TOOL = go tool -modfile=tools/go.mod
 UNITS = ./api/... ./cmd/... ./internal/...
-test:
-	.ci/install
-	test -z "$$(gofmt -l .)"
+
+# Two files divide the tests into sets. Each list is used once to select tests and once
+# to leave the same tests out, so every test is in exactly one set.
+patterns = $(shell grep '^Test' $(1) | paste -sd '|')
+CORE_LABS = $(call patterns,test/core.txt)
+ROOT_TESTS = $(call patterns,test/needs-root.txt)
+ROOT_PACKAGES = $(shell grep '^\./' test/needs-root.txt)
+OTHER_PACKAGES = $(filter-out $(ROOT_PACKAGES),$(subst $(shell go list -m),.,$(shell go list $(UNITS))))
+MIXED_PACKAGES = $(filter $(shell grep -rlE --include='*_test.go' '$(ROOT_TESTS)' . | xargs dirname),$(OTHER_PACKAGES))
+
+# The tests' harness decides how many labs run at once.
+LABS = go test -count=1 -parallel 256 -timeout 3h
+
+# check is the quick check before a commit. It needs no root, and nothing but Go.
+check: lint generated-is-current unit
+
+lint:
+	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet ./...
-	go tool staticcheck ./...
+	$(TOOL) staticcheck ./...
+	$(TOOL) buf lint
+
+# Compiling eBPF needs clang, so the object is checked by the hashes that generate-ebpf records.
+generated-is-current:
+	@fresh=$$(mktemp -d) && trap 'rm -r "$$fresh"' EXIT && $(TOOL) buf generate --output "$$fresh" && \
+	for file in $$(cd "$$fresh" && find . -type f); do \
+		cmp -s "$$fresh/$$file" "$$file" || { echo "$$file is out of date; run: make generate-proto"; exit 1; }; \
+	done
+	@cd internal/network/forwarder && sha256sum --check --quiet forward.sha256 || \
+		{ echo "the eBPF object does not match its source; run: make generate-ebpf"; exit 1; }
+
+unit:
+	@echo "go test (the unit tests that need no root)"
+	@go test -skip '$(ROOT_TESTS)' $(OTHER_PACKAGES)
+
+# test runs every unit test, and covers every promise on real labs. It needs root, and
+# installs the Debian packages that the tests need.
+test: unit
+	.ci/install
+	@echo "go test (the unit tests in test/needs-root.txt)"
+	@go test -count=1 -p 2 $(ROOT_PACKAGES)
+	@go test -count=1 -p 2 -run '$(ROOT_TESTS)' $(MIXED_PACKAGES)
+	@echo "go test (the lab tests in test/core.txt)"
+	@$(LABS) -run '$(CORE_LABS)' ./test
+
+# test-all is everything: check, test, the unit tests under the race detector, and all
+# the other lab tests.
+test-all: check test
 	go test -race -run '^$$' $(UNITS) >/dev/null # compile first: tests would stall beside the compilers
 	go test -race -p 2 $(UNITS)
-	go test ./internal/move/handover # the exploration is too slow under the race detector
-	go test -count=1 -parallel 256 -timeout 3h ./test/...
+	@echo "go test (the lab tests that are not in test/core.txt)"
+	@$(LABS) -skip '$(CORE_LABS)' ./test/...
 
 # bench plays a scenario, and repeats its silence and its wire ratio last. A
 # speed limit that is missed is reported, and only a broken safety promise fails.
@@ -29,9 +75,15 @@ bench: ferry
 bench-faults: ferry
 	@verdict=0; for file in scenarios/faults/*.yaml; do ./ferry lab run $$file || verdict=1; done; exit $$verdict
 
-# generate needs protoc, clang and libbpf's headers. Its output is checked in.
-generate:
-	go generate ./...
+# Generated code is checked in.
+generate: generate-proto generate-ebpf
+
+generate-proto:
+	$(TOOL) buf generate
+
+# generate-ebpf needs clang and libbpf's headers.
+generate-ebpf:
+	go generate ./internal/network/forwarder
 
 # docs rewrites the references from the code. The metrics' needs a lab, and so root.
 docs:

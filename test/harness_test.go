@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -66,9 +67,17 @@ func binary(t testing.TB, flags ...string) string {
 // The machine is shared out in thousandths, by whichever of its cores and its
 // memory a test takes more of.
 var (
-	machine = fit.ThisMachine()
+	machine = thisMachine()
 	shares  = semaphore.NewWeighted(1000)
 )
+
+// thisMachine counts only the cores that taskset or a container's quota leaves to
+// the tests. GOMAXPROCS follows both.
+func thisMachine() fit.Resources {
+	resources := fit.ThisMachine()
+	resources.Cores = min(resources.Cores, float64(runtime.GOMAXPROCS(0)))
+	return resources
+}
 
 // reserve makes t parallel, and waits until the machine has room for it.
 func reserve(t *testing.T, cores float64, memory fleet.Bytes) {

@@ -5,5 +5,3 @@
 // Finding the leading controller and riding out a failover are left to package
 // client.
 package ferryv1
-
-//go:generate sh -c "cd ../../.. && protoc --plugin=$(go tool -n protoc-gen-go) --plugin=$(go tool -n protoc-gen-connect-go) --go_out=paths=source_relative:. --connect-go_out=paths=source_relative,package_suffix,simple:. api/ferry/v1/*.proto"

@@ -8,8 +8,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-//go:generate sh -c "protoc -I ../../.. --plugin=$(go tool -n protoc-gen-go) --plugin=$(go tool -n protoc-gen-connect-go) --go_out=paths=source_relative:../../.. --connect-go_out=paths=source_relative,package_suffix:../../.. internal/ledger/ledgerv1/ledger.proto"
-
 // The ledger's keys. All values but documents are JSON.
 const (
 	VMPrefix        = "vm/"

@@ -15,6 +15,7 @@
 package forwarder
 
 //go:generate go tool bpf2go -target bpfel -output-stem forward -type counter -type mac kernel forward.c -- -Wall -Werror -I/usr/include/x86_64-linux-gnu
+//go:generate sh -c "sha256sum forward.c forward_bpfel.go forward_bpfel.o >forward.sha256"
 
 import (
 	"encoding/binary"

@@ -12,9 +12,9 @@ import (
 )
 
 var (
-	start       = time.Unix(1e9, 0)
-	move        = fleet.Move{ID: "m", From: "src", To: "dst"}
-	unreachable = errors.New("no route to host")
+	start          = time.Unix(1e9, 0)
+	move           = fleet.Move{ID: "m", From: "src", To: "dst"}
+	errUnreachable = errors.New("no route to host")
 )
 
 // record is the ledger's record of a VM on that host, whose move is in that state.
@@ -45,17 +45,17 @@ func TestReview(t *testing.T) {
 		{name: "copying", record: open, destination: hasCopy, want: UnderWay},
 		{name: "settled, and the source is still checking", record: settled, destination: hasCopy, want: UnderWay},
 		{name: "settled and reported", report: &trace.Report{}, record: settled, want: Closed},
-		{name: "never opened, and the source is gone", lost: unreachable, want: Closed},
-		{name: "only the controller has lost the source", lost: unreachable, record: open, destination: hasCopy, want: UnderWay},
-		{name: "the destination was polled before the last pages", lost: unreachable, record: open, want: UnderWay},
-		{name: "the source is gone, and the destination has nothing", lost: unreachable, record: open, destination: empty, want: Stuck, orphaned: true},
-		{name: "both hosts are silent", lost: unreachable, record: open, destination: Destination{Silent: true}, want: Stuck},
+		{name: "never opened, and the source is gone", lost: errUnreachable, want: Closed},
+		{name: "only the controller has lost the source", lost: errUnreachable, record: open, destination: hasCopy, want: UnderWay},
+		{name: "the destination was polled before the last pages", lost: errUnreachable, record: open, want: UnderWay},
+		{name: "the source is gone, and the destination has nothing", lost: errUnreachable, record: open, destination: empty, want: Stuck, orphaned: true},
+		{name: "both hosts are silent", lost: errUnreachable, record: open, destination: Destination{Silent: true}, want: Stuck},
 		{name: "reported, and still open in the ledger", report: &trace.Report{}, record: open, destination: hasCopy, want: Stuck},
 		{name: "resumed a moment ago", resumed: true, record: open, at: time.Second, want: UnderWay},
 		{name: "resumed long ago", resumed: true, record: open, at: 11 * time.Second, want: Unsettled},
 		{name: "a live source is given a little overtime", record: open, at: 61 * time.Second, want: UnderWay},
 		{name: "but only a little", record: open, at: 62 * time.Second, want: Overdue},
-		{name: "a lost source is given none", lost: unreachable, record: open, destination: hasCopy, at: time.Minute, want: Overdue},
+		{name: "a lost source is given none", lost: errUnreachable, record: open, destination: hasCopy, at: time.Minute, want: Overdue},
 	}
 	for _, test := range tests {
 		a := New(move, start)
@@ -111,7 +111,7 @@ func TestTheLedgerCorrectsTheFinalReport(t *testing.T) {
 	}
 	for _, test := range tests {
 		a := New(move, start)
-		a.RecordEnd(test.report, unreachable)
+		a.RecordEnd(test.report, errUnreachable)
 		if got := a.FinalReport(fleet.VM{Host: test.host}, test.stale, start); got.Outcome != test.want {
 			t.Errorf("%s: got %s (%s), want %s", test.name, got.Outcome, got.Reason, test.want)
 		}

@@ -1,0 +1,13 @@
+version: v2
+lint:
+  use: [STANDARD]
+  except:
+    # Each .proto file lies in the Go package that is generated from it.
+    - PACKAGE_DIRECTORY_MATCH
+  # The public API follows every other rule. These protocols between Ferry's own nodes
+  # share some messages between calls, and a service's name is part of its URLs, so
+  # renaming one would cut upgraded nodes off from the rest.
+  ignore_only:
+    RPC_REQUEST_RESPONSE_UNIQUE: [internal/ledger]
+    RPC_RESPONSE_STANDARD_NAME: [internal/agent, internal/ledger, internal/pki]
+    SERVICE_SUFFIX: [internal/ledger, internal/pki]
