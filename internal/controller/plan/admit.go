@@ -31,7 +31,7 @@ func Admit(f Fleet, booked, wanted []*Move) Verdict {
 		return Verdict{}
 	}
 	job := wanted[0].Job
-	blockers, wanted := namedAndClosed(f, wanted)
+	blockers, wanted := dropClosedPlaces(f, wanted)
 	promised := map[*Move]bool{}
 	for _, m := range booked {
 		promised[m] = m.To != ""
@@ -40,35 +40,35 @@ func Admit(f Fleet, booked, wanted []*Move) Verdict {
 		if b.Move.Job == job {
 			blockers = append(blockers, b)
 		} else if promised[b.Move] {
-			blockers = append(blockers, brokenPromise(b))
+			blockers = append(blockers, blocksEarlierJob(b))
 		}
 	}
 	wanted = placed(wanted)
 	v := forecast(f, booked, wanted)
 	if v.Estimate > job.Deadline {
 		if job.Partial {
-			blockers = append(blockers, trim(f, booked, wanted, v)...)
+			blockers = append(blockers, trimToDeadline(f, booked, wanted, v)...)
 			v = forecast(f, booked, placed(wanted))
 		} else {
-			blockers = append(blockers, late(job, v, len(booked) > 0))
+			blockers = append(blockers, lateBlocker(job, v, len(booked) > 0))
 		}
 	}
 	v.Blockers = blockers
 	return v
 }
 
-// brokenPromise turns what would stop an earlier job's move into a blocker of the
+// blocksEarlierJob turns what would stop an earlier job's move into a blocker of the
 // whole new job.
-func brokenPromise(b Blocker) Blocker {
+func blocksEarlierJob(b Blocker) Blocker {
 	if b.Kind == Policy {
 		b.Cure = "for " + b.Move.VM.Name + ", " + b.Cure
 	}
-	b.Move, b.Reason = nil, "an earlier job could not finish: "+b.Reason
+	b.Move, b.Reason = nil, "this job would keep an earlier job from finishing: "+b.Reason
 	return b
 }
 
-// namedAndClosed takes out the moves that name a place which takes no VMs.
-func namedAndClosed(f Fleet, wanted []*Move) (blockers []Blocker, rest []*Move) {
+// dropClosedPlaces takes out the moves that name a place which takes no VMs.
+func dropClosedPlaces(f Fleet, wanted []*Move) (blockers []Blocker, rest []*Move) {
 	p := newPlacer(f)
 	for _, m := range wanted {
 		if hosts := p.candidates(m); !slices.ContainsFunc(hosts, (*node).Open) {
@@ -82,10 +82,10 @@ func namedAndClosed(f Fleet, wanted []*Move) (blockers []Blocker, rest []*Move) 
 
 // placed is the moves that have a destination.
 func placed(moves []*Move) []*Move {
-	return only(moves, func(m *Move) bool { return m.To != "" })
+	return filter(moves, func(m *Move) bool { return m.To != "" })
 }
 
-// forecast is the verdict, but for its blockers, on moves that have been placed.
+// forecast is the verdict, without blockers, on moves that have been placed.
 func forecast(f Fleet, booked, wanted []*Move) (v Verdict) {
 	if len(wanted) == 0 {
 		return v
@@ -142,8 +142,8 @@ func size(moves []*Move) (bytes fleet.Bytes) {
 	return bytes
 }
 
-// wireBound is the longest, over the links that the moves must cross whatever
-// the plan, of their non-zero memory over the link's rate.
+// wireBound is the least time in which the moves' non-zero memory could cross the links that
+// no choice of destinations avoids.
 func wireBound(f Fleet, moves []*Move) (bound time.Duration) {
 	n := newNetwork(f)
 	open := map[string]bool{} // racks with a host that takes VMs
@@ -172,45 +172,45 @@ func wireBound(f Fleet, moves []*Move) (bound time.Duration) {
 	return bound
 }
 
-// late is the blocker of a job that would miss its deadline.
-func late(job *Job, v Verdict, shared bool) Blocker {
-	detail := fmt.Sprintf("it has %v to send, and the bottleneck is %s at %s; no plan could take less than %v",
+// lateBlocker is the blocker of a job that would miss its deadline.
+func lateBlocker(job *Job, v Verdict, shared bool) Blocker {
+	detail := fmt.Sprintf("the job has %v to send, and the bottleneck is %s at %s; no plan could take less than %v",
 		v.Bytes, v.Bottleneck, v.BottleneckRate.Bits(), round(v.WireBound))
 	if shared {
 		detail += "; earlier jobs are using the links too"
 	}
 	return Blocker{
 		Kind:   Deadline,
-		Reason: fmt.Sprintf("it would take about %v, and %v of its deadline is left", round(v.Estimate), round(max(job.Deadline, 0))),
+		Reason: fmt.Sprintf("the job would take about %v, and only %v is left until its deadline", round(v.Estimate), round(max(job.Deadline, 0))),
 		Detail: detail,
-		Cure:   fmt.Sprintf("raise --deadline to %v, or add --partial to move what fits", ample(v.Estimate)),
+		Cure:   fmt.Sprintf("raise --deadline to %v, or add --partial to move what fits", suggestDeadline(v.Estimate)),
 	}
 }
 
-// ample is a deadline to suggest for a job with that estimate.
-func ample(estimate time.Duration) time.Duration {
-	return (estimate*5/4 + time.Second).Round(time.Second)
+// suggestDeadline returns a safe deadline for a job with that estimate.
+func suggestDeadline(estimate time.Duration) time.Duration {
+	return (scale(estimate, deadlineMargin) + time.Second).Round(time.Second)
 }
 
-// trim leaves out the moves that do not fit the deadline. It keeps the smallest,
+// trimToDeadline leaves out the moves that do not fit the deadline. It keeps the smallest,
 // so that as many VMs as possible move.
-func trim(f Fleet, booked, wanted []*Move, whole Verdict) (blockers []Blocker) {
+func trimToDeadline(f Fleet, booked, wanted []*Move, whole Verdict) (blockers []Blocker) {
 	job := wanted[0].Job
 	leaveOut := func(m *Move) {
-		b := late(job, whole, len(booked) > 0)
-		b.Move, b.Reason, m.To = m, m.VM.Name+" does not fit: for all to move, "+b.Reason, ""
-		b.Cure = fmt.Sprintf("drain again, or raise --deadline to %v", ample(whole.Estimate))
+		b := lateBlocker(job, whole, len(booked) > 0)
+		b.Move, b.Reason, m.To = m, m.VM.Name+" was left out to meet the deadline: with all its VMs, "+b.Reason, ""
+		b.Cure = fmt.Sprintf("drain again, or raise --deadline to %v", suggestDeadline(whole.Estimate))
 		blockers = append(blockers, b)
 	}
 	n := newNetwork(f)
 	for _, m := range slices.SortedStableFunc(slices.Values(wanted), func(a, b *Move) int { return cmp.Compare(a.Cost().Bytes(), b.Cost().Bytes()) }) {
-		if path := n.pathOf(m); path.busyFor(m.Cost().Bytes()) > 0.9*job.Deadline.Seconds() {
+		if path := n.pathOf(m); path.busyFor(m.Cost().Bytes()) > partialFill*job.Deadline.Seconds() {
 			leaveOut(m)
 		} else {
 			path.add(m.Cost().Bytes())
 		}
 	}
-	// That allowed for neither other jobs nor gaps in the schedule.
+	// The sums above ignore other jobs and gaps in the schedule, so simulate too.
 	moves := placed(slices.Concat(booked, wanted))
 	Rank(f, moves)
 	for i, end := range Simulate(f, moves) {

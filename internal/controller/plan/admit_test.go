@@ -55,7 +55,7 @@ func TestAdmit(t *testing.T) {
 		{name: "a cordoned host is refused even by name", world: newWorld(2, 1, 8*gib, 0), ask: func(w *world) {
 			w.Fleet["r1h0"].Cordoned = true
 			w.move(w.run(quiet("web", gib), 1, "r0h0"), "r1h0")
-		}, blocked: "host", says: "it is cordoned"},
+		}, blocked: "host", says: "that host is cordoned"},
 		{name: "hosts that are down or silent are passed over", world: newWorld(2, 3, 8*gib, 0), ask: func(w *world) {
 			w.Fleet["r1h0"].Down, w.Fleet["r1h1"].Silent = true, true
 			w.drain(w.run(quiet("web", gib), 2, "r0h0"))
@@ -230,7 +230,7 @@ func TestEveryPlanCanBeCarriedOut(t *testing.T) {
 		for sim.step() {
 			sure := map[*link]fleet.Rate{}
 			for _, r := range sim.active {
-				if r.to.free < 0 || spreads(&r.VM) && r.to.Groups["db"]+r.to.joined["db"] > 1 {
+				if r.to.free < 0 || mustSpread(&r.VM) && r.to.Groups["db"]+r.to.joined["db"] > 1 {
 					t.Fatalf("%s has gone to %s, which cannot have it", r.VM.Name, r.To)
 				}
 				for _, l := range r.path {

@@ -8,20 +8,13 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
-// waste is how many more bytes a move may send, for having less than its whole
-// path, before the rate that it has counts as too low.
-const waste = 1.08
-
-// rungs are the shares of its path among which a move's need is sought.
-var rungs = [...]fleet.Rate{1.0 / 16, 1.0 / 8, 1.0 / 4, 1.0 / 2, 3.0 / 4}
-
 // A Cost is what a move takes of one path.
 type Cost struct {
 	precopy.Forecast // with the path to itself
 	Path             fleet.Rate
 
-	// need is the least rate at which it does about as well as with all of Path.
-	// A VM that hardly writes needs a trickle; a hot one needs everything.
+	// need is the least rate at which the move does about as well as with all of Path. A VM
+	// that hardly writes needs very little, and one that writes fast needs everything.
 	need fleet.Rate
 }
 
@@ -29,7 +22,7 @@ type Cost struct {
 func (c Cost) Bytes() fleet.Bytes { return c.Cold + c.Hot }
 
 // costs remembers a move's forecasts. Each takes tens of microseconds, and
-// placing a rack weighs millions of paths.
+// placing a rack compares millions of paths.
 type costs struct {
 	last        Cost
 	fits, fails fleet.Rate // the lowest rate known to keep its policy, and the highest known not to
@@ -60,26 +53,26 @@ func (m *Move) fitsAt(rate fleet.Rate) bool {
 	}
 }
 
-// costAt is the move's cost on a path of that rate. Tenants' traffic makes the
-// rate wobble, which is not worth a new forecast.
+// costAt is the move's cost on a path of that rate. Tenants' traffic keeps changing
+// the rate a little, which is not worth a new forecast.
 func (m *Move) costAt(rate fleet.Rate) Cost {
-	if math.Abs(float64(m.costs.last.Path/rate)-1) < 0.03 {
+	if math.Abs(float64(m.costs.last.Path/rate)-1) < forecastTolerance {
 		return m.costs.last
 	}
 	c := Cost{Forecast: precopy.Estimate(m.profile, m.VM.Policy, rate), Path: rate, need: rate}
 	if c.Fits && c.Slowdown == 0 {
-		rung := sort.Search(len(rungs), func(i int) bool { return m.copes(rungs[i]*rate, c) })
-		if rung < len(rungs) {
-			c.need = rungs[rung] * rate
+		least := sort.Search(len(needFractions), func(i int) bool { return m.doesAsWellAt(needFractions[i]*rate, c) })
+		if least < len(needFractions) {
+			c.need = needFractions[least] * rate
 		}
 	}
 	m.costs.last = c
 	return c
 }
 
-// copes reports whether the move would do about as well at rate as at best:
+// doesAsWellAt reports whether the move would do about as well at rate as at best:
 // unthrottled, with few more bytes, and with a pause not much longer.
-func (m *Move) copes(rate fleet.Rate, best Cost) bool {
+func (m *Move) doesAsWellAt(rate fleet.Rate, best Cost) bool {
 	f := precopy.Estimate(m.profile, fleet.Policy{MaxSilence: m.VM.Policy.MaxSilence}, rate)
-	return f.Fits && float64(f.Cold+f.Hot) <= waste*float64(best.Bytes()) && f.Pause <= best.Pause*3/2
+	return f.Fits && float64(f.Cold+f.Hot) <= maxExtraBytes*float64(best.Bytes()) && f.Pause <= scale(best.Pause, maxLongerPause)
 }

@@ -10,37 +10,37 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
-// explain says why no host will do for a move, one of those left. It narrows the
-// hosts down test by test, and blames the test that leaves none.
+// explain says why no host will do for a move, which is one of those that are left. It narrows
+// the hosts down one test at a time, and blames the test that leaves none.
 func (p *placer) explain(m *Move, left []*Move) Blocker {
-	hosts := only(p.candidates(m), func(n *node) bool { return n.Name != m.From && p.welcomes(m, n) })
+	hosts := filter(p.candidates(m), func(n *node) bool { return n.Name != m.From && p.mayGoTo(m, n) })
 	if len(hosts) == 0 {
 		return noneOpen(m, p.candidates(m))
 	}
-	able := only(hosts, func(n *node) bool { return p.allows(m, n) })
+	able := filter(hosts, func(n *node) bool { return p.allows(m, n) })
 	if len(able) == 0 {
-		return Blocker{Hypervisor, m, fmt.Sprintf("%s cannot run on %s", m.VM.Name, anyOf(m)),
-			hosts[0].Name + ": " + m.Barred[hosts[0].Name], "make that host like " + m.From + ", or choose another"}
+		return Blocker{Hypervisor, m, fmt.Sprintf("%s cannot run on %s", m.VM.Name, wantedPlace(m)),
+			hosts[0].Name + ": " + m.Barred[hosts[0].Name], "set that host up like " + m.From + ", or choose another host"}
 	}
-	fast := only(able, func(n *node) bool { return p.fastEnough(m, n) })
+	fast := filter(able, func(n *node) bool { return p.fastEnough(m, n) })
 	if len(fast) == 0 {
 		return p.tooHot(m, able)
 	}
-	if apart := only(fast, func(n *node) bool { return !spreads(&m.VM) || !n.holds(m.VM.Group) }); len(apart) > 0 {
+	if apart := filter(fast, func(n *node) bool { return !mustSpread(&m.VM) || !n.holds(m.VM.Group) }); len(apart) > 0 {
 		return noRoom(m, apart, left)
 	}
 	return Blocker{Spread, m, fmt.Sprintf("%s may not share a host with another VM of %s", m.VM.Name, m.VM.Group),
-		fmt.Sprintf("each of the %d hosts that it could go to has one, or is to get one", len(fast)),
-		"open more hosts to it, or turn off spread for " + m.VM.Group}
+		fmt.Sprintf("each of the %d hosts that could take %s already runs a VM of that group, or is about to", len(fast), m.VM.Name),
+		"undrain more hosts, or turn off spread for " + m.VM.Group}
 }
 
-// only returns a new slice of what keep accepts.
-func only[T any](all []T, keep func(T) bool) []T {
+// filter returns a new slice of what keep accepts.
+func filter[T any](all []T, keep func(T) bool) []T {
 	return slices.DeleteFunc(slices.Clone(all), func(one T) bool { return !keep(one) })
 }
 
-// anyOf names where the move was to go.
-func anyOf(m *Move) string {
+// wantedPlace names where the move was to go.
+func wantedPlace(m *Move) string {
 	if m.Within == "" {
 		return "any other host"
 	}
@@ -60,13 +60,13 @@ func noneOpen(m *Move, hosts []*node) Blocker {
 		}
 	}
 	if len(hosts) == 1 && hosts[0].Name == m.Within {
-		why, cure := "it does not answer", "start its agent, or choose another host"
+		why, cure := "that host does not answer", "start the agent on "+m.Within+", or choose another host"
 		if down+cordoned > 0 {
-			why, cure = "it is cordoned, being drained or declared down", "ferry undrain "+m.Within+", or choose another host"
+			why, cure = "that host is cordoned, being drained or declared down", "ferry undrain "+m.Within+", or choose another host"
 		}
 		return Blocker{Closed, m, fmt.Sprintf("%s cannot go to %s: %s", m.VM.Name, m.Within, why), "", cure}
 	}
-	return Blocker{Closed, m, fmt.Sprintf("%s cannot go to %s: no host there takes VMs", m.VM.Name, anyOf(m)),
+	return Blocker{Closed, m, fmt.Sprintf("%s cannot go to %s: no host there takes VMs", m.VM.Name, wantedPlace(m)),
 		fmt.Sprintf("of %d hosts, %d are cordoned or being drained, %d are declared down and %d do not answer", len(hosts), cordoned, down, silent),
 		"undrain a rack, or see `ferry host list` for a host that is open"}
 }
@@ -77,8 +77,8 @@ func noRoom(m *Move, hosts []*node, left []*Move) Blocker {
 	for _, other := range left {
 		short += other.VM.Memory
 	}
-	return Blocker{Room, m, fmt.Sprintf("%s needs %v, and there is no room for it on %s", m.VM.Name, m.VM.Memory, anyOf(m)),
-		fmt.Sprintf("once the other moves are booked, the most free is %v, on %s; %v in all has nowhere to go", max(roomiest.free, 0), roomiest.Name, short),
+	return Blocker{Room, m, fmt.Sprintf("%s needs %v, and there is no room for it on %s", m.VM.Name, m.VM.Memory, wantedPlace(m)),
+		fmt.Sprintf("after the other moves, the most free memory on any one host is %v, on %s; %v in all has nowhere to go", max(roomiest.free, 0), roomiest.Name, short),
 		"free some memory there, or undrain another rack"}
 }
 
@@ -95,7 +95,7 @@ func (p *placer) tooHot(m *Move, hosts []*node) Blocker {
 	}
 	policy, writes := m.VM.Policy, m.profile.WriteRate()
 	forecast := precopy.Estimate(m.profile, policy, best.rate)
-	detail := fmt.Sprintf("it writes %v", writes)
+	detail := fmt.Sprintf("%s writes %v", m.VM.Name, writes)
 	if policy.MaxSlowdown > 0 {
 		detail += fmt.Sprintf(" (%v at its max_slowdown of %g)", writes*fleet.Rate(1-policy.MaxSlowdown), policy.MaxSlowdown)
 	}
@@ -105,7 +105,7 @@ func (p *placer) tooHot(m *Move, hosts []*node) Blocker {
 	}
 	return Blocker{Policy, m,
 		fmt.Sprintf("%s would be silent for about %v, and its max_silence is %v", m.VM.Name, round(forecast.Silence), policy.MaxSilence),
-		fmt.Sprintf("%s; the path to %s carries %v, at %v", detail, to.Name, best.rate, best),
+		fmt.Sprintf("%s; the path to %s carries %v, limited by %v", detail, to.Name, best.rate, best),
 		cure}
 }
 
@@ -122,7 +122,7 @@ func looserPolicy(m *Move, rate fleet.Rate, now precopy.Forecast) string {
 			return fmt.Sprintf("%sraise max_slowdown to %g", cure, policy.MaxSlowdown)
 		}
 	}
-	return fmt.Sprintf("%sraise max_silence to %v", cure, round(now.Silence+now.Pause*3/2))
+	return fmt.Sprintf("%sraise max_silence to %v", cure, round(now.Silence+scale(now.Pause, silenceMargin)))
 }
 
 // round keeps two or three digits of a time.

@@ -8,31 +8,28 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
-// leastLeft is the share of a link that moves are assumed to get, however busy
-// tenants seem to keep it.
-const leastLeft = 0.05
-
 var unlimited = fleet.Rate(math.Inf(1))
 
 // A link is one direction of a host's link or of a rack's uplink, or a job's
-// limit.
+// bandwidth cap.
 type link struct {
 	owner, kind string
-	wire        fleet.Rate
-	rate        fleet.Rate // of pages, after tenants and framing
+	wire        fleet.Rate // as configured; zero if there is no limit
+	rate        fleet.Rate // what is left for pages, after tenants' traffic and framing
 
 	backlog fleet.Bytes // what moves have yet to send over it
-	given   fleet.Rate  // to moves, in the schedule being drawn up
-	limit   fleet.Rate  // on given
-	users   int         // moves that it is given to
+	given   fleet.Rate  // the sum of the shares in the schedule that is being made
+	limit   fleet.Rate  // the most that may be given
+	copies  int         // in flight over it
 }
 
 func (l *link) String() string { return l.owner + "'s " + l.kind }
 
-// busyFor is how many seconds the link needs for its backlog and so much more.
+// busyFor is how many seconds the link needs for its backlog and that many more bytes.
 func (l *link) busyFor(more fleet.Bytes) float64 { return float64(l.backlog+more) / float64(l.rate) }
 
-// A path is the links that a move crosses. One that it lacks is unlimited.
+// A path is the links that a move crosses. In place of a link that the move does not
+// cross, it has an unlimited one.
 type path [5]*link
 
 const (
@@ -57,7 +54,7 @@ func (p *path) narrowest() *link {
 }
 
 // busyFor is how many seconds the path's busiest link needs for its backlog and
-// so much more.
+// that many more bytes.
 func (p *path) busyFor(more fleet.Bytes) (seconds float64) {
 	for _, l := range p {
 		if s := l.busyFor(more); s > seconds {
@@ -86,23 +83,23 @@ type node struct {
 	rack    *rack
 
 	free   fleet.Bytes    // memory, after bookings
-	joined map[string]int // to add to Groups, for bookings
+	joined map[string]int // how many VMs of each spread group are booked to arrive or leave
 
-	feeder *node // the source that sends to it; itself if several do
+	sender *node // the source that sends to the host, or the host itself if several do
 }
 
 // holds reports whether a VM of the group is on the host, or is booked to be.
 func (n *node) holds(group string) bool { return n.Groups[group]+n.joined[group] > 0 }
 
-// suits reports whether the VM can be booked on the host now.
-func (n *node) suits(vm *fleet.Spec) bool {
-	return n.free >= vm.Memory && !(spreads(vm) && n.holds(vm.Group))
+// canBook reports whether the VM can be booked on the host now.
+func (n *node) canBook(vm *fleet.Spec) bool {
+	return n.free >= vm.Memory && !(mustSpread(vm) && n.holds(vm.Group))
 }
 
 // book adds the VM to the host's bookings, or with a count of -1 takes it away.
 func (n *node) book(vm *fleet.Spec, count int) {
 	n.free -= fleet.Bytes(count) * vm.Memory
-	if spreads(vm) {
+	if mustSpread(vm) {
 		if n.joined == nil {
 			n.joined = map[string]int{}
 		}
@@ -110,18 +107,18 @@ func (n *node) book(vm *fleet.Spec, count int) {
 	}
 }
 
-// feed notes that a source sends to the host.
-func (n *node) feed(from *node) {
-	if n.feeder != nil && n.feeder != from {
+// addSender notes that a source sends to the host.
+func (n *node) addSender(from *node) {
+	if n.sender != nil && n.sender != from {
 		from = n
 	}
-	n.feeder = from
+	n.sender = from
 }
 
-// contested reports whether any other source sends to the host.
-func (n *node) contested(from *node) bool { return n.feeder != nil && n.feeder != from }
+// hasOtherSender reports whether any other source sends to the host.
+func (n *node) hasOtherSender(from *node) bool { return n.sender != nil && n.sender != from }
 
-func spreads(vm *fleet.Spec) bool { return vm.Policy.Spread && vm.Group != "" }
+func mustSpread(vm *fleet.Spec) bool { return vm.Policy.Spread && vm.Group != "" }
 
 type rack struct {
 	in, out *link
@@ -130,8 +127,8 @@ type rack struct {
 
 type traffic struct{ in, out fleet.Rate }
 
-// A network is a fleet's links. They are made as they are asked for: most
-// schedules touch few of 4,000 hosts.
+// A network is a fleet's links. Each is made when it is first asked for, since most
+// schedules touch only a few of 4,000 hosts.
 type network struct {
 	fleet   Fleet
 	nodes   map[string]*node
@@ -160,7 +157,7 @@ func newNetwork(f Fleet) *network {
 func (n *network) link(owner, kind string, wire, tenants fleet.Rate) *link {
 	l := &link{owner: owner, kind: kind, wire: wire, rate: unlimited}
 	if wire > 0 {
-		l.rate = max(wire-tenants, leastLeft*wire) * precopy.Goodput
+		l.rate = max(wire-tenants, minLinkFraction*wire) * precopy.Goodput
 	}
 	n.links = append(n.links, l)
 	return l
@@ -173,11 +170,11 @@ func (n *network) node(name string) *node {
 	h := n.fleet[name]
 	r := n.racks[h.Rack]
 	if r.in == nil {
-		// Hosts do not say where their tenants' traffic goes. No more of it can
-		// cross the uplink than the rest of the fleet sends or receives; and since
-		// perhaps none does, the guess never takes more than half.
-		r.in = n.link(h.Rack, "uplink", h.Uplink, min(r.tenants.in, n.tenants.out-r.tenants.out, h.Uplink/2))
-		r.out = n.link(h.Rack, "uplink", h.Uplink, min(r.tenants.out, n.tenants.in-r.tenants.in, h.Uplink/2))
+		// Hosts do not say where their tenants' traffic goes. No more of it can cross the
+		// uplink than the rest of the fleet sends or receives. Perhaps none does, so the
+		// guess is also capped.
+		r.in = n.link(h.Rack, "uplink", h.Uplink, min(r.tenants.in, n.tenants.out-r.tenants.out, maxTenantFraction*h.Uplink))
+		r.out = n.link(h.Rack, "uplink", h.Uplink, min(r.tenants.out, n.tenants.in-r.tenants.in, maxTenantFraction*h.Uplink))
 	}
 	n.nodes[name] = &node{
 		Host: h, rack: r, free: h.Memory - h.Used,

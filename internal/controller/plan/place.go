@@ -13,7 +13,7 @@ import (
 // first, and keep what they chose unless that leaves a later one without room.
 func Place(f Fleet, moves []*Move) []Blocker {
 	p := newPlacer(f)
-	open := p.keep(moves, true)
+	open := p.keepPlaced(moves, true)
 	var left []*Move
 	for _, job := range byJob(open) {
 		left = append(left, p.placeInWaves(job)...)
@@ -23,21 +23,21 @@ func Place(f Fleet, moves []*Move) []Blocker {
 		blockers = append(blockers, p.explain(m, left))
 	}
 	if len(byJob(moves)) < 2 && len(open) == len(moves) {
-		return blockers // they have just been packed afresh
+		return blockers // all the moves have just been packed together
 	}
 
-	// All queued moves may fit if they are packed afresh, and together.
-	hopeless := only(blockers, func(b Blocker) bool { return b.Kind != Room && b.Kind != Spread })
-	if len(hopeless) == len(blockers) {
+	// The moves that are left may fit if the queued moves of all jobs are packed again, together.
+	unplaceable := filter(blockers, func(b Blocker) bool { return b.Kind != Room && b.Kind != Spread })
+	if len(unplaceable) == len(blockers) {
 		return blockers
 	}
 	trial := Clone(moves)
 	p = newPlacer(f)
-	if len(p.placeInWaves(p.keep(trial, false))) > len(hopeless) {
+	if len(p.placeInWaves(p.keepPlaced(trial, false))) > len(unplaceable) {
 		return blockers
 	}
 	for i, m := range moves {
-		m.Follow(trial[i])
+		m.TakePlanOf(trial[i])
 	}
 	return slices.DeleteFunc(blockers, func(b Blocker) bool { return b.Move.To != "" })
 }
@@ -55,15 +55,15 @@ func Clone(moves []*Move) []*Move {
 	return clones
 }
 
-// Follow takes over what was planned for a clone of the move, unless the move
+// TakePlanOf takes over what was planned for a clone of the move, unless the move
 // has begun since.
-func (m *Move) Follow(clone *Move) {
+func (m *Move) TakePlanOf(clone *Move) {
 	m.Job.Rank = clone.Job.Rank
 	if m.Stage != Queued {
 		return
 	}
 	if m.To != clone.To {
-		m.costs.last = Cost{} // which was of another path
+		m.costs.last = Cost{} // that cost was for another path
 	}
 	m.To, m.wave = clone.To, clone.wave
 }
@@ -98,9 +98,9 @@ func newPlacer(f Fleet) *placer {
 	return p
 }
 
-// keep books the moves that have begun and, if asked, those whose destination
-// is still good. It returns the others.
-func (p *placer) keep(moves []*Move, queued bool) (open []*Move) {
+// keepPlaced books the moves that have begun and, with alsoQueued, the queued moves whose
+// destination is still good. It returns the others.
+func (p *placer) keepPlaced(moves []*Move, alsoQueued bool) (open []*Move) {
 	for _, m := range moves {
 		if m.Stage != Queued {
 			p.book(m, p.node(m.To))
@@ -109,7 +109,7 @@ func (p *placer) keep(moves []*Move, queued bool) (open []*Move) {
 	for _, m := range moves {
 		switch to := p.nodes[m.To]; {
 		case m.Stage != Queued:
-		case queued && to != nil && p.stillGood(m, to):
+		case alsoQueued && to != nil && p.stillGood(m, to):
 			p.book(m, to)
 		default:
 			m.To = ""
@@ -121,7 +121,7 @@ func (p *placer) keep(moves []*Move, queued bool) (open []*Move) {
 
 // stillGood reports whether the move could be booked on the host now.
 func (p *placer) stillGood(m *Move, to *node) bool {
-	return p.allows(m, to) && to.suits(&m.VM) && p.fastEnough(m, to)
+	return p.allows(m, to) && to.canBook(&m.VM) && p.fastEnough(m, to)
 }
 
 // allows reports whether the host is one that the move could go to, if it had
@@ -130,12 +130,12 @@ func (p *placer) allows(m *Move, to *node) bool {
 	if to.Name == m.From || !In(to.Host.Host, m.Within) || len(m.Barred) > 0 && m.Barred[to.Name] != "" {
 		return false
 	}
-	return p.welcomes(m, to)
+	return p.mayGoTo(m, to)
 }
 
-// welcomes is Fleet.Welcomes, for a host that answers. A named one is waited for.
-func (p *placer) welcomes(m *Move, to *node) bool {
-	return to.Open() || to.Name == m.Within || !to.Silent && p.fleet.Welcomes(m, to.Name)
+// mayGoTo is Fleet.MayGoTo, but also wants the host to answer, unless the order names it.
+func (p *placer) mayGoTo(m *Move, to *node) bool {
+	return to.Open() || to.Name == m.Within || !to.Silent && p.fleet.MayGoTo(m, to.Name)
 }
 
 func (p *placer) fastEnough(m *Move, to *node) bool {
@@ -146,7 +146,7 @@ func (p *placer) fastEnough(m *Move, to *node) bool {
 // candidates are the hosts in the place that the move must go to.
 func (p *placer) candidates(m *Move) []*node {
 	if _, known := p.within[m.Within]; !known {
-		p.within[m.Within] = only(p.hosts, func(n *node) bool { return In(n.Host.Host, m.Within) })
+		p.within[m.Within] = filter(p.hosts, func(n *node) bool { return In(n.Host.Host, m.Within) })
 	}
 	return p.within[m.Within]
 }
@@ -157,7 +157,7 @@ func (p *placer) book(m *Move, to *node) {
 	path := p.pathOf(m)
 	path.add(m.toSend(m.costAt(path.rate())))
 	if m.Stage != Handed {
-		to.feed(p.node(m.From))
+		to.addSender(p.node(m.From))
 	}
 	p.leaving = append(p.leaving, m)
 }
@@ -167,7 +167,7 @@ func (p *placer) unbook(m *Move) {
 	path := p.pathOf(m)
 	path.add(-m.toSend(m.Cost()))
 	if path[destinationLink].backlog == 0 {
-		p.node(m.To).feeder = nil
+		p.node(m.To).sender = nil
 	}
 	m.To = ""
 }
@@ -202,14 +202,14 @@ func (p *placer) placeInWaves(moves []*Move) []*Move {
 // hardestFirst orders moves by how few hosts are likely to do for them.
 func hardestFirst(a, b *Move) int {
 	return cmp.Or(
-		first(a.Within != "", b.Within != ""),
-		first(spreads(&a.VM), spreads(&b.VM)),
+		trueFirst(a.Within != "", b.Within != ""),
+		trueFirst(mustSpread(&a.VM), mustSpread(&b.VM)),
 		cmp.Compare(b.VM.Memory, a.VM.Memory),
 	)
 }
 
-// first orders what is true before what is false.
-func first(a, b bool) int {
+// trueFirst orders what is true before what is false.
+func trueFirst(a, b bool) int {
 	switch {
 	case a == b:
 		return 0
@@ -225,18 +225,18 @@ func (p *placer) pack(moves []*Move) []*Move {
 	if p.tryBalance(moves) {
 		return nil
 	}
-	var possible, hopeless []*Move
+	var possible, unplaceable []*Move
 	for _, m := range moves {
 		if slices.ContainsFunc(p.candidates(m), func(to *node) bool { return p.stillGood(m, to) }) {
 			possible = append(possible, m)
 		} else {
-			hopeless = append(hopeless, m)
+			unplaceable = append(unplaceable, m)
 		}
 	}
-	if len(hopeless) > 0 && p.tryBalance(possible) || p.squeeze(possible) {
-		return hopeless
+	if len(unplaceable) > 0 && p.tryBalance(possible) || p.searchForPacking(possible) {
+		return unplaceable
 	}
-	return append(p.balance(possible), hopeless...)
+	return append(p.balance(possible), unplaceable...)
 }
 
 // tryBalance books all of the moves, or none.
@@ -265,7 +265,7 @@ func (p *placer) balance(moves []*Move) (left []*Move) {
 	}
 	for _, m := range moves {
 		p.node(m.From).out.backlog -= m.profile.NonZero
-		if to := p.best(m, len(sources)); to != nil {
+		if to := p.bestHost(m, len(sources)); to != nil {
 			p.book(m, to)
 		} else {
 			left = append(left, m)
@@ -274,8 +274,8 @@ func (p *placer) balance(moves []*Move) (left []*Move) {
 	return left
 }
 
-// best is the host at which the move adds least to the time of the whole plan.
-func (p *placer) best(m *Move, sources int) (best *node) {
+// bestHost is the host at which the move adds least to the time of the whole plan.
+func (p *placer) bestHost(m *Move, sources int) (best *node) {
 	var (
 		from, limit = p.node(m.From), p.limit(m.Job)
 		bytes       = max(m.profile.NonZero, 1)
@@ -283,7 +283,7 @@ func (p *placer) best(m *Move, sources int) (best *node) {
 		least       float64
 	)
 	for _, to := range hosts {
-		if !to.suits(&m.VM) || !p.allows(m, to) {
+		if !to.canBook(&m.VM) || !p.allows(m, to) {
 			continue
 		}
 		path := p.path(from, to, limit)
@@ -291,7 +291,7 @@ func (p *placer) best(m *Move, sources int) (best *node) {
 		if best != nil && busy+alone >= least {
 			continue
 		}
-		score := busy + alone*(1+p.distaste(from, to, busy, len(hosts) < 3*sources))
+		score := busy + alone*(1+p.penalty(from, to, busy, len(hosts) < scarceHostsPerSource*sources))
 		if (best == nil || score < least) && m.fitsAt(path.rate()) {
 			best, least = to, score
 		}
@@ -299,16 +299,16 @@ func (p *placer) best(m *Move, sources int) (best *node) {
 	return best
 }
 
-// distaste chooses among hosts that would do equally well on paper. It prefers
-// an empty host in a quiet rack, and above all one that no other source sends
-// to: sources that share no destination never wait for each other.
-func (p *placer) distaste(from, to *node, busy float64, scarce bool) float64 {
-	d := 0.2*(1-float64(to.free)/float64(to.Memory)) + 0.2*to.rack.in.busyFor(0)/busy
+// penalty chooses among hosts with which the plan would take equally long. It prefers an
+// empty host in a quiet rack, and above all one that no other source sends to: sources that
+// share no destination never wait for each other.
+func (p *placer) penalty(from, to *node, busy float64, scarce bool) float64 {
+	d := fullHostPenalty*(1-float64(to.free)/float64(to.Memory)) + busyRackPenalty*to.rack.in.busyFor(0)/busy
 	switch {
-	case to.contested(from):
-		d += 0.6 + to.in.busyFor(0)/busy
-	case to.feeder == nil && scarce:
-		d += 0.3 // leave it for a source that has none yet
+	case to.hasOtherSender(from):
+		d += sharedPenalty + to.in.busyFor(0)/busy
+	case to.sender == nil && scarce:
+		d += unclaimedPenalty // leave the host for a source that has none yet
 	}
 	return d
 }

@@ -1,13 +1,13 @@
 // Package plan decides where VMs go and when they may use the links.
 //
-// Place finds each move a destination, Schedule shares the links among the
-// moves of all jobs, and Admit plays that schedule in a simulator to say what
-// a new job will cost or what stands in its way. The controller obeys the same
-// Schedule that the simulator plays, so an estimate is of what will be done.
+// Place finds each move a destination. Schedule shares the links among the moves of all
+// jobs. Admit plays that schedule in a simulator, to say what a new job will cost or why it
+// must be refused. The controller obeys the same Schedule that the simulator plays, so an
+// estimate describes what will really be done.
 //
-// No plan overfills a host, joins two VMs of a spread group, or sends a VM down
-// a path too slow for its policy. The package does no I/O and reads no clock;
-// whether a move is safe to finish is the agents' to decide.
+// No plan overfills a host, puts two VMs of a spread group on one host, or sends a VM over a
+// path that is too slow for its policy. The package does no I/O and reads no clock. Whether a
+// move is safe to finish is for the agents to decide.
 package plan
 
 import (
@@ -27,17 +27,17 @@ type Host struct {
 	Used   fleet.Bytes
 	Groups map[string]int // how many VMs of each group
 
-	In, Out fleet.Rate // of its link, what moves cannot have
+	In, Out fleet.Rate // tenants' traffic on its link, which moves cannot use
 	Silent  bool       // its agent does not answer
 }
 
 // Open reports whether the host takes VMs.
 func (h *Host) Open() bool { return !h.Cordoned && !h.Down && !h.Silent }
 
-// Welcomes reports whether the operator lets a move that has been admitted go to
-// the host. A cordon that came later does not undo an order that named the place:
-// the move goes there, and it is for the drain to take it further.
-func (f Fleet) Welcomes(m *Move, host string) bool {
+// MayGoTo reports whether the operator lets a move that has been admitted go to the host. A
+// later cordon does not undo an order that named the place: the VM still goes there, and the
+// drain then moves it on.
+func (f Fleet) MayGoTo(m *Move, host string) bool {
 	switch h := f[host]; {
 	case h == nil || h.Down:
 		return false
@@ -64,10 +64,10 @@ func In(h fleet.Host, place string) bool { return place == "" || h.Name == place
 // A Job is what the moves of one request have in common.
 type Job struct {
 	Deadline time.Duration // from now
-	Partial  bool          // it is worth doing in part
-	Rank     int           // a lower rank has first call on the links; set by Rank
-	Limit    fleet.Rate    // on all its moves together; zero for none
-	Paused   bool          // it begins no more copies
+	Partial  bool          // if some VMs cannot move, move the others
+	Rank     int           // a job of lower rank gets the links first; set by Rank
+	Limit    fleet.Rate    // the bandwidth cap on all its moves together; zero for none
+	Paused   bool          // no more of its moves begin to copy
 }
 
 // A Move is one VM that has to leave its host.
@@ -76,22 +76,22 @@ type Move struct {
 	VM     fleet.Spec
 	From   string
 	Within string            // the host or rack that it must go to; empty for any
-	Barred map[string]string // hosts that cannot run it, and why
+	Barred map[string]string // hosts that it may not go to, and why
 
-	// Alone gives it the whole of its path, whatever its profile says.
-	Alone bool
-	// Held keeps it queued, with its room booked.
+	// WholePath gives the move all of its path, whatever its profile says.
+	WholePath bool
+	// Held keeps the move queued, with memory booked at its destination.
 	Held bool
 
 	// To is set by Place. It is empty if no host will do.
 	To string
 
-	// The rest is how far it has come.
-	Stage Stage
-	Share Share
-	Sent  fleet.Bytes
-	Left  fleet.Bytes // unsent or dirty, once it has begun to copy
-	Lags  fleet.Rate  // what it achieves, if that is lastingly far below its share
+	// The next fields say how far the move has come.
+	Stage   Stage
+	Share   Share
+	Sent    fleet.Bytes
+	Left    fleet.Bytes // unsent or dirty, once it has begun to copy
+	LagRate fleet.Rate  // the rate achieved, if that stays well below the share; otherwise zero
 
 	profile precopy.Profile
 	costs   costs
@@ -127,7 +127,7 @@ type Blocker struct {
 	Move   *Move // nil if it concerns the whole job
 	Reason string
 	Detail string // the numbers behind it
-	Cure   string
+	Cure   string // what the operator can do about it
 }
 
 // A Kind groups blockers that have the same sort of cure.

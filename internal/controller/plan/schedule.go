@@ -30,7 +30,7 @@ func Schedule(hosts Fleet, moves []*Move) (grants []Grant) {
 
 // differs reports whether the change is worth a call to the source.
 func (s Share) differs(from Share) bool {
-	return s.Finish != from.Finish || s.Rate > from.Rate*1.01 || s.Rate < from.Rate*0.99
+	return s.Finish != from.Finish || s.Rate > from.Rate*(1+minShareChange) || s.Rate < from.Rate*(1-minShareChange)
 }
 
 // A flow is a move on its path.
@@ -44,31 +44,30 @@ type flow struct {
 	// What the schedule decides.
 	starts   bool
 	critical bool // one of its hosts' links has no time to spare
-	yields   bool // it cannot use its share, and others could
+	yields   bool // it cannot use its share, so others may have the rest
 	next     Share
 	taken    fleet.Rate // of its links; less than its share if it will not use that
 }
 
-// need is the rate that the flow must be sure of, to go on to its hot passes. One
-// that has sent more than was forecast is not the VM that its profile showed,
-// and is treated as the hottest.
+// need is the rate that the flow must be sure of, to go on to its hot passes. If the flow has
+// sent much more than was forecast, its profile is wrong, and it gets all of its path.
 func (f *flow) need() fleet.Rate {
-	if f.Alone || f.Stage == Hot && f.Sent > f.cost.Bytes()*5/4+fleet.MiB {
+	if f.WholePath || f.Stage == Hot && f.Sent > scale(f.cost.Bytes(), overrunFactor)+overrunSlack {
 		return f.rate
 	}
 	return min(f.cost.need, f.rate)
 }
 
 // demanding reports whether the flow needs most of its path.
-func (f *flow) demanding() bool { return f.need() > f.rate*0.6 }
+func (f *flow) demanding() bool { return f.need() > f.rate*demandingFraction }
 
 // begun reports whether the flow has sent pages, or has been told to.
 func (f *flow) begun() bool { return f.Stage >= Cold || f.Share.Rate > 0 }
 
-// A lane is the flows of one job from one source, in the order in which they
-// should begin. The demanding go first, while there are others to fill the gaps
-// around them; then the largest, so that small ones are left to even out the end.
-type lane struct {
+// A sourceQueue is the flows of one job from one source, in the order in which they should
+// begin. Demanding flows go first, while there are others to fill the gaps around them. Then
+// come the largest, so that small ones are left to even out the end.
+type sourceQueue struct {
 	from  *node
 	job   *Job
 	flows []*flow
@@ -77,8 +76,8 @@ type lane struct {
 // A schedule is the moves that have a destination.
 type schedule struct {
 	*network
-	flows []*flow
-	lanes []*lane // by rank
+	flows  []*flow
+	queues []*sourceQueue // by rank
 }
 
 func newSchedule(hosts Fleet, moves []*Move) *schedule {
@@ -96,43 +95,43 @@ func newSchedule(hosts Fleet, moves []*Move) *schedule {
 		s.flows = append(s.flows, f)
 	}
 	slices.SortStableFunc(s.flows, func(a, b *flow) int {
-		return cmp.Or(cmp.Compare(a.Job.Rank, b.Job.Rank), first(a.demanding(), b.demanding()), cmp.Compare(b.cost.Bytes(), a.cost.Bytes()))
+		return cmp.Or(cmp.Compare(a.Job.Rank, b.Job.Rank), trueFirst(a.demanding(), b.demanding()), cmp.Compare(b.cost.Bytes(), a.cost.Bytes()))
 	})
-	s.lanes = lanesOf(s.flows)
+	s.queues = queuesOf(s.flows)
 	return s
 }
 
-// lanesOf sorts flows into lanes, and keeps their order.
-func lanesOf(flows []*flow) (lanes []*lane) {
+// queuesOf sorts flows into queues, and keeps their order.
+func queuesOf(flows []*flow) (queues []*sourceQueue) {
 	type key struct {
 		from *node
 		job  *Job
 	}
-	known := map[key]*lane{}
+	known := map[key]*sourceQueue{}
 	for _, f := range flows {
-		l := known[key{f.from, f.Job}]
-		if l == nil {
-			l = &lane{from: f.from, job: f.Job}
-			known[key{f.from, f.Job}], lanes = l, append(lanes, l)
+		q := known[key{f.from, f.Job}]
+		if q == nil {
+			q = &sourceQueue{from: f.from, job: f.Job}
+			known[key{f.from, f.Job}], queues = q, append(queues, q)
 		}
-		l.flows = append(l.flows, f)
+		q.flows = append(q.flows, f)
 	}
-	return lanes
+	return queues
 }
 
 // decide sets every flow's next share, and which of the queued ones start.
 func (s *schedule) decide() {
 	for _, l := range s.links {
-		l.backlog, l.given, l.limit, l.users = 0, 0, l.rate*overbooking, 0
+		l.backlog, l.given, l.limit, l.copies = 0, 0, l.rate*overbooking, 0
 	}
 	for _, l := range s.limits {
-		l.tighten() // a cap has no queue to hold what is too much
+		l.stopOverbooking() // unlike a real link, a cap does not itself hold back the excess
 	}
 	for _, f := range s.flows {
 		f.starts, f.next, f.taken = false, Share{}, 0
 		f.path.add(f.toSend(f.cost))
 	}
-	s.stage()
+	s.pickStarts()
 	s.share()
 }
 
@@ -140,9 +139,9 @@ func (s *schedule) decide() {
 func (s *schedule) remove(f *flow) {
 	is := func(other *flow) bool { return other == f }
 	s.flows = slices.DeleteFunc(s.flows, is)
-	for _, l := range s.lanes {
-		if l.from == f.from {
-			l.flows = slices.DeleteFunc(l.flows, is)
+	for _, q := range s.queues {
+		if q.from == f.from {
+			q.flows = slices.DeleteFunc(q.flows, is)
 		}
 	}
 }

@@ -7,27 +7,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-const (
-	// overbooking is how much more than a link's rate is given out, unless a
-	// demanding flow crosses it. TCP fills the gaps that one move leaves sooner
-	// than any grant could.
-	overbooking = 1.25
-
-	// leastShare is the least part of its path that is worth beginning a move on.
-	leastShare = 0.1
-
-	// A flow that achieves less than this part of its share has stalled.
-	stalled = 0.05
-
-	// mostUsers bounds the copies in flight at a host, and so the memory that
-	// is held twice, when some wait or slow ones leave its link looking empty.
-	mostUsers = 4
-
-	// A host's link is critical if it has this share of the work that the
-	// busiest link has left. From then on it must never wait.
-	critical = 0.9
-)
-
 // share divides the links among the flows, job by job in order of rank.
 //
 // Equal shares would let no hot VM converge, and one move at a time would leave
@@ -39,7 +18,7 @@ func (s *schedule) share() {
 		switch {
 		case f.Stage == Handed:
 		case f.begun():
-			f.count()
+			f.countCopy()
 			flows = append(flows, f)
 		case f.starts || f.Stage != Queued && !f.Job.Paused:
 			flows = append(flows, f)
@@ -68,10 +47,10 @@ func (s *schedule) share() {
 // before others that have begun: a cold pass loses next to nothing by waiting.
 func byClaim(a, b *flow) int {
 	return cmp.Or(
-		first(a.demanding(), b.demanding()),
-		first(a.Share.Finish, b.Share.Finish),
-		first(a.begun(), b.begun()),
-		first(a.Stage == Ready, b.Stage == Ready),
+		trueFirst(a.demanding(), b.demanding()),
+		trueFirst(a.Share.Finish, b.Share.Finish),
+		trueFirst(a.begun(), b.begun()),
+		trueFirst(a.Stage == Ready, b.Stage == Ready),
 		cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)),
 	)
 }
@@ -86,13 +65,13 @@ func (s *schedule) shareAmong(flows []*flow) {
 		}
 	}
 
-	assess(flows)
+	classify(flows)
 	slices.SortStableFunc(flows, byUrgency)
 	for _, f := range flows {
 		f.topUp(f.path.free())
 		if f.critical && f.taken > 0 {
-			f.path[sourceUplink].tighten()
-			f.path[destinationUplink].tighten()
+			f.path[sourceUplink].stopOverbooking()
+			f.path[destinationUplink].stopOverbooking()
 		}
 	}
 	// Overbooking comes last. What one link cannot really carry would otherwise
@@ -101,16 +80,16 @@ func (s *schedule) shareAmong(flows []*flow) {
 		f.topUp(f.path.spare())
 	}
 
-	// A later job gets what these leave, and may not crowd them.
+	// A later job gets what these leave, and may not overbook their links.
 	for _, f := range flows {
 		if f.next.Rate > 0 {
-			f.path.tighten()
+			f.path.stopOverbooking()
 		}
 	}
 }
 
-// assess finds the flows that are critical, and those that yield.
-func assess(flows []*flow) {
+// classify finds the flows that are critical, and those that yield.
+func classify(flows []*flow) {
 	var (
 		busiest          float64
 		sending, lagging int
@@ -120,33 +99,34 @@ func assess(flows []*flow) {
 		if f.Share.Rate > 0 {
 			sending++
 		}
-		if f.Lags > 0 {
+		if f.LagRate > 0 {
 			lagging++
 		}
 	}
 	for _, f := range flows {
-		f.critical = max(f.from.out.busyFor(0), f.to.in.busyFor(0)) >= critical*busiest
+		f.critical = max(f.from.out.busyFor(0), f.to.in.busyFor(0)) >= criticalFraction*busiest
 		// What one slow flow leaves, others can use. If most are slow the cause is
 		// one that they share, and more flows would only lengthen the pauses.
-		f.yields = f.Lags > 0 && !f.demanding() && (lagging <= sending/2 || f.Lags < stalled*f.Share.Rate)
+		f.yields = f.LagRate > 0 && !f.demanding() && (lagging <= sending/2 || f.LagRate < stalledFraction*f.Share.Rate)
 	}
 }
 
 // byUrgency orders flows by their claim to more than they need.
 func byUrgency(a, b *flow) int {
 	return cmp.Or(
-		first(a.next.Finish && a.demanding(), b.next.Finish && b.demanding()),
-		first(a.Stage == Hot, b.Stage == Hot),
-		first(a.critical, b.critical),
-		first(a.begun(), b.begun()),
-		first(a.Stage == Ready, b.Stage == Ready),
-		cmp.Compare(b.heat(), a.heat()),
+		trueFirst(a.next.Finish && a.demanding(), b.next.Finish && b.demanding()),
+		trueFirst(a.Stage == Hot, b.Stage == Hot),
+		trueFirst(a.critical, b.critical),
+		trueFirst(a.begun(), b.begun()),
+		trueFirst(a.Stage == Ready, b.Stage == Ready),
+		cmp.Compare(b.needOnceBegun(), a.needOnceBegun()),
 		cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)),
 	)
 }
 
-// heat is how much a flow that has begun gains from a higher rate.
-func (f *flow) heat() fleet.Rate {
+// needOnceBegun is zero until the flow has begun. The more it needs, the more it gains from a
+// higher rate.
+func (f *flow) needOnceBegun() fleet.Rate {
 	if !f.begun() {
 		return 0
 	}
@@ -158,38 +138,39 @@ func (f *flow) reserve() {
 	f.next.Finish = true
 	f.take(f.need())
 	if f.demanding() {
-		f.path.tighten()
+		f.path.stopOverbooking()
 	}
 }
 
 // take raises the flow's share to rate.
 func (f *flow) take(rate fleet.Rate) {
 	if f.taken == 0 && !f.begun() {
-		f.count()
+		f.countCopy()
 	}
 	f.path.give(rate - f.taken)
 	f.next.Rate, f.taken = rate, rate
 }
 
-// count adds the flow to the copies in flight at its two hosts.
-func (f *flow) count() {
-	users := 1
-	if f.Lags > 0 {
-		users = mostUsers / 2 // if it is their link that is slow, more would not help
+// countCopy adds the flow to the copies in flight at its two hosts.
+func (f *flow) countCopy() {
+	copies := 1
+	if f.LagRate > 0 {
+		copies = maxCopiesPerHost / 2 // a slow move counts for more: if a host's link is the cause, further moves would not help
 	}
-	f.from.out.users += users
-	f.to.in.users += users
+	f.from.out.copies += copies
+	f.to.in.copies += copies
 }
 
-// crowd is the most copies in flight that the flow would be added to.
-func (f *flow) crowd() int {
+// copiesAtHosts is, for a flow that has not begun, how many copies are in flight at the
+// busier of its two hosts.
+func (f *flow) copiesAtHosts() int {
 	if f.begun() || f.taken > 0 {
 		return 0
 	}
-	return max(f.from.out.users, f.to.in.users)
+	return max(f.from.out.copies, f.to.in.copies)
 }
 
-// topUp offers the flow so much more, which it takes if it can use it.
+// topUp offers the flow that much more, which it takes if it can use it.
 func (f *flow) topUp(more fleet.Rate) {
 	offer := max(min(f.taken+max(more, 0), f.rate), f.next.Rate)
 	switch {
@@ -199,15 +180,15 @@ func (f *flow) topUp(more fleet.Rate) {
 		f.next.Rate = offer
 		return
 	case f.next.Finish:
-	case offer < leastShare*f.rate || f.crowd() >= mostUsers:
+	case offer < minStartFraction*f.rate || f.copiesAtHosts() >= maxCopiesPerHost:
 		return
 	case offer >= f.need() && !f.demanding():
 		f.next.Finish = true
-	case f.Stage > Cold || f.crowd() >= mostUsers/2 || !f.keeps(offer):
-		return // and otherwise it sends its cold pages, and waits
+	case f.Stage > Cold || f.copiesAtHosts() >= maxCopiesPerHost/2 || !f.staysClean(offer):
+		return // in the remaining case, the flow sends its cold pages and then waits
 	}
 
-	if uses := max(f.Lags*overbooking, f.taken); f.yields && uses < offer {
+	if uses := max(f.LagRate*overbooking, f.taken); f.yields && uses < offer {
 		f.take(uses) // others may have the rest, and it may too if it recovers
 		f.next.Rate = offer
 	} else {
@@ -215,10 +196,10 @@ func (f *flow) topUp(more fleet.Rate) {
 	}
 }
 
-// keeps reports whether most of a cold pass at that rate would still be clean at
+// staysClean reports whether most of a cold pass at that rate would still be clean at
 // its end. If not, the flow had better wait until it can go straight through.
-func (f *flow) keeps(rate fleet.Rate) bool {
-	return f.profile.Written(rate.Time(f.profile.NonZero)) < f.profile.NonZero/3
+func (f *flow) staysClean(rate fleet.Rate) bool {
+	return f.profile.Written(rate.Time(f.profile.NonZero)) < scale(f.profile.NonZero, maxRedirtiedFraction)
 }
 
 // free is the rate that a flow could be sure of on the path. It allows for
@@ -240,11 +221,11 @@ func (p *path) spare() fleet.Rate {
 	return spare
 }
 
-// tighten ends the overbooking of the path's links.
-func (p *path) tighten() {
+// stopOverbooking gives out no more of the path's links than they really carry.
+func (p *path) stopOverbooking() {
 	for _, l := range p {
-		l.tighten()
+		l.stopOverbooking()
 	}
 }
 
-func (l *link) tighten() { l.limit = l.rate }
+func (l *link) stopOverbooking() { l.limit = l.rate }

@@ -8,13 +8,6 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
-// Roughly what a move takes besides sending. Only the last move of a job adds
-// these to its time.
-const (
-	stagingTime = 20 * time.Millisecond // opening the move, and launching an empty copy
-	settleTime  = 20 * time.Millisecond // from the last page until the ledger says settled
-)
-
 // Simulate plays the schedule, and says how long from now each move will end.
 // One that never can, such as one of a paused job, ends at fleet.Forever.
 func Simulate(f Fleet, moves []*Move) []time.Duration {
@@ -57,14 +50,14 @@ func newSimulation(hosts Fleet, moves []*Move) *simulation {
 	return sim
 }
 
-// A run is a flow that has been started. Its stage ends when it has sent so
-// many bytes, or has waited so long.
+// A run is a flow that has been started. Its stage ends when it has sent its bytes, or
+// when its wait is over.
 type run struct {
 	*flow
 	bytes fleet.Bytes
 	wait  time.Duration
 	speed fleet.Rate
-	began time.Duration // its first pass
+	began time.Duration // when its first pass began
 }
 
 // step goes on to the next change of stage, and reports whether there was one.
@@ -81,11 +74,11 @@ func (s *simulation) step() bool {
 			s.enter(r.flow, r.Stage+1)
 		}
 	}
-	s.flowAtSpeed()
+	s.setSpeeds()
 
 	span := fleet.Forever
 	for _, r := range s.active {
-		span = min(span, r.due())
+		span = min(span, r.timeLeft())
 	}
 	if span == fleet.Forever {
 		return false
@@ -97,10 +90,10 @@ func (s *simulation) step() bool {
 	return true
 }
 
-// flowAtSpeed finds what each flow really gets. Where shares add up to more than
-// a link has they shrink alike, and what that frees elsewhere is taken up.
-func (s *simulation) flowAtSpeed() {
-	sending := only(s.active, func(r *run) bool { return r.Stage == Cold || r.Stage == Hot })
+// setSpeeds finds what each flow really gets. Where the shares add up to more than a link
+// carries, all shrink in proportion, and other flows take up what that frees on other links.
+func (s *simulation) setSpeeds() {
+	sending := filter(s.active, func(r *run) bool { return r.Stage == Cold || r.Stage == Hot })
 	sum := func(rate func(*run) fleet.Rate) {
 		for _, r := range sending {
 			for _, l := range r.path {
@@ -131,8 +124,8 @@ func (s *simulation) flowAtSpeed() {
 	}
 }
 
-// due is how long the run's stage will last, if nothing else changes.
-func (r *run) due() time.Duration {
+// timeLeft is how long the run's stage will last, if nothing else changes.
+func (r *run) timeLeft() time.Duration {
 	switch r.Stage {
 	case Staging, Handed:
 		return r.wait
@@ -143,8 +136,7 @@ func (r *run) due() time.Duration {
 }
 
 func (s *simulation) advance(r *run, span time.Duration) {
-	// Stages that end within a millisecond of each other end together.
-	done := r.due() <= span+time.Millisecond
+	done := r.timeLeft() <= span+simulationStep
 	r.wait -= span
 	if r.Stage == Cold || r.Stage == Hot {
 		sent := r.speed.In(span)

@@ -2,74 +2,64 @@ package plan
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// A move takes tens of milliseconds to set up, in which a link could carry as
-// many megabytes. So each lane keeps a few moves staged and waiting: two, to
-// have a choice, or more if they are so small that two would not last. A staged
-// move costs an empty process and a few sockets.
-const (
-	leastStaged, mostStaged = 2, 6
-	stagedFor               = 200 * time.Millisecond
-)
-
-// stage picks the queued flows to start.
-func (s *schedule) stage() {
+// pickStarts picks the queued flows to start.
+func (s *schedule) pickStarts() {
 	for _, n := range s.nodes {
-		n.feeder = nil
+		n.sender = nil
 	}
 	for _, f := range s.flows {
 		if f.Stage != Queued && f.Stage != Handed {
-			f.to.feed(f.from)
+			f.to.addSender(f.from)
 		}
 	}
-	for _, l := range s.lanes {
-		for !l.job.Paused && !l.from.Silent {
-			f := s.nextOf(l)
+	for _, q := range s.queues {
+		for !q.job.Paused && !q.from.Silent {
+			f := s.nextOf(q)
 			if f == nil {
 				break
 			}
 			f.starts = true
 			f.to.book(&f.VM, 1)
-			f.to.feed(f.from)
+			f.to.addSender(f.from)
 		}
 	}
 }
 
-// nextOf is the flow that the lane should stage now, or nil. It is the first in
-// line, unless a later one is likelier to find its path free when that is not.
-func (s *schedule) nextOf(l *lane) (next *flow) {
+// nextOf is the flow that the queue should stage now, or nil. That is the first in line,
+// unless a later one has fewer drawbacks.
+func (s *schedule) nextOf(q *sourceQueue) (next *flow) {
 	var (
 		count     int
 		bytes     fleet.Bytes
 		demanding bool
 	)
-	for _, f := range l.flows {
+	for _, f := range q.flows {
 		if f.starts || f.Stage != Queued && !f.begun() {
 			count, bytes, demanding = count+1, bytes+f.cost.Bytes(), demanding || f.demanding()
 		}
 	}
-	if count >= mostStaged || count >= leastStaged && l.from.out.rate.Time(bytes) >= stagedFor {
+	if count >= maxStaged || count >= minStaged && q.from.out.rate.Time(bytes) >= stagedWork {
 		return nil
 	}
 
 	least := 0
-	for _, f := range l.flows {
+	for _, f := range q.flows {
 		if f.Stage != Queued || f.starts {
 			continue
 		}
-		drawbacks := 0
-		if f.Alone {
+		drawbacks := 0 // each outweighs all the later ones together
+		if f.WholePath {
 			drawbacks += 4 // it may well fail again, and must not keep the others waiting
 		}
 		if demanding && f.demanding() {
-			drawbacks += 2
+			drawbacks += 2 // two demanding flows cannot run side by side
 		}
-		if f.to.contested(f.from) {
-			drawbacks++
+		if f.to.hasOtherSender(f.from) {
+			drawbacks++ // it may have to wait for another source
 		}
 		if (next == nil || drawbacks < least) && s.mayStart(f) {
 			next, least = f, drawbacks
@@ -81,7 +71,7 @@ func (s *schedule) nextOf(l *lane) (next *flow) {
 // mayStart reports whether a queued move's destination is ready for it. It may
 // not take the room that a move of an earlier wave is counting on.
 func (s *schedule) mayStart(f *flow) bool {
-	if f.Held || f.to.Silent || !f.to.suits(&f.VM) {
+	if f.Held || f.to.Silent || !f.to.canBook(&f.VM) {
 		return false
 	}
 	return f.wave == 0 || !slices.ContainsFunc(s.flows, func(other *flow) bool {

@@ -88,7 +88,7 @@ func (t *Trial) Plan() {
 	hosts := t.view.Fleet
 	for _, m := range t.clones {
 		// A move to a host that the new job closes will be cancelled.
-		if m.Stage != plan.Handed && m.To != "" && !hosts.Welcomes(m, m.To) {
+		if m.Stage != plan.Handed && m.To != "" && !hosts.MayGoTo(m, m.To) {
 			m.Stage, m.Sent, m.Left = plan.Queued, 0, 0
 		}
 	}
@@ -121,6 +121,6 @@ func (t *Trial) silentHostsWouldHelp() bool {
 // chose for them, to make room for the new job.
 func (t *Trial) ReplanRunningJobs() {
 	for i, task := range t.booked {
-		task.Follow(t.clones[i])
+		task.TakePlanOf(t.clones[i])
 	}
 }

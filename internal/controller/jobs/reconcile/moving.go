@@ -71,7 +71,7 @@ func (s *State) RecordProgress(t *job.Task, a *attempt.Attempt, p attempt.Progre
 		t.MarkChanged()
 	}
 	newStage = p.Stage != t.Stage
-	t.Stage, t.Sent, t.Left, t.Lags = p.Stage, p.Sent, p.Left, a.Measure(t.Share.Rate, now)
+	t.Stage, t.Sent, t.Left, t.LagRate = p.Stage, p.Sent, p.Left, a.Measure(t.Share.Rate, now)
 	t.ClearBlocked()
 
 	if a.AboveCrawl(t.Cost().Path) {
@@ -140,7 +140,7 @@ func cancelReason(task, next *job.Task, hosts *health.Tracker, t turn) string {
 		return cmp.Or(task.Reason, "its job has ended")
 	case t.now.After(task.Parent.Cutoff()):
 		return "its deadline has come"
-	case !t.view.Fleet.Welcomes(&task.Move, a.To):
+	case !t.view.Fleet.MayGoTo(&task.Move, a.To):
 		return a.To + " has stopped taking VMs"
 	case next != nil && next != task && (notBegun || !next.SatisfiedBy(to.Host)):
 		return "job " + next.Parent.ID() + " has taken it over"
@@ -187,7 +187,7 @@ func (s *State) restartElsewhere(task *job.Task, t turn) {
 func (s *State) closeAttempt(t *job.Task, report trace.Report, now time.Time) {
 	a := t.Attempt
 	delete(s.moving, t.VM.Name)
-	t.Attempt, t.Stage, t.Share, t.Sent, t.Left, t.Lags = nil, plan.Queued, plan.Share{}, 0, 0, 0
+	t.Attempt, t.Stage, t.Share, t.Sent, t.Left, t.LagRate = nil, plan.Queued, plan.Share{}, 0, 0, 0
 	s.out.add(MoveEnded{t, a, report})
 
 	unwanted := t.Parent.ID() == ""

@@ -28,7 +28,7 @@ func (p *placer) place(booked []*job.Task, t turn) bool {
 		task.Barred = p.barred(task, t.now)
 		if task.To != "" && task.To != task.Within {
 			unhealthy := t.view.Fleet[task.To].Silent || task.Barred[task.To] != ""
-			urgent = urgent || unhealthy && !p.usesUnhealthy || !t.view.Fleet.Welcomes(&task.Move, task.To)
+			urgent = urgent || unhealthy && !p.usesUnhealthy || !t.view.Fleet.MayGoTo(&task.Move, task.To)
 		}
 	}
 	if len(booked) == 0 || !urgent && t.now.Before(p.dueAt) {
@@ -96,7 +96,7 @@ func (p *placer) useUnhealthy(booked []*job.Task, clones []*plan.Move, t turn) {
 		}
 	}
 	for i, task := range booked {
-		task.Follow(clones[i])
+		task.TakePlanOf(clones[i])
 		if task.Attempt != nil {
 			continue
 		}

@@ -89,7 +89,7 @@ func (s *State) updateJobs(t turn) {
 func (s *State) fetchMissingProfiles(booked []*job.Task, t turn) {
 	lacking := map[string][]*job.Task{}
 	for _, task := range booked {
-		task.Alone = task.NeedsWholePath || !task.Profiled && task.Attempt != nil
+		task.WholePath = task.NeedsWholePath || !task.Profiled && task.Attempt != nil
 		if task.Profiled || task.Over() || task.Stage == plan.Handed {
 			continue
 		}

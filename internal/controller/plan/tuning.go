@@ -1,0 +1,117 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// Tuning: only speed and the accuracy of estimates depend on these numbers.
+//
+// Unless a comment says otherwise, a number is a guess that has never been varied alone.
+// Together they drained rack-slice in 1.07 to 1.08 times its wire bound, within about 1% of the
+// estimate, and 1,109 simulated fleets in a median of 0.99 times what their sources' links
+// needed (journal/schedule.md).
+
+// What a move needs: the least of needFractions of its path, or else all of it, at which the
+// move sends at most maxExtraBytes times as much and pauses at most maxLongerPause times as long.
+var needFractions = [...]fleet.Rate{1.0 / 16, 1.0 / 8, 1.0 / 4, 1.0 / 2, 3.0 / 4}
+
+const (
+	maxExtraBytes  = 1.08
+	maxLongerPause = 1.5
+
+	// A move is demanding if it needs more than this part of its path.
+	demandingFraction = 0.6
+
+	// A move's profile is taken to be wrong once the move has sent overrunFactor times its
+	// forecast, and overrunSlack more.
+	overrunFactor = 1.25
+	overrunSlack  = fleet.MiB
+
+	// A forecast is reused while its path's rate stays within this fraction.
+	forecastTolerance = 0.03
+)
+
+// What tenants leave of a link.
+const (
+	minLinkFraction   = 0.05 // moves are assumed to get this much, however busy a link seems
+	maxTenantFraction = 0.5  // tenants are never assumed to take more of an uplink
+)
+
+// Sharing the links.
+const (
+	// overbooking is how much more than a link's rate is given out, unless a demanding move
+	// crosses the link. TCP fills the gaps that one move leaves sooner than any grant could.
+	overbooking = 1.25
+
+	// minStartFraction is the least part of its path on which a move is worth beginning.
+	minStartFraction = 0.1
+
+	// A move that achieves less than this part of its share has stalled.
+	stalledFraction = 0.05
+
+	// maxCopiesPerHost bounds the copies in flight at a host, and so the memory that is held
+	// twice, when waiting or slow moves leave the host's link looking empty.
+	maxCopiesPerHost = 4
+
+	// A host's link is critical, and must never idle, once it has this part of the work that
+	// the busiest link has left.
+	criticalFraction = 0.9
+
+	// A first pass begins on less than its move needs only if under this part of the memory
+	// will be dirty again by its end.
+	maxRedirtiedFraction = 1.0 / 3
+
+	// A share is sent to its source only if it has changed by more than this fraction.
+	minShareChange = 0.01
+)
+
+// Staging. A move takes tens of milliseconds to set up, in which a link could carry as many
+// megabytes. So each source keeps minStaged moves set up and waiting, to have a choice, or up
+// to maxStaged if they would not fill its link for stagedWork. Each costs an empty process
+// and a few sockets.
+const (
+	minStaged  = 2
+	maxStaged  = 6
+	stagedWork = 200 * time.Millisecond
+)
+
+// Choosing among destinations that would do equally well. A penalty is in units of the time
+// that the move would take with its path to itself.
+const (
+	fullHostPenalty  = 0.2 // times the part of the host's memory that is used
+	busyRackPenalty  = 0.2 // times how busy the rack's uplink is, beside the path's busiest link
+	sharedPenalty    = 0.6 // another source sends to the host too
+	unclaimedPenalty = 0.3 // no source sends to the host yet, and hosts are scarce
+
+	// Hosts are scarce if there are fewer than this many for each source.
+	scarceHostsPerSource = 3
+
+	// searchEffort bounds the search for a tight packing, in hosts looked at. That is a few
+	// tenths of a second, or a few descents of 1,200 VMs over 4,000 hosts. Each step of the
+	// search also costs about as much as looking at searchStepEffort hosts.
+	searchEffort     = 30_000_000
+	searchStepEffort = 20
+)
+
+// Estimates and advice.
+const (
+	// A move takes about this long besides sending. Only a job's last move adds these to its time.
+	stagingTime = 20 * time.Millisecond // to open the move, and launch an empty copy
+	settleTime  = 20 * time.Millisecond // from the last page until the ledger has settled the move
+
+	// In the simulator, stages that end within this time of each other end together.
+	simulationStep = time.Millisecond
+
+	// A partial job fills no link for more than this part of its deadline.
+	partialFill = 0.9
+
+	// A refusal suggests a deadline of deadlineMargin times the estimate, or a max_silence
+	// with silenceMargin times the pause to spare.
+	deadlineMargin = 1.25
+	silenceMargin  = 1.5
+)
+
+// scale multiplies a time or a size by a factor.
+func scale[T time.Duration | fleet.Bytes](n T, factor float64) T { return T(float64(n) * factor) }
