@@ -65,7 +65,7 @@ func (a *admitter) admitOnce(ctx context.Context, j *job.Job) (described *ferryv
 		}
 	})
 	if !job.SameGoal(known.Order, j.Order) {
-		return nil, connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("job %s was ordered to do something else; choose another id, or see `ferry explain %[1]s`", j.ID()))
+		return nil, connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("job %s already exists with a different order; choose another id, or see `ferry explain %[1]s`", j.ID()))
 	}
 	if known.Job == j {
 		err := a.admit(j)
@@ -90,7 +90,7 @@ func (a *admitter) admitOnce(ctx context.Context, j *job.Job) (described *ferryv
 		if known := s.known[j.ID()]; known != nil {
 			described = known.Describe(now)
 		} else {
-			err = connect.NewError(connect.CodeUnavailable, errors.New("another request with the same id has just failed; ask again"))
+			err = connect.NewError(connect.CodeUnavailable, errors.New("another request with the same id has just failed; submit the order again"))
 		}
 	})
 	return described, err

@@ -65,7 +65,7 @@ func (e *executor) execute(s *state, action reconcile.Action, now time.Time) {
 		e.startNextDrain(s, a.Job, now)
 		slog.Info("a job has ended", "job", a.Job.ID(), "outcome", a.Job.Outcome, "took", now.Sub(a.Job.Started))
 	case reconcile.WarnOfSlowHost:
-		slog.Warn("a host takes pages slowly", "host", a.Host, "rate", a.Rate.String())
+		slog.Warn("a host receives slowly, and moves will avoid it for a while", "host", a.Host, "rate", a.Rate.String())
 	default:
 		panic(fmt.Sprintf("the job runner cannot execute %T", action))
 	}
@@ -126,7 +126,7 @@ func (e *executor) cordon(hosts []string) {
 		err = e.fleet.Sync(e.term)
 	}
 	if err != nil && wait.For(e.term, tick) {
-		slog.Warn("could not cordon yet", "hosts", hosts, "error", err)
+		slog.Warn("could not cordon the drained hosts, and will try again", "hosts", hosts, "error", err)
 	}
 }
 

@@ -101,7 +101,7 @@ func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*t
 		if message.Stage == agentv1.Progress_STAGE_ENDED {
 			report := &trace.Report{}
 			if err := json.Unmarshal(message.Report, report); err != nil {
-				return nil, fmt.Errorf("read its report: %w", err)
+				return nil, fmt.Errorf("read the source's report: %w", err)
 			}
 			return report, nil
 		}
@@ -118,7 +118,7 @@ func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*t
 	if err = stream.Err(); !attaching && connect.IsWireError(err) && errors.As(err, &refusal) {
 		return &trace.Report{Outcome: trace.Refused, Reason: refusal.Message()}, nil
 	}
-	return nil, cmp.Or(err, errors.New("it hung up"))
+	return nil, cmp.Or(err, errors.New("the source closed the connection without a report"))
 }
 
 var stages = map[agentv1.Progress_Stage]plan.Stage{

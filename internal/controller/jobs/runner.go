@@ -32,7 +32,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-var errDeposed = connect.NewError(connect.CodeUnavailable, errors.New("this controller no longer leads; ask another"))
+var errDeposed = connect.NewError(connect.CodeUnavailable, errors.New("this controller is no longer the leader; ask another controller"))
 
 // A Runner runs the jobs of one term of leadership. It is safe for concurrent use.
 type Runner struct {

@@ -60,11 +60,11 @@ func findUnmovable(t *job.Task, vmState string) (b plan.Blocker, found bool) {
 	b, name := plan.Blocker{Kind: busy, Move: &t.Move}, t.VM.Name
 	switch {
 	case t.VM.Hypervisor == fleet.External:
-		b.Kind, b.Reason, b.Cure = plan.Hypervisor, name+" is external: Ferry connects it, but does not run it", "delete it, and create it on the other host"
+		b.Kind, b.Reason, b.Cure = plan.Hypervisor, name+" is external: Ferry connects its network, but does not run it and cannot move it", "delete "+name+", and create it again on the other host"
 	case vmState == ferryv1.InDoubt:
 		b.Reason, b.Cure = name+" is in doubt: the destination of its last move vanished", "ferry recover "+name
 	case vmState == ferryv1.Lost && !t.Parent.IsDrain():
-		b.Reason, b.Cure = fmt.Sprintf("%s is lost: %s holds no copy of it", name, t.From), "delete it, and create it again"
+		b.Reason, b.Cure = fmt.Sprintf("%s is lost: %s holds no copy of it", name, t.From), "delete "+name+", and create it again"
 	}
 	return b, b.Reason != ""
 }

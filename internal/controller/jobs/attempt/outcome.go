@@ -79,11 +79,11 @@ func (a *Attempt) LikelyOutcome(record fleet.VM, vmState string) Outcome {
 	case recorded && record.Move.State == fleet.Settled:
 		return Outcome{ferryv1.Committed, ""}
 	case vmState == ferryv1.Lost:
-		return Outcome{ferryv1.Lost, fmt.Sprintf("neither %s nor %s holds a copy of it", a.From, a.To)}
+		return Outcome{ferryv1.Lost, fmt.Sprintf("neither %s nor %s holds a copy of the VM", a.From, a.To)}
 	case a.report != nil && a.report.Outcome != trace.Moved:
 		return Outcome{string(a.report.Outcome), a.report.Reason}
 	case recorded && (vmState == ferryv1.InDoubt || a.Progress.Stage == plan.Handed):
-		return Outcome{ferryv1.InDoubt, a.From + " has let go of it, and " + a.To + " has not told the ledger that it runs"}
+		return Outcome{ferryv1.InDoubt, a.From + " has released the VM, and " + a.To + " has not told the ledger that the VM runs there"}
 	}
 	return Outcome{ferryv1.Aborted, a.From + " has not said how the move ended"}
 }
@@ -97,7 +97,7 @@ func (a *Attempt) FinalReport(record fleet.VM, stale bool, now time.Time) trace.
 	case a.report != nil:
 		report = *a.report
 	case errors.Is(a.lostWith, ErrUnknownMove):
-		report.Reason = a.From + "'s agent has restarted"
+		report.Reason = "the agent on " + a.From + " restarted during the move"
 	default:
 		report.Reason = fmt.Sprintf("%s does not answer: %v", a.From, a.lostWith)
 	}
@@ -106,7 +106,7 @@ func (a *Attempt) FinalReport(record fleet.VM, stale bool, now time.Time) trace.
 	case record.Host == a.To:
 		report.Outcome, report.Reason, report.Sequence = trace.Moved, "", record.Sequence
 	case report.Outcome == trace.Moved || report.Outcome == trace.InDoubt:
-		report.Outcome, report.Reason = trace.Aborted, fmt.Sprintf("it was taken back from %s", a.To)
+		report.Outcome, report.Reason = trace.Aborted, fmt.Sprintf("the VM was handed over to %s, and then recovered on its source", a.To)
 	}
 	return report
 }

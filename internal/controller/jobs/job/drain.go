@@ -63,9 +63,9 @@ func (j *Job) FindHoldup(booked []*Task, v *View) *ferryv1.Blocker {
 	}
 	switch {
 	case !j.Surveyed:
-		return holdup("the hosts of %s have yet to say what they run", place)
+		return holdup("the hosts of %s have not yet said which VMs they run", place)
 	case slices.ContainsFunc(v.PendingCordons, inside):
-		return holdup("the store has yet to record that %s is cordoned", place)
+		return holdup("the store has not yet recorded that %s is cordoned", place)
 	}
 	return nil
 }

@@ -24,15 +24,15 @@ func CheckOrder(order *ferryv1.Order) error {
 	}
 	switch {
 	case !validID.MatchString(order.Id):
-		return fmt.Errorf("%q is not an id for a job; use up to 63 letters, digits, dots, dashes and underscores", order.Id)
+		return fmt.Errorf("%q is not a valid job id; use up to 63 letters, digits, dots, dashes and underscores", order.Id)
 	case goals != 1:
-		return errors.New("name one of: a rack or host to drain, VMs to move, or a rack or host to return VMs to")
+		return errors.New("an order must name exactly one of these: a rack or host to drain, VMs to move, or a rack or host to return VMs to")
 	case len(order.Move) == 0 && order.To != "":
-		return errors.New("only a move takes `to`; leave it out, and cordon the hosts that should not be used")
+		return errors.New("only a move can name its destination; leave out `to`, and cordon the hosts that should not be used")
 	case len(order.Then) > 0 && (order.Drain == "" || slices.Contains(order.Then, "")):
-		return errors.New("`then` names the racks or hosts to drain after the first")
+		return errors.New("only a drain can have `then`, and each entry must name a rack or host to drain next")
 	case order.Deadline.AsDuration() < 0 || order.Deadline.AsDuration() >= fleet.Forever:
-		return fmt.Errorf("the deadline is %v; give it a time such as 20m", order.Deadline.AsDuration())
+		return fmt.Errorf("a deadline of %v is out of range; give a duration such as 20m", order.Deadline.AsDuration())
 	}
 	return CheckBandwidth(order.Bandwidth)
 }
@@ -42,7 +42,7 @@ func CheckBandwidth(rate float64) error {
 	if rate == 0 || rate >= float64(fleet.Mbit) && !math.IsInf(rate, 1) {
 		return nil
 	}
-	return fmt.Errorf("a cap of %g bytes a second would move nothing; give 1Mbit or more, or 0 for no cap", rate)
+	return fmt.Errorf("a bandwidth cap of %g bytes a second is out of range; give 1Mbit or more, or 0 for no cap", rate)
 }
 
 // SameGoal reports whether two orders ask for the same VMs in the same places.

@@ -112,7 +112,7 @@ func (t *Task) RecordAttempt(ended *ferryv1.Attempt) {
 
 // UnsettledReason says what keeps a move open although its VM runs on the destination.
 func (t *Task) UnsettledReason() string {
-	return fmt.Sprintf("%s has not told the ledger that %s runs there; see whether it can reach the store", t.To, t.VM.Name)
+	return fmt.Sprintf("%s has not told the ledger that %s runs there; check that %[1]s can reach the store", t.To, t.VM.Name)
 }
 
 // Moves returns the tasks' own moves, for package plan to change.

@@ -18,7 +18,7 @@ import (
 
 // jobPaused is why a move that was set up ahead of its turn is cancelled. A pause may last
 // for days, and a VM with an open move can be neither deleted nor given another policy.
-const jobPaused = "its job is paused"
+const jobPaused = "the job was paused before the move began"
 
 func (s *State) startAttempt(t *job.Task, grant plan.Grant, now time.Time) {
 	t.Share = grant.Share
@@ -137,13 +137,13 @@ func cancelReason(task, next *job.Task, hosts *health.Tracker, t turn) string {
 	slowSince, _ := hosts.SlowSince(a.To)
 	switch {
 	case task.Over():
-		return cmp.Or(task.Reason, "its job has ended")
+		return cmp.Or(task.Reason, "the job has ended")
 	case t.now.After(task.Parent.Cutoff()):
-		return "its deadline has come"
+		return "the job's deadline has been reached"
 	case !t.view.Fleet.MayGoTo(&task.Move, a.To):
-		return a.To + " has stopped taking VMs"
+		return a.To + " has been cordoned or declared down"
 	case next != nil && next != task && (notBegun || !next.SatisfiedBy(to.Host)):
-		return "job " + next.Parent.ID() + " has taken it over"
+		return "job " + next.Parent.ID() + " is moving the VM instead"
 	case notBegun && task.Stage == plan.Ready && task.Parent.Paused:
 		return jobPaused
 	case a.To == task.Within:
@@ -152,7 +152,7 @@ func cancelReason(task, next *job.Task, hosts *health.Tracker, t turn) string {
 		// Once pages flow, the source is the better judge of whether the destination is alive.
 		return a.To + " does not answer"
 	case slowSince.After(a.Started) && float64(task.Sent) <= maxSentToLeaveSlowHost*float64(task.Cost().Bytes()):
-		return a.To + " has turned out to be slow"
+		return a.To + " receives slowly, so another destination is tried"
 	case notBegun:
 		return hosts.BackoffReason(pathOf(task), t.now)
 	}
@@ -224,7 +224,7 @@ func (s *State) retry(t *job.Task, a *attempt.Attempt, report trace.Report, now 
 	delay := min(firstRetryDelay<<min(t.Failures-1, maxFailures), maxRetryDelay)
 	switch {
 	case report.DestinationFailed && a.To != t.Within:
-		s.health.BackOffPath(health.Path{From: a.From, To: a.To}, "the last move there failed: "+report.Reason, now)
+		s.health.BackOffPath(health.Path{From: a.From, To: a.To}, "the last move to "+a.To+" failed: "+report.Reason, now)
 		delay = 0 // there are other destinations to try
 	case !report.DestinationFailed && a.HasReport() && report.Sent > 0 && t.Failures > 1:
 		// One abort may be due to a burst. After two, either the profile is wrong or

@@ -36,11 +36,11 @@ func (s *State) compareWithLedger(task *job.Task, t turn) {
 	here := t.view.Fleet[vm.Host]
 	switch {
 	case !exists && len(t.view.Unsure) == 0:
-		s.out.finish(task, ferryv1.Lost, "it has been deleted")
+		s.out.finish(task, ferryv1.Lost, "the VM has been deleted")
 	case !exists || here == nil || vm.Stale && vm.State != ferryv1.Lost:
-		s.failIfStuck(task, ferryv1.Aborted, "its host has not vouched for it since the store was restored", t)
+		s.failIfStuck(task, ferryv1.Aborted, "no host has confirmed that it runs the VM since the store was restored", t)
 	case vm.State == ferryv1.Lost: // wherever its record says that it is
-		s.failIfStuck(task, ferryv1.Lost, vm.Host+" holds no copy of it", t)
+		s.failIfStuck(task, ferryv1.Lost, vm.Host+" holds no copy of the VM", t)
 	case task.SatisfiedBy(here.Host):
 		task.Origin, task.To = cmp.Or(task.Origin, task.From, vm.Host), vm.Host
 		s.out.finish(task, ferryv1.Committed, "")
@@ -104,7 +104,7 @@ func (s *State) failIfTooLate(task *job.Task, now time.Time) {
 	if ahead := s.moving[task.VM.Name]; ahead != nil && ahead.Attempt.Progress.Resumed {
 		task.Origin, task.Reason = ahead.To, ahead.UnsettledReason()
 	}
-	s.out.finish(task, ferryv1.Aborted, cmp.Or(task.Reason, "its turn did not come before the deadline"))
+	s.out.finish(task, ferryv1.Aborted, cmp.Or(task.Reason, "the move could not start in time to meet the deadline"))
 }
 
 // stopIfCancelled ends the tasks of a cancelled job. A task that has an attempt ends with
