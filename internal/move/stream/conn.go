@@ -16,6 +16,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -88,7 +89,7 @@ func Accept(socket net.Conn, id *pki.Identity) (c *Conn, from string, hello Hell
 		err = fmt.Errorf("%v is not a host", peer)
 	case hello.Protocol != daemon.Protocol:
 		err = fmt.Errorf("%s speaks protocol %q and %s speaks %q; upgrade the older one", peer.Name, hello.Protocol, id.Name, daemon.Protocol)
-		c.send(Message{Reason: err.Error()}, nil)
+		err = errors.Join(err, c.send(Message{Reason: err.Error()}, nil))
 	}
 	if err != nil {
 		c.Close()

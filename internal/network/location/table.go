@@ -48,7 +48,7 @@ func (t *Table) Wants(r Route) bool {
 
 // Apply takes r if it beats the route that the table has, and reports whether it did.
 func (t *Table) Apply(r Route) (taken bool) {
-	t.apply(&r, r.Key.hash(), func(Route) error {
+	_ = t.apply(&r, r.Key.hash(), func(Route) error { // only this function could fail
 		taken = true
 		return nil
 	})

@@ -102,11 +102,11 @@ func (r *Reflector) lagWhileOpen(ctx context.Context, conn net.Conn) {
 	l.marks = []mark{{place: r.log.Load().end()}}
 	r.lag.Store(l)
 	r.mu.Unlock()
-	conn.Write([]byte{1})
+	_, _ = conn.Write([]byte{1}) // if the caller has gone, the read below ends the lag
 
 	ctx, closed := context.WithCancel(ctx)
 	go func() {
-		io.Copy(io.Discard, conn)
+		_, _ = io.Copy(io.Discard, conn) // returns when the caller hangs up, in whatever way
 		closed()
 	}()
 	for wait.For(ctx, lagTick) {

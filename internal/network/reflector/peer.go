@@ -52,7 +52,9 @@ func (r *Reflector) serve(s *session.Session) {
 	go p.sendBacklog()
 	go s.EndIfRevoked(r.config.Identity)
 	if !s.Speaker.Ferry {
-		p.catchUp(nil)
+		if err := p.catchUp(nil); err != nil {
+			s.End(err)
+		}
 	}
 	err := s.Receive(p.hear)
 	r.metrics.ended.Inc()

@@ -29,14 +29,20 @@ type Knock struct {
 func (s *Session) KnockIfCut(via *net.UDPConn, port uint16) {
 	if tcp := s.wire.info(); tcp.Retransmits >= retransmitsBeforeKnock && time.Duration(tcp.Rto)*time.Microsecond >= backoffBeforeKnock {
 		theirs := uint16(s.wire.RemoteAddr().(*net.TCPAddr).Port)
-		via.WriteToUDPAddrPort(binary.BigEndian.AppendUint16(nil, theirs), netip.AddrPortFrom(s.Addr, port))
+		sendKnock(via, netip.AddrPortFrom(s.Addr, port), theirs)
 	}
 }
 
 // Announce knocks to say that the accepting end has just started. If its machine
 // lost power, the peer still takes the old session for sound, and would not find
 // out until its next keepalive.
-func Announce(via *net.UDPConn, to netip.AddrPort) { via.WriteToUDPAddrPort(make([]byte, 2), to) }
+func Announce(via *net.UDPConn, to netip.AddrPort) { sendKnock(via, to, 0) }
+
+// sendKnock ignores failures, which are usual during a partition. Without the knock,
+// the session only recovers later.
+func sendKnock(via *net.UDPConn, to netip.AddrPort, sessionPort uint16) {
+	_, _ = via.WriteToUDPAddrPort(binary.BigEndian.AppendUint16(nil, sessionPort), to)
+}
 
 // HearKnocks passes on the knocks at addr until ctx ends.
 func HearKnocks(ctx context.Context, addr netip.AddrPort, hear func(Knock)) error {

@@ -251,7 +251,7 @@ func (s *Session) Offer(messages []byte) bool {
 	}
 	go func() {
 		defer s.sending.Unlock()
-		s.finish()
+		_ = s.finish() // a failure ends the session
 	}()
 	return true
 }

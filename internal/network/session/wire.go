@@ -77,7 +77,7 @@ func (w *wire) tryFlush() bool {
 	if w.pending == nil {
 		return true
 	}
-	w.raw.Write(func(fd uintptr) bool {
+	_ = w.raw.Write(func(fd uintptr) bool { // on failure, all is still pending
 		if n, err := unix.Write(int(fd), *w.pending); err == nil {
 			*w.pending = (*w.pending)[:copy(*w.pending, (*w.pending)[n:])]
 		}
