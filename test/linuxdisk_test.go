@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -63,6 +64,10 @@ func newDiskGuest(t *testing.T, format, script string, mode os.FileMode) *diskGu
 	dir, err := os.MkdirTemp(workDir, "disk-")
 	must.Do(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
+	return buildDiskGuest(t, dir, format, script, mode)
+}
+
+func buildDiskGuest(t *testing.T, dir, format, script string, mode os.FileMode) *diskGuest {
 	image, err := linux.Recipe{Ferry: "busybox", Script: script}.Build(filepath.Join(dir, "initrd")) // the script never ends
 	must.Do(t, err)
 	g := &diskGuest{T: t, dir: dir, image: filepath.Join(dir, "disk."+format), spec: fleet.Spec{
@@ -148,7 +153,7 @@ func (g *diskGuest) pause(source *keeper.Copy) (devices []byte) {
 func (g *diskGuest) prepare(source *keeper.Copy) {
 	g.Helper()
 	g.await("the guest is ready to pause", func() bool {
-		ready, err := source.PreparePause()
+		ready, err := source.PreparePause(time.Hour)
 		must.Do(g, err)
 		return ready
 	})
@@ -235,8 +240,6 @@ func TestADestinationNeverReadsItsStalePageCache(t *testing.T) {
 	})
 }
 
-// The storage stalls on both hosts just before each step, and the step must still
-// end. A qcow2 image needs its storage until QEMU has loaded its tables.
 func TestNothingAfterTheCommitWaitsForStorage(t *testing.T) {
 	forEachFormat(t, checkDisk, 0o666, func(g *diskGuest) {
 		here, there := mountImage(g.T, g.image), mountImage(g.T, g.image)
@@ -299,7 +302,7 @@ func TestAGuestIsNotPausedWhileItsStorageIsStalled(t *testing.T) {
 		defer here.endStall()
 		g.await("a request is stuck", func() bool { return here.waiting.Load() > 0 })
 
-		if ready, _ := vm.PreparePause(); ready {
+		if ready, _ := vm.PreparePause(time.Millisecond); ready {
 			g.Error("the guest is said to be ready for a pause")
 		}
 		if err := vm.Pause(time.Hour); err == nil || !strings.Contains(err.Error(), here.path) {
@@ -310,6 +313,39 @@ func TestAGuestIsNotPausedWhileItsStorageIsStalled(t *testing.T) {
 		here.endStall()
 		g.awaitLines(g.move(vm, g.image), "checked", 8)
 	})
+}
+
+// A whole move, by the agents. Only writes stall, since the hosts of a lab share one mount.
+func TestAMoveWaitsForStalledStorageWithTheGuestRunning(t *testing.T) {
+	l := newLab(t, "fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB}")
+	g := buildDiskGuest(t, filepath.Dir(l.file), "raw", checkDisk, 0o600)
+	storage := mountImage(t, g.image)
+	defer storage.endStall()
+	l.up().ferry("vm", "create", "guest", "--at", "r0h0", "--memory", "128MiB", "--max-silence", "5s", "--accelerator", "tcg",
+		"--disk", storage.path, "--kernel", g.spec.Guest.Kernel, "--initrd", g.spec.Guest.Initrd, "--cmdline", g.spec.Guest.Cmdline)
+	g.await("the guest writes", func() bool { return storage.written.Load() > 0 })
+
+	storage.stallWrites()
+	g.await("a write is stuck", func() bool { return storage.waiting.Load() > 0 })
+	gaveUp := regexp.MustCompile(`has not answered for (\d\d|\d+m).*the guest was not paused`) // ten seconds or more
+	if r := l.try("move", "guest", "--to", "r1h0"); r.code == 0 || !gaveUp.MatchString(r.String()) {
+		t.Errorf("want the move to wait for the storage, and then name it: %v", r)
+	}
+
+	storage.endStall()
+	l.ferry("move", "guest", "--to", "r1h0")
+	before := storage.written.Load()
+	g.await("the guest writes on its new host", func() bool { return storage.written.Load() > before+8 })
+}
+
+func TestAHostWhoseStorageIsStalledRefusesTheGuest(t *testing.T) {
+	g := newDiskGuest(t, "raw", "", 0o600)
+	there := mountImage(t, g.image)
+	there.stall()
+	g.spec.Guest.Disk = there.path
+	if err := keeper.Admit(g.spec); err == nil || !strings.Contains(err.Error(), "has not answered") {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestAnUnreadableQcow2FailsBeforeTheCommit(t *testing.T) {
@@ -341,10 +377,8 @@ func TestABusyDiskLosesNothingThroughMovesAndCalledOffPauses(t *testing.T) {
 		vm := g.launch(hosts[0].path, false)
 		for step := 1; step <= 12; step++ {
 			g.awaitLines(vm, "checked", 6)
-			for range 20 { // time for the workers' next requests to arrive
-				g.prepare(vm)
-				time.Sleep(10 * time.Millisecond)
-			}
+			g.prepare(vm)
+			time.Sleep(200 * time.Millisecond) // for the workers' next requests to arrive
 			if step%3 == 0 {
 				g.pause(vm)
 				must.Do(g, vm.Resume(nil))

@@ -6,6 +6,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,7 +21,8 @@ import (
 
 // A mount is one host's view of an image on shared storage. It is a FUSE file
 // system that behaves as NFS does: it has a page cache of its own, which does not
-// notice other hosts' writes; it checks the user behind every write; and it can stall.
+// notice other hosts' writes, and it can stall. It also checks the user behind every
+// write, which NFS does only for some, such as fallocate.
 type mount struct {
 	fs.Inode
 	path  string // of the image, as this host sees it
@@ -31,7 +33,7 @@ type mount struct {
 	waiting atomic.Int32  // requests that the stall is holding up
 	written atomic.Int32  // writes that have completed
 
-	failReads atomic.Bool
+	failReads, stallOnlyWrites atomic.Bool
 }
 
 func mountImage(t *testing.T, image string) *mount {
@@ -41,7 +43,7 @@ func mountImage(t *testing.T, image string) *mount {
 	must.Do(t, err)
 	m := &mount{path: filepath.Join(dir, filepath.Base(image)), image: file}
 	root := new(fs.Inode)
-	server, err := fs.Mount(dir, root, &fs.Options{
+	server, err := mountPrivately(dir, root, &fs.Options{
 		MountOptions: fuse.MountOptions{DirectMountStrict: true, AllowOther: true, Logger: log.New(io.Discard, "", 0), ExplicitDataCacheControl: true, DisableXAttrs: true},
 		OnAdd: func(ctx context.Context) {
 			root.AddChild(filepath.Base(image), root.NewPersistentInode(ctx, m, fs.StableAttr{}), false)
@@ -57,11 +59,32 @@ func mountImage(t *testing.T, image string) *mount {
 	return m
 }
 
+// mountPrivately keeps the server's descriptor from child processes, which go-fuse does
+// not. If this process died, a child would keep the mount alive with nobody to answer.
+func mountPrivately(dir string, root *fs.Inode, options *fs.Options) (*fuse.Server, error) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	server, err := fs.Mount(dir, root, options)
+	descriptors, _ := os.ReadDir("/proc/self/fd")
+	for _, entry := range descriptors {
+		if target, _ := os.Readlink("/proc/self/fd/" + entry.Name()); target == "/dev/fuse" {
+			fd, _ := strconv.Atoi(entry.Name())
+			syscall.CloseOnExec(fd)
+		}
+	}
+	return server, err
+}
+
 // stall makes every request wait until endStall.
 func (m *mount) stall() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.resumed = make(chan struct{})
+}
+
+func (m *mount) stallWrites() {
+	m.stallOnlyWrites.Store(true)
+	m.stall()
 }
 
 func (m *mount) endStall() {
@@ -74,6 +97,12 @@ func (m *mount) endStall() {
 }
 
 func (m *mount) waitOutStall() {
+	if !m.stallOnlyWrites.Load() {
+		m.waitToWrite()
+	}
+}
+
+func (m *mount) waitToWrite() {
 	m.mu.Lock()
 	resumed := m.resumed
 	m.mu.Unlock()
@@ -125,7 +154,7 @@ func (m *mount) Read(_ context.Context, _ fs.FileHandle, into []byte, offset int
 }
 
 func (m *mount) Write(ctx context.Context, _ fs.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
-	m.waitOutStall()
+	m.waitToWrite()
 	if caller, _ := fuse.FromContext(ctx); caller.Uid != 0 && !m.writableByAll() {
 		return 0, syscall.EACCES
 	}

@@ -20,6 +20,7 @@ import (
 
 // A pausableVM is what a copier needs of a keeper.
 type pausableVM interface {
+	PreparePause(lease time.Duration) (ready bool, err error)
 	Pause(watchdog time.Duration) error
 	SaveDevices() ([]byte, error)
 	Throttle(share float64, lease time.Duration) error
@@ -136,12 +137,31 @@ func (c *copier) converge(rule *precopy.StopRule) error {
 		}
 		switch rule.After(took) {
 		case precopy.Pause:
-			return nil
+			return c.preparePause(took)
 		case precopy.Throttle:
 			c.mustThrottle = true
 		case precopy.GiveUp:
 			return rule.Reason()
 		}
+	}
+}
+
+// preparePause returns once the VM can be paused without waiting for its disk. The
+// VM runs meanwhile, so a wait that is long beside the last pass needs another pass.
+func (c *copier) preparePause(took time.Duration) error {
+	lease := c.spec.Policy.MaxSilence // longer than any pass that a pause can follow
+	for passEnded := time.Now(); ; {
+		ready, err := c.vm.PreparePause(lease)
+		if ready || err != nil {
+			return err
+		}
+		if time.Since(passEnded) < time.Duration(diskWaitPerPass*float64(took)) {
+			continue
+		}
+		if took, err = c.round(c.sender.Hot); err != nil {
+			return err
+		}
+		passEnded = time.Now()
 	}
 }
 

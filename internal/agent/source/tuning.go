@@ -25,6 +25,10 @@ const (
 	// this share of its path, which shows that its connections work.
 	leastShareOfPath = 1.0 / 50
 
+	// diskWaitPerPass is how long a pause may wait for the VM's disk before the VM's
+	// new writes call for another pass, as a share of the last pass.
+	diskWaitPerPass = 1.0 / 4
+
 	// maxRoundsReported bounds a report: a move that waits out a burst of writes
 	// can make thousands of tiny passes.
 	maxRoundsReported = 100

@@ -58,8 +58,8 @@ type Driver interface {
 type Execution interface {
 	// PreparePause does what would otherwise lengthen the pause, while the guest
 	// runs. It returns within about a millisecond, and is called until it says ready.
-	// What it does wears off by itself if no Pause follows.
-	PreparePause() (ready bool, err error)
+	// What it does wears off by itself if no Pause follows within the lease.
+	PreparePause(lease time.Duration) (ready bool, err error)
 
 	// Pause returns once no byte of guest memory will change and the TAP will
 	// not be read. Nothing but Resume undoes that: no signal, and no failure.

@@ -68,9 +68,10 @@ func (c *Copy) State() (gate fleet.Gate, label []byte, err error) {
 
 // PreparePause reports whether Pause would now stop the VM without waiting for its
 // disk. Call it between passes until it says so. The VM runs meanwhile, and its new
-// disk requests wait. An error means that the storage has stalled for too long.
-func (c *Copy) PreparePause() (ready bool, err error) {
-	if err = c.do(request{Op: opPrepare}); errors.Is(err, errNotReady) {
+// disk requests wait, until the pause or the end of the lease. An error means that
+// the storage has stalled for too long.
+func (c *Copy) PreparePause(lease time.Duration) (ready bool, err error) {
+	if err = c.do(request{Op: opPrepare, For: lease}); errors.Is(err, errNotReady) {
 		return false, nil
 	}
 	return err == nil, err

@@ -135,7 +135,7 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 			k.throttle.set(q.Share, time.Now().Add(q.For))
 		}
 	case opPrepare:
-		err = k.preparePause()
+		err = k.preparePause(q.For)
 	case opPause:
 		err = k.pause(q.For)
 	case opSave:
@@ -158,8 +158,8 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 	return result, err
 }
 
-func (k *keeper) preparePause() error {
-	ready, err := k.driver.PreparePause()
+func (k *keeper) preparePause(lease time.Duration) error {
+	ready, err := k.driver.PreparePause(lease)
 	if err == nil && !ready {
 		return errNotReady
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
@@ -36,12 +37,12 @@ func (c *CommandLine) addDisk(served *disk.Disk) error {
 
 // PreparePause holds the guest's new disk requests, and reports whether its earlier ones
 // have finished. QEMU would wait for those with the guest already stopped.
-func (d *driver) PreparePause() (ready bool, err error) {
+func (d *driver) PreparePause(lease time.Duration) (ready bool, err error) {
 	if d.disk == nil {
 		return true, nil
 	}
-	err = d.disk.Hold(diskSettleTime)
-	if busy := new(disk.Busy); errors.As(err, busy) && busy.For < diskStallLimit {
+	err = d.disk.Hold(diskSettleTime, lease)
+	if busy := new(disk.Busy); errors.As(err, busy) && busy.For < disk.StallLimit {
 		return false, nil
 	}
 	return err == nil, err
@@ -52,7 +53,7 @@ func (d *driver) awaitIdleDisk() error {
 	if d.disk == nil {
 		return nil
 	}
-	return d.disk.Hold(hypervisor.AnswerTimeout)
+	return d.disk.Hold(hypervisor.AnswerTimeout, 0)
 }
 
 // stopGuest has QEMU stop the guest, and keep the disk requests that were being held.

@@ -103,7 +103,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 }
 
 // PreparePause has nothing to do: a stand-in has no disk.
-func (d *driver) PreparePause() (bool, error) { return true, nil }
+func (d *driver) PreparePause(time.Duration) (bool, error) { return true, nil }
 
 func (d *driver) Pause() error                   { return d.order(false) }
 func (d *driver) Resume() error                  { return d.order(true) }

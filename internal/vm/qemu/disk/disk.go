@@ -99,8 +99,8 @@ func (d *Disk) AllowWrites() {
 
 // Hold makes new requests wait, while the guest runs on. It waits up to limit for the
 // earlier ones to finish, and returns a Busy error if they have not. The hold ends with
-// Return, or by itself soon after the last call.
-func (d *Disk) Hold(limit time.Duration) error {
+// Return, or by itself once a further lease has passed.
+func (d *Disk) Hold(limit, lease time.Duration) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
@@ -109,8 +109,8 @@ func (d *Disk) Hold(limit time.Duration) error {
 		d.probe()
 	}
 	deadline := now.Add(limit)
-	d.holdEnds = deadline.Add(holdLease)
-	time.AfterFunc(limit+holdLease, d.endLapsedHold)
+	d.holdEnds = deadline.Add(lease)
+	time.AfterFunc(limit+lease, d.endLapsedHold)
 
 	timeout := time.AfterFunc(limit, func() {
 		d.mu.Lock()

@@ -87,7 +87,7 @@ func TestAStagedCopyCannotWrite(t *testing.T) {
 
 func TestAHeldRequestIsReturnedByAPause(t *testing.T) {
 	d, sector := openRaw(t, make([]byte, 1<<20), false)
-	must.Do(t, d.Hold(time.Hour)) // and so for an hour
+	must.Do(t, d.Hold(0, time.Hour))
 	done := make(chan error)
 	go func() { done <- d.do(true, sector, 0) }()
 	select {
@@ -104,7 +104,7 @@ func TestAHeldRequestIsReturnedByAPause(t *testing.T) {
 // An agent that dies after preparing a pause must not leave the guest without its disk.
 func TestAHoldEndsByItself(t *testing.T) {
 	d, sector := openRaw(t, make([]byte, 1<<20), false)
-	must.Do(t, d.Hold(0))
+	must.Do(t, d.Hold(0, time.Millisecond))
 	must.Do(t, d.do(true, sector, 0))
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,11 +33,20 @@ type image struct {
 
 // Check says why this host cannot serve an image, or returns nil. It takes no lock.
 func Check(path string) error {
-	image, err := openImage(path)
-	if err != nil {
+	checked := make(chan error, 1)
+	go func() { // which cannot be interrupted, and outlives the call if the storage is stalled
+		image, err := openImage(path)
+		if err == nil {
+			err = image.file.Close()
+		}
+		checked <- err
+	}()
+	select {
+	case err := <-checked:
 		return err
+	case <-time.After(StallLimit):
+		return fmt.Errorf("the storage of the disk %s has not answered for %v", path, StallLimit)
 	}
-	return image.file.Close()
 }
 
 func openImage(path string) (*image, error) {
@@ -64,14 +74,17 @@ func openImage(path string) (*image, error) {
 // inspect finds the image's alignment, size and format.
 func (i *image) inspect() error {
 	var status unix.Statx_t
-	if err := unix.Statx(i.fd(), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status); err != nil {
+	if err := unix.Statx(i.fd(), "", unix.AT_EMPTY_PATH, unix.STATX_TYPE|unix.STATX_SIZE|unix.STATX_DIOALIGN, &status); err != nil {
 		return os.NewSyscallError("statx", err)
 	}
 	i.alignment = max(sectorSize, int64(status.Dio_offset_align)) // network file systems report none
 
-	size, err := i.file.Seek(0, io.SeekEnd)
-	if err != nil {
-		return err
+	size := int64(status.Size)
+	if status.Mode&unix.S_IFMT == unix.S_IFBLK {
+		var err error
+		if size, err = i.file.Seek(0, io.SeekEnd); err != nil {
+			return err
+		}
 	}
 	if strings.HasSuffix(i.file.Name(), ".qcow2") {
 		header, err := i.readHeader()
