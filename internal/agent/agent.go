@@ -87,7 +87,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 
 	self := fleet.Host{Name: node.Name, Rack: config.Rack, Addr: node.Addr, Memory: config.Memory, Link: config.Link, Uplink: config.Uplink, Accelerator: qemu.Accelerator()}
 	metrics, phases, hooks := newMetrics(node.Metrics), startPhaseLog(ctx, node.Log), rehearsal.Start(ctx, config.Rehearsal)
-	// Nobody is answered before the copies are adopted: "I hold no such copy" must be true.
+	// Nobody is answered before every copy is accounted for: "I hold no such copy" must be true.
 	mover, err := startMover(ctx, node.Identity, localvm.Config{
 		Self: self, Records: localvm.Records{Ledger: store}, Network: kernelNetwork{kernel}, Routes: routes, Log: node.Log,
 		Keepers: keeper.Config{Dir: keepersDir, Witness: hooks.WitnessDir()}, ExternalsDir: externalsDir,
@@ -109,7 +109,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	go routes.Run(ctx)
 	go followPeers(ctx, store, kernel, node.Log)
 	go metrics.follow(ctx, kernel)
-	node.Check(func() error { return health(registration, routes) })
+	node.Check(func() error { return health(registration, routes, mover.vms.Unadopted()) })
 
 	mux := http.NewServeMux()
 	mux.Handle(agentv1.NewAgentServiceHandler(&api{
@@ -119,12 +119,14 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	return node.Serve(ctx, fleet.AgentPort, daemon.Only(mux, pki.Controller))
 }
 
-func health(registration *registration, routes *endpoint.Endpoint) error {
+func health(registration *registration, routes *endpoint.Endpoint, unadopted []localvm.Unadopted) error {
 	switch {
 	case registration.incarnation() == "":
 		return errors.New("the host has not registered with the store; check --store, and that a majority of its members are up")
 	case routes.Sessions() == 0:
 		return errors.New("the host has no session with a reflector; check --reflectors, and that one of them is up")
+	case len(unadopted) > 0:
+		return fmt.Errorf("the keeper of %s does not answer; see \"A keeper does not answer\" in the runbook", unadopted[0].Spec.Name)
 	}
 	return nil
 }

@@ -50,21 +50,29 @@ func (a *api) notHere(what string) error {
 	return connect.NewError(connect.CodeNotFound, fmt.Errorf("%s has no %s", a.self, what))
 }
 
+// find returns the host's copy of a VM, or an error.
+func (a *api) find(name string) (*localvm.Copy, error) {
+	vm, err := a.vms.Find(name)
+	if vm == nil && err == nil {
+		err = a.notHere("copy of " + name)
+	}
+	return vm, err
+}
+
 func (a *api) Start(ctx context.Context, req *connect.Request[agentv1.StartRequest]) (*connect.Response[agentv1.StartResponse], error) {
 	return reply(&agentv1.StartResponse{}, a.vms.Boot(ctx, req.Msg.Vm))
 }
 
 func (a *api) Stop(ctx context.Context, req *connect.Request[agentv1.StopRequest]) (*connect.Response[agentv1.StopResponse], error) {
-	vm := a.vms.Find(req.Msg.Vm)
+	vm, err := a.vms.Find(req.Msg.Vm)
 	if vm == nil {
-		return reply(&agentv1.StopResponse{}, nil)
+		return reply(&agentv1.StopResponse{}, err)
 	}
-	var err error
 	now := vm.State()
 	if move := a.sender.Find(now.Leaving.ID); move != nil && now.InDoubt {
 		err = move.Delete(ctx)
 	} else {
-		err = vm.Do(ctx, vm.Destroy)
+		err = vm.Stop(ctx)
 	}
 	if err == nil {
 		<-vm.Removed()
@@ -79,6 +87,7 @@ func (a *api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (
 	}
 	in, out := a.metrics.traffic()
 	status := &agentv1.StatusResponse{Incarnation: a.registration.incarnation(), Packets: packets, TenantIn: float64(in), TenantOut: float64(out)}
+	unadopted := a.vms.Unadopted() // first, so that a copy that is adopted meanwhile is not missed
 	for _, vm := range a.vms.All() {
 		now := vm.State()
 		if now.Gate == "" {
@@ -88,6 +97,12 @@ func (a *api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (
 			status.Incarnation = ""
 		}
 		status.Copies = append(status.Copies, describeCopy(vm.Spec(), now))
+	}
+	for _, vm := range unadopted {
+		if vm.RecordedUnder != status.Incarnation {
+			status.Incarnation = ""
+		}
+		status.Copies = append(status.Copies, describeCopy(vm.Spec, localvm.State{Gate: fleet.GateUnknown}))
 	}
 	return reply(status, nil)
 }
@@ -123,8 +138,8 @@ func (a *api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileR
 	var profiling sync.WaitGroup
 	var vms []*localvm.Copy
 	for _, name := range req.Msg.Vms {
-		vm := a.vms.Find(name)
-		if vm == nil || vm.Keeper() == nil {
+		vm, err := a.vms.Find(name)
+		if err != nil || vm == nil || vm.Keeper() == nil {
 			continue
 		}
 		vms = append(vms, vm)
@@ -190,8 +205,10 @@ func (a *api) findOrSend(req *agentv1.SendRequest) (*source.Move, error) {
 	if move := a.sender.Find(req.Move); move != nil {
 		return move, nil
 	}
-	vm := a.vms.Find(req.Vm)
+	vm, err := a.vms.Find(req.Vm)
 	switch {
+	case err != nil:
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	case req.To == "":
 		if vm != nil {
 			vm.Recheck() // an earlier agent's opening may have landed after this one's claim
@@ -249,9 +266,9 @@ func (a *api) Cancel(_ context.Context, req *connect.Request[agentv1.CancelReque
 }
 
 func (a *api) Recover(ctx context.Context, req *connect.Request[agentv1.RecoverRequest]) (*connect.Response[agentv1.RecoverResponse], error) {
-	vm := a.vms.Find(req.Msg.Vm)
-	if vm == nil {
-		return nil, a.notHere("copy of " + req.Msg.Vm)
+	vm, err := a.find(req.Msg.Vm)
+	if err != nil {
+		return reply[agentv1.RecoverResponse](nil, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoverTimeout)
 	defer cancel()
@@ -266,9 +283,9 @@ func (a *api) Recover(ctx context.Context, req *connect.Request[agentv1.RecoverR
 }
 
 func (a *api) Reassert(ctx context.Context, req *connect.Request[agentv1.ReassertRequest]) (*connect.Response[agentv1.ReassertResponse], error) {
-	vm := a.vms.Find(req.Msg.Vm)
-	if vm == nil {
-		return nil, a.notHere("copy of " + req.Msg.Vm)
+	vm, err := a.find(req.Msg.Vm)
+	if err != nil {
+		return reply[agentv1.ReassertResponse](nil, err)
 	}
 	sequence, err := vm.Reassert(ctx, req.Msg.Above)
 	return reply(&agentv1.ReassertResponse{Sequence: sequence}, err)

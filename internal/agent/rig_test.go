@@ -66,7 +66,7 @@ func (r *rig) send() *source.Move {
 	const path = 10 * fleet.Gbit
 	sender, id := r.a.mover(), rand.Text()
 	r.latestID.Store(id)
-	return sender.sender.Send(sender.vms.Find(vmName), source.Order{
+	return sender.sender.Send(must.Get(sender.vms.Find(vmName)), source.Order{
 		ID: id, To: "B", Deadline: time.Now().Add(time.Hour), Path: path, Share: source.Share{Rate: path, Finish: true},
 		Profile: precopy.Profile{Memory: testVM.Memory, NonZero: testVM.Memory},
 	})
@@ -122,6 +122,8 @@ type host struct {
 	identity *pki.Identity
 	keepers  string
 
+	keeperIsStuck bool // so a new agent will not adopt its copy
+
 	mu       sync.Mutex
 	current  *mover
 	stop     context.CancelFunc
@@ -154,8 +156,15 @@ func (h *host) mover() *mover {
 	return h.current
 }
 
-// copy returns the host's copy of the VM, or nil.
-func (h *host) copy() *localvm.Copy { return h.mover().vms.Find(vmName) }
+// copy returns the host's copy of the VM, once the host can say, or nil.
+func (h *host) copy() *localvm.Copy {
+	for {
+		if c, err := h.mover().vms.Find(vmName); err == nil {
+			return c
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
 
 func (h *host) startAgent() {
 	ctx, stop := context.WithCancel(context.Background())
@@ -173,6 +182,9 @@ func (h *host) startAgent() {
 	})
 	if err != nil {
 		h.rig.t.Error(err)
+	}
+	for !h.keeperIsStuck && len(started.vms.Unadopted()) > 0 {
+		time.Sleep(time.Millisecond)
 	}
 	// A connection that is still closing can hold the port for a moment.
 	var listener net.Listener
@@ -198,7 +210,14 @@ func (h *host) killAgent() {
 
 // killVMs is for a host whose agent is dead.
 func (h *host) killVMs() {
-	for _, kept := range must.Get(keeper.Adopt(h.keepers)) {
+	for _, orphan := range must.Get(keeper.Orphans(h.keepers)) {
+		kept, err := orphan.Adopt()
+		for err != nil && !errors.Is(err, keeper.ErrGone) {
+			kept, err = orphan.Adopt()
+		}
+		if err != nil {
+			continue
+		}
 		if err := kept.Destroy(); err != nil {
 			h.rig.t.Error(err)
 		}

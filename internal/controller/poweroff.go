@@ -116,6 +116,8 @@ func needed(host string, held *agentv1.Copy, vm fleet.VM, incarnation string) *f
 	switch gate := fleet.Gate(held.Gate); {
 	case vm.Hypervisor == fleet.External:
 		return nil // Ferry cannot move it, so it is the operator's to think of
+	case gate == fleet.GateUnknown:
+		return blocker("the keeper of %s on %s does not answer, and the VM may run there", `see "A keeper does not answer" in the runbook`)
 	case held.InDoubt:
 		return blocker("%s is in doubt, and %s holds its only sure copy", "ferry recover "+held.Vm+", and drain again")
 	case gate == fleet.Released && settledElsewhere:

@@ -101,6 +101,9 @@ const (
 	Paused   Gate = "paused"   // runs again by itself unless released in time
 	Released Gate = "released" // runs again only on proof that no other copy can
 	Staged   Gate = "staged"   // being filled; has never run
+
+	// GateUnknown is what an agent reports of a copy whose keeper has not answered it.
+	GateUnknown Gate = "unknown"
 )
 
 // A Policy bounds what a move may do to a VM.

@@ -41,7 +41,7 @@ type Config struct {
 type VMs interface {
 	Stage(context.Context, fleet.Spec, handover.Label) (*localvm.Copy, error)
 	Start(c *localvm.Copy, finishMove func()) error
-	Find(vm string) *localvm.Copy
+	Find(vm string) (*localvm.Copy, error)
 }
 
 // A Receiver is the moves to one host. It is safe for concurrent use.
@@ -98,6 +98,9 @@ func (r *Receiver) serveConn(socket net.Conn) {
 		}
 	}
 	for message := range link.In {
+		if _, err := r.config.VMs.Find(hello.VM); err != nil {
+			continue // the copy that has not been adopted may have run; the source asks again
+		}
 		if m := r.find(hello.VM, hello.Move, from); m == nil || !m.deliver(message, link) {
 			link.Send(stream.Message{Word: r.answerWithoutCopy(hello)})
 		}
@@ -193,7 +196,7 @@ func (r *Receiver) find(vm, id, from string) *move {
 // answerWithoutCopy speaks of a move that has no staged copy here.
 func (r *Receiver) answerWithoutCopy(hello stream.Hello) handover.Word {
 	ran := false
-	if vm := r.config.VMs.Find(hello.VM); vm != nil {
+	if vm, _ := r.config.VMs.Find(hello.VM); vm != nil { // the caller has seen no error, and none comes back
 		now := vm.State()
 		ran = now.Gate == fleet.Running && now.Label.Move.ID == hello.Move
 	}

@@ -28,10 +28,8 @@ func (c *Copy) Claim(ctx context.Context, above uint32) (handover.Record, error)
 		}
 		// The source deletes its copy on this swap, so the swap must not speak for a
 		// hypervisor that died as it resumed.
-		if kept := c.Keeper(); kept != nil {
-			if _, _, err := kept.State(); err != nil {
-				return record, err
-			}
+		if err := c.PingKeeper(); err != nil {
+			return record, err
 		}
 		record, err = c.host.Records.Swap(ctx, record, want)
 	}

@@ -104,6 +104,14 @@ func (c *Copy) Keeper() *keeper.Copy {
 	return kept
 }
 
+// PingKeeper fails if the copy's keeper has ended, or is stuck.
+func (c *Copy) PingKeeper() (err error) {
+	if kept := c.Keeper(); kept != nil {
+		_, _, err = kept.State()
+	}
+	return err
+}
+
 // Port is the copy's connection to its tenant's network.
 func (c *Copy) Port() Port { return c.port }
 
@@ -145,7 +153,7 @@ func (c *Copy) serve(ctx context.Context) {
 	var retry <-chan time.Time
 	for c.State().Gate == fleet.Running && ctx.Err() == nil {
 		if retry == nil && !c.State().Claimed {
-			if _, err := c.Claim(ctx, 0); errors.Is(err, ErrStoreUnavailable) {
+			if _, err := c.Claim(ctx, 0); errors.Is(err, ErrStoreUnavailable) || errors.Is(err, keeper.ErrNoAnswer) {
 				retry = time.After(StoreRetryInterval)
 			}
 		}
@@ -180,8 +188,21 @@ func (c *Copy) Do(ctx context.Context, task func() error) error {
 	}
 }
 
+// Stop destroys a copy that runs, once it is in no move. It leaves alone one whose
+// keeper is stuck, which would otherwise end at some time that nobody chose.
+func (c *Copy) Stop(ctx context.Context) error {
+	return c.Do(ctx, func() error {
+		if err := c.PingKeeper(); errors.Is(err, keeper.ErrNoAnswer) {
+			return err
+		}
+		return c.Destroy()
+	})
+}
+
 // Profile watches how the VM writes, and keeps the result in the copy's State.
 func (c *Copy) Profile(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, profileWait)
+	defer cancel()
 	return c.Do(ctx, func() error {
 		region := c.Keeper().Memory()
 		tracker, err := memory.Track(region)

@@ -10,7 +10,6 @@ package localvm
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -80,16 +79,17 @@ func NewHost(ctx context.Context, config Config) *Host {
 	return &Host{ctx: ctx, config: config, room: newRoom(config.Self.Memory)}
 }
 
-// Find returns the host's copy of a VM, or nil.
-func (h *Host) Find(vm string) *Copy { return h.room.find(vm) }
+// Find returns the host's copy of a VM, or nil if there is certainly none. It fails
+// if the host has a copy that it could not adopt yet.
+func (h *Host) Find(vm string) (*Copy, error) { return h.room.find(vm) }
 
 // All returns the host's copies, by name.
 func (h *Host) All() []*Copy { return h.room.all() }
 
 // Boot starts a VM that the ledger gives to this host, unless it runs already.
 func (h *Host) Boot(ctx context.Context, name string) error {
-	if c := h.Find(name); c != nil && c.State().Gate == fleet.Running {
-		return nil
+	if c, err := h.Find(name); err != nil || c != nil && c.State().Gate == fleet.Running {
+		return err
 	}
 	record, err := h.config.Records.Read(ctx, name)
 	if err != nil {
@@ -197,47 +197,4 @@ func (h *Host) remove(c *Copy) {
 	}
 	c.holder.Close()
 	freed()
-}
-
-// Adopt takes over every copy that an earlier agent left on this host. It calls
-// finisher for each, to learn what Start should be given for that copy.
-func (h *Host) Adopt(finisher func(*Copy) (finishMove func())) error {
-	found, err := keeper.Adopt(h.config.Keepers.Dir)
-	if err != nil {
-		return err
-	}
-	for _, kept := range found {
-		c, err := h.adopt(kept)
-		if err == nil {
-			err = h.Start(c, finisher(c))
-		}
-		if err != nil {
-			return fmt.Errorf("adopt %s: %w", kept.Spec().Name, err)
-		}
-	}
-	return h.adoptExternals()
-}
-
-func (h *Host) adopt(kept *keeper.Copy) (*Copy, error) {
-	gate, text, err := kept.State()
-	if err != nil {
-		return nil, err
-	}
-	var label Label
-	if err := json.Unmarshal(text, &label); err != nil {
-		return nil, fmt.Errorf("read the copy's label: %w", err)
-	}
-	if gate == fleet.Paused { // and so not released: no other copy can run
-		if err := kept.Resume(text); err != nil {
-			return nil, err
-		}
-		gate = fleet.Running
-	}
-	port, err := h.config.Network.Adopt(kept.Spec().NIC, kept.TAP())
-	if err != nil {
-		return nil, err
-	}
-	c := h.newCopy(kept.Spec(), kept, port, gate, label)
-	c.log.Info("adopted", "gate", gate, "sequence", label.Sequence)
-	return c, nil
 }

@@ -17,7 +17,8 @@ type room struct {
 
 	mu           sync.Mutex
 	reservations map[string]*reservation // by VM
-	used         fleet.Bytes             // by reservations, and by copies whose memory is still being freed
+	unadopted    []*Unadopted            // a VM can have two, if one was destroyed and has not ended yet
+	used         fleet.Bytes             // by both, and by copies whose memory is still being freed
 	freeing      fleet.Bytes             // of used, the latter
 	changed      wait.News               // when room may have come free
 }
@@ -59,6 +60,11 @@ func (r *room) obstacle(spec fleet.Spec, moving bool) (temporary bool, err error
 	if _, taken := r.reservations[spec.Name]; taken {
 		return true, fmt.Errorf("the host still holds another copy of %s", spec.Name)
 	}
+	for _, other := range r.unadopted {
+		if other.Spec.Name == spec.Name || moving && keptApart(spec, other.Spec) {
+			return false, other.err()
+		}
+	}
 	staying := r.used - r.freeing
 	for _, other := range r.reservations {
 		gate := fleet.Staged
@@ -68,7 +74,7 @@ func (r *room) obstacle(spec fleet.Spec, moving bool) (temporary bool, err error
 		if gate == fleet.Released || gate == fleet.Staged {
 			staying -= other.spec.Memory // the staged copy of an aborted move leaves too
 		}
-		if moving && spec.Policy.Spread && spec.Group != "" && other.spec.Group == spec.Group && gate != fleet.Released {
+		if moving && keptApart(spec, other.spec) && gate != fleet.Released {
 			return gate == fleet.Staged, fmt.Errorf("the host holds %s, and the VMs of %s are to be spread", other.spec.Name, spec.Group)
 		}
 	}
@@ -77,6 +83,10 @@ func (r *room) obstacle(spec fleet.Spec, moving bool) (temporary bool, err error
 		return staying+spec.Memory <= r.capacity, fmt.Errorf("%s needs %v, and the host has %v free of %v", spec.Name, spec.Memory, free, r.capacity)
 	}
 	return false, nil
+}
+
+func keptApart(comes, other fleet.Spec) bool {
+	return comes.Policy.Spread && comes.Group != "" && other.Group == comes.Group
 }
 
 func (r *room) add(spec fleet.Spec) *reservation {
@@ -119,13 +129,43 @@ func (r *room) change(edit func()) {
 	r.changed.Tell()
 }
 
-func (r *room) find(vm string) *Copy {
+func (r *room) addUnadopted(spec fleet.Spec) *Unadopted {
+	u := &Unadopted{Spec: spec}
+	r.change(func() {
+		r.unadopted = append(r.unadopted, u)
+		r.used += spec.Memory
+	})
+	return u
+}
+
+func (r *room) removeUnadopted(u *Unadopted) {
+	r.change(func() {
+		r.unadopted = slices.DeleteFunc(r.unadopted, func(other *Unadopted) bool { return other == u })
+		r.used -= u.Spec.Memory
+	})
+}
+
+func (r *room) allUnadopted() (all []Unadopted) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, u := range r.unadopted {
+		all = append(all, *u)
+	}
+	return all
+}
+
+func (r *room) find(vm string) (*Copy, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if held := r.reservations[vm]; held != nil {
-		return held.copy
+		return held.copy, nil
 	}
-	return nil
+	for _, u := range r.unadopted {
+		if u.Spec.Name == vm {
+			return nil, u.err()
+		}
+	}
+	return nil, nil
 }
 
 func (r *room) all() (copies []*Copy) {

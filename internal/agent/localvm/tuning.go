@@ -19,6 +19,18 @@ const (
 	// interface still exists. It matches how often the controller polls the agent.
 	interfaceCheckInterval = time.Second
 
+	// adoptionWait is how long a new agent waits for its keepers before it serves
+	// without those that have not answered. It is a guess; a keeper answers in a millisecond.
+	adoptionWait = time.Second
+
+	// An adoption that has failed is tried again after firstAdoptionRetry, and then
+	// half as often each time, down to lastAdoptionRetry. Both are guesses.
+	firstAdoptionRetry, lastAdoptionRetry = 10 * time.Millisecond, 2 * time.Second
+
+	// profileWait is how long a profile waits for a copy that is busy, as one is whose
+	// keeper is stuck. It outlasts a call to the store.
+	profileWait = StoreTimeout + time.Second
+
 	// shortPass is a pass so short that the pause may come next: a fifth of the
 	// default max_silence.
 	shortPass = 10 * time.Millisecond

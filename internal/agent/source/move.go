@@ -56,6 +56,9 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Move {
 // run is a whole move, as its source sees it.
 func (m *Move) run() (trace.Outcome, error) {
 	m.passed(trace.Event{Phase: trace.Staging})
+	if err := m.vm.PingKeeper(); err != nil { // or the move would take its path, and then be unable to pause
+		return m.abort(err)
+	}
 	opened, err := m.openInLedger()
 	if err != nil {
 		return m.abort(err)

@@ -244,7 +244,7 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.Lost
 	case vm.Move.UnderWay():
 		return ferryv1.Moving
-	case h.report.Silent() || vm.Incarnation != inv.incarnation:
+	case h.report.Silent() || vm.Incarnation != inv.incarnation || fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.GateUnknown:
 		return ferryv1.Unknown
 	}
 	return ferryv1.Running

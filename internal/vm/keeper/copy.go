@@ -34,11 +34,17 @@ var (
 	// has ended, or was closed, or another agent has adopted it.
 	ErrGone = errors.New("the copy is gone")
 
+	// ErrNoAnswer means that the keeper is stuck. It may yet do what it was asked.
+	ErrNoAnswer = errors.New("the keeper does not answer")
+
 	errNotReady = errors.New("the VM is not ready to pause")
 )
 
 // A Copy is an agent's hold on one copy of a VM. It is safe for concurrent use.
-// A call waits for as long as the keeper is frozen, so that its outcome is known.
+//
+// State, Pause and Throttle give up on a keeper that is stuck, with ErrNoAnswer:
+// what they ask for ends by itself. Any other call waits for as long as the keeper
+// is stuck, because its outcome must be known.
 type Copy struct {
 	spec   fleet.Spec
 	memory memory.Region
@@ -46,9 +52,10 @@ type Copy struct {
 	keeper *os.File // a pidfd
 	gone   chan struct{}
 
-	mu   sync.Mutex // one call at a time
-	conn *ipc.Conn
-	died string // how, once the keeper has said so
+	mu      sync.Mutex // one call at a time
+	conn    *ipc.Conn
+	overdue bool   // the last request was given up, and its reply has yet to be read
+	died    string // how, once the keeper has said so
 }
 
 // Spec is what the copy was launched with.
@@ -79,7 +86,8 @@ func (c *Copy) PreparePause(lease time.Duration) (ready bool, err error) {
 
 // Pause stops a running VM. Once it returns, no byte of memory changes and the
 // TAP is not read. The VM runs again by itself, unless it has been released,
-// when watchdog has passed or this Copy is closed. On an error it still runs.
+// when watchdog has passed or this Copy is closed. After an error it runs,
+// or will again by the same rule.
 func (c *Copy) Pause(watchdog time.Duration) error {
 	return c.do(request{Op: opPause, For: watchdog})
 }
@@ -168,7 +176,9 @@ func (c *Copy) Gone() <-chan struct{} { return c.gone }
 func (c *Copy) CauseOfDeath() string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.receive() // the keeper has hung up, so this does not wait
+	// The keeper has hung up, so this does not wait. An overdue reply may come first.
+	for _, _, err := c.receive(); err == nil; _, _, err = c.receive() {
+	}
 	return cmp.Or(c.died, "the keeper ended without giving a reason, as it does when it is killed")
 }
 
@@ -179,6 +189,7 @@ func (c *Copy) Close() error {
 	c.conn.Shutdown()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.overdue = false
 	ipc.CloseAll([]*os.File{c.keeper, c.memory.File, c.memory.Faults, c.tap})
 	return c.conn.Close()
 }
@@ -191,10 +202,7 @@ func (c *Copy) do(q request, files ...*os.File) error {
 func (c *Copy) call(q request, files ...*os.File) (r reply, passed []*os.File, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err = c.conn.Send(q, files...); err == nil {
-		c.conn.Expect()
-		r, passed, err = c.receive()
-	}
+	r, passed, err = c.exchange(q, files)
 	switch {
 	case errors.Is(err, io.EOF), errors.Is(err, unix.EPIPE), errors.Is(err, unix.ECONNRESET), errors.Is(err, unix.EBADF):
 		err = ErrGone
@@ -205,6 +213,30 @@ func (c *Copy) call(q request, files ...*os.File) (r reply, passed []*os.File, e
 		return r, nil, fmt.Errorf("%s %s: %w", q.Op, c.spec.Name, err)
 	}
 	return r, passed, nil
+}
+
+// exchange never has more than one request outstanding, so no queue of old orders
+// builds up for a keeper that is stuck.
+func (c *Copy) exchange(q request, files []*os.File) (reply, []*os.File, error) {
+	mayGiveUp := q.Op == opState || q.Op == opPause || q.Op == opThrottle
+	if c.overdue {
+		if mayGiveUp && !ipc.Await(c.conn.Fd(), time.Now()) {
+			return reply{}, nil, ErrNoAnswer
+		}
+		c.overdue = false
+		if _, _, err := c.receive(); err != nil {
+			return reply{}, nil, err
+		}
+	}
+	if err := c.conn.Send(q, files...); err != nil {
+		return reply{}, nil, err
+	}
+	c.conn.Expect()
+	if mayGiveUp && !ipc.AwaitFor(c.conn.Fd(), replyTimeout) {
+		c.overdue = true
+		return reply{}, nil, ErrNoAnswer
+	}
+	return c.receive()
 }
 
 // receive takes the news of a death for the hanging up that follows it.

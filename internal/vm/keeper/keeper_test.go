@@ -152,10 +152,7 @@ func TestANewAgentCancelsWhatTheOldOneLeftUnread(t *testing.T) {
 	r := start(t, small, true)
 	old := r.Copy
 	defer old.Close()
-	r.signalKeeper(unix.SIGSTOP)
-	r.eventually("the keeper has stopped", func() bool {
-		return unix.Waitid(unix.P_PIDFD, ipc.Descriptor(old.keeper), nil, unix.WSTOPPED, nil) == nil
-	})
+	r.stopKeeper()
 	must.Do(t, old.conn.Send(request{Op: opResume}))
 	conn, err := ipc.Dial(r.socket())
 	must.Do(t, err)
@@ -226,8 +223,8 @@ func TestTheEndOfACopy(t *testing.T) {
 				t.Errorf("resume gave %v", err)
 			}
 			must.Do(t, r.Destroy())
-			if left, err := Adopt(r.config.Dir); len(left) != 0 || err != nil || r.socket() != "" {
-				t.Errorf("adopted %d copies, %v, and the socket is %q", len(left), err, r.socket())
+			if left := adoptAll(t, r.config.Dir); len(left) != 0 || r.socket()+r.files(specSuffix) != "" {
+				t.Errorf("adopted %d copies, and found the files %q", len(left), r.files(""))
 			}
 			if allocated, _ := r.Memory().Allocated(); allocated != 0 && strings.HasPrefix(name, "destroyed") {
 				t.Errorf("%v of memory was not freed", allocated)

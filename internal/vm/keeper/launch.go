@@ -19,8 +19,6 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
-const socketSuffix = ".keeper"
-
 // Config is how a host keeps its VMs.
 type Config struct {
 	Dir     string // holds the keepers' sockets; only the agent may enter it
@@ -34,21 +32,26 @@ func Launch(ctx context.Context, config Config, spec fleet.Spec, label []byte, t
 	if err := Admit(spec); err != nil {
 		return nil, err
 	}
+	socket := filepath.Join(config.Dir, rand.Text()[:10]+socketSuffix)
 	c, err := launch(ctx, tap, order{
 		Machine: hypervisor.Machine{Spec: spec, Staged: staged, Witness: config.Witness},
 		Label:   label,
-		Socket:  filepath.Join(config.Dir, rand.Text()[:10]+socketSuffix),
+		Socket:  socket,
 	})
 	if err != nil {
+		removeFiles(socket)
 		return nil, fmt.Errorf("launch %s: %w", spec.Name, err)
 	}
 	return c, nil
 }
 
 func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
-	// The socket comes first, so that no keeper ever exists which the next
+	// The files come first, so that no keeper ever exists which the next
 	// agent would not find.
 	if err := os.MkdirAll(filepath.Dir(o.Socket), 0o700); err != nil {
+		return nil, err
+	}
+	if err := writeSpec(o.Socket, o.Machine.Spec); err != nil {
 		return nil, err
 	}
 	listener, err := ipc.Listen(o.Socket)
@@ -58,13 +61,13 @@ func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
 	conn, err := ipc.Dial(o.Socket)
 	if err != nil {
 		listener.Close()
-		return nil, errors.Join(err, os.Remove(o.Socket))
+		return nil, err
 	}
 	keeper, err := spawn(ctx, o, tap, listener)
 	listener.Close()
 	if err != nil {
 		conn.Close()
-		return nil, errors.Join(err, os.Remove(o.Socket))
+		return nil, err
 	}
 
 	spare := context.AfterFunc(ctx, func() { keeper.Kill() })
@@ -78,7 +81,6 @@ func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
 	if err != nil {
 		keeper.Kill()
 		keeper.Wait()
-		os.Remove(o.Socket)
 		return nil, err
 	}
 	go reap(keeper)
@@ -134,39 +136,6 @@ func reap(keeper *os.Process) {
 		handle.Close()
 	}
 	keeper.Wait()
-}
-
-// Adopt takes hold of every copy kept in dir. Whoever held one before is cut
-// off, and what it had asked and the keeper had not yet read is never done.
-func Adopt(dir string) ([]*Copy, error) {
-	sockets, err := filepath.Glob(filepath.Join(dir, "*"+socketSuffix))
-	if err != nil {
-		return nil, fmt.Errorf("look for keepers in %s: %w", dir, err)
-	}
-	var copies []*Copy
-	for _, socket := range sockets {
-		c, err := adopt(socket)
-		switch {
-		case err == nil:
-			copies = append(copies, c)
-		case errors.Is(err, unix.ECONNREFUSED), errors.Is(err, os.ErrNotExist), errors.Is(err, ErrGone):
-			os.Remove(socket) // its keeper has ended, and the VM with it
-		default:
-			for _, c := range copies {
-				c.Close()
-			}
-			return nil, fmt.Errorf("adopt the copy at %s: %w", socket, err)
-		}
-	}
-	return copies, nil
-}
-
-func adopt(socket string) (*Copy, error) {
-	conn, err := ipc.Dial(socket)
-	if err != nil {
-		return nil, err
-	}
-	return greet(conn)
 }
 
 // greet waits for the keeper to present its copy. It closes conn if it fails.

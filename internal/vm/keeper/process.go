@@ -30,7 +30,7 @@ func keep() {
 	if err != nil || len(files) != 2 {
 		return
 	}
-	defer os.Remove(o.Socket)
+	defer removeFiles(o.Socket)
 
 	k := &keeper{machine: o.Machine, listener: files[1], gate: gate{state: fleet.Staged, label: o.Label}}
 	k.machine.TAP = files[0]

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"encoding/binary"
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -66,7 +67,7 @@ func newRig(t testing.TB) (*rig, *os.File) {
 		if r.Copy != nil {
 			r.Close()
 		}
-		left, _ := Adopt(dir)
+		left := adoptAll(t, dir)
 		for _, c := range left {
 			c.Destroy()
 			<-c.Gone()
@@ -81,11 +82,36 @@ func newRig(t testing.TB) (*rig, *os.File) {
 // restartAgent adopts the copy, as the next agent would.
 func (r *rig) restartAgent() {
 	r.Helper()
-	copies, err := Adopt(r.config.Dir)
-	if err != nil || len(copies) != 1 {
-		r.Fatalf("adopted %d copies, %v; want 1", len(copies), err)
+	copies := adoptAll(r, r.config.Dir)
+	if len(copies) != 1 {
+		r.Fatalf("adopted %d copies; want 1", len(copies))
 	}
 	r.Copy = copies[0]
+}
+
+func adoptAll(t testing.TB, dir string) (copies []*Copy) {
+	t.Helper()
+	for _, orphan := range must.Get(Orphans(dir)) {
+		c, err := orphan.Adopt()
+		for deadline := time.Now().Add(patience); err != nil && !errors.Is(err, ErrGone); c, err = orphan.Adopt() {
+			if time.Now().After(deadline) {
+				t.Fatal(err)
+			}
+		}
+		if err == nil {
+			copies = append(copies, c)
+		}
+	}
+	return copies
+}
+
+// stopKeeper returns once the keeper is stuck.
+func (r *rig) stopKeeper() {
+	r.Helper()
+	r.signalKeeper(unix.SIGSTOP)
+	r.eventually("the keeper has stopped", func() bool {
+		return unix.Waitid(unix.P_PIDFD, ipc.Descriptor(r.keeper), nil, unix.WSTOPPED, nil) == nil
+	})
 }
 
 // send asks the guest to add n to a register.
@@ -179,7 +205,9 @@ func (r *rig) signalKeeper(signal unix.Signal) {
 	must.Do(r, unix.PidfdSendSignal(ipc.Descriptor(r.keeper), signal, nil, 0))
 }
 
-func (r *rig) socket() string {
-	paths, _ := filepath.Glob(filepath.Join(r.config.Dir, "*"+socketSuffix))
+func (r *rig) socket() string { return r.files(socketSuffix) }
+
+func (r *rig) files(suffix string) string {
+	paths, _ := filepath.Glob(filepath.Join(r.config.Dir, "*"+suffix))
 	return strings.Join(paths, " ")
 }

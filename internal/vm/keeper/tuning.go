@@ -1,6 +1,10 @@
 package keeper
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+)
 
 // Only speed depends on these numbers.
 const (
@@ -15,6 +19,10 @@ const (
 	// resumeRetryInterval is how often a hypervisor that has not resumed is told
 	// again. It is a guess.
 	resumeRetryInterval = 100 * time.Millisecond
+
+	// replyTimeout bounds the calls whose outcome need not be known. It outlasts a
+	// keeper that waits twice for its hypervisor, as it does in a pause that fails.
+	replyTimeout = 2*hypervisor.AnswerTimeout + time.Second
 
 	// exitTimeout is how long a keeper that has hung up may take to end. It is a guess.
 	exitTimeout = 2 * time.Second

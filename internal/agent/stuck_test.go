@@ -1,0 +1,75 @@
+package agent
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+)
+
+// restartBesideStuckKeeper stops the keeper of the host's copy, and restarts its agent.
+func (h *host) restartBesideStuckKeeper() (wake func()) {
+	stat := func(pid int) procfs.ProcStat { return must.Get(must.Get(procfs.NewProc(pid)).Stat()) }
+	pid := stat(h.copy().Keeper().Memory().Pid).PPID
+	wake = func() { must.Work(unix.Kill(pid, unix.SIGCONT)) }
+	must.Work(unix.Kill(pid, unix.SIGSTOP))
+	h.rig.await("the keeper to stop", func() bool { return stat(pid).State == "T" })
+	h.keeperIsStuck = true
+	h.killAgent()
+	h.startAgent()
+	return wake
+}
+
+func TestTheCopyOfAStuckKeeperKeepsItsRoomUntilItIsAdopted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	wake := r.a.restartBesideStuckKeeper()
+	vms := r.a.mover().vms
+
+	if err := vms.Boot(t.Context(), vmName); !errors.Is(err, keeper.ErrNoAnswer) {
+		t.Errorf("booting the VM again gave %v", err)
+	}
+	if _, err := vms.Stage(t.Context(), testVM, handover.Label{}); !errors.Is(err, keeper.ErrNoAnswer) {
+		t.Errorf("staging a second copy gave %v", err)
+	}
+	large := testVM
+	large.Name, large.Memory = "large", r.a.self.Memory-testVM.Memory+fleet.PageSize
+	if _, err := vms.Stage(t.Context(), large, handover.Label{}); err == nil {
+		t.Error("the copy's memory was given to another VM")
+	}
+	r.await("the ledger's record to be found", func() bool { return vms.Unadopted()[0].RecordedUnder == "first" })
+
+	wake()
+	r.await("the copy to be adopted", func() bool { return len(vms.Unadopted()) == 0 })
+	r.moveUntilCommitted()
+}
+
+// A source recovers a VM, with no fencing, from a destination that says it has no copy.
+func TestADestinationNeverDeniesTheCopyOfAStuckKeeper(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	var wake func()
+	r.moveAndStrike(trace.Committed, func(r *rig) { wake = r.b.restartBesideStuckKeeper() })
+	r.await("the VM to be in doubt", func() bool { return r.a.copy().State().InDoubt })
+	r.await("a recovery to be refused for want of fencing", func() bool {
+		err := r.latestMove().Recover(t.Context(), false)
+		if err == nil {
+			wake()
+			t.Fatal("the source recovered a VM whose destination has a committed copy")
+		}
+		return strings.Contains(err.Error(), "--fenced")
+	})
+
+	wake()
+	if owner := r.awaitRest(); owner != "B" {
+		t.Errorf("the VM runs on %q after %v", owner, r.passed())
+	}
+}
