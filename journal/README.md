@@ -12,6 +12,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | --- | --- |
 | [The handover](handover.md) | The two hosts pass ownership directly, and write the ledger afterwards. |
 | [The gate](gate.md) | A separate process for each copy of a VM decides whether that copy may run. |
+| [How VMs outlive their agent](outliving-the-agent.md) | Each keeper has a systemd scope, and one that is stuck holds up only its own VM. |
 | [Dirty page tracking](dirty-tracking.md) | Asynchronous userfaultfd write-protection finds the written pages, under any hypervisor. |
 | [The destination's digest](destination-digest.md) | The destination hashes each page where it has stored it, and aborts the move at the first difference. |
 | [The stop rule](stop-rule.md) | The duration of the latest passes decides when to pause, and when to throttle. |
