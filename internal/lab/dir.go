@@ -6,30 +6,28 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/lab/layout"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 )
 
-// What a lab keeps in its directory. A run leaves its logs, its record and its page.
+// What a run leaves in its directory, besides its logs.
 const (
-	nodesDir  = "nodes"
-	logsDir   = "logs"
 	recordDir = "record"
 	pageFile  = "page.html"
 )
 
 // labFiles are all that a lab ever removes from its directory, besides its lock.
-var labFiles = []string{client.ConfigFile, nodesDir, logsDir, recordDir, pageFile}
+var labFiles = []string{client.ConfigFile, layout.NodesDir, layout.LogsDir, recordDir, pageFile}
 
 // RecordDir is the place for a run's record, unless the user has another.
 func RecordDir(dir string) string { return filepath.Join(dir, recordDir) }
 
 // LogDir holds a log for each node.
-func LogDir(dir string) string { return filepath.Join(dir, logsDir) }
+func LogDir(dir string) string { return filepath.Join(dir, layout.LogsDir) }
 
 // ErrBusy is in the error of a lab whose directory another is using.
 var ErrBusy = errors.New("a lab is running there")
@@ -62,12 +60,12 @@ func claimDir(dir string) (io.Closer, error) {
 func checkVacant(dir string) error {
 	for _, name := range labFiles {
 		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil && !used(dir) {
-			return fmt.Errorf("%s in %s is no lab's, and would be overwritten; set FERRY_LAB to another directory", name, dir)
+			return fmt.Errorf("%s in %s was not made by a lab, and would be overwritten; set FERRY_LAB to another directory", name, dir)
 		}
 	}
 	// One whose command was killed just now may not have noticed yet.
 	box, err := sandbox.Find(dir)
-	if box != nil && !box.Ends(2*time.Second) {
+	if box != nil && !box.Ends(sandboxExitTimeout) {
 		return ErrBusy
 	}
 	return err

@@ -11,12 +11,12 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
+	"github.com/tallowmere/ferry/internal/lab/testbed"
 )
 
 // execSocket is where a lab that is up lends ports. A port lasts for as long as
@@ -31,15 +31,18 @@ type portReply struct {
 }
 
 // stayUp boots the fleet, leaves it to the operator, and lends ports.
-func (l *lab) stayUp(ctx context.Context, box *sandbox.Inside) error {
-	if _, err := l.boot(ctx); err != nil {
+func stayUp(ctx context.Context, bed *testbed.Testbed, box *sandbox.Inside) error {
+	if err := bed.Boot(ctx); err != nil {
+		return err
+	}
+	if err := bed.AwaitGuests(ctx); err != nil {
 		return err
 	}
 	listener, err := net.Listen("unix", execSocket)
 	if err != nil {
 		return err
 	}
-	log, err := l.openLog("lab")
+	log, err := bed.Local.OpenLog("lab")
 	if err != nil {
 		return err
 	}
@@ -52,42 +55,42 @@ func (l *lab) stayUp(ctx context.Context, box *sandbox.Inside) error {
 		if err != nil {
 			return err
 		}
-		go l.lendPort(context.WithoutCancel(ctx), conn)
+		go lendPort(context.WithoutCancel(ctx), bed, conn)
 	}
 }
 
-func (l *lab) lendPort(ctx context.Context, conn net.Conn) {
-	const patience = 30 * time.Second
+func lendPort(ctx context.Context, bed *testbed.Testbed, conn net.Conn) {
 	defer conn.Close()
 	var request portRequest
 	if json.NewDecoder(conn).Decode(&request) != nil {
 		return
 	}
-	opening, cancel := context.WithTimeout(ctx, patience)
+	reply := func(r portReply) { _ = json.NewEncoder(conn).Encode(r) } // the borrower may have gone
+	opening, cancel := context.WithTimeout(ctx, portTimeout)
 	defer cancel()
-	p, err := l.openPort(opening, request.Tenant, request.Host)
+	p, err := bed.OpenPort(opening, request.Tenant, request.Host)
 	if err != nil {
-		json.NewEncoder(conn).Encode(portReply{Error: err.Error()})
+		reply(portReply{Error: err.Error()})
 		return
 	}
-	l.awaitReturnRoute(opening, p)
-	json.NewEncoder(conn).Encode(portReply{Netns: p.ns.Path()})
+	awaitReturnRoute(opening, bed, p)
+	reply(portReply{Netns: bed.Local.PortPath(p.Host.Name, p.Spec.Name)})
 
-	io.Copy(io.Discard, conn)
-	closing, cancel := context.WithTimeout(ctx, patience)
+	_, _ = io.Copy(io.Discard, conn) // until the connection ends, however it does
+	closing, cancel := context.WithTimeout(ctx, portTimeout)
 	defer cancel()
-	if err := l.closePort(closing, p); err != nil {
-		slog.Warn("a port was left open", "port", p.spec.Name, "error", err)
+	if err := bed.ClosePort(closing, p); err != nil {
+		slog.Warn("a port was left open", "port", p.Spec.Name, "error", err)
 	}
 }
 
 // awaitReturnRoute gives the hosts a moment to learn of a new port, so that the
 // answers to its very first packets find their way.
-func (l *lab) awaitReturnRoute(ctx context.Context, p *port) {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+func awaitReturnRoute(ctx context.Context, bed *testbed.Testbed, p *testbed.Port) {
+	ctx, cancel := context.WithTimeout(ctx, portRouteTimeout)
 	defer cancel()
-	if entry, err := l.ledger.VM(ctx, p.spec.Name); err == nil {
-		l.awaitHosts(ctx, []fleet.VM{entry.VM}) // one whose agent is dead never will
+	if entry, err := bed.Ledger.VM(ctx, p.Spec.Name); err == nil {
+		_ = bed.Local.AwaitKernelRoutes(ctx, []fleet.VM{entry.VM}) // a host whose agent is dead never will
 	}
 }
 

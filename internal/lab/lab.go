@@ -1,14 +1,13 @@
-// Package lab runs a whole fleet on one machine, and plays a scenario on it.
+// Package lab runs a whole fleet on one machine or several, and plays a scenario on it.
 //
 // Every node is the real daemon, a process in a network namespace of its own,
 // and the lab drives them through the API that an operator uses. It records
 // what it does and sees, and leaves nothing running however it ends. Whether
 // the promises held is left to package judge, which sees only the record.
 //
-// A run reads in this order: lab.go and dir.go (outside the sandbox),
-// then layout.go, boot.go and tenants.go (the fleet), play.go, steps.go and
-// faults.go (the scenario), and calm.go. What a run on several machines adds is
-// in deal.go, lead.go, follow.go and uplinks.go.
+// This file starts the lab's sandbox. Inside that, run.go has a run from top to
+// bottom, and calls the packages below this one in the order in which to read them:
+// layout, testbed (which stands on machine), recorder, faults, steps and winddown.
 package lab
 
 import (
@@ -21,10 +20,19 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"path/filepath"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/install/doctor"
+	"github.com/tallowmere/ferry/internal/lab/layout"
+	"github.com/tallowmere/ferry/internal/lab/linux"
+	"github.com/tallowmere/ferry/internal/lab/machine"
+	"github.com/tallowmere/ferry/internal/lab/multimachine"
+	"github.com/tallowmere/ferry/internal/lab/progress"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/lab/testbed"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 )
 
 // InsideVerb is the hidden verb that must call Inside.
@@ -45,6 +53,10 @@ type Config struct {
 	Part  int
 }
 
+func (c Config) layout() *layout.Layout {
+	return layout.New(layout.Config{Dir: c.Dir, Scenario: c.Scenario, Record: c.Record, IsolatedGuests: c.IsolatedGuests, Peers: c.Peers, Part: c.Part})
+}
+
 // An UnfitError says why nothing was started.
 type UnfitError struct{ error }
 
@@ -59,7 +71,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	defer claim.Close()
 	_, err = start(ctx, c)
-	return cmp.Or(err, remove(c.Dir, nodesDir))
+	return cmp.Or(err, remove(c.Dir, layout.NodesDir))
 }
 
 // Up starts the scenario's fleet and VMs, and returns when they are ready. They
@@ -72,9 +84,9 @@ func Up(ctx context.Context, c Config) error {
 	defer claim.Close()
 	box, err := start(ctx, c)
 	if err != nil {
-		return errors.Join(err, remove(c.Dir, nodesDir))
+		return errors.Join(err, remove(c.Dir, layout.NodesDir))
 	}
-	operator := layOut(c).operatorConfig(c.Dir)
+	operator := c.layout().OperatorConfig()
 	operator.Netns, operator.Lab = box.Netns(), true
 	return operator.Write(c.Dir)
 }
@@ -91,13 +103,13 @@ func Down(dir string) (wasUp bool, err error) {
 	if err := cmp.Or(remove(dir, labFiles...), remove(dir, sandbox.LockFile)); err != nil {
 		return false, err
 	}
-	os.Remove(dir) // unless the user keeps something else there
+	_ = os.Remove(dir) // unless the user keeps something else there
 	return box != nil, nil
 }
 
 // prepare refuses what cannot work, and clears what an earlier lab has left.
 func prepare(c Config) (claim io.Closer, err error) {
-	if err := cmp.Or(doctor.Fit(), checkGuests(c.Scenario), c.needs().AwaitRoom()); err != nil {
+	if err := cmp.Or(doctor.Fit(), checkGuests(c.Scenario), c.layout().Needs().AwaitRoom()); err != nil {
 		return nil, UnfitError{err}
 	}
 	if claim, err = claimDir(c.Dir); err != nil {
@@ -108,6 +120,19 @@ func prepare(c Config) (claim io.Closer, err error) {
 		return nil, err
 	}
 	return claim, nil
+}
+
+// checkGuests says why the scenario's Linux guests could not boot here.
+func checkGuests(s *scenario.Scenario) error {
+	if !s.HasLinuxGuests() {
+		return nil
+	}
+	for _, g := range s.Groups {
+		if g.Hypervisor == fleet.QEMU && g.Memory < linux.MinMemory {
+			return fmt.Errorf("group %s has %v of memory, and Linux under QEMU needs %v", g.Name, g.Memory, linux.MinMemory)
+		}
+	}
+	return linux.Check()
 }
 
 func start(ctx context.Context, c Config) (*sandbox.Sandbox, error) {
@@ -131,23 +156,26 @@ func Inside(ctx context.Context, dir string) error {
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	l, err := newLab(c, fail)
-	if err != nil {
-		return err
-	}
+	var outside *topology.Namespace
 	if len(c.Peers) > 1 {
-		if l.outside, err = box.Outside(); err != nil {
+		if outside, err = box.Outside(); err != nil {
 			return err
 		}
 	}
+	plan, printer := c.layout(), progress.New(c.Quiet)
+	local, err := machine.NewLocal(plan, outside, fail)
+	if err != nil {
+		return err
+	}
 	if c.Part > 0 {
-		return l.follow(ctx)
+		return multimachine.Follow(ctx, plan, local, printer, fail)
 	}
+	bed := &testbed.Testbed{Layout: plan, Local: local, Progress: printer, Fail: fail}
 	if c.Record != "" {
-		err = l.run(ctx)
+		err = play(ctx, bed, cmp.Or(c.Page, filepath.Join(c.Dir, pageFile)))
 	} else {
-		err = l.stayUp(ctx, box)
+		err = stayUp(ctx, bed, box)
 	}
-	l.progress.clear()
+	printer.Clear()
 	return cmp.Or(context.Cause(ctx), err)
 }

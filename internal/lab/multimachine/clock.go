@@ -19,8 +19,7 @@ func (Clock) Now(_ struct{}, now *int64) error {
 // assumes nothing about the two directions of the path: only that the peer read
 // its clock after it was asked and before it was heard.
 func (p *Peer) MeasureClock() (record.Clock, error) {
-	const tries = 16
-	var readings [tries]reading
+	var readings [clockReadings]reading
 	for i := range readings {
 		r := &readings[i]
 		r.asked = time.Now().UnixNano()
@@ -30,7 +29,7 @@ func (p *Peer) MeasureClock() (record.Clock, error) {
 		r.heard = time.Now().UnixNano()
 	}
 	clock := offset(readings[:])
-	clock.At = readings[tries/2].theirs
+	clock.At = readings[clockReadings/2].theirs
 	return clock, nil
 }
 

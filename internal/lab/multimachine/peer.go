@@ -1,8 +1,8 @@
-// Package multimachine connects the machines that play one scenario together.
+// Package multimachine lets several computers play one scenario together.
 //
-// Part 0 leads and the others follow. Each serves a few fixed calls to the
-// other side, over the machines' own network, where no fault of the scenario
-// reaches. What those calls are is left to package lab.
+// Part 0 leads, and plays the scenario just as it would alone: to it, each other
+// computer is a machine.Machine, here a [Remote]. The other parts [Follow]. Their
+// calls go over the computers' own network, where no fault of the scenario reaches.
 //
 // A part hears only the addresses that it was given, but nothing is encrypted:
 // a lab is for a network that its user trusts.
@@ -17,7 +17,6 @@ import (
 	"net/rpc"
 	"net/rpc/jsonrpc"
 	"slices"
-	"time"
 
 	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -102,13 +101,13 @@ type Peer struct {
 	Part   int
 	addr   netip.Addr
 	client *rpc.Client
-	news   chan trace.Event
+	events chan trace.Event
 }
 
 // Dial waits for a part to be started, until ctx ends.
 func Dial(ctx context.Context, p topology.Parts, part int) (*Peer, error) {
-	peer := &Peer{Part: part, addr: p.Addrs[part], news: make(chan trace.Event, maxNews)}
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: p.Addrs[p.Self].AsSlice()}, Timeout: 5 * time.Second}
+	peer := &Peer{Part: part, addr: p.Addrs[part], events: make(chan trace.Event, maxQueuedEvents)}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: p.Addrs[p.Self].AsSlice()}, Timeout: dialTimeout}
 	for {
 		err := p.Outside.Do(func() error {
 			conn, err := dialer.DialContext(ctx, "tcp4", netip.AddrPortFrom(peer.addr, Port).String())
@@ -120,7 +119,7 @@ func Dial(ctx context.Context, p topology.Parts, part int) (*Peer, error) {
 		if err == nil {
 			return peer, nil
 		}
-		if !wait.For(ctx, 100*time.Millisecond) {
+		if !wait.For(ctx, redialInterval) {
 			return nil, fmt.Errorf("reach %s: %w (start it with --part %d and the same --peers)", peer, err, part)
 		}
 	}
@@ -136,7 +135,7 @@ func (p *Peer) Call(method string, args, reply any) error {
 func (p *Peer) call(method string, args, reply any) error {
 	err := p.client.Call(method, args, reply)
 	if _, answered := errors.AsType[rpc.ServerError](err); err != nil && !answered {
-		return fmt.Errorf("%s has gone: %w (its own output says why)", p, err)
+		return fmt.Errorf("%s has gone: %w (the output on its machine says why)", p, err)
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", p, err)
 	}

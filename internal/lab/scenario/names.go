@@ -2,8 +2,11 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // RackName is the name of rack r.
@@ -68,7 +71,12 @@ type VM struct {
 	Group *Group
 }
 
-// VMs deals each group over its hosts.
+// HasLinuxGuests reports whether any of the VMs runs under QEMU.
+func (s *Scenario) HasLinuxGuests() bool {
+	return slices.ContainsFunc(s.Groups, func(g Group) bool { return g.Hypervisor == fleet.QEMU })
+}
+
+// VMs places each group's VMs on its hosts in turn.
 func (s *Scenario) VMs() []VM {
 	var vms []VM
 	for i := range s.Groups {

@@ -1,0 +1,61 @@
+package layout
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// CommandLine is how an operator would start the node's daemon, followed by the
+// flags by which a run watches the daemon and makes it lag.
+func (l *Layout) CommandLine(n Node) []string {
+	list := func(nodes []Node) string { return daemon.Addrs(Addrs(nodes)).String() }
+	megabits := func(r fleet.Rate) string { return fmt.Sprintf("%fMbit", r/fleet.Mbit) }
+	args := []string{string(n.Role), "--name", n.Name, "--addr", n.Addr.String(),
+		"--data", l.DiskDir(n), "--certs", l.CertsDir(n), "--store", list(l.Stores)}
+	switch n.Role {
+	case pki.Reflector:
+		args = append(args, "--lag-socket", n.LagSocket(), "--peer-keys", PeerKeys)
+	case pki.Controller:
+		args = append(args, "--reflectors", list(l.Reflectors))
+	case pki.Host:
+		args[0] = "agent"
+		args = append(args, "--rack", cmp.Or(n.Rack, record.OwnRack), "--memory", fmt.Sprintf("%dKiB", n.memory/fleet.KiB),
+			"--link", megabits(cmp.Or(n.Link, l.Scenario.Fleet.HostLink)), "--reflectors", list(l.Reflectors), "--run", n.RunDir())
+		if n.Rack != "" {
+			args = append(args, "--uplink", megabits(l.Scenario.Fleet.RackUplink))
+		}
+		if l.Record != "" {
+			args = append(args, "--witness", n.WitnessDir(), "--observer", ObserverSocket)
+			if held := heldPhases(l.Scenario); len(held) > 0 {
+				args = append(args, "--hold", strings.Join(held, ","))
+			}
+		}
+	}
+	return args
+}
+
+// heldPhases are those at which agents wait for the lab. A wait in the pause
+// adds to the silence, so there is none unless a fault might land there.
+func heldPhases(s *scenario.Scenario) []string {
+	var phases []string
+	for _, f := range s.Faults {
+		if phase := string(f.When.Phase); phase != "" && !slices.Contains(phases, phase) {
+			phases = append(phases, phase)
+		}
+	}
+	return phases
+}
+
+// OperatorConfig is how a client reaches the lab's controllers.
+func (l *Layout) OperatorConfig() client.Config {
+	return client.Config{Controllers: Addrs(l.Controllers), Certs: l.CertsDir(l.Operator)}
+}

@@ -1,0 +1,53 @@
+package layout
+
+import (
+	"path/filepath"
+
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+)
+
+// What a lab keeps in its directory.
+const (
+	NodesDir = "nodes"
+	LogsDir  = "logs"
+)
+
+// What a lab keeps in memory, inside its sandbox.
+const (
+	// ObserverSocket is where agents report their moves' phases.
+	ObserverSocket = sandbox.RunDir + "/observer"
+
+	// PeerKeys lets another EVPN speaker be tried in the lab's own namespace.
+	PeerKeys = sandbox.RunDir + "/peer-keys.yaml"
+)
+
+// AuthorityDir holds the lab's certificate authority.
+func (l *Layout) AuthorityDir() string { return filepath.Join(l.Dir, NodesDir, "authority") }
+
+// CertsDir is apart from a node's disk, so that its certificates survive a wipe.
+func (l *Layout) CertsDir(n Node) string { return filepath.Join(l.Dir, NodesDir, n.Name, "certs") }
+
+// DiskDir is a node's disk.
+func (l *Layout) DiskDir(n Node) string { return filepath.Join(l.Dir, NodesDir, n.Name, "disk") }
+
+// LogFile has the output of a node's daemon, or of the lab itself.
+func (l *Layout) LogFile(name string) string { return filepath.Join(l.Dir, LogsDir, name+".log") }
+
+// RunDir is where a node keeps what a power cut would lose.
+func (n Node) RunDir() string { return filepath.Join(sandbox.RunDir, "run", n.Name) }
+
+// LagSocket is where a reflector is told to lag.
+func (n Node) LagSocket() string { return filepath.Join(n.RunDir(), "lag") }
+
+// WitnessDir is the lab's evidence and not the host's, so it outlasts a power cut.
+func (n Node) WitnessDir() string { return filepath.Join(sandbox.RunDir, "witness", n.Name) }
+
+// GuestDisk is the image of a VM's disk, or empty if it has none. It stands for
+// shared storage: every host sees it, and no fault touches it.
+func GuestDisk(vm scenario.VM) string {
+	if !vm.Group.Disk {
+		return ""
+	}
+	return filepath.Join(sandbox.RunDir, vm.Name+".disk")
+}

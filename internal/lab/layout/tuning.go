@@ -1,0 +1,10 @@
+package layout
+
+// What one machine is given when there are others to share the work.
+const (
+	// vmsPerProbeHost comes to 13,000 probes a second, and 1,000 more for each move.
+	vmsPerProbeHost = 128
+
+	// simHostsPerMachine comes to 2 GiB of tables, at 120,000 routes.
+	simHostsPerMachine = 512
+)

@@ -1,0 +1,99 @@
+package machine
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/tables"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// BeginRecording is part of Machine.
+func (m *Local) BeginRecording(ctx context.Context, vms []fleet.VM, listener Listener) error {
+	if err := m.watchTables(ctx, vms); err != nil {
+		return err
+	}
+	go m.acceptAgents(listener)
+	return nil
+}
+
+// watchTables records the routes of vms in every host's kernel, and in the new
+// kernel of a host that reboots.
+func (m *Local) watchTables(ctx context.Context, vms []fleet.VM) (err error) {
+	if m.tables, err = tables.Watch(m.layout.Record, vms); err != nil {
+		return err
+	}
+	return wait.Each(m.hosts(), func(host *node) error {
+		watch := func() error {
+			table, err := host.openTable()
+			if err == nil {
+				m.tables.Follow(host.Addr, table)
+			}
+			return err
+		}
+		host.mu.Lock()
+		host.onBoot = func() {
+			// If no table ever appears, the judge finds that the host has no routes.
+			go func() { _ = wait.Until(ctx, watch) }()
+		}
+		host.mu.Unlock()
+		return watch()
+	})
+}
+
+func (m *Local) acceptAgents(listener Listener) {
+	for {
+		conn, err := m.observer.Accept()
+		if err != nil {
+			m.fail(fmt.Errorf("listen for the agents' events: %w", err))
+			return
+		}
+		go m.readEvents(conn, listener)
+	}
+}
+
+// readEvents logs one agent's events. An agent that holds its move is let go as
+// soon as the listener has seen the event.
+func (m *Local) readEvents(conn net.Conn, listener Listener) {
+	defer conn.Close()
+	for events := json.NewDecoder(bufio.NewReader(conn)); ; {
+		var e trace.Event
+		if events.Decode(&e) != nil {
+			return // the agent has died, perhaps in mid-line
+		}
+		listener.AtPhase(e)
+		if e.Held {
+			_, _ = conn.Write([]byte{1}) // a fault may just have killed the agent
+		}
+		m.Notify([]trace.Event{e})
+		listener.Passed(m.layout.Part, []trace.Event{e})
+		m.log.Add(record.Entry{Trace: &e})
+	}
+}
+
+// Notify is part of Machine.
+func (m *Local) Notify(events []trace.Event) {
+	for _, e := range events {
+		m.clients.Observe(e)
+		m.tables.Observe(e)
+	}
+}
+
+// EndRecording stops the clients and the simulated hosts, and closes the record.
+func (m *Local) EndRecording() error {
+	err := cmp.Or(m.clients.Stop(), m.tables.Close())
+	if m.simHosts != nil {
+		err = cmp.Or(err, m.simHosts.Stop())
+	}
+	for _, host := range m.hosts() {
+		err = cmp.Or(err, copyTree(record.WitnessDir(m.layout.Record, host.Name), host.WitnessDir()))
+	}
+	return cmp.Or(err, m.log.Close())
+}

@@ -1,0 +1,19 @@
+package machine
+
+import "time"
+
+// All of these are guesses. No verdict depends on them.
+const (
+	// BootTimeout bounds each stage of starting a lab. It is there to name what is
+	// stuck, so it is generous even for a busy machine.
+	BootTimeout = 3 * time.Minute
+
+	// statusTimeout bounds an agent's answer to Status.
+	statusTimeout = 3 * time.Second
+
+	// vmAnswerTimeout bounds one request of AskVM, whose callers ask again.
+	vmAnswerTimeout = 250 * time.Millisecond
+
+	// logTailLines is how much of a daemon's log follows an error.
+	logTailLines = 5
+)

@@ -1,0 +1,18 @@
+package multimachine
+
+import "time"
+
+const (
+	// maxQueuedEvents holds every event of a rack's drain, about ten for each of
+	// 1,200 moves. A peer that is further behind than that holds up the sender.
+	maxQueuedEvents = 16384
+
+	// The rest are guesses. A follower's clock drifts, so it is measured every
+	// clockInterval, each time by the best of clockReadings round trips.
+	clockInterval = 5 * time.Second
+	clockReadings = 16
+
+	// A part that has not been started yet is dialled again after redialInterval.
+	dialTimeout    = 5 * time.Second
+	redialInterval = 100 * time.Millisecond
+)

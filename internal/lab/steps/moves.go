@@ -1,0 +1,128 @@
+package steps
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/cli/show"
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// runJob plays a drain or a move.
+func (p Player) runJob(ctx context.Context, played *record.Step, step scenario.Step, order *ferryv1.Order) error {
+	order.Deadline = durationpb.New(step.Deadline)
+	job, err := p.Bed.API.Run(ctx, order, p.Bed.Progress.Meter())
+	if err != nil {
+		return err
+	}
+	p.Bed.Progress.Printf("%s", describe(job))
+
+	played.Outcome, played.Estimate = scenario.Outcome(job.Outcome), job.Plan.GetEstimate().AsDuration()
+	if step.Verb == scenario.Move {
+		played.Results = resultsOf(job)
+		played.Outcome = overallOutcome(played.Results)
+	}
+	if played.Outcome != scenario.Drained && played.Outcome != scenario.Committed {
+		played.Reason = describe(job)
+	}
+	return nil
+}
+
+// describe is what the command would print of a job that has ended.
+func describe(job *ferryv1.Job) string {
+	var words strings.Builder
+	show.Outcome(&words, job)
+	return strings.TrimSpace(words.String())
+}
+
+func resultsOf(job *ferryv1.Job) []record.Result {
+	var results []record.Result
+	for _, move := range job.Moves {
+		outcome := outcomeOf(move.State)
+		if job.Outcome == ferryv1.Refused {
+			outcome = scenario.Refused
+		}
+		results = append(results, record.Result{VM: move.Vm, Outcome: outcome, Reason: move.Reason})
+	}
+	return results
+}
+
+// outcomeOf puts the end of a move in a scenario's words.
+func outcomeOf(state string) scenario.Outcome {
+	switch state {
+	case ferryv1.InDoubt:
+		return scenario.Committed // ownership has passed, whatever became of the destination
+	case ferryv1.Lost:
+		return scenario.Failed
+	}
+	return scenario.Outcome(state)
+}
+
+// overallOutcome is that of many moves: committed only if they all were.
+func overallOutcome(results []record.Result) scenario.Outcome {
+	for _, outcome := range []scenario.Outcome{scenario.Failed, scenario.Aborted, scenario.Refused} {
+		if slices.ContainsFunc(results, func(r record.Result) bool { return r.Outcome == outcome }) {
+			return outcome
+		}
+	}
+	return scenario.Committed
+}
+
+// bounce stops at the first move that the step does not expect.
+func (p Player) bounce(ctx context.Context, played *record.Step, step scenario.Step) error {
+	printed, turn := time.Now(), 0
+	for n := 1; n <= step.Moves; n++ {
+		left := max(step.Deadline-time.Since(played.Start), time.Millisecond)
+		order := &ferryv1.Order{Move: p.Bed.Scenario.Members(step.Subject), To: step.Via[turn%len(step.Via)], Deadline: durationpb.New(left)}
+		job, err := p.Bed.API.Run(ctx, order, nil)
+		if err != nil {
+			return fmt.Errorf("move %d: %w", n, err)
+		}
+		results := resultsOf(job)
+		played.Results = append(played.Results, results...)
+		played.Estimate += job.Plan.GetEstimate().AsDuration()
+		outcome := overallOutcome(results)
+		if outcome == scenario.Committed {
+			turn++ // otherwise the next host may be the one that the VM is still on
+		} else {
+			played.Reason = fmt.Sprintf("move %d: %s", n, describe(job))
+			p.Bed.Progress.Printf("%v: %s", step, played.Reason)
+			wait.For(ctx, bounceRetryDelay)
+		}
+		if !step.Expects(outcome) {
+			break
+		}
+		if n == step.Moves || time.Since(printed) > bounceProgressInterval {
+			printed = time.Now()
+			p.Bed.Progress.Printf("%v: %d of %d moves made", step, n, step.Moves)
+		}
+	}
+	played.Outcome = overallOutcome(played.Results)
+	return nil
+}
+
+// recoverVM says that the destination is fenced only when that is true.
+func (p Player) recoverVM(ctx context.Context, vm string, step scenario.Step) error {
+	ctx, cancel := context.WithTimeout(ctx, min(step.Deadline, notYetTimeout))
+	defer cancel()
+	var answer error
+	notYet := wait.Until(ctx, func() error {
+		move := p.Recorder.LedgerRecords()[vm].Move
+		fenced := move.To != "" && !p.Bed.IsPowered(move.To)
+		_, answer = p.Bed.API.RecoverVM(ctx, &ferryv1.RecoverVMRequest{Name: vm, Fenced: fenced, Resume: true})
+		if move.UnderWay() {
+			return answer // the source may not yet have given up on its destination
+		}
+		return nil
+	})
+	return cmp.Or(notYet, answer)
+}

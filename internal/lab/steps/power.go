@@ -1,0 +1,89 @@
+package steps
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/cli/show"
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/lab/testbed"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// powerOff turns a rack or a host off, if Ferry says that this is safe.
+func (p Player) powerOff(ctx context.Context, played *record.Step, step scenario.Step) error {
+	check, err := p.checkPowerOff(ctx, step)
+	if err != nil {
+		return err
+	}
+	if !check.Safe {
+		var words strings.Builder
+		show.PowerOff(&words, step.Subject, check)
+		return connect.NewError(connect.CodeFailedPrecondition, errors.New(strings.TrimSpace(words.String())))
+	}
+	hosts := p.hostsOf(step)
+	p.Recorder.LogStatus(ctx, hosts)
+	played.PoweredOff = time.Now()
+	if err := wait.Each(hosts, func(host *testbed.Node) error { return host.SetPower(false) }); err != nil {
+		return err
+	}
+	if scenario.IsRack(step.Subject) {
+		if err := p.Bed.PowerOffSwitch(step.Subject); err != nil {
+			return err
+		}
+	}
+	return p.markDown(ctx, []string{step.Subject}, true)
+}
+
+// checkPowerOff declares down, for as long as it asks, the hosts whose power a fault
+// has really cut.
+func (p Player) checkPowerOff(ctx context.Context, step scenario.Step) (*ferryv1.CheckPowerOffResponse, error) {
+	list, err := p.Bed.API.ListHosts(ctx, &ferryv1.ListHostsRequest{})
+	if err != nil {
+		return nil, err
+	}
+	var off []string
+	for _, h := range list.Hosts {
+		if !h.Down && !p.Bed.IsPowered(h.Name) {
+			off = append(off, h.Name)
+		}
+	}
+	if len(off) > 0 {
+		if err := p.markDown(ctx, off, true); err != nil {
+			return nil, err
+		}
+		defer func() { _ = p.markDown(ctx, off, false) }() // the answer stands even if this fails
+	}
+	return p.Bed.API.CheckPowerOff(ctx, &ferryv1.CheckPowerOffRequest{Target: step.Subject, Wait: durationpb.New(min(step.Deadline, notYetTimeout))})
+}
+
+// undrain turns a rack or a host on, if it is off, and opens it to VMs again.
+func (p Player) undrain(ctx context.Context, step scenario.Step) error {
+	err := wait.Each(p.hostsOf(step), func(host *testbed.Node) error {
+		if err := host.SetPower(true); err != nil || !host.Serving() {
+			return err
+		}
+		return host.AwaitHealth(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	_, err = p.Bed.API.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: []string{step.Subject}, Cordoned: new(false), Down: new(false)})
+	return err
+}
+
+func (p Player) hostsOf(step scenario.Step) []*testbed.Node {
+	return p.Bed.Nodes(p.Bed.Scenario.Fleet.Hosts(step.Subject)...)
+}
+
+func (p Player) markDown(ctx context.Context, places []string, down bool) error {
+	_, err := p.Bed.API.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: places, Down: &down})
+	return err
+}

@@ -1,0 +1,24 @@
+package steps
+
+import "time"
+
+// All of these are guesses.
+const (
+	// lateAnswerTimeout is how long past its deadline a step's answer is waited for.
+	// The judge will want to know that it was late, and what it was.
+	lateAnswerTimeout = 30 * time.Second
+
+	// notYetTimeout is how long a recover or a power_off waits for Ferry's "not yet"
+	// to become a yes.
+	notYetTimeout = 15 * time.Second
+
+	// moveStartDelay is how long a move that was being set up, when the last
+	// controller went, may still take to begin.
+	moveStartDelay = time.Second
+
+	// bounceRetryDelay follows a move that did not commit. Without it, one short
+	// fault would see all the rest of a bounce refused.
+	bounceRetryDelay = 200 * time.Millisecond
+
+	bounceProgressInterval = 2 * time.Second
+)

@@ -1,0 +1,125 @@
+package testbed
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/cli/show"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/layout"
+	"github.com/tallowmere/ferry/internal/lab/machine"
+	"github.com/tallowmere/ferry/internal/lab/traffic"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// A Port is a namespace on a tenant's network at a host, for a client or for any
+// program. To Ferry it is an external VM.
+type Port struct {
+	Spec fleet.Spec
+	Host *Node
+
+	Probes []traffic.Target // the VMs that a prober asks from here, if it has one
+}
+
+// AskVM asks a VM for one answer.
+func (p *Port) AskVM(vm netip.Addr) error { return p.Host.AskVM(p.Spec.Name, vm) }
+
+// nextPortSpec numbers the ports, which take their addresses from the top of the
+// tenants' range.
+func (b *Testbed) nextPortSpec(tenant string) fleet.Spec {
+	n := uint16(b.portsOpened.Add(1))
+	high, low := byte(n>>8), byte(n)
+	return fleet.Spec{
+		Name: fmt.Sprint("lab-port-", n), Tenant: tenant, Hypervisor: fleet.External, Interface: fmt.Sprint("port", n),
+		NIC: fleet.NIC{MAC: fleet.MAC{0x02, 0x1a, 0xb0, 0, high, low}, IP: netip.AddrFrom4([4]byte{100, 126, high, low})},
+	}
+}
+
+// OpenPort makes a port, and has Ferry connect it to the tenant.
+func (b *Testbed) OpenPort(ctx context.Context, tenant, host string) (*Port, error) {
+	if hosts := layout.Names(b.Hosts); !slices.Contains(hosts, host) {
+		return nil, fmt.Errorf("this lab has no host %s; it has %s", host, show.Names(hosts))
+	}
+	p := &Port{Spec: b.nextPortSpec(tenant), Host: b.Node(host)}
+	if err := p.Host.Plug(p.Spec); err != nil {
+		return nil, err
+	}
+	vni, err := b.registerPort(ctx, p)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("join tenant %s at %s: %w", tenant, host, err), p.Host.Unplug(p.Spec.Name))
+	}
+	p.Spec.VNI = vni
+	return p, nil
+}
+
+// ClosePort undoes OpenPort.
+func (b *Testbed) ClosePort(ctx context.Context, p *Port) error {
+	_, err := b.API.DeleteVMs(ctx, &ferryv1.DeleteVMsRequest{Names: []string{p.Spec.Name}})
+	return cmp.Or(err, p.Host.Unplug(p.Spec.Name))
+}
+
+func (b *Testbed) registerPort(ctx context.Context, p *Port) (vni uint32, err error) {
+	made, err := b.API.CreateVMs(ctx, &ferryv1.CreateVMsRequest{Vms: []*ferryv1.NewVM{{Spec: ferryv1.SpecOf(p.Spec), At: p.Host.Name}}})
+	if err != nil {
+		return 0, err
+	}
+	return made.Vms[0].Spec.Vni, nil
+}
+
+// StartClients gives each client a port, and returns those once every client has
+// had an answer from each of its VMs. It keeps them in the ledger until ctx ends.
+func (b *Testbed) StartClients(ctx context.Context, clients []traffic.Config) ([]*Port, error) {
+	starting, cancel := context.WithTimeout(ctx, machine.BootTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var ports []*Port
+	start := func(config traffic.Config) error {
+		p, err := b.OpenPort(starting, config.Tenant, config.Host)
+		if err != nil {
+			return err
+		}
+		if config.Prober {
+			p.Probes = config.Targets
+		}
+		mu.Lock()
+		ports = append(ports, p)
+		mu.Unlock()
+		return p.Host.StartClient(p.Spec.Name, config)
+	}
+	if err := b.unlessAGuestDies(ctx, func() error { return wait.Each(clients, start) }); err != nil {
+		return nil, err
+	}
+	go b.keepPortsRegistered(ctx, ports)
+	return ports, nil
+}
+
+// keepPortsRegistered tells each new incarnation of the store of the ports that no
+// agent will: those of a host that has lost power meanwhile.
+func (b *Testbed) keepPortsRegistered(ctx context.Context, ports []*Port) {
+	for known, err := b.Ledger.NextIncarnation(ctx, ""); err == nil; {
+		if known, err = b.Ledger.NextIncarnation(ctx, known); err == nil {
+			for _, p := range ports {
+				go b.restorePort(ctx, p)
+			}
+		}
+	}
+}
+
+// restorePort registers a port again if both the store and its host have forgotten
+// it. It tries until the run ends, where a port that is still missing is a leak.
+func (b *Testbed) restorePort(ctx context.Context, p *Port) {
+	wait.For(ctx, portClaimDelay)
+	_ = wait.Until(ctx, func() error {
+		entry, err := b.Ledger.VM(ctx, p.Spec.Name)
+		if err == nil && !entry.Exists {
+			_, err = b.registerPort(ctx, p)
+		}
+		return err
+	})
+}

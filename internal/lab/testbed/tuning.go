@@ -1,0 +1,20 @@
+package testbed
+
+import "time"
+
+// All of these are guesses. No verdict depends on them.
+const (
+	// healthTimeout bounds one request to a daemon's /healthz.
+	healthTimeout = time.Second
+
+	// guestFillTimePerGiB is added to the time that a guest has to boot. Under
+	// emulation, it takes some seconds to fill each GiB.
+	guestFillTimePerGiB = 10 * time.Second
+
+	// guestCheckInterval is how often the lab asks whether a booting guest has died.
+	guestCheckInterval = time.Second
+
+	// portClaimDelay is how long an agent has to tell a restored store of a port,
+	// before the lab does so.
+	portClaimDelay = 2 * time.Second
+)

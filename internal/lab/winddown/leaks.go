@@ -1,0 +1,149 @@
+package winddown
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/layout"
+	"github.com/tallowmere/ferry/internal/lab/testbed"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// A snapshot is all that the fleet holds at the end of a run.
+type snapshot struct {
+	records map[string]fleet.VM
+	hosts   map[string]hostContents // those with no lasting fault
+	jobs    []string                // that have not ended, and so book links and memory
+
+	struck       []string // the nodes with a lasting fault
+	cutFromStore []string // those of them that cannot tell the ledger that a VM has come
+
+	// storeUp is false if most of the store has a lasting fault, so that there may
+	// be no way to learn how a move ended.
+	storeUp      bool
+	controllerUp bool // and some controller can lead
+}
+
+// hostContents is what is on one host.
+type hostContents struct {
+	copies []*agentv1.Copy
+	taps   int
+	ports  []string
+}
+
+// awaitCleanup waits for the last moves to be cleared away and for the clients of
+// rebooted hosts to be connected again, and lists what never is.
+func (r Run) awaitCleanup(ctx context.Context) (leaks []string) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	err := wait.Until(ctx, func() error {
+		s, err := r.takeSnapshot(ctx)
+		if leaks := append(s.leaks(), s.disconnected(r.Clients)...); err == nil && len(leaks) > 0 {
+			err = errors.New(strings.Join(leaks, "\n"))
+		}
+		return err
+	})
+	if err != nil {
+		return strings.Split(err.Error(), "\n")
+	}
+	return nil
+}
+
+func (r Run) takeSnapshot(ctx context.Context) (snapshot, error) {
+	s := snapshot{
+		records: r.Recorder.LedgerRecords(), hosts: map[string]hostContents{},
+		struck: r.Faults.StillStruck(), cutFromStore: r.Faults.CutFromStore(),
+	}
+	unstruck := func(nodes []layout.Node) int {
+		return len(slices.DeleteFunc(layout.Names(nodes), func(name string) bool { return slices.Contains(s.struck, name) }))
+	}
+	s.storeUp = 2*unstruck(r.Bed.Stores) > len(r.Bed.Stores)
+	s.controllerUp = s.storeUp && unstruck(r.Bed.Controllers) > 0
+	for _, host := range r.Bed.HostNodes() {
+		if !host.Powered() || slices.Contains(s.struck, host.Name) {
+			continue
+		}
+		contents, err := readContents(ctx, host)
+		if err != nil {
+			return s, fmt.Errorf("%s cannot say what it holds: %w", host.Name, err)
+		}
+		s.hosts[host.Name] = contents
+	}
+	if !s.controllerUp {
+		return s, nil
+	}
+	jobs, err := r.Bed.API.ListJobs(ctx, &ferryv1.ListJobsRequest{})
+	if err != nil {
+		return s, fmt.Errorf("no controller can list the jobs: %w", err)
+	}
+	for _, job := range jobs.Jobs {
+		if !job.Over() {
+			s.jobs = append(s.jobs, job.Order.GetId())
+		}
+	}
+	return s, nil
+}
+
+func readContents(ctx context.Context, host *testbed.Node) (contents hostContents, err error) {
+	status, err := host.Status(ctx)
+	if err != nil {
+		return contents, err
+	}
+	for _, c := range status.Copies {
+		if c.Memory == 0 {
+			contents.ports = append(contents.ports, c.Vm)
+		} else {
+			contents.copies = append(contents.copies, c)
+		}
+	}
+	contents.taps, err = host.CountTAPs()
+	return contents, err
+}
+
+// leaks lists what should have gone by now. A keeper holds its copy's memory
+// and its TAP, so a TAP too many is also memory that its agent has forgotten.
+func (s snapshot) leaks() (leaks []string) {
+	alive, inDoubt := map[string]bool{}, map[string]bool{}
+	for _, host := range slices.Sorted(maps.Keys(s.hosts)) {
+		held := s.hosts[host]
+		if held.taps != len(held.copies) {
+			leaks = append(leaks, fmt.Sprintf("%s has %d TAPs for %d copies", host, held.taps, len(held.copies)))
+		}
+		for _, c := range held.copies {
+			alive[c.Vm], inDoubt[c.Vm] = true, inDoubt[c.Vm] || c.InDoubt
+			cannotSettle := !s.storeUp || slices.Contains(s.cutFromStore, c.To) && s.records[c.Vm].Move.UnderWay()
+			if fleet.Gate(c.Gate) != fleet.Running && !c.InDoubt && !cannotSettle {
+				leaks = append(leaks, fmt.Sprintf("%s still holds a %s copy of %s", host, c.Gate, c.Vm))
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.records)) {
+		move := s.records[name].Move
+		// A VM that died in mid-move has nobody to close its record, and books nothing.
+		cannotEnd := !s.storeUp || !alive[name] || inDoubt[name] || slices.Contains(s.struck, move.From) || slices.Contains(s.struck, move.To)
+		if move.UnderWay() && !cannotEnd {
+			leaks = append(leaks, fmt.Sprintf("the ledger still has %s's move to %s as %s", name, move.To, move.State))
+		}
+	}
+	for _, job := range s.jobs {
+		leaks = append(leaks, fmt.Sprintf("job %s has not ended, and keeps its bookings", job))
+	}
+	return leaks
+}
+
+// disconnected lists the clients that their rebooted hosts have not taken back.
+func (s snapshot) disconnected(clients []*testbed.Port) (missing []string) {
+	for _, p := range clients {
+		if held, asked := s.hosts[p.Host.Name]; asked && s.controllerUp && !slices.Contains(held.ports, p.Spec.Name) {
+			missing = append(missing, fmt.Sprintf("%s has not connected its client %s again", p.Host.Name, p.Spec.Name))
+		}
+	}
+	return missing
+}
