@@ -21,29 +21,22 @@ import (
 // These tests move a real Linux between keepers by hand, so that they can stall its
 // storage at an exact step of the move.
 
-// checkDisk is a guest's script. Four workers each keep writing new data to their
-// own part of the disk, and read the last data back before they replace it.
+// checkDisk is a guest's script. Three workers keep writing new data to their own parts
+// of the disk, and reading it back. Worker 0 writes once, and then only reads.
 const checkDisk = `
 work() {
 	for round in $(seq 100000); do
-		block=$((round / 2 % 60 * 4 + $1))
-		head -c 131072 /dev/urandom >/tmp/wrote$1
-		dd if=/tmp/wrote$1 of=/dev/vda bs=128k seek=$block oflag=direct status=none || echo "FAILED to write"
+		if [ $1 != 0 ] || [ $round = 1 ]; then
+			block=$((round / 2 % 60 * 4 + $1))
+			head -c 131072 /dev/urandom >/tmp/wrote$1
+			dd if=/tmp/wrote$1 of=/dev/vda bs=128k seek=$block oflag=direct status=none || echo "FAILED to write"
+		fi
 		dd if=/dev/vda bs=128k skip=$block count=1 iflag=direct status=none | cmp -s - /tmp/wrote$1 || echo "FAILED to read back"
 		echo "checked $1"
 	done
 }
 for worker in 0 1 2 3; do work $worker & done
 wait`
-
-// rereadDisk is a guest's script. It writes once, and then only reads that back.
-const rereadDisk = `
-head -c 1048576 /dev/urandom >/tmp/wrote
-dd if=/tmp/wrote of=/dev/vda bs=1M oflag=direct status=none || echo "FAILED to write"
-while :; do
-	dd if=/dev/vda bs=1M count=1 iflag=direct status=none | cmp -s - /tmp/wrote || echo "FAILED to read back"
-	echo checked
-done`
 
 // obeyDisk is a guest's script. It runs reboot or poweroff once its disk says so.
 const obeyDisk = `
@@ -231,12 +224,12 @@ func TestAGuestWritesToAnImageThatOnlyRootMayWrite(t *testing.T) {
 }
 
 func TestADestinationNeverReadsItsStalePageCache(t *testing.T) {
-	forEachFormat(t, rereadDisk, 0o666, func(g *diskGuest) {
+	forEachFormat(t, checkDisk, 0o666, func(g *diskGuest) {
 		here, there := mountImage(g.T, g.image), mountImage(g.T, g.image)
 		there.pinInCache(g.T)
 		vm := g.launch(here.path, false)
-		g.awaitLines(vm, "checked", 1)
-		g.awaitLines(g.move(vm, there.path), "checked", 3)
+		g.awaitLines(vm, "checked 0", 1)
+		g.awaitLines(g.move(vm, there.path), "checked 0", 3)
 	})
 }
 
