@@ -180,7 +180,7 @@ func (g *guest) move(ctx context.Context) error {
 	}
 	for !g.arrived && ctx.Err() == nil {
 		// The monitor loses patience every few seconds, which lets us look at ctx.
-		if err := g.to.Await(func() bool { return g.arrived }); err != nil && !errors.Is(err, qemu.ErrSilent) {
+		if err := g.to.Await(func() bool { return g.arrived }); err != nil && !errors.Is(err, qemu.ErrNoAnswer) {
 			return fmt.Errorf("migrate %s: %w", g.spec.Name, err)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -56,7 +55,7 @@ func Check(spec fleet.Spec) error {
 	case model == "host" || model == "max":
 		return fmt.Errorf("the CPU %q differs from host to host; name a model, such as %s", model, fleet.DefaultGuest.CPU)
 	case spec.Memory%fleet.MiB != 0:
-		return errors.New("its memory must be a whole number of MiB")
+		return errors.New("a guest's memory must be a whole number of MiB")
 	}
 	return nil
 }
@@ -66,7 +65,7 @@ func checkHost(g fleet.Guest) error {
 		switch info, err := os.Stat(path); {
 		case path == "":
 		case err != nil:
-			return fmt.Errorf("%w (it must be at that path on every host)", err)
+			return fmt.Errorf("%w (the file must be at that path on every host)", err)
 		case info.Mode()&0o004 == 0:
 			return fmt.Errorf("QEMU does not run as root, and cannot read %s; try chmod o+r", path)
 		}
@@ -77,17 +76,17 @@ func checkHost(g fleet.Guest) error {
 		}
 	}
 	if g.Accelerator == fleet.KVM && Accelerator() != fleet.KVM {
-		return fmt.Errorf("it runs under KVM, which needs a CPU with vmx or svm, and %s open to its group", kvmDevice)
+		return fmt.Errorf("the guest runs under KVM, which needs a CPU with vmx or svm, and %s open to its group", kvmDevice)
 	}
-	return rehearse(g)
+	return probePlatform(g)
 }
 
-// rehearsed holds the platforms that have been seen to work.
-var rehearsed sync.Map
+// workingPlatforms holds the platforms that have been seen to work.
+var workingPlatforms sync.Map
 
-// rehearse has QEMU build the guest's machine, empty. No list of machine types
+// probePlatform has QEMU build the guest's machine, empty. No list of machine types
 // and CPU flags could be as sure.
-func rehearse(g fleet.Guest) error {
+func probePlatform(g fleet.Guest) error {
 	path, err := exec.LookPath(Program)
 	if err != nil {
 		return fmt.Errorf("%w (on Debian, install qemu-system-x86)", err)
@@ -97,26 +96,26 @@ func rehearse(g fleet.Guest) error {
 		return err
 	}
 	key := fmt.Sprint(binary.ModTime(), platform(g))
-	if _, ok := rehearsed.Load(key); ok {
+	if _, ok := workingPlatforms.Load(key); ok {
 		return nil
 	}
 
-	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, path, append(platform(g), "-S", "-monitor", "stdio")...)
 	cmd.Stdin = strings.NewReader("quit\n")
-	var complaints bytes.Buffer
-	cmd.Stderr = &complaints
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
 	banner, err := cmd.Output()
 	if err != nil {
-		return fmt.Errorf("QEMU cannot make a %s with %d of the CPU %s: %w: %s", g.Machine, g.CPUs, g.CPU, err, bytes.TrimSpace(complaints.Bytes()))
+		return fmt.Errorf("QEMU cannot make a %s with %d of the CPU %s: %w: %s", g.Machine, g.CPUs, g.CPU, err, bytes.TrimSpace(stderr.Bytes()))
 	}
 	version := make([]int, 2)
 	fmt.Sscanf(string(banner), "QEMU %d.%d", &version[0], &version[1])
 	if slices.Compare(version, oldestVersion) < 0 {
 		return fmt.Errorf("QEMU is version %d.%d; upgrade it to %d.%d or later", version[0], version[1], oldestVersion[0], oldestVersion[1])
 	}
-	rehearsed.Store(key, true)
+	workingPlatforms.Store(key, true)
 	return nil
 }
 

@@ -73,7 +73,7 @@ func (d *driver) checkDiskLoaded() error {
 		return nil
 	}
 	if err := d.monitor.Run(Command{Name: "query-named-block-nodes", Arguments: Object{"flat": true}}); err != nil {
-		return fmt.Errorf("QEMU cannot read the qcow2 image: %w: %s", err, tail(d.complaints))
+		return fmt.Errorf("QEMU cannot read the qcow2 image: %w: %s", err, tail(d.stderr))
 	}
 	return nil
 }

@@ -25,19 +25,19 @@ type driver struct {
 	disk    *disk.Disk // nil if the guest has none
 	witness *witness.Writer
 
-	console, complaints *os.File // QEMU's standard output and error
+	console, stderr *os.File // QEMU's standard output and error
 
-	stream   *os.File    // which QEMU holds for its next migration; nil once that has begun
-	empty    bool        // staged, and waiting for its devices
-	favoured *time.Timer // ends the head start that the last resume gave
+	stream        *os.File    // which QEMU holds for its next migration; nil once that has begun
+	empty         bool        // staged, and waiting for its devices
+	headStartEnds *time.Timer // ends the head start that the last resume gave
 
 	// What QEMU's events have said.
 	stopped   time.Time // zero while the guest runs
 	migration string
 }
 
-// hear takes QEMU's events. The witness goes by their own timestamps.
-func (d *driver) hear(e Event) {
+// handleEvent takes QEMU's events. The witness goes by their own timestamps.
+func (d *driver) handleEvent(e Event) {
 	switch e.Name {
 	case "STOP":
 		d.stopped = e.At
@@ -62,7 +62,7 @@ func (d *driver) Pause() error {
 		// Such a guest could be woken by an alarm, with nobody's consent.
 		return errors.New("the guest is asleep, or QEMU has halted it; wake it before moving it")
 	}
-	d.hurry()
+	d.setRealtime()
 	d.witness.Paused(d.stopped)
 	return nil
 }
@@ -72,7 +72,7 @@ func (d *driver) Resume() error {
 		// QEMU would accept this, and start the guest whenever its devices came.
 		return hypervisor.ErrNoDevices
 	}
-	// A migration that outlasted our patience would stop the guest as it ended.
+	// A migration that outlasted hypervisor.AnswerTimeout would stop the guest as it ended.
 	if d.migrating() {
 		if err := errors.Join(d.monitor.Run(Command{Name: "migrate_cancel"}), d.awaitMigration()); err != nil {
 			return err
@@ -81,7 +81,7 @@ func (d *driver) Resume() error {
 	if d.disk != nil {
 		d.disk.AllowWrites()
 	}
-	d.favour()
+	d.giveHeadStart()
 	if err := d.relay.start(d.cont); err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (d *driver) LoadDevices(from *os.File) (err error) {
 	stream := d.stream
 	d.stream = nil
 	if stream == nil {
-		return errors.New("its devices have been loaded already")
+		return errors.New("the copy's device state has been loaded already")
 	}
 	defer stream.Close()
 	if d.relay.held, err = readFrames(from); err == nil {

@@ -14,25 +14,18 @@ import (
 // under emulation, all the code for that to translate anew. What is here keeps
 // that work from waiting for a core, or for memory.
 
-const (
-	headStart = 100 * time.Millisecond
-
-	// firstCode is more than one CPU translates before Linux answers.
-	firstCode = 4 * fleet.MiB
-)
-
-// hurry is only for a stopped guest, which cannot hog a core.
-func (d *driver) hurry() {
-	if d.favoured != nil {
-		d.favoured.Stop()
+// setRealtime is only for a stopped guest, which cannot hog a core.
+func (d *driver) setRealtime() {
+	if d.headStartEnds != nil {
+		d.headStartEnds.Stop()
 	}
 	priority.SetProcessRealtime(d.Pid)
 }
 
-// favour ends hurry, and gives the guest more than its share for a moment.
-func (d *driver) favour() {
+// giveHeadStart ends setRealtime, and gives the guest more than its share for a moment.
+func (d *driver) giveHeadStart() {
 	priority.SetMaxWeight(d.Pid)
-	d.favoured = time.AfterFunc(headStart, func() { priority.ResetWeight(d.Pid) })
+	d.headStartEnds = time.AfterFunc(headStart, func() { priority.ResetWeight(d.Pid) })
 }
 
 // touchCodeBuffers has the kernel allocate the memory into which each CPU of a
@@ -50,7 +43,7 @@ func touchCodeBuffers(pid int, maps string, cpus int) {
 			continue
 		}
 		cpus--
-		for at := start; at < min(start+int64(firstCode), end); at += int64(len(code)) {
+		for at := start; at < min(start+int64(firstCodeSize), end); at += int64(len(code)) {
 			n, _ := memory.ReadAt(code, at)
 			memory.WriteAt(code[:n], at)
 		}

@@ -20,10 +20,10 @@ const maxLine = 64 << 10
 // A Monitor speaks QMP to one QEMU. It has no goroutine: events are heard only
 // while a caller waits, which spares a pause two thread switches for each.
 type Monitor struct {
-	socket *os.File
-	hear   func(Event)
-	unread []byte
-	sent   int // the id of the last command
+	socket  *os.File
+	onEvent func(Event)
+	unread  []byte
+	sent    int // the id of the last command
 }
 
 // An Object is a JSON object.
@@ -60,11 +60,11 @@ type message struct {
 }
 
 // NewMonitor waits for QEMU to start, on a blocking stream socket.
-func NewMonitor(socket *os.File, hear func(Event)) (*Monitor, error) {
-	m := &Monitor{socket: socket, hear: hear, unread: make([]byte, 0, maxLine)}
+func NewMonitor(socket *os.File, onEvent func(Event)) (*Monitor, error) {
+	m := &Monitor{socket: socket, onEvent: onEvent, unread: make([]byte, 0, maxLine)}
 	for {
 		// Starting takes as long as it takes: a command now could be lost.
-		if _, err := m.next(); !errors.Is(err, ErrSilent) {
+		if _, err := m.next(); !errors.Is(err, ErrNoAnswer) {
 			if err != nil {
 				return nil, err
 			}
@@ -127,16 +127,16 @@ func (m *Monitor) send(c Command) error {
 }
 
 var (
-	// ErrSilent means that QEMU has said nothing for hypervisor.AnswerTimeout. It may yet.
-	ErrSilent = errors.New("QEMU does not answer; see whether its process is stopped, or waits for its disk")
-	errEnded  = errors.New("QEMU has ended")
+	// ErrNoAnswer means that QEMU has said nothing for hypervisor.AnswerTimeout. It may yet.
+	ErrNoAnswer = errors.New("QEMU does not answer; check whether its process is stopped, or its host is overloaded")
+	errEnded    = errors.New("QEMU has ended")
 )
 
 func (m *Monitor) next() (msg message, err error) {
 	end := bytes.IndexByte(m.unread, '\n')
 	for ; end < 0; end = bytes.IndexByte(m.unread, '\n') {
 		if !hypervisor.AwaitAnswer(int(m.socket.Fd())) {
-			return msg, ErrSilent
+			return msg, ErrNoAnswer
 		}
 		n, _ := m.socket.Read(m.unread[len(m.unread):maxLine])
 		if n == 0 {
@@ -150,7 +150,7 @@ func (m *Monitor) next() (msg message, err error) {
 		return msg, fmt.Errorf("read QEMU's answer: %w", err)
 	}
 	if msg.Event != "" {
-		m.hear(Event{msg.Event, time.Unix(msg.Timestamp.Seconds, 1000*msg.Timestamp.Microseconds), msg.Data.Status})
+		m.onEvent(Event{msg.Event, time.Unix(msg.Timestamp.Seconds, 1000*msg.Timestamp.Microseconds), msg.Data.Status})
 	}
 	return msg, nil
 }

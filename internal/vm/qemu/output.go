@@ -8,14 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// logSize bounds the guest's console and QEMU's complaints, which are kept in memory.
-	logSize = 256 << 10
-
-	// tailSize is enough of either for the end of a kernel's panic.
-	tailSize = 1 << 10
-)
-
 // newLog makes a file in memory that takes writes until it is full.
 func newLog(name string) (*os.File, error) {
 	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
@@ -40,12 +32,12 @@ func tail(log *os.File) string {
 }
 
 // ExitDetails quotes both logs: a guest can write what it likes on its console.
-func (d *driver) ExitDetails() (words []string) {
-	if said := tail(d.complaints); said != "" {
-		words = append(words, fmt.Sprintf("QEMU said %q", said))
+func (d *driver) ExitDetails() (details []string) {
+	if said := tail(d.stderr); said != "" {
+		details = append(details, fmt.Sprintf("QEMU said %q", said))
 	}
 	if said := tail(d.console); said != "" {
-		words = append(words, fmt.Sprintf("the console ends %q", said))
+		details = append(details, fmt.Sprintf("the console ends %q", said))
 	}
-	return words
+	return details
 }

@@ -16,9 +16,6 @@ import (
 // the type set aside for tests.
 var marker = []byte{12: 0x90, 59: 0}
 
-// markerPatience is how long a QEMU that has a CPU takes to read a frame.
-const markerPatience = time.Millisecond
-
 // stop has halt stop the guest, and ends with every frame that the guest has not
 // received either in held or still in the TAP.
 //
@@ -54,7 +51,7 @@ func (r *relay) stop(halt, settle func() error) error {
 // second marker would be left over, and the guest be given its last frame twice.
 // Between two answers it has looked.
 func (r *relay) stuck(ask func() error) bool {
-	for answers := 0; !r.drains(markerPatience); answers++ {
+	for answers := 0; !r.drains(markerTimeout); answers++ {
 		if answers == 2 || ask() != nil {
 			return true
 		}
@@ -76,7 +73,7 @@ func (r *relay) takeBack() (unread [][]byte) {
 
 // drains reports whether QEMU empties its socket within limit.
 func (r *relay) drains(limit time.Duration) bool {
-	for began := time.Now(); ipc.Await(r.theirs, began); ipc.Poll(nil, 20*time.Microsecond) {
+	for began := time.Now(); ipc.Await(r.theirs, began); ipc.Poll(nil, markerPollInterval) {
 		if time.Since(began) > limit {
 			return false
 		}
@@ -94,7 +91,7 @@ func (r *relay) start(resume func() error) error {
 	}
 	r.open = true
 	r.feed()
-	_, err := unix.Write(r.bell, binary.NativeEndian.AppendUint64(nil, 1))
+	_, err := unix.Write(r.wakeup, binary.NativeEndian.AppendUint64(nil, 1))
 	return err
 }
 
@@ -119,5 +116,5 @@ func readFrames(from io.Reader) (frames [][]byte, err error) {
 		}
 		frames = append(frames, frame)
 	}
-	return nil, errors.New("it has too many frames")
+	return nil, errors.New("the device state has more network frames than a keeper can have held")
 }

@@ -16,12 +16,9 @@ const (
 	maxFrame = 16 << 10
 
 	// maxHeld is more frames than fit in the socket to QEMU, whose buffer is twice
-	// socketBuffer and charges over 512 bytes for each.
+	// socketBuffer and charges over 512 bytes for each. No frame is lost only if that holds.
 	maxHeld      = 512
 	socketBuffer = 100 << 10
-
-	// heartbeat keeps the witness current while the guest sends nothing.
-	heartbeat = 20 * time.Millisecond
 )
 
 // A relay passes frames between the TAP and QEMU.
@@ -32,7 +29,7 @@ const (
 type relay struct {
 	tap          int
 	ours, theirs int // the ends of QEMU's datagram socket
-	bell         int // an eventfd that wakes run
+	wakeup       int // an eventfd that wakes run
 	witness      *witness.Writer
 
 	mu    sync.Mutex // held for each frame
@@ -51,21 +48,21 @@ func newRelay(tap int, w *witness.Writer) (*relay, error) {
 	}
 	unix.SetsockoptInt(ends[0], unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer)
 	// What the guest sends must never wait inside QEMU, where a pause would drop it.
-	unix.SetsockoptInt(ends[1], unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 4<<20)
-	bell, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	return &relay{tap: tap, ours: ends[0], theirs: ends[1], bell: bell, witness: w}, err
+	unix.SetsockoptInt(ends[1], unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, outboundBuffer)
+	wakeup, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	return &relay{tap: tap, ours: ends[0], theirs: ends[1], wakeup: wakeup, witness: w}, err
 }
 
 // run lasts as long as the keeper.
 func (r *relay) run() {
 	for fds := make([]unix.PollFd, 3); ; {
-		fds[0], fds[1], fds[2] = ipc.Readable(r.bell), ipc.Readable(r.ours), ipc.Readable(-1)
+		fds[0], fds[1], fds[2] = ipc.Readable(r.wakeup), ipc.Readable(r.ours), ipc.Readable(-1)
 		wait := fleet.Forever
 		r.mu.Lock()
 		r.flush()
 		if r.open {
 			r.witness.Beat(time.Now())
-			wait = heartbeat
+			wait = witnessInterval
 			if r.feed() {
 				fds[2] = ipc.Readable(r.tap)
 			} else {
@@ -75,7 +72,7 @@ func (r *relay) run() {
 		r.mu.Unlock()
 		ipc.Poll(fds, wait)
 		if fds[0].Revents != 0 {
-			unix.Read(r.bell, make([]byte, 8))
+			unix.Read(r.wakeup, make([]byte, 8))
 		}
 	}
 }
@@ -88,8 +85,7 @@ func (r *relay) feed() bool {
 			return false
 		}
 	}
-	const burst = 32 // then it is the other direction's turn
-	for range burst {
+	for range inboundBurst {
 		n, err := unix.Preadv2(r.tap, [][]byte{r.frame[:]}, -1, unix.RWF_NOWAIT)
 		if err == unix.EAGAIN {
 			break
@@ -118,7 +114,7 @@ func (r *relay) send(frame []byte) bool {
 
 // flush passes on what the guest has sent: up to all that its socket can hold.
 func (r *relay) flush() {
-	for range 16 << 10 {
+	for range outboundBurst {
 		n, err := unix.Read(r.ours, r.frame[:])
 		if err != nil {
 			return

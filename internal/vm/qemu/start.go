@@ -38,11 +38,11 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if d.console, err = newLog("console"); err != nil {
 		return nil, err
 	}
-	if d.complaints, err = newLog("complaints"); err != nil {
+	if d.stderr, err = newLog("errors"); err != nil {
 		return nil, err
 	}
 	if err := d.start(m); err != nil {
-		return nil, fmt.Errorf("start QEMU: %w: %s", err, tail(d.complaints))
+		return nil, fmt.Errorf("start QEMU: %w: %s", err, tail(d.stderr))
 	}
 	go d.relay.run()
 	return d, nil
@@ -58,9 +58,9 @@ func (d *driver) start(m hypervisor.Machine) error {
 		return err
 	}
 	if ram.Faults, err = takeFaults(d.Process); err != nil {
-		return fmt.Errorf("open a userfaultfd inside it: %w (the agent needs CAP_SYS_PTRACE)", err)
+		return fmt.Errorf("open a userfaultfd inside QEMU: %w (the agent needs CAP_SYS_PTRACE)", err)
 	}
-	if d.monitor, err = NewMonitor(monitor, d.hear); err != nil {
+	if d.monitor, err = NewMonitor(monitor, d.handleEvent); err != nil {
 		return err
 	}
 	// Without "late-block-activate", QEMU reads a qcow2 image's tables as it loads the
@@ -85,7 +85,7 @@ func (d *driver) start(m hypervisor.Machine) error {
 	if m.Staged {
 		touchCodeBuffers(d.Pid, string(maps), m.Spec.Guest.CPUs)
 	}
-	d.hurry()
+	d.setRealtime()
 	if ram.Base, err = findMemory(string(maps)); err != nil {
 		return err
 	}
@@ -110,12 +110,12 @@ func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, er
 			return nil, err
 		}
 	}
-	monitor, unmonitored := c.AddMonitor()
-	if err := errors.Join(c.Err(), unmonitored); err != nil {
+	monitor, noMonitor := c.AddMonitor()
+	if err := errors.Join(c.Err(), noMonitor); err != nil {
 		return nil, err
 	}
 
-	c.Stdout, c.Stderr = d.console, d.complaints
+	c.Stdout, c.Stderr = d.console, d.stderr
 	c.SysProcAttr = &syscall.SysProcAttr{Ptrace: true, Credential: credential(m.Spec.Guest)}
 	d.Process, err = hypervisor.Spawn(c.Cmd)
 	return monitor, err
@@ -152,5 +152,5 @@ func findMemory(maps string) (uintptr, error) {
 			return uintptr(base), err
 		}
 	}
-	return 0, errors.New("it has not mapped the guest's memory")
+	return 0, errors.New("QEMU has not mapped the guest's memory")
 }

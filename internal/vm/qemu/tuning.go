@@ -1,9 +1,65 @@
 package qemu
 
-import "time"
+import (
+	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// No promise about safety depends on these numbers. The measurements are in
+// journal/qemu.md, and a number without one is a guess that has held up in the lab.
+
+// What QEMU adds to a move's silence.
+const (
+	// deviceTime was measured by BenchmarkQEMUHandover, in package keeper.
+	deviceTime = 8 * time.Millisecond
+
+	// emulatedWarmUp is how long the emulator was measured to take to translate all of
+	// Linux's code between a request and its reply.
+	emulatedWarmUp = 30 * time.Millisecond
+)
+
+// Pausing and resuming.
 const (
 	// diskSettleTime is how long one PreparePause waits for the disk. The guest writes to
 	// its memory meanwhile, and the pause must carry that, so it is short.
 	diskSettleTime = time.Millisecond
+
+	// markerTimeout is how long a QEMU that has a CPU takes to read a frame. The keeper
+	// looks every markerPollInterval whether it has.
+	markerTimeout      = time.Millisecond
+	markerPollInterval = 20 * time.Microsecond
+
+	// headStart is how long a resumed guest has the largest scheduler weight. With 80 ms
+	// of that on crowded cores, median silences fell from 81 and 63 ms to 48 and 49.
+	headStart = 100 * time.Millisecond
+
+	// firstCodeSize is more code than one emulated CPU translates before Linux answers.
+	firstCodeSize = 4 * fleet.MiB
+)
+
+// Relaying frames.
+const (
+	// inboundBurst is how many frames go to the guest before it is the other direction's turn.
+	inboundBurst = 32
+
+	// outboundBuffer is the socket's room for what the guest sends, and outboundBurst is
+	// as many frames as fit in it.
+	outboundBuffer = 4 << 20
+	outboundBurst  = 16 << 10
+
+	// witnessInterval keeps the witness current while the guest sends nothing.
+	witnessInterval = 20 * time.Millisecond
+)
+
+// Starting QEMU, and its output.
+const (
+	// probeTimeout bounds QEMU's building of an empty machine.
+	probeTimeout = 10 * time.Second
+
+	// logSize bounds the guest's console and QEMU's errors, which are kept in memory.
+	logSize = 256 << 10
+
+	// tailSize is enough of either for the end of a kernel's panic.
+	tailSize = 1 << 10
 )

@@ -61,7 +61,7 @@ func openImage(path string) (*image, error) {
 	case errors.Is(err, os.ErrPermission), err == unix.EROFS:
 		return nil, fmt.Errorf("open the disk %s for writing: %w (the agent's user must be able to write it: on NFS, export it with no_root_squash, or give the image to the export's anonymous user)", path, err)
 	case err != nil:
-		return nil, fmt.Errorf("open the disk %s: %w (it must be on storage that every host sees)", path, err)
+		return nil, fmt.Errorf("open the disk %s: %w (the image must be on storage that every host sees)", path, err)
 	}
 	i := &image{file: os.NewFile(uintptr(fd), path), format: Raw}
 	if err := i.inspect(); err != nil {
