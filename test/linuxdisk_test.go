@@ -207,7 +207,7 @@ func TestAMovedGuestRebootsAndPowersOff(t *testing.T) {
 			return false
 		}
 	})
-	if cause := vm.CauseOfDeath(); !strings.Contains(cause, "exited with status 0") {
+	if cause := vm.CauseOfDeath(); !strings.Contains(cause, "exited with status 0; the guest powered itself off") {
 		t.Errorf("the guest did not power off cleanly: %s", cause)
 	}
 }

@@ -103,7 +103,7 @@ func (c *Copy) Release(label []byte) error { return c.do(request{Op: opRelease, 
 // copy dies first. The source must keep its own copy until this one has run.
 func (c *Copy) Resume(label []byte) error {
 	r, _, err := c.call(request{Op: opResume, Label: label})
-	for err == nil && r.Starting {
+	for err == nil && r.Starting || errors.Is(err, ErrNoAnswer) {
 		time.Sleep(resumeRetryInterval)
 		r, _, err = c.call(request{Op: opState})
 	}

@@ -133,6 +133,11 @@ func TestACommittedCopyIsToldAgainUntilItRuns(t *testing.T) {
 			t.Fatalf("Resume returned before the guest ran: %v", err)
 		case <-time.After(hypervisor.AnswerTimeout + time.Second):
 		}
+		if end == unix.SIGCONT { // the keeper is slow too
+			destination.signalKeeper(unix.SIGSTOP)
+			time.Sleep(replyTimeout + time.Second)
+			destination.signalKeeper(unix.SIGCONT)
+		}
 		must.Do(t, unix.Kill(destination.Memory().Pid, end))
 		if err := <-resumed; end == unix.SIGCONT {
 			must.Do(t, err)

@@ -32,8 +32,9 @@ type driver struct {
 	headStartEnds *time.Timer // ends the head start that the last resume gave
 
 	// What QEMU's events have said.
-	stopped   time.Time // zero while the guest runs
-	migration string
+	stopped    time.Time // zero while the guest runs
+	migration  string
+	poweredOff bool
 }
 
 // handleEvent takes QEMU's events. The witness goes by their own timestamps.
@@ -46,6 +47,8 @@ func (d *driver) handleEvent(e Event) {
 		d.witness.Resumed(e.At)
 	case "MIGRATION":
 		d.migration = e.Status
+	case "SHUTDOWN":
+		d.poweredOff = e.Reason == "guest-shutdown"
 	}
 }
 

@@ -42,6 +42,7 @@ type Event struct {
 	Name   string
 	At     time.Time
 	Status string // of a migration
+	Reason string // for a shutdown
 }
 
 // A Refusal is QEMU's answer to a command that it did not carry out.
@@ -55,7 +56,7 @@ type message struct {
 	Return    json.RawMessage
 	Error     *struct{ Desc string }
 	Event     string
-	Data      struct{ Status string }
+	Data      struct{ Status, Reason string }
 	Timestamp struct{ Seconds, Microseconds int64 }
 }
 
@@ -150,7 +151,7 @@ func (m *Monitor) next() (msg message, err error) {
 		return msg, fmt.Errorf("read QEMU's answer: %w", err)
 	}
 	if msg.Event != "" {
-		m.onEvent(Event{msg.Event, time.Unix(msg.Timestamp.Seconds, 1000*msg.Timestamp.Microseconds), msg.Data.Status})
+		m.onEvent(Event{msg.Event, time.Unix(msg.Timestamp.Seconds, 1000*msg.Timestamp.Microseconds), msg.Data.Status, msg.Data.Reason})
 	}
 	return msg, nil
 }

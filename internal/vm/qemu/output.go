@@ -33,6 +33,10 @@ func tail(log *os.File) string {
 
 // ExitDetails quotes both logs: a guest can write what it likes on its console.
 func (d *driver) ExitDetails() (details []string) {
+	d.monitor.Await(func() bool { return d.poweredOff }) // QEMU has ended, so this reads its last events
+	if d.poweredOff {
+		details = append(details, "the guest powered itself off")
+	}
 	if said := tail(d.stderr); said != "" {
 		details = append(details, fmt.Sprintf("QEMU said %q", said))
 	}
