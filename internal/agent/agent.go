@@ -120,7 +120,9 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 }
 
 func health(registration *registration, routes *endpoint.Endpoint, unadopted []localvm.Unadopted) error {
-	switch {
+	switch denial := registration.denial.Load(); {
+	case denial != nil:
+		return *denial
 	case registration.incarnation() == "":
 		return errors.New("the host has not registered with the store; check --store, and that a majority of its members are up")
 	case routes.Sessions() == 0:

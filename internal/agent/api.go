@@ -218,7 +218,7 @@ func (a *api) findOrSend(req *agentv1.SendRequest) (*source.Move, error) {
 		return nil, a.notHere("movable VM " + req.Vm)
 	}
 	return a.sender.Send(vm, source.Order{
-		ID: req.Move, To: req.To, Deadline: time.Now().Add(time.Duration(req.DeadlineNs)),
+		ID: req.Move, To: req.To, Permit: req.Permit.Fleet(), Deadline: time.Now().Add(time.Duration(req.DeadlineNs)),
 		Path: fleet.Rate(req.PathRate), Profile: req.Profile.Precopy(), Share: shareOf(req.Share),
 	}), nil
 }
@@ -278,7 +278,7 @@ func (a *api) Recover(ctx context.Context, req *connect.Request[agentv1.RecoverR
 			return reply[agentv1.RecoverResponse](nil, fmt.Errorf("%s was not recovered: %w", req.Msg.Vm, err))
 		}
 	}
-	sequence, err := vm.Reassert(ctx, 0)
+	sequence, err := vm.Reassert(ctx)
 	return reply(&agentv1.RecoverResponse{Sequence: sequence}, err)
 }
 
@@ -287,6 +287,6 @@ func (a *api) Reassert(ctx context.Context, req *connect.Request[agentv1.Reasser
 	if err != nil {
 		return reply[agentv1.ReassertResponse](nil, err)
 	}
-	sequence, err := vm.Reassert(ctx, req.Msg.Above)
+	sequence, err := vm.Reassert(ctx)
 	return reply(&agentv1.ReassertResponse{Sequence: sequence}, err)
 }

@@ -12,7 +12,10 @@ import (
 )
 
 // A registration is the host's own record in the ledger.
-type registration struct{ under atomic.Value }
+type registration struct {
+	under  atomic.Value
+	denial atomic.Pointer[error] // why the store will not take the host's settings
+}
 
 // incarnation is the store's, once the host is registered under it.
 func (r *registration) incarnation() string {
@@ -23,17 +26,30 @@ func (r *registration) incarnation() string {
 // keep registers the host under each incarnation of the store, and then calls
 // registered, until ctx ends.
 func (r *registration) keep(ctx context.Context, store *ledger.Client, self fleet.Host, log *slog.Logger, registered func(incarnation string)) {
-	for {
-		next, err := store.NextIncarnation(ctx, r.incarnation())
+	for recorded := ""; ; {
+		next, err := store.NextIncarnation(ctx, recorded)
 		if err != nil {
 			return
 		}
-		if err := store.RegisterHost(ctx, self); err != nil {
+		err = store.RegisterHost(ctx, self)
+		if err != nil && !ledger.Denied(err) {
 			log.Warn("cannot register this host", "error", err)
 			time.Sleep(localvm.StoreRetryInterval)
 			continue
 		}
-		r.under.Store(next)
-		registered(next)
+		// If the store denies new settings, the host carries on under its old record.
+		if next != r.incarnation() {
+			r.under.Store(next)
+			registered(next)
+		}
+		if err == nil {
+			r.denial.Store(nil)
+			recorded = next
+			continue
+		}
+		if r.denial.Swap(&err) == nil {
+			log.Error("the store does not accept this host's settings", "error", err)
+		}
+		time.Sleep(deniedRegistrationRetry)
 	}
 }

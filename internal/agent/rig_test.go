@@ -32,9 +32,10 @@ import (
 // VMs and TLS connections are real. The ledger is in memory and the tenant's
 // network leads nowhere, so a rig needs no root.
 type rig struct {
-	t      *testing.T
-	ledger *memoryLedger
-	a, b   *host
+	authority *pki.Authority
+	t         *testing.T
+	ledger    *memoryLedger
+	a, b      *host
 
 	latestID atomic.Value // of the last move that was sent
 
@@ -55,8 +56,9 @@ var testVM = fleet.Spec{
 func newRig(t *testing.T) *rig {
 	r := &rig{t: t, ledger: &memoryLedger{hosts: map[string]fleet.Host{}}}
 	r.ledger.entry = ledger.Entry{VM: fleet.VM{Spec: testVM, Host: "A", Sequence: 1, Incarnation: "first"}, Exists: true, Incarnation: "first"}
-	authority := must.Get(pki.NewAuthority())
-	r.a, r.b = r.newHost(authority, "A"), r.newHost(authority, "B")
+	r.authority = must.Get(pki.NewAuthority())
+	r.ledger.entry.VM.Permit = r.authority.PermitToRun(r.ledger.entry.VM)
+	r.a, r.b = r.newHost(r.authority, "A"), r.newHost(r.authority, "B")
 	must.Do(t, r.a.mover().vms.Boot(t.Context(), vmName))
 	return r
 }
@@ -69,6 +71,7 @@ func (r *rig) send() *source.Move {
 	return sender.sender.Send(must.Get(sender.vms.Find(vmName)), source.Order{
 		ID: id, To: "B", Deadline: time.Now().Add(time.Hour), Path: path, Share: source.Share{Rate: path, Finish: true},
 		Profile: precopy.Profile{Memory: testVM.Memory, NonZero: testVM.Memory},
+		Permit:  r.authority.PermitToMove(r.ledger.read().VM, fleet.Move{ID: id, From: "A", To: "B"}),
 	})
 }
 

@@ -21,3 +21,7 @@ const (
 	// maxPhasesQueued is far more lines than the moves of one host log at once.
 	maxPhasesQueued = 1024
 )
+
+// deniedRegistrationRetry is how soon a host's new settings take effect after an
+// operator has cordoned it. It is a guess.
+const deniedRegistrationRetry = time.Second

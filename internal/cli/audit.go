@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,12 +19,14 @@ func init() { verbs = append(verbs, auditCommand) }
 func auditCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "audit",
-		Short: "Compare every endpoint's routes with the ledger, and repair them",
-		Long: `Audit compares the routes that every endpoint forwards by with the ledger. An
-endpoint that is behind is sent the route again. Where one is ahead, the VM's host
-advertises a higher sequence. It is safe to run during a drain.
+		Short: "Check the ledger and every endpoint's routes, and repair them",
+		Long: `Audit first checks the ledger: that no two VMs share an address, and that every VM
+runs on the host that its record names. It then compares the routes that every
+endpoint forwards by with the ledger. An endpoint that is behind is sent the route
+again. Where one is ahead, the VM gets a higher sequence. Audit is safe to run
+during a drain.
 
-It exits 0 if every endpoint answered, and all that differed was repaired.`,
+It exits 0 if every endpoint answered, and all that was wrong was repaired.`,
 		Args: cobra.NoArgs,
 	}
 	return asOperator(cmd, noNames, func(ctx context.Context, c *console, _ []string) error {
@@ -30,25 +34,36 @@ It exits 0 if every endpoint answered, and all that differed was repaired.`,
 		if err == nil {
 			err = c.print(apiJSON{audit}, func(w io.Writer) { showAudit(w, audit) })
 		}
-		if err == nil && (len(audit.Unanswered) > 0 || slices.ContainsFunc(audit.Wrong, func(r *ferryv1.WrongRoute) bool { return !r.Repaired })) {
+		if err == nil && !isClean(audit) {
 			return exitError{code: exitFailed}
 		}
 		return err
 	})
 }
 
+// isClean reports whether an audit has left nothing for the operator to do.
+func isClean(audit *ferryv1.AuditRoutesResponse) bool {
+	return len(audit.Unanswered) == 0 &&
+		!slices.ContainsFunc(audit.Wrong, func(r *ferryv1.WrongRoute) bool { return !r.Repaired }) &&
+		!slices.ContainsFunc(audit.WrongRecords, func(r *ferryv1.WrongRecord) bool { return !r.Repaired })
+}
+
 func showAudit(w io.Writer, audit *ferryv1.AuditRoutesResponse) {
-	verdict := "all agree with the ledger"
-	if len(audit.Wrong) > 0 {
-		verdict = show.Count(len(audit.Wrong), "wrong route")
+	var findings []string
+	if n := len(audit.WrongRecords); n > 0 {
+		findings = append(findings, show.Count(n, "wrong record"))
 	}
+	if n := len(audit.Wrong); n > 0 {
+		findings = append(findings, show.Count(n, "wrong route"))
+	}
+	verdict := cmp.Or(strings.Join(findings, " and "), "all agree with the ledger")
+	outcome := map[bool]string{true: "repaired", false: "not repaired"}
 	fmt.Fprintf(w, "audited %s: %s\n", show.Count(int(audit.Endpoints), "endpoint"), verdict)
+	for _, r := range audit.WrongRecords {
+		fmt.Fprintf(w, "  %s\n    %s: %s\n", r.Problem, outcome[r.Repaired], r.Remedy)
+	}
 	for _, r := range audit.Wrong {
-		outcome := "not repaired"
-		if r.Repaired {
-			outcome = "repaired"
-		}
-		fmt.Fprintf(w, "  %s is %s, but %s had %s\n    %s: %s\n", r.Subject, r.Ledger, show.Names(r.Endpoints), r.Found, outcome, r.Remedy)
+		fmt.Fprintf(w, "  %s is %s, but %s had %s\n    %s: %s\n", r.Subject, r.Ledger, show.Names(r.Endpoints), r.Found, outcome[r.Repaired], r.Remedy)
 	}
 	if len(audit.Unanswered) > 0 {
 		fmt.Fprintf(w, "no answer from %s\n  try: start the agent or mend its link; or if the host is powered off, ferry host down %s\n",

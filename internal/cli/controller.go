@@ -3,7 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
-	"io/fs"
+	"fmt"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -31,14 +31,13 @@ func controllerCommand() *cobra.Command {
 		if len(reflectors) == 0 {
 			return badInput(errors.New("no reflectors are named; list their addresses with --reflectors"))
 		}
-		// A cluster whose certificates come from elsewhere has no authority here.
 		authority, err := pki.LoadAuthority(node.Certs)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return badInput(err)
+		if err != nil {
+			return badInput(fmt.Errorf("%w (a controller signs with it; copy %s from another controller)", err, pki.AuthorityKeyFile))
 		}
 		store := ledger.Open(node.Identity, node.Store)
 		defer store.Close()
-		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, store,
+		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, authority, store,
 			controller.Agents(node.Identity), reflector.NewClient(node.Identity, reflectors))
 		node.Check(c.Ready)
 		node.Metrics.MustRegister(c.Metrics())
@@ -46,10 +45,8 @@ func controllerCommand() *cobra.Command {
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { c.Run(ctx); return nil })
 		g.Go(func() error { return node.Serve(ctx, fleet.ControllerPort, c.Handler()) })
-		if authority != nil {
-			server := enroll.Server{Authority: authority, Identity: node.Identity, Ledger: store, Store: node.Store, Reflectors: reflectors}
-			g.Go(func() error { return server.Serve(ctx, node) })
-		}
+		server := enroll.Server{Authority: authority, Identity: node.Identity, Ledger: store, Store: node.Store, Reflectors: reflectors}
+		g.Go(func() error { return server.Serve(ctx, node) })
 		return g.Wait()
 	})
 }

@@ -25,7 +25,8 @@ unit. Give - as the token to read it from standard input.
 To replace an expired or revoked certificate, join again with a token from
 "ferry token --role ROLE --name NAME". The machine keeps every setting that you do
 not pass again. A reinstalled host gets its rack, memory and link rates back from
-the cluster.`,
+the cluster. Before you give a host more memory, another rack or another uplink,
+cordon it: the store accepts those changes only from a cordoned host.`,
 		Example: `  ferry join "$TOKEN" --rack r0 --memory 480GiB --link 10Gbit`,
 		Args:    cobra.ExactArgs(1),
 	}

@@ -54,7 +54,7 @@ func newRig(t *testing.T) *rig {
 	}
 
 	dial := func(h fleet.Host) agentv1.AgentServiceClient { return listAgent{rig: r, host: h.Name} }
-	c := controller.New(ledger.Leader{Name: "controller", Addr: addr}, r.ledger, dial, settledRoutes{})
+	c := controller.New(ledger.Leader{Name: "controller", Addr: addr}, r.store.Authority, r.ledger, dial, settledRoutes{})
 	enrollment := enroll.Server{Authority: r.store.Authority, Identity: id, Ledger: r.ledger, Store: r.store.Addrs, Reflectors: r.store.Addrs}
 	listener := must.Get(net.Listen("tcp", netip.AddrPortFrom(addr, fleet.ControllerPort).String()))
 	var running sync.WaitGroup

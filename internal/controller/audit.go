@@ -9,16 +9,25 @@ import (
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/audit"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector"
 )
 
-// AuditRoutes has the reflectors compare every table with the ledger. They mend
-// tables that are behind it. One that is ahead can only be outbid.
+// AuditRoutes first checks the ledger itself, and then has the reflectors compare
+// every table with it. They repair tables that are behind it. One that is ahead
+// can only be outbid.
 func (c *Controller) AuditRoutes(ctx context.Context, _ *ferryv1.AuditRoutesRequest) (*ferryv1.AuditRoutesResponse, error) {
 	ctx, _, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	misplaced, err := c.auditCopies(ctx)
+	if err != nil {
+		return nil, err
+	}
+	contradictory, err := c.auditRecords(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +40,7 @@ func (c *Controller) AuditRoutes(ctx context.Context, _ *ferryv1.AuditRoutesRequ
 	if err != nil {
 		return nil, connect.NewError(connect.CodeAborted, err)
 	}
-	response := &ferryv1.AuditRoutesResponse{Endpoints: int32(found.Audited), Unanswered: found.Unanswered}
+	response := &ferryv1.AuditRoutesResponse{Endpoints: int32(found.Audited), Unanswered: found.Unanswered, WrongRecords: append(misplaced, contradictory...)}
 	for _, d := range found.Differences {
 		wrong := &ferryv1.WrongRoute{
 			Subject: cmp.Or(d.VM, cmp.Or(d.Has, d.Want).Key.String()), Endpoints: d.Hosts,
@@ -54,15 +63,10 @@ func (c *Controller) repair(ctx context.Context, d reflector.Difference) (remedy
 		return "if the VM runs after all, start its host's agent; if not, give no other VM this MAC", false
 	}
 	vm, _ := c.fleet.VM(d.VM)
-	agent, err := c.fleet.Agent(vm.Host)
-	if err != nil {
-		return err.Error(), false
+	if !audit.Credible(vm, d.Has.Sequence, len(d.Hosts)) {
+		return fmt.Sprintf("no other endpoint has that route, so %s may be lying; drain and reboot it, which empties its table", d.Hosts[0]), false
 	}
-	raised, err := agent.Reassert(ctx, connect.NewRequest(&agentv1.ReassertRequest{Vm: d.VM, Above: d.Has.Sequence}))
-	if err != nil {
-		return fromAgent("advertise "+d.VM+" again", vm.Host, err).Error(), false
-	}
-	return fmt.Sprintf("advertised again as %s@%d", vm.Host, raised.Msg.Sequence), true
+	return outcomeOf(c.raise(ctx, d.VM, d.Has.Sequence))
 }
 
 func describeRoute(r *location.Route, names map[netip.Addr]string) string {

@@ -38,6 +38,8 @@ type Controller struct {
 	fleet  *inventory.Inventory // a standby keeps it too, to take over at once
 	routes Routes
 
+	authority *pki.Authority // signs permits
+
 	term atomic.Pointer[term] // nil unless it leads and is ready
 }
 
@@ -48,8 +50,8 @@ type term struct {
 }
 
 // New returns a controller that does nothing until Run.
-func New(self ledger.Leader, store *ledger.Client, agents inventory.Dial, routes Routes) *Controller {
-	return &Controller{self: self, ledger: store, fleet: inventory.New(store, agents), routes: routes}
+func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, agents inventory.Dial, routes Routes) *Controller {
+	return &Controller{self: self, ledger: store, fleet: inventory.New(store, agents), routes: routes, authority: authority}
 }
 
 // Agents reaches each host's agent at its port, and checks that it is that host.
@@ -74,7 +76,7 @@ func (c *Controller) lead(ctx context.Context) {
 	defer resign()
 	poll.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
 
-	runner, err := jobs.Resume(ctx, c.ledger, c.fleet)
+	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority)
 	if err != nil {
 		slog.Warn("was elected, but could not take over", "error", err)
 		return

@@ -177,6 +177,9 @@ func (c *Controller) draftOne(ctx context.Context, spec fleet.Spec, at string, s
 	}
 	// A chosen MAC may be a deleted VM's, whose last route every endpoint remembers.
 	tombstone, err := c.ledger.Tombstone(ctx, vm.NIC)
+	if tombstone.Sequence >= fleet.MaxSequence {
+		return vm, errorf(connect.CodeFailedPrecondition, "the sequences of the MAC %s are used up; leave the MAC out, and one is assigned", vm.MAC)
+	}
 	vm.Sequence += tombstone.Sequence
 	return vm, err
 }
@@ -185,6 +188,7 @@ func (c *Controller) record(ctx context.Context, vms []newVM) error {
 	var records []fleet.VM
 	for _, vm := range vms {
 		if !vm.existed {
+			vm.Permit = c.authority.PermitToRun(vm.VM)
 			records = append(records, vm.VM)
 		}
 	}

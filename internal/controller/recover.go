@@ -8,6 +8,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/audit"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -182,7 +183,11 @@ func (c *Controller) checkHostOpen(vm fleet.VM) error {
 // and starts the new one only when the old one is gone.
 func (c *Controller) reboot(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 	old := ledger.Entry{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()}
+	if _, err := audit.Outbid(vm, 0); err != nil {
+		return vm, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
 	vm = handover.Reboot(handover.Record(old))
+	vm.Permit = c.authority.PermitToRun(vm)
 	_, swapped, err := c.ledger.Swap(ctx, old, vm)
 	if err != nil {
 		return vm, err

@@ -12,6 +12,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/audit"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 )
@@ -71,12 +72,18 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 	if err != nil {
 		return nil, err
 	}
+	var addresses audit.Addresses
 	var deletes errgroup.Group
 	deletes.SetLimit(atOnce)
 	for _, name := range req.Names {
+		if vm, known := c.fleet.VM(name); known {
+			addresses.Add(vm)
+		}
 		deletes.Go(func() error { return c.delete(ctx, name) })
 	}
-	return &ferryv1.DeleteVMsResponse{}, deletes.Wait()
+	err = deletes.Wait()
+	c.raiseSurvivors(ctx, &addresses)
+	return &ferryv1.DeleteVMsResponse{}, err
 }
 
 // delete stops a VM before it removes the record, so that none runs without

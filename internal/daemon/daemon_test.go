@@ -89,6 +89,17 @@ func TestRevokingEndsAStream(t *testing.T) {
 	}
 }
 
+func TestAClientHangsUpOnARevokedServer(t *testing.T) {
+	authority := must.Get(pki.NewAuthority())
+	controller := must.Get(authority.Identity(pki.Controller, "c0"))
+	resp := must.Get(Client(controller, pki.Host, "").Get(serve(t, must.Get(authority.Identity(pki.Host, "r0h0"))) + "/stream"))
+	defer resp.Body.Close()
+	controller.Distrust(pki.Revocations{"host r0h0": 1})
+	if _, err := io.ReadAll(resp.Body); err == nil {
+		t.Error("the stream ended as if all were well")
+	}
+}
+
 func TestApplyFile(t *testing.T) {
 	tests := []struct{ name, file, args, want string }{
 		{"the file sets a flag", "name: a\nstore: [10.0.0.1, 10.0.0.2]", "", "a 10.0.0.1,10.0.0.2"},

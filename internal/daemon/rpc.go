@@ -19,7 +19,7 @@ import (
 
 // Protocol is the version of all that Ferry's nodes say to each other. It rises
 // only when a change would make an older node misunderstand a newer one.
-const Protocol = "1"
+const Protocol = "2"
 
 const protocolHeader = "Ferry-Protocol"
 
@@ -149,23 +149,60 @@ func Client(id *pki.Identity, role pki.Role, name string) *http.Client {
 // ClientVia is Client with its own way to connect, such as from another network
 // namespace. A nil dial is the ordinary way.
 func ClientVia(dial Dial, id *pki.Identity, role pki.Role, name string) *http.Client {
-	return ClientTLS(dial, id.ClientTLS(role, name))
+	return newClient(dial, id.ClientTLS(role, name), id.AwaitRevocation)
 }
 
 // ClientTLS is ClientVia with its own terms for a handshake.
 func ClientTLS(dial Dial, config *tls.Config) *http.Client {
+	return newClient(dial, config, func(context.Context, tls.ConnectionState) error { return nil })
+}
+
+// newClient closes each connection on which awaitRevocation returns an error. A
+// server that has been broken into would not hang up by itself.
+func newClient(dial Dial, config *tls.Config, awaitRevocation func(context.Context, tls.ConnectionState) error) *http.Client {
 	if dial == nil {
 		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
+	config = config.Clone()
+	config.NextProtos = []string{"h2"}
+	dialTLS := func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		open, closed := context.WithCancel(context.Background())
+		conn := tls.Client(watchedSocket{socket, closed}, config)
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		if err := conn.HandshakeContext(ctx); err != nil {
+			conn.Close()
+			return nil, err
+		}
+		go func() {
+			if awaitRevocation(open, conn.ConnectionState()) != nil {
+				socket.Close()
+			}
+		}()
+		return conn, nil
+	}
 	return &http.Client{Transport: versioned{&http.Transport{
-		DialContext:         dial,
-		TLSClientConfig:     config,
-		TLSHandshakeTimeout: handshakeTimeout,
-		ForceAttemptHTTP2:   true,
-		DisableCompression:  true,
-		MaxConnsPerHost:     1, // or a burst of first calls would each shake hands
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+		DialTLSContext:     dialTLS,
+		ForceAttemptHTTP2:  true,
+		DisableCompression: true,
+		MaxConnsPerHost:    1, // or a burst of first calls would each shake hands
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
 	}}}
+}
+
+// A watchedSocket calls closed when it is closed.
+type watchedSocket struct {
+	net.Conn
+	closed func()
+}
+
+func (s watchedSocket) Close() error {
+	s.closed()
+	return s.Conn.Close()
 }
 
 // versioned states the protocol version on every call.

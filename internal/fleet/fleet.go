@@ -68,6 +68,17 @@ type VM struct {
 
 	// Move is the move under way, or else the last one.
 	Move Move `json:"move,omitzero"`
+
+	// Permit is the latest that a controller has issued and the VM has used.
+	Permit Permit `json:"permit,omitzero"`
+
+	// Reclaimed means that Host claimed the record after the store was restored, and
+	// that no move has begun since. A host with a newer Permit may overrule it.
+	Reclaimed bool `json:"reclaimed,omitzero"`
+
+	// AbortPresumed means that the store was restored without the end of Move, and has
+	// only the source's word that it was aborted. The destination may overrule that.
+	AbortPresumed bool `json:"abort_presumed,omitzero"`
 }
 
 // A Move is one attempt to take a VM to another host. A retry is a new Move.

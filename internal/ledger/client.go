@@ -151,6 +151,12 @@ func ask[Req, Resp any](ctx context.Context, c *Client, hedge time.Duration,
 	}
 }
 
+// Denied reports whether err is the store's refusal to let this node make a write.
+// Such a write has had no effect, and repeating it will not help.
+func Denied(err error) bool {
+	return connect.CodeOf(err) == connect.CodePermissionDenied && connect.IsWireError(err)
+}
+
 // final reports whether every member would give the same error.
 func final(err error) bool {
 	switch connect.CodeOf(err) {

@@ -90,7 +90,7 @@ func TestSilentMemberIsPassedOver(t *testing.T) {
 		}
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}
-	client := ledger.OpenVia(dial, s.Identity(pki.Host, "a"), []netip.Addr{silent, s.Addrs[0]})
+	client := ledger.OpenVia(dial, s.Identity(pki.Controller, "c0"), []netip.Addr{silent, s.Addrs[0]})
 	defer client.Close()
 	if _, swapped, err := client.Swap(t.Context(), ledger.Entry{Incarnation: incarnation}, vm(0, incarnation)); !swapped {
 		t.Errorf("not swapped: %v", err)
@@ -122,10 +122,10 @@ func TestDeletedVMStaysDeleted(t *testing.T) {
 func TestRegisteringKeepsTheCordonAndTheRack(t *testing.T) {
 	s, client, _ := start(t)
 	agent := s.Client(pki.Host, "a")
-	must.Work(agent.RegisterHost(t.Context(), fleet.Host{Name: "a", Rack: "r0"}))
+	must.Work(agent.RegisterHost(t.Context(), fleet.Host{Name: "a", Rack: "r0", Addr: s.Addrs[0]}))
 	must.Work(client.UpdateHosts(t.Context(), []string{"a"}, func(h *fleet.Host) { h.Cordoned = true }))
-	must.Work(agent.RegisterHost(t.Context(), fleet.Host{Name: "a", Rack: "r1"}))
-	must.Work(agent.RegisterHost(t.Context(), fleet.Host{Name: "a"}))
+	must.Work(agent.RegisterHost(t.Context(), fleet.Host{Name: "a", Rack: "r1", Addr: s.Addrs[0]}))
+	must.Work(agent.RegisterHost(t.Context(), fleet.Host{Name: "a", Addr: s.Addrs[0]}))
 	if got := must.Get(client.Host(t.Context(), "a")); !got.Cordoned || got.Rack != "r1" {
 		t.Errorf("got %+v", got)
 	}

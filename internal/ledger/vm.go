@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -89,11 +90,17 @@ func (c *Client) create(ctx context.Context, vms []fleet.VM) error {
 // Delete replaces a VM's record by a tombstone, if it is still as in old.
 func (c *Client) Delete(ctx context.Context, old Entry) (now Entry, deleted bool, err error) {
 	vm := old.VM
-	found, err := c.read(ctx, hedgeOrdinary, ledgerv1.TombstoneKey(vm.NIC))
+	// The swap compares the stored bytes, so it works however they were encoded.
+	found, err := c.read(ctx, hedgeOrdinary, ledgerv1.VMPrefix+vm.Name, ledgerv1.TombstoneKey(vm.NIC))
 	if err == nil {
+		if now, err = entryOf(found); err != nil || now != old {
+			return now, false, err
+		}
+		earlier, _ := decode[Tombstone]("", found.Records[1].Value) // a damaged one is replaced
+		next := min(vm.Sequence, math.MaxUint32-1) + 1
 		found, err = c.write(ctx, hedgeOrdinary, old.Incarnation,
-			change(old.record(vm.Name), nil),
-			change(found.Records[0], encode(Tombstone{vm.Name, vm.NIC, vm.Sequence + 1})))
+			change(found.Records[0], nil),
+			change(found.Records[1], encode(Tombstone{vm.Name, vm.NIC, max(next, earlier.Sequence)})))
 	}
 	if err != nil {
 		return Entry{}, false, fmt.Errorf("delete the record of %s: %w", vm.Name, err)
@@ -113,6 +120,15 @@ func (c *Client) Tombstone(ctx context.Context, nic fleet.NIC) (Tombstone, error
 		return Tombstone{}, fmt.Errorf("look up %s: %w", key, err)
 	}
 	return decode[Tombstone](key, found.Records[0].Value)
+}
+
+// Tombstones reads every tombstone.
+func (c *Client) Tombstones(ctx context.Context) ([]Tombstone, error) {
+	all, err := c.list(ctx, ledgerv1.TombstonePrefix)
+	if err != nil {
+		return nil, fmt.Errorf("list the tombstones: %w", err)
+	}
+	return decodeAll[Tombstone](all.Records), nil
 }
 
 func (e Entry) record(name string) *ledgerv1.Record {

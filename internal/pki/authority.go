@@ -36,7 +36,7 @@ const (
 // An Authority issues a cluster's certificates.
 type Authority struct {
 	cert *x509.Certificate
-	key  crypto.PrivateKey
+	key  *ecdsa.PrivateKey
 }
 
 // NewAuthority makes the authority of a new cluster.
@@ -74,7 +74,11 @@ func ParseAuthority(text []byte) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the cluster's authority: %w", err)
 	}
-	return &Authority{pair.Leaf, pair.PrivateKey}, nil
+	key, ok := pair.PrivateKey.(*ecdsa.PrivateKey)
+	if !ok {
+		return nil, errors.New("the cluster's authority does not have an ECDSA key; use the one that `ferry init` made")
+	}
+	return &Authority{pair.Leaf, key}, nil
 }
 
 // Marshal writes the authority with its key, which is the key to the cluster.

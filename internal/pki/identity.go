@@ -9,6 +9,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -90,8 +91,9 @@ func holder(cert *x509.Certificate) Peer {
 // An Identity is one holder's certificate and key, and the authority it trusts.
 type Identity struct {
 	Peer
-	roots *x509.CertPool
-	cert  atomic.Pointer[tls.Certificate]
+	authority *x509.Certificate
+	roots     *x509.CertPool // the authority alone
+	cert      atomic.Pointer[tls.Certificate]
 
 	trust struct {
 		sync.Mutex
@@ -117,9 +119,15 @@ func Load(dir string) (*Identity, error) {
 func parseIdentity(authority, pair []byte) (*Identity, error) {
 	id := &Identity{roots: x509.NewCertPool()}
 	id.trust.revoked = Revocations{}
-	if !id.roots.AppendCertsFromPEM(authority) {
+	block, _ := pem.Decode(authority)
+	if block == nil {
 		return nil, errors.New(AuthorityFile + " holds no certificate")
 	}
+	var err error
+	if id.authority, err = x509.ParseCertificate(block.Bytes); err != nil {
+		return nil, fmt.Errorf("read %s: %w", AuthorityFile, err)
+	}
+	id.roots.AddCert(id.authority)
 	cert, err := tls.X509KeyPair(pair, pair)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"strconv"
+	"strings"
 )
 
 // Revocations give, for each holder that has ever been revoked, the lowest
@@ -22,6 +23,16 @@ func (r Revocations) Generation(holder Peer) int { return r[holder.String()] }
 
 // Revoke ends every certificate that the holder has so far.
 func (r Revocations) Revoke(holder Peer) { r[holder.String()]++ }
+
+// Count is how many times the holders of a role have been revoked.
+func (r Revocations) Count(role Role) (n int) {
+	for holder, generation := range r {
+		if strings.HasPrefix(holder, Peer{Role: role}.String()) {
+			n += generation
+		}
+	}
+	return n
+}
 
 // Merge adds what other knows, and reports whether any of it was news.
 func (r Revocations) Merge(other Revocations) (news bool) {

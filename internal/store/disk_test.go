@@ -1,14 +1,17 @@
 package store_test
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -129,6 +132,80 @@ func TestOnlyMembersReachRaft(t *testing.T) {
 	}
 	if knock(&tls.Config{InsecureSkipVerify: true}) == nil {
 		t.Error("got in with no certificate")
+	}
+}
+
+// A thief who has copied a member's key can dial Raft's port from anywhere.
+func TestRaftTurnsAwayARevokedMember(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	thief := must.Get(c.authority.Identity(pki.Store, "stolen"))
+	dial := func() (*tls.Conn, error) {
+		return tls.Dial("tcp", netip.AddrPortFrom(c.addrs[0], fleet.StorePeerPort).String(), thief.ClientTLS(pki.Store, ""))
+	}
+	listsMembers := func(conn *tls.Conn) bool {
+		fmt.Fprint(conn, "GET /members HTTP/1.1\r\nHost: store\r\n\r\n")
+		resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil {
+			return false
+		}
+		defer resp.Body.Close()
+		return resp.StatusCode == http.StatusOK
+	}
+	open := must.Get(dial())
+	defer open.Close()
+	if !listsMembers(open) {
+		t.Fatal("a member cannot reach Raft")
+	}
+
+	must.Do(t, c.ledger.Revoke(t.Context(), thief.Peer))
+	for deadline := time.Now().Add(time.Minute); listsMembers(open); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the revoked member's connection stays open")
+		}
+	}
+	if again, err := dial(); err == nil && listsMembers(again) {
+		t.Error("the revoked member can connect again")
+	}
+}
+
+// Raft also dials its peers, so turning a revoked member away is not enough. Here
+// the revoked member runs on, and the others must stop listening to it.
+func TestTheStoreGoesOnWithoutARevokedMember(t *testing.T) {
+	t.Parallel()
+	for role, place := range map[string]int{"leader": 0, "follower": 1} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3)
+			revoked := c.settle()[place]
+			holder := pki.Peer{Role: pki.Store, Name: fmt.Sprint("store", revoked)}
+			must.Do(t, c.ledger.PutDocument(t.Context(), "kept", []byte("yes")))
+			// The leader's answer may be lost: the client hangs up on it once it is revoked.
+			c.ledger.Revoke(t.Context(), holder)
+
+			unseated := func(a store.Answer) bool {
+				return a.Serving() && !slices.ContainsFunc(a.Seats, func(s roster.Seat) bool { return s.Addr == c.addrs[revoked] })
+			}
+			others := slices.Delete(slices.Clone(c.addrs), revoked, revoked+1)
+			for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+				if answers := store.AskAll(t.Context(), c.http, others); unseated(answers[0]) && unseated(answers[1]) {
+					break
+				} else if time.Now().After(deadline) {
+					t.Fatalf("the revoked member keeps its seat: %v", answers[0].Seats)
+				}
+			}
+
+			// It comes back with a new certificate, as after `ferry join`.
+			c.kill(revoked)
+			request := pki.NewRequest()
+			certificate := must.Get(c.authority.Sign(pki.Grant{Peer: holder, Generation: 1}, request.PublicKey()))
+			must.Do(t, request.Save(c.path("certs", revoked), certificate))
+			c.start(revoked)
+			c.settle()
+			if value, err := c.ledger.Document(t.Context(), "kept"); string(value) != "yes" {
+				t.Errorf("a confirmed write is lost: %q, %v", value, err)
+			}
+		})
 	}
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -55,7 +56,8 @@ func (m *member) poll(ctx context.Context) (others []roster.Report) {
 	defer cancel()
 	addrs := slices.DeleteFunc(slices.Clone(m.members), func(addr netip.Addr) bool { return addr == m.Addr })
 	for _, answer := range AskAll(ctx, m.peers, addrs) {
-		if answer.Err == nil && answer.Stage != roster.Unfit && slices.Equal(answer.Members, m.members) {
+		// The client closes a revoked member's connection, but perhaps not at once.
+		if answer.Err == nil && m.Identity.Trusts(answer.connection) == nil && answer.Stage != roster.Unfit && slices.Equal(answer.Members, m.members) {
 			others = append(others, answer.Report)
 		}
 	}
@@ -66,6 +68,8 @@ func (m *member) poll(ctx context.Context) (others []roster.Report) {
 type Answer struct {
 	roster.Report
 	Err error
+
+	connection tls.ConnectionState
 }
 
 // AskAll asks members for their reports all at once, through a client for the
@@ -76,28 +80,29 @@ func AskAll(ctx context.Context, client *http.Client, addrs []netip.Addr) []Answ
 	answers := make([]Answer, len(addrs))
 	var wg sync.WaitGroup
 	for i, addr := range addrs {
-		wg.Go(func() { answers[i].Report, answers[i].Err = ask(ctx, client, addr) })
+		wg.Go(func() { answers[i] = ask(ctx, client, addr) })
 	}
 	wg.Wait()
 	return answers
 }
 
-func ask(ctx context.Context, client *http.Client, addr netip.Addr) (report roster.Report, err error) {
+func ask(ctx context.Context, client *http.Client, addr netip.Addr) Answer {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, daemon.URL(addr, fleet.StorePort)+reportPath, nil)
 	if err != nil {
-		return report, err
+		return Answer{Err: err}
 	}
 	resp, err := client.Do(req)
 	if err != nil {
-		return report, err
+		return Answer{Err: err}
 	}
 	defer resp.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(resp.Body, maxReportBytes))
 	if err != nil {
-		return report, err
+		return Answer{Err: err}
 	}
+	var report roster.Report
 	if json.Unmarshal(body, &report) != nil || report.Addr != addr {
-		return roster.Report{}, fmt.Errorf("the member at %s answered %s: %s", addr, resp.Status, body)
+		return Answer{Err: fmt.Errorf("the member at %s answered %s: %s", addr, resp.Status, body)}
 	}
-	return report, nil
+	return Answer{Report: report, connection: *resp.TLS}
 }

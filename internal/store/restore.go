@@ -25,7 +25,7 @@ func Restore(ctx context.Context, id *pki.Identity, config daemon.Config, record
 	if err := os.MkdirAll(config.Data, 0o700); err != nil {
 		return err
 	}
-	disk := replica.Disk{Dir: config.Data, Certs: config.Certs}
+	disk := replica.Disk{Dir: config.Data, Certs: config.Certs, Identity: id}
 	if err := disk.CheckRoom(false); err != nil {
 		return err
 	}

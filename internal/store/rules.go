@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,16 +13,31 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/replica"
 )
 
-// vet checks that a write is well formed and that the caller may make it, and
-// returns the VMs that it creates.
+// maxNameBytes bounds each text that a host chooses freely, so that it cannot
+// fill the store, or every other host's copy of the list of hosts.
+const maxNameBytes = 64
+
+// A newRoute is a VM that a write adds to the ledger.
+type newRoute struct {
+	vm fleet.VM
+
+	// sequence must be above the tombstone of the VM's MAC. For a host's write it is
+	// the permit's, so a permit from before the VM was deleted cannot bring it back.
+	sequence uint32
+	refusal  connect.Code
+}
+
+// checkWrite checks that a write is well formed and that the caller may make it,
+// and returns the VMs that it adds. self verifies permits.
 //
 // It goes by what the caller says that the records hold now. A lie gains
 // nothing, since the write takes effect only if that is what they hold.
-func vet(caller pki.Peer, req *ledgerv1.WriteRequest) (births []fleet.VM, err error) {
+func checkWrite(self *pki.Identity, caller pki.Peer, req *ledgerv1.WriteRequest) (added []newRoute, err error) {
 	if n := len(req.Changes); n == 0 || n > ledgerv1.MaxChanges {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a write makes 1 to %d changes, not %d", ledgerv1.MaxChanges, n))
 	}
@@ -30,26 +46,37 @@ func vet(caller pki.Peer, req *ledgerv1.WriteRequest) (births []fleet.VM, err er
 		e, err := parseEdit(change)
 		key := change.GetOld().GetKey()
 		if seen[key] {
-			err = errors.New("it is named twice")
+			err = errors.New("the key is named twice")
 		}
 		seen[key] = true
 		if err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("change of %q: %w", key, err))
 		}
-		if !e.permitted(caller, req.Incarnation) {
-			return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s may not change %s: a host may change only its own record and VMs, and a viewer or reflector nothing", caller, key))
+		if err := e.check(self, caller, req.Incarnation); err != nil {
+			return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s may not change %s: %w", caller, key, err))
 		}
-		if e.vm.old == nil && e.vm.next != nil {
-			births = append(births, *e.vm.next)
+		switch old, next := e.vm.old, e.vm.next; {
+		case next == nil:
+		case caller.Role == pki.Host && (old == nil || old.Permit != next.Permit) && !opensMove(*next, req.Incarnation):
+			added = append(added, newRoute{*next, next.Permit.Sequence, connect.CodePermissionDenied})
+		case old == nil:
+			added = append(added, newRoute{*next, next.Sequence, connect.CodeFailedPrecondition})
 		}
 	}
-	return births, nil
+	return added, nil
+}
+
+// opensMove tells a host's opening of a move from its restoring of a lost record,
+// which are the two writes that bring a new permit.
+func opensMove(next fleet.VM, incarnation string) bool {
+	return next.Move.UnderWay() && next.Incarnation == incarnation
 }
 
 // An edit is a change, decoded if it is to a VM or a host.
 type edit struct {
-	vm   versions[fleet.VM]
-	host versions[fleet.Host]
+	value []byte
+	vm    versions[fleet.VM]
+	host  versions[fleet.Host]
 }
 
 // versions are a record before and after. Nil stands for absence.
@@ -57,12 +84,13 @@ type versions[T any] struct{ old, next *T }
 
 func parseEdit(change *ledgerv1.Change) (e edit, err error) {
 	key := change.GetOld().GetKey()
+	e.value = change.GetValue()
 	if name, ok := strings.CutPrefix(key, ledgerv1.VMPrefix); ok {
 		e.vm, err = parseVersions(change, name, func(vm *fleet.VM) string { return vm.Name })
 	} else if name, ok := strings.CutPrefix(key, ledgerv1.HostPrefix); ok {
 		e.host, err = parseVersions(change, name, func(host *fleet.Host) string { return host.Name })
 	} else if key == "" {
-		err = errors.New("it has no key")
+		err = errors.New("the change has no key")
 	}
 	return e, err
 }
@@ -82,45 +110,79 @@ func parseVersions[T any](change *ledgerv1.Change, name string, nameOf func(*T) 
 	return v, err
 }
 
-func (e edit) permitted(caller pki.Peer, incarnation string) bool {
+// check says why the caller may not make the edit, or returns nil.
+func (e edit) check(self *pki.Identity, caller pki.Peer, incarnation string) error {
 	switch {
 	case caller.Role == pki.Controller, caller.Role == pki.Operator, caller.Role == pki.Store:
-		return true
+		return nil
 	case caller.Role != pki.Host:
-		return false
+		return fmt.Errorf("a %s may only read", caller.Role)
 	case e.vm.next != nil:
-		return hostMayWrite(caller.Name, e.vm.old, *e.vm.next, incarnation)
+		return errors.Join(checkEncoding(e.value, e.vm.next), checkVM(self, caller.Name, e.vm, incarnation))
 	case e.host.next != nil:
-		old, next := e.host.old, e.host.next
-		if old == nil {
-			old = new(fleet.Host)
-		}
-		return next.Name == caller.Name && next.Cordoned == old.Cordoned && next.Down == old.Down
+		return errors.Join(checkEncoding(e.value, e.host.next), checkHost(caller.Name, e.host))
 	}
-	return false
+	return errors.New("a host may write only its own record and those of its VMs, and may delete nothing")
 }
 
-// hostMayWrite lets a host change a VM that it owns or is in the middle of
-// moving, and claim a running copy that the ledger has forgotten or is unsure
-// of. It can never give a VM to another host, or another address to a VM.
-func hostMayWrite(host string, old *fleet.VM, next fleet.VM, incarnation string) bool {
-	if next.Host == host && (old == nil || old.Incarnation != incarnation) {
-		return true
+// checkEncoding requires the one encoding that package ledger produces. A swap
+// compares bytes, so nobody could replace a record that had any other.
+func checkEncoding(value []byte, record any) error {
+	if canonical, _ := json.Marshal(record); !bytes.Equal(value, canonical) {
+		return errors.New("the record is not encoded as this version of Ferry encodes it")
 	}
-	party := old != nil && (old.Host == host || old.Move.UnderWay() && (old.Move.From == host || old.Move.To == host))
-	return party && next.Spec == old.Spec && (next.Host == host || next.Host == old.Host) && next.Sequence >= old.Sequence
+	return nil
 }
 
-// aboveTombstones checks that each new VM starts above the tombstone of its
-// route, and returns conditions that keep it so. That also stops a late
-// duplicate of a VM's creation from bringing it back once it is deleted.
-func aboveTombstones(ctx context.Context, r *replica.Replica, births []fleet.VM) (guards []*ledgerv1.Change, err error) {
-	if len(births) == 0 {
+func checkVM(self *pki.Identity, host string, vm versions[fleet.VM], incarnation string) error {
+	old := handover.Record{Incarnation: incarnation}
+	if vm.old != nil {
+		old.VM, old.Exists = *vm.old, true
+	}
+	if len(vm.next.Incarnation) > maxNameBytes {
+		return errors.New("the record's incarnation is too long")
+	}
+	if err := handover.CheckWrite(host, old, *vm.next); err != nil || vm.next.Permit == old.VM.Permit {
+		return err
+	}
+	return self.VerifyPermit(*vm.next)
+}
+
+// checkHost lets a host describe itself. Once it is registered, the changes that
+// would draw VMs to it or affect the plans for a rack need an operator's cordon.
+func checkHost(name string, host versions[fleet.Host]) error {
+	next, old := *host.next, fleet.Host{}
+	if host.old != nil {
+		old = *host.old
+	}
+	reshaped := next.Memory > old.Memory || next.Rack != old.Rack || next.Uplink != old.Uplink
+	switch {
+	case next.Name != name:
+		return errors.New("the record is another host's")
+	case next.Cordoned != old.Cordoned || next.Down != old.Down || !next.HasAgent():
+		return errors.New("only an operator says that a host is cordoned, down, simulated or a third party")
+	case !next.Addr.Is4() || next.Addr.IsUnspecified() || next.Addr.IsMulticast():
+		return fmt.Errorf("a host needs an IPv4 unicast address, not %v", next.Addr)
+	case next.Memory < 0 || next.Link < 0 || next.Uplink < 0 || next.Memory > 0 && next.Link == 0:
+		return errors.New("a host's memory and rates cannot be negative, and one that takes VMs needs a link")
+	case len(next.Rack) > maxNameBytes || len(next.Accelerator) > maxNameBytes:
+		return fmt.Errorf("a rack's name has at most %d bytes", maxNameBytes)
+	case host.old != nil && reshaped && !old.Cordoned:
+		return fmt.Errorf("a host must be cordoned to get more memory, another rack or another uplink; run `ferry cordon %s`, and uncordon it once `ferry host list` shows the change", name)
+	}
+	return nil
+}
+
+// aboveTombstones checks that each added VM is above the tombstone of its route,
+// and returns conditions that keep it so. That also stops a late duplicate of a
+// VM's creation from bringing it back once it is deleted.
+func aboveTombstones(ctx context.Context, r *replica.Replica, added []newRoute) (guards []*ledgerv1.Change, err error) {
+	if len(added) == 0 {
 		return nil, nil
 	}
-	keys := make([]string, len(births))
-	for i, vm := range births {
-		keys[i] = ledgerv1.TombstoneKey(vm.NIC)
+	keys := make([]string, len(added))
+	for i, route := range added {
+		keys[i] = ledgerv1.TombstoneKey(route.vm.NIC)
 	}
 	found, err := r.Read(ctx, keys)
 	if err != nil {
@@ -128,9 +190,9 @@ func aboveTombstones(ctx context.Context, r *replica.Replica, births []fleet.VM)
 	}
 	for i, record := range found.Records {
 		var tombstone ledger.Tombstone
-		if vm := births[i]; json.Unmarshal(record.Value, &tombstone) == nil && vm.Sequence <= tombstone.Sequence {
-			return nil, connect.NewError(connect.CodeFailedPrecondition,
-				fmt.Errorf("%s starts at sequence %d, but its MAC %s was deleted at %d; start above that", vm.Name, vm.Sequence, vm.MAC, tombstone.Sequence))
+		if route := added[i]; json.Unmarshal(record.Value, &tombstone) == nil && route.sequence <= tombstone.Sequence {
+			return nil, connect.NewError(route.refusal, fmt.Errorf("%s is at sequence %d, but the VM with its MAC %s was deleted at %d",
+				route.vm.Name, route.sequence, route.vm.MAC, tombstone.Sequence))
 		}
 		guards = append(guards, &ledgerv1.Change{Old: record})
 	}

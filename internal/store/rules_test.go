@@ -2,6 +2,8 @@ package store
 
 import (
 	"encoding/json"
+	"math"
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -10,67 +12,95 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
-// record reads "a" (owned by a), "b a>b settled", and the suffixes "stale",
-// "rewound" and "moved-tenant". The empty story is an absent record.
-func record(story string) []byte {
-	words := strings.Fields(story)
-	if len(words) == 0 {
-		return []byte{}
-	}
-	vm := fleet.VM{Spec: fleet.Spec{Name: "db"}, Host: words[0], Sequence: 5, Incarnation: "now"}
-	for _, word := range words[1:] {
-		switch from, to, move := strings.Cut(word, ">"); {
-		case move:
-			vm.Move.From, vm.Move.To = from, to
-		case word == "stale":
-			vm.Incarnation = "then"
-		case word == "rewound":
-			vm.Sequence--
-		case word == "moved-tenant":
-			vm.VNI++
-		default:
-			vm.Move.State = fleet.MoveState(word)
-		}
-	}
-	value, _ := json.Marshal(vm)
-	return value
-}
+var (
+	authority = must.Get(pki.NewAuthority())
+	self      = must.Get(authority.Identity(pki.Store, "store"))
+	hostA     = pki.Peer{Role: pki.Host, Name: "a"}
+)
 
 func write(key string, old, next []byte) *ledgerv1.WriteRequest {
 	return &ledgerv1.WriteRequest{Incarnation: "now", Changes: []*ledgerv1.Change{{Old: &ledgerv1.Record{Key: key, Value: old}, Value: next}}}
 }
 
-func TestWhatAHostMayDoToAVM(t *testing.T) {
-	tests := []struct {
-		name, host, old, next string
-		allowed               bool
-	}{
-		{"the owner opens a move", "a", "a", "a a>b open", true},
-		{"the destination settles", "b", "a a>b open", "b a>b settled", true},
-		{"or aborts, having destroyed its copy", "b", "a a>b open", "a a>b aborted", true},
-		{"even after a restore", "b", "a a>b open stale", "a a>b aborted stale", true},
-		{"a host claims a stale record", "c", "a stale", "c", true},
-		{"a host writes a forgotten record", "c", "", "c", true},
+// claimAfterAWipe is the record that host a writes for a VM which the authority gave it.
+func claimAfterAWipe(by *pki.Authority) fleet.VM {
+	vm := fleet.VM{Spec: fleet.Spec{Name: "db", NIC: fleet.NIC{VNI: 1}, Guest: fleet.Guest{Disk: "/guests/db"}}, Host: "a", Sequence: 1}
+	label := handover.Label{Sequence: 1, Incarnation: "then", Permit: by.PermitToRun(vm)}
+	return must.Get(handover.Claim(handover.Record{Incarnation: "now"}, vm.Spec, label, "a"))
+}
 
-		{"a stranger takes a VM", "c", "a", "c", false},
-		{"or opens a move to itself", "c", "a", "a a>c open", false},
-		{"or settles another's move", "c", "a a>b open", "c a>b settled", false},
-		{"or gives a stale VM away", "c", "a stale", "b", false},
-		{"or invents a VM elsewhere", "c", "", "b", false},
-		{"the old source takes it back once it has settled", "a", "b a>b settled", "a a>b aborted", false},
-		{"the destination settles after the abort", "b", "a a>b aborted", "b a>b settled", false},
-		{"the owner pushes its VM on another", "a", "a", "b", false},
-		{"or moves it into another tenant", "a", "a", "a moved-tenant", false},
-		{"or lowers its sequence", "a", "a", "a rewound", false},
-		{"or deletes it", "a", "a", "", false},
+// Package handover tests which steps a host may take. This tests that the store
+// lets it take them only with what a controller signed.
+func TestAHostCannotForgeAPermit(t *testing.T) {
+	tests := []struct {
+		name    string
+		edit    func(*fleet.VM)
+		allowed bool
+	}{
+		{"an honest claim", func(*fleet.VM) {}, true},
+		{"a policy that an operator has changed since", func(vm *fleet.VM) { vm.Policy = fleet.DefaultPolicy }, true},
+		{"another disk", func(vm *fleet.VM) { vm.Guest.Disk = "/etc/shadow" }, false},
+		{"another VM's MAC", func(vm *fleet.VM) { vm.MAC[5]++ }, false},
+		{"another VM's IP address", func(vm *fleet.VM) { vm.IP = netip.MustParseAddr("100.64.0.9") }, false},
+		{"another tenant", func(vm *fleet.VM) { vm.VNI++ }, false},
+		{"more memory", func(vm *fleet.VM) { vm.Memory++ }, false},
+		{"the highest sequence", func(vm *fleet.VM) { vm.Sequence = math.MaxUint32 }, false},
+		{"a later serial", func(vm *fleet.VM) { vm.Permit.Serial++ }, false},
+		{"no signature", func(vm *fleet.VM) { vm.Permit.Signature = "" }, false},
+		{"a padded signature", func(vm *fleet.VM) { vm.Permit.Signature += "\n" }, false},
+		{"no permit", func(vm *fleet.VM) { vm.Permit = fleet.Permit{} }, false},
+		{"another cluster's permit", func(vm *fleet.VM) { *vm = claimAfterAWipe(must.Get(pki.NewAuthority())) }, false},
 	}
 	for _, test := range tests {
-		_, err := vet(pki.Peer{Role: pki.Host, Name: test.host}, write("vm/db", record(test.old), record(test.next)))
+		vm := claimAfterAWipe(authority)
+		test.edit(&vm)
+		_, err := checkWrite(self, hostA, write("vm/db", nil, must.Get(json.Marshal(vm))))
 		if test.allowed && err != nil || !test.allowed && connect.CodeOf(err) != connect.CodePermissionDenied {
 			t.Errorf("%s: got %v", test.name, err)
+		}
+	}
+}
+
+// A controller swaps against the bytes that it would have written itself.
+func TestAHostCannotMakeARecordThatNobodyCanReplace(t *testing.T) {
+	value := append(must.Get(json.Marshal(claimAfterAWipe(authority))), ' ')
+	if _, err := checkWrite(self, hostA, write("vm/db", nil, value)); connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestWhatAHostMaySayOfItself(t *testing.T) {
+	tests := []struct {
+		name               string
+		edit               func(*fleet.Host)
+		always, ifCordoned bool
+	}{
+		{"less memory", func(h *fleet.Host) { h.Memory /= 2 }, true, true},
+		{"a new address", func(h *fleet.Host) { h.Addr = h.Addr.Next() }, true, true},
+		{"more memory, to attract VMs", func(h *fleet.Host) { h.Memory *= 2 }, false, true},
+		{"another rack", func(h *fleet.Host) { h.Rack = "r1" }, false, true},
+		{"a slow uplink, to stall its rack's drain", func(h *fleet.Host) { h.Uplink = 1 }, false, true},
+		{"no address, which no forwarder can take", func(h *fleet.Host) { h.Addr = netip.Addr{} }, false, false},
+		{"an IPv6 address", func(h *fleet.Host) { h.Addr = netip.IPv6Loopback() }, false, false},
+		{"no link", func(h *fleet.Host) { h.Link = 0 }, false, false},
+		{"that it is a third party", func(h *fleet.Host) { h.ThirdParty = true }, false, false},
+		{"that it is down", func(h *fleet.Host) { h.Down = true }, false, false},
+		{"a change of its cordon", func(h *fleet.Host) { h.Cordoned = !h.Cordoned }, false, false},
+		{"a huge name for its rack", func(h *fleet.Host) { h.Rack = strings.Repeat("r", 1<<20) }, false, false},
+	}
+	for _, test := range tests {
+		for cordoned, allowed := range map[bool]bool{false: test.always, true: test.ifCordoned} {
+			old := fleet.Host{Name: "a", Rack: "r0", Addr: netip.MustParseAddr("10.0.0.1"), Memory: fleet.GiB, Link: fleet.Gbit, Cordoned: cordoned}
+			next := old
+			test.edit(&next)
+			if _, err := checkWrite(self, hostA, write("host/a", must.Get(json.Marshal(old)), must.Get(json.Marshal(next)))); (err == nil) != allowed {
+				t.Errorf("%s, cordoned %v: got %v", test.name, cordoned, err)
+			}
 		}
 	}
 }
@@ -83,11 +113,11 @@ func TestWhoMayWriteTheRest(t *testing.T) {
 		key, old, next string
 		want           connect.Code
 	}{
-		{"a host registers", pki.Host, "host/a", "", `{"name":"a"}`, 0},
-		{"but not as another", pki.Host, "host/b", "", `{"name":"b"}`, denied},
+		{"a host registers", pki.Host, "host/a", "", `{"name":"a","rack":"","addr":"10.0.0.1"}`, 0},
+		{"but not as another", pki.Host, "host/b", "", `{"name":"b","rack":"","addr":"10.0.0.1"}`, denied},
 		{"nor under another's key", pki.Host, "host/b", "", `{"name":"a"}`, invalid},
-		{"nor lifts its own cordon", pki.Host, "host/a", `{"name":"a","cordoned":true}`, `{"name":"a"}`, denied},
-		{"nor its revocation", pki.Host, "revoked", `{"host a":1}`, "", denied},
+		{"nor deletes its VM", pki.Host, "vm/db", `{"name":"db","host":"a"}`, "", denied},
+		{"nor lifts its revocation", pki.Host, "revoked", `{"host a":1}`, "", denied},
 		{"nor writes a token", pki.Host, "document/invitation/x", "", "{}", denied},
 		{"nor a tombstone", pki.Host, "tombstone/1/x", "", "{}", denied},
 		{"a viewer changes nothing", pki.Viewer, "host/a", "", `{"name":"a"}`, denied},
@@ -96,29 +126,29 @@ func TestWhoMayWriteTheRest(t *testing.T) {
 		{"but not with garbage", pki.Controller, "vm/db", "", `{"name":`, invalid},
 	}
 	for _, test := range tests {
-		_, err := vet(pki.Peer{Role: test.role, Name: "a"}, write(test.key, []byte(test.old), []byte(test.next)))
+		_, err := checkWrite(self, pki.Peer{Role: test.role, Name: "a"}, write(test.key, []byte(test.old), []byte(test.next)))
 		if test.want == 0 && err != nil || test.want != 0 && connect.CodeOf(err) != test.want {
 			t.Errorf("%s: got %v, want %v", test.name, err, test.want)
 		}
 	}
 }
 
-func FuzzVet(f *testing.F) {
-	seed, _ := proto.Marshal(write("vm/db", record("a a>b open"), record("b a>b settled")))
+func FuzzCheckWrite(f *testing.F) {
+	seed, _ := proto.Marshal(write("vm/db", nil, must.Get(json.Marshal(claimAfterAWipe(authority)))))
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, wire []byte) {
 		var req ledgerv1.WriteRequest
 		if proto.Unmarshal(wire, &req) != nil {
 			return
 		}
-		if _, err := vet(pki.Peer{Role: pki.Viewer, Name: "a"}, &req); err == nil {
+		if _, err := checkWrite(self, pki.Peer{Role: pki.Viewer, Name: "a"}, &req); err == nil {
 			t.Error("a viewer may write")
 		}
-		if _, err := vet(pki.Peer{Role: pki.Host, Name: "b"}, &req); err != nil {
+		if _, err := checkWrite(self, pki.Peer{Role: pki.Host, Name: "a"}, &req); err != nil {
 			return
 		}
 		for _, change := range req.Changes {
-			if key := change.Old.Key; key != "host/b" && !strings.HasPrefix(key, "vm/") || len(change.Value) == 0 {
+			if key := change.Old.Key; key != "host/a" && !strings.HasPrefix(key, "vm/") || len(change.Value) == 0 {
 				t.Errorf("a host may write %q to %s", change.Value, key)
 			}
 		}

@@ -30,7 +30,7 @@ func (s service) Read(ctx context.Context, req *connect.Request[ledgerv1.ReadReq
 
 func (s service) Write(ctx context.Context, req *connect.Request[ledgerv1.WriteRequest]) (*connect.Response[ledgerv1.WriteResponse], error) {
 	began, changes := time.Now(), req.Msg.Changes
-	births, err := vet(daemon.Caller(ctx), req.Msg)
+	added, err := checkWrite(s.Identity, daemon.Caller(ctx), req.Msg)
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
 		s.metrics.denied.Inc()
 		s.Log.Warn("denied a write", "error", err)
@@ -42,7 +42,7 @@ func (s service) Write(ctx context.Context, req *connect.Request[ledgerv1.WriteR
 		if req.Msg.Incarnation != r.Cluster.Incarnation {
 			return r.Read(ctx, replica.Keys(changes))
 		}
-		guards, err := aboveTombstones(ctx, r, births)
+		guards, err := aboveTombstones(ctx, r, added)
 		if err != nil {
 			return nil, err
 		}

@@ -70,7 +70,7 @@ func Run(ctx context.Context, node *daemon.Node) error {
 	m := &member{
 		Node:    node,
 		members: members,
-		disk:    replica.Disk{Dir: node.Data, Certs: node.Certs},
+		disk:    replica.Disk{Dir: node.Data, Certs: node.Certs, Identity: node.Identity},
 		peers:   daemon.Client(node.Identity, pki.Store, ""),
 	}
 	defer m.peers.CloseIdleConnections()
@@ -97,14 +97,19 @@ func (m *member) keepPlace(ctx context.Context) error {
 			m.replica.Close()
 		}
 	}()
+	var trust roster.Trust
 	var waited time.Duration // with a step that it is reluctant to take
 	for looked := time.Now(); ctx.Err() == nil; {
 		if err := m.mature(ctx); err != nil {
 			return err
 		}
 		self := m.report()
+		revocations := m.Identity.Revocations().Count(pki.Store)
 		others := m.poll(ctx)
 		step := m.next(self, others)
+		if leave, must := trust.Next(revocations, self, others); must && step.Action == roster.Stay {
+			step = leave
+		}
 		m.explain(step)
 		waited, looked = waited+min(time.Since(looked), longestRound), time.Now()
 		if !step.Reluctant {

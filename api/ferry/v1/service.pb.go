@@ -1344,8 +1344,9 @@ type AuditRoutesResponse struct {
 	// How many endpoints answered.
 	Endpoints int32 `protobuf:"varint,1,opt,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// Those that did not, and are neither declared down nor third parties.
-	Unanswered    []string      `protobuf:"bytes,2,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
-	Wrong         []*WrongRoute `protobuf:"bytes,3,rep,name=wrong,proto3" json:"wrong,omitempty"`
+	Unanswered    []string       `protobuf:"bytes,2,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
+	Wrong         []*WrongRoute  `protobuf:"bytes,3,rep,name=wrong,proto3" json:"wrong,omitempty"`
+	WrongRecords  []*WrongRecord `protobuf:"bytes,4,rep,name=wrong_records,json=wrongRecords,proto3" json:"wrong_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1401,6 +1402,84 @@ func (x *AuditRoutesResponse) GetWrong() []*WrongRoute {
 	return nil
 }
 
+func (x *AuditRoutesResponse) GetWrongRecords() []*WrongRecord {
+	if x != nil {
+		return x.WrongRecords
+	}
+	return nil
+}
+
+// A WrongRecord is a VM's record that contradicts another record, or what a host
+// says that it runs.
+type WrongRecord struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Vm       string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	Problem  string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
+	Repaired bool                   `protobuf:"varint,3,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	// What was done, or what is left to do.
+	Remedy        string `protobuf:"bytes,4,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WrongRecord) Reset() {
+	*x = WrongRecord{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrongRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrongRecord) ProtoMessage() {}
+
+func (x *WrongRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrongRecord.ProtoReflect.Descriptor instead.
+func (*WrongRecord) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *WrongRecord) GetVm() string {
+	if x != nil {
+		return x.Vm
+	}
+	return ""
+}
+
+func (x *WrongRecord) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *WrongRecord) GetRepaired() bool {
+	if x != nil {
+		return x.Repaired
+	}
+	return false
+}
+
+func (x *WrongRecord) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
 // A WrongRoute is one way in which some endpoints disagreed with the ledger.
 type WrongRoute struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1419,7 +1498,7 @@ type WrongRoute struct {
 
 func (x *WrongRoute) Reset() {
 	*x = WrongRoute{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1510,7 @@ func (x *WrongRoute) String() string {
 func (*WrongRoute) ProtoMessage() {}
 
 func (x *WrongRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1523,7 @@ func (x *WrongRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRoute.ProtoReflect.Descriptor instead.
 func (*WrongRoute) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WrongRoute) GetSubject() string {
@@ -1501,7 +1580,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1592,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1605,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SubmitJobRequest) GetOrder() *Order {
@@ -1554,7 +1633,7 @@ type SubmitJobResponse struct {
 
 func (x *SubmitJobResponse) Reset() {
 	*x = SubmitJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1645,7 @@ func (x *SubmitJobResponse) String() string {
 func (*SubmitJobResponse) ProtoMessage() {}
 
 func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1658,7 @@ func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobResponse.ProtoReflect.Descriptor instead.
 func (*SubmitJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SubmitJobResponse) GetJob() *Job {
@@ -1598,7 +1677,7 @@ type WatchJobRequest struct {
 
 func (x *WatchJobRequest) Reset() {
 	*x = WatchJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1689,7 @@ func (x *WatchJobRequest) String() string {
 func (*WatchJobRequest) ProtoMessage() {}
 
 func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1702,7 @@ func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchJobRequest) GetId() string {
@@ -1642,7 +1721,7 @@ type WatchJobResponse struct {
 
 func (x *WatchJobResponse) Reset() {
 	*x = WatchJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1733,7 @@ func (x *WatchJobResponse) String() string {
 func (*WatchJobResponse) ProtoMessage() {}
 
 func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1746,7 @@ func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchJobResponse) GetJob() *Job {
@@ -1694,7 +1773,7 @@ type SteerJobRequest struct {
 
 func (x *SteerJobRequest) Reset() {
 	*x = SteerJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1785,7 @@ func (x *SteerJobRequest) String() string {
 func (*SteerJobRequest) ProtoMessage() {}
 
 func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1798,7 @@ func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobRequest.ProtoReflect.Descriptor instead.
 func (*SteerJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SteerJobRequest) GetId() string {
@@ -1760,7 +1839,7 @@ type SteerJobResponse struct {
 
 func (x *SteerJobResponse) Reset() {
 	*x = SteerJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1851,7 @@ func (x *SteerJobResponse) String() string {
 func (*SteerJobResponse) ProtoMessage() {}
 
 func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1864,7 @@ func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobResponse.ProtoReflect.Descriptor instead.
 func (*SteerJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SteerJobResponse) GetJob() *Job {
@@ -1804,7 +1883,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1895,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1908,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -1848,7 +1927,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1939,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1952,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -1895,7 +1974,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1986,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +1999,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListJobsRequest) GetVm() string {
@@ -1946,7 +2025,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2037,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2050,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -2054,13 +2133,19 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\aLaggard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x14\n" +
-	"\x12AuditRoutesRequest\"\x7f\n" +
+	"\x12AuditRoutesRequest\"\xbb\x01\n" +
 	"\x13AuditRoutesResponse\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x01(\x05R\tendpoints\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x02 \x03(\tR\n" +
 	"unanswered\x12*\n" +
-	"\x05wrong\x18\x03 \x03(\v2\x14.ferry.v1.WrongRouteR\x05wrong\"\xa6\x01\n" +
+	"\x05wrong\x18\x03 \x03(\v2\x14.ferry.v1.WrongRouteR\x05wrong\x12:\n" +
+	"\rwrong_records\x18\x04 \x03(\v2\x15.ferry.v1.WrongRecordR\fwrongRecords\"k\n" +
+	"\vWrongRecord\x12\x0e\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x18\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x1a\n" +
+	"\brepaired\x18\x03 \x01(\bR\brepaired\x12\x16\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xa6\x01\n" +
 	"\n" +
 	"WrongRoute\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
@@ -2131,7 +2216,7 @@ func file_api_ferry_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_service_proto_rawDescData
 }
 
-var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),      // 0: ferry.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),     // 1: ferry.v1.GetLeaderResponse
@@ -2161,89 +2246,91 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*Laggard)(nil),               // 25: ferry.v1.Laggard
 	(*AuditRoutesRequest)(nil),    // 26: ferry.v1.AuditRoutesRequest
 	(*AuditRoutesResponse)(nil),   // 27: ferry.v1.AuditRoutesResponse
-	(*WrongRoute)(nil),            // 28: ferry.v1.WrongRoute
-	(*SubmitJobRequest)(nil),      // 29: ferry.v1.SubmitJobRequest
-	(*SubmitJobResponse)(nil),     // 30: ferry.v1.SubmitJobResponse
-	(*WatchJobRequest)(nil),       // 31: ferry.v1.WatchJobRequest
-	(*WatchJobResponse)(nil),      // 32: ferry.v1.WatchJobResponse
-	(*SteerJobRequest)(nil),       // 33: ferry.v1.SteerJobRequest
-	(*SteerJobResponse)(nil),      // 34: ferry.v1.SteerJobResponse
-	(*GetJobRequest)(nil),         // 35: ferry.v1.GetJobRequest
-	(*GetJobResponse)(nil),        // 36: ferry.v1.GetJobResponse
-	(*ListJobsRequest)(nil),       // 37: ferry.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 38: ferry.v1.ListJobsResponse
-	(*Spec)(nil),                  // 39: ferry.v1.Spec
-	(*VM)(nil),                    // 40: ferry.v1.VM
-	(*Policy)(nil),                // 41: ferry.v1.Policy
-	(*Host)(nil),                  // 42: ferry.v1.Host
-	(*durationpb.Duration)(nil),   // 43: google.protobuf.Duration
-	(*Blocker)(nil),               // 44: ferry.v1.Blocker
-	(*Order)(nil),                 // 45: ferry.v1.Order
-	(*Job)(nil),                   // 46: ferry.v1.Job
+	(*WrongRecord)(nil),           // 28: ferry.v1.WrongRecord
+	(*WrongRoute)(nil),            // 29: ferry.v1.WrongRoute
+	(*SubmitJobRequest)(nil),      // 30: ferry.v1.SubmitJobRequest
+	(*SubmitJobResponse)(nil),     // 31: ferry.v1.SubmitJobResponse
+	(*WatchJobRequest)(nil),       // 32: ferry.v1.WatchJobRequest
+	(*WatchJobResponse)(nil),      // 33: ferry.v1.WatchJobResponse
+	(*SteerJobRequest)(nil),       // 34: ferry.v1.SteerJobRequest
+	(*SteerJobResponse)(nil),      // 35: ferry.v1.SteerJobResponse
+	(*GetJobRequest)(nil),         // 36: ferry.v1.GetJobRequest
+	(*GetJobResponse)(nil),        // 37: ferry.v1.GetJobResponse
+	(*ListJobsRequest)(nil),       // 38: ferry.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 39: ferry.v1.ListJobsResponse
+	(*Spec)(nil),                  // 40: ferry.v1.Spec
+	(*VM)(nil),                    // 41: ferry.v1.VM
+	(*Policy)(nil),                // 42: ferry.v1.Policy
+	(*Host)(nil),                  // 43: ferry.v1.Host
+	(*durationpb.Duration)(nil),   // 44: google.protobuf.Duration
+	(*Blocker)(nil),               // 45: ferry.v1.Blocker
+	(*Order)(nil),                 // 46: ferry.v1.Order
+	(*Job)(nil),                   // 47: ferry.v1.Job
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	3,  // 0: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
-	39, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
-	40, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
-	40, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
-	41, // 4: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
-	40, // 5: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
-	40, // 6: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
-	42, // 7: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
-	42, // 8: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
-	42, // 9: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
-	43, // 10: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
-	44, // 11: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
+	40, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
+	41, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
+	41, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
+	42, // 4: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
+	41, // 5: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
+	41, // 6: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
+	43, // 7: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
+	43, // 8: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
+	43, // 9: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
+	44, // 10: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
+	45, // 11: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
 	25, // 12: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
-	28, // 13: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
-	45, // 14: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	43, // 15: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
-	46, // 16: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	46, // 17: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	46, // 18: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	46, // 19: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	46, // 20: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,  // 21: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	2,  // 22: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	5,  // 23: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	7,  // 24: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	9,  // 25: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	11, // 26: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	13, // 27: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	15, // 28: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	17, // 29: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	19, // 30: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	21, // 31: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	23, // 32: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	26, // 33: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	29, // 34: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	31, // 35: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	33, // 36: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	35, // 37: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	37, // 38: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 39: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	4,  // 40: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	6,  // 41: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	8,  // 42: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	10, // 43: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	12, // 44: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	14, // 45: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	16, // 46: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	18, // 47: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	20, // 48: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	22, // 49: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	24, // 50: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	27, // 51: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	30, // 52: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	32, // 53: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	34, // 54: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	36, // 55: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	38, // 56: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	39, // [39:57] is the sub-list for method output_type
-	21, // [21:39] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	29, // 13: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
+	28, // 14: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
+	46, // 15: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	44, // 16: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
+	47, // 17: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	47, // 18: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	47, // 19: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	47, // 20: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	47, // 21: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,  // 22: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	2,  // 23: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	5,  // 24: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	7,  // 25: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	9,  // 26: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	11, // 27: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	13, // 28: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	15, // 29: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	17, // 30: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	19, // 31: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	21, // 32: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	23, // 33: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	26, // 34: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	30, // 35: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	32, // 36: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	34, // 37: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	36, // 38: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	38, // 39: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	1,  // 40: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	4,  // 41: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	6,  // 42: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	8,  // 43: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	10, // 44: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	12, // 45: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	14, // 46: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	16, // 47: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	18, // 48: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	20, // 49: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	22, // 50: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	24, // 51: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	27, // 52: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	31, // 53: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	33, // 54: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	35, // 55: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	37, // 56: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	39, // 57: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	40, // [40:58] is the sub-list for method output_type
+	22, // [22:40] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }
@@ -2254,14 +2341,14 @@ func file_api_ferry_v1_service_proto_init() {
 	file_api_ferry_v1_fleet_proto_init()
 	file_api_ferry_v1_job_proto_init()
 	file_api_ferry_v1_service_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_ferry_v1_service_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_service_proto_rawDesc), len(file_api_ferry_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

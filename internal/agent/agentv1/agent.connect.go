@@ -81,7 +81,7 @@ type AgentServiceClient interface {
 	Cancel(context.Context, *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error)
 	// Recover resumes an in-doubt VM from this host's copy.
 	Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error)
-	// Reassert advertises a running VM again at a sequence above the one given.
+	// Reassert makes a running VM and its record agree, and advertises it again.
 	Reassert(context.Context, *connect.Request[ReassertRequest]) (*connect.Response[ReassertResponse], error)
 }
 
@@ -258,7 +258,7 @@ type AgentServiceHandler interface {
 	Cancel(context.Context, *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error)
 	// Recover resumes an in-doubt VM from this host's copy.
 	Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error)
-	// Reassert advertises a running VM again at a sequence above the one given.
+	// Reassert makes a running VM and its record agree, and advertises it again.
 	Reassert(context.Context, *connect.Request[ReassertRequest]) (*connect.Response[ReassertResponse], error)
 }
 

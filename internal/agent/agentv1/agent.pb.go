@@ -82,7 +82,7 @@ func (x Progress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Progress_Stage.Descriptor instead.
 func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type StartRequest struct {
@@ -869,7 +869,9 @@ type SendRequest struct {
 	PathRate float64 `protobuf:"fixed64,5,opt,name=path_rate,json=pathRate,proto3" json:"path_rate,omitempty"`
 	Share    *Share  `protobuf:"bytes,6,opt,name=share,proto3" json:"share,omitempty"`
 	// The profile that the move was planned with.
-	Profile       *Profile `protobuf:"bytes,7,opt,name=profile,proto3" json:"profile,omitempty"`
+	Profile *Profile `protobuf:"bytes,7,opt,name=profile,proto3" json:"profile,omitempty"`
+	// The store opens the move only with this.
+	Permit        *Permit `protobuf:"bytes,8,opt,name=permit,proto3" json:"permit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +955,98 @@ func (x *SendRequest) GetProfile() *Profile {
 	return nil
 }
 
+func (x *SendRequest) GetPermit() *Permit {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
+}
+
+// A Permit is a fleet.Permit.
+type Permit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        int64                  `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Sequence      uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Host          string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	Move          string                 `protobuf:"bytes,4,opt,name=move,proto3" json:"move,omitempty"`
+	To            string                 `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
+	Signature     string                 `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Permit) Reset() {
+	*x = Permit{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Permit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Permit) ProtoMessage() {}
+
+func (x *Permit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Permit.ProtoReflect.Descriptor instead.
+func (*Permit) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Permit) GetSerial() int64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Permit) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Permit) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Permit) GetMove() string {
+	if x != nil {
+		return x.Move
+	}
+	return ""
+}
+
+func (x *Permit) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Permit) GetSignature() string {
+	if x != nil {
+		return x.Signature
+	}
+	return ""
+}
+
 // A Share is what a move may take of its path.
 type Share struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -967,7 +1061,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1073,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1086,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{16}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Share) GetRate() float64 {
@@ -1030,7 +1124,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1136,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1149,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Progress) GetStage() Progress_Stage {
@@ -1118,7 +1212,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1224,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1237,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -1175,7 +1269,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1281,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1294,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{19}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 type CancelRequest struct {
@@ -1214,7 +1308,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1320,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1333,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -1271,7 +1365,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1377,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1390,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 type RecoverRequest struct {
@@ -1310,7 +1404,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1416,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1429,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -1361,7 +1455,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1467,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1480,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -1399,14 +1493,13 @@ func (x *RecoverResponse) GetSequence() uint32 {
 type ReassertRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	Above         uint32                 `protobuf:"varint,2,opt,name=above,proto3" json:"above,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1511,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1524,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -1439,13 +1532,6 @@ func (x *ReassertRequest) GetVm() string {
 		return x.Vm
 	}
 	return ""
-}
-
-func (x *ReassertRequest) GetAbove() uint32 {
-	if x != nil {
-		return x.Above
-	}
-	return 0
 }
 
 type ReassertResponse struct {
@@ -1457,7 +1543,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1555,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1568,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -1551,7 +1637,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\tobstacles\x18\x01 \x03(\v2,.ferry.agent.v1.AdmitResponse.ObstaclesEntryR\tobstacles\x1a<\n" +
 	"\x0eObstaclesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8f\x02\n" +
 	"\vSendRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12\x0e\n" +
@@ -1560,7 +1646,15 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"deadlineNs\x12\x1b\n" +
 	"\tpath_rate\x18\x05 \x01(\x01R\bpathRate\x12+\n" +
 	"\x05share\x18\x06 \x01(\v2\x15.ferry.agent.v1.ShareR\x05share\x121\n" +
-	"\aprofile\x18\a \x01(\v2\x17.ferry.agent.v1.ProfileR\aprofile\"3\n" +
+	"\aprofile\x18\a \x01(\v2\x17.ferry.agent.v1.ProfileR\aprofile\x12.\n" +
+	"\x06permit\x18\b \x01(\v2\x16.ferry.agent.v1.PermitR\x06permit\"\x92\x01\n" +
+	"\x06Permit\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x03R\x06serial\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
+	"\x04move\x18\x04 \x01(\tR\x04move\x12\x0e\n" +
+	"\x02to\x18\x05 \x01(\tR\x02to\x12\x1c\n" +
+	"\tsignature\x18\x06 \x01(\tR\tsignature\"3\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12\x16\n" +
 	"\x06finish\x18\x02 \x01(\bR\x06finish\"\xcd\x02\n" +
@@ -1595,10 +1689,9 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"-\n" +
 	"\x0fRecoverResponse\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\rR\bsequence\"7\n" +
+	"\bsequence\x18\x01 \x01(\rR\bsequence\"!\n" +
 	"\x0fReassertRequest\x12\x0e\n" +
-	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\rR\x05above\".\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\".\n" +
 	"\x10ReassertResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence2\xac\x06\n" +
 	"\fAgentService\x12D\n" +
@@ -1627,7 +1720,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Progress_Stage)(0),      // 0: ferry.agent.v1.Progress.Stage
 	(*StartRequest)(nil),     // 1: ferry.agent.v1.StartRequest
@@ -1646,58 +1739,60 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*AdmitRequest)(nil),     // 14: ferry.agent.v1.AdmitRequest
 	(*AdmitResponse)(nil),    // 15: ferry.agent.v1.AdmitResponse
 	(*SendRequest)(nil),      // 16: ferry.agent.v1.SendRequest
-	(*Share)(nil),            // 17: ferry.agent.v1.Share
-	(*Progress)(nil),         // 18: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),     // 19: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),    // 20: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),    // 21: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),   // 22: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),   // 23: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),  // 24: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),  // 25: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil), // 26: ferry.agent.v1.ReassertResponse
-	nil,                      // 27: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                      // 28: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                      // 29: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*Permit)(nil),           // 17: ferry.agent.v1.Permit
+	(*Share)(nil),            // 18: ferry.agent.v1.Share
+	(*Progress)(nil),         // 19: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),     // 20: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),    // 21: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),    // 22: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),   // 23: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),   // 24: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),  // 25: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),  // 26: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil), // 27: ferry.agent.v1.ReassertResponse
+	nil,                      // 28: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                      // 29: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                      // 30: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	7,  // 0: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	27, // 1: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	28, // 2: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	28, // 1: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	29, // 2: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
 	13, // 3: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	29, // 4: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	17, // 5: ferry.agent.v1.SendRequest.share:type_name -> ferry.agent.v1.Share
+	30, // 4: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	18, // 5: ferry.agent.v1.SendRequest.share:type_name -> ferry.agent.v1.Share
 	12, // 6: ferry.agent.v1.SendRequest.profile:type_name -> ferry.agent.v1.Profile
-	0,  // 7: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Progress.Stage
-	17, // 8: ferry.agent.v1.GrantRequest.share:type_name -> ferry.agent.v1.Share
-	12, // 9: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	1,  // 10: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	3,  // 11: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	5,  // 12: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	8,  // 13: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	10, // 14: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	14, // 15: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	16, // 16: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	19, // 17: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	21, // 18: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	23, // 19: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	25, // 20: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	2,  // 21: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	4,  // 22: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	6,  // 23: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	9,  // 24: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	11, // 25: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	15, // 26: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	18, // 27: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	20, // 28: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	22, // 29: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	24, // 30: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	26, // 31: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	21, // [21:32] is the sub-list for method output_type
-	10, // [10:21] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	17, // 7: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	0,  // 8: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Progress.Stage
+	18, // 9: ferry.agent.v1.GrantRequest.share:type_name -> ferry.agent.v1.Share
+	12, // 10: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	1,  // 11: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	3,  // 12: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	5,  // 13: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	8,  // 14: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	10, // 15: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	14, // 16: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	16, // 17: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	20, // 18: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	22, // 19: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	24, // 20: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	26, // 21: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	2,  // 22: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	4,  // 23: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	6,  // 24: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	9,  // 25: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	11, // 26: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	15, // 27: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	19, // 28: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	21, // 29: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	23, // 30: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	25, // 31: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	27, // 32: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	22, // [22:33] is the sub-list for method output_type
+	11, // [11:22] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
@@ -1711,7 +1806,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -124,6 +124,10 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 		return nil, fmt.Errorf("%s cannot take a %s VM over %d channels", self, spec.Hypervisor, offer.Channels)
 	}
 
+	if err := r.config.Identity.VerifyPermit(opened.VM); err != nil {
+		return nil, err
+	}
+
 	machine := handover.NewDestination(opened)
 	vm, err := r.config.VMs.Stage(ctx, spec, machine.Label())
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/priority"
 )
@@ -40,7 +41,13 @@ func (c *Copy) Apply(ctx context.Context, action handover.Action, results Inbox)
 	}
 	switch action := action.(type) {
 	case handover.Swap:
-		go func() { post(c.host.Records.Swap(ctx, action.Old, action.New)) }()
+		go func() {
+			record, err := c.host.Records.Swap(ctx, action.Old, action.New)
+			if ledger.Denied(err) { // the handover must still learn what the record is now
+				record, err = c.host.Records.Read(ctx, c.spec.Name)
+			}
+			post(record, err)
+		}()
 	case handover.Read:
 		go func() { post(c.host.Records.Read(ctx, c.spec.Name)) }()
 	case handover.Commit:

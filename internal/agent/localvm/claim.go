@@ -5,24 +5,22 @@ import (
 	"fmt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/network/location"
 )
 
-// Claim makes the ledger agree with a running copy, at a sequence above the one
-// given, and advertises the copy. That settles the move that brought the VM here,
-// and aborts one that was to take it away. Only the copy's goroutine may call it.
-func (c *Copy) Claim(ctx context.Context, above uint32) (handover.Record, error) {
+// Claim makes the ledger agree with a running copy, and advertises the copy. That
+// settles the move that brought the VM here, and aborts one that was to take it
+// away. Only the copy's goroutine may call it.
+func (c *Copy) Claim(ctx context.Context) (handover.Record, error) {
 	label, self := c.State().Label, c.host.Self.Name
 	record, err := c.ReadRecord(ctx)
 	for err == nil {
 		want, conflict := handover.Claim(record, c.Spec(), label.Label, self)
 		if conflict != nil {
-			c.log.Error("the VM runs here, but the ledger disagrees; stop the VM or delete it", "because", conflict)
-			c.update(func(s *State) { s.Claimed = true })
-			return record, fmt.Errorf("%s runs on %s, but %w", c.spec.Name, self, conflict)
+			return record, c.giveUpClaim(conflict)
 		}
-		want.Sequence = max(want.Sequence, above+1)
 		if want == record.VM {
 			return record, c.agree(record)
 		}
@@ -31,9 +29,18 @@ func (c *Copy) Claim(ctx context.Context, above uint32) (handover.Record, error)
 		if err := c.PingKeeper(); err != nil {
 			return record, err
 		}
-		record, err = c.host.Records.Swap(ctx, record, want)
+		if record, err = c.host.Records.Swap(ctx, record, want); ledger.Denied(err) {
+			return record, c.giveUpClaim(err)
+		}
 	}
 	return record, err
+}
+
+// giveUpClaim reports a disagreement with the ledger that trying again will not cure.
+func (c *Copy) giveUpClaim(conflict error) error {
+	c.log.Error("the VM runs here, but the ledger disagrees; run `ferry audit`", "because", conflict)
+	c.update(func(s *State) { s.Claimed = true })
+	return fmt.Errorf("%s runs on %s, but %w", c.spec.Name, c.host.Self.Name, conflict)
 }
 
 // agree takes the record's sequence and policy. The keeper learns them before the fabric
@@ -60,8 +67,8 @@ func (c *Copy) advertise(sequence uint32) {
 
 // OpenMove notes the swap that opens a move in the claimed record. The next
 // ReadRecord makes the swap.
-func (c *Copy) OpenMove(claimed handover.Record, move fleet.Move) {
-	c.opening = &handover.Swap{Old: claimed, New: handover.Open(claimed, move.ID, move.To)}
+func (c *Copy) OpenMove(claimed handover.Record, permit fleet.Permit) {
+	c.opening = &handover.Swap{Old: claimed, New: handover.Open(claimed, permit)}
 }
 
 // ReadRecord returns the VM's record, once the swap that opens its move has been
@@ -72,7 +79,7 @@ func (c *Copy) ReadRecord(ctx context.Context) (handover.Record, error) {
 		return c.host.Records.Read(ctx, c.spec.Name)
 	}
 	record, err := c.host.Records.Swap(ctx, c.opening.Old, c.opening.New)
-	if err == nil {
+	if err == nil || ledger.Denied(err) {
 		c.opening = nil
 	}
 	return record, err
@@ -85,16 +92,16 @@ func (c *Copy) AbortMove(ctx context.Context) {
 	if c.State().Gate != fleet.Running {
 		return
 	}
-	if _, err := c.Claim(ctx, 0); err != nil {
+	if _, err := c.Claim(ctx); err != nil {
 		c.log.Warn("the ledger does not yet show that the move was aborted", "error", err)
 	}
 }
 
-// Reassert waits until the VM runs here, claims its record at a sequence above
-// the one given, and returns its sequence. Any goroutine may call it.
-func (c *Copy) Reassert(ctx context.Context, above uint32) (uint32, error) {
+// Reassert waits until the VM runs here, claims its record, and returns its
+// sequence. Any goroutine may call it.
+func (c *Copy) Reassert(ctx context.Context) (uint32, error) {
 	err := c.Do(ctx, func() error {
-		_, err := c.Claim(ctx, above)
+		_, err := c.Claim(ctx)
 		return err
 	})
 	return c.State().Label.Sequence, err

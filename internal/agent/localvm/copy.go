@@ -153,7 +153,7 @@ func (c *Copy) serve(ctx context.Context) {
 	var retry <-chan time.Time
 	for c.State().Gate == fleet.Running && ctx.Err() == nil {
 		if retry == nil && !c.State().Claimed {
-			if _, err := c.Claim(ctx, 0); errors.Is(err, ErrStoreUnavailable) || errors.Is(err, keeper.ErrNoAnswer) {
+			if _, err := c.Claim(ctx); errors.Is(err, ErrStoreUnavailable) || errors.Is(err, keeper.ErrNoAnswer) {
 				retry = time.After(StoreRetryInterval)
 			}
 		}

@@ -38,6 +38,9 @@ func (r Records) Swap(ctx context.Context, old handover.Record, next fleet.VM) (
 	ctx, cancel := context.WithTimeout(ctx, StoreTimeout)
 	defer cancel()
 	entry, _, err := r.Ledger.Swap(ctx, ledger.Entry(old), next)
+	if ledger.Denied(err) {
+		return handover.Record{}, err
+	}
 	return handover.Record(entry), unavailable(err)
 }
 

@@ -104,7 +104,7 @@ func (m *Move) openInLedger() (handover.Record, error) {
 			return handover.Record{}, err
 		}
 		m.peer.to = to
-		return m.vm.Claim(m.copying, 0)
+		return m.vm.Claim(m.copying)
 	})
 	if err != nil {
 		return claimed, err
@@ -112,7 +112,7 @@ func (m *Move) openInLedger() (handover.Record, error) {
 	if claimed.VM.Move.ID == m.move.ID {
 		return claimed, errors.New("the move had already ended")
 	}
-	m.vm.OpenMove(claimed, m.move)
+	m.vm.OpenMove(claimed, m.order.Permit)
 	opened, err := m.retryWhileStoreUnavailable(func() (handover.Record, error) { return m.vm.ReadRecord(m.copying) })
 	if err == nil && !m.vm.State().Label.Opened(opened, m.move.ID) {
 		err = fmt.Errorf("the record of %s changed while its move was being opened", m.spec.Name)

@@ -98,7 +98,7 @@ func moveFrom(t *testing.T, l *slowLedger) *Move {
 		Log: slog.New(slog.DiscardHandler), Agreed: func(*localvm.Copy, fleet.Move) {},
 	})
 	must.Do(t, host.Boot(t.Context(), "db"))
-	m := NewSender(t.Context(), Config{Self: "A", FindHost: records.Host}).newMove(must.Get(host.Find("db")), Order{ID: "m", To: "B"})
+	m := NewSender(t.Context(), Config{Self: "A", FindHost: records.Host}).newMove(must.Get(host.Find("db")), Order{ID: "m", To: "B", Permit: fleet.Permit{Serial: 1, Host: "A", MoveID: "m", To: "B"}})
 	l.expire = func() { m.giveUp(errors.New("the move's deadline has passed")) }
 	return m
 }

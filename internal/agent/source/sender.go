@@ -37,6 +37,7 @@ type Config struct {
 type Order struct {
 	ID       string
 	To       string
+	Permit   fleet.Permit // for this move; the store does not open it otherwise
 	Deadline time.Time
 	Path     fleet.Rate      // what the path carries with no other move on it
 	Profile  precopy.Profile // that the move was planned with

@@ -69,7 +69,7 @@ func withoutRack(host, rack string) *ferryv1.Blocker {
 	return &ferryv1.Blocker{
 		Kind: ferryv1.BlockedByHost, Subject: host,
 		Reason: fmt.Sprintf("%s holds VMs but names no rack, so it may be in %s", host, rack),
-		Cure:   fmt.Sprintf("set rack and memory in /etc/ferry/agent.yaml on %s, and restart its agent", host),
+		Cure:   fmt.Sprintf("ferry cordon %s; then set rack and memory in /etc/ferry/agent.yaml there, and restart its agent", host),
 	}
 }
 

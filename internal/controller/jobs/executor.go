@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/reconcile"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -25,6 +26,7 @@ type executor struct {
 	term     context.Context
 	ledger   *ledger.Client
 	fleet    *inventory.Inventory
+	permits  *pki.Authority
 	state    *guardedState
 	records  *records
 	profiler *profiler
@@ -38,7 +40,8 @@ type executor struct {
 func (e *executor) execute(s *state, action reconcile.Action, now time.Time) {
 	switch a := action.(type) {
 	case reconcile.StartMove:
-		e.follow(a.Task, a.Attempt, startRequest(a))
+		record, _ := e.fleet.VM(a.Task.VM.Name) // if it has just been deleted, the source refuses
+		e.follow(a.Task, a.Attempt, startRequest(a, e.permits.PermitToMove(record, a.Attempt.Move)))
 	case reconcile.AttachToMove:
 		slog.Info("attaching to a move", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID())
 		e.follow(a.Task, a.Attempt, attachRequest(a.Task.VM.Name, a.Attempt.ID))

@@ -162,7 +162,7 @@ func (s *stage) elect() {
 		s.depose()
 	}
 	term, end := context.WithCancel(s.t.Context())
-	runner, err := jobs.Resume(term, s.ledger, s.fleet)
+	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority)
 	s.must(err)
 	var running sync.WaitGroup
 	running.Go(runner.Run)

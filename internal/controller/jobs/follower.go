@@ -22,9 +22,9 @@ import (
 )
 
 // startRequest is the one request that makes a source begin a move.
-func startRequest(a reconcile.StartMove) *agentv1.SendRequest {
+func startRequest(a reconcile.StartMove, permit fleet.Permit) *agentv1.SendRequest {
 	return &agentv1.SendRequest{
-		Vm: a.Task.VM.Name, Move: a.Attempt.ID, To: a.Attempt.To, DeadlineNs: int64(a.TimeLeft),
+		Vm: a.Task.VM.Name, Move: a.Attempt.ID, To: a.Attempt.To, Permit: agentv1.PermitOf(permit), DeadlineNs: int64(a.TimeLeft),
 		PathRate: float64(a.PathRate), Share: shareMessage(a.Task.Share), Profile: agentv1.ProfileOf(a.Task.Profile()),
 	}
 }

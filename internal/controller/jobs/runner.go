@@ -29,6 +29,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/jobs/reconcile"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -48,7 +49,7 @@ type Runner struct {
 
 // Resume takes over the jobs that the ledger holds. The term must be one of
 // ledger.Client.Lead.
-func Resume(term context.Context, store *ledger.Client, hosts *inventory.Inventory) (*Runner, error) {
+func Resume(term context.Context, store *ledger.Client, hosts *inventory.Inventory, permits *pki.Authority) (*Runner, error) {
 	r := &Runner{term: term, fleet: hosts, records: newRecords(store), profiler: newProfiler(hosts)}
 	saved, err := r.records.load(term)
 	if err == nil {
@@ -70,7 +71,7 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 	r.state = &guardedState{state: initial, changed: make(chan struct{}, 1)}
 	r.admitter = &admitter{term: term, fleet: hosts, state: r.state, records: r.records, profiler: r.profiler}
 	r.executor = &executor{
-		term: term, ledger: store, fleet: hosts, state: r.state, records: r.records, profiler: r.profiler,
+		term: term, ledger: store, fleet: hosts, permits: permits, state: r.state, records: r.records, profiler: r.profiler,
 		submit: r.admitter.submit, work: &r.work, followers: map[*attempt.Attempt]*follower{},
 	}
 	r.state.execute = r.executor.execute

@@ -112,6 +112,11 @@ func (m *Local) issueCertificates() error {
 		return err
 	}
 	return wait.Each(l.Here(append(l.Daemons(), l.Operator)), func(n layout.Node) error {
+		if n.Role == pki.Controller { // it signs permits
+			if err := m.authority.Save(l.CertsDir(n)); err != nil {
+				return err
+			}
+		}
 		return m.authority.Issue(l.CertsDir(n), n.Role, n.Name, n.Addr)
 	})
 }

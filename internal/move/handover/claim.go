@@ -7,10 +7,15 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// restoreJump lifts a sequence clear of any that a restored store has
-// forgotten. Those are at most a few above the running copy's own: one set aside
-// for a destination, and a recovery's.
-const restoreJump = 1000
+const (
+	// recoveryStep skips the sequence that was set aside for a move's destination.
+	recoveryStep = 2
+
+	// restoreJump lifts a sequence clear of any that a restored store has
+	// forgotten. Those are at most a few above the running copy's own: one set aside
+	// for a destination, and a recovery's.
+	restoreJump = 1000
+)
 
 // ErrDeleted means that an operator deleted the VM while its host could not be
 // reached. It keeps running, but has no place on the network.
@@ -28,50 +33,51 @@ func Claim(r Record, spec fleet.Spec, label Label, host string) (fleet.VM, error
 	switch {
 	case !r.Exists && r.Incarnation == label.Incarnation:
 		return vm, ErrDeleted
-	case !r.stale() && vm.NIC != spec.NIC:
+	case r.yieldsTo(label.Permit):
+		return reclaimed(rebuilt(spec, label.Permit), host, r.Incarnation, max(vm.Sequence, label.Sequence)), nil
+	case !r.Exists:
+		return vm, errors.New("the store has lost its record, and the VM is older than permits; restore a backup of the store")
+	case vm.NIC != spec.NIC:
 		return vm, fmt.Errorf("the ledger has another VM of that name, on %s", vm.Host)
-	case r.stale():
-		if !r.Exists || vm.NIC != spec.NIC || vm.Sequence < label.Sequence {
-			r.VM.Spec = spec
-		}
-		return takeOver(r, label, host), nil
+	case r.mayBeReclaimedBy(host):
+		return reclaimed(vm, host, r.Incarnation, max(vm.Sequence, label.Sequence)), nil
+	case vm.Host == host && vm.Move.UnderWay():
+		return aborted(vm), nil
 	case vm.Host == host:
-		if vm.Move.UnderWay() {
-			vm.Move = ended(vm.Move, host)
-		}
 		return vm, nil
 	case label.stateIn(r) == fleet.Open && vm.Move.To == host:
-		vm.Host, vm.Sequence, vm.Move = host, label.Sequence, ended(vm.Move, host)
-		return vm, nil
+		return settled(vm), nil
 	}
-	return vm, fmt.Errorf("the ledger gives it to %s at sequence %d; was this host declared fenced while it ran?", vm.Host, vm.Sequence)
+	return vm, fmt.Errorf("the ledger gives it to %s at sequence %d; see `ferry audit`", vm.Host, vm.Sequence)
 }
 
 // Agree returns the label of a running copy once Claim has nothing to change in
 // the record.
 func (l Label) Agree(r Record) Label {
-	l.Sequence, l.Incarnation = r.VM.Sequence, r.Incarnation
+	l.Sequence, l.Incarnation, l.Permit = r.VM.Sequence, r.Incarnation, r.VM.Permit
 	return l
 }
 
-// Open returns the record with a move opened, for the owner to swap in. That sets
-// the next sequence aside for the destination. The record must be one in which Claim has nothing to change.
-func Open(r Record, id, to string) fleet.VM {
+// Open returns the record with the permitted move opened, for the owner to swap
+// in. That sets the next sequence aside for the destination. The record must be
+// one in which Claim has nothing to change.
+func Open(r Record, permit fleet.Permit) fleet.VM {
 	vm := r.VM
-	vm.Move = fleet.Move{ID: id, From: vm.Host, To: to, State: fleet.Open}
+	vm.Permit, vm.Move, vm.Reclaimed, vm.AbortPresumed = permit, permit.Move(), false, false
 	return vm
 }
 
 // Opened reports whether the record has the move open, for this running copy.
 func (l Label) Opened(r Record, id string) bool {
-	return r.VM.Move.ID == id && r.VM.Move.State == fleet.Open && !r.stale() && l == l.Agree(r)
+	sameEpoch := l.Sequence == r.VM.Sequence && l.Incarnation == r.Incarnation
+	return r.VM.Move.ID == id && r.VM.Move.UnderWay() && !r.stale() && sameEpoch
 }
 
-// Names reports whether the record has just this move open, so that its
-// destination may stage a copy.
+// Names reports whether the record has just this move open, with a permit for it,
+// so that its destination may stage a copy.
 func Names(r Record, move fleet.Move) bool {
 	move.State = fleet.Open
-	return !r.stale() && r.VM.Move == move
+	return !r.stale() && r.VM.Move == move && r.VM.Permit.Move() == move
 }
 
 // MayBoot reports whether host may start the VM afresh: it is the owner, and no
@@ -82,24 +88,58 @@ func MayBoot(r Record, spec fleet.Spec, host string) bool {
 	return trusted && r.VM.Spec == spec && r.VM.Host == host && r.VM.Move.ID == ""
 }
 
-// takeOver gives the VM to host, at a sequence that no other host can have used.
-func takeOver(r Record, label Label, host string) fleet.VM {
+// yieldsTo reports whether the holder of a permit knows better than the record.
+// That is so if the permit is newer, and the record is missing, is from before a
+// restore, or has since been claimed by a host that may have been lying.
+func (r Record) yieldsTo(permit fleet.Permit) bool {
+	return (r.stale() || r.VM.Reclaimed) && permit.Serial > r.VM.Permit.Serial
+}
+
+// mayBeReclaimedBy reports whether, for all that the record shows, the VM may run
+// on host because of something that a restored store has forgotten.
+func (r Record) mayBeReclaimedBy(host string) bool {
 	vm := r.VM
-	vm.Sequence = max(vm.Sequence, label.Sequence) + 2 // the next was set aside for a destination
-	if r.stale() {
-		vm.Sequence += restoreJump
-	}
-	vm.Host, vm.Incarnation, vm.Move = host, r.Incarnation, ended(label.Move, host)
+	mayHaveArrived := vm.Move.To == host && (vm.AbortPresumed || r.stale() && vm.Move.UnderWay())
+	return r.Exists && (mayHaveArrived || r.stale() && vm.Host == host)
+}
+
+// The functions below are all the changes that hosts make to a record, with Open.
+// CheckWrite holds a host to them.
+
+// aborted ends an open move, and leaves the VM with its source.
+func aborted(vm fleet.VM) fleet.VM {
+	vm.Move.State = fleet.Aborted
 	return vm
 }
 
-// ended is the move as it has turned out, given that the VM runs on host.
-func ended(m fleet.Move, host string) fleet.Move {
-	switch host {
-	case m.To:
-		m.State = fleet.Settled
-	case m.From:
-		m.State = fleet.Aborted
+// settled ends an open move, and gives the VM to its destination.
+func settled(vm fleet.VM) fleet.VM {
+	vm.Host, vm.Sequence, vm.Move.State = vm.Move.To, vm.Sequence+1, fleet.Settled
+	return vm
+}
+
+// recovered aborts an open move whose destination may have advertised the VM.
+func recovered(vm fleet.VM) fleet.VM {
+	vm.Sequence += recoveryStep
+	return aborted(vm)
+}
+
+// rebuilt is all that a permit proves of a record that the store has lost. The
+// caller sets its sequence and incarnation.
+func rebuilt(spec fleet.Spec, permit fleet.Permit) fleet.VM {
+	return fleet.VM{Spec: spec, Host: permit.Host, Move: permit.Move(), Permit: permit}
+}
+
+// reclaimed gives the VM to host after a restore, at a sequence that no other
+// host can have used. highest is the highest sequence that host knows of.
+func reclaimed(vm fleet.VM, host, incarnation string, highest uint32) fleet.VM {
+	switch {
+	case host == vm.Move.To && (vm.Move.UnderWay() || vm.AbortPresumed):
+		vm.Move.State, vm.AbortPresumed = fleet.Settled, false
+	case vm.Move.UnderWay():
+		vm.Move.State, vm.AbortPresumed = fleet.Aborted, true
 	}
-	return m
+	vm.Host, vm.Incarnation, vm.Reclaimed = host, incarnation, true
+	vm.Sequence = highest + recoveryStep + restoreJump
+	return vm
 }

@@ -9,8 +9,9 @@ import (
 
 func TestClaim(t *testing.T) {
 	mine := fleet.Spec{Name: "db-0", NIC: fleet.NIC{VNI: 1}}
+	permit := fleet.Permit{Serial: 1, Sequence: 5, Host: "A", MoveID: "m", To: "B"}
 	record := func(host string, sequence uint32, state fleet.MoveState, written, now string) Record {
-		vm := fleet.VM{Spec: mine, Host: host, Sequence: sequence, Incarnation: written, Move: fleet.Move{ID: "m", From: "A", To: "B", State: state}}
+		vm := fleet.VM{Spec: mine, Host: host, Sequence: sequence, Incarnation: written, Move: fleet.Move{ID: "m", From: "A", To: "B", State: state}, Permit: permit}
 		return Record{vm, true, now}
 	}
 	namesake := record("C", 1, "", "x", "x")
@@ -31,7 +32,7 @@ func TestClaim(t *testing.T) {
 		{"so is a VM recovered elsewhere", "B", 6, record("A", 7, fleet.Aborted, "x", "x"), "error"},
 	}
 	for _, test := range tests {
-		label := Label{Sequence: test.sequence, Incarnation: "x", Move: fleet.Move{ID: "m", From: "A", To: "B"}}
+		label := Label{Sequence: test.sequence, Incarnation: "x", Move: fleet.Move{ID: "m", From: "A", To: "B"}, Permit: permit}
 		vm, err := Claim(test.record, mine, label, test.host)
 		got := fmt.Sprintf("%s@%d %s", vm.Host, vm.Sequence, vm.Move.State)
 		if err != nil {

@@ -81,7 +81,7 @@ func (d *Destination) heard(w Word) []Action {
 // at the ledger too guards against an operator who has recovered the VM meanwhile.
 func (d *Destination) saw(r Record) []Action {
 	overruled := d.label.stateIn(r) == fleet.Aborted || r.VM.Sequence >= d.label.Sequence
-	if d.label.Committed && !overruled {
+	if d.label.Committed && (!overruled || r.yieldsTo(d.label.Permit)) {
 		return d.arrive()
 	}
 	d.record = r
@@ -103,9 +103,7 @@ func (d *Destination) arrive() []Action {
 func (d *Destination) discard() []Action {
 	actions := []Action{Destroy{}, Tell{Destroyed}}
 	if d.stage >= Ready && d.label.stateIn(d.record) == fleet.Open {
-		vm := d.record.VM
-		vm.Move.State = fleet.Aborted
-		actions = append(actions, Swap{d.record, vm})
+		actions = append(actions, Swap{d.record, aborted(d.record.VM)})
 	}
 	d.stage = Discarded
 	return actions

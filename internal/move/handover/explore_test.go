@@ -18,6 +18,7 @@ import (
 type bounds struct {
 	moves, faults uint8
 	restores      bool
+	liar          bool // a former owner of the VM is hostile
 }
 
 var deep = flag.Bool("deep", false, "explore with one more fault, which takes many minutes and tens of GiB")
@@ -29,6 +30,7 @@ func TestEveryHistory(t *testing.T) {
 	for _, b := range []bounds{
 		{moves: 3, faults: 1, restores: true}, // a move, its retry, and the move back
 		{moves: 1, faults: 2, restores: true},
+		{moves: 2, faults: 1, restores: true, liar: true},
 	} {
 		if *deep {
 			b.faults++
@@ -195,6 +197,7 @@ func (s *stepper) all() {
 		}
 		s.answers(i)
 	}
+	s.formerOwner()
 	s.step(false, store, "all that is in flight is lost", func(w *world) {
 		w.said, w.swaps, w.hosts[0].answer, w.hosts[1].answer = [maxMoves + 1]uint8{}, [4]interned[Swap]{}, 0, 0
 	})
@@ -203,15 +206,27 @@ func (s *stepper) all() {
 	}
 }
 
+// formerOwner claims the VM with an old permit, at as high a sequence as the store
+// allows. No honest host may act on that record, and the true owner must replace it.
+func (s *stepper) formerOwner() {
+	r := s.from.ledger.value()
+	lie := reclaimed(rebuilt(spec, formerPermit), formerPermit.Host, r.Incarnation, max(r.VM.Sequence, MaxDrift))
+	if s.bounds.liar && CheckWrite(formerPermit.Host, r, lie) == nil {
+		s.step(false, store, "A FORMER OWNER CLAIMS THE VM", func(w *world) {
+			w.ledger, w.swaps = intern(Record{lie, true, r.Incarnation}), [4]interned[Swap]{}
+		})
+	}
+}
+
 func (s *stepper) owner(i int) {
 	r, label := s.from.ledger.value(), s.from.hosts[i].label.value()
 	want, err := Claim(r, spec, label, hostNames[i])
-	id := strconv.Itoa(int(s.from.moves) + 1)
+	opening := Swap{r, Open(r, permitFor(r.VM, s.from.moves+1, hostNames[1-i]))}
 	switch {
 	case err != nil:
 		s.step(true, i, "claims", func(w *world) { w.fail("%s runs, but %v", hostNames[i], err) })
 	case want != r.VM:
-		s.step(true, i, "claims", func(w *world) { w.submit(Swap{r, want}) })
+		s.step(true, i, "claims", func(w *world) { w.submit(i, Swap{r, want}) })
 	default:
 		s.step(true, i, "agrees with the ledger", func(w *world) {
 			w.hosts[i].label = intern(label.Agree(r))
@@ -223,13 +238,13 @@ func (s *stepper) owner(i int) {
 		if s.from.moves < s.bounds.moves && label == label.Agree(r) {
 			s.step(false, i, "opens a move", func(w *world) {
 				w.moves++
-				w.write(Open(r, id, hostNames[1-i]))
+				w.write(opening.New)
 				h := &w.hosts[i]
 				h.role, h.move, h.opened = copying, w.moves, w.ledger
 			})
 			s.step(false, i, "tries to open a move, and gives up", func(w *world) {
 				w.moves++
-				w.submit(Swap{r, Open(r, id, hostNames[1-i])})
+				w.submit(i, opening)
 			})
 		}
 	}

@@ -20,6 +20,7 @@
 // [Source] and [Destination] take events and return actions. [Claim] is the one
 // rule for a copy that runs. None of them does I/O, so a test can lose, delay
 // and repeat every message, and kill an agent between any two actions.
+// [CheckWrite] is how the store holds a dishonest host to the same steps.
 package handover
 
 import "github.com/tallowmere/ferry/internal/fleet"
@@ -37,6 +38,10 @@ type Label struct {
 	// Move is the last move that the copy took part in. Its State is unset: only
 	// the ledger knows that.
 	Move fleet.Move `json:"move,omitzero"`
+
+	// Permit proves to a store that has lost the record what the VM is, and that
+	// this host may hold it.
+	Permit fleet.Permit `json:"permit,omitzero"`
 
 	// Committed is set on a staged copy whose source has let go.
 	Committed bool `json:"committed,omitzero"`
@@ -160,7 +165,7 @@ func (Destroy) action()   {}
 func labelOf(opened Record) Label {
 	move := opened.VM.Move
 	move.State = ""
-	return Label{Sequence: opened.VM.Sequence, Incarnation: opened.Incarnation, Move: move}
+	return Label{Sequence: opened.VM.Sequence, Incarnation: opened.Incarnation, Move: move, Permit: opened.VM.Permit}
 }
 
 // stateIn is how far the record says that the label's move has come, or nothing

@@ -8,4 +8,12 @@ import "github.com/tallowmere/ferry/internal/fleet"
 // The sequence rises above any that the old copies can have used. The record names
 // no move, so a source that still holds a released copy destroys that copy: had the
 // move been marked aborted, the source would resume it.
-func Reboot(r Record) fleet.VM { return takeOver(r, Label{}, r.VM.Host) }
+//
+// The controller must give the record a new permit.
+func Reboot(r Record) fleet.VM {
+	vm := fleet.VM{Spec: r.VM.Spec, Host: r.VM.Host, Sequence: r.VM.Sequence + recoveryStep, Incarnation: r.Incarnation, Permit: r.VM.Permit}
+	if r.stale() {
+		vm.Sequence += restoreJump
+	}
+	return vm
+}

@@ -107,8 +107,13 @@ func (s *Source) heard(w Word) []Action {
 
 func (s *Source) saw(r Record) []Action {
 	s.record = r
+	deleted := !r.Exists && r.Incarnation == s.label.Incarnation
+	replaced := r.VM.NIC != s.spec.NIC && (!r.stale() || r.VM.Permit.Serial > s.label.Permit.Serial)
 	switch {
-	case !r.Exists && r.Incarnation == s.label.Incarnation, !r.stale() && r.VM.NIC != s.spec.NIC:
+	case !deleted && r.yieldsTo(s.label.Permit):
+		// The record is older than this move, or a former owner of the VM wrote it
+		// after a restore. Either way it proves nothing, and consult replaces it.
+	case deleted, replaced:
 		// An operator has deleted the VM, and may have used its name again.
 		s.stage = Gone
 		return []Action{Destroy{}}
@@ -145,9 +150,9 @@ func (s *Source) redirect() []Action {
 // it was, and still stale, so that an operator can find this copy and a running
 // one can overrule it.
 func (s *Source) consult() Action {
-	if r := s.record; r.Incarnation != "" && r.stale() && s.label.stateIn(r) == "" {
-		vm := fleet.VM{Spec: s.spec, Host: s.label.Move.From, Sequence: s.label.Sequence, Incarnation: s.label.Incarnation, Move: s.label.Move}
-		vm.Move.State = fleet.Open
+	if r := s.record; r.Incarnation != "" && r.yieldsTo(s.label.Permit) {
+		vm := rebuilt(s.spec, s.label.Permit)
+		vm.Sequence, vm.Incarnation = s.label.Sequence, s.label.Incarnation
 		return Swap{r, vm}
 	}
 	return Read{}
@@ -164,6 +169,9 @@ func (s *Source) Recover(fenced bool) ([]Action, error) {
 		return nil, fmt.Errorf("the store was restored during its move, so it may have run on %s and moved on; once every host has reported or is powered off, pass --fenced", to)
 	case !fenced && !s.vanished:
 		return nil, fmt.Errorf("it may be running on %s; reboot that host, or power it off and pass --fenced", to)
+	case s.record.stale():
+		highest := max(s.record.VM.Sequence, s.label.Sequence)
+		return []Action{Swap{s.record, reclaimed(s.record.VM, s.label.Move.From, s.record.Incarnation, highest)}}, nil
 	}
-	return []Action{Swap{s.record, takeOver(s.record, s.label, s.label.Move.From)}}, nil
+	return []Action{Swap{s.record, recovered(s.record.VM)}}, nil
 }

@@ -74,8 +74,17 @@ var (
 	words     = []Word{Prepare, Release, Whole, Owned, Resumed, Settled, Destroyed, Unknown}
 )
 
+// formerPermit is held by a third host, which once had the VM and is now hostile.
+var formerPermit = fleet.Permit{Serial: 1, Sequence: 1, Host: "Z"}
+
+// permitFor is the permit of a history's nth move.
+func permitFor(vm fleet.VM, n uint8, to string) fleet.Permit {
+	return fleet.Permit{Serial: 10 + int64(n), Sequence: vm.Sequence, Host: vm.Host, MoveID: strconv.Itoa(int(n)), To: to}
+}
+
 func newWorld() world {
 	r := Record{VM: fleet.VM{Spec: spec, Host: "A", Sequence: 1, Incarnation: "0"}, Exists: true, Incarnation: "0"}
+	r.VM.Permit = fleet.Permit{Serial: formerPermit.Serial + 1, Sequence: 1, Host: "A"}
 	w := world{ledger: intern(r), advertised: 1, settled: 1}
 	w.hosts[0] = host{gate: fleet.Running, label: intern(Label{}.Agree(r)), fresh: true}
 	return w
@@ -130,7 +139,7 @@ func (w *world) act(i int) {
 		w.say(h.move, action.Word)
 	case Swap:
 		h.asked = true
-		w.submit(action)
+		w.submit(i, action)
 	case Read:
 		h.asked = true
 	case Check:
@@ -185,7 +194,11 @@ func (w *world) advertise(i int, sequence uint32) {
 	w.advertised, w.advertisedBy = sequence, uint8(i)
 }
 
-func (w *world) submit(swap Swap) {
+// submit sends host i's swap to the store, which must allow it.
+func (w *world) submit(i int, swap Swap) {
+	if err := CheckWrite(hostNames[i], swap.Old, swap.New); err != nil {
+		w.fail("the store refuses %s a change from %+v to %+v: %v", hostNames[i], swap.Old, swap.New, err)
+	}
 	if intern(swap.Old) != w.ledger {
 		return
 	}
@@ -200,7 +213,8 @@ func (w *world) submit(swap Swap) {
 
 func (w *world) write(vm fleet.VM) {
 	r := w.ledger.value()
-	if !r.stale() && vm.Sequence < r.VM.Sequence || !r.stale() && vm.Host != r.VM.Host && vm.Sequence == r.VM.Sequence {
+	trusted := !r.stale() && r.VM.Permit != formerPermit
+	if trusted && (vm.Sequence < r.VM.Sequence || vm.Host != r.VM.Host && vm.Sequence == r.VM.Sequence) {
 		w.fail("the ledger went from %s@%d to %s@%d", r.VM.Host, r.VM.Sequence, vm.Host, vm.Sequence)
 	}
 	if !vm.Move.UnderWay() {

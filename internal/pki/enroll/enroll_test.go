@@ -55,7 +55,7 @@ func TestJoining(t *testing.T) {
 	hosts, dana := r.token(pki.Host, "", time.Hour), r.token(pki.Viewer, "dana", time.Hour)
 	guessed, boastful := hosts, hosts
 	guessed.Secret, boastful.Role = "guess", pki.Operator
-	if err := r.store.Client(pki.Host, "old").RegisterHost(t.Context(), fleet.Host{Name: "old"}); err != nil {
+	if err := r.store.Client(pki.Host, "old").RegisterHost(t.Context(), fleet.Host{Name: "old", Addr: storetest.Loopback()}); err != nil {
 		t.Fatal(err)
 	}
 	tests := []struct {
@@ -124,7 +124,7 @@ func TestThiefCannotRenewHisWayOut(t *testing.T) {
 	register := func(dir string) error {
 		client := ledger.Open(must.Get(pki.Load(dir)), r.store.Addrs)
 		defer client.Close()
-		return client.RegisterHost(t.Context(), fleet.Host{Name: host.Name})
+		return client.RegisterHost(t.Context(), fleet.Host{Name: host.Name, Addr: storetest.Loopback()})
 	}
 	stolen := must.Get(r.join(r.token(pki.Host, "", time.Hour), host.Name))
 	if err := NewClient(must.Get(pki.Load(stolen)), r.controllers).Renew(t.Context(), stolen); err != nil || register(stolen) != nil {

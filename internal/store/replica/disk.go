@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
@@ -29,8 +30,9 @@ const (
 // A Disk is a member's data directory. It holds a directory for each replica,
 // and a note of the one that is kept: the last that was known to be whole.
 type Disk struct {
-	Dir   string
-	Certs string
+	Dir      string
+	Certs    string
+	Identity *pki.Identity // the one in Certs
 }
 
 type kept struct {

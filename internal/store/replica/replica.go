@@ -46,15 +46,16 @@ const (
 // A Replica is a running etcd.
 type Replica struct {
 	*etcdserver.EtcdServer
-	Cluster  roster.Cluster
-	etcd     *embed.Etcd
-	caughtUp <-chan struct{}
+	Cluster     roster.Cluster
+	etcd        *embed.Etcd
+	caughtUp    <-chan struct{}
+	stopServing func()
 }
 
 // Found starts a cluster of one seat that holds the records.
 func (d Disk) Found(ctx context.Context, cluster roster.Cluster, self roster.Seat, records []*ledgerv1.Record) (*Replica, error) {
 	config := d.config(cluster, self, []roster.Seat{self})
-	r, err := start(config, cluster)
+	r, err := d.start(config, cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +71,7 @@ func (d Disk) Found(ctx context.Context, cluster roster.Cluster, self roster.Sea
 func (d Disk) Join(self roster.Seat, leader roster.Report) (*Replica, error) {
 	config := d.config(leader.Cluster, self, leader.Seats)
 	config.ClusterState = embed.ClusterStateFlagExisting
-	r, err := start(config, leader.Cluster)
+	r, err := d.start(config, leader.Cluster)
 	if err == nil {
 		// Not AppliedIndex, which stays at zero when all comes in one snapshot.
 		r.caughtUp = r.ApplyWait(leader.Committed)
@@ -90,16 +91,14 @@ func (d Disk) config(cluster roster.Cluster, self roster.Seat, seats []roster.Se
 		peers[i] = seat.Addr.String() + "=" + peer.String()
 	}
 	config.InitialCluster = strings.Join(peers, ",")
-	config.ListenPeerUrls = config.AdvertisePeerUrls
+	config.ListenPeerUrls = nil // see servePeers
 	config.TlsMinVersion = "TLS1.3"
 	config.PeerTLSInfo = transport.TLSInfo{
-		CertFile:            filepath.Join(d.Certs, pki.IdentityFile),
-		KeyFile:             filepath.Join(d.Certs, pki.IdentityFile),
-		TrustedCAFile:       filepath.Join(d.Certs, pki.AuthorityFile),
-		ClientCertAuth:      true,
-		ServerName:          pki.Store.DNSName(),
-		AllowedHostnames:    []string{pki.Store.DNSName()},
-		SkipClientSANVerify: true, // the role counts, not the address
+		CertFile:         filepath.Join(d.Certs, pki.IdentityFile),
+		KeyFile:          filepath.Join(d.Certs, pki.IdentityFile),
+		TrustedCAFile:    filepath.Join(d.Certs, pki.AuthorityFile),
+		ServerName:       pki.Store.DNSName(),
+		AllowedHostnames: []string{pki.Store.DNSName()},
 	}
 	return config
 }
@@ -138,22 +137,32 @@ func seatOf(member *membership.Member) roster.Seat {
 	return roster.Seat{Addr: addr, Ticket: peer.User.Username(), Voter: !member.IsLearner}
 }
 
-func start(config *embed.Config, cluster roster.Cluster) (*Replica, error) {
+func (d Disk) start(config *embed.Config, cluster roster.Cluster) (*Replica, error) {
+	listener, err := listenForPeers(config.AdvertisePeerUrls[0].Host)
+	if err != nil {
+		return nil, fmt.Errorf("open Raft's port: %w", err)
+	}
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
+		listener.Close()
 		return nil, fmt.Errorf("start etcd in %s: %w", config.Dir, err)
 	}
-	return &Replica{EtcdServer: etcd.Server, Cluster: cluster, etcd: etcd}, nil
+	r := &Replica{EtcdServer: etcd.Server, Cluster: cluster, etcd: etcd}
+	r.stopServing = r.servePeers(listener, d.Identity)
+	return r, nil
 }
 
 // Stop returns once the replica can no longer vote or answer.
 func (r *Replica) Stop() {
 	r.HardStop()
-	r.etcd.Close()
+	r.Close()
 }
 
 // Close is Stop after handing over the lead, which spares an election.
-func (r *Replica) Close() { r.etcd.Close() }
+func (r *Replica) Close() {
+	r.etcd.Close()
+	r.stopServing()
+}
 
 // CaughtUp reports whether the replica has applied all that was written before
 // it was given its seat.

@@ -1,0 +1,146 @@
+// Package audit finds records that cannot all be true, and decides how far a
+// route that is ahead of the ledger may be believed.
+//
+// Comparing routes with the ledger proves nothing if the ledger itself is wrong,
+// as it can be after a host has been broken into. So this package compares the
+// records with each other, and with the copies that hosts say they run. It does
+// no I/O. Gathering the facts and making the repairs is left to the controller.
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// A Problem is something wrong with one VM's record.
+type Problem struct {
+	VM          string
+	Description string
+
+	// Remedy says what an operator must do. If it is empty, the cure is to raise the
+	// VM's sequence above Above, with a new permit.
+	Remedy string
+	Above  uint32
+}
+
+// Records returns the problems that the ledger alone shows, by VM.
+func Records(vms []fleet.VM, tombstones []ledger.Tombstone) (problems []Problem) {
+	deletedAt := make(map[location.Key]uint32, len(tombstones))
+	for _, t := range tombstones {
+		deletedAt[location.KeyOf(t.NIC)] = t.Sequence
+	}
+	var addresses Addresses
+	for _, vm := range vms {
+		deleted, hasTombstone := deletedAt[location.KeyOf(vm.NIC)]
+		switch other, address := addresses.Add(vm); {
+		case address != "":
+			problems = append(problems, Problem{
+				VM: vm.Name, Description: fmt.Sprintf("%s on %s and %s on %s both have the address %s", other.Name, other.Host, vm.Name, vm.Host, address),
+				Remedy: "delete the one that should not exist with `ferry vm delete`, and audit again",
+			})
+		case vm.Sequence > highestOutbid:
+			problems = append(problems, Problem{
+				VM: vm.Name, Description: fmt.Sprintf("%s on %s is at sequence %d, which no honest history reaches", vm.Name, vm.Host, vm.Sequence),
+				Remedy: RemedyForExhaustion(vm.Name),
+			})
+		case hasTombstone && deleted >= vm.Sequence:
+			problems = append(problems, Problem{
+				VM: vm.Name, Description: fmt.Sprintf("%s has no route, because another VM with its MAC was deleted at sequence %d", vm.Name, deleted), Above: deleted,
+			})
+		case vm.Permit.Serial != 0 && vm.Sequence > vm.Permit.Sequence+handover.MaxDrift/2:
+			problems = append(problems, Problem{
+				VM: vm.Name, Description: fmt.Sprintf("the sequence of %s is so far above its permit's that its host might not be able to restore its record", vm.Name),
+			})
+		}
+	}
+	slices.SortStableFunc(problems, func(a, b Problem) int { return cmp.Compare(a.VM, b.VM) })
+	return problems
+}
+
+// Addresses finds VMs that share a MAC or an IP address within one tenant's
+// network. The zero value is empty.
+type Addresses struct{ owners map[address]Owner }
+
+// An Owner is the VM that has an address.
+type Owner struct {
+	Name, Host string
+	Sequence   uint32
+}
+
+// An address has either a MAC or an IP.
+type address struct {
+	vni uint32
+	mac fleet.MAC
+	ip  netip.Addr
+}
+
+func addressesOf(nic fleet.NIC) (mac, ip address) {
+	return address{vni: nic.VNI, mac: nic.MAC}, address{vni: nic.VNI, ip: nic.IP}
+}
+
+// Find returns a VM that has one of the NIC's addresses, and that address. The
+// address is empty if there is no such VM.
+func (a *Addresses) Find(nic fleet.NIC) (other Owner, shared string) {
+	mac, ip := addressesOf(nic)
+	if other, taken := a.owners[mac]; taken {
+		return other, nic.MAC.String()
+	}
+	if other, taken := a.owners[ip]; taken && nic.IP.IsValid() {
+		return other, nic.IP.String()
+	}
+	return Owner{}, ""
+}
+
+// Add notes a VM's addresses, and returns what Find would have returned before.
+func (a *Addresses) Add(vm fleet.VM) (other Owner, shared string) {
+	if a.owners == nil {
+		a.owners = map[address]Owner{}
+	}
+	other, shared = a.Find(vm.NIC)
+	mac, ip := addressesOf(vm.NIC)
+	owner := Owner{vm.Name, vm.Host, vm.Sequence}
+	a.owners[mac], a.owners[ip] = owner, owner
+	return other, shared
+}
+
+// Misplaced reports whether a copy that runs on host contradicts its VM's record.
+// The zero record stands for none.
+func Misplaced(record fleet.VM, host string) bool {
+	return record.Host != host && (!record.Move.UnderWay() || record.Move.To != host)
+}
+
+const (
+	// highestOutbid leaves a VM a million moves below the highest sequence.
+	highestOutbid = fleet.MaxSequence - handover.MaxDrift
+
+	// maxLoneLead is how far ahead of the ledger a route is believed to be on the
+	// word of one endpoint. It allows for a few restores of the store. Without it,
+	// one hostile host could use up any VM's sequences by lying to an audit.
+	maxLoneLead = 1 << 12
+)
+
+// Outbid returns the sequence that puts a VM above the one given.
+func Outbid(vm fleet.VM, above uint32) (uint32, error) {
+	if above = max(above, vm.Sequence); above >= highestOutbid {
+		return 0, fmt.Errorf("sequence %d is too high to be outbid; %s", above, RemedyForExhaustion(vm.Name))
+	}
+	return above + 2, nil // the next may have been set aside for a destination
+}
+
+// Credible reports whether to believe so many endpoints that they have a VM's
+// route at that sequence.
+func Credible(vm fleet.VM, sequence uint32, endpoints int) bool {
+	return endpoints > 1 || int64(sequence)-int64(vm.Sequence) <= maxLoneLead
+}
+
+// RemedyForExhaustion is the cure for a MAC whose sequences are used up.
+func RemedyForExhaustion(vm string) string {
+	return fmt.Sprintf("this MAC cannot be used again: run `ferry vm delete %s`, and if the VM is wanted, create it again without --mac", vm)
+}

@@ -1,0 +1,78 @@
+package handover
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// MaxDrift is how far a host may say that a VM's sequence has risen since its
+// permit was issued. It allows for a thousand restores of the store between two
+// moves of one VM.
+const MaxDrift = 1 << 20
+
+// CheckWrite fails unless replacing the record by next is a step that an honest
+// host could take. The store runs it on every write by a host, so that a host
+// which has been broken into can affect only the VMs that a controller put there.
+//
+// If next has another permit than the record, the caller must also verify that
+// permit's signature. If it has the same one, CheckWrite lets no part of the
+// Spec change.
+func CheckWrite(host string, r Record, next fleet.VM) error {
+	rises := next.Sequence != r.VM.Sequence
+	switch {
+	case rises && next.Sequence > fleet.MaxSequence, next.Move.UnderWay() && next.Sequence > fleet.MaxSequence-recoveryStep:
+		return errors.New("the VM's sequence can rise no further")
+	case r.Exists && next.Permit == r.VM.Permit:
+		return checkUnderSamePermit(host, r, next)
+	case next.Permit.Serial <= r.VM.Permit.Serial:
+		return errors.New("the write needs a permit from a controller that is newer than the record's")
+	case host != next.Permit.Host && host != next.Permit.To:
+		return fmt.Errorf("the permit does not name %s", host)
+	case opens(host, r, next), r.yieldsTo(next.Permit) && restores(host, r, next):
+		return nil
+	}
+	return errors.New("the write neither opens the permitted move nor restores a lost record")
+}
+
+func checkUnderSamePermit(host string, r Record, next fleet.VM) error {
+	vm := r.VM
+	// After a restore the source's word alone does not abort a move for certain:
+	// the store may have forgotten that the move settled.
+	isSource := vm.Move.UnderWay() && host == vm.Host && !r.stale()
+	isDestination := vm.Move.UnderWay() && host == vm.Move.To
+	switch {
+	case isSource && (next == aborted(vm) || next == recovered(vm)),
+		isDestination && (next == aborted(vm) || next == settled(vm) && !r.stale()),
+		r.mayBeReclaimedBy(host) && reclaims(host, r, vm, next):
+		return nil
+	}
+	return fmt.Errorf("the write neither ends a move of %s nor claims its VM after a restore", host)
+}
+
+func opens(host string, r Record, next fleet.VM) bool {
+	atRestHere := !r.stale() && r.VM.Host == host && !r.VM.Move.UnderWay()
+	return atRestHere && next.Move.From == host && next == Open(r, next.Permit)
+}
+
+// restores reports whether next is what its permit proves, written either by a
+// host that runs the VM or by a source that waits to hear how its move ended.
+func restores(host string, r Record, next fleet.VM) bool {
+	vm := rebuilt(next.Spec, next.Permit)
+	if !next.Move.UnderWay() {
+		return reclaims(host, r, vm, next)
+	}
+	vm.Sequence, vm.Incarnation = next.Sequence, next.Incarnation
+	plausible := next.Sequence >= next.Permit.Sequence && next.Sequence-next.Permit.Sequence <= MaxDrift
+	return next == vm && host == vm.Host && plausible && next.Incarnation != r.Incarnation
+}
+
+// reclaims reports whether next is vm as host reclaims it, with a sequence that
+// the record or the permit bears out.
+func reclaims(host string, r Record, vm, next fleet.VM) bool {
+	highest := int64(next.Sequence) - recoveryStep - restoreJump
+	least := int64(max(r.VM.Sequence, next.Permit.Sequence))
+	most := max(int64(r.VM.Sequence), int64(next.Permit.Sequence)+MaxDrift)
+	return least <= highest && highest <= most && next == reclaimed(vm, host, r.Incarnation, uint32(highest))
+}

@@ -1,0 +1,34 @@
+package roster
+
+import "slices"
+
+// Trust keeps a member out of any cluster that seats a revoked member. Raft's port
+// turns such a member away, but etcd also dials its peers, and does not check for
+// revoked certificates when it does.
+//
+// A seat does not record whose certificate it was taken with. So after each
+// revocation of a member, every other seat must answer a poll, which does check. If
+// one does not, the member leaves, and the store begins again without that seat.
+type Trust struct {
+	revocations int
+	unproven    []Seat
+}
+
+// Next takes in a poll that began after so many revocations of members. It
+// returns the step to take in place of the usual one, if there is any.
+func (t *Trust) Next(revocations int, self Report, others []Report) (Step, bool) {
+	// A member that has yet to serve learns of old revocations as it catches up.
+	if revocations > t.revocations && self.Served {
+		t.unproven = slices.Clone(self.Seats)
+	}
+	t.revocations = revocations
+	t.unproven = slices.DeleteFunc(t.unproven, func(seat Seat) bool {
+		holds := func(r Report) bool { return r.Addr == seat.Addr && r.Ticket == seat.Ticket }
+		_, seated := SeatOf(self.Seats, Report{Addr: seat.Addr, Ticket: seat.Ticket})
+		return !seated || seat.Ticket == Vacant || holds(self) || slices.ContainsFunc(others, holds)
+	})
+	if len(t.unproven) == 0 {
+		return Step{}, false
+	}
+	return Step{Action: Leave, Reluctant: true, Why: "the member at " + t.unproven[0].Addr.String() + " may be the one whose certificate was revoked"}, true
+}
