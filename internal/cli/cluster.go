@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/pki/enroll"
 )
 
 func clusterFlag(cmd *cobra.Command) {
@@ -29,6 +31,26 @@ func connectTo(config client.Config, leaderTimeout time.Duration) (*client.Clien
 
 // announceCluster tells the operator which cluster the command is about to use.
 func announceCluster(cmd *cobra.Command, cluster string) { printNotice(cmd, "cluster: "+cluster) }
+
+// expiryWarning is the notice for a person whose certificate should be renewed, or
+// empty. Nothing renews it for them, and an expired one cannot renew itself.
+func expiryWarning(holder pki.Peer, expiry, now time.Time) string {
+	switch date := expiry.Format(time.DateOnly); {
+	case now.After(expiry):
+		return fmt.Sprintf("WARNING: your certificate expired on %s. Ask an operator for a token from `ferry token --role %s --name %s`, and run `ferry join TOKEN`.", date, holder.Role, holder.Name)
+	case expiry.Sub(now) < enroll.RenewWithin:
+		return fmt.Sprintf("WARNING: your certificate expires on %s. Run `ferry renew` before then, or you will be locked out.", date)
+	}
+	return ""
+}
+
+func warnOfExpiry(cmd *cobra.Command, config client.Config) {
+	if id, err := pki.Load(config.Certs); err == nil { // or else connecting reports the error
+		if warning := expiryWarning(id.Peer, id.Expiry(), time.Now()); warning != "" {
+			printNotice(cmd, warning)
+		}
+	}
+}
 
 // printNotice writes a line to standard error, even with --json, unless the line
 // would then land among the JSON.

@@ -6,8 +6,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -43,6 +45,17 @@ func TestCommandsNameTheirClusterAndRefuseToGuess(t *testing.T) {
 	t.Setenv("FERRY_CONFIG", "")
 	must.Do(t, os.Remove(labFile))
 	expect(t, 0, "token", productionFile)
+}
+
+func TestAPersonIsWarnedBeforeTheirCertificateExpires(t *testing.T) {
+	const day = 24 * time.Hour
+	now := time.Now()
+	for left, want := range map[time.Duration]string{300 * day: "", 30 * day: "ferry renew", -day: "ferry token --role operator --name ann"} {
+		got := expiryWarning(pki.Peer{Role: pki.Operator, Name: "ann"}, now.Add(left), now)
+		if !strings.Contains(got, want) || want == "" && got != "" {
+			t.Errorf("with %v left the warning is %q, want %q", left, got, want)
+		}
+	}
 }
 
 func TestNamingTheClusterNeverSpoilsJSON(t *testing.T) {

@@ -49,7 +49,21 @@ func (c *console) mark(ctx context.Context, marks *ferryv1.MarkHostsRequest, don
 	}
 	return c.print(listJSON(marked.Hosts), func(w io.Writer) {
 		fmt.Fprintf(w, "%s: %s (%s)\n", done, show.Names(marks.Targets), show.Count(len(marked.Hosts), "host"))
+		if marks.GetDown() {
+			warnOfVMsOnDownHosts(w, marked.Hosts)
+		}
 	})
+}
+
+// warnOfVMsOnDownHosts speaks up because Ferry calls a host that is declared down safe
+// to power off, even if only its agent has stopped.
+func warnOfVMsOnDownHosts(w io.Writer, hosts []*ferryv1.Host) {
+	for _, h := range hosts {
+		if h.MemoryUsed > 0 {
+			fmt.Fprintf(w, "  WARNING: %s has %s, and Ferry will now call it safe to power off. If only its agent has stopped, run: ferry host up %[1]s\n",
+				h.Name, show.Count(int(h.Vms), "VM"))
+		}
+	}
 }
 
 // notDraining says so if a drain is under way, which will cordon the hosts again.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/install"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/pki/enroll"
 )
 
@@ -67,4 +68,7 @@ func showJoin(w io.Writer, join install.Join) {
 		next = "systemctl enable --now " + install.UnitFile(join.Dir, join.Role)
 	}
 	fmt.Fprintf(w, "%s as %s %s; its settings are in %s\n  next: %s\n", joined, join.Role, join.Name, join.ConfigFile(), next)
+	if join.OldAddr.IsValid() && join.Role == pki.Host {
+		fmt.Fprintf(w, "  WARNING: the routes to this host's VMs still lead to %s. After the restart, run `ferry audit` to renew them.\n", join.OldAddr)
+	}
 }

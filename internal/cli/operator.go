@@ -39,6 +39,7 @@ func asOperator(cmd *cobra.Command, kinds nameKinds, run func(ctx context.Contex
 			return badInput(err)
 		}
 		announceCluster(cmd, config.String())
+		warnOfExpiry(cmd, config)
 		api, err := connectTo(config, leaderTimeout)
 		if err != nil {
 			return badInput(err)

@@ -62,6 +62,9 @@ func TestHostsAreCordonedDeclaredDownAndRemoved(t *testing.T) {
 	r.expect(3, "vm create db --at r0", "cordoned")
 	r.expect(0, "vm create db", "r1h0")
 	r.expect(3, "host remove r1h0", "db")
+	r.expect(0, "host down r1h0", "WARNING: r1h0 has 1 VM")
+	r.expect(3, "host check r1 --wait 0", "db runs on r1h0")
+	r.expect(0, "host up r1h0")
 
 	r.setDead("r0h1", true)
 	r.expect(3, "host check r0 --wait 0", "ferry host down r0h1")

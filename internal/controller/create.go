@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -63,7 +64,11 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 			return c.bootNew(ctx, vm)
 		})
 	}
-	return response, boots.Wait()
+	err = boots.Wait()
+	if slices.ContainsFunc(names, func(name string) bool { return existing[name].Stale && existing[name].State == ferryv1.Lost }) {
+		c.outbidOldRoutes(ctx)
+	}
+	return response, err
 }
 
 // ensureRunning handles a request to create a VM that exists. It succeeds only if

@@ -54,18 +54,32 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 		if len(blockers) == 0 {
 			blockers = unaccounted
 		}
-		_, laggards := c.laggards(ctx, c.movedRoutes())
-		for _, name := range laggards {
-			blockers = append(blockers, &ferryv1.Blocker{
-				Kind: ferryv1.BlockedByRoutes, Subject: name,
-				Reason: fmt.Sprintf("%s has not confirmed the latest routes, and may still send packets to %s", name, req.Target),
-				Cure:   inventory.Revive(name),
-			})
-		}
+		asked, laggards := c.laggards(ctx, c.movedRoutes())
+		blockers = append(blockers, routeBlockers(req.Target, asked, laggards)...)
 		if len(blockers) == 0 || time.Now().After(until) || ctx.Err() != nil {
 			return &ferryv1.CheckPowerOffResponse{Safe: len(blockers) == 0, Blockers: blockers}, ctx.Err()
 		}
 	}
+}
+
+// routeBlockers names the endpoints that lag, out of so many that were asked. If all of
+// them do, the fault is the reflectors', and declaring hosts down would only hide it.
+func routeBlockers(target string, asked int, laggards []string) (blockers []*ferryv1.Blocker) {
+	if asked > 1 && len(laggards) == asked {
+		return []*ferryv1.Blocker{{
+			Kind: ferryv1.BlockedByRoutes, Subject: "reflectors",
+			Reason: fmt.Sprintf("none of the %d endpoints has confirmed the latest routes, so any of them may still send packets to %s", asked, target),
+			Cure:   "start a route reflector, or repair the controllers' link to the reflectors",
+		}}
+	}
+	for _, name := range laggards {
+		blockers = append(blockers, &ferryv1.Blocker{
+			Kind: ferryv1.BlockedByRoutes, Subject: name,
+			Reason: fmt.Sprintf("%s has not confirmed the latest routes, and may still send packets to %s", name, target),
+			Cure:   inventory.Revive(name),
+		})
+	}
+	return blockers
 }
 
 // copiesAt asks the hosts themselves what they hold, since the ledger may have

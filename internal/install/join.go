@@ -31,6 +31,10 @@ type Join struct {
 	Node
 	Dir   string
 	Again bool // Dir already has this daemon's configuration
+
+	// OldAddr is the address that the daemon had, if the join changes it.
+	OldAddr netip.Addr
+
 	token enroll.Token
 }
 
@@ -136,6 +140,9 @@ func (j *Join) keepSettings() error {
 	}
 	j.Again = true
 	j.fillFrom(kept)
+	if j.Addr != kept.Addr {
+		j.OldAddr = kept.Addr
+	}
 	return nil
 }
 

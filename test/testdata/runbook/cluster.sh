@@ -20,10 +20,19 @@ eventually() {
     done
 }
 
+# unsafe PLACE TEXT checks that a place is not safe to power off. On a slow machine the
+# first reason given may be that an agent is late, so it waits for the expected one.
+unsafe() {
+    expect 3 'NOT safe' ferry host check "$1" --wait 0
+    eventually expect 3 "$2" ferry host check "$1" --wait 0
+}
+
 # is VM STATE checks the state that Ferry lists for a VM.
 is() { expect 0 "\"state\": \"$2\"" ferry vm list "$1" --json; }
 
 sequence_of() { ferry vm list "$1" --json | sed -n 's/.*"sequence": \([0-9]*\).*/\1/p'; }
+
+has_risen() { [[ $(sequence_of "$1") -gt $2 ]]; }
 
 reaches() { ssh $gateway ip netns exec client ping -c 1 -W 1 "$1" > /dev/null; }
 

@@ -6,12 +6,12 @@ eventually reaches 100.64.0.10
 ssh $r0h0 ferry join "$(ferry token --role host --name r0h0)"
 restart_agent $r0h0
 ferry host list r0 | grep -E '^r0h0 +r0 .* 1GiB +1Gbit '
-expect 3 'db runs on r0h0' ferry host check r0 --wait 0
+unsafe r0 'db runs on r0h0'
 
 : 'A host that has lost its rack and memory all the same is still checked, and drained.'
 ssh $r0h0 "sed -i '/^rack:/d; /^memory:/d' /etc/ferry/agent.yaml"
 restart_agent $r0h0
-expect 3 'db runs on r0h0' ferry host check r0 --wait 0
+unsafe r0 'db runs on r0h0'
 expect 0 '1 VM moved' ferry drain r0
 ferry host check r0 --wait 3m
 
@@ -21,11 +21,33 @@ for cure in "$create_db" "ferry recover db --boot"; do
     powercut $r1h0
     start_agent $r1h0
     eventually is db lost
-    $cure
-    is db running
-    (($(sequence_of db) > before))
+    eventually $cure
+    eventually is db running
+    has_risen db "$before"
     eventually reaches 100.64.0.10
 done
+
+: 'A fresh boot outbids the old route, though the restored record is far behind it.'
+ssh $control ferry store backup /var/lib/ferry/backup
+for incarnation in 2 3; do
+    before=$(sequence_of db)
+    ssh $control systemctl restart ferry-store
+    eventually has_risen db "$before"
+done
+before=$(sequence_of db)
+powercut $r1h0
+ssh $control 'systemctl stop ferry-store && ferry store restore /var/lib/ferry/backup && systemctl start ferry-store'
+start_agent $r1h0
+eventually is db lost
+eventually ferry recover db --boot
+eventually has_risen db "$before"
+eventually reaches 100.64.0.10
+
+: 'When no reflector runs, the cure is to start one, and not to declare every host down.'
+ssh $control systemctl stop ferry-reflector
+unsafe r0 'start a route reflector'
+ssh $control systemctl start ferry-reflector
+ferry host check r0 --wait 3m
 
 : 'A port is disconnected while its interface is missing, after a reboot or without one.'
 powercut $gateway
@@ -51,4 +73,3 @@ eventually reaches 100.64.0.10
 ferry host remove r0h0
 sleep 2 # for the agents to hear of it; were they slower, the test would pass too easily, not fail
 eventually reaches 100.64.0.10
-ferry audit

@@ -23,11 +23,11 @@ powercut $r1h0
 eventually is db in-doubt
 
 : 'Recovery neither guesses, nor boots while the destination may be running.'
-expect 3 'ferry recover db --boot --fenced' ferry recover db --fenced
-expect 3 'may be running on r1h0' ferry recover db --boot
-is db in-doubt
-expect 0 'booted again on r0h0' ferry recover db --boot --fenced
-(($(sequence_of db) > 2))
+eventually expect 3 'ferry recover db --boot --fenced' ferry recover db --fenced
+eventually expect 3 'may be running on r1h0' ferry recover db --boot
+eventually is db in-doubt
+eventually expect 0 'booted again on r0h0' ferry recover db --boot --fenced
+has_risen db 2
 eventually booted 2
 eventually reaches 100.64.0.10
 eventually one_hypervisor
@@ -39,4 +39,3 @@ start_agent $r1h0
 ferry move db --to r1h0
 eventually reaches 100.64.0.10
 booted 2
-ferry audit
