@@ -146,7 +146,7 @@ func TestACancelledDrainCanBeFinishedAndUndone(t *testing.T) {
 	l.startPaused("r0", "r1")
 	l.ferry("resume")
 	l.awaitJob("slow", func(j listedJob) bool { return j.Progress.Moved > 0 })
-	l.expect(0, "cancel", "partial", "cancelled by operator0", "not begun: r1")
+	l.expect(0, "cancel", "partial", "cancelled by operator0", "not drained: r1")
 	l.expect(1, "attach slow", "r0 stays cordoned")
 	l.expect(3, "host check r0 --wait 0", "NOT safe", "runs on r0h")
 
@@ -186,7 +186,7 @@ func TestEveryMistakeNamesItsCure(t *testing.T) {
 	l.expect(2, "vm create web-0", "already a different VM")
 	l.expect(3, "vm create big --memory 2GiB", "the most that is free")
 	l.expect(3, "drain r0 --deadline 100ms", "nothing was changed", "try: raise --deadline")
-	l.expect(0, "explain web-0", "refused whole")
+	l.expect(0, "explain web-0", "refused as a whole")
 	l.expect(0, "recover web-0", "not in doubt")
 
 	l.expect(0, "vm policy web --spread", "true")

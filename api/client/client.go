@@ -24,15 +24,6 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-const (
-	// askEvery is how often each controller is asked whether it leads. An
-	// election takes a second or more, so this adds little to one.
-	askEvery = 100 * time.Millisecond
-
-	// askTimeout frees the asking from a connection that has gone dead.
-	askTimeout = 2 * time.Second
-)
-
 // A Client has every call of the API as a method. Of these only WatchJob does
 // not follow the leader: use Run or Attach.
 type Client struct {
@@ -47,7 +38,7 @@ type Client struct {
 // New makes a client. It connects at the first call.
 func New(config Config) (*Client, error) {
 	if len(config.Controllers) == 0 {
-		return nil, errors.New("no controllers are named; list their addresses under `controllers`")
+		return nil, errors.New("the configuration names no controllers; list their addresses under `controllers` in operator.yaml")
 	}
 	id, err := pki.Load(config.Certs)
 	if err != nil {
@@ -55,8 +46,8 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config, http: daemon.ClientVia(config.dialer(), id, pki.Controller, "")}
 	base := daemon.URL(config.Controllers[0], fleet.ControllerPort)
-	c.direct = ferryv1.NewFerryServiceClient(steered{c.http}, base)
-	c.FerryServiceClient = ferryv1.NewFerryServiceClient(steered{c.http}, base,
+	c.direct = ferryv1.NewFerryServiceClient(leaderTransport{c.http}, base)
+	c.FerryServiceClient = ferryv1.NewFerryServiceClient(leaderTransport{c.http}, base,
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.intercept)))
 	return c, nil
 }
@@ -75,8 +66,8 @@ func (c *Client) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 }
 
 // atLeader repeats call until a controller has answered it, or none has for the
-// client's LeaderTimeout. A long call reports with heard that it is being answered.
-func (c *Client) atLeader(ctx context.Context, call func(ctx context.Context, heard func()) error) error {
+// client's LeaderTimeout. A long call invokes answering whenever it gets data.
+func (c *Client) atLeader(ctx context.Context, call func(ctx context.Context, answering func()) error) error {
 	var failingSince time.Time
 	for {
 		leader, err := c.Leader(ctx)
@@ -95,14 +86,14 @@ func (c *Client) atLeader(ctx context.Context, call func(ctx context.Context, he
 		} else if c.config.LeaderTimeout > 0 && time.Since(failingSince) > c.config.LeaderTimeout {
 			return err
 		}
-		wait.For(ctx, askEvery)
+		wait.For(ctx, leaderPollInterval)
 	}
 }
 
 // answered reports whether err is the last word of a leading controller.
 func answered(err error) bool {
 	code := connect.CodeOf(err)
-	return err == nil || errors.Is(err, errForgotten) || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeCanceled
+	return err == nil || errors.Is(err, errJobLost) || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeCanceled
 }
 
 // whileLeading makes call at the leader, and gives it up if another controller
@@ -110,10 +101,10 @@ func answered(err error) bool {
 func (c *Client) whileLeading(ctx context.Context, leader netip.Addr, call func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, rival := range c.config.Controllers {
-		if rival != leader {
+	for _, other := range c.config.Controllers {
+		if other != leader {
 			go func() {
-				if wait.For(ctx, askEvery) && c.awaitLead(ctx, rival) == nil {
+				if wait.For(ctx, leaderPollInterval) && c.awaitLead(ctx, other) == nil {
 					cancel()
 				}
 			}()
@@ -140,47 +131,47 @@ func (c *Client) Leader(ctx context.Context) (netip.Addr, error) {
 	for _, addr := range c.config.Controllers {
 		go func() { answers <- answer{addr, c.awaitLead(ctx, addr)} }()
 	}
-	excuses, cure := "", "check that a controller is running, and a majority of the store"
+	reasons, cure := "", "check that a controller is running, and that a majority of the store's members are"
 	for range c.config.Controllers {
 		a := <-answers
 		if a.err == nil {
 			c.leader.Store(&a.from)
 			return a.from, nil
 		}
-		excuses += fmt.Sprintf("\n  %s: %v", a.from, a.err)
-		if unwelcome(a.err) {
+		reasons += fmt.Sprintf("\n  %s: %v", a.from, a.err)
+		if isRejected(a.err) {
 			cure = "check that " + c.config.Certs + " holds a valid certificate of this cluster, for a viewer or an operator"
 		}
 	}
-	return netip.Addr{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("found no controller to ask%s\n  try: %s", excuses, cure))
+	return netip.Addr{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("found no leading controller%s\n  try: %s", reasons, cure))
 }
 
-// awaitLead returns nil when the controller leads, or its last excuse when ctx
+// awaitLead returns nil when the controller leads, or its last reason when ctx
 // ends or there is no point in waiting.
 func (c *Client) awaitLead(ctx context.Context, controller netip.Addr) error {
-	excuse := errors.New("no answer")
+	reason := errors.New("no answer")
 	for {
-		asking, cancel := context.WithTimeout(context.WithValue(ctx, controllerKey{}, controller), askTimeout)
+		asking, cancel := context.WithTimeout(context.WithValue(ctx, controllerKey{}, controller), leaderPollTimeout)
 		answer, err := c.direct.GetLeader(asking, &ferryv1.GetLeaderRequest{})
-		impatient := asking.Err() != nil
+		timedOut := asking.Err() != nil
 		cancel()
 		switch {
-		case answer.GetLeading() || unwelcome(err):
+		case answer.GetLeading() || isRejected(err):
 			return err
 		case err == nil:
-			excuse = errors.New("standing by")
-		case !impatient:
-			excuse = err
+			reason = errors.New("running, but not the leader")
+		case !timedOut:
+			reason = err
 		}
-		if !wait.For(ctx, askEvery) {
-			return excuse
+		if !wait.For(ctx, leaderPollInterval) {
+			return reason
 		}
 	}
 }
 
-// unwelcome reports whether the two ends refuse each other's certificate, role
+// isRejected reports whether the two ends refuse each other's certificate, role
 // or protocol, which no election will change.
-func unwelcome(err error) bool {
+func isRejected(err error) bool {
 	switch connect.CodeOf(err) {
 	case connect.CodePermissionDenied, connect.CodeUnauthenticated, connect.CodeFailedPrecondition:
 		return true
@@ -191,10 +182,10 @@ func unwelcome(err error) bool {
 
 type controllerKey struct{}
 
-// steered sends each request to the controller that its context names.
-type steered struct{ *http.Client }
+// leaderTransport sends each request to the controller that its context names.
+type leaderTransport struct{ *http.Client }
 
-func (s steered) Do(r *http.Request) (*http.Response, error) {
+func (s leaderTransport) Do(r *http.Request) (*http.Response, error) {
 	if addr, ok := r.Context().Value(controllerKey{}).(netip.Addr); ok {
 		r = r.Clone(r.Context())
 		r.Host = netip.AddrPortFrom(addr, fleet.ControllerPort).String()

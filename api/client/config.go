@@ -120,7 +120,7 @@ func (c Config) sameCluster(other Config) bool {
 func ReadConfig(path string) (Config, error) {
 	file, err := os.ReadFile(path)
 	if err != nil {
-		return Config{}, fmt.Errorf("find the cluster: %w (--config names the operator.yaml that `ferry init` or `ferry join` wrote)", err)
+		return Config{}, fmt.Errorf("read the cluster's configuration: %w (--config names the operator.yaml that `ferry init` or `ferry join` wrote)", err)
 	}
 	config, err := parseConfig(file)
 	if err != nil {
@@ -159,11 +159,11 @@ func (c Config) dialer() func(ctx context.Context, network, address string) (net
 func (c Config) dialInNetns(ctx context.Context, network, address string) (conn net.Conn, err error) {
 	ns, err := os.Open(c.Netns)
 	if err != nil {
-		return nil, fmt.Errorf("open network namespace %s: %w (if it was a lab's, `ferry lab down` clears what is left)", c.Netns, err)
+		return nil, fmt.Errorf("open network namespace %s: %w (if the lab has ended, run `ferry lab down` to clear its files)", c.Netns, err)
 	}
 	defer ns.Close()
 	err = namespace.Inside(ns, func() error {
-		conn, err = (&net.Dialer{Timeout: askTimeout}).DialContext(ctx, network, address)
+		conn, err = (&net.Dialer{Timeout: leaderPollTimeout}).DialContext(ctx, network, address)
 		return err
 	})
 	return conn, err

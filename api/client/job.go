@@ -28,7 +28,7 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 	order.Id = cmp.Or(order.Id, NewJobID())
 	f := follower{progress: progress}
 	given, accepted := time.Now(), false
-	err := c.atLeader(ctx, func(ctx context.Context, heard func()) (err error) {
+	err := c.atLeader(ctx, func(ctx context.Context, answering func()) (err error) {
 		var job *ferryv1.Job
 		if accepted {
 			job, err = c.resubmit(ctx, order, given)
@@ -43,9 +43,9 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 		if f.job.Over() {
 			return nil
 		}
-		return f.watch(ctx, c.direct, order.Id, heard)
+		return f.watch(ctx, c.direct, order.Id, answering)
 	})
-	if errors.Is(err, errForgotten) {
+	if errors.Is(err, errJobLost) {
 		return nil, err
 	}
 	return f.job, err
@@ -56,14 +56,13 @@ func (c *Client) submit(ctx context.Context, order *ferryv1.Order, given time.Ti
 	return response.GetJob(), err
 }
 
-var errForgotten = errors.New("the store was restored, and has lost the job; some VMs may have moved (see `ferry vm list`)")
+var errJobLost = errors.New("the store was restored, and has lost this job; some VMs may have moved\n  try: check `ferry vm list`, and repeat the command")
 
 // resubmit finds a job at a new leader, which nearly always has it. It does not
 // if the store was put back to an older state. Then the job starts again with
 // what is left of its time, once the hosts have said where its VMs are. It is
 // never refused, since that would say that nothing was changed.
 func (c *Client) resubmit(ctx context.Context, order *ferryv1.Order, given time.Time) (*ferryv1.Job, error) {
-	const hostsReportWithin = 30 * time.Second
 	if known, err := c.direct.GetJob(ctx, &ferryv1.GetJobRequest{Id: order.Id}); connect.CodeOf(err) != connect.CodeNotFound {
 		return known.GetJob(), err
 	}
@@ -77,10 +76,10 @@ func (c *Client) resubmit(ctx context.Context, order *ferryv1.Order, given time.
 			return job, err
 		case !unfit:
 			again.DryRun = false
-		case !again.DryRun || time.Now().After(due) || time.Since(began) > hostsReportWithin:
-			return nil, errForgotten
+		case !again.DryRun || time.Now().After(due) || time.Since(began) > hostsReportTimeout:
+			return nil, errJobLost
 		default:
-			wait.For(ctx, askEvery)
+			wait.For(ctx, leaderPollInterval)
 		}
 	}
 }
@@ -88,8 +87,8 @@ func (c *Client) resubmit(ctx context.Context, order *ferryv1.Order, given time.
 // Attach follows a job that is already known, as Run does.
 func (c *Client) Attach(ctx context.Context, id string, progress func(*ferryv1.Job)) (*ferryv1.Job, error) {
 	f := follower{progress: progress}
-	err := c.atLeader(ctx, func(ctx context.Context, heard func()) error {
-		return f.watch(ctx, c.direct, id, heard)
+	err := c.atLeader(ctx, func(ctx context.Context, answering func()) error {
+		return f.watch(ctx, c.direct, id, answering)
 	})
 	return f.job, err
 }
@@ -102,20 +101,20 @@ type follower struct {
 	progress func(*ferryv1.Job)
 }
 
-func (f *follower) watch(ctx context.Context, api ferryv1.FerryServiceClient, id string, heard func()) error {
+func (f *follower) watch(ctx context.Context, api ferryv1.FerryServiceClient, id string, answering func()) error {
 	stream, err := api.WatchJob(ctx, &ferryv1.WatchJobRequest{Id: id})
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	for apply := f.replace; stream.Receive(); apply = f.merge {
-		heard()
+		answering()
 		apply(stream.Msg().Job)
 		if f.job.Over() {
 			return nil
 		}
 	}
-	return cmp.Or(stream.Err(), errors.New("the controller hung up before the job had ended"))
+	return cmp.Or(stream.Err(), errors.New("the controller closed the connection before the job had ended"))
 }
 
 func (f *follower) replace(job *ferryv1.Job) {

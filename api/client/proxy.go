@@ -18,7 +18,7 @@ import (
 func (c *Client) Proxy() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodGet {
-			http.Error(w, "this proxy only reads", http.StatusMethodNotAllowed)
+			http.Error(w, "this proxy only reads; use the ferry command to change anything", http.StatusMethodNotAllowed)
 			return
 		}
 		var response *http.Response
@@ -42,7 +42,7 @@ func (c *Client) get(ctx context.Context, path string) (*http.Response, []byte, 
 	if err != nil {
 		return nil, nil, err
 	}
-	response, err := steered{c.http}.Do(request)
+	response, err := leaderTransport{c.http}.Do(request)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -20,15 +20,15 @@ func agentCommand() *cobra.Command {
 	config := agent.Config{Link: 10 * fleet.Gbit}
 	cmd := &cobra.Command{
 		Use:   "agent",
-		Short: "Run a host's agent, which starts its VMs and carries out their moves",
+		Short: "Run a host's agent, which starts the host's VMs and migrates them",
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&config.Rack, "rack", "", "the `name` of the host's rack")
-	flags.Var(sizeValue(&config.Memory), "memory", "how much memory VMs may take")
+	flags.Var(sizeValue(&config.Memory), "memory", "how much of the host's memory VMs may use")
 	flags.Var(rateValue(&config.Link), "link", "the rate of the host's link")
 	flags.Var(rateValue(&config.Uplink), "uplink", "the rate of the rack's uplink, if that can be the bottleneck")
 	flags.Var((*daemon.Addrs)(&config.Reflectors), "reflectors", "the pair of reflectors that serves this host")
-	flags.StringVar(&config.Run, "run", "/run/ferry", "a `directory` for what lasts only until the host reboots")
+	flags.StringVar(&config.Run, "run", "/run/ferry", "a `directory` for runtime state, which must last until the host reboots")
 	flags.StringVar(&config.Rehearsal.Witness, "witness", "", "for rehearsals: a `directory` where hypervisors record when their VMs ran")
 	flags.StringVar(&config.Rehearsal.Observer, "observer", "", "for rehearsals: a local `socket` that is told of every phase of every move")
 	hold := flags.StringSlice("hold", nil, "for rehearsals: the `phases` at which a move waits for the observer")

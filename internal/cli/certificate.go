@@ -44,17 +44,19 @@ func asEnrollment(cmd *cobra.Command, run func(ctx context.Context, e enrollment
 func tokenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "token",
-		Short: "Make a token with which a machine or a person can join",
-		Long: `A token with no name lets any number of hosts join until it expires, each under a
-name that no host has had. A token with a name works once, for any role, and is
-the way to replace a holder that was lost or revoked.`,
+		Short: "Create a token that lets a machine or a person join the cluster",
+		Long: `Pass the token to "ferry join" on the new machine.
+
+A token without --name admits any number of new hosts until it expires. A token with
+--name works once, and for any role. Use one for a person, for a daemon of the control
+plane, or to replace a certificate that has expired, was lost or was revoked.`,
 		Example: "  ferry token\n  ferry token --role viewer --name dana --expires 24h",
 		Args:    cobra.NoArgs,
 	}
 	var holder pki.Peer
-	cmd.Flags().StringVar((*string)(&holder.Role), "role", string(pki.Host), "host, viewer, operator, controller, reflector or store")
-	cmd.Flags().StringVar(&holder.Name, "name", "", "whom it admits; only hosts can do without")
-	lifetime := cmd.Flags().Duration("expires", time.Hour, "how long it lasts")
+	cmd.Flags().StringVar((*string)(&holder.Role), "role", string(pki.Host), "the role to admit: host (an agent), viewer, operator, controller, reflector or store")
+	cmd.Flags().StringVar(&holder.Name, "name", "", "the name to admit; required for every role except host")
+	lifetime := cmd.Flags().Duration("expires", time.Hour, "how long the token is valid")
 	return asEnrollment(cmd, func(ctx context.Context, e enrollment, _ []string) error {
 		token, err := e.client.Invite(ctx, holder, *lifetime)
 		if err != nil {
@@ -67,9 +69,10 @@ the way to replace a holder that was lost or revoked.`,
 func renewCommand() *cobra.Command {
 	return asEnrollment(&cobra.Command{
 		Use:   "renew",
-		Short: "Replace your key and certificate by ones that last another year",
-		Long:  "Renew is for people. A daemon renews its own certificate, four months before its end.",
-		Args:  cobra.NoArgs,
+		Short: "Replace your key and certificate with new ones that last a year",
+		Long: `Renew is for operators and viewers, and works only before the certificate has expired.
+Daemons renew their own certificates, four months before they expire.`,
+		Args: cobra.NoArgs,
 	}, func(ctx context.Context, e enrollment, _ []string) error {
 		if err := e.client.Renew(ctx, e.certs); err != nil {
 			return err
@@ -87,7 +90,7 @@ func renewCommand() *cobra.Command {
 func revokeCommand() *cobra.Command {
 	return asEnrollment(&cobra.Command{
 		Use:   "revoke ROLE NAME",
-		Short: "End every certificate of a machine or a person, at once",
+		Short: "Revoke every certificate of a machine or a person",
 		Long: `Every daemon refuses the holder from now on, and closes its connections. A revoked
 host's VMs keep running, but cannot be moved: drain it first if you can.`,
 		Example: "  ferry revoke operator dana\n  ferry revoke host r0h7",
@@ -98,7 +101,7 @@ host's VMs keep running, but cannot be moved: drain it first if you can.`,
 			return err
 		}
 		return e.print(map[string]any{"role": holder.Role, "name": holder.Name}, func(w io.Writer) {
-			fmt.Fprintf(w, "revoked: %s\n  to let it back in: ferry token --role %s --name %s\n", holder, holder.Role, holder.Name)
+			fmt.Fprintf(w, "revoked: %s\n  to admit it again: ferry token --role %s --name %s\n", holder, holder.Role, holder.Name)
 		})
 	})
 }

@@ -58,8 +58,19 @@ func Main(args []string) int {
 
 func rootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "ferry",
-		Short:         "Move running VMs between hosts, and their network location with them",
+		Use:   "ferry",
+		Short: "Live-migrate VMs between hosts, and move their network routes with them",
+		Long: `Ferry live-migrates VMs, and updates their BGP EVPN routes as they move. It calls
+a migration a "move", and the downtime that a client sees its "silence".
+
+To take a rack through maintenance:
+
+  ferry drain r0             move every VM off the rack
+  ferry host check r0        exits 0 only if the rack is safe to power off
+  ferry undrain r0 --return  afterwards, reopen the rack and bring its VMs back
+
+Exit codes: 0 done; 1 failed, aborted or partial; 2 bad input or an unfit machine;
+3 refused, with nothing changed.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

@@ -25,7 +25,7 @@ func controllerCommand() *cobra.Command {
 		Use:   "controller",
 		Short: "Run a controller, which plans drains and serves the API",
 	}
-	cmd.Flags().Var(&reflectors, "reflectors", "all the reflectors, which say when endpoints have the new routes")
+	cmd.Flags().Var(&reflectors, "reflectors", "the addresses of all the route reflectors")
 
 	return asDaemon(cmd, pki.Controller, func(ctx context.Context, node *daemon.Node) error {
 		if len(reflectors) == 0 {

@@ -17,7 +17,7 @@ func init() { verbs = append(verbs, cordonCommand, uncordonCommand) }
 func cordonCommand() *cobra.Command {
 	return markCommand(&ferryv1.MarkHostsRequest{Cordoned: new(true)}, "cordoned", &cobra.Command{
 		Use:   "cordon RACK|HOST...",
-		Short: "Keep new VMs off racks or hosts; those that are there stay",
+		Short: "Stop racks or hosts from taking more VMs; the VMs that are there keep running",
 	})
 }
 
@@ -43,7 +43,7 @@ func (c *console) mark(ctx context.Context, marks *ferryv1.MarkHostsRequest, don
 		return err
 	}
 	if marks.Cordoned != nil && !*marks.Cordoned {
-		if err := c.notDraining(ctx, marked.Hosts); err != nil {
+		if err := c.checkNotDraining(ctx, marked.Hosts); err != nil {
 			return err
 		}
 	}
@@ -66,8 +66,8 @@ func warnOfVMsOnDownHosts(w io.Writer, hosts []*ferryv1.Host) {
 	}
 }
 
-// notDraining says so if a drain is under way, which will cordon the hosts again.
-func (c *console) notDraining(ctx context.Context, hosts []*ferryv1.Host) error {
+// checkNotDraining fails if a drain is under way, since that will cordon the hosts again.
+func (c *console) checkNotDraining(ctx context.Context, hosts []*ferryv1.Host) error {
 	list, err := c.ListJobs(ctx, &ferryv1.ListJobsRequest{})
 	for _, job := range list.GetJobs() {
 		drain := job.Order.Drain

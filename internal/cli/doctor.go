@@ -19,15 +19,15 @@ func init() { verbs = append(verbs, doctorCommand) }
 func doctorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "doctor",
-		Short: "Check that this machine can run Ferry, and that its daemons are well",
-		Long: `On a host, or a machine with nothing installed, doctor tries what Ferry needs of
-the kernel. For each daemon that is installed it checks the address, the
-certificate, the way to the store and the daemon's own health. It exits 2 if
-anything is wrong.`,
+		Short: "Check that this machine can run Ferry, and that its daemons are healthy",
+		Long: `On a host, or on a machine with nothing installed, doctor tests the kernel features that
+Ferry needs. For each installed daemon, it checks the address, the certificate, the
+connection to the store, and the daemon's own health. It exits with code 2 if any check
+fails.`,
 		Args: cobra.NoArgs,
 	}
 	dir := cmd.Flags().String("dir", install.ConfigDir, "the `directory` with the daemons' configuration")
-	wait := cmd.Flags().Duration("wait", 0, "how long to wait for all to be well, as after a start")
+	wait := cmd.Flags().Duration("wait", 0, "how long to wait for every check to pass, as after starting a daemon")
 	return asLocal(cmd, func(cmd *cobra.Command, c *console, _ []string) error {
 		findings, well := examine(cmd.Context(), *dir, *wait)
 		err := c.print(findings, func(w io.Writer) {
@@ -45,7 +45,7 @@ anything is wrong.`,
 }
 
 func examine(ctx context.Context, dir string, wait time.Duration) (findings []doctor.Finding, well bool) {
-	for deadline := time.Now().Add(wait); ; time.Sleep(250 * time.Millisecond) {
+	for deadline := time.Now().Add(wait); ; time.Sleep(doctorRecheckInterval) {
 		findings = doctor.Examine(ctx, dir)
 		well = !slices.ContainsFunc(findings, func(f doctor.Finding) bool { return !f.OK })
 		if well || time.Now().After(deadline) || ctx.Err() != nil {

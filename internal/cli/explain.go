@@ -19,10 +19,11 @@ func init() { verbs = append(verbs, explainCommand) }
 func explainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "explain [JOB] [VM]",
-		Short: "Say why a move took what it took, or was refused",
-		Long: `Given a VM, explain accounts for its latest move: the forecast, the waiting, each
-round, and the pause in its parts. Given a job, it says how that ended and which
-moves were slowest. Given both, it accounts for that VM's move in that job.` + namingJobs,
+		Short: "Show where a move's time went, or why it was refused",
+		Long: `Given a VM, explain describes its latest move: the forecast, the time spent waiting,
+each round of copying, and the parts of the final pause. Given a job, it says how the
+job ended and which moves were slowest. Given both, it describes that VM's move in
+that job.` + namingJobs,
 		Example: "  ferry explain db-0\n  ferry explain r0",
 		Args:    cobra.MaximumNArgs(2),
 	}
@@ -41,7 +42,7 @@ moves were slowest. Given both, it accounts for that VM's move in that job.` + n
 		}
 		job.Moves = slices.DeleteFunc(job.Moves, func(m *ferryv1.Move) bool { return m.Vm != vm })
 		if len(job.Moves) == 0 {
-			return connect.NewError(connect.CodeNotFound, fmt.Errorf("%s had no part in job %s; see `ferry history %[1]s`", vm, job.Order.Id))
+			return connect.NewError(connect.CodeNotFound, fmt.Errorf("%s was not part of job %s; see `ferry history %[1]s`", vm, job.Order.Id))
 		}
 		return c.print(apiJSON{job}, func(w io.Writer) { show.ExplainMove(w, job, job.Moves[0]) })
 	})

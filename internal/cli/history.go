@@ -17,14 +17,14 @@ func init() { verbs = append(verbs, historyCommand) }
 func historyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "history [VM]",
-		Short: "List who drained or moved what, and when; or where one VM has been",
+		Short: "List recent drains and moves, or the moves of one VM",
 		Args:  cobra.MaximumNArgs(1),
 	}
 	limit := cmd.Flags().Int32("limit", 20, "how many of the newest jobs to list; 0 for all that are kept")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
 		vm, table := strings.Join(args, ""), show.History
 		if vm != "" {
-			table = show.Travels
+			table = show.MovesOfVM
 		}
 		jobs, err := c.history(ctx, vm, *limit)
 		if err == nil && len(jobs) == 0 && vm != "" {

@@ -17,25 +17,37 @@ import (
 func init() { verbs = append(verbs, hostCommand) }
 
 func hostCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "host", Short: "List hosts, check that they may be powered off, or declare them down"}
+	cmd := &cobra.Command{Use: "host", Short: "List hosts, check whether they are safe to power off, or declare them down"}
 	cmd.AddCommand(hostListCommand(), hostCheckCommand(), hostAddCommand(), hostRemoveCommand(),
 		markCommand(&ferryv1.MarkHostsRequest{Down: new(true)}, "declared down", &cobra.Command{
 			Use:   "down RACK|HOST...",
-			Short: "Declare that hosts are powered off, so that nobody waits for them",
-			Long: `Down is your word that the hosts are off. Ferry sends them no VMs, and no longer
-waits for them to confirm routes before it calls another rack safe to power off.
-A host whose agent is dead but whose kernel runs is not down: it still forwards
-from its old table.`,
+			Short: "Declare that hosts are powered off, so that Ferry stops waiting for them",
+			Long: `Down tells Ferry that the hosts are powered off. Ferry then sends them no VMs, and no
+longer waits for them to confirm routes before it calls a rack safe to power off.
+When the hosts are back, run "ferry host up".
+
+WARNING: Ferry cannot verify this. Do not declare a host down if only its agent has
+stopped: its VMs still run, and its kernel still forwards packets by its old routes.`,
 		}),
 		markCommand(&ferryv1.MarkHostsRequest{Down: new(false)}, "no longer down", &cobra.Command{
 			Use:   "up RACK|HOST...",
-			Short: "Take back a declaration that hosts are down",
+			Short: "Declare that hosts which were down are powered on again",
 		}))
 	return cmd
 }
 
 func hostListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list [RACK|HOST]", Short: "List hosts, and how full they are", Args: cobra.MaximumNArgs(1)}
+	cmd := &cobra.Command{
+		Use:   "list [RACK|HOST]",
+		Short: "List hosts, with their state and memory use",
+		Long: `A host's state is one of:
+
+  ready        it takes VMs, if it has free memory
+  cordoned     it takes no more VMs; see "ferry cordon" and "ferry drain"
+  unreachable  its agent does not answer; its VMs may still be running
+  down         an operator has declared that it is powered off`,
+		Args: cobra.MaximumNArgs(1),
+	}
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
 		list, err := c.ListHosts(ctx, &ferryv1.ListHostsRequest{At: strings.Join(args, "")})
 		if err != nil {
@@ -48,15 +60,17 @@ func hostListCommand() *cobra.Command {
 func hostAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add NAME --addr ADDRESS",
-		Short: "Register another EVPN speaker, such as FRR or a switch, as an endpoint",
-		Long: `Add registers an endpoint that runs no agent; agents register themselves. To
-peer, it also needs a key in each reflector's --peer-keys. Each machine behind it
-must be made known as an external VM.`,
+		Short: "Register a third-party VTEP, such as FRR or a switch",
+		Long: `Add registers a VXLAN tunnel endpoint (VTEP) that speaks BGP EVPN but runs no Ferry
+agent. Hosts with an agent use "ferry join" instead.
+
+The endpoint also needs a TCP-MD5 key in each reflector's --peer-keys file. Register
+each machine behind it with "ferry vm create --interface".`,
 		Args: cobra.ExactArgs(1),
 	}
 	var request ferryv1.AddHostRequest
-	cmd.Flags().StringVar(&request.Addr, "addr", "", "the IPv4 `address` of its tunnel, which it also peers from")
-	cmd.Flags().StringVar(&request.Rack, "rack", "", "where it stands")
+	cmd.Flags().StringVar(&request.Addr, "addr", "", "the endpoint's IPv4 `address`, for both VXLAN and BGP")
+	cmd.Flags().StringVar(&request.Rack, "rack", "", "the rack that the endpoint is in")
 	cmd.MarkFlagRequired("addr")
 	return asOperator(cmd, noNames, func(ctx context.Context, c *console, args []string) error {
 		request.Name = args[0]
@@ -64,12 +78,21 @@ must be made known as an external VM.`,
 		if err != nil {
 			return err
 		}
-		return c.print(apiJSON{added.Host}, func(w io.Writer) { fmt.Fprintf(w, "%s may peer from %s\n", args[0], request.Addr) })
+		return c.print(apiJSON{added.Host}, func(w io.Writer) {
+			fmt.Fprintf(w, "registered %s, which may now open BGP sessions from %s\n", args[0], request.Addr)
+		})
 	})
 }
 
 func hostRemoveCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "remove HOST", Short: "Forget a host that has no VMs, and shut it out of the fabric", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{
+		Use:   "remove HOST",
+		Short: "Remove a host that has no VMs from the cluster",
+		Long: `Remove deletes the host's record, and the other hosts stop accepting its packets. If
+its agent is restarted with a valid certificate, the host registers again. To prevent
+that, also run "ferry revoke host HOST".`,
+		Args: cobra.ExactArgs(1),
+	}
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
 		removed, err := c.RemoveHost(ctx, &ferryv1.RemoveHostRequest{Name: args[0]})
 		if err != nil {
@@ -83,11 +106,17 @@ func hostCheckCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check RACK|HOST",
 		Short: "Say whether a rack or host is safe to power off, and exit 0 only if it is",
-		Long: `A rack or host is safe to power off when it holds no running or unsettled copy of
-a VM, and every endpoint has confirmed the new routes or is declared down.`,
+		Long: `A rack or host is safe to power off when both of these are true:
+
+  1. It holds no running VM, and no paused copy that a move may still need.
+  2. Every endpoint in the cluster has confirmed that it has the latest routes, or
+     is declared down.
+
+Otherwise check lists what is in the way, and exits with code 3. External VMs, which
+Ferry connects but does not run, are not counted.`,
 		Args: cobra.ExactArgs(1),
 	}
-	wait := cmd.Flags().Duration("wait", confirmWait, "how long to wait for the answer to become yes")
+	wait := cmd.Flags().Duration("wait", confirmTimeout, "how long to wait for the rack or host to become safe")
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
 		check, err := c.checkPowerOff(ctx, args[0], *wait)
 		if err == nil {

@@ -19,21 +19,23 @@ func init() { verbs = append(verbs, initCommand) }
 func initCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init DIR",
-		Short: "Make a new cluster's certificates and first configuration",
-		Long: `Init writes a directory for each machine of the control plane, to be copied to
-/etc/ferry there, and one for you. The parts may share machines. Hosts are added
-afterwards, with ferry token and ferry join.`,
+		Short: "Create a new cluster's certificates and configuration",
+		Long: `Init creates DIR, with a directory for each machine of the control plane and one for
+you, and says where to copy each. The store, the controllers and the reflectors may
+share machines. Add hosts afterwards, with "ferry token" and "ferry join".
+
+WARNING: DIR holds every key of the cluster. Lock it away or delete it afterwards.`,
 		Example: "  ferry init cluster --store 10.0.0.1,10.0.0.2,10.0.0.3 --controllers 10.0.0.1,10.0.0.2 --reflectors 10.0.0.2,10.0.0.3",
 		Args:    cobra.ExactArgs(1),
 	}
 	var cluster install.Cluster
-	cmd.Flags().Var((*daemon.Addrs)(&cluster.Store), "store", "where the store's 1, 3 or 5 members will run")
-	cmd.Flags().Var((*daemon.Addrs)(&cluster.Controllers), "controllers", "where the controllers will run")
-	cmd.Flags().Var((*daemon.Addrs)(&cluster.Reflectors), "reflectors", "where the reflectors will run, pair by pair")
+	cmd.Flags().Var((*daemon.Addrs)(&cluster.Store), "store", "the addresses of the store's 1, 3 or 5 members")
+	cmd.Flags().Var((*daemon.Addrs)(&cluster.Controllers), "controllers", "the addresses of the controllers")
+	cmd.Flags().Var((*daemon.Addrs)(&cluster.Reflectors), "reflectors", "the addresses of the route reflectors; each two in turn form a pair")
 	for _, name := range []string{"store", "controllers", "reflectors"} {
 		cmd.MarkFlagRequired(name)
 	}
-	operator := cmd.Flags().String("operator", "admin", "your `name`, as the history will give it")
+	operator := cmd.Flags().String("operator", "admin", "your `name`, which the history shows beside your jobs")
 	return asLocal(cmd, func(_ *cobra.Command, c *console, args []string) error {
 		dir := args[0]
 		machines, err := cluster.Init(dir, *operator)
@@ -46,7 +48,7 @@ afterwards, with ferry token and ferry join.`,
 					filepath.Join(dir, addr.String()), install.ConfigDir, addr, install.Units(install.ConfigDir, machines[addr]...))
 			}
 			fmt.Fprintf(w, "copy %s to ~/.config/ferry, and add hosts with `ferry token`\n", filepath.Join(dir, install.OperatorDir))
-			fmt.Fprintf(w, "%s holds the keys to the cluster: lock it away afterwards\n", dir)
+			fmt.Fprintf(w, "WARNING: %s holds every key of the cluster. Lock it away or delete it afterwards.\n", dir)
 		})
 	})
 }

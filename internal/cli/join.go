@@ -33,10 +33,10 @@ cordon it: the store accepts those changes only from a cordoned host.`,
 	}
 	var node install.Node
 	flags := cmd.Flags()
-	flags.StringVar(&node.Name, "name", "", "the `name` to join under (default: the token's, or else the machine's)")
-	flags.TextVar(&node.Addr, "addr", netip.Addr{}, "the daemon's IPv4 `address` (default: the one that faces the controllers)")
+	flags.StringVar(&node.Name, "name", "", "the `name` to join under (default: the name in the token, or else the current name or the hostname)")
+	flags.TextVar(&node.Addr, "addr", netip.Addr{}, "the daemon's IPv4 `address` (default: the current one, or else the one that routes to the controllers)")
 	flags.StringVar(&node.Rack, "rack", "", "the `name` of the host's rack")
-	flags.StringVar(&node.Memory, "memory", "", "the `size` of the memory that VMs may take")
+	flags.StringVar(&node.Memory, "memory", "", "the `size` of the host's memory that VMs may use")
 	flags.StringVar(&node.Link, "link", "", "the `rate` of the host's link (default 10Gbit)")
 	flags.StringVar(&node.Uplink, "uplink", "", "the `rate` of the rack's uplink, if that can be the bottleneck")
 	dir := flags.String("dir", "", "the `directory` to write into (default: /etc/ferry, or for a person ~/.config/ferry)")

@@ -32,7 +32,7 @@ func asOperator(cmd *cobra.Command, kinds nameKinds, run func(ctx context.Contex
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if slices.Contains(args, "") {
 			// The API takes an empty name for "all", and an unset shell variable must not.
-			return badInput(errors.New("a name is empty"))
+			return badInput(errors.New("one of the names is empty; check for an unset shell variable"))
 		}
 		config, err := findCluster(cmd)
 		if err != nil {

@@ -21,14 +21,14 @@ import (
 // order that they fill in.
 func orderFlags(cmd *cobra.Command) *ferryv1.Order {
 	order, flags := &ferryv1.Order{}, cmd.Flags()
-	deadline := flags.Duration("deadline", ferryv1.DefaultDeadline, "refuse or abort what would take longer")
+	deadline := flags.Duration("deadline", ferryv1.DefaultDeadline, "refuse the job if it would take longer than this, and abort the moves that are unfinished by then")
 	flags.BoolVar(&order.DryRun, "dry-run", false, "print the plan and every blocker, and change nothing")
-	flags.BoolVar(&order.Partial, "partial", false, "move what can be moved, though some VMs cannot")
-	flags.StringVar(&order.Id, "id", "", "a `name` for the job: the same command again then follows that job, and starts no other")
-	flags.Var(rateValue((*fleet.Rate)(&order.Bandwidth)), "bandwidth", "a cap on all its moves together, such as 5Gbit")
+	flags.BoolVar(&order.Partial, "partial", false, "move the VMs that can be moved, even if others cannot")
+	flags.StringVar(&order.Id, "id", "", "a `name` for the job; repeating the command with the same name follows that job instead of starting another")
+	flags.Var(rateValue((*fleet.Rate)(&order.Bandwidth)), "bandwidth", "the most bandwidth that all the moves together may use, such as 5Gbit")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if *deadline <= 0 {
-			return badInput(errors.New("--deadline must be a time to come, such as 20m"))
+			return badInput(errors.New("--deadline must be longer than zero, such as 20m"))
 		}
 		order.Deadline = durationpb.New(*deadline)
 		return nil
@@ -36,24 +36,24 @@ func orderFlags(cmd *cobra.Command) *ferryv1.Order {
 	return order
 }
 
-// run submits an order, and sees its job through.
+// run submits an order, and follows its job to the end.
 func (c *console) run(ctx context.Context, order *ferryv1.Order) error {
 	if order.Id == "" && order.Drain != "" {
-		if err := c.rejoin(ctx, order); err != nil {
+		if err := c.reuseJobID(ctx, order); err != nil {
 			return err
 		}
 	}
 	return c.follow(ctx, func(progress func(*ferryv1.Job)) (*ferryv1.Job, error) { return c.Run(ctx, order, progress) })
 }
 
-// rejoin gives an order the id of a job under way that was ordered just so:
+// reuseJobID gives an order the id of an identical job that is under way:
 // typing the command again is how most people will attach.
-func (c *console) rejoin(ctx context.Context, order *ferryv1.Order) error {
+func (c *console) reuseJobID(ctx context.Context, order *ferryv1.Order) error {
 	list, err := c.ListJobs(ctx, &ferryv1.ListJobsRequest{})
 	for _, job := range list.GetJobs() {
 		order.Id = job.Order.Id
 		if !job.Over() && proto.Equal(order, job.Order) {
-			fmt.Fprintf(c.status, "%s has already asked for this; following that job\n", job.User)
+			fmt.Fprintf(c.status, "%s has already started the same drain; following job %s\n", job.User, job.Order.Id)
 			return nil
 		}
 	}
@@ -71,7 +71,7 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 		if ctx.Err() != nil {
 			err = errors.New("interrupted")
 		}
-		return fmt.Errorf("%v\n  job %s goes on\n  try: ferry attach %[2]s, or ferry cancel %[2]s", plain(err), job.Order.GetId())
+		return fmt.Errorf("%v\n  job %s continues on the controller\n  try: ferry attach %[2]s to watch it, or ferry cancel %[2]s to stop it", plain(err), job.Order.GetId())
 	} else if err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 	}
 	result := jobResult{job: job}
 	if job.Outcome == ferryv1.Drained {
-		if result.powerOff, err = c.checkPowerOff(ctx, job.Order.Drain, confirmWait); err != nil {
+		if result.powerOff, err = c.checkPowerOff(ctx, job.Order.Drain, confirmTimeout); err != nil {
 			return fmt.Errorf("%s is drained, but may not be safe to power off: %v\n  try: ferry host check %[1]s", job.Order.Drain, plain(err))
 		}
 	}
@@ -89,10 +89,10 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 		return err
 	}
 	if result.holdsCopies() {
-		return fmt.Errorf("job %s drained %s, but it is no longer empty", job.Order.Id, job.Order.Drain)
+		return fmt.Errorf("job %s drained %s earlier, but %[2]s is no longer empty\n  try: drain it again, under another --id", job.Order.Id, job.Order.Drain)
 	}
 	if slices.ContainsFunc(job.Moves, (*ferryv1.Move).Damaged) {
-		return errors.New("a VM's memory was damaged as it moved; see the runbook")
+		return errors.New("a VM's memory was corrupted during its move; see \"The memory check failed\" in the runbook")
 	}
 	switch job.Outcome {
 	case ferryv1.Drained, ferryv1.Committed, ferryv1.Planned:

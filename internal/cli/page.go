@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,16 +19,16 @@ func init() { verbs = append(verbs, pageCommand) }
 func pageCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "page",
-		Short: "Open the controller's web page to a browser on this machine, or save it as a file",
-		Long: `The controller serves its page to any browser that holds a viewer's or an
-operator's certificate. This command spares you installing one: it passes the
-page through a secret address on loopback until it is interrupted, follows the
-leader, and lets nothing be changed that way.`,
+		Short: "View the controller's web page in a local browser, or save it to a file",
+		Long: `Page prints a secret address on this machine's loopback interface, and serves the
+controller's web page there until you interrupt it. Nothing can be changed through
+that address. It saves you from installing a viewer's or an operator's certificate
+in your browser, which you need in order to open the controller's page directly.`,
 		Example: "  ferry page\n  ferry page --save drain.html",
 		Args:    cobra.NoArgs,
 	}
-	port := cmd.Flags().Uint16("port", 0, "the port on loopback (default: any that is free)")
-	file := cmd.Flags().String("save", "", "write the page as it is now to this `file`, which needs no server")
+	port := cmd.Flags().Uint16("port", 0, "the port to serve on (default: any free port)")
+	file := cmd.Flags().String("save", "", "save the page as it is now to this HTML `file`, instead of serving it")
 	return asOperator(cmd, noNames, func(ctx context.Context, c *console, _ []string) error {
 		if *file != "" {
 			return c.savePage(ctx, *file)
@@ -56,7 +55,7 @@ func (c *console) servePage(ctx context.Context, port uint16) error {
 	// Other users of this machine can reach loopback, and so can any web site
 	// that the browser has open. Neither knows the secret.
 	secret := "/" + strings.ToLower(rand.Text())
-	server := &http.Server{Handler: http.StripPrefix(secret, c.Proxy()), ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Handler: http.StripPrefix(secret, c.Proxy()), ReadHeaderTimeout: pageHeaderTimeout}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 
 	url := "http://" + listener.Addr().String() + secret + "/"

@@ -71,7 +71,7 @@ func describe(doc *strings.Builder, cmd *cobra.Command) {
 		fmt.Fprintf(doc, "\n    %s\n", strings.TrimSuffix(cmd.UseLine(), " [flags]"))
 	}
 	if cmd.Long != "" {
-		fmt.Fprintf(doc, "\n%s\n", cmd.Long)
+		fmt.Fprintf(doc, "\n%s\n", strings.ReplaceAll(cmd.Long, "\n  ", "\n    ")) // so that Markdown keeps indented lines as they are
 	}
 	heading := "\n| flag | default | |\n| --- | --- | --- |\n"
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {

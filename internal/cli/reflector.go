@@ -25,17 +25,17 @@ func reflectorCommand() *cobra.Command {
 	var config reflector.Config
 	cmd := &cobra.Command{
 		Use:   "reflector",
-		Short: "Run a route reflector, which tells every host where each VM is",
+		Short: "Run a BGP route reflector, which tells every host where each VM is",
 	}
-	cmd.Flags().Var((*daemon.Addrs)(&config.Mesh), "mesh", "all the reflectors; needed when there is more than one pair")
+	cmd.Flags().Var((*daemon.Addrs)(&config.Mesh), "mesh", "the addresses of all the reflectors; needed when there is more than one pair")
 	keys := cmd.Flags().String("peer-keys", "", "a YAML `file` of address: key, for EVPN speakers that peer on port 179 with TCP-MD5")
-	cmd.Flags().StringVar(&config.LagSocket, "lag-socket", "", "for rehearsals: a local `socket` through which updates can be made late")
+	cmd.Flags().StringVar(&config.LagSocket, "lag-socket", "", "for rehearsals: a local `socket` through which the lab delays route updates")
 
 	return asDaemon(cmd, pki.Reflector, func(ctx context.Context, node *daemon.Node) (err error) {
 		if config.Keys, err = readPeerKeys(*keys); err != nil {
 			return badInput(err)
 		}
-		debug.SetGCPercent(40) // once it has its peers, a reflector makes next to no garbage
+		debug.SetGCPercent(reflectorGCPercent)
 		config.Addr, config.Identity, config.Log, config.Metrics = node.Addr, node.Identity, node.Log, node.Metrics
 		config.Ledger = ledger.Open(node.Identity, node.Store)
 		defer config.Ledger.Close()

@@ -22,14 +22,16 @@ func init() {
 
 const namingJobs = `
 
-A job is named by its id, or by what it drains or moves. If only one is under
-way, it need not be named.`
+A job is one drain or move command. Name it by its id, which "ferry history" lists,
+or by the rack, host or VM that it concerns. If only one job is under way, you can
+leave the name out.`
 
 func attachCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "attach [JOB]",
-		Short: "Follow a drain or a move that is under way",
-		Long:  "Attach shows a job's progress, and ends as the command that started it would have." + namingJobs,
+		Short: "Watch a drain or move that is under way",
+		Long: `Attach shows a job's progress and then its outcome. It exits with the same code as
+the command that started the job.` + namingJobs,
 	}
 	return onJob(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		return c.follow(ctx, func(progress func(*ferryv1.Job)) (*ferryv1.Job, error) { return c.Attach(ctx, job.Order.Id, progress) })
@@ -39,8 +41,9 @@ func attachCommand() *cobra.Command {
 func pauseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "pause [JOB]",
-		Short: "Have a job begin no more moves for now",
-		Long:  "Pause lets the moves that are copying finish, and begins no more. No VM is\npaused by it. The job's deadline stands still until it is resumed." + namingJobs,
+		Short: "Stop a drain or move from starting on more VMs, until it is resumed",
+		Long: `Pause lets the VMs that are being copied finish their moves, and starts no more. It
+does not pause any VM. Time spent paused does not count against the deadline.` + namingJobs,
 	}
 	return onJob(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		return c.steer(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Paused: new(true)}, "paused")
@@ -48,7 +51,11 @@ func pauseCommand() *cobra.Command {
 }
 
 func resumeCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "resume [JOB]", Short: "Let a paused job go on", Long: "Resume lets a paused job begin moves again." + namingJobs}
+	cmd := &cobra.Command{
+		Use:   "resume [JOB]",
+		Short: "Continue a paused drain or move",
+		Long:  `Resume lets a paused job start moves again.` + namingJobs,
+	}
 	return onJob(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		return c.steer(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Paused: new(false)}, "resumed")
 	})
@@ -56,13 +63,15 @@ func resumeCommand() *cobra.Command {
 
 func capCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "cap [JOB] --bandwidth RATE",
-		Short:   "Change how much bandwidth a job may use",
-		Long:    "Cap limits all the moves of a job together. Its deadline and its VMs' policies\nstill hold, so a VM that no longer fits them stays where it is." + namingJobs,
+		Use:   "cap [JOB] --bandwidth RATE",
+		Short: "Change how much bandwidth a drain or move may use",
+		Long: `Cap limits the bandwidth of all a job's moves together. The job's deadline and the
+VMs' policies still apply, so a VM that cannot meet them under the new cap stays
+where it is.` + namingJobs,
 		Example: "  ferry cap r0 --bandwidth 5Gbit",
 	}
 	var rate fleet.Rate
-	cmd.Flags().Var(rateValue(&rate), "bandwidth", "the cap, such as 5Gbit; 0 lifts it")
+	cmd.Flags().Var(rateValue(&rate), "bandwidth", "the new cap, such as 5Gbit; 0 removes the cap")
 	cmd.MarkFlagRequired("bandwidth")
 	return onJob(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		done := "capped at " + rate.Bits()
@@ -76,10 +85,10 @@ func capCommand() *cobra.Command {
 func cancelCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cancel [JOB]",
-		Short: "Stop a job, leaving every VM running",
-		Long: `Cancel aborts the moves that are copying, and waits for the job to end. VMs that
-have moved stay where they are. A drain's cordon stays too: "ferry undrain" lifts
-it, and with --return brings the VMs back.` + namingJobs,
+		Short: "Stop a drain or move; every VM keeps running",
+		Long: `Cancel aborts the moves that are still copying, and waits for the job to end. VMs that
+have already moved stay on their new hosts, and a drained rack stays cordoned. Run
+"ferry undrain" to remove the cordon, and add --return to bring the VMs back.` + namingJobs,
 	}
 	return onJob(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		if _, err := c.SteerJob(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Cancel: true}); err != nil {
@@ -100,7 +109,7 @@ func (c *console) steer(ctx context.Context, change *ferryv1.SteerJobRequest, do
 	}
 	job := steered.Job
 	if job.Over() {
-		return fmt.Errorf("job %s has already ended, %s\n  try: ferry explain %[1]s", job.Order.Id, job.Outcome)
+		return fmt.Errorf("job %s has already ended, with the outcome %s\n  try: ferry explain %[1]s", job.Order.Id, job.Outcome)
 	}
 	return c.print(apiJSON{job}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s: %s (job %s), with %d of %d VMs moved\n", done, show.Subject(job.Order), job.Order.Id, job.Progress.GetMoved(), job.Progress.GetVms())
@@ -142,7 +151,7 @@ func (c *console) findJob(ctx context.Context, name string) (*ferryv1.Job, error
 	case len(underWay) > 1:
 		var table strings.Builder
 		show.History(&table, underWay)
-		return nil, badInput(fmt.Errorf("%d jobs are under way; name one\n%s", len(underWay), strings.TrimSpace(table.String())))
+		return nil, badInput(fmt.Errorf("%d jobs are under way; name one of them by its id\n%s", len(underWay), strings.TrimSpace(table.String())))
 	case len(underWay) == 1:
 		return underWay[0], nil
 	case len(named) > 0:
@@ -150,5 +159,5 @@ func (c *console) findJob(ctx context.Context, name string) (*ferryv1.Job, error
 	case name == "":
 		return nil, badInput(errors.New("nothing has been drained or moved yet"))
 	}
-	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no job is named %q, or is about it; see `ferry history`", name))
+	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no job has the id %q, or concerns a rack, host or VM of that name; see `ferry history`", name))
 }

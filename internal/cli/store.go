@@ -25,10 +25,13 @@ func init() { verbs = append(verbs, storeCommand) }
 func storeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "store",
-		Short: "Run one member of the store, which holds the ledger; or back it up",
-		Long: `Start 1, 3 or 5 members with the same --store list. A member that restarts, with
-its disk or without, catches up from the others before it votes. If a majority
-restarts, the store begins again from the best disk, as a new incarnation.`,
+		Short: "Run a member of the store, or check, back up or restore the store",
+		Long: `The store holds the ledger: the record of which host runs each VM. Start 1, 3 or 5
+members, all with the same --store list.
+
+A member that restarts catches up from the others before it votes, even if its disk is
+old or empty. If a majority restarts, the store starts again from the most recent disk,
+and every host then reports which VMs it runs. Each such start is called an incarnation.`,
 	}
 	cmd.AddCommand(storeStatusCommand(), storeBackupCommand(), storeRestoreCommand())
 	return asDaemon(cmd, pki.Store, store.Run)
@@ -67,7 +70,7 @@ type listedMember struct {
 func storeStatusCommand() *cobra.Command {
 	return onMember(&cobra.Command{
 		Use:   "status",
-		Short: "Say how each member is, and exit 0 only if all of them serve",
+		Short: "Show the state of each member, and exit 0 only if all of them are serving",
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, s storeConsole, _ []string) (unwell error) {
 		var members []listedMember
@@ -97,7 +100,7 @@ func storeStatusCommand() *cobra.Command {
 func storeBackupCommand() *cobra.Command {
 	return onMember(&cobra.Command{
 		Use:   "backup FILE",
-		Short: "Save the whole ledger, as it is at one instant, while the store runs",
+		Short: "Save a consistent copy of the ledger while the store runs",
 		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, s storeConsole, args []string) error {
 		client := ledger.Open(s.id, s.config.Store)
@@ -117,10 +120,17 @@ func storeBackupCommand() *cobra.Command {
 func storeRestoreCommand() *cobra.Command {
 	return onMember(&cobra.Command{
 		Use:   "restore FILE",
-		Short: "Put a backup on this member's disk, for the store to begin again from",
-		Long: `Stop every member, restore on one, and start that one before the others. The store
-begins a new incarnation, and each host then corrects the records of the VMs that
-it runs. No VM is stopped, and none runs twice, however old the backup is.`,
+		Short: "Restore a backup to this member's disk",
+		Long: `To restore a backup:
+
+  1. Stop every member of the store.
+  2. Run this command on one member.
+  3. Start that member, and then the others.
+
+Each host then corrects the records of the VMs that it runs. No VM is stopped, and none
+runs twice, however old the backup is.
+
+WARNING: Cordons, revocations and deletions made after the backup are forgotten.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, s storeConsole, args []string) error {
 		file, err := os.ReadFile(args[0])

@@ -2,7 +2,7 @@ package cli
 
 import "time"
 
-// Tuning: these only say how long a command waits.
+// Tuning: no outcome depends on these.
 const (
 	// leaderTimeout is how long a command waits for a controller to lead. It is a
 	// guess that covers an election in the store followed by one among the controllers.
@@ -12,7 +12,17 @@ const (
 	// guess at how long a person will wait after pressing Tab.
 	completionTimeout = time.Second
 
-	// confirmWait is how long a drain waits for every endpoint to confirm its routes,
+	// confirmTimeout is how long a drain waits for every endpoint to confirm its routes,
 	// before it names those that have not. They are promised to need 500ms.
-	confirmWait = 5 * time.Second
+	confirmTimeout = 5 * time.Second
+
+	// doctorRecheckInterval is the wait between rounds of `ferry doctor --wait`. It is a guess.
+	doctorRecheckInterval = 250 * time.Millisecond
+
+	// pageHeaderTimeout is how long `ferry page` gives a browser to send its request. It is a guess.
+	pageHeaderTimeout = 10 * time.Second
+
+	// reflectorGCPercent trades CPU for memory. That is cheap for a reflector, which
+	// makes almost no garbage once it has its peers. The number is a guess.
+	reflectorGCPercent = 40
 )

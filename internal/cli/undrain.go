@@ -14,22 +14,22 @@ func init() { verbs = append(verbs, undrainCommand) }
 func undrainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "undrain RACK|HOST",
-		Short: "Put a rack or host back in service, and if asked bring its VMs home",
-		Long: `Undrain takes back both the cordon and any declaration that the hosts are down.
+		Short: "Put a rack or host back in service, and optionally bring its VMs back",
+		Long: `Undrain lets a rack or host take VMs again. It removes the cordon, and undoes any
+"ferry host down".
 
-With --return, each VM that draining took away then moves back to the host that
-it came from. That is a job like any other, which the remaining flags shape. If
-it is refused, the hosts stay in service.`,
+With --return, each VM that a drain took away then moves back to its old host. The
+other flags apply to those moves. If the moves are refused, the hosts stay in service.`,
 		Example: "  ferry undrain r0 --return --bandwidth 20Gbit",
 		Args:    cobra.ExactArgs(1),
 	}
-	bringHome := cmd.Flags().Bool("return", false, "bring back the VMs that were drained from it")
+	bringHome := cmd.Flags().Bool("return", false, "move the drained VMs back to their old hosts")
 	order := orderFlags(cmd)
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
 		marks := &ferryv1.MarkHostsRequest{Targets: args, Cordoned: new(false), Down: new(false)}
 		switch {
 		case !*bringHome && order.DryRun:
-			return badInput(errors.New("--dry-run plans a --return; without that, undrain moves nothing"))
+			return badInput(errors.New("--dry-run needs --return, because undrain moves no VMs without it"))
 		case !*bringHome:
 			return c.mark(ctx, marks, "back in service")
 		case !order.DryRun:

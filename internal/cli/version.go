@@ -15,9 +15,10 @@ func init() { verbs = append(verbs, versionCommand) }
 func versionCommand() *cobra.Command {
 	return asLocal(&cobra.Command{
 		Use:   "version",
-		Short: "Print this binary's version, and the protocol that it speaks",
-		Long:  "Versions that speak the same protocol work together. Others refuse each other, and say so.",
-		Args:  cobra.NoArgs,
+		Short: "Print this binary's version, and its protocol version",
+		Long: `Versions of Ferry with the same protocol version work together. Others refuse to talk to
+each other, and say so.`,
+		Args: cobra.NoArgs,
 	}, func(_ *cobra.Command, c *console, _ []string) error {
 		return c.print(map[string]string{"version": daemon.Version(), "protocol": daemon.Protocol, "go": runtime.Version()}, func(w io.Writer) {
 			fmt.Fprintf(w, "ferry %s, protocol %s, %s\n", daemon.Version(), daemon.Protocol, runtime.Version())

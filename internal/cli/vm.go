@@ -23,7 +23,7 @@ import (
 func init() { verbs = append(verbs, vmCommand) }
 
 func vmCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "vm", Short: "Create, list and delete VMs, and set their policies"}
+	cmd := &cobra.Command{Use: "vm", Short: "Create, list and delete VMs, and set their migration policies"}
 	cmd.AddCommand(vmCreateCommand(), vmListCommand(), vmPolicyCommand(), vmDeleteCommand())
 	return cmd
 }
@@ -31,18 +31,25 @@ func vmCommand() *cobra.Command {
 func vmCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "create NAME",
-		Short: "Boot a VM, or a group of them",
-		Long: `Create boots a QEMU guest if it is given --kernel or --disk, and otherwise a
-stand-in: a process that uses memory and the network as a VM does. With
---interface it only connects something that already runs on the host.`,
+		Short: "Create and boot a VM, or a group of VMs",
+		Long: `Create makes one of three kinds of VM:
+
+  With --kernel or --disk, a QEMU guest.
+  With --interface, an external VM: Ferry connects an existing network interface of
+    a host to the tenant's network, and never moves it.
+  Otherwise a stand-in: a process that uses memory and the network as a VM does,
+    for rehearsals.
+
+Repeating the command is safe. A VM that already runs is left alone, and a lost VM
+is booted again. Exit code 0 means that every VM is running.`,
 		Example: `  ferry vm create web --count 8 --memory 256MiB --dirty-rate 20MB/s --at r0
   ferry vm create db --memory 4GiB --cpus 2 --disk /srv/images/db.img --tenant acme`,
 		Args: cobra.ExactArgs(1),
 	}
 	spec, policy := specFlags(cmd.Flags()), policyFlags(cmd.Flags())
-	count := cmd.Flags().Uint16("count", 0, "make a group of this many, named NAME-0, NAME-1, …")
+	count := cmd.Flags().Uint16("count", 0, "create a group of this many VMs, named NAME-0, NAME-1, …")
 	var at string
-	placeFlag(cmd, &at, "at", "the `host` or rack to run on (default: any with room)")
+	placeFlag(cmd, &at, "at", "the `host` or rack to run on (default: any host with room)")
 	return asOperator(cmd, noNames, func(ctx context.Context, c *console, args []string) error {
 		specs, err := expand(*spec, args[0], int(*count), cmd.Flags())
 		if err != nil {
@@ -64,13 +71,13 @@ stand-in: a process that uses memory and the network as a VM does. With
 
 func specFlags(flags *pflag.FlagSet) *fleet.Spec {
 	s := &fleet.Spec{Memory: 256 * fleet.MiB}
-	flags.StringVar(&s.Tenant, "tenant", ferryv1.DefaultTenant, "whose network to join")
-	flags.StringVar(&s.Group, "group", "", "the group that it belongs to")
-	flags.Var(sizeValue(&s.Memory), "memory", "how much memory it has")
-	flags.Func("ip", "its `address`, in "+fleet.TenantPrefix.String()+" (default: assigned)", func(text string) error { return s.IP.UnmarshalText([]byte(text)) })
-	flags.Func("mac", "its Ethernet `address` (default: assigned)", func(text string) error { return s.MAC.UnmarshalText([]byte(text)) })
+	flags.StringVar(&s.Tenant, "tenant", ferryv1.DefaultTenant, "the tenant whose network the VM joins")
+	flags.StringVar(&s.Group, "group", "", "the group that the VM belongs to; commands accept a group's name in place of its VMs")
+	flags.Var(sizeValue(&s.Memory), "memory", "how much memory the VM has")
+	flags.Func("ip", "the VM's IP `address`, in "+fleet.TenantPrefix.String()+" (default: assigned)", func(text string) error { return s.IP.UnmarshalText([]byte(text)) })
+	flags.Func("mac", "the VM's MAC `address` (default: assigned)", func(text string) error { return s.MAC.UnmarshalText([]byte(text)) })
 
-	flags.IntVar(&s.Guest.CPUs, "cpus", 1, "QEMU: how many CPUs")
+	flags.IntVar(&s.Guest.CPUs, "cpus", 1, "QEMU: the number of vCPUs")
 	flags.StringVar(&s.Guest.Kernel, "kernel", "", "QEMU: the kernel's `path`, the same on every host")
 	flags.StringVar(&s.Guest.Initrd, "initrd", "", "QEMU: the initrd's `path`, the same on every host")
 	flags.StringVar(&s.Guest.Cmdline, "cmdline", "", "QEMU: the kernel's command line")
@@ -84,11 +91,11 @@ func specFlags(flags *pflag.FlagSet) *fleet.Spec {
 	flags.StringVar((*string)(&s.Guest.Accelerator), "accelerator", "", "QEMU: kvm or tcg (default: kvm, if it works on the first host)")
 
 	dirty := &s.Workload.Dirty
-	flags.Var(rateValue(&dirty.Rate), "dirty-rate", "stand-in: how fast it writes, such as 900MB/s")
-	flags.StringVar((*string)(&dirty.Pattern), "pattern", string(fleet.Uniform), "stand-in: uniform, zipf or sequential")
-	flags.Float64Var(&dirty.WorkingSet, "working-set", 1, "stand-in: the `share` of memory that it ever writes")
+	flags.Var(rateValue(&dirty.Rate), "dirty-rate", "stand-in: how fast it writes to its memory, such as 900MB/s")
+	flags.StringVar((*string)(&dirty.Pattern), "pattern", string(fleet.Uniform), "stand-in: which pages it writes: uniform, zipf or sequential")
+	flags.Float64Var(&dirty.WorkingSet, "working-set", 1, "stand-in: the `fraction` of its memory that it ever writes")
 
-	flags.StringVar(&s.Interface, "interface", "", "connect this network interface of the host named by --at; Ferry will not move it")
+	flags.StringVar(&s.Interface, "interface", "", "external: the network interface to connect, on the host named by --at")
 	return s
 }
 
@@ -100,7 +107,7 @@ func expand(spec fleet.Spec, name string, count int, flags *pflag.FlagSet) ([]fl
 	case spec.Guest.Kernel != "" || spec.Guest.Disk != "":
 		spec.Hypervisor = fleet.QEMU
 	case slices.ContainsFunc([]string{"cpus", "initrd", "cmdline", "device", "machine", "cpu", "accelerator"}, flags.Changed):
-		return nil, errors.New("a QEMU guest needs --kernel or --disk")
+		return nil, errors.New("these flags are for a QEMU guest, which needs --kernel or --disk")
 	}
 	if count > 1 && (flags.Changed("ip") || flags.Changed("mac") || flags.Changed("disk") || flags.Changed("interface")) {
 		return nil, errors.New("VMs cannot share an --ip, --mac, --disk or --interface; create them one by one")
@@ -122,10 +129,23 @@ func expand(spec fleet.Spec, name string, count int, flags *pflag.FlagSet) ([]fl
 }
 
 func vmListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list [VM|GROUP...]", Short: "List VMs, and where they run"}
+	cmd := &cobra.Command{
+		Use:   "list [VM|GROUP...]",
+		Short: "List VMs, with their hosts and states",
+		Long: `A VM's state is one of:
+
+  running       it runs on the host shown
+  moving        it is being live-migrated from the host shown
+  in-doubt      the destination of its move vanished; see "ferry recover"
+  lost          its host lost power, or its hypervisor died; see "ferry recover"
+  disconnected  it is an external VM, and its interface is missing
+  unknown       it is booting, or its host has not reported lately
+
+The sequence is that of the VM's EVPN route. It rises with every move.`,
+	}
 	request := &ferryv1.ListVMsRequest{}
-	placeFlag(cmd, &request.At, "at", "only those on this `host` or rack")
-	cmd.Flags().StringVar(&request.Tenant, "tenant", "", "only this tenant's")
+	placeFlag(cmd, &request.At, "at", "list only the VMs on this `host` or rack")
+	cmd.Flags().StringVar(&request.Tenant, "tenant", "", "list only this tenant's VMs")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
 		request.Names = args
 		list, err := c.ListVMs(ctx, request)
@@ -138,9 +158,11 @@ func vmListCommand() *cobra.Command {
 
 func vmPolicyCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "policy VM|GROUP...",
-		Short:   "Show what a move may do to VMs, or change it",
-		Long:    "Policy changes only what its flags state. With none, it changes nothing.",
+		Use:   "policy VM|GROUP...",
+		Short: "Show or change how much a move may disturb VMs",
+		Long: `A VM's policy limits the downtime and the slowdown that a move may cause. Ferry refuses
+a move that would exceed them. This command changes only the limits that you pass,
+and then shows the whole policy.`,
 		Example: "  ferry vm policy db --max-silence 20ms --max-slowdown 0 --spread",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -162,17 +184,17 @@ func vmPolicyCommand() *cobra.Command {
 // policyFlags returns a policy that states only what was given.
 func policyFlags(flags *pflag.FlagSet) *ferryv1.Policy {
 	p, usual := &ferryv1.Policy{}, fleet.DefaultPolicy
-	flags.Func("max-silence", fmt.Sprintf("the longest `time` for which a move may keep it from answering (at first %v)", usual.MaxSilence), func(text string) error {
+	flags.Func("max-silence", fmt.Sprintf("the longest downtime that a move may cause, as a `duration` (%v for a new VM)", usual.MaxSilence), func(text string) error {
 		d, err := time.ParseDuration(text)
 		p.MaxSilence = durationpb.New(d)
 		return err
 	})
-	flags.Func("max-slowdown", fmt.Sprintf("the `share` of its write speed that a move may take; 0 forbids throttling (at first %v)", usual.MaxSlowdown), func(text string) error {
+	flags.Func("max-slowdown", fmt.Sprintf("the `fraction` by which a move may slow the VM's writes; 0 forbids throttling (%v for a new VM)", usual.MaxSlowdown), func(text string) error {
 		share, err := strconv.ParseFloat(text, 64)
 		p.MaxSlowdown = &share
 		return err
 	})
-	flags.BoolFunc("spread", "let no move put two VMs of its group on one host; --spread=false undoes it", func(text string) error {
+	flags.BoolFunc("spread", "never move the VM to a host that has another VM of its group; --spread=false turns this off", func(text string) error {
 		spread, err := strconv.ParseBool(text)
 		p.Spread = &spread
 		return err
@@ -181,7 +203,13 @@ func policyFlags(flags *pflag.FlagSet) *ferryv1.Policy {
 }
 
 func vmDeleteCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "delete VM|GROUP...", Short: "Destroy VMs, with all that is in their memory", Args: cobra.MinimumNArgs(1)}
+	cmd := &cobra.Command{
+		Use:   "delete VM|GROUP...",
+		Short: "Stop and delete VMs",
+		Long: `Delete stops the VMs at once, as a power cut would, and frees their names and addresses.
+It does not delete their disk images.`,
+		Args: cobra.MinimumNArgs(1),
+	}
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
 		// The API would take a mistyped name for a VM that is already gone.
 		list, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args})

@@ -78,7 +78,7 @@ func (c *Controller) lead(ctx context.Context) {
 
 	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority)
 	if err != nil {
-		slog.Warn("was elected, but could not take over", "error", err)
+		slog.Warn("this controller was elected, but could not take over", "error", err)
 		return
 	}
 	slog.Info("leading")
@@ -91,7 +91,7 @@ func (c *Controller) lead(ctx context.Context) {
 // Ready says why the controller could not lead, if it could not.
 func (c *Controller) Ready() error {
 	if c.fleet.Incarnation() == "" {
-		return errors.New("it has not yet read the ledger; check --store, and that a majority of its members are up")
+		return errors.New("the controller has not yet read the ledger; check --store, and that a majority of the store's members are running")
 	}
 	return nil
 }
@@ -117,5 +117,5 @@ func (c *Controller) leading() (*term, error) {
 	if t := c.term.Load(); t != nil && t.ctx.Err() == nil {
 		return t, nil
 	}
-	return nil, connect.NewError(connect.CodeUnavailable, errors.New(c.self.Name+" does not lead; ask another controller"))
+	return nil, connect.NewError(connect.CodeUnavailable, errors.New(c.self.Name+" is not the leader; ask another controller"))
 }

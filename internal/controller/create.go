@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -19,9 +18,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 )
-
-// atOnce bounds the VMs that one call boots or stops at a time.
-const atOnce = 32
 
 // CreateVMs writes the VMs' records, and then has their hosts boot them. In
 // that order a VM never runs without a record, and a repeated call finds the
@@ -37,7 +33,7 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 	}
 	existing := c.currentVMs(ctx, names...) // before Booting, which hides their states
 	defer c.fleet.Booting(names...)()
-	if err := c.answering(ctx, req.Vms); err != nil {
+	if err := c.checkHostsAnswer(ctx, req.Vms); err != nil {
 		return nil, err
 	}
 	var vms []newVM
@@ -53,7 +49,7 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 
 	response := &ferryv1.CreateVMsResponse{Vms: make([]*ferryv1.VM, len(vms))}
 	var boots errgroup.Group
-	boots.SetLimit(atOnce)
+	boots.SetLimit(maxParallelVMs)
 	for i, vm := range vms {
 		boots.Go(func() (err error) {
 			if old, existed := existing[vm.Name]; existed && vm.existed {
@@ -92,9 +88,9 @@ func (c *Controller) ensureRunning(ctx context.Context, vm inventory.VM) (*ferry
 	return ferryv1.VMOf(vm.VM, ferryv1.Running), c.boot(ctx, vm.VM)
 }
 
-// answering fails if a host that is asked for by name does not answer, before
+// checkHostsAnswer fails if a host that is asked for by name does not answer, before
 // there is a record of a VM that it cannot boot.
-func (c *Controller) answering(ctx context.Context, wanted []*ferryv1.NewVM) error {
+func (c *Controller) checkHostsAnswer(ctx context.Context, wanted []*ferryv1.NewVM) error {
 	for _, w := range wanted {
 		if h, _ := c.fleet.Host(w.At); h.Report.Silent() {
 			c.fleet.Ask(ctx, w.At) // it may be back
@@ -122,13 +118,13 @@ func (c *Controller) draft(ctx context.Context, wanted []*ferryv1.NewVM, room pl
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 		if named[spec.Name] {
-			return nil, errorf(connect.CodeInvalidArgument, "%s is asked for twice; give each VM its own name", spec.Name)
+			return nil, errorf(connect.CodeInvalidArgument, "the request names %s twice; give each VM its own name", spec.Name)
 		}
 		named[spec.Name] = true
 		if vms[i].VM, vms[i].existed = c.fleet.VM(spec.Name); !vms[i].existed {
 			vms[i].VM, err = c.draftOne(ctx, spec, w.At, site, book)
 		} else if !satisfies(vms[i].Spec, spec) {
-			err = errorf(connect.CodeAlreadyExists, "there is already a different VM named %s, on %s; choose another name, or delete it", spec.Name, vms[i].Host)
+			err = errorf(connect.CodeAlreadyExists, "there is already a different VM named %s, on %s; choose another name, or first delete that VM", spec.Name, vms[i].Host)
 		}
 		if err != nil {
 			return nil, err
@@ -166,7 +162,7 @@ func (c *Controller) draftOne(ctx context.Context, spec fleet.Spec, at string, s
 	if _, isHost := c.fleet.Host(at); spec.Hypervisor != fleet.External {
 		vm.Host, err = site.place(spec, at)
 	} else if !isHost {
-		err = errorf(connect.CodeNotFound, "no host is named %q; say which host has the interface %s", at, spec.Interface)
+		err = errorf(connect.CodeNotFound, "no host is named %q; use --at to name the host that has the interface %s", at, spec.Interface)
 	}
 	if err != nil {
 		return vm, err
@@ -242,7 +238,7 @@ func (c *Controller) start(ctx context.Context, vm fleet.VM) error {
 // reconnect puts an External VM back on its tenant's network, as after its host
 // has rebooted. Unlike a VM of Ferry's own, it has lost nothing that Ferry held.
 func (c *Controller) reconnect(ctx context.Context, vm fleet.VM) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, reconnectTimeout)
 	defer cancel()
 	if err := c.boot(ctx, vm); err != nil {
 		slog.Debug("cannot reconnect an external VM yet", "vm", vm.Name, "error", err)

@@ -64,7 +64,7 @@ func fromAgent(doing, host string, err error) error {
 	var answer *connect.Error
 	switch {
 	case !connect.IsWireError(err) || !errors.As(err, &answer):
-		return errorf(connect.CodeAborted, "%s: the agent of %s does not answer: %v\n  try: %s; then repeat this", doing, host, err, inventory.Revive(host))
+		return errorf(connect.CodeAborted, "%s: the agent of %s does not answer: %v\n  try: %s; then repeat this command", doing, host, err, inventory.Revive(host))
 	case answer.Code() == connect.CodeFailedPrecondition || answer.Code() == connect.CodeUnavailable:
 		return errorf(answer.Code(), "%s on %s: %s", doing, host, answer.Message())
 	}

@@ -29,13 +29,13 @@ func (c *Controller) AddHost(ctx context.Context, req *ferryv1.AddHostRequest) (
 	}
 	addr, _ := netip.ParseAddr(req.Addr)
 	if req.Name == "" || !addr.Is4() || !addr.IsGlobalUnicast() {
-		return nil, errorf(connect.CodeInvalidArgument, "a host needs a name and an IPv4 address, not %q and %q", req.Name, req.Addr)
+		return nil, errorf(connect.CodeInvalidArgument, "a host needs a name and an IPv4 address, but got the name %q and the address %q", req.Name, req.Addr)
 	}
 	host := fleet.Host{Name: req.Name, Rack: req.Rack, Addr: addr, ThirdParty: true}
 	for _, other := range c.fleet.Hosts("") {
 		same := other.ThirdParty && other.Name == host.Name && other.Addr == addr
 		if !same && (other.Name == host.Name || other.Rack == host.Name || other.Addr == addr) {
-			return nil, errorf(connect.CodeAlreadyExists, "%s of rack %q is at %s; choose another name and address, or ferry host remove %[1]s", other.Name, other.Rack, other.Addr)
+			return nil, errorf(connect.CodeAlreadyExists, "that name or address is taken by %s (rack %q, address %s); choose another, or run `ferry host remove %[1]s`", other.Name, other.Rack, other.Addr)
 		}
 	}
 	return &ferryv1.AddHostResponse{Host: ferryv1.HostOf(host)}, c.ledger.RegisterHost(ctx, host)
@@ -54,7 +54,7 @@ func (c *Controller) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostRequ
 		return vm.Host == req.Name || vm.Move.UnderWay() && (vm.Move.From == req.Name || vm.Move.To == req.Name)
 	})
 	if len(held) > 0 {
-		return nil, errorf(connect.CodeFailedPrecondition, "%s still has VMs, such as %s; drain it, or delete them", req.Name, held[0].Name)
+		return nil, errorf(connect.CodeFailedPrecondition, "%s still has VMs, such as %s; first drain the host, or delete its VMs", req.Name, held[0].Name)
 	}
 	return &ferryv1.RemoveHostResponse{}, c.ledger.RemoveHost(ctx, req.Name)
 }

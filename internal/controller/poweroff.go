@@ -16,14 +16,6 @@ import (
 	"github.com/tallowmere/ferry/internal/network/reflector"
 )
 
-const (
-	// confirmWithin is how long endpoints get before they are said to lag:
-	// twice what they are promised to need.
-	confirmWithin = time.Second
-
-	recheckEvery = 100 * time.Millisecond
-)
-
 // Routes is how the controller learns what endpoints have installed.
 type Routes interface {
 	// Unconfirmed returns when every host has installed the routes, or newer
@@ -34,7 +26,7 @@ type Routes interface {
 	Audit(ctx context.Context, hosts []fleet.Host) (reflector.Findings, error)
 }
 
-// CheckPowerOff says whether tenants would notice a rack or host going dark.
+// CheckPowerOff says whether a rack or host can be powered off without tenants noticing.
 func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerOffRequest) (*ferryv1.CheckPowerOffResponse, error) {
 	if req.Target == "" {
 		return nil, errorf(connect.CodeInvalidArgument, "name the host or rack to check")
@@ -43,7 +35,7 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 	if err != nil {
 		return nil, err
 	}
-	for until := time.Now().Add(req.Wait.AsDuration()); ; time.Sleep(recheckEvery) {
+	for until := time.Now().Add(req.Wait.AsDuration()); ; time.Sleep(powerOffRecheckInterval) {
 		// Each question makes the next one complete: are all the hosts known, have
 		// their copies gone, and does every endpoint know where to?
 		unaccounted := c.fleet.Survey(ctx, req.Target)
@@ -111,7 +103,7 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 			}
 			for _, held := range h.Report.Copies {
 				vm, _ := c.fleet.VM(held.Vm)
-				if blocker := needed(name, held, vm, c.fleet.Incarnation()); blocker != nil {
+				if blocker := copyBlocker(target, name, held, vm, c.fleet.Incarnation()); blocker != nil {
 					blockers = append(blockers, blocker)
 				}
 			}
@@ -120,9 +112,9 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 	return blockers, nil
 }
 
-// needed says why a copy must not lose power, or returns nil if it may. The VM's
+// copyBlocker says why a copy must not lose power, or returns nil if it may. The VM's
 // record is zero if the ledger has none.
-func needed(host string, held *agentv1.Copy, vm fleet.VM, incarnation string) *ferryv1.Blocker {
+func copyBlocker(target, host string, held *agentv1.Copy, vm fleet.VM, incarnation string) *ferryv1.Blocker {
 	blocker := func(reason, cure string) *ferryv1.Blocker {
 		return &ferryv1.Blocker{Kind: ferryv1.BlockedByCopy, Subject: held.Vm, Reason: fmt.Sprintf(reason, held.Vm, host), Cure: cure}
 	}
@@ -133,20 +125,20 @@ func needed(host string, held *agentv1.Copy, vm fleet.VM, incarnation string) *f
 	case gate == fleet.GateUnknown:
 		return blocker("the keeper of %s on %s does not answer, and the VM may run there", `see "A keeper does not answer" in the runbook`)
 	case held.InDoubt:
-		return blocker("%s is in doubt, and %s holds its only sure copy", "ferry recover "+held.Vm+", and drain again")
+		return blocker("%s is in doubt, and %s holds the only copy that is known to exist", "see `ferry recover --help`, recover "+held.Vm+", and drain again")
 	case gate == fleet.Released && settledElsewhere:
 		return nil
 	case gate == fleet.Released:
-		return blocker("the move of %s from %s has not settled", "wait for it")
+		return blocker("the move of %s from %s is not yet recorded in the store", "wait a few seconds, and check again")
 	case gate == fleet.Staged:
-		return blocker("%s is moving to %s", "drain it")
+		return blocker("%s is moving to %s", "ferry drain "+target)
 	}
-	return blocker("%s runs on %s", "drain it")
+	return blocker("%s runs on %s", "ferry drain "+target)
 }
 
 // movedRoutes says where every VM that ever moved is now. The ledger keeps only
 // a VM's last move, so any of them may have come from the rack that is about to
-// go dark.
+// lose power.
 func (c *Controller) movedRoutes() (routes []location.Route) {
 	for _, vm := range c.fleet.VMs(func(vm fleet.VM) bool { return vm.Move != (fleet.Move{}) }) {
 		if home, known := c.fleet.Host(vm.Host); known && !c.orphaned(vm, home) {
@@ -172,7 +164,7 @@ func (c *Controller) laggards(ctx context.Context, routes []location.Route) (ask
 			endpoints = append(endpoints, h.Host)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, confirmWithin)
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
 	return len(endpoints), c.routes.Unconfirmed(ctx, routes, endpoints)
 }
@@ -186,7 +178,7 @@ func (c *Controller) ListLagging(ctx context.Context, _ *ferryv1.ListLaggingRequ
 	asked, names := c.laggards(ctx, nil)
 	response := &ferryv1.ListLaggingResponse{Endpoints: int32(asked)}
 	for _, name := range names {
-		reason := "has not confirmed"
+		reason := "has not confirmed the latest routes"
 		if h, _ := c.fleet.Host(name); h.Report.Silent() {
 			reason = "its agent does not answer"
 		}

@@ -26,7 +26,7 @@ func TestWhichCopiesMayLosePower(t *testing.T) {
 		{"it is on its way in", fleet.Staged, record("B", 2, fleet.Settled, "now"), true},
 	}
 	for _, test := range tests {
-		if got := needed("A", &agentv1.Copy{Vm: "db", Gate: string(test.gate), Sequence: 1}, test.vm, "now"); (got != nil) != test.needed {
+		if got := copyBlocker("A", "A", &agentv1.Copy{Vm: "db", Gate: string(test.gate), Sequence: 1}, test.vm, "now"); (got != nil) != test.needed {
 			t.Errorf("%s: the blocker is %v", test.name, got)
 		}
 	}

@@ -50,11 +50,11 @@ func (s *site) place(vm fleet.Spec, at string) (string, error) {
 	case there == 0 && at != "":
 		return "", errorf(connect.CodeNotFound, "no host or rack that can run VMs is named %s; see `ferry host list`", at)
 	case open == 0:
-		return "", errorf(connect.CodeFailedPrecondition, "no host in %s takes VMs: none has joined, or each is cordoned, down or unreachable; see `ferry host list`", where)
+		return "", errorf(connect.CodeFailedPrecondition, "no host in %s can take VMs: none has joined, or each is cordoned, down or unreachable; see `ferry host list`", where)
 	case best == nil:
-		return "", errorf(connect.CodeResourceExhausted, "%s is to be spread, and every open host in %s has a VM of %s; name more hosts, or drop spread", vm.Name, where, vm.Group)
+		return "", errorf(connect.CodeResourceExhausted, "%s has the spread policy, and every available host in %s already has a VM of the group %s; name more hosts with --at, or leave out --spread", vm.Name, where, vm.Group)
 	case free(best) < vm.Memory:
-		return "", errorf(connect.CodeResourceExhausted, "%s needs %v, and the most that is free in %s is %v, on %s; free some memory, or name other hosts",
+		return "", errorf(connect.CodeResourceExhausted, "%s needs %v, and the most that is free in %s is %v, on %s; free some memory, or name other hosts with --at",
 			vm.Name, vm.Memory, where, max(free(best), 0), best.Name)
 	}
 	best.Used += vm.Memory

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -74,7 +73,7 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 	}
 	var addresses audit.Addresses
 	var deletes errgroup.Group
-	deletes.SetLimit(atOnce)
+	deletes.SetLimit(maxParallelVMs)
 	for _, name := range req.Names {
 		if vm, known := c.fleet.VM(name); known {
 			addresses.Add(vm)
@@ -106,7 +105,7 @@ func (c *Controller) stop(ctx context.Context, vm fleet.VM) error {
 	}
 	down := func(name string) bool { h, _ := c.fleet.Host(name); return h.Down }
 	if c.fleet.State(vm) == ferryv1.Moving && !slices.ContainsFunc(holders(vm), down) {
-		return errorf(connect.CodeFailedPrecondition, "%s is moving from %s to %s; wait for that, or cancel its job (see `ferry history`)", vm.Name, vm.Move.From, vm.Move.To)
+		return errorf(connect.CodeFailedPrecondition, "%s is moving from %s to %s; wait for the move to end, or cancel its job (see `ferry history`)", vm.Name, vm.Move.From, vm.Move.To)
 	}
 	for _, host := range holders(vm) {
 		agent, err := c.fleet.Agent(host)
@@ -146,10 +145,6 @@ func (c *Controller) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyReques
 	return response, nil
 }
 
-// announcePolicyTimeout is how long `ferry vm policy` waits for hosts to read the
-// change. Each needs one call to the store.
-const announcePolicyTimeout = 2 * time.Second
-
 // announcePolicies has the VMs' hosts read their records again. A move reads its
 // VM's policy from the ledger anyway; this is so that a store that loses its disks
 // is given the new policy back, and not the old one. A host that does not answer
@@ -180,7 +175,7 @@ func (c *Controller) setPolicy(ctx context.Context, entry ledger.Entry, change *
 			return vm, errorf(connect.CodeNotFound, "%s has just been deleted", name)
 		}
 		if vm.Move.UnderWay() {
-			return vm, errorf(connect.CodeFailedPrecondition, "%s is moving under its old policy; repeat this when the move has ended", name)
+			return vm, errorf(connect.CodeFailedPrecondition, "%s is moving, and its policy cannot change meanwhile; repeat this command when the move has ended", name)
 		}
 		if vm.Policy, err = change.Apply(vm.Policy); err != nil {
 			return vm, connect.NewError(connect.CodeInvalidArgument, err)

@@ -64,15 +64,15 @@ func (c Cluster) parts() map[pki.Role][]netip.Addr {
 // Check fails unless such a cluster can run.
 func (c Cluster) Check() error {
 	if !slices.Contains([]int{1, 3, 5}, len(c.Store)) {
-		return fmt.Errorf("the store has 1, 3 or 5 members, not %d; three survive the loss of one", len(c.Store))
+		return fmt.Errorf("the store needs 1, 3 or 5 members, but --store names %d; a store of three survives the loss of one", len(c.Store))
 	}
 	if n := len(c.Reflectors); n > 1 && n%2 == 1 {
-		return fmt.Errorf("reflectors work in pairs, and %d are named; add one, or leave one out", n)
+		return fmt.Errorf("reflectors work in pairs, but --reflectors names %d; add one, or leave one out", n)
 	}
 	for role, addrs := range c.parts() {
 		distinct := slices.Compact(slices.SortedFunc(slices.Values(addrs), netip.Addr.Compare))
 		if len(addrs) == 0 || len(distinct) < len(addrs) || !distinct[len(distinct)-1].Is4() {
-			return fmt.Errorf("each %s needs an IPv4 address of its own, and %v are named", role, addrs)
+			return fmt.Errorf("each %s needs an IPv4 address of its own, but the addresses given are %v", role, addrs)
 		}
 	}
 	return nil

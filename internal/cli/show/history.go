@@ -12,9 +12,6 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 )
 
-// roundsShown is how many of a move's first rounds Explain lists one by one.
-const roundsShown = 6
-
 // State is a job's outcome, or else what it is doing.
 func State(job *ferryv1.Job) string {
 	switch {
@@ -42,8 +39,8 @@ func History(w io.Writer, jobs []*ferryv1.Job) {
 	t.Flush()
 }
 
-// Travels lists the moves of jobs in a table.
-func Travels(w io.Writer, jobs []*ferryv1.Job) {
+// MovesOfVM lists the moves of jobs in a table.
+func MovesOfVM(w io.Writer, jobs []*ferryv1.Job) {
 	t := newTable(w, "JOB", "STARTED", "USER", "ORDER", "VM", "FROM", "TO", "STATE", "SILENCE")
 	for _, job := range jobs {
 		for _, m := range job.Moves {
@@ -78,9 +75,9 @@ func ExplainJob(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "%s: %d of %s moved so far\n", State(job), job.Progress.GetMoved(), Count(len(job.Moves), "VM"))
 	}
 	slowest := slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Move) bool { return len(m.Attempts) == 0 })
-	slices.SortStableFunc(slowest, func(a, b *ferryv1.Move) int { return cmp.Compare(busy(b), busy(a)) })
+	slices.SortStableFunc(slowest, func(a, b *ferryv1.Move) int { return cmp.Compare(attemptsTime(b), attemptsTime(a)) })
 	for _, m := range slowest[:min(len(slowest), slowestShown)] {
-		fmt.Fprintf(w, "  %s took %s: %s\n", m.Vm, Time(busy(m)), chiefCost(m))
+		fmt.Fprintf(w, "  %s took %s: %s\n", m.Vm, Time(attemptsTime(m)), largestCost(m))
 	}
 }
 
@@ -88,11 +85,11 @@ func ExplainJob(w io.Writer, job *ferryv1.Job) {
 func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Move) {
 	fmt.Fprintf(w, "%s: %s, from %s to %s\n  %s\n", m.State, m.Vm, cmp.Or(m.From, "its host"), cmp.Or(m.To, m.Within, "any host"), origin(job))
 	if p := m.Policy; p != nil {
-		fmt.Fprintf(w, "  it has %s, a max_silence of %s and a max_slowdown of %g\n", size(m.Memory), span(p.MaxSilence), p.GetMaxSlowdown())
+		fmt.Fprintf(w, "  %s has %s of memory, a max_silence of %s and a max_slowdown of %g\n", m.Vm, size(m.Memory), span(p.MaxSilence), p.GetMaxSlowdown())
 	}
 	if f := m.Forecast; f != nil && m.State != ferryv1.Refused {
-		fmt.Fprintf(w, "  it writes %s and its path carries %s, so the forecast was %s in %s, silent for %s\n",
-			speed(f.WriteRate), speed(f.PathRate), size(f.Bytes), span(f.Time), span(f.Pause))
+		fmt.Fprintf(w, "  %s writes %s and the path carries %s, so the forecast was to send %s in %s, with a silence of %s\n",
+			m.Vm, speed(f.WriteRate), speed(f.PathRate), size(f.Bytes), span(f.Time), span(f.Pause))
 	}
 	since := job.Started.AsTime()
 	for i, a := range m.Attempts {
@@ -106,13 +103,13 @@ func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Move) {
 
 	switch {
 	case m.State == ferryv1.Committed && len(m.Attempts) > 0:
-		fmt.Fprintf(w, "it took %s: %s\n", Time(busy(m)), chiefCost(m))
+		fmt.Fprintf(w, "the move took %s: %s\n", Time(attemptsTime(m)), largestCost(m))
 	case m.State == ferryv1.Refused:
 		blockers := job.Plan.GetBlockers()
 		if own := slices.DeleteFunc(slices.Clone(blockers), func(b *ferryv1.Blocker) bool { return b.Subject != m.Vm }); len(own) > 0 {
 			blockers = own
 		} else {
-			fmt.Fprintln(w, "it was not in the way itself; the job was refused whole")
+			fmt.Fprintln(w, m.Vm, "could have moved, but the job was refused as a whole:")
 		}
 		reasons(w, blockers)
 		cures(w, blockers)
@@ -139,17 +136,17 @@ func attempt(w io.Writer, a *ferryv1.Attempt, queued time.Duration) {
 	}
 	t.Flush()
 	if a.Pauses > 1 {
-		fmt.Fprintf(w, "  %s ran late, and had to be called off\n", Count(int(a.Pauses-1), "earlier pause"))
+		fmt.Fprintf(w, "  %s would have exceeded max_silence, so the VM was resumed and copying went on\n", Count(int(a.Pauses-1), "earlier pause"))
 	}
 	if a.Throttle > 0 {
-		fmt.Fprintf(w, "  it was stalled for up to %s of the time, so that the copy could outrun it\n", share(a.Throttle))
+		fmt.Fprintf(w, "  the VM was throttled by up to %s, so that the copy could keep up with its writes\n", share(a.Throttle))
 	}
 	switch {
 	case a.Frozen == 0 || a.Digest == 0:
 	case a.Frozen == a.Digest:
-		fmt.Fprintln(w, "  its whole memory was read again after the commit, and was identical")
+		fmt.Fprintln(w, "  the source's memory was checked again after the handover, and was identical to what was sent")
 	default:
-		fmt.Fprintln(w, "  its whole memory was read again after the commit, and DIFFERED: a write was missed")
+		fmt.Fprintln(w, "  the source's memory was checked again after the handover, and DIFFERED from what was sent: a write was missed")
 	}
 }
 
@@ -160,16 +157,16 @@ func total(rounds []*ferryv1.Round) (sent int64, taken time.Duration) {
 	return sent, taken
 }
 
-// busy is how long all the attempts at a move took.
-func busy(m *ferryv1.Move) (d time.Duration) {
+// attemptsTime is how long all the attempts at a move took.
+func attemptsTime(m *ferryv1.Move) (d time.Duration) {
 	for _, a := range m.Attempts {
 		d += a.Took.AsDuration()
 	}
 	return d
 }
 
-// chiefCost names what took the largest part of a move's time.
-func chiefCost(m *ferryv1.Move) string {
+// largestCost names what took the largest part of a move's time.
+func largestCost(m *ferryv1.Move) string {
 	type cost struct {
 		took time.Duration
 		what string
@@ -179,10 +176,10 @@ func chiefCost(m *ferryv1.Move) string {
 	once, onceTook := total(a.Rounds[:first])
 	again, againTook := total(a.Rounds[first:])
 	chief := slices.MaxFunc([]cost{
-		{onceTook, "sending its " + size(once) + " for the first time"},
-		{againTook, "sending again " + size(again) + " that it wrote meanwhile"},
+		{onceTook, "the first round, which sent " + size(once)},
+		{againTook, "resending " + size(again) + " that the VM wrote during the copy"},
 		{a.Waited.AsDuration(), "waiting for links that other moves were using"},
-		{busy(m) - a.Took.AsDuration(), Count(len(m.Attempts)-1, "attempt") + " that failed"},
+		{attemptsTime(m) - a.Took.AsDuration(), Count(len(m.Attempts)-1, "attempt") + " that failed"},
 	}, func(a, b cost) int { return cmp.Compare(a.took, b.took) })
 	return fmt.Sprintf("%s of that went to %s", Time(chief.took), chief.what)
 }

@@ -14,14 +14,6 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 )
 
-const (
-	barWidth     = 24
-	slowestShown = 3
-
-	// logEvery is how often progress is written where it cannot be redrawn.
-	logEvery = 2 * time.Second
-)
-
 // A Meter shows a job's progress: redrawn in place on a terminal, and anywhere
 // else as a line now and then.
 type Meter struct {
@@ -33,7 +25,7 @@ type Meter struct {
 	drawn   int       // lines to erase
 	logged  time.Time // when the last line was written
 
-	// The rate shown is over the last second or so, which is steady enough to read.
+	// The rate that is shown, and when its window began.
 	rate   float64
 	sent   int64
 	sentAt time.Time
@@ -61,12 +53,12 @@ func (m *Meter) Update(job *ferryv1.Job) {
 		fmt.Fprintf(m.w, "%s (job %s)\n", planLine(job), job.Order.GetId())
 	}
 	m.done = min(max(m.done, job.Progress.GetDone()), 1)
-	if sent, since := job.Progress.GetSent(), now.Sub(m.sentAt); since >= time.Second {
+	if sent, since := job.Progress.GetSent(), now.Sub(m.sentAt); since >= rateWindow {
 		m.rate, m.sent, m.sentAt = float64(max(sent-m.sent, 0))/since.Seconds(), sent, now
 	}
 	if columns := m.columns(); columns > 0 {
 		m.draw(append([]string{bar(m.done) + " " + m.status(job, now)}, slowest(job)...), columns)
-	} else if now.Sub(m.logged) >= logEvery {
+	} else if now.Sub(m.logged) >= logInterval {
 		m.logged = now
 		fmt.Fprintln(m.w, " ", m.status(job, now))
 	}

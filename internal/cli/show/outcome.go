@@ -12,10 +12,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// spelledOut is how many blockers of one kind are given in full. The rest are
-// named, and --json has them all.
-const spelledOut = 3
-
 // Outcome says how a job ended, and where that leaves its VMs.
 func Outcome(w io.Writer, job *ferryv1.Job) {
 	switch job.Outcome {
@@ -27,7 +23,7 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "%s: %s\n", job.Outcome, headline(job))
 		for _, m := range job.Moves {
 			if m.Damaged() {
-				fmt.Fprintf(w, "  %s FAILED the check of its memory: it runs on %s without a write that it made on %s; have it restarted\n", m.Vm, m.To, m.From)
+				fmt.Fprintf(w, "  %s FAILED its memory check: it runs on %s without a write that it made on %s; ask its tenant to restart it\n", m.Vm, m.To, m.From)
 			}
 		}
 		costs(w, job)
@@ -37,10 +33,10 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 			cures(w, []*ferryv1.Blocker{job.Holdup})
 		}
 		if then := job.Order.GetThen(); len(then) > 0 && job.Next() == nil {
-			fmt.Fprintf(w, "  not begun: %s\n", Names(then))
+			fmt.Fprintf(w, "  not drained: %s\n", Names(then))
 		}
 		if drain := job.Order.GetDrain(); drain != "" && job.Outcome != ferryv1.Drained {
-			fmt.Fprintf(w, "  %s stays cordoned: drain it again to finish, or ferry undrain %[1]s --return to go back\n", drain)
+			fmt.Fprintf(w, "  %s stays cordoned: to finish, run the drain again; to go back, run ferry undrain %[1]s --return\n", drain)
 		}
 	}
 }
@@ -106,7 +102,7 @@ func costs(w io.Writer, job *ferryv1.Job) {
 		}
 	}
 	if len(throttled) > 0 {
-		fmt.Fprintf(w, "  slowed down for a while, within policy: %s\n", Names(throttled))
+		fmt.Fprintf(w, "  throttled during the copy, within policy: %s\n", Names(throttled))
 	}
 	fmt.Fprintf(w, "  sent %s; the estimate was %s, and the wire bound %s\n",
 		size(job.Progress.GetSent()), span(job.Plan.GetEstimate()), span(job.Plan.GetWireBound()))
@@ -133,17 +129,17 @@ func leftBehind(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "  %s is no longer running: %s\n", m.Vm, m.Reason)
 	}
 	for _, m := range inState(job, ferryv1.InDoubt) {
-		fmt.Fprintf(w, "  %s is in doubt: %s vanished as it took over; a whole copy is paused on %s\n", m.Vm, m.To, m.From)
+		fmt.Fprintf(w, "  %s is in doubt: %s vanished while taking it over, and a complete copy is paused on %s\n", m.Vm, m.To, m.From)
 		fmt.Fprintf(w, "  try: ferry recover %s, once %s has rebooted or is powered off\n", m.Vm, m.To)
 	}
 	stayed := slices.Concat(inState(job, ferryv1.Aborted), inState(job, ferryv1.Refused))
 	reason := func(m *ferryv1.Move) string {
 		if rest, named := strings.CutPrefix(m.Reason, m.Vm+" "); named {
-			return "it " + rest // so that VMs with one trouble share a line
+			return "the VM " + rest // so that VMs with the same problem share a line
 		}
 		return m.Reason
 	}
-	for _, same := range groupBy(stayed, reason, spelledOut) {
+	for _, same := range groupBy(stayed, reason, blockersShown) {
 		fmt.Fprintf(w, "  %s: %s\n", staying(same.items), cmp.Or(same.key, "`ferry explain` says why"))
 	}
 	if len(stayed) > 0 {
@@ -188,13 +184,13 @@ func refusal(w io.Writer, job *ferryv1.Job) {
 // not hide the one VM with another.
 func reasons(w io.Writer, blockers []*ferryv1.Blocker) {
 	for _, kind := range groupBy(blockers, (*ferryv1.Blocker).GetKind, len(blockers)) {
-		full := min(len(kind.items), spelledOut)
+		full := min(len(kind.items), blockersShown)
 		for _, b := range kind.items[:full] {
 			indented(w, "  ", b.Reason)
 			indented(w, "    ", b.Detail)
 		}
 		if rest := kind.items[full:]; len(rest) > 0 {
-			fmt.Fprintf(w, "  likewise %s\n", Names(each(rest, (*ferryv1.Blocker).GetSubject)))
+			fmt.Fprintf(w, "  the same is true of %s\n", Names(each(rest, (*ferryv1.Blocker).GetSubject)))
 		}
 	}
 }
@@ -203,7 +199,7 @@ func reasons(w io.Writer, blockers []*ferryv1.Blocker) {
 func cures(w io.Writer, blockers []*ferryv1.Blocker) {
 	said := map[string]bool{"": true}
 	for _, kind := range groupBy(blockers, (*ferryv1.Blocker).GetKind, len(blockers)) {
-		for _, b := range kind.items[:min(len(kind.items), spelledOut)] {
+		for _, b := range kind.items[:min(len(kind.items), blockersShown)] {
 			if said[b.Cure] {
 				continue
 			}
@@ -245,7 +241,7 @@ func planLine(job *ferryv1.Job) string {
 	return line
 }
 
-// PowerOff says whether target may go dark.
+// PowerOff says whether target is safe to power off.
 func PowerOff(w io.Writer, target string, check *ferryv1.CheckPowerOffResponse) {
 	if check.Safe {
 		fmt.Fprintf(w, "%s is safe to power off\n", target)

@@ -48,14 +48,13 @@ func Count(n int, noun string) string {
 
 // Names lists the first few names, and counts the rest.
 func Names(names []string) string {
-	const few = 4
 	switch n := len(names); {
 	case n <= 1:
 		return strings.Join(names, "")
-	case n <= few+1:
+	case n <= namesShown+1:
 		return strings.Join(names[:n-1], ", ") + " and " + names[n-1]
 	default:
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:few], ", "), n-few)
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:namesShown], ", "), n-namesShown)
 	}
 }
 

@@ -36,14 +36,14 @@ func TestOutcome(t *testing.T) {
 				attempts {throttle: 0.3 pause {total {nanos: 6000000} pages {nanos: 1500000} commit {nanos: 2000000}}}}`, `
 committed: db-0 moved from r0h0 to r1h0 in 2s
   db-0 was silent for 6ms (stop 0s, last pages 1.5ms, commit 2ms, resume 2.5ms)
-  slowed down for a while, within policy: db-0
+  throttled during the copy, within policy: db-0
   sent 1GiB; the estimate was 3s, and the wire bound 1s
 `},
 		{"a failed memory check is not hidden behind a commit", `
 			order {move: "db-0"} outcome: "committed" started {} ended {seconds: 2}
 			moves {vm: "db-0" from: "r0h0" to: "r1h0" state: "committed" attempts {outcome: "committed" digest: 1 frozen: 2}}`, `
 committed: db-0 moved from r0h0 to r1h0 in 2s
-  db-0 FAILED the check of its memory: it runs on r1h0 without a write that it made on r0h0; have it restarted
+  db-0 FAILED its memory check: it runs on r1h0 without a write that it made on r0h0; ask its tenant to restart it
 `},
 		{"a refusal says why, what is true now and what to try", `
 			order {move: "db-0"} outcome: "refused" moves {vm: "db-0" from: "r0h0" state: "refused"}
@@ -60,7 +60,7 @@ refused: cannot drain r0
   no room for web-0
   no room for web-1
   no room for web-2
-  likewise web-3, web-4, web-5, web-6 and 93 more
+  the same is true of web-3, web-4, web-5, web-6 and 93 more
   db-0 is too hot
   nothing was changed
   try: undrain a rack
@@ -73,11 +73,11 @@ refused: cannot drain r0
 			moves {vm: "c" from: "r0h1" state: "lost" reason: "r0h1 holds no copy of it"}`, `
 partial: 0 of 3 VMs moved in 1m30s
   c is no longer running: r0h1 holds no copy of it
-  b is in doubt: r2h0 vanished as it took over; a whole copy is paused on r0h0
+  b is in doubt: r2h0 vanished while taking it over, and a complete copy is paused on r0h0
   try: ferry recover b, once r2h0 has rebooted or is powered off
   a stays on r0h0: its deadline has come
-  not begun: r1
-  r0 stays cordoned: drain it again to finish, or ferry undrain r0 --return to go back
+  not drained: r1
+  r0 stays cordoned: to finish, run the drain again; to go back, run ferry undrain r0 --return
 `},
 	}
 	for _, test := range tests {

@@ -5,28 +5,27 @@ import (
 	"strings"
 )
 
-// Nearest returns the few names that typed is most likely a slip for. It
+// Nearest returns the few names that typed is most likely a typo for. It
 // returns none if typed is among them, or nothing is close.
 func Nearest(typed string, names []string) []string {
-	const few = 3
 	if slices.Contains(names, typed) {
 		return nil
 	}
 	var nearest []string
-	least := min(1+len(typed)/4, len(typed)-1) // more slips than this make another word
+	least := min(1+len(typed)/4, len(typed)-1) // more edits than this make another word
 	for _, name := range names {
-		if d := slips(strings.ToLower(typed), strings.ToLower(name)); d < least {
+		if d := editDistance(strings.ToLower(typed), strings.ToLower(name)); d < least {
 			least, nearest = d, []string{name}
-		} else if d == least && len(nearest) < few && !slices.Contains(nearest, name) {
+		} else if d == least && len(nearest) < suggestionsShown && !slices.Contains(nearest, name) {
 			nearest = append(nearest, name)
 		}
 	}
 	return nearest
 }
 
-// slips counts the letters that must be added, dropped, changed or swapped with
+// editDistance counts the letters that must be added, dropped, changed or swapped with
 // a neighbour to turn a into b.
-func slips(a, b string) int {
+func editDistance(a, b string) int {
 	older, old, row := make([]int, len(b)+1), make([]int, len(b)+1), make([]int, len(b)+1)
 	for j := range row {
 		row[j] = j

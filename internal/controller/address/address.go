@@ -66,10 +66,10 @@ func (b *Book) Assign(vm *fleet.Spec) (err error) {
 		vm.IP = n.freeIP()
 	}
 	if other := n.macs[vm.MAC]; other != "" {
-		return fmt.Errorf("%s already has %s; leave the MAC out, and one is assigned", other, vm.MAC)
+		return fmt.Errorf("%s already has %s; leave out --mac, and Ferry assigns one", other, vm.MAC)
 	}
 	if other := n.ips[vm.IP]; other != "" {
-		return fmt.Errorf("%s already has %s; leave the address out, and one is assigned", other, vm.IP)
+		return fmt.Errorf("%s already has %s; leave out --ip, and Ferry assigns one", other, vm.IP)
 	}
 	b.Note(*vm)
 	return nil
@@ -80,13 +80,13 @@ func (b *Book) Assign(vm *fleet.Spec) (err error) {
 func (b *Book) vni(tenant string, wanted uint32) (uint32, error) {
 	if n := b.tenants[tenant]; n != nil {
 		if wanted != 0 && wanted != n.vni {
-			return 0, fmt.Errorf("tenant %s has VNI %d, not %d; leave it out", tenant, n.vni, wanted)
+			return 0, fmt.Errorf("tenant %s has VNI %d, not %d; leave the VNI out", tenant, n.vni, wanted)
 		}
 		return n.vni, nil
 	}
 	if wanted != 0 {
 		if owner := b.owners[wanted]; owner != "" {
-			return 0, fmt.Errorf("VNI %d belongs to tenant %s; leave it out, and one is assigned", wanted, owner)
+			return 0, fmt.Errorf("VNI %d belongs to tenant %s; leave the VNI out, and Ferry assigns one", wanted, owner)
 		}
 		return wanted, nil
 	}

@@ -88,14 +88,14 @@ func address(role pki.Role, addr netip.Addr) Finding {
 		}
 		return finding("address", fmt.Sprintf("%s on %s, MTU %d", addr, link.Name, link.MTU), err)
 	}
-	return finding("address", "", errors.Join(err, fmt.Errorf("no interface here has %s; correct addr in the configuration", addr)))
+	return finding("address", "", errors.Join(err, fmt.Errorf("no interface of this machine has the address %s; correct `addr` in the daemon's configuration", addr)))
 }
 
 func certificate(id *pki.Identity) Finding {
 	var err error
 	until := id.Expiry().Format(time.DateOnly)
-	if time.Until(id.Expiry()) < enroll.RenewWithin-24*time.Hour {
-		err = fmt.Errorf("it lasts until %s, and has not been renewed; see the daemon's log, or join again with a token from `ferry token --role %s --name %s`", until, id.Role, id.Name)
+	if time.Until(id.Expiry()) < enroll.RenewWithin-renewalGrace {
+		err = fmt.Errorf("the certificate is valid only until %s, and the daemon has not renewed it; see the daemon's log, or join again with a token from `ferry token --role %s --name %s`", until, id.Role, id.Name)
 	}
 	return finding("certificate", fmt.Sprintf("%s, until %s", id.Peer, until), err)
 }
@@ -112,16 +112,16 @@ func reachStore(ctx context.Context, id *pki.Identity, members []netip.Addr) Fin
 	if len(trouble) > 0 {
 		return finding("store", "", fmt.Errorf("%s; run `ferry store status` on a member", strings.Join(trouble, "; ")))
 	}
-	return finding("store", fmt.Sprintf("%d of %[1]d members serve", len(members)), nil)
+	return finding("store", fmt.Sprintf("%d of %[1]d members are serving", len(members)), nil)
 }
 
 func health(ctx context.Context, role pki.Role, config daemon.Config) Finding {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
 	req, _ := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/healthz", netip.AddrPortFrom(config.Addr, config.MetricsPort)), nil)
 	resp, err := new(http.Transport).RoundTrip(req)
 	if err != nil {
-		return finding("health", "", fmt.Errorf("it does not answer: %w; see `systemctl status ferry-%s`", err, install.Verb(role)))
+		return finding("health", "", fmt.Errorf("the daemon does not answer: %w; see `systemctl status ferry-%s`", err, install.Verb(role)))
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {

@@ -1,0 +1,18 @@
+package client
+
+import "time"
+
+// Tuning: only how soon a client finds a new leader depends on these.
+const (
+	// leaderPollInterval is how often each controller is asked whether it leads. An
+	// election takes a second or more, so this adds little to one.
+	leaderPollInterval = 100 * time.Millisecond
+
+	// leaderPollTimeout bounds one such question, and one dial, so that a dead
+	// connection is given up. It is a guess.
+	leaderPollTimeout = 2 * time.Second
+
+	// hostsReportTimeout is how long hosts get to report their VMs to a restored
+	// store, before a job that the store has lost is given up. It is a guess.
+	hostsReportTimeout = 30 * time.Second
+)

@@ -1,0 +1,25 @@
+package controller
+
+import "time"
+
+// Tuning: no answer depends on these, only how soon it comes.
+const (
+	// confirmTimeout is how long endpoints get to confirm routes before they are
+	// said to lag. It is twice what they are promised to need.
+	confirmTimeout = time.Second
+
+	// powerOffRecheckInterval is the wait between checks, while a caller waits for a
+	// place to become safe to power off. It is a guess.
+	powerOffRecheckInterval = 100 * time.Millisecond
+
+	// maxParallelVMs bounds the VMs that one call boots or stops at a time. It is a guess.
+	maxParallelVMs = 32
+
+	// reconnectTimeout bounds one try at connecting an External VM again. The next poll
+	// tries once more. It is a guess.
+	reconnectTimeout = time.Second
+
+	// announcePolicyTimeout is how long `ferry vm policy` waits for hosts to read the
+	// change. Each needs one call to the store.
+	announcePolicyTimeout = 2 * time.Second
+)
