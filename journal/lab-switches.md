@@ -50,5 +50,5 @@ cable that has a rate.
 
 - Queues hold 30,000 packets, so TCP's window bounds them and congestion delays but does not drop.
 - A frame is counted with its Ethernet header, without preamble, checksum and gap: 0.3% at an MTU of 9,000.
-- An idle link passes a millisecond's worth at once. The judge allows for that (`wiring.Burst`).
+- An idle link passes a millisecond's worth at once. The judge allows for that (`topology.Burst`).
 - Bytes are counted by the shaper. The interface's own counter counts the headers of a 64 KiB piece once, not for each frame.

@@ -121,3 +121,17 @@ func TestEveryAlertLinksToTheRunbook(t *testing.T) {
 		}
 	}
 }
+
+func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
+	journal := os.DirFS("../../journal")
+	entries, err := fs.Glob(journal, "*.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	listed := relativeLinks(readFile(t, journal, "README.md"))
+	for _, entry := range entries {
+		if entry != "README.md" && !slices.Contains(listed, entry) {
+			t.Errorf("journal/%s is not in the index; add a row for it to journal/README.md", entry)
+		}
+	}
+}
