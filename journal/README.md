@@ -57,6 +57,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Tests that failed by chance](chance-failures.md) | Tests must pass on a machine that stalls. |
 | [The stand-in](stand-in.md) | The lab's VM is a process whose threads avoid Go's scheduler. |
 | [The lab's sandbox](lab-sandbox.md) | The whole lab runs inside namespaces, so that it cannot leak. |
+| [One interface to every machine](lab-machines.md) | The lab does the same things to this computer and to any other. |
 | [The lab's switches](lab-switches.md) | Switches route, and shape each link with `htb`. |
 
 ## Measurements

@@ -59,6 +59,13 @@ which we saw the old judge pass. Only the missing watchdog is also a planted bug
 The lab's own check for leaks had the same flaw. It was waived if any one store member or controller was down for good. It now needs
 only a majority of the store, and one controller.
 
+## What the stricter judge found
+
+All 57 rows of the fault matrix still passed. Of 22 rounds of `ferry lab soak --seed 12000` (3,125 moves, 390 faults), one failed, and
+the fault was Ferry's. In round 12017 a VM died with its host, and the store was then put back to when the VM was on the move's target
+rack. The job saw a record that was already there, and said `committed` of a VM that was lost. The old judge never checked that answer,
+because the soak's steps always overlap.
+
 ## A host that is cut off for good
 
 The rule that every VM must answer at the end conflicts with a fault that cuts off a VM's host for good. No correct Ferry could pass.

@@ -28,8 +28,8 @@ const (
 	// movers is a rack's VMs. They are among the Setup's routes.
 	movers = 1200
 
-	// patience is for any one wait. It is there to name what is stuck.
-	patience = 3 * time.Minute
+	// waitTimeout bounds any one wait. It is there to name what is stuck.
+	waitTimeout = 3 * time.Minute
 
 	bgpd = "/usr/lib/frr/bgpd"
 )
@@ -77,17 +77,17 @@ func (r *rig) certs(n *node) string { return filepath.Join(sandbox.RunDir, "cert
 // build makes the network, and a ledger that holds every host and VM.
 func (r *rig) build(ctx context.Context) (err error) {
 	r.stores, r.reflectors = nodes(pki.Store, 1, 3), nodes(pki.Reflector, 2, r.Reflectors)
-	if err := r.wire(); err != nil {
+	if err := r.buildNetwork(); err != nil {
 		return err
 	}
-	operator, err := r.certify()
+	operator, err := r.issueCertificates()
 	if err != nil {
 		return err
 	}
 	if err := r.start(r.stores...); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
 	r.ledger = ledger.Open(operator, addrs(r.stores))
 	incarnation, err := r.ledger.NextIncarnation(ctx, "")
@@ -103,7 +103,7 @@ func (r *rig) build(ctx context.Context) (err error) {
 	return errors.Join(r.ledger.RegisterHost(ctx, r.hosts...), r.ledger.Create(ctx, r.vms...))
 }
 
-func (r *rig) wire() (err error) {
+func (r *rig) buildNetwork() (err error) {
 	plan := topology.Plan{
 		Switch: func(name string) *exec.Cmd { return sandbox.Self(topology.SwitchVerb, name) },
 		Nodes: []topology.Node{
@@ -128,7 +128,7 @@ func (r *rig) shape(rate fleet.Rate) (err error) {
 	return err
 }
 
-func (r *rig) certify() (operator *pki.Identity, err error) {
+func (r *rig) issueCertificates() (operator *pki.Identity, err error) {
 	authority, err := pki.NewAuthority()
 	if err != nil {
 		return nil, err
@@ -146,7 +146,7 @@ func (r *rig) certify() (operator *pki.Identity, err error) {
 
 // startFabric returns when every endpoint has every route.
 func (r *rig) startFabric(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
 	config := simhosts.Config{Hosts: r.hosts, VMs: r.vms, Reflectors: addrs(r.reflectors), Record: r.recordDir()}
 	if !r.FRR {

@@ -72,7 +72,7 @@ var trials = map[string]func(*trial) error{
 func Trials() []string { return slices.Sorted(maps.Keys(trials)) }
 
 func (r *rig) play(ctx context.Context, name string) (*trial, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
 	t := &trial{rig: r, Outcome: Outcome{Trial: name}}
 	var destinations []fleet.Host
@@ -147,7 +147,7 @@ func (t *trial) outage() error {
 	for pair := range slices.Chunk(t.reflectors, 2) {
 		first, second = append(first, pair[0]), append(second, pair[1:]...)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 	defer cancel()
 	return errors.Join(t.start(first...), t.simHosts.AwaitRoutes(ctx, t.routes[:len(t.ordered)]), t.start(second...))
 }

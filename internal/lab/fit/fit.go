@@ -22,17 +22,6 @@ type Resources struct {
 	Files  int // open in one process
 }
 
-// What the parts of a lab take, rounded up from runs of the shipped scenarios.
-const (
-	perDaemon      = 64 * fleet.MiB
-	perVM          = 16 * fleet.MiB  // its keeper and its hypervisor
-	perQEMU        = 128 * fleet.MiB // mostly translated code
-	perEndpoint    = 256 * fleet.KiB
-	perRouteCopy   = 30                // in each endpoint's table
-	perRouteRecord = 2 * fleet.KiB     // in each service that follows the ledger
-	writesPerCore  = 4000 * fleet.MBps // at the very most, while they are tracked
-)
-
 // Needs is the least that s takes on one machine: more if its steps are played.
 func Needs(s *scenario.Scenario, played bool) Resources {
 	f := s.Fleet
@@ -130,9 +119,9 @@ func (need Resources) AwaitRoom() error {
 		if err == nil {
 			return nil
 		}
-		time.Sleep(200 * time.Millisecond)
+		time.Sleep(roomPollInterval)
 		before := have.Memory
-		if have = ThisMachine(); have.Memory < before+64*fleet.MiB {
+		if have = ThisMachine(); have.Memory < before+leastFreedPerPoll {
 			return err
 		}
 	}

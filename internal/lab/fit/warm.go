@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -21,30 +20,28 @@ import (
 // more slowly than one link fills it, and stall whole CPUs meanwhile. The kernel
 // hands out the most recently freed pages first, so the copies get these.
 func Warm(ctx context.Context, s *scenario.Scenario) {
-	const piece, threads = 64 * fleet.MiB, 8
-
-	size := min(spare(doubled(s)), ThisMachine().Memory*2/3) / piece * piece
+	size := min(spare(doubled(s)), ThisMachine().Memory*2/3) / warmPiece * warmPiece
 	memory, err := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return // there is next to nothing to move
 	}
 	unix.Madvise(memory, unix.MADV_HUGEPAGE)
 	var touching sync.WaitGroup
-	for part := range slices.Chunk(memory, len(memory)/threads) {
+	for part := range slices.Chunk(memory, len(memory)/warmThreads) {
 		touching.Go(func() { unix.Madvise(part, unix.MADV_POPULATE_WRITE) })
 	}
 	touching.Wait()
 
 	go func() {
 		defer unix.Munmap(memory)
-		ahead, last := 2*fleet.GiB, sharedMemory()
-		for part := range slices.Chunk(memory, int(piece)) {
-			for ahead < piece && wait.For(ctx, 20*time.Millisecond) {
+		ahead, last := warmAhead, sharedMemory()
+		for part := range slices.Chunk(memory, int(warmPiece)) {
+			for ahead < warmPiece && wait.For(ctx, warmPollInterval) {
 				now := sharedMemory()
 				ahead, last = ahead+spare(max(now-last, 0)), now
 			}
 			unix.Madvise(part, unix.MADV_DONTNEED)
-			ahead -= piece
+			ahead -= warmPiece
 		}
 	}()
 }

@@ -14,7 +14,7 @@ import (
 // each beside the nearest story that it must still pass.
 
 func TestTransferredIsBeforeLettingGo(t *testing.T) {
-	tell(t, []tale{
+	judgeStories(t, []storyCase{
 		{"the source's service dies at transferred", "silence broken", func(s *story) { s.fault(2002, 3000, "kill r0h0 at transferred"); s.abort(3000) }},
 		{"or by the clock, with the last pages on their way", "silence broken", func(s *story) { s.fault(2001, 3000, "kill r0h0"); s.abort(3000) }},
 		{"a fault that took effect only after them", "silence excused", func(s *story) {
@@ -36,7 +36,7 @@ func TestEveryExcuseEnds(t *testing.T) {
 		s.lastUntil(long)
 		s.abort(ms)
 	}
-	tell(t, []tale{
+	judgeStories(t, []storyCase{
 		{"a destination resumes the VM 20s after its restart", "silence excused", func(s *story) { s.fault(2004, 3000, "kill r1h0 at committed"); resumesAt(s, 23000) }},
 		{"or after 21s", "silence broken", func(s *story) { s.fault(2004, 3000, "kill r1h0 at committed"); resumesAt(s, 24000) }},
 		{"the VM waits 21s for a source that had let go", "silence broken", func(s *story) { s.fault(2004, 3000, "kill r0h0 at committed"); resumesAt(s, 24000) }},
@@ -120,7 +120,7 @@ func TestEveryOtherVMAnswersAtTheEnd(t *testing.T) {
 }
 
 func TestAFaultHidesNoOtherFailure(t *testing.T) {
-	tell(t, []tale{
+	judgeStories(t, []storyCase{
 		{"a rebooted host never learns its routes", "convergence broken", func(s *story) { s.fault(3000, 3500, "crash r0h1"); s.forgetsRoutes("r0h1") }},
 		{"or learns only an old one", "convergence broken", func(s *story) {
 			s.fault(3000, 3500, "crash r0h1")
@@ -158,7 +158,7 @@ func TestAFaultHidesNoOtherFailure(t *testing.T) {
 
 func TestMissingEvidenceIsNoProof(t *testing.T) {
 	writes := func(s *story) { s.VMs[0].Workload.Dirty.Rate = 100 * 1000 * fleet.PageSize }
-	tell(t, []tale{
+	judgeStories(t, []storyCase{
 		{"a copy runs that no move brought", "identical_memory unchecked", func(s *story) {
 			s.Trace, s.Ledger, s.Steps, s.Scenario.Steps = nil, nil, nil, nil
 			s.ledger(2008, "r1h0", 2, fleet.Settled)

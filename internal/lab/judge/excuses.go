@@ -20,9 +20,6 @@ type excuse struct {
 	because string
 }
 
-// recoveryLimit is the longest that an excuse may outlast its fault.
-const recoveryLimit = 20 * second
-
 // newExcuse excuses a span, but for no longer than recoveryLimit after the fault.
 func newExcuse(s span, f *fault, because string) excuse {
 	return excuse{span{s.from, min(s.to, f.undone+recoveryLimit)}, f, because}
@@ -30,7 +27,7 @@ func newExcuse(s span, f *fault, because string) excuse {
 
 // untilHeard excuses a VM that a fault kept from running until runsAgain, from
 // the fault until the client next hears from it.
-func untilHeard(k talk, runsAgain int64, f *fault, because string) excuse {
+func untilHeard(k conversation, runsAgain int64, f *fault, because string) excuse {
 	return newExcuse(span{f.from, k.heardAfter(max(f.from, runsAgain))}, f, because)
 }
 
@@ -38,15 +35,15 @@ func untilHeard(k talk, runsAgain int64, f *fault, because string) excuse {
 // beyond recoveryLimit. It may if it died, and so never runs again, or if it was
 // in doubt, and so runs again by the operator's order. Whether a VM that never
 // runs again had the right to is for checkNeverLost and checkAnswersAtEnd.
-func (t *trial) outlastsItsFault(v *vm, runsAgain int64) bool {
-	return runsAgain == never || t.recovering(v, runsAgain)
+func (c *checker) outlastsItsFault(v *vm, runsAgain int64) bool {
+	return runsAgain == never || c.recovering(v, runsAgain)
 }
 
-// while makes an excuse of every era in which ask finds a fault.
-func (t *trial) while(during span, because string, ask func(era) *fault) []excuse {
+// excuseWhile makes an excuse of every period in which ask finds a fault.
+func (c *checker) excuseWhile(during span, because string, ask func(period) *fault) []excuse {
 	var excuses []excuse
-	first, _ := slices.BinarySearchFunc(t.eras, during.from, func(e era, at int64) int { return cmp.Compare(e.to, at) })
-	for _, e := range t.eras[first:] {
+	first, _ := slices.BinarySearchFunc(c.periods, during.from, func(e period, at int64) int { return cmp.Compare(e.to, at) })
+	for _, e := range c.periods[first:] {
 		if e.from >= during.to {
 			break
 		}
@@ -58,30 +55,31 @@ func (t *trial) while(during span, because string, ask func(era) *fault) []excus
 }
 
 // clientExcuses are those for silence, loss and slowdown, as one client sees them.
-func (t *trial) clientExcuses(v *vm, k talk) []excuse {
-	if len(t.faults) == 0 {
+func (c *checker) clientExcuses(v *vm, k conversation) []excuse {
+	if len(c.faults) == 0 {
 		return nil
 	}
-	excuses := slices.Concat(t.ownHostIsOut(v, k), t.clientHostIsOut(k), t.sourceIsStranded(v, k))
+	excuses := slices.Concat(c.ownHostIsAway(v, k), c.clientHostIsAway(k), c.sourceReachesNobody(v, k))
 	for _, m := range v.moves {
-		excuses = append(excuses, t.handoverIsStruck(m, k)...)
+		excuses = append(excuses, c.handoverExcuses(m, k)...)
 	}
 	return excuses
 }
 
-func (t *trial) ownHostIsOut(v *vm, k talk) []excuse {
+func (c *checker) ownHostIsAway(v *vm, k conversation) []excuse {
+	const ownHostAway = "the VM's host was down, frozen or cut off"
 	var excuses []excuse
 	for _, r := range v.runs {
 		host, stay := r.copy.Host, span{r.from, v.runsAgain(r.from)}
-		excuses = append(excuses, t.while(stay, "its host was down, frozen or cut off", func(e era) *fault {
+		excuses = append(excuses, c.excuseWhile(stay, ownHostAway, func(e period) *fault {
 			return e.find(func(f *fault) bool {
 				return !f.planned && f.stopsVMsOf(host) || f.separates(host, k.client.Host) && !f.isolates(k.client.Host)
 			})
 		})...)
 		// The host comes back, and the VMs that died with it do not.
-		if f := t.powerLoss(host, stay); f != nil && !f.planned {
-			e := newExcuse(span{f.from, stay.to}, f, "its host was down, frozen or cut off")
-			if t.outlastsItsFault(v, stay.to) {
+		if f := c.powerLoss(host, stay); f != nil && !f.planned {
+			e := newExcuse(span{f.from, stay.to}, f, ownHostAway)
+			if c.outlastsItsFault(v, stay.to) {
 				e.to = stay.to
 			}
 			excuses = append(excuses, e)
@@ -90,17 +88,11 @@ func (t *trial) ownHostIsOut(v *vm, k talk) []excuse {
 	return excuses
 }
 
-// A host that has booted is still down for its client until it has learnt its
-// routes and plugged the client back in, which the client's first reply shows. If
-// none comes within rejoinLimit, the host is given only the usual rejoinTime.
-const (
-	rejoinTime  = second
-	rejoinLimit = 10 * second
-)
-
-func (t *trial) clientHostIsOut(k talk) []excuse {
+// clientHostIsAway counts a host that has rebooted as down until it has learnt its
+// routes and connected the client again, which the client's first reply shows.
+func (c *checker) clientHostIsAway(k conversation) []excuse {
 	var excuses []excuse
-	for _, f := range t.faults {
+	for _, f := range c.faults {
 		if host := k.client.Host; f.stopsVMsOf(host) || f.isolates(host) {
 			out := f.span
 			if f.Do.CutsPower() {
@@ -114,15 +106,15 @@ func (t *trial) clientHostIsOut(k talk) []excuse {
 	return excuses
 }
 
-func (t *trial) sourceIsStranded(v *vm, k talk) []excuse {
+func (c *checker) sourceReachesNobody(v *vm, k conversation) []excuse {
 	var excuses []excuse
 	for _, pause := range v.pauses() {
 		m := v.moveAt(pause.from)
 		if m == nil {
 			continue
 		}
-		stranded := t.while(pause, "its paused source could reach neither the store nor the destination", func(e era) *fault {
-			store, destination := t.cannotReachStore(e, m.From), e.cannotReach(m.From, m.To)
+		stranded := c.excuseWhile(pause, "the source of the paused VM could reach neither the store nor the destination", func(e period) *fault {
+			store, destination := c.cannotReachStore(e, m.From), e.cannotReach(m.From, m.To)
 			if store == nil || destination == nil {
 				return nil
 			}
@@ -137,25 +129,25 @@ func (t *trial) sourceIsStranded(v *vm, k talk) []excuse {
 	return excuses
 }
 
-// handoverIsStruck excuses a VM from the fault until it runs and answers again.
-func (t *trial) handoverIsStruck(m *move, k talk) []excuse {
+// handoverExcuses excuses a VM from the fault until it runs and answers again.
+func (c *checker) handoverExcuses(m *move, k conversation) []excuse {
 	paused, ok := m.phases[trace.Paused]
 	if !ok {
 		return nil
 	}
 	pause := span{paused, m.vm.runsAgain(paused)}
 	var excuses []excuse
-	for _, f := range t.faults {
+	for _, f := range c.faults {
 		switch {
 		case f.planned:
 		case m.struckWhileCommitted(f, pause):
 			e := untilHeard(k, pause.to, f, "the destination was struck between the commit and the resume")
-			if f.cutsPowerOf(m.To) && t.outlastsItsFault(m.vm, pause.to) {
+			if f.cutsPowerOf(m.To) && c.outlastsItsFault(m.vm, pause.to) {
 				e.to = min(k.heardAfter(pause.to), pause.to+recoveryLimit)
 			}
 			excuses = append(excuses, e)
 		case m.struckAfterLettingGo(f, pause):
-			excuses = append(excuses, untilHeard(k, pause.to, f, "the source's service was struck after it had let go"))
+			excuses = append(excuses, untilHeard(k, pause.to, f, "the source's agent was struck after it had released the VM"))
 		}
 	}
 	return excuses
@@ -203,15 +195,15 @@ func (m *move) struckAfterLettingGo(f *fault, pause span) bool {
 }
 
 // endpointExcuses are those for convergence at one endpoint.
-func (t *trial) endpointExcuses(endpoint string, during span) []excuse {
-	return t.while(during, "an endpoint was down or cut off, or its service dead or frozen", func(e era) *fault {
+func (c *checker) endpointExcuses(endpoint string, during span) []excuse {
+	return c.excuseWhile(during, "an endpoint was down or cut off, or its agent was dead or frozen", func(e period) *fault {
 		if f := e.serviceStopped(endpoint); f != nil {
 			return f
 		}
 		cutOff := func(r string) *fault { return e.find(func(f *fault) bool { return f.separates(endpoint, r) }) }
-		if f := t.cannotReachReflector(e, endpoint); f != nil {
+		if f := c.cannotReachReflector(e, endpoint); f != nil {
 			// If it is only that the reflectors are out, fabricExcuses says so.
-			return atLeast(1, t.Reflectors, cutOff)
+			return atLeast(1, c.Reflectors, cutOff)
 		}
 		return nil
 	})
@@ -219,24 +211,24 @@ func (t *trial) endpointExcuses(endpoint string, during span) []excuse {
 
 // fabricExcuses are those for convergence at every endpoint, for a VM that began
 // to run on a host at the start of a span.
-func (t *trial) fabricExcuses(v *vm, host string, during span) []excuse {
-	const newHostIsOut = "the new host's service was dead or frozen, or could reach no reflector"
+func (c *checker) fabricExcuses(v *vm, host string, during span) []excuse {
+	const newHostIsAway = "the new host's agent was dead or frozen, or could reach no reflector"
 	excuses := slices.Concat(
-		t.while(during, "every reflector was down, cut off or lagging", func(e era) *fault {
-			return atLeast(len(t.Reflectors), t.Reflectors, func(r string) *fault {
+		c.excuseWhile(during, "every reflector was down, cut off or lagging", func(e period) *fault {
+			return atLeast(len(c.Reflectors), c.Reflectors, func(r string) *fault {
 				return e.find(func(f *fault) bool {
 					return f.stopsServiceOf(r) || f.isolates(r) || f.Do == scenario.Lag && f.strikes(r)
 				})
 			})
 		}),
-		t.while(during, newHostIsOut, func(e era) *fault {
-			return cmp.Or(e.serviceStopped(host), t.cannotReachReflector(e, host))
+		c.excuseWhile(during, newHostIsAway, func(e period) *fault {
+			return cmp.Or(e.serviceStopped(host), c.cannotReachReflector(e, host))
 		}),
 	)
 	// A host that comes back without the VM has nothing to advertise.
 	stay := span{during.from, v.runsAgain(during.from)}
-	if f := t.powerLoss(host, stay); f != nil && !f.planned {
-		excuses = append(excuses, excuse{span{f.from, stay.to}, f, newHostIsOut})
+	if f := c.powerLoss(host, stay); f != nil && !f.planned {
+		excuses = append(excuses, excuse{span{f.from, stay.to}, f, newHostIsAway})
 	}
 	return excuses
 }
@@ -265,21 +257,21 @@ type excuseKey struct {
 }
 
 // excuse records that a promise to a VM yielded, and when it was kept again.
-func (t *trial) excuse(promise Check, v *vm, recovered int64, excuses ...excuse) {
-	t.report.lower(promise, Excused)
+func (c *checker) excuse(promise Check, v *vm, recovered int64, excuses ...excuse) {
+	c.report.lower(promise, Excused)
 	for _, e := range excuses {
-		t.listExcuse(promise, v, recovered, e)
+		c.listExcuse(promise, v, recovered, e)
 	}
 }
 
-func (t *trial) listExcuse(promise Check, v *vm, recovered int64, e excuse) {
+func (c *checker) listExcuse(promise Check, v *vm, recovered int64, e excuse) {
 	key := excuseKey{promise, e.fault, e.because}
-	listed := t.excused[key]
+	listed := c.excused[key]
 	if listed == nil {
-		listed = &Excuse{Promise: promise, Fault: e.fault.String(), At: time.Duration(e.fault.from - t.judged.from).Seconds(), Because: e.because, Recovery: new(Millis)}
+		listed = &Excuse{Promise: promise, Fault: e.fault.String(), At: time.Duration(e.fault.from - c.judged.from).Seconds(), Because: e.because, Recovery: new(Millis)}
 		listed.FaultEnded = e.fault.undone != never
-		t.excused[key] = listed
-		t.report.Excuses = append(t.report.Excuses, listed)
+		c.excused[key] = listed
+		c.report.Excuses = append(c.report.Excuses, listed)
 	}
 	if !slices.Contains(listed.VMs, v.Name) {
 		listed.VMs = append(listed.VMs, v.Name)

@@ -8,8 +8,8 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 )
 
-// A fault is one firing of one of the scenario's, or the darkness that follows
-// a power_off step.
+// A fault is one firing of one of the scenario's, or the planned outage that
+// follows a power_off step.
 type fault struct {
 	scenario.Fault
 	span                   // until a restarted target serves again
@@ -59,84 +59,84 @@ func (f *fault) isolates(node string) bool {
 	return f.Do == scenario.Cut && len(f.others) == 0 && f.strikes(node)
 }
 
-func (t *trial) gatherFaults() {
-	for _, fired := range t.Faults {
-		f := &fault{Fault: t.Scenario.Faults[fired.Index], span: between(fired.Start, fired.End), nodes: fired.Nodes, others: fired.From, move: fired.Move}
+func (c *checker) gatherFaults() {
+	for _, fired := range c.Faults {
+		f := &fault{Fault: c.Scenario.Faults[fired.Index], span: between(fired.Start, fired.End), nodes: fired.Nodes, others: fired.From, move: fired.Move}
 		f.undone = between(fired.Start, cmp.Or(fired.Undone, fired.End)).to
 		f.struck = cmp.Or(fired.Struck, fired.Start).UnixNano()
 		f.to = min(f.to, f.undone+recoveryLimit) // the service has no say in how long it is excused
-		t.faults = append(t.faults, f)
+		c.faults = append(c.faults, f)
 	}
-	for _, step := range t.Steps {
+	for _, step := range c.Steps {
 		if !step.PoweredOff.IsZero() {
-			t.gatherDarkness(t.Scenario.Steps[step.Index].Subject, step.PoweredOff.UnixNano())
+			c.gatherPlannedOutage(c.Scenario.Steps[step.Index].Subject, step.PoweredOff.UnixNano())
 		}
 	}
-	slices.SortStableFunc(t.faults, func(a, b *fault) int { return cmp.Compare(a.from, b.from) })
-	t.gatherEras()
+	slices.SortStableFunc(c.faults, func(a, b *fault) int { return cmp.Compare(a.from, b.from) })
+	c.gatherPeriods()
 }
 
-// gatherDarkness adds the outage of a rack or a host, which for each host lasts
+// gatherPlannedOutage adds the outage of a rack or a host, which for each host lasts
 // until a step has undrained it.
-func (t *trial) gatherDarkness(place string, from int64) {
+func (c *checker) gatherPlannedOutage(place string, from int64) {
 	byEnd := map[int64]*fault{}
-	for _, host := range t.Scenario.Fleet.Hosts(place) {
+	for _, host := range c.Scenario.Fleet.Hosts(place) {
 		undone, to := never, never
-		for _, step := range t.Steps {
-			planned := t.Scenario.Steps[step.Index]
-			if planned.Verb == scenario.Undrain && step.End.UnixNano() > from && slices.Contains(t.Scenario.Fleet.Hosts(planned.Subject), host) {
+		for _, step := range c.Steps {
+			planned := c.Scenario.Steps[step.Index]
+			if planned.Verb == scenario.Undrain && step.End.UnixNano() > from && slices.Contains(c.Scenario.Fleet.Hosts(planned.Subject), host) {
 				undone = min(undone, step.Start.UnixNano())
 				to = min(to, step.End.UnixNano(), undone+recoveryLimit)
 			}
 		}
 		if byEnd[to] == nil {
 			byEnd[to] = &fault{Fault: scenario.Fault{Do: scenario.Crash, Target: scenario.Target(place)}, span: span{from, to}, struck: from, undone: undone, planned: true}
-			t.faults = append(t.faults, byEnd[to])
+			c.faults = append(c.faults, byEnd[to])
 		}
 		byEnd[to].nodes = append(byEnd[to].nodes, host)
 	}
 }
 
-// An era is a time during which the same faults, one or more, are in force.
-type era struct {
+// A period is a time during which the same faults, one or more, are in force.
+type period struct {
 	span
 	faults []*fault // the latest to strike first
 }
 
-func (t *trial) gatherEras() {
+func (c *checker) gatherPeriods() {
 	var edges []int64
-	for _, f := range t.faults {
+	for _, f := range c.faults {
 		edges = append(edges, f.from, f.to)
 	}
 	slices.Sort(edges)
 	edges = slices.Compact(edges)
 	for i := 1; i < len(edges); i++ {
-		e := era{span: span{edges[i-1], edges[i]}}
-		for _, f := range slices.Backward(t.faults) {
+		e := period{span: span{edges[i-1], edges[i]}}
+		for _, f := range slices.Backward(c.faults) {
 			if f.holds(e.from) {
 				e.faults = append(e.faults, f)
 			}
 		}
 		if e.faults != nil {
-			t.eras = append(t.eras, e)
+			c.periods = append(c.periods, e)
 		}
 	}
 }
 
 // The questions below are answered with the fault that makes it so, or nil.
 
-func (e era) find(is func(*fault) bool) *fault {
+func (e period) find(is func(*fault) bool) *fault {
 	if i := slices.IndexFunc(e.faults, is); i >= 0 {
 		return e.faults[i]
 	}
 	return nil
 }
 
-func (e era) serviceStopped(node string) *fault {
+func (e period) serviceStopped(node string) *fault {
 	return e.find(func(f *fault) bool { return f.stopsServiceOf(node) })
 }
 
-func (e era) cannotReach(from, service string) *fault {
+func (e period) cannotReach(from, service string) *fault {
 	return e.find(func(f *fault) bool { return f.stopsServiceOf(service) || f.separates(from, service) })
 }
 
@@ -162,24 +162,20 @@ func later(a, b *fault) *fault {
 	return a
 }
 
-func (t *trial) cannotReachReflector(e era, host string) *fault {
-	return atLeast(len(t.Reflectors), t.Reflectors, func(r string) *fault { return e.cannotReach(host, r) })
+func (c *checker) cannotReachReflector(e period, host string) *fault {
+	return atLeast(len(c.Reflectors), c.Reflectors, func(r string) *fault { return e.cannotReach(host, r) })
 }
 
 // cannotReachStore asks whether the members within a host's reach are no majority.
-func (t *trial) cannotReachStore(e era, host string) *fault {
-	return atLeast((len(t.Stores)+1)/2, t.Stores, func(member string) *fault { return e.cannotReach(host, member) })
+func (c *checker) cannotReachStore(e period, host string) *fault {
+	return atLeast((len(c.Stores)+1)/2, c.Stores, func(member string) *fault { return e.cannotReach(host, member) })
 }
 
-// dyingTime is how long the lab may take to stop a machine that it has cut off.
-// A gate can still open meanwhile, and the copy behind it dies with the rest.
-const dyingTime = second / 4
-
-// dying is that time for one host, or the longer time that the lab did take. It
-// ends before the host can be back.
-func (t *trial) dying(f *fault, host string) span {
-	s := span{f.from, f.from + min(dyingTime, cmp.Or(int64(f.For), never))}
-	for _, b := range t.Blackouts {
+// shutdownOf is the time for which a host that has lost power may still run: for
+// shutdownTime, or as long as the lab really took. It ends before the host can be back.
+func (c *checker) shutdownOf(f *fault, host string) span {
+	s := span{f.from, f.from + min(shutdownTime, cmp.Or(int64(f.For), never))}
+	for _, b := range c.Blackouts {
 		if at := b.At.UnixNano(); b.Node == host && (span{f.from, f.undone}).holds(at) {
 			return span{s.from, max(s.to, at)}
 		}
@@ -188,9 +184,9 @@ func (t *trial) dying(f *fault, host string) span {
 }
 
 // powerLoss is the first fault to cut a host's power during a span, or nil.
-func (t *trial) powerLoss(host string, during span) *fault {
-	for _, f := range t.faults {
-		if f.cutsPowerOf(host) && (during.holds(f.from) || t.dying(f, host).holds(during.from)) {
+func (c *checker) powerLoss(host string, during span) *fault {
+	for _, f := range c.faults {
+		if f.cutsPowerOf(host) && (during.holds(f.from) || c.shutdownOf(f, host).holds(during.from)) {
 			return f
 		}
 	}
@@ -198,11 +194,11 @@ func (t *trial) powerLoss(host string, during span) *fault {
 }
 
 // atEnd is the faults that were never undone.
-func (t *trial) atEnd() era {
-	for _, e := range t.eras {
-		if e.holds(t.judged.to) {
+func (c *checker) atEnd() period {
+	for _, e := range c.periods {
+		if e.holds(c.judged.to) {
 			return e
 		}
 	}
-	return era{}
+	return period{}
 }

@@ -23,35 +23,35 @@ type Options struct {
 
 // Judge gives the verdict on a run.
 func Judge(run *record.Run, options Options) *Report {
-	t := newTrial(run, options)
+	c := newChecker(run, options)
 
-	t.checkOneCopy()
-	t.checkDigests()
-	t.checkEveryCopyWasMoved()
-	t.checkCounters()
-	t.checkNeverLost()
-	t.checkSequences()
-	t.checkConvergence()
-	t.checkFinalTables()
-	t.checkSilence()
-	t.checkAnswersAtEnd()
-	t.checkLoss()
-	t.checkSlowdown()
+	c.checkOneCopy()
+	c.checkDigests()
+	c.checkEveryCopyWasMoved()
+	c.checkCounters()
+	c.checkNeverLost()
+	c.checkSequences()
+	c.checkConvergence()
+	c.checkFinalTables()
+	c.checkSilence()
+	c.checkAnswersAtEnd()
+	c.checkLoss()
+	c.checkSlowdown()
 
-	t.checkSteps()
-	t.checkFaultsFired()
-	t.checkPlacement()
-	t.checkLinks()
-	for _, leak := range t.Leaks {
-		t.fail(Leaks, "%s", leak)
+	c.checkSteps()
+	c.checkFaultsFired()
+	c.checkPlacement()
+	c.checkLinks()
+	for _, leak := range c.Leaks {
+		c.fail(Leaks, "%s", leak)
 	}
 
-	t.sumUp()
-	return t.report
+	c.summarize()
+	return c.report
 }
 
-// A trial is the evidence, arranged for the checks, and the report so far.
-type trial struct {
+// A checker is the evidence, arranged for the checks, and the report so far.
+type checker struct {
 	*record.Run
 	options Options
 	judged  span
@@ -61,59 +61,59 @@ type trial struct {
 	// The control is measured and never judged: it is no tenant's.
 	control *vm
 
-	moves  []*move // in order of their start
-	faults []*fault
-	eras   []era
+	moves   []*move // in order of their start
+	faults  []*fault
+	periods []period
 
 	report  *Report
 	excused map[excuseKey]*Excuse
 }
 
-func newTrial(run *record.Run, options Options) *trial {
-	t := &trial{
+func newChecker(run *record.Run, options Options) *checker {
+	c := &checker{
 		Run:     run,
 		options: options,
 		judged:  between(run.Span.Start, run.Span.End),
 		report:  newReport(run),
 		excused: map[excuseKey]*Excuse{},
 	}
-	t.gatherVMs()
-	t.gatherMoves()
-	t.gatherFaults()
-	t.gatherTables()
-	return t
+	c.gatherVMs()
+	c.gatherMoves()
+	c.gatherFaults()
+	c.gatherTables()
+	return c
 }
 
 // fail records that a check did not hold.
-func (t *trial) fail(check Check, format string, args ...any) {
-	t.report.add(Failure{Check: check, Text: fmt.Sprintf(format, args...)}, Broken)
+func (c *checker) fail(check Check, format string, args ...any) {
+	c.report.add(Failure{Check: check, Text: fmt.Sprintf(format, args...)}, Broken)
 }
 
 // tooSlow records a failure that a noisy machine could have caused.
-func (t *trial) tooSlow(check Check, format string, args ...any) {
-	t.report.add(Failure{Check: check, Text: fmt.Sprintf(format, args...), Waived: t.options.SafetyOnly}, Broken)
+func (c *checker) tooSlow(check Check, format string, args ...any) {
+	c.report.add(Failure{Check: check, Text: fmt.Sprintf(format, args...), Waived: c.options.SafetyOnly}, Broken)
 }
 
 // cannotCheck records that evidence is missing.
-func (t *trial) cannotCheck(check Check, format string, args ...any) {
-	t.report.add(Failure{Check: check, Text: "unchecked: " + fmt.Sprintf(format, args...)}, Unchecked)
+func (c *checker) cannotCheck(check Check, format string, args ...any) {
+	c.report.add(Failure{Check: check, Text: "unchecked: " + fmt.Sprintf(format, args...)}, Unchecked)
 }
 
-func (t *trial) checkFaultsFired() {
-	for i, f := range t.Scenario.Faults {
-		fired := slices.ContainsFunc(t.Faults, func(fired record.Fault) bool { return fired.Index == i })
+func (c *checker) checkFaultsFired() {
+	for i, f := range c.Scenario.Faults {
+		fired := slices.ContainsFunc(c.Faults, func(fired record.Fault) bool { return fired.Index == i })
 		if !fired && f.When.Every == 0 {
-			t.fail(Faults, "%s (line %d) never fired", f, f.Line)
+			c.fail(Faults, "%s (line %d) never fired", f, f.Line)
 		}
 	}
 }
 
-// sumUp lists the moves, and holds their percentiles to the scenario's limits.
-func (t *trial) sumUp() {
-	r := t.report
+// summarize lists the moves, and holds their percentiles to the scenario's limits.
+func (c *checker) summarize() {
+	r := c.report
 	var silences, controls, convergences, unexcused []Millis
-	for _, m := range t.moves {
-		r.Moves = append(r.Moves, m.summary(t.judged.from))
+	for _, m := range c.moves {
+		r.Moves = append(r.Moves, m.summary(c.judged.from))
 		if m.copied() {
 			silences = append(silences, millis(m.silence))
 			controls = append(controls, millis(m.controlSilence))
@@ -123,9 +123,9 @@ func (t *trial) sumUp() {
 			convergences = append(convergences, millis(m.convergence))
 		}
 	}
-	r.Silence, r.ControlSilence, r.Convergence = spread(silences), spread(controls), spread(convergences)
+	r.Silence, r.ControlSilence, r.Convergence = percentiles(silences), percentiles(controls), percentiles(convergences)
 
-	if p99, limit := spread(unexcused).P99, millis(t.Scenario.Limits.SilenceP99); limit > 0 && p99 > limit {
-		t.tooSlow(Limits, "silence p99 was %s, limit %s (the control's was %s)", p99, limit, r.ControlSilence.P99)
+	if p99, limit := percentiles(unexcused).P99, millis(c.Scenario.Limits.SilenceP99); limit > 0 && p99 > limit {
+		c.tooSlow(Limits, "the 99th percentile of silence was %s, and silence_p99 is %s (the control VM's was %s)", p99, limit, r.ControlSilence.P99)
 	}
 }

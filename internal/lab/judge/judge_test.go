@@ -15,7 +15,7 @@ import (
 )
 
 func TestSafety(t *testing.T) {
-	tell(t, []tale{
+	judgeStories(t, []storyCase{
 		{"a clean move", "", func(*story) {}},
 		{"a clean abort", "", func(s *story) { s.abort(2020) }},
 		{"the destination resumes before the source stops", "one_copy broken", func(s *story) { s.runs("r0h0", -500, 2006) }},
@@ -86,7 +86,7 @@ func slowFor(from, to int, pages uint64) func(int) uint64 {
 }
 
 func TestMeasures(t *testing.T) {
-	tell(t, []tale{
+	judgeStories(t, []storyCase{
 		{"a pause just inside the policy", "", func(s *story) { s.runs("r1h0", 2049, finish+300) }},
 		{"a pause just outside it", "silence broken", func(s *story) { s.runs("r1h0", 2050, finish+300) }},
 		{"an attempt that aborts counts", "silence broken", func(s *story) { s.abort(2060) }},
@@ -120,7 +120,7 @@ func TestSteps(t *testing.T) {
 	answer := func(s *story, o scenario.Outcome) {
 		s.Steps[0].Outcome, s.Scenario.Steps[0].Expect = o, []scenario.Outcome{o}
 	}
-	tell(t, []tale{
+	judgeStories(t, []storyCase{
 		{"the file expects otherwise", "expect broken", func(s *story) { s.Scenario.Steps[0].Expect = []scenario.Outcome{scenario.Refused} }},
 		{"a step is not played", "expect broken", func(s *story) { s.Steps = nil }},
 		{"refused, and yet it moved", "expect broken", func(s *story) { answer(s, scenario.Refused) }},
@@ -157,7 +157,7 @@ func TestSpread(t *testing.T) {
 
 func TestExcuses(t *testing.T) {
 	inDoubt := record.Copy{VM: "db-0", Gate: fleet.Released, InDoubt: true}
-	tell(t, []tale{
+	judgeStories(t, []storyCase{
 		{"its host is cut off", "loss excused, silence excused", func(s *story) { s.fault(4000, 5000, "cut r1h0"); s.drop(4000, 5000) }},
 		{"and it stays silent after the cut", "loss broken, silence broken", func(s *story) { s.fault(4000, 5000, "cut r1h0"); s.drop(4000, 5100) }},
 		{"a request was on its way as the cut came", "loss excused, silence excused", func(s *story) { s.fault(4000, 5000, "cut r1h0"); s.drop(3960, 5000) }},
@@ -262,7 +262,7 @@ func TestAnExcuseNamesItsFaultAndRecovery(t *testing.T) {
 	s.fault(4000, 5000, "cut r1h0")
 	s.Faults[0].Undone = at(4900)
 	s.drop(4000, 5010)
-	want := "excused silence of db-0: its host was down, frozen or cut off (cut r1h0, at 4.000s); recovered 110ms after its end"
+	want := "excused silence of db-0: the VM's host was down, frozen or cut off (cut r1h0, at 4.000s); recovered 110ms after the fault ended"
 	if table := s.judge(Options{}).Table(); !strings.Contains(table, want) {
 		t.Errorf("no %q in\n%s", want, table)
 	}
@@ -323,12 +323,12 @@ func TestWireBound(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		trial := &trial{Run: &record.Run{Setup: record.Setup{Scenario: file}}}
+		checker := &checker{Run: &record.Run{Setup: record.Setup{Scenario: file}}}
 		for _, v := range file.VMs() {
 			spec := fleet.Spec{Name: v.Name, Memory: v.Group.Memory, Workload: fleet.Workload{Fill: v.Group.Fill}}
-			trial.vms = append(trial.vms, &vm{VM: fleet.VM{Spec: spec, Host: v.Host}, runs: []run{{span: span{0, never}, copy: &record.Witness{Host: v.Host}}}})
+			checker.vms = append(checker.vms, &vm{VM: fleet.VM{Spec: spec, Host: v.Host}, runs: []run{{span: span{0, never}, copy: &record.Witness{Host: v.Host}}}})
 		}
-		got := trial.wireBound(trial.gatherStep(file.Steps[0], record.Step{Start: at(0), End: at(1)})).Seconds()
+		got := checker.wireBound(checker.gatherStep(file.Steps[0], record.Step{Start: at(0), End: at(1)})).Seconds()
 		if got < test.want*0.999 || got > test.want*1.001 {
 			t.Errorf("%s: %.3fs, want %.3fs", test.name, got, test.want)
 		}

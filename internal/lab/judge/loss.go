@@ -9,41 +9,34 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/record"
 )
 
-// lossLimit is the promise: a move loses less than this much of its VM's traffic.
-const lossLimit = 50 * time.Millisecond
-
-// longestStall is how long unanswered requests are taken to be waiting, while no
-// later one has been answered.
-const longestStall = time.Second
-
 // checkLoss finds a move or an excuse for each request that had no reply.
-func (t *trial) checkLoss() {
-	for _, v := range t.vms {
-		if len(v.talks) == 0 {
-			t.cannotCheck(Loss, "no client talked to %s", v.Name)
+func (c *checker) checkLoss() {
+	for _, v := range c.vms {
+		if len(v.conversations) == 0 {
+			c.cannotCheck(Loss, "no client talked to %s", v.Name)
 		}
-		for _, k := range v.talks {
-			t.countLost(v, k)
-			t.countReordered(k)
+		for _, k := range v.conversations {
+			c.countLost(v, k)
+			c.countReordered(k)
 		}
 		for _, m := range v.moves {
 			if m.lost > 0 {
-				t.judgeLoss(m)
+				c.judgeLoss(m)
 			}
 		}
 	}
-	for _, c := range t.Clients {
-		t.report.Packets.Duplicated += len(c.Repeats)
+	for _, client := range c.Clients {
+		c.report.Packets.Duplicated += len(client.Repeats)
 	}
-	t.countForwarded()
+	c.countForwarded()
 }
 
-func (t *trial) countLost(v *vm, k talk) {
-	packets, excuses := &t.report.Packets, t.clientExcuses(v, k)
-	var strays, misled, stalled []int64
+func (c *checker) countLost(v *vm, k conversation) {
+	packets, excuses := &c.report.Packets, c.clientExcuses(v, k)
+	var outsideMoves, onOldRoute, stalled []int64
 	lastLost := map[excuse]int64{}
 	for _, r := range k.requests {
-		if !t.judged.holds(r.Sent) {
+		if !c.judged.holds(r.Sent) {
 			continue
 		}
 		packets.Sent++
@@ -61,7 +54,7 @@ func (t *trial) countLost(v *vm, k talk) {
 			continue
 		}
 		_, inStall := firstExcuse(excuses, waiting)
-		late := inStall || t.sentToDeadHost(v, k, waiting)
+		late := inStall || c.sentToDeadHost(v, k, waiting)
 		switch m := v.moveAt(r.Sent); {
 		case m != nil && late:
 			m.lost, m.lostLate = m.lost+1, m.lostLate+1
@@ -70,29 +63,29 @@ func (t *trial) countLost(v *vm, k talk) {
 		case inStall:
 			stalled = append(stalled, r.Sent)
 		case late:
-			misled = append(misled, r.Sent)
+			onOldRoute = append(onOldRoute, r.Sent)
 		default:
-			strays = append(strays, r.Sent)
+			outsideMoves = append(outsideMoves, r.Sent)
 		}
 	}
 
 	for _, e := range excuses {
 		if last, ok := lastLost[e]; ok {
-			t.excuse(Loss, v, k.heardAfter(last), e)
+			c.excuse(Loss, v, k.heardAfter(last), e)
 		}
 	}
 	if len(stalled) > 0 {
-		t.tooSlow(Loss, "%s from %s to %s had been unanswered for over %s when a fault struck, from %s to %s",
-			show.Count(len(stalled), "request"), k.client.Host, v.Name, millis(v.Policy.MaxSilence), t.clock(stalled[0]), t.clock(stalled[len(stalled)-1]))
+		c.tooSlow(Loss, "%s from %s to %s had been unanswered for over %s when a fault struck, from %s to %s",
+			show.Count(len(stalled), "request"), k.client.Host, v.Name, millis(v.Policy.MaxSilence), c.formatTime(stalled[0]), c.formatTime(stalled[len(stalled)-1]))
 	}
 	// No excuse covers these, and only a quicker route could have saved them.
-	if len(misled) > 0 {
-		t.tooSlow(Loss, "%s from %s to %s followed an old route to a host that was down or cut off, from %s to %s",
-			show.Count(len(misled), "request"), k.client.Host, v.Name, t.clock(misled[0]), t.clock(misled[len(misled)-1]))
+	if len(onOldRoute) > 0 {
+		c.tooSlow(Loss, "%s from %s to %s followed an old route to a host that was down or cut off, from %s to %s",
+			show.Count(len(onOldRoute), "request"), k.client.Host, v.Name, c.formatTime(onOldRoute[0]), c.formatTime(onOldRoute[len(onOldRoute)-1]))
 	}
-	if len(strays) > 0 {
-		t.fail(Loss, "%s from %s to %s had no reply outside any move, from %s to %s",
-			show.Count(len(strays), "request"), k.client.Host, v.Name, t.clock(strays[0]), t.clock(strays[len(strays)-1]))
+	if len(outsideMoves) > 0 {
+		c.fail(Loss, "%s from %s to %s had no reply outside any move, from %s to %s",
+			show.Count(len(outsideMoves), "request"), k.client.Host, v.Name, c.formatTime(outsideMoves[0]), c.formatTime(outsideMoves[len(outsideMoves)-1]))
 	}
 }
 
@@ -105,9 +98,9 @@ func firstExcuse(excuses []excuse, during span) (excuse, bool) {
 
 // sentToDeadHost reports whether a request went by way of a host that the VM had
 // left, and that a fault kept from redirecting it.
-func (t *trial) sentToDeadHost(v *vm, k talk, waiting span) bool {
-	endpoint := slices.IndexFunc(t.Hosts, func(h fleet.Host) bool { return h.Name == k.client.Host })
-	if len(t.faults) == 0 || endpoint < 0 {
+func (c *checker) sentToDeadHost(v *vm, k conversation, waiting span) bool {
+	endpoint := slices.IndexFunc(c.Hosts, func(h fleet.Host) bool { return h.Name == k.client.Host })
+	if len(c.faults) == 0 || endpoint < 0 {
 		return false
 	}
 	var sequence uint32
@@ -117,7 +110,7 @@ func (t *trial) sentToDeadHost(v *vm, k talk, waiting span) bool {
 		}
 	}
 	return slices.ContainsFunc(v.moves, func(m *move) bool {
-		return m.sequence > sequence && m.resumed < waiting.to && slices.ContainsFunc(t.faults, func(f *fault) bool {
+		return m.sequence > sequence && m.resumed < waiting.to && slices.ContainsFunc(c.faults, func(f *fault) bool {
 			out := f.cutsPowerOf(m.From) || f.separates(m.From, m.To) || f.separates(m.From, k.client.Host)
 			// A host that has lost power has lost its routes too.
 			return out && !f.planned && (f.overlaps(waiting) || f.Do.CutsPower() && span{m.resumed, waiting.to}.holds(f.from))
@@ -125,9 +118,9 @@ func (t *trial) sentToDeadHost(v *vm, k talk, waiting span) bool {
 	})
 }
 
-func (t *trial) judgeLoss(m *move) {
-	window, sent := m.window().within(t.judged), 0
-	for _, k := range m.vm.talks {
+func (c *checker) judgeLoss(m *move) {
+	window, sent := m.window().within(c.judged), 0
+	for _, k := range m.vm.conversations {
 		for _, r := range k.requests {
 			if window.holds(r.Sent) {
 				sent++
@@ -137,21 +130,21 @@ func (t *trial) judgeLoss(m *move) {
 	loss := func(lost int) time.Duration {
 		return time.Duration(float64(window.length()) * float64(lost) / float64(sent))
 	}
-	failure := t.fail
+	failure := c.fail
 	if loss(m.lost-m.lostLate) < lossLimit {
-		failure = t.tooSlow
+		failure = c.tooSlow
 	}
 	if loss(m.lost) >= lossLimit {
-		failure(Loss, "the move of %s lost %s, %s of its traffic, limit %s", m, show.Count(m.lost, "request"), millis(loss(m.lost)), millis(lossLimit))
+		failure(Loss, "the move of %s lost %s, which is %s of its traffic, and the limit is %s", m, show.Count(m.lost, "request"), millis(loss(m.lost)), millis(lossLimit))
 	}
 }
 
 // countReordered counts the replies that came after that to a later request.
-func (t *trial) countReordered(k talk) {
+func (c *checker) countReordered(k conversation) {
 	earliest := never // of the replies to later requests
 	for _, r := range slices.Backward(k.requests) {
-		if r.At > earliest && t.judged.holds(r.Sent) {
-			t.report.Packets.Reordered++
+		if r.At > earliest && c.judged.holds(r.Sent) {
+			c.report.Packets.Reordered++
 		} else if r.At != 0 {
 			earliest = min(earliest, r.At)
 		}
@@ -159,17 +152,17 @@ func (t *trial) countReordered(k talk) {
 }
 
 // countForwarded sums the forwarders' counters, which a loss of power resets.
-func (t *trial) countForwarded() {
+func (c *checker) countForwarded() {
 	last := map[string]record.Status{}
-	for _, s := range t.Statuses {
+	for _, s := range c.Statuses {
 		before := last[s.Host]
-		if !before.At.IsZero() && t.powerLoss(s.Host, span{before.At.UnixNano() - second, s.At.UnixNano()}) != nil {
+		if !before.At.IsZero() && c.powerLoss(s.Host, span{before.At.UnixNano() - second, s.At.UnixNano()}) != nil {
 			before = record.Status{}
 		}
 		for name, n := range s.Packets {
-			t.report.Packets.Forwarders[name] += n - min(n, before.Packets[name])
+			c.report.Packets.Forwarders[name] += n - min(n, before.Packets[name])
 		}
 		last[s.Host] = s
 	}
-	t.report.Packets.Redirected = t.report.Packets.Forwarders["redirected"]
+	c.report.Packets.Redirected = c.report.Packets.Forwarders["redirected"]
 }

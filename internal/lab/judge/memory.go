@@ -10,12 +10,12 @@ import (
 
 // checkDigests compares, for every copy that ran, what landed at its destination
 // with the whole of the source's frozen memory.
-func (t *trial) checkDigests() {
-	for _, m := range t.moves {
+func (c *checker) checkDigests() {
+	for _, m := range c.moves {
 		// No fault in a scenario damages memory, so a later attempt that succeeds must
 		// not hide this one.
 		if m.report != nil && m.report.AbortedAsNotIdentical() {
-			t.fail(IdenticalMemory, "the move of %s was aborted before the damage could harm the VM: %s", m, m.report.Reason)
+			c.fail(IdenticalMemory, "the move of %s was aborted before the damage could harm the VM: %s", m, m.report.Reason)
 		}
 		if m.resumed == never {
 			continue
@@ -26,25 +26,25 @@ func (t *trial) checkDigests() {
 		}
 		switch {
 		case m.landed == 0:
-			t.cannotCheck(IdenticalMemory, "the destination gave no digest in the move of %s", m)
+			c.cannotCheck(IdenticalMemory, "the destination gave no digest in the move of %s", m)
 		case report.Digest != 0 && report.Digest != m.landed:
-			t.fail(IdenticalMemory, "in the move of %s, the pages sent hash to %016x and those that landed to %016x", m, report.Digest, m.landed)
+			c.fail(IdenticalMemory, "in the move of %s, the pages sent hash to %016x and those that landed to %016x", m, report.Digest, m.landed)
 		case m.frozen != 0 && m.frozen != m.landed:
-			t.fail(IdenticalMemory, "in the move of %s, the source's whole memory hashes to %016x and what landed to %016x: a write was missed", m, m.frozen, m.landed)
+			c.fail(IdenticalMemory, "in the move of %s, the source's whole memory hashes to %016x and what landed to %016x: a write was missed", m, m.frozen, m.landed)
 		case m.frozen == 0:
-			t.acceptCommitDigest(m)
+			c.acceptCommitDigest(m)
 		}
 	}
 }
 
 // checkEveryCopyWasMoved asks that each copy that ran, but for the first, came by
 // a move. Of any other copy, nothing shows that it has the VM's memory.
-func (t *trial) checkEveryCopyWasMoved() {
-	for _, v := range t.vms {
+func (c *checker) checkEveryCopyWasMoved() {
+	for _, v := range c.vms {
 		for _, r := range v.runs {
 			began := r.copy.Runs[0].From.UnixNano()
 			if r.copy != v.runs[0].copy && r.from == began && !slices.ContainsFunc(v.moves, func(m *move) bool { return m.resumed == began }) {
-				t.cannotCheck(IdenticalMemory, "a copy of %s began to run on %s at %s, and no move had brought it there", v.Name, r.copy.Host, t.clock(began))
+				c.cannotCheck(IdenticalMemory, "a copy of %s began to run on %s at %s, and no move had brought it there", v.Name, r.copy.Host, c.formatTime(began))
 			}
 		}
 	}
@@ -53,34 +53,34 @@ func (t *trial) checkEveryCopyWasMoved() {
 // acceptCommitDigest lets the digest at the commit stand in for the whole-memory
 // check, if a fault took a copy away before that, or the source's service for good.
 // The promise does not yield.
-func (t *trial) acceptCommitDigest(m *move) {
+func (c *checker) acceptCommitDigest(m *move) {
 	before := span{m.from, m.to}
 	if m.report == nil {
 		before.to = never
 	}
-	f := cmp.Or(t.powerLoss(m.From, before), t.powerLoss(m.To, before))
+	f := cmp.Or(c.powerLoss(m.From, before), c.powerLoss(m.To, before))
 	if f == nil && m.report == nil {
-		f = t.atEnd().serviceStopped(m.From)
+		f = c.atEnd().serviceStopped(m.From)
 	}
 	if f == nil || f.planned || !m.granted {
-		t.cannotCheck(IdenticalMemory, "the source's whole memory was not hashed after the move of %s", m)
+		c.cannotCheck(IdenticalMemory, "the source's whole memory was not hashed after the move of %s", m)
 		return
 	}
-	t.listExcuse(IdenticalMemory, m.vm, never, excuse{fault: f, because: "the digest at the commit is the evidence, for want of the whole-memory check"})
+	c.listExcuse(IdenticalMemory, m.vm, never, excuse{fault: f, because: "the digest at the commit is the evidence, for want of the whole-memory check"})
 }
 
 // checkCounters asks whether what the clients heard from each VM could have come
 // from a single counter. Memory that went back in time, or forked, could not.
-func (t *trial) checkCounters() {
-	for _, c := range t.Clients {
-		if !c.Whole {
-			t.cannotCheck(IdenticalMemory, "the history of %s on %s is cut short", c.Name, c.Host)
+func (c *checker) checkCounters() {
+	for _, client := range c.Clients {
+		if !client.Whole {
+			c.cannotCheck(IdenticalMemory, "the history of %s on %s is cut short", client.Name, client.Host)
 			return
 		}
 	}
-	for _, v := range t.vms {
+	for _, v := range c.vms {
 		var ops []op
-		for _, k := range v.talks {
+		for _, k := range v.conversations {
 			doubt := int64(k.client.ClockError)
 			for _, r := range k.requests {
 				o := op{span{r.Sent - doubt, r.At + doubt}, r.Value, r.Write}
@@ -95,7 +95,7 @@ func (t *trial) checkCounters() {
 			}
 		}
 		if wrong, why := linearize(ops); why != "" {
-			t.fail(IdenticalMemory, "%s answered %d at %s, %s", v.Name, wrong.value, t.clock(wrong.to), why)
+			c.fail(IdenticalMemory, "%s answered %d at %s, %s", v.Name, wrong.value, c.formatTime(wrong.to), why)
 		}
 	}
 }
@@ -134,7 +134,7 @@ func linearize(ops []op) (wrong op, why string) {
 	var reached, latest int64 // when the counter can first have had its value, and last have been seen to
 	for _, o := range ops {
 		if o.write && o.value <= counter {
-			return o, "to a second write: one that it had confirmed was undone"
+			return o, "which it had also answered to another write, so a confirmed write was undone"
 		}
 		for ; counter < o.value; counter++ {
 			if o.write && counter+1 == o.value {
@@ -142,12 +142,12 @@ func linearize(ops []op) (wrong op, why string) {
 			} else if len(unanswered) > 0 {
 				latest, unanswered = max(latest, unanswered[0]), unanswered[1:]
 			} else {
-				return o, "more than the writes sent: one was repeated"
+				return o, "which is more than the number of writes sent, so a write was repeated"
 			}
 			reached = latest
 		}
 		if o.to < reached {
-			return o, fmt.Sprintf("and less than that %s or more later: a write was undone", millis(span{o.to, reached}.length()))
+			return o, fmt.Sprintf("and the counter was less than that %s or more later, so a write was undone", millis(span{o.to, reached}.length()))
 		}
 		latest = max(latest, o.from)
 	}

@@ -10,9 +10,6 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
-// aftermath is how long after its end a move still answers for silence and loss.
-const aftermath = second
-
 // A move is one attempt, pieced together from the hosts' events, the ledger and
 // the witnesses. A fault can leave holes in any one of them.
 type move struct {
@@ -36,32 +33,32 @@ type move struct {
 	lostLate    int // of those, the ones that a quicker machine might have saved
 }
 
-func (t *trial) gatherMoves() {
+func (c *checker) gatherMoves() {
 	byID := map[string]*move{}
 	find := func(name string, m fleet.Move, at time.Time) *move {
-		v := t.byName[name]
+		v := c.byName[name]
 		if v != nil && m.ID != "" && byID[m.ID] == nil {
 			m.State = ""
 			byID[m.ID] = &move{Move: m, vm: v, span: span{at.UnixNano(), never}, phases: map[trace.Phase]int64{}, resumed: never}
-			t.moves = append(t.moves, byID[m.ID])
+			c.moves = append(c.moves, byID[m.ID])
 		}
 		return byID[m.ID]
 	}
-	for _, e := range t.Trace {
+	for _, e := range c.Trace {
 		if m := find(e.VM, e.Move, e.At); m != nil {
 			m.noteEvent(e)
 		}
 	}
-	for _, c := range t.Ledger {
-		if m := find(c.VM.Name, c.VM.Move, c.At); m != nil {
-			m.noteRecord(c.VM, c.At.UnixNano())
+	for _, change := range c.Ledger {
+		if m := find(change.VM.Name, change.VM.Move, change.At); m != nil {
+			m.noteRecord(change.VM, change.At.UnixNano())
 		}
 	}
-	slices.SortStableFunc(t.moves, func(a, b *move) int { return cmp.Compare(a.from, b.from) })
-	for _, m := range t.moves {
+	slices.SortStableFunc(c.moves, func(a, b *move) int { return cmp.Compare(a.from, b.from) })
+	for _, m := range c.moves {
 		m.vm.moves = append(m.vm.moves, m)
 	}
-	for _, v := range t.byName {
+	for _, v := range c.byName {
 		v.noteResumes()
 	}
 }
@@ -124,7 +121,7 @@ func (m *move) copied() bool {
 }
 
 // window is the time for which the move answers.
-func (m *move) window() span { return span{m.from, m.to + aftermath} }
+func (m *move) window() span { return span{m.from, m.to + watchedAfterMove} }
 
 // outcome is how the move stood when the record ended.
 func (m *move) outcome() trace.Outcome {

@@ -9,28 +9,28 @@ import (
 
 // checkPlacement asks that no move have overfilled its destination, or joined two
 // VMs that are to be spread.
-func (t *trial) checkPlacement() {
-	for _, m := range t.moves {
+func (c *checker) checkPlacement() {
+	for _, m := range c.moves {
 		if !m.copied() {
 			continue
 		}
-		if taken, room := t.memoryTaken(m.To, m.from), t.Scenario.Fleet.HostMemory; taken > room {
-			t.fail(Placement, "the move of %s brought the VMs there to %s, and host_memory is %s", m, taken, room)
+		if taken, room := c.memoryTaken(m.To, m.from), c.Scenario.Fleet.HostMemory; taken > room {
+			c.fail(Placement, "the move of %s brought the memory of the VMs there to %s, and host_memory is %s", m, taken, room)
 		}
 		if m.resumed == never || !m.vm.Policy.Spread {
 			continue
 		}
-		for _, other := range t.vms {
+		for _, other := range c.vms {
 			if other != m.vm && other.Group == m.vm.Group && other.hostAt(m.resumed) == m.To && other.runningAt(m.resumed) {
-				t.fail(Placement, "the move of %s put it beside %s, and their group is to be spread", m, other.Name)
+				c.fail(Placement, "the move of %s put the VM on the same host as %s, and their group has spread: true", m, other.Name)
 			}
 		}
 	}
 }
 
 // memoryTaken counts the VMs on a host at an instant, and those on their way there.
-func (t *trial) memoryTaken(host string, at int64) (taken fleet.Bytes) {
-	for _, v := range t.vms {
+func (c *checker) memoryTaken(host string, at int64) (taken fleet.Bytes) {
+	for _, v := range c.vms {
 		arriving := slices.ContainsFunc(v.moves, func(m *move) bool { return m.To == host && m.copied() && m.staged().holds(at) })
 		if arriving || v.hostAt(at) == host && v.runningAt(at) {
 			taken += v.Memory

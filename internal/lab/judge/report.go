@@ -183,10 +183,6 @@ func newReport(run *record.Run) *Report {
 // Passed reports whether every promise and expectation held.
 func (r *Report) Passed() bool { return r.Verdict == "pass" }
 
-// maxFailures is how many of one check's failures are listed. The one that first
-// fails the run is listed in any case.
-const maxFailures = 50
-
 func (r *Report) add(f Failure, standing Standing) {
 	r.failed[f.Check]++
 	if r.failed[f.Check] <= maxFailures || r.Passed() && !f.Waived {

@@ -11,24 +11,21 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
-// convergenceLimit is the promise: from the resume to the last endpoint.
-const convergenceLimit = 500 * time.Millisecond
-
-func (t *trial) gatherTables() {
+func (c *checker) gatherTables() {
 	type key struct {
 		vni uint32
 		mac fleet.MAC
 	}
 	vms := map[key]*vm{}
-	for _, v := range t.vms {
+	for _, v := range c.vms {
 		vms[key{v.VNI, v.MAC}] = v
-		v.tables = make([][]record.Install, len(t.Hosts))
+		v.tables = make([][]record.Install, len(c.Hosts))
 	}
 	endpoints := map[netip.Addr]int{}
-	for i, h := range t.Hosts {
+	for i, h := range c.Hosts {
 		endpoints[h.Addr] = i
 	}
-	for _, in := range t.Installs {
+	for _, in := range c.Installs {
 		if i, ok := endpoints[in.Endpoint]; ok {
 			if v := vms[key{in.VNI, in.MAC}]; v != nil {
 				v.tables[i] = append(v.tables[i], in)
@@ -39,19 +36,19 @@ func (t *trial) gatherTables() {
 
 // checkSequences asks that each sequence of a VM name one host, and that no table
 // go back to an older one or hold one that was never issued.
-func (t *trial) checkSequences() {
+func (c *checker) checkSequences() {
 	names := map[netip.Addr]string{}
-	for _, h := range t.Hosts {
+	for _, h := range c.Hosts {
 		names[h.Addr] = h.Name
 	}
-	for _, v := range t.vms {
-		grants := t.grants(v)
+	for _, v := range c.vms {
+		grants := c.grants(v)
 		for i, table := range v.tables {
 			if len(table) == 0 {
-				t.cannotCheck(SequenceOrder, "%s was never seen to have a route for %s", t.Hosts[i].Name, v.Name)
-				t.report.lower(Convergence, Unchecked)
+				c.cannotCheck(SequenceOrder, "%s was never seen to have a route for %s", c.Hosts[i].Name, v.Name)
+				c.report.lower(Convergence, Unchecked)
 			}
-			t.checkTable(v, t.Hosts[i].Name, table, grants, names)
+			c.checkTable(v, c.Hosts[i].Name, table, grants, names)
 		}
 	}
 }
@@ -62,13 +59,13 @@ type grant struct {
 	notBefore int64 // a move cannot commit until its destination has every byte
 }
 
-func (t *trial) grants(v *vm) map[uint32]grant {
+func (c *checker) grants(v *vm) map[uint32]grant {
 	grants := map[uint32]grant{v.Sequence: {host: v.Host}}
 	issue := func(sequence uint32, g grant) {
 		if old, ok := grants[sequence]; !ok {
 			grants[sequence] = g
 		} else if old.host != g.host {
-			t.fail(SequenceOrder, "sequence %d of %s was issued to both %s and %s", sequence, v.Name, old.host, g.host)
+			c.fail(SequenceOrder, "sequence %d of %s was issued to both %s and %s", sequence, v.Name, old.host, g.host)
 		}
 	}
 	highest := v.Sequence
@@ -76,14 +73,14 @@ func (t *trial) grants(v *vm) map[uint32]grant {
 		if m.granted {
 			issue(m.sequence, grant{m.To, m.phases[trace.Transferred]})
 			if m.sequence <= highest {
-				t.fail(SequenceOrder, "the move of %s was given sequence %d, after %d", m, m.sequence, highest)
+				c.fail(SequenceOrder, "the move of %s was given sequence %d, after %d", m, m.sequence, highest)
 			}
 			highest = m.sequence
 		}
 	}
-	for _, c := range v.ledger {
-		if !c.Deleted {
-			issue(c.VM.Sequence, grant{host: c.VM.Host})
+	for _, change := range v.ledger {
+		if !change.Deleted {
+			issue(change.VM.Sequence, grant{host: change.VM.Host})
 		}
 	}
 	// The lab's view of the ledger can miss a claim while the store is down. A
@@ -96,12 +93,12 @@ func (t *trial) grants(v *vm) map[uint32]grant {
 	return grants
 }
 
-func (t *trial) checkTable(v *vm, endpoint string, table []record.Install, grants map[uint32]grant, names map[netip.Addr]string) {
+func (c *checker) checkTable(v *vm, endpoint string, table []record.Install, grants map[uint32]grant, names map[netip.Addr]string) {
 	var newest record.Install
 	for _, in := range table {
 		if !in.Host.IsValid() {
-			if v.runningAt(t.judged.to) && !t.lostPowerBetween(endpoint, newest.At, in.At) {
-				t.fail(Convergence, "at %s, %s dropped its route for %s", t.clock(in.At), endpoint, v.Name)
+			if v.runningAt(c.judged.to) && !c.lostPowerBetween(endpoint, newest.At, in.At) {
+				c.fail(Convergence, "at %s, %s dropped its route for %s", c.formatTime(in.At), endpoint, v.Name)
 			}
 			continue
 		}
@@ -109,26 +106,26 @@ func (t *trial) checkTable(v *vm, endpoint string, table []record.Install, grant
 		g, issued := grants[in.Sequence]
 		switch {
 		// A host that has lost power has no newer route left to override.
-		case in.Sequence < newest.Sequence && !t.lostPowerBetween(endpoint, newest.At, in.At):
-			t.fail(SequenceOrder, "at %s, %s replaced its route for %s to %s, sequence %d, with one to %s, sequence %d",
-				t.clock(in.At), endpoint, v.Name, names[newest.Host], newest.Sequence, host, in.Sequence)
+		case in.Sequence < newest.Sequence && !c.lostPowerBetween(endpoint, newest.At, in.At):
+			c.fail(SequenceOrder, "at %s, %s replaced its route for %s to %s, sequence %d, with one to %s, sequence %d",
+				c.formatTime(in.At), endpoint, v.Name, names[newest.Host], newest.Sequence, host, in.Sequence)
 		// A route to where the VM really runs needs no grant to be seen.
 		case issued && g.host != host, !issued && v.hostAt(in.At) != host:
-			t.fail(SequenceOrder, "at %s, %s took a route for %s to %s, sequence %d, which the ledger never issued", t.clock(in.At), endpoint, v.Name, host, in.Sequence)
-		case in.At < g.notBefore-int64(t.ClockError):
-			t.fail(SequenceOrder, "at %s, %s took a route for %s to %s, sequence %d, before that move could have committed", t.clock(in.At), endpoint, v.Name, host, in.Sequence)
+			c.fail(SequenceOrder, "at %s, %s took a route for %s to %s, sequence %d, which the ledger never issued", c.formatTime(in.At), endpoint, v.Name, host, in.Sequence)
+		case in.At < g.notBefore-int64(c.ClockError):
+			c.fail(SequenceOrder, "at %s, %s took a route for %s to %s, sequence %d, before that move could have committed", c.formatTime(in.At), endpoint, v.Name, host, in.Sequence)
 		}
 		newest = in
 	}
 }
 
-func (t *trial) lostPowerBetween(host string, from, to int64) bool {
-	return slices.ContainsFunc(t.faults, func(f *fault) bool { return f.cutsPowerOf(host) && f.overlaps(span{from, to}) })
+func (c *checker) lostPowerBetween(host string, from, to int64) bool {
+	return slices.ContainsFunc(c.faults, func(f *fault) bool { return f.cutsPowerOf(host) && f.overlaps(span{from, to}) })
 }
 
 // checkConvergence times each resume to the last endpoint's table.
-func (t *trial) checkConvergence() {
-	for _, v := range t.vms {
+func (c *checker) checkConvergence() {
+	for _, v := range c.vms {
 		// A VM's sequences rise from move to move, so each table is read once.
 		unread := slices.Clone(v.tables)
 		for _, m := range v.moves {
@@ -141,29 +138,29 @@ func (t *trial) checkConvergence() {
 				}
 				unread[i] = table
 			}
-			t.checkConvergenceOf(m, unread)
+			c.checkConvergenceOf(m, unread)
 		}
 	}
 }
 
 // checkConvergenceOf is given each table from its first route that is new enough.
-func (t *trial) checkConvergenceOf(m *move, tables [][]record.Install) {
-	fabric := t.fabricExcuses(m.vm, m.To, span{m.resumed, never})
+func (c *checker) checkConvergenceOf(m *move, tables [][]record.Install) {
+	fabric := c.fabricExcuses(m.vm, m.To, span{m.resumed, never})
 	var worst time.Duration
 	var slowest string
 	var missed []string
 	for i, table := range tables {
-		endpoint, installed := t.Hosts[i].Name, never
+		endpoint, installed := c.Hosts[i].Name, never
 		if len(table) > 0 {
 			installed = table[0].At
 		}
 		// Any doubt about the clocks counts against the move.
-		wait := span{m.resumed, min(installed+int64(t.ClockError), t.judged.to)}
-		away := t.endpointExcuses(endpoint, wait)
+		wait := span{m.resumed, min(installed+int64(c.ClockError), c.judged.to)}
+		away := c.endpointExcuses(endpoint, wait)
 		late, used := unexcused(wait, slices.Concat(away, fabric))
 
 		if installed != never && !slices.ContainsFunc(away, func(e excuse) bool { return e.overlaps(wait) }) {
-			m.convergence, m.converged = max(m.convergence, span{m.resumed, installed + int64(t.ClockError)}.length()), true
+			m.convergence, m.converged = max(m.convergence, span{m.resumed, installed + int64(c.ClockError)}.length()), true
 		}
 		switch {
 		case late > convergenceLimit && installed == never && len(m.vm.tables[i]) > 0:
@@ -173,38 +170,38 @@ func (t *trial) checkConvergenceOf(m *move, tables [][]record.Install) {
 		}
 		used = withoutPlanned(used)
 		if len(used) > 0 && late <= convergenceLimit && (installed == never || wait.length() > convergenceLimit) {
-			t.excuse(Convergence, m.vm, installed, used...)
+			c.excuse(Convergence, m.vm, installed, used...)
 		}
 	}
 	if len(missed) > 0 {
-		t.fail(Convergence, "the move of %s, sequence %d, never reached %s, such as %s", m, m.sequence, show.Count(len(missed), "endpoint"), missed[0])
+		c.fail(Convergence, "the move of %s, sequence %d, never reached %s, such as %s", m, m.sequence, show.Count(len(missed), "endpoint"), missed[0])
 	}
 	if worst > convergenceLimit {
-		t.tooSlow(Convergence, "the move of %s took %s to reach %s, limit %s", m, millis(worst), slowest, millis(convergenceLimit))
+		c.tooSlow(Convergence, "the move of %s took %s to reach %s, and the limit is %s", m, millis(worst), slowest, millis(convergenceLimit))
 	}
-	if limit := t.Scenario.Limits.ConvergenceMax; limit > 0 && worst > limit {
-		t.tooSlow(Limits, "the move of %s took %s to reach %s, convergence_max %s", m, millis(worst), slowest, millis(limit))
+	if limit := c.Scenario.Limits.ConvergenceMax; limit > 0 && worst > limit {
+		c.tooSlow(Limits, "the move of %s took %s to reach %s, and convergence_max is %s", m, millis(worst), slowest, millis(limit))
 	}
 }
 
 // checkFinalTables asks that every table end with a route to where each VM runs.
 // That covers what no move accounts for: a table that a power cut has emptied,
 // and a VM that the operator has recovered.
-func (t *trial) checkFinalTables() {
+func (c *checker) checkFinalTables() {
 	addrs := map[string]netip.Addr{}
-	for _, h := range t.Hosts {
+	for _, h := range c.Hosts {
 		addrs[h.Name] = h.Addr
 	}
-	emptied := make([]int64, len(t.Hosts))
-	for i, h := range t.Hosts {
-		for _, f := range t.faults {
+	emptied := make([]int64, len(c.Hosts))
+	for i, h := range c.Hosts {
+		for _, f := range c.faults {
 			if f.cutsPowerOf(h.Name) {
 				emptied[i] = f.from
 			}
 		}
 	}
-	for _, v := range t.vms {
-		if !v.runningAt(t.judged.to) {
+	for _, v := range c.vms {
+		if !v.runningAt(c.judged.to) {
 			continue
 		}
 		last := v.runs[len(v.runs)-1]
@@ -216,19 +213,19 @@ func (t *trial) checkFinalTables() {
 			if in := table[len(table)-1]; in.Host == addrs[last.copy.Host] && in.At >= emptied[i] {
 				continue
 			}
-			wait := span{max(last.from, emptied[i]), t.judged.to}
-			excuses := slices.Concat(t.endpointExcuses(t.Hosts[i].Name, wait), t.fabricExcuses(v, last.copy.Host, span{last.from, never}))
+			wait := span{max(last.from, emptied[i]), c.judged.to}
+			excuses := slices.Concat(c.endpointExcuses(c.Hosts[i].Name, wait), c.fabricExcuses(v, last.copy.Host, span{last.from, never}))
 			late, used := unexcused(wait, excuses)
 			// An endpoint that is still off has no table to be wrong.
-			stillOff := t.atEnd().find(func(f *fault) bool { return f.cutsPowerOf(t.Hosts[i].Name) }) != nil
+			stillOff := c.atEnd().find(func(f *fault) bool { return f.cutsPowerOf(c.Hosts[i].Name) }) != nil
 			if used = withoutPlanned(used); late > convergenceLimit {
-				wrong = append(wrong, t.Hosts[i].Name)
+				wrong = append(wrong, c.Hosts[i].Name)
 			} else if len(used) > 0 && !stillOff {
-				t.excuse(Convergence, v, never, used...)
+				c.excuse(Convergence, v, never, used...)
 			}
 		}
 		if len(wrong) > 0 {
-			t.fail(Convergence, "%s runs on %s, and the run ends with no route to it there at %s, such as %s", v.Name, last.copy.Host, show.Count(len(wrong), "endpoint"), wrong[0])
+			c.fail(Convergence, "%s runs on %s, and the run ends with no route to it there at %s, such as %s", v.Name, last.copy.Host, show.Count(len(wrong), "endpoint"), wrong[0])
 		}
 	}
 }

@@ -6,32 +6,29 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// slowdownNoise is allowed on top of a policy's max_slowdown.
-const slowdownNoise = 0.05
-
 // checkSlowdown compares, over every second, the page writes that each VM made
 // with those that fell due. The VM counts both, and its replies carry them.
-func (t *trial) checkSlowdown() {
-	for _, v := range t.vms {
+func (c *checker) checkSlowdown() {
+	for _, v := range c.vms {
 		if len(v.probes()) == 0 {
-			t.cannotCheck(Slowdown, "%s was not probed", v.Name)
+			c.cannotCheck(Slowdown, "%s was not probed", v.Name)
 		}
 		for _, k := range v.probes() {
-			t.checkWriteSpeed(v, k)
+			c.checkWriteSpeed(v, k)
 			if n := len(k.replies); n > 0 && v.Policy.MaxSlowdown == 0 && k.replies[n-1].Stalled > 0 {
-				t.fail(Slowdown, "%s was stalled for %s in all, and its max_slowdown is 0", v.Name, millis(k.replies[n-1].Stalled))
+				c.fail(Slowdown, "%s was stalled for %s in all, and its max_slowdown is 0", v.Name, millis(k.replies[n-1].Stalled))
 			}
 		}
 		for _, m := range v.moves {
 			if v.Policy.MaxSlowdown == 0 && m.report != nil && m.report.Throttle > 0 {
-				t.fail(Slowdown, "the move of %s throttled it by %.2f, and its max_slowdown is 0", m, m.report.Throttle)
+				c.fail(Slowdown, "the move of %s throttled the VM by %.2f, and its max_slowdown is 0", m, m.report.Throttle)
 			}
 		}
 	}
 }
 
-func (t *trial) checkWriteSpeed(v *vm, k talk) {
-	excuses := t.clientExcuses(v, k)
+func (c *checker) checkWriteSpeed(v *vm, k conversation) {
+	excuses := c.clientExcuses(v, k)
 	excused := excusedWrites(k, excuses, v.Policy.MaxSilence)
 	limit := v.Policy.MaxSlowdown + slowdownNoise
 	pauses := v.pauses()
@@ -40,10 +37,10 @@ func (t *trial) checkWriteSpeed(v *vm, k talk) {
 		for next < len(k.replies) && k.replies[next].At < first.At+second {
 			next++
 		}
-		if next == len(k.replies) || k.replies[next].At > t.judged.to {
+		if next == len(k.replies) || k.replies[next].At > c.judged.to {
 			break
 		}
-		if first.At < t.judged.from {
+		if first.At < c.judged.from {
 			continue
 		}
 		last := k.replies[next]
@@ -61,19 +58,19 @@ func (t *trial) checkWriteSpeed(v *vm, k talk) {
 		}
 		if slowdown <= limit && shareLost(due, done) > limit {
 			if _, used := unexcused(window, excuses); len(used) > 0 {
-				t.excuse(Slowdown, v, max(first.At, used[len(used)-1].fault.to), used...)
+				c.excuse(Slowdown, v, max(first.At, used[len(used)-1].fault.to), used...)
 			}
 		}
 	}
-	t.report.Slowdown = max(t.report.Slowdown, worst)
+	c.report.Slowdown = max(c.report.Slowdown, worst)
 	if worst > limit {
-		t.tooSlow(Slowdown, "%s lost %.2f of its write speed in the second from %s, and its max_slowdown is %g", v.Name, worst, t.clock(worstAt), v.Policy.MaxSlowdown)
+		c.tooSlow(Slowdown, "%s lost %.2f of its write speed in the second from %s, and its max_slowdown is %g", v.Name, worst, c.formatTime(worstAt), v.Policy.MaxSlowdown)
 	}
 }
 
 // excusedWrites counts, up to each reply, the writes that the VM missed under an
 // excuse. It may count the last of them a little after the excuse has ended.
-func excusedWrites(k talk, excuses []excuse, lag time.Duration) []int64 {
+func excusedWrites(k conversation, excuses []excuse, lag time.Duration) []int64 {
 	sums := make([]int64, len(k.replies))
 	for i := 1; i < len(sums); i++ {
 		before, now := k.replies[i-1], k.replies[i]

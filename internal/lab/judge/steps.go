@@ -9,10 +9,6 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
-// answerGrace is how long after its deadline a step may take to say that it has
-// given up, or cannot tell. One that succeeds gets none.
-const answerGrace = 2 * time.Second
-
 // A step is one of the file's, with what came of it.
 type step struct {
 	scenario.Step
@@ -23,26 +19,26 @@ type step struct {
 	moves []*move // of those VMs, begun during it
 }
 
-func (t *trial) checkSteps() {
-	for i, planned := range t.Scenario.Steps {
-		at := slices.IndexFunc(t.Steps, func(s record.Step) bool { return s.Index == i })
+func (c *checker) checkSteps() {
+	for i, planned := range c.Scenario.Steps {
+		at := slices.IndexFunc(c.Steps, func(s record.Step) bool { return s.Index == i })
 		if at < 0 {
-			t.report.Steps = append(t.report.Steps, Step{Step: planned.String(), Outcome: scenario.Failed, Reason: "it was not played"})
-			t.fail(Expect, "%s (line %d) was not played", planned, planned.Line)
+			c.report.Steps = append(c.report.Steps, Step{Step: planned.String(), Outcome: scenario.Failed, Reason: "the step was not played"})
+			c.fail(Expect, "%s (line %d) was not played", planned, planned.Line)
 			continue
 		}
-		s := t.gatherStep(planned, t.Steps[at])
-		t.checkExpectation(s)
-		t.checkAnswer(s)
-		t.checkDeadline(s)
-		t.report.Steps = append(t.report.Steps, t.measureStep(s))
+		s := c.gatherStep(planned, c.Steps[at])
+		c.checkExpectation(s)
+		c.checkAnswer(s)
+		c.checkDeadline(s)
+		c.report.Steps = append(c.report.Steps, c.measureStep(s))
 	}
 }
 
-func (t *trial) gatherStep(planned scenario.Step, answer record.Step) step {
+func (c *checker) gatherStep(planned scenario.Step, answer record.Step) step {
 	s := step{Step: planned, span: between(answer.Start, answer.End), answer: answer}
-	members := t.Scenario.Members(s.Subject)
-	for _, v := range t.vms {
+	members := c.Scenario.Members(s.Subject)
+	for _, v := range c.vms {
 		asked := false
 		switch s.Verb {
 		case scenario.Drain:
@@ -72,18 +68,18 @@ func (s step) succeeded() bool {
 	return s.answer.Outcome == scenario.Drained || s.answer.Outcome == scenario.Committed
 }
 
-func (t *trial) checkExpectation(s step) {
+func (c *checker) checkExpectation(s step) {
 	if len(s.answer.Results) == 0 && !s.Expects(s.answer.Outcome) {
-		t.fail(Expect, "%s (line %d) ended %s%s, and the file expects %v", s.Step, s.Line, s.answer.Outcome, aside(s.answer.Reason), s.Expect)
+		c.fail(Expect, "%s (line %d) ended %s%s, and the file expects %v", s.Step, s.Line, s.answer.Outcome, inParentheses(s.answer.Reason), s.Expect)
 	}
 	for _, r := range s.answer.Results {
 		if !s.Expects(r.Outcome) {
-			t.fail(Expect, "%s (line %d) ended %s for %s%s, and the file expects %v", s.Step, s.Line, r.Outcome, r.VM, aside(r.Reason), s.Expect)
+			c.fail(Expect, "%s (line %d) ended %s for %s%s, and the file expects %v", s.Step, s.Line, r.Outcome, r.VM, inParentheses(r.Reason), s.Expect)
 		}
 	}
 }
 
-func aside(reason string) string {
+func inParentheses(reason string) string {
 	if reason == "" {
 		return ""
 	}
@@ -91,39 +87,39 @@ func aside(reason string) string {
 }
 
 // checkAnswer asks whether what the service said is what happened.
-func (t *trial) checkAnswer(s step) {
+func (c *checker) checkAnswer(s step) {
 	switch {
 	case s.answer.Outcome == scenario.Drained:
-		for _, v := range t.vms {
+		for _, v := range c.vms {
 			if host := v.hostAt(s.to); inside(host, s.Subject) && v.runningAt(s.to) {
-				t.fail(Expect, "%s was said to be drained, with %s still on %s", s.Subject, v.Name, host)
+				c.fail(Expect, "%s was said to be drained, with %s still on %s", s.Subject, v.Name, host)
 			}
 		}
 	case s.Verb == scenario.Drain && s.answer.Outcome == scenario.Refused:
-		if i := slices.IndexFunc(s.moves, func(m *move) bool { return !t.anotherStepMayMove(m.vm, s) }); i >= 0 {
-			t.fail(Expect, "%s was said to be refused, and the move of %s had begun", s.Step, s.moves[i])
+		if i := slices.IndexFunc(s.moves, func(m *move) bool { return !c.anotherStepMayMove(m.vm, s) }); i >= 0 {
+			c.fail(Expect, "%s was said to be refused, and the move of %s had begun", s.Step, s.moves[i])
 		}
 	case s.Verb == scenario.Bounce && s.succeeded() && s.bounces() < s.Moves:
-		t.fail(Expect, "%s was said to be committed, after %d of its %d moves", s.Step, s.bounces(), s.Moves)
+		c.fail(Expect, "%s was said to be committed, after %d of its %d moves", s.Step, s.bounces(), s.Moves)
 	case s.Verb == scenario.Move:
 		for _, v := range s.vms {
-			if !t.anotherStepMayMove(v, s) {
-				t.checkMoveAnswer(s, v)
+			if !c.anotherStepMayMove(v, s) {
+				c.checkMoveAnswer(s, v)
 			}
 		}
 	case s.Verb == scenario.Recover && s.answer.Outcome == scenario.Done:
-		for _, name := range t.Scenario.Members(s.Subject) {
-			if v := t.byName[name]; v.lastRan() < s.from-int64(t.ClockError) {
-				t.fail(Expect, "%s was said to be done, and %s has not run since %s", s.Step, name, t.clock(v.lastRan()))
+		for _, name := range c.Scenario.Members(s.Subject) {
+			if v := c.byName[name]; v.lastRan() < s.from-int64(c.ClockError) {
+				c.fail(Expect, "%s was said to be done, and %s has not run since %s", s.Step, name, c.formatTime(v.lastRan()))
 			}
 		}
 	}
 }
 
 // anotherStepMayMove reports whether a step that overlaps s could have moved the VM.
-func (t *trial) anotherStepMayMove(v *vm, s step) bool {
-	return slices.ContainsFunc(t.Steps, func(other record.Step) bool {
-		planned := t.Scenario.Steps[other.Index]
+func (c *checker) anotherStepMayMove(v *vm, s step) bool {
+	return slices.ContainsFunc(c.Steps, func(other record.Step) bool {
+		planned := c.Scenario.Steps[other.Index]
 		if other.Index == s.answer.Index || !between(other.Start, other.End).overlaps(s.span) {
 			return false
 		}
@@ -131,7 +127,7 @@ func (t *trial) anotherStepMayMove(v *vm, s step) bool {
 		case scenario.Drain:
 			return slices.ContainsFunc(v.moves, func(m *move) bool { return inside(m.From, planned.Subject) })
 		case scenario.Move, scenario.Bounce, scenario.Recover:
-			return slices.Contains(t.Scenario.Members(planned.Subject), v.Name)
+			return slices.Contains(c.Scenario.Members(planned.Subject), v.Name)
 		}
 		return false
 	})
@@ -147,7 +143,7 @@ func (s step) bounces() (n int) {
 	return n
 }
 
-func (t *trial) checkMoveAnswer(s step, v *vm) {
+func (c *checker) checkMoveAnswer(s step, v *vm) {
 	said := s.answer.Outcome
 	if i := slices.IndexFunc(s.answer.Results, func(r record.Result) bool { return r.VM == v.Name }); i >= 0 {
 		said = s.answer.Results[i].Outcome
@@ -157,17 +153,17 @@ func (t *trial) checkMoveAnswer(s step, v *vm) {
 	})
 	switch {
 	case said == scenario.Committed && !moved:
-		t.fail(Expect, "%s was said to be committed, and %s was never handed over", s.Step, v.Name)
+		c.fail(Expect, "%s was said to be committed, and %s was never handed over", s.Step, v.Name)
 	case said == scenario.Refused && slices.ContainsFunc(s.moves, func(m *move) bool { return m.vm == v }):
-		t.fail(Expect, "%s was said to be refused, and a move of %s had begun", s.Step, v.Name)
+		c.fail(Expect, "%s was said to be refused, and a move of %s had begun", s.Step, v.Name)
 	case said == scenario.Aborted && v.hostAt(s.to) != v.hostAt(s.from):
-		t.fail(Expect, "%s was said to be aborted, and %s ran on %s", s.Step, v.Name, v.hostAt(s.to))
+		c.fail(Expect, "%s was said to be aborted, and %s ran on %s", s.Step, v.Name, v.hostAt(s.to))
 	}
 }
 
 // checkDeadline asks that a step which cannot make its deadline be refused or
 // given up, and not run over.
-func (t *trial) checkDeadline(s step) {
+func (c *checker) checkDeadline(s step) {
 	if s.Verb != scenario.Drain && s.Verb != scenario.Move && s.Verb != scenario.Bounce {
 		return
 	}
@@ -176,18 +172,18 @@ func (t *trial) checkDeadline(s step) {
 		limit += answerGrace
 	}
 	if s.length() > limit {
-		t.tooSlow(Deadline, "%s ended %s after %s, deadline %s", s.Step, s.answer.Outcome, millis(s.length()), s.Deadline)
+		c.tooSlow(Deadline, "%s ended %s after %s, and its deadline is %s", s.Step, s.answer.Outcome, millis(s.length()), s.Deadline)
 		return
 	}
 	for _, m := range s.moves {
 		if late := m.phases[trace.Paused] - s.from; m.granted && late > int64(s.Deadline) {
-			t.tooSlow(Deadline, "%s handed over %s after %s, deadline %s", s.Step, m.vm.Name, millis(time.Duration(late)), s.Deadline)
+			c.tooSlow(Deadline, "%s handed over %s after %s, and its deadline is %s", s.Step, m.vm.Name, millis(time.Duration(late)), s.Deadline)
 		}
 	}
 }
 
-func (t *trial) measureStep(s step) Step {
-	bound := t.wireBound(s)
+func (c *checker) measureStep(s step) Step {
+	bound := c.wireBound(s)
 	measured := Step{
 		Step:      s.Step.String(),
 		Outcome:   s.answer.Outcome,
@@ -195,13 +191,13 @@ func (t *trial) measureStep(s step) Step {
 		Seconds:   s.length().Seconds(),
 		Estimate:  s.answer.Estimate.Seconds(),
 		WireBound: bound.Seconds(),
-		WireBytes: int64(t.wireBytes(s)),
+		WireBytes: int64(c.wireBytes(s)),
 	}
 	if bound > 0 && (s.succeeded() || s.answer.Outcome == scenario.Partial) {
 		measured.WireRatio = measured.Seconds / measured.WireBound
 	}
-	if limit := t.Scenario.Limits.WireRatio; limit > 0 && measured.WireRatio > limit {
-		t.tooSlow(Limits, "%s took %s, %.2f times its wire bound of %s, wire_ratio %g", s.Step, seconds(measured.Seconds), measured.WireRatio, seconds(measured.WireBound), limit)
+	if limit := c.Scenario.Limits.WireRatio; limit > 0 && measured.WireRatio > limit {
+		c.tooSlow(Limits, "%s took %s, %.2f times its wire bound of %s, and wire_ratio is %g", s.Step, seconds(measured.Seconds), measured.WireRatio, seconds(measured.WireBound), limit)
 	}
 	return measured
 }

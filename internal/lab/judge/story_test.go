@@ -305,13 +305,13 @@ func findings(r *Report) string {
 	return strings.Join(found, ", ")
 }
 
-type tale struct {
+type storyCase struct {
 	name, want string
 	change     func(*story)
 }
 
-func tell(t *testing.T, tales []tale) {
-	for _, test := range tales {
+func judgeStories(t *testing.T, cases []storyCase) {
+	for _, test := range cases {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			s := newStory(t)

@@ -10,9 +10,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// tableLines is how many failures of one check, or excuses, the table shows.
-const tableLines = 6
-
 // Table is the report for people to read. Its last line is the verdict.
 func (r *Report) Table() string {
 	var b strings.Builder
@@ -73,12 +70,12 @@ func (r *Report) writeExcuses(b *strings.Builder) {
 			fmt.Fprintf(b, "excused: %d more, in the JSON report\n", len(r.Excuses)-i)
 			break
 		}
-		vms, recovery := e.VMs[0], "no recovery"
+		vms, recovery := e.VMs[0], "the promise was not kept again"
 		if len(e.VMs) > 1 {
 			vms = show.Count(len(e.VMs), "VM")
 		}
 		if e.Recovery != nil {
-			recovery = fmt.Sprintf("recovered %s after its end", e.Recovery)
+			recovery = fmt.Sprintf("recovered %s after the fault ended", e.Recovery)
 		} else if !e.FaultEnded {
 			recovery = "the fault lasted to the end of the run"
 		}

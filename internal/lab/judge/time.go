@@ -31,9 +31,9 @@ func (s span) holds(at int64) bool   { return s.from <= at && at < s.to }
 func (s span) within(o span) span    { return span{max(s.from, o.from), min(s.to, o.to)} }
 func (s span) overlaps(o span) bool  { return !s.within(o).empty() }
 
-// clock gives an instant as the time since the scenario began.
-func (t *trial) clock(at int64) string {
-	return fmt.Sprintf("%.3fs", time.Duration(at-t.judged.from).Seconds())
+// formatTime gives an instant as the time since the scenario began.
+func (c *checker) formatTime(at int64) string {
+	return fmt.Sprintf("%.3fs", time.Duration(at-c.judged.from).Seconds())
 }
 
 // Millis is a duration as the report gives it.
@@ -60,7 +60,7 @@ type Spread struct {
 	Max Millis `json:"max"`
 }
 
-func spread(values []Millis) Spread {
+func percentiles(values []Millis) Spread {
 	if len(values) == 0 {
 		return Spread{}
 	}

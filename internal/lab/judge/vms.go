@@ -13,11 +13,11 @@ import (
 type vm struct {
 	fleet.VM // as it began
 
-	runs   []run           // of all its copies, in order of their start
-	moves  []*move         // in order of their start
-	ledger []record.Change // its record's history
-	talks  []talk
-	tables [][]record.Install // for each of the Hosts, in order
+	runs          []run           // of all its copies, in order of their start
+	moves         []*move         // in order of their start
+	ledger        []record.Change // its record's history
+	conversations []conversation
+	tables        [][]record.Install // for each of the Hosts, in order
 
 	// mayBeSilent is set by checkNeverLost for a VM that died with its host or is
 	// in doubt. No other VM may be silent at the end of the run.
@@ -31,70 +31,70 @@ type run struct {
 	paused bool // if not, the copy died in it, or outlived the record
 }
 
-// A talk is one client's requests to one VM, in the order sent.
-type talk struct {
+// A conversation is one client's requests to one VM, in the order sent.
+type conversation struct {
 	client   *record.History
 	requests []*record.Request
 	replies  []*record.Request // those answered, in the order of the answers
 	repeats  []*record.Request // once for each answer after a request's first
 }
 
-func (t *trial) gatherVMs() {
-	t.byName = map[string]*vm{}
-	for _, initial := range t.VMs {
+func (c *checker) gatherVMs() {
+	c.byName = map[string]*vm{}
+	for _, initial := range c.VMs {
 		v := &vm{VM: initial}
-		for _, g := range t.Scenario.Groups {
+		for _, g := range c.Scenario.Groups {
 			if g.Name == v.Group && v.Hypervisor == fleet.QEMU {
 				v.Workload.Fill, v.Workload.Dirty = g.Fill, g.Dirty // which only the guest was told
 			}
 		}
-		t.byName[v.Name] = v
-		if v.Name == t.Control {
-			t.control = v
+		c.byName[v.Name] = v
+		if v.Name == c.Control {
+			c.control = v
 		} else {
-			t.vms = append(t.vms, v)
+			c.vms = append(c.vms, v)
 		}
 	}
-	for i := range t.Witnesses {
-		copy := &t.Witnesses[i]
-		if v := t.byName[copy.VM]; v != nil {
+	for i := range c.Witnesses {
+		copy := &c.Witnesses[i]
+		if v := c.byName[copy.VM]; v != nil {
 			for _, r := range copy.Runs {
 				v.runs = append(v.runs, run{between(r.From, r.To), copy, r.Paused})
 			}
 		}
 	}
-	for _, v := range t.byName {
+	for _, v := range c.byName {
 		slices.SortStableFunc(v.runs, func(a, b run) int { return cmp.Compare(a.from, b.from) })
 	}
-	for _, change := range t.Ledger {
-		if v := t.byName[change.VM.Name]; v != nil {
+	for _, change := range c.Ledger {
+		if v := c.byName[change.VM.Name]; v != nil {
 			v.ledger = append(v.ledger, change)
 		}
 	}
-	for i := range t.Clients {
-		t.gatherTalks(&t.Clients[i])
+	for i := range c.Clients {
+		c.gatherConversations(&c.Clients[i])
 	}
 }
 
-func (t *trial) gatherTalks(client *record.History) {
-	talks := make([]talk, len(client.VMs))
+func (c *checker) gatherConversations(client *record.History) {
+	conversations := make([]conversation, len(client.VMs))
 	for i := range client.Requests {
 		request := &client.Requests[i]
-		talk := &talks[request.VM]
-		talk.requests = append(talk.requests, request)
+		conversation := &conversations[request.VM]
+		conversation.requests = append(conversation.requests, request)
 		if request.At != 0 {
-			talk.replies = append(talk.replies, request)
+			conversation.replies = append(conversation.replies, request)
 		}
 	}
 	for i := range client.Repeats {
-		talk := &talks[client.Repeats[i].VM]
-		talk.repeats = append(talk.repeats, &client.Repeats[i])
+		conversation := &conversations[client.Repeats[i].VM]
+		conversation.repeats = append(conversation.repeats, &client.Repeats[i])
 	}
-	for i, talk := range talks {
-		if v := t.byName[client.VMs[i]]; v != nil {
-			talk.client = client
-			slices.SortStableFunc(talk.replies, func(a, b *record.Request) int { return cmp.Compare(a.At, b.At) })
-			v.talks = append(v.talks, talk)
+	for i, conversation := range conversations {
+		if v := c.byName[client.VMs[i]]; v != nil {
+			conversation.client = client
+			slices.SortStableFunc(conversation.replies, func(a, b *record.Request) int { return cmp.Compare(a.At, b.At) })
+			v.conversations = append(v.conversations, conversation)
 		}
 	}
 }
@@ -143,7 +143,7 @@ func (v *vm) pauses() []span {
 
 // heardAfter is when the client first heard an answer to a request sent at or
 // after an instant, if ever.
-func (k talk) heardAfter(at int64) int64 {
+func (k conversation) heardAfter(at int64) int64 {
 	i, _ := slices.BinarySearchFunc(k.replies, at, func(r *record.Request, at int64) int { return cmp.Compare(r.At, at) })
 	for _, r := range k.replies[i:] {
 		if r.Sent >= at {
@@ -153,8 +153,8 @@ func (k talk) heardAfter(at int64) int64 {
 	return never
 }
 
-// heldUp is the longest that the client went without sending, during a span.
-func (k talk) heldUp(during span) (longest time.Duration) {
+// longestSendGap is the longest that the client went without sending, during a span.
+func (k conversation) longestSendGap(during span) (longest time.Duration) {
 	i, _ := slices.BinarySearchFunc(k.requests, during.from, func(r *record.Request, at int64) int { return cmp.Compare(r.Sent, at) })
 	for from := during.from; i < len(k.requests) && from < during.to; i++ {
 		longest = max(longest, span{from, k.requests[i].Sent}.within(during).length())

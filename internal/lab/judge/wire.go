@@ -25,12 +25,12 @@ func (l link) String() string {
 }
 
 // wireBound is the least time in which the links could carry a step's VMs.
-func (t *trial) wireBound(s step) time.Duration {
+func (c *checker) wireBound(s step) time.Duration {
 	if s.Verb == scenario.Bounce {
 		var sum time.Duration // its moves go one after another
 		for _, m := range s.moves {
 			if m.granted {
-				sum += t.busiest(load{}.add(m.vm, t.mustCross(m.From, m.To, "")))
+				sum += c.busiest(load{}.add(m.vm, c.mustCross(m.From, m.To, "")))
 			}
 		}
 		return sum
@@ -45,15 +45,15 @@ func (t *trial) wireBound(s step) time.Duration {
 		if s.Verb == scenario.Drain {
 			leaving = s.Subject
 		}
-		loads.add(v, t.mustCross(v.hostAt(s.from), s.To, leaving))
+		loads.add(v, c.mustCross(v.hostAt(s.from), s.To, leaving))
 	}
-	return t.busiest(loads)
+	return c.busiest(loads)
 }
 
 // mustCross lists the links on every path from a host to a place. If that is not
 // named, any host will do that is outside the place being left.
-func (t *trial) mustCross(from, to, leaving string) []link {
-	choices := slices.DeleteFunc(t.Scenario.Fleet.AllHosts(), func(host string) bool {
+func (c *checker) mustCross(from, to, leaving string) []link {
+	choices := slices.DeleteFunc(c.Scenario.Fleet.AllHosts(), func(host string) bool {
 		return host == from || inside(host, leaving) || to != "" && !inside(host, to)
 	})
 	links, rack := []link{{from, true}}, scenario.RackOf(from)
@@ -82,11 +82,11 @@ func (l load) add(v *vm, links []link) load {
 	return l
 }
 
-func (t *trial) busiest(loads load) (longest time.Duration) {
+func (c *checker) busiest(loads load) (longest time.Duration) {
 	for l, bytes := range loads {
-		rate := t.Scenario.Fleet.HostLink
+		rate := c.Scenario.Fleet.HostLink
 		if scenario.IsRack(l.name) {
-			rate = t.Scenario.Fleet.RackUplink
+			rate = c.Scenario.Fleet.RackUplink
 		}
 		longest = max(longest, rate.Time(bytes))
 	}
@@ -95,7 +95,7 @@ func (t *trial) busiest(loads load) (longest time.Duration) {
 
 // wireBytes is what left the hosts of a step's VMs while it ran, as their links
 // counted it: pages, headers, retries and tenants' replies alike.
-func (t *trial) wireBytes(s step) (total fleet.Bytes) {
+func (c *checker) wireBytes(s step) (total fleet.Bytes) {
 	sources := map[string]bool{}
 	for _, v := range s.vms {
 		sources[v.hostAt(s.from)] = true
@@ -104,7 +104,7 @@ func (t *trial) wireBytes(s step) (total fleet.Bytes) {
 		sources[m.From] = true
 	}
 	last := map[string]record.Link{}
-	for _, now := range t.Links {
+	for _, now := range c.Links {
 		if !now.Out || !sources[now.Name] {
 			continue
 		}
@@ -119,25 +119,25 @@ func (t *trial) wireBytes(s step) (total fleet.Bytes) {
 
 // checkLinks asks that no link have carried more than its rate, between any two
 // readings. If one did, the lab was too kind and its figures mean nothing.
-func (t *trial) checkLinks() {
+func (c *checker) checkLinks() {
 	readings := map[link][]record.Link{}
-	for _, r := range t.Links {
+	for _, r := range c.Links {
 		l := link{r.Name, r.Out}
 		readings[l] = append(readings[l], r)
 	}
-	for _, host := range t.Scenario.Fleet.AllHosts() {
+	for _, host := range c.Scenario.Fleet.AllHosts() {
 		if len(readings[link{host, true}]) == 0 {
-			t.cannotCheck(Links, "%s was never read", link{host, true})
+			c.cannotCheck(Links, "%s was never read", link{host, true})
 		}
 	}
 	for _, l := range slices.SortedFunc(maps.Keys(readings), func(a, b link) int { return strings.Compare(a.String(), b.String()) }) {
-		t.checkLink(l, readings[l])
+		c.checkLink(l, readings[l])
 	}
 }
 
 // checkLink replays the link's token bucket, giving it the benefit of every doubt
 // about when a counter was read.
-func (t *trial) checkLink(l link, readings []record.Link) {
+func (c *checker) checkLink(l link, readings []record.Link) {
 	since := readings[0] // the last reading at which the bucket may have been full
 	fastest := since
 	for _, now := range readings[1:] {
@@ -148,7 +148,7 @@ func (t *trial) checkLink(l link, readings []record.Link) {
 		fastest.Rate, fastest.Burst = max(fastest.Rate, now.Rate), max(fastest.Burst, now.Burst)
 		carried, took := now.Bytes-since.Bytes, now.After.Sub(since.Before)
 		if carried > fastest.Rate.In(took)+fastest.Burst {
-			t.fail(Links, "%s carried %s for %s from %s, and its rate is %s", l, carried.Per(took).Bits(), millis(took), t.clock(since.Before.UnixNano()), fastest.Rate.Bits())
+			c.fail(Links, "%s carried %s for %s from %s, and its rate is %s", l, carried.Per(took).Bits(), millis(took), c.formatTime(since.Before.UnixNano()), fastest.Rate.Bits())
 			return
 		}
 		if carried <= fastest.Rate.In(now.Before.Sub(since.Before)) {

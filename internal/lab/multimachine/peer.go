@@ -59,7 +59,7 @@ func Serve(p topology.Parts, service any, hungUp func(part int)) error {
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("listen as part %d: %w (its place in --peers must be an address of this machine)", p.Self, err)
+		return fmt.Errorf("listen as part %d: %w (that part's entry in --peers must be an address of this machine)", p.Self, err)
 	}
 	go func() {
 		for {

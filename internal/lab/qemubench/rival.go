@@ -179,7 +179,7 @@ func (g *guest) move(ctx context.Context) error {
 		return err
 	}
 	for !g.arrived && ctx.Err() == nil {
-		// The monitor loses patience every few seconds, which lets us look at ctx.
+		// The monitor times out every few seconds, which lets us look at ctx.
 		if err := g.to.Await(func() bool { return g.arrived }); err != nil && !errors.Is(err, qemu.ErrNoAnswer) {
 			return fmt.Errorf("migrate %s: %w", g.spec.Name, err)
 		}

@@ -26,7 +26,7 @@ func timelineOf(entries []Entry) (timeline, error) {
 		}
 	}
 	if all == nil {
-		return timeline{}, errors.New("it has neither the setup nor a measurement of its clock")
+		return timeline{}, errors.New("the log has neither the run's setup nor a measurement of its machine's clock")
 	}
 	t := timeline{measured: informative(all)}
 	// Between two measurements the truth is somewhere within the bounds of both.

@@ -105,7 +105,7 @@ func (w *HistoryWriter) frame(kind byte, at int64, fields ...uint64) {
 	for _, field := range fields {
 		w.frames = binary.AppendUvarint(w.frames, field)
 	}
-	if len(w.frames) >= 32<<10 {
+	if len(w.frames) >= historyBatchBytes {
 		w.out.write(w.frames)
 		w.frames = w.frames[:0]
 	}
@@ -122,7 +122,7 @@ func decodeHistory(b []byte) (History, error) {
 	var h History
 	header, b, _ := bytes.Cut(b, []byte{'\n'})
 	if err := json.Unmarshal(header, &h.Client); err != nil {
-		return h, fmt.Errorf("no header: %w", err)
+		return h, fmt.Errorf("the history has no header: %w", err)
 	}
 	h.Requests = make([]Request, 0, len(b)/12)
 	frames := varints{rest: b}
@@ -135,7 +135,7 @@ func decodeHistory(b []byte) (History, error) {
 		}
 		at += frames.signed()
 		if err := h.decodeFrame(kind, at, &frames); err != nil {
-			return h, fmt.Errorf("%d bytes from its end: %w", len(frames.rest), err)
+			return h, fmt.Errorf("the history is damaged %d bytes from its end: %w", len(frames.rest), err)
 		}
 	}
 	return h, nil

@@ -67,13 +67,13 @@ func Load(dirs ...string) (*Run, error) {
 func (r *Run) check() error {
 	switch {
 	case r.Scenario == nil:
-		return errors.New("it has no setup (name the folders of all the machines)")
+		return errors.New("no folder has the run's setup; name the folders of all the machines")
 	case !r.Span.Start.Before(r.Span.End):
 		return errors.New("the run did not reach its end")
 	case slices.ContainsFunc(r.Steps, func(s Step) bool { return s.Index < 0 || s.Index >= len(r.Scenario.Steps) }):
-		return errors.New("it has a step that its scenario lacks")
+		return errors.New("the log has a step that is not in the scenario")
 	case slices.ContainsFunc(r.Faults, func(f Fault) bool { return f.Index < 0 || f.Index >= len(r.Scenario.Faults) }):
-		return errors.New("it has a fault that its scenario lacks")
+		return errors.New("the log has a fault that is not in the scenario")
 	}
 	return nil
 }

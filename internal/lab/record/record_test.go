@@ -93,11 +93,11 @@ func TestRecordsThatCannotBeJudged(t *testing.T) {
 		want    string
 		entries []Entry
 	}{
-		{"neither the setup nor a measurement of its clock", nil},
-		{"no setup", []Entry{{Clock: &Clock{}}}},
+		{"neither the run's setup nor a measurement of its machine's clock", nil},
+		{"no folder has the run's setup", []Entry{{Clock: &Clock{}}}},
 		{"did not reach its end", setupEntries()[:1]},
-		{"a step that its scenario lacks", append(setupEntries(), Entry{Step: &Step{}})},
-		{"a fault that its scenario lacks", append(setupEntries(), Entry{Fault: &Fault{Index: 1}})},
+		{"a step that is not in the scenario", append(setupEntries(), Entry{Step: &Step{}})},
+		{"a fault that is not in the scenario", append(setupEntries(), Entry{Fault: &Fault{Index: 1}})},
 	}
 	for _, test := range tests {
 		if _, err := Load(writeLog(t, test.entries...)); err == nil || !strings.Contains(err.Error(), test.want) {

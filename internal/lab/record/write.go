@@ -54,13 +54,6 @@ func (l *Log) Add(e Entry) {
 // Close ends the log.
 func (l *Log) Close() error { return l.out.close() }
 
-// maxSpooled is how far the disk may fall behind: minutes of the busiest
-// client, or two million installs. Past it the record is given up as incomplete.
-const maxSpooled = 64 << 20
-
-// gather is how long a spool lets bytes collect, so that it writes seldom.
-const gather = 50 * time.Millisecond
-
 // A spool appends to a file without making its caller wait for the disk, which
 // would put the disk's stalls into what is being measured.
 type spool struct {
@@ -106,7 +99,7 @@ func (s *spool) drain() {
 	defer close(s.done)
 	var batch []byte
 	for range s.wake {
-		time.Sleep(gather)
+		time.Sleep(spoolInterval)
 		s.mu.Lock()
 		batch, s.pending = s.pending, batch[:0]
 		s.mu.Unlock()

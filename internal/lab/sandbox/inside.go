@@ -30,7 +30,7 @@ func Enter(dir string) (*Inside, error) {
 		os.Exit(code)
 	}
 	if os.Getppid() != 1 {
-		return nil, errors.New("this is a part of `ferry lab`, which starts it")
+		return nil, errors.New("this verb is internal; only `ferry lab` and `ferry bench` can start it")
 	}
 	unix.CloseOnExec(tetherFD)
 	in := &Inside{tether: os.NewFile(tetherFD, "tether")}
@@ -117,7 +117,7 @@ func mountAll() error {
 		{"tmpfs", RunDir, unix.MS_NOSUID | unix.MS_NODEV},
 	} {
 		if err := unix.Mount(m.kind, m.at, m.kind, m.flags, ""); err != nil {
-			return fmt.Errorf("mount %s for the lab: %w (it needs CAP_SYS_ADMIN; in a container, --privileged)", m.at, err)
+			return fmt.Errorf("mount %s for the lab: %w (the lab needs CAP_SYS_ADMIN; in a container, --privileged)", m.at, err)
 		}
 	}
 	return os.Symlink(selfExe, selfLink)

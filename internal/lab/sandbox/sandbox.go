@@ -54,7 +54,7 @@ func (e ExitError) Error() string { return fmt.Sprintf("the lab exited with code
 func Start(ctx context.Context, args []string, stdin io.Reader) (*Sandbox, error) {
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, fmt.Errorf("make the lab's tether: %w", err)
+		return nil, fmt.Errorf("make the socket that ends the lab with this command: %w", err)
 	}
 	ours, theirs := os.NewFile(uintptr(ends[0]), "tether"), os.NewFile(uintptr(ends[1]), "tether")
 	defer ours.Close()
@@ -66,7 +66,7 @@ func Start(ctx context.Context, args []string, stdin io.Reader) (*Sandbox, error
 	err = cmd.Start()
 	theirs.Close()
 	if err != nil {
-		return nil, fmt.Errorf("make the lab's namespaces: %w (it needs CAP_SYS_ADMIN; in a container, --privileged)", err)
+		return nil, fmt.Errorf("make the lab's namespaces: %w (the lab needs CAP_SYS_ADMIN; in a container, --privileged)", err)
 	}
 
 	spare := context.AfterFunc(ctx, func() { cmd.Process.Kill() })
@@ -105,7 +105,7 @@ func Find(dir string) (*Sandbox, error) {
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
-		return nil, fmt.Errorf("look for a lab: %w (it needs root)", err)
+		return nil, fmt.Errorf("look for a lab: %w (the lab needs root)", err)
 	}
 	defer file.Close()
 	lock := unix.Flock_t{Type: unix.F_WRLCK}
@@ -133,7 +133,7 @@ func (s *Sandbox) Path(inside string) string {
 // End kills everything in the sandbox, and returns when it is gone.
 func (s *Sandbox) End() error {
 	if err := s.init.Kill(); err != nil && !errors.Is(err, os.ErrProcessDone) {
-		return fmt.Errorf("end the lab: %w (it needs root)", err)
+		return fmt.Errorf("end the lab: %w (the lab needs root)", err)
 	}
 	if !s.Ends(time.Minute) {
 		return fmt.Errorf("process %d is still there a minute after it was killed", s.init.Pid)

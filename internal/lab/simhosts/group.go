@@ -21,9 +21,6 @@ import (
 // Verb is the hidden verb that must call Serve.
 const Verb = "lab-simhosts"
 
-// perProcess keeps a process to about a thousand open files, and 2 GiB.
-const perProcess = 500
-
 // Config says which hosts to simulate. They and their VMs must be in the ledger.
 type Config struct {
 	Hosts      []fleet.Host

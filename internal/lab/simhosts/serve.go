@@ -52,7 +52,7 @@ type server struct {
 // Serve is one process of a Group. It returns when in ends.
 func Serve(in io.Reader, out io.Writer) (err error) {
 	// A move wakes every process at once. Each need not also wake every core.
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4))
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), threadsPerProcess))
 	priority.SetLowLatency() // as an agent is
 
 	orders := json.NewDecoder(in)
@@ -137,13 +137,13 @@ func (s *server) await(ctx context.Context, g goal, out io.Writer) {
 			if ctx.Err() != nil {
 				return
 			}
-			time.Sleep(20 * time.Millisecond)
+			time.Sleep(tablePollInterval)
 		}
 		fewest = min(fewest, h.endpoint.Load().Len())
 	}
 	// From here on nearly all of the heap is tables, which never become garbage,
 	// and the VMs need the memory.
-	if debug.SetGCPercent(5) != 5 {
+	if debug.SetGCPercent(steadyGCPercent) != steadyGCPercent {
 		debug.FreeOSMemory()
 	}
 	_ = json.NewEncoder(out).Encode(fewest)

@@ -12,10 +12,10 @@ import (
 // The shape of a round: about 150 moves in ten seconds, and a fault for every
 // eight of them.
 const (
-	bouncers  = 4
-	bounces   = 30
-	mishaps   = 18
-	roundTime = 10 * time.Second
+	bouncers       = 4
+	bounces        = 30
+	faultsPerRound = 18
+	roundTime      = 10 * time.Second
 )
 
 // Round is the text of the scenario that a seed stands for. VMs bounce between
@@ -55,7 +55,7 @@ func Round(seed uint64) string {
 		line("  - {move: web, to: r2, deadline: 15s, expect: any}\n  - {move: db, to: r2, deadline: 15s, expect: any}")
 	}
 	line("faults:")
-	for range mishaps {
+	for range faultsPerRound {
 		line("  - %s", d.fault())
 	}
 	return b.String()

@@ -7,7 +7,7 @@ import (
 )
 
 func TestASeedIsAScenario(t *testing.T) {
-	harms := map[scenario.FaultKind]bool{}
+	kinds := map[scenario.FaultKind]bool{}
 	for seed := range uint64(300) {
 		text := Round(seed)
 		s, err := scenario.Parse([]byte(text))
@@ -15,10 +15,10 @@ func TestASeedIsAScenario(t *testing.T) {
 			t.Fatalf("seed %d: %v\n%s", seed, err, text)
 		}
 		for _, fault := range s.Faults {
-			harms[fault.Do] = true
+			kinds[fault.Do] = true
 		}
 	}
-	if len(harms) != 9 {
-		t.Errorf("of the nine harms, only these are drawn: %v", harms)
+	if len(kinds) != 9 {
+		t.Errorf("of the nine kinds of fault, only these are drawn: %v", kinds)
 	}
 }

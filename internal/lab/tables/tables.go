@@ -17,18 +17,6 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 )
 
-const (
-	// tick is how often a table is read for a route that it is about to get.
-	tick = time.Millisecond
-
-	// sweepTicks is how often it is read for every other: 120 VMs on 16 hosts
-	// then take about 3% of a core.
-	sweepTicks = 100
-
-	// patience is how long after a handover began its route is still about to come.
-	patience = 5 * time.Second
-)
-
 // A Table is one host's routes, such as a forwarder.Table.
 type Table interface {
 	Lookup(location.Key) (location.Route, bool, error)
@@ -101,7 +89,7 @@ func (w *Watcher) Observe(e trace.Event) {
 	defer w.mu.Unlock()
 	for vm := range w.vms {
 		if w.vms[vm].Name == e.VM {
-			w.awaited[vm] = awaited{above, time.Now().Add(patience)}
+			w.awaited[vm] = awaited{above, time.Now().Add(closeWatchTime)}
 		}
 	}
 }

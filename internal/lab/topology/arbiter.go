@@ -7,17 +7,9 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-const (
-	// ShareEvery is how often an Arbiter is to decide.
-	ShareEvery = 50 * time.Millisecond
-
-	// repayIn is how quickly it makes up for having let too much through.
-	repayIn = 4 * ShareEvery
-)
-
 // SharedBurst is how far a split uplink may get ahead of its rate, besides the
 // Burst of each piece: senders that start together have a few rounds unchecked.
-func SharedBurst(rate fleet.Rate) fleet.Bytes { return rate.In(10 * ShareEvery) }
+func SharedBurst(rate fleet.Rate) fleet.Bytes { return rate.In(uncheckedRounds * ShareEvery) }
 
 // An Arbiter makes the pieces of one direction of a split uplink behave as one
 // port. Urgent packets are never held. Hot pages get what those leave, and bulk
@@ -78,12 +70,12 @@ func ceiling(speeds []fleet.Rate, old, budget, even fleet.Rate) fleet.Rate {
 	share := budget
 	for i, speed := range speeds {
 		share, fastest = budget/fleet.Rate(len(speeds)-i), speeds[len(speeds)-1]
-		if speed > share || speed > old*0.8 {
+		if speed > share || speed > old*nearCeiling {
 			break
 		}
 		budget -= speed
 	}
 	// It rises by doubling, lest idle pieces all start at the whole rate. It never
 	// falls so low that one packet would shut a piece for long.
-	return max(min(share, 2*max(fastest, even)), even/20)
+	return max(min(share, ceilingGrowth*max(fastest, even)), even/lowestCeilingDivisor)
 }

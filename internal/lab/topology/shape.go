@@ -3,18 +3,12 @@ package topology
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 )
-
-// queuePackets bounds each priority's queue at a port. A reflector may have a
-// few packets waiting for each of 4,000 sessions; bulk is bounded sooner, by
-// TCP's window. A full queue drops what arrives.
-const queuePackets = 30000
 
 // A port has three queues. Each is served only while those before it are empty.
 const (
@@ -45,7 +39,7 @@ const packetBytes = 64 * fleet.KiB
 // timer, and with less in hand than this it could not make up for a late one.
 func Burst(rate fleet.Rate) fleet.Bytes { return credit(rate) + packetBytes }
 
-func credit(rate fleet.Rate) fleet.Bytes { return max(rate.In(time.Millisecond), packetBytes) }
+func credit(rate fleet.Rate) fleet.Bytes { return max(rate.In(burstTime), packetBytes) }
 
 // setRate shapes both directions. The rate was old; zero means unshaped.
 func (c *cable) setRate(old, rate fleet.Rate) error {

@@ -16,20 +16,6 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
 
-const (
-	// greetingLimit is how long a client waits for all its VMs to answer once.
-	// Linux may be booting in them, under emulation.
-	greetingLimit = 3 * time.Minute
-
-	// A client that has stopped sending still listens for linger, and for a VM
-	// that is behind with its answers, up to lingerMost.
-	linger, lingerMost = 250 * time.Millisecond, 3 * time.Second
-
-	// maxNotices is room for every VM of a rack to begin and end within a tick.
-	// Past it, the lab waits.
-	maxNotices = 4096
-)
-
 // Verb is the hidden verb that must call Serve.
 const Verb = "lab-client"
 
@@ -50,7 +36,7 @@ func Serve(in io.Reader, ready io.Writer) error {
 		return err
 	}
 	defer socket.close()
-	if err := greet(socket, config.Targets); err != nil {
+	if err := awaitFirstAnswers(socket, config.Targets); err != nil {
 		return err
 	}
 	history, err := record.CreateHistory(config.Record, config.client())
@@ -67,7 +53,7 @@ func Serve(in io.Reader, ready io.Writer) error {
 	}()
 	c := client{socket: socket, history: history, prober: config.Prober, schedule: newSchedule(config), notices: notices}
 	c.run(ready)
-	c.hearOut(len(config.Targets))
+	c.awaitLastAnswers(len(config.Targets))
 	return history.Close()
 }
 
@@ -79,9 +65,9 @@ func (c Config) client() record.Client {
 	return client
 }
 
-// greet reads from each target until it answers. Its ids count down from the
+// awaitFirstAnswers reads from each target until it answers. Its ids count down from the
 // top, so that a late answer is taken for none of the history's.
-func greet(s *socket, targets []Target) error {
+func awaitFirstAnswers(s *socket, targets []Target) error {
 	answered := map[uint64]bool{}
 	for start := time.Now(); ; {
 		silent := ""
@@ -94,11 +80,11 @@ func greet(s *socket, targets []Target) error {
 		if silent == "" {
 			return nil
 		}
-		if time.Since(start) > greetingLimit {
-			return fmt.Errorf("%s has not answered in %s", silent, greetingLimit)
+		if time.Since(start) > firstAnswerTimeout {
+			return fmt.Errorf("%s has not answered in %s", silent, firstAnswerTimeout)
 		}
 		s.flush()
-		time.Sleep(10 * time.Millisecond)
+		time.Sleep(firstAnswerPollInterval)
 		s.receive(func(_ int64, reply service.Reply) { answered[reply.ID] = true })
 	}
 }
@@ -117,7 +103,7 @@ type client struct {
 //
 // A real client has a machine to itself. A prober that waited for a core here would
 // report a silence that no VM kept, and so would one whose core stood still, as a
-// virtual machine's can for 60ms. So two hurried threads, on different cores, take turns.
+// virtual machine's can for 60ms. So two real-time threads, on different cores, take turns.
 func (c *client) run(ready io.Writer) {
 	threads := 1
 	if c.prober {
@@ -132,9 +118,9 @@ func (c *client) run(ready io.Writer) {
 	for thread := range threads {
 		running.Go(func() {
 			runtime.LockOSThread()
-			keepToCores(thread, threads)
+			pinToCores(thread, threads)
 			first, period := start.Add(time.Duration(thread)*tick), time.Duration(threads)*tick
-			for sleepUntil(first); c.takeTurn(start); {
+			for sleepUntil(first); c.runTick(start); {
 				sleepUntil(first.Add(time.Since(first).Truncate(period) + period))
 			}
 		})
@@ -142,15 +128,15 @@ func (c *client) run(ready io.Writer) {
 	running.Wait()
 }
 
-// takeTurn does one tick's work, unless the other thread is still at its own. It
+// runTick does one tick's work, unless the other thread is still at its own. It
 // reports whether there are more to come.
-func (c *client) takeTurn(start time.Time) bool {
+func (c *client) runTick(start time.Time) bool {
 	if !c.busy.TryLock() {
 		return true
 	}
 	defer c.busy.Unlock()
 	now := time.Since(start).Truncate(tick)
-	if !c.follow(now) {
+	if !c.applyNotices(now) {
 		return false
 	}
 	sent := time.Now().UnixNano()
@@ -160,16 +146,16 @@ func (c *client) takeTurn(start time.Time) bool {
 	return true
 }
 
-// hearOut asks each target once more, and listens until all have answered. They
+// awaitLastAnswers asks each target once more, and listens until all have answered. They
 // answer in order, so what is missing then was lost, and is not merely late.
-func (c *client) hearOut(targets int) {
+func (c *client) awaitLastAnswers(targets int) {
 	start, awaited := time.Now(), map[uint64]bool{}
 	for target := range targets {
 		awaited[c.send(start.UnixNano(), target, service.Size, false)] = true
 	}
 	c.socket.flush()
-	for waited := time.Duration(0); waited == 0 || len(awaited) > 0 && waited < lingerMost; waited += linger {
-		time.Sleep(linger)
+	for waited := time.Duration(0); waited == 0 || len(awaited) > 0 && waited < lastAnswerTimeout; waited += lastAnswerPollInterval {
+		time.Sleep(lastAnswerPollInterval)
 		c.socket.receive(func(at int64, reply service.Reply) {
 			delete(awaited, reply.ID)
 			c.heard(at, reply)
@@ -177,8 +163,8 @@ func (c *client) hearOut(targets int) {
 	}
 }
 
-// follow takes the notices that are waiting, and reports whether more can come.
-func (c *client) follow(now time.Duration) bool {
+// applyNotices takes the notices that are waiting, and reports whether more can come.
+func (c *client) applyNotices(now time.Duration) bool {
 	for {
 		select {
 		case n, ok := <-c.notices:
@@ -218,8 +204,8 @@ func sleepUntil(t time.Time) {
 	}
 }
 
-// keepToCores confines the calling thread to one of so many parts of its cores.
-func keepToCores(part, parts int) {
+// pinToCores confines the calling thread to one of so many parts of its cores.
+func pinToCores(part, parts int) {
 	var all, own unix.CPUSet
 	unix.SchedGetaffinity(0, &all)
 	for core, seen, count := 0, 0, all.Count(); seen < count; core++ {

@@ -45,7 +45,7 @@ func (g *Group) Start(config Config, cmd *exec.Cmd, start func(*exec.Cmd) error)
 	}
 	p.tell(config)
 	if _, err := ready.Read(make([]byte, 1)); err != nil {
-		return cmp.Or(p.wait(), fmt.Errorf("start a client on %s: it ended early", config.Host))
+		return cmp.Or(p.wait(), fmt.Errorf("start a client on %s: the client ended before it was ready", config.Host))
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()

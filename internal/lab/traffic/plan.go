@@ -20,10 +20,6 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
 
-// vmsPerProber keeps a prober's one thread mostly idle. Were all its VMs to
-// move at once, it would send 64,000 requests a second.
-const vmsPerProber = 64
-
 // A Config is one client. It needs an interface of its own, on its tenant's
 // network at its host.
 type Config struct {
@@ -64,7 +60,7 @@ func Plan(setup record.Setup, probeHosts []string) []Config {
 	for i, vm := range setup.VMs {
 		prober := p.client(probeHosts[i%len(probeHosts)], vm.Tenant, true)
 		// A gap of one period is always seen, so it must be well inside the policy.
-		every := min(max(vm.Policy.MaxSilence/5, tick), 10*time.Millisecond)
+		every := min(max(vm.Policy.MaxSilence/probesPerMaxSilence, tick), maxProbeInterval)
 		prober.Targets = append(prober.Targets, Target{vm.Name, vm.IP, vm.MAC, every, vm.Name == setup.Control})
 	}
 	for _, flow := range setup.Scenario.Traffic {

@@ -8,19 +8,6 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
 
-const (
-	// tick is how often a client sends, and so how often a moving VM is probed.
-	tick = time.Millisecond
-
-	// aftermath is how long after a move its VM is still probed at every tick: a
-	// second, and a little more so that the second's last gap is a true one.
-	aftermath = time.Second + 20*time.Millisecond
-
-	// maxCatchUp bounds what a client that was held up sends at once. Any older
-	// requests are never sent.
-	maxCatchUp = 50 * time.Millisecond
-)
-
 // A notice tells the probers that a move has begun to copy, or has ended.
 type notice struct {
 	VM     string
@@ -41,7 +28,7 @@ type schedule struct {
 type probe struct {
 	Target
 	next       time.Duration
-	closeUntil time.Duration // the end of the aftermath
+	closeUntil time.Duration // probed at every tick until then
 }
 
 type stream struct {
@@ -71,7 +58,7 @@ func (s *schedule) note(now time.Duration, n notice) {
 	delete(s.moving, n.VM)
 	for i := range s.probes {
 		if p := &s.probes[i]; p.Control || p.Name == n.VM {
-			p.closeUntil = now + aftermath
+			p.closeUntil = now + watchedAfterMove
 		}
 	}
 }

@@ -13,15 +13,6 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
 
-const (
-	// batchSize is the most packets that one system call carries.
-	batchSize = 64
-
-	// socketBuffer holds a second of replies at 20,000 a second, so that a client
-	// that is held up loses none, and blames no move for it.
-	socketBuffer = 32 << 20
-)
-
 // A socket sends requests and receives replies in batches, without blocking. It
 // stays out of Go's poller: a reply wakes nobody, and the kernel's stamp says
 // when it came.
