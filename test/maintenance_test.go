@@ -130,7 +130,7 @@ func TestAPausedDrainOutlivesItsTerminalAndItsController(t *testing.T) {
 	l.expect(0, "explain slow", "paused by operator0", "uncapped by operator0", "resumed by operator0")
 	l.expect(0, "explain web-0", "committed: web-0, from r0h0 to r2", "round 1", "was identical")
 	l.expect(0, "drain r0 r1 --id slow", "8 VMs moved") // asking again is harmless
-	l.expect(2, "drain r2 --id slow", "something else")
+	l.expect(2, "drain r2 --id slow", "already exists with a different order")
 
 	l.expect(0, "undrain r0 --return", "8 VMs moved")
 	l.expect(0, "undrain r1 --return", "2 VMs moved")

@@ -39,7 +39,7 @@ func TestVMsAreCreatedListedAndDeleted(t *testing.T) {
 			t.Fatalf("want one VM with %s = %v, got %v", field, value, listed)
 		}
 	}
-	if out := r.expect(0, "vm list --tenant shop", "web-1"); strings.Contains(out, "db") {
+	if out := r.expect(0, "vm list --tenant shop", "web-1"); strings.Contains(out, "r1h0") {
 		t.Errorf("another tenant's VM is listed:\n%s", out)
 	}
 
