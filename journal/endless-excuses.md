@@ -64,7 +64,10 @@ only a majority of the store, and one controller.
 All 57 rows of the fault matrix still passed. Of 22 rounds of `ferry lab soak --seed 12000` (3,125 moves, 390 faults), one failed, and
 the fault was Ferry's. In round 12017 a VM died with its host, and the store was then put back to when the VM was on the move's target
 rack. The job saw a record that was already there, and said `committed` of a VM that was lost. The old judge never checked that answer,
-because the soak's steps always overlap.
+because the soak's steps always overlap. 5138f40 corrected the job, and 12 rounds from seed 12017 then passed.
+
+Since neither of those has a fault without `for`, we also played 70 such faults once each: eight kinds, on the source or the destination,
+at the phases from `copying` to `resumed`. All passed with `--judge safety`. Seven of the kind are kept as `TestFaultsThatNeverEnd`.
 
 ## A host that is cut off for good
 

@@ -42,7 +42,7 @@ func Plan(mean fleet.Bytes, uplink fleet.Rate) Drain {
 	f, job := plan.Fleet{}, &plan.Job{Deadline: fleet.Forever}
 	var moves []*plan.Move
 	for i, size := range mix(mean, hostsPerRack*vmsPerHost) {
-		// Sizes are dealt evenly over the hosts, and workloads over the sizes.
+		// Sizes are spread evenly over the hosts, and workloads over the sizes.
 		moves = append(moves, move(job, fmt.Sprint("r0h", i%hostsPerRack), size, workloadOf((i/hostsPerRack+7*i)%vmsPerHost)))
 	}
 	for i := range racks * hostsPerRack {
