@@ -183,6 +183,17 @@ func TestStories(t *testing.T) {
 	}
 }
 
+// The source forecasts with the path's rate for as long as the move lasts, and would abort it as too late.
+func TestAMoveThatCannotAvoidASlowHostIsPlannedAtTheConfiguredRate(t *testing.T) {
+	for _, host := range []string{"r0h0", "r1h0"} {
+		s := newStory(&ferryv1.Order{Move: []string{"a"}, To: "r1h0"})
+		s.health.MarkSlow(host, fleet.Gbit, s.now)
+		if did := s.turn(0); did != "start to r1h0" || s.task.Cost().Path < 9*fleet.Gbit {
+			t.Errorf("with %s marked slow, the turn did %q at %v", host, did, s.task.Cost().Path)
+		}
+	}
+}
+
 // A host that stalls for a second looks slow for ten, and a deadline is far longer.
 func TestNoMoveIsGivenUpForWhatItsDestinationOnlySeemsToCarry(t *testing.T) {
 	s := newStory(&ferryv1.Order{Drain: "r0"})
