@@ -107,17 +107,11 @@ func (r *Runner) Run() {
 			}
 		}) // which ends by executing the actions that Reconcile asked for
 
-		idleSince := time.Now()
 		select {
 		case <-r.state.changed:
 		case <-r.fleet.Changed():
 		case <-ticks:
 		case <-r.term.Done():
-		}
-		if time.Since(idleSince) > frozenAfter {
-			// This process was frozen. Before it gives an order, let it find out
-			// whether it still leads, and what has changed.
-			wait.For(r.term, tick)
 		}
 	}
 }

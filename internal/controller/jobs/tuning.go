@@ -9,9 +9,6 @@ const (
 	// hear of a job, and how soon a failed call is tried again.
 	tick = 100 * time.Millisecond
 
-	// frozenAfter is how late a tick must be to show that the process was frozen.
-	frozenAfter = time.Second
-
 	// sourceTimeout is how long a source may say nothing before contact counts as lost. A
 	// source reports ten times a second.
 	sourceTimeout = 1500 * time.Millisecond
