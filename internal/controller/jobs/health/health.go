@@ -117,9 +117,7 @@ func (t *Tracker) ConfirmSuspect(path Path, rate fleet.Rate, now time.Time) (slo
 		return "", 0
 	}
 	delete(t.suspects, path.From)
-	// A host that took next to nothing had stalled, or was still setting up. That says
-	// nothing about its link.
-	if suspect.host == path.From || suspect.rate < minLinkRate {
+	if suspect.host == path.From {
 		return "", 0
 	}
 	t.MarkSlow(suspect.host, suspect.rate, now)
@@ -128,7 +126,7 @@ func (t *Tracker) ConfirmSuspect(path Path, rate fleet.Rate, now time.Time) (slo
 
 // MarkSlow makes Derate show the host with a link of that rate, for a while.
 func (t *Tracker) MarkSlow(host string, rate fleet.Rate, now time.Time) {
-	t.slow[host] = slowLink{host, rate, now}
+	t.slow[host] = slowLink{host, max(rate, minLinkRate), now}
 }
 
 // ClearSlow undoes MarkSlow, and reports whether the host was marked.

@@ -70,6 +70,14 @@ func TestASlowHostIsDeratedForAWhile(t *testing.T) {
 	}
 }
 
+func TestAHostThatReceivedNothingDoesNotSeemUnlimited(t *testing.T) {
+	tracker := NewTracker()
+	tracker.MarkSlow("a", 0, start)
+	if got := tracker.Derate(plan.Fleet{"a": {Host: fleet.Host{Link: fleet.Gbit}}})["a"].Link; got != minLinkRate {
+		t.Errorf("the link seems to be %v", got)
+	}
+}
+
 func TestAMoveWithNoOtherPathWaitsOnlyForAShortBackoff(t *testing.T) {
 	tracker, failed, slow := NewTracker(), Path{"src", "a"}, Path{"src", "b"}
 	tracker.BackOffPath(failed, "failed", start)

@@ -21,6 +21,7 @@ const (
 	// slowHostExpiry is how long a host stays marked slow.
 	slowHostExpiry = 10 * time.Second
 
-	// minLinkRate is the least rate that is believed to be that of a link.
+	// minLinkRate stands in for the rate of a host that has received nothing. To package plan,
+	// a rate of zero would mean no limit.
 	minLinkRate = fleet.Mbit
 )
