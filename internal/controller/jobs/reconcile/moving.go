@@ -164,19 +164,15 @@ func (s *State) restartElsewhere(task *job.Task, t turn) {
 	if s.health.BlameSource(pathOf(task), t.now) {
 		return
 	}
-	var intake fleet.Rate // of the destination, from all the moves that crawl to it
-	for _, other := range s.moving {
-		switch a := other.Attempt; {
-		case !a.Crawling():
-		case a.To == task.To:
-			intake += a.CrawlRate(t.now)
-		case a.From != task.From && other.Stage == plan.Cold && !t.view.In(a.To, t.view.Fleet[task.To].Rack):
-			return // a move between other hosts crawls too, so the cause is not this destination
-		}
-	}
 	if !s.placer.hasAlternative(task, s.Bookings(t.view).Tasks, t) {
 		task.Attempt.RestartCrawl(t.now)
 		return
+	}
+	var intake fleet.Rate // of the destination, from all the moves that crawl to it
+	for _, other := range s.moving {
+		if a := other.Attempt; a.Crawling() && a.To == task.To {
+			intake += a.CrawlRate(t.now)
+		}
 	}
 	reason := fmt.Sprintf("the path to %s carries only %v", task.To, intake)
 	s.health.Suspect(pathOf(task), intake, reason, t.now)
