@@ -21,7 +21,6 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
 // An Admission is what has been found out about one new job so far.
@@ -29,13 +28,12 @@ type Admission struct {
 	// draft is a private copy of the job, so that no watcher sees a plan half made.
 	draft *job.Job
 
-	profileSamples map[string][]precopy.Profile // by VM
-	profileRounds  int                          // how often the hosts have given new profiles
+	profileRounds int // how often the hosts have given new profiles
 }
 
 // New begins the admission of a draft, which has a task for each of its VMs.
 func New(draft *job.Job) *Admission {
-	return &Admission{draft: draft, profileSamples: map[string][]precopy.Profile{}}
+	return &Admission{draft: draft}
 }
 
 // A Step is what the caller has to do next.

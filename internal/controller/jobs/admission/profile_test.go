@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
@@ -17,15 +18,16 @@ func TestWhichProfileIsPlannedBy(t *testing.T) {
 		{"one sample", []fleet.Bytes{12}, 12},
 		{"a burst has ended", []fleet.Bytes{60, 58, 2}, 2},
 		{"the next has begun", []fleet.Bytes{60, 2, 58}, 2},
-		{"it was short of CPU once", []fleet.Bytes{12, 13, 5}, 12},
-		{"a mild burst has ended", []fleet.Bytes{12, 5, 6}, 6},
+		{"a mild burst has ended", []fleet.Bytes{12, 5, 6}, 5},
 	}
 	for _, test := range tests {
-		var samples []precopy.Profile
+		draft := job.New(nil, "ann", time.Time{})
+		task, a := draft.Add(fleet.Spec{Name: "a"}, "r0h0"), New(draft)
 		for _, written := range test.seen {
-			samples = append(samples, precopy.Profile{Memory: fleet.GiB, Curve: []precopy.Point{{Within: 256 * time.Millisecond, Written: written * fleet.MiB}}})
+			p := precopy.Profile{Memory: fleet.GiB, Curve: []precopy.Point{{Within: 256 * time.Millisecond, Written: written * fleet.MiB}}}
+			a.AddProfiles(draft.Tasks, map[string]precopy.Profile{"a": p}, true)
 		}
-		if got := chooseProfile(samples).Curve[0].Written; got != test.want*fleet.MiB {
+		if got := task.Profile().Curve[0].Written; got != test.want*fleet.MiB {
 			t.Errorf("%s: got %v, want %dMiB", test.name, got, test.want)
 		}
 	}

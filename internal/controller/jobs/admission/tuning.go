@@ -21,7 +21,4 @@ const (
 	// Profiles are compared by what the VM writes in compareSpan, which is about as long
 	// as an agent watches it.
 	compareSpan = 250 * time.Millisecond
-
-	// A VM that writes burstRatio times less than before has ended a burst. This is a guess.
-	burstRatio = 3
 )
