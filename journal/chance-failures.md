@@ -98,3 +98,5 @@ have to hold eleven small VMs and no `db`, which takes 5.9 s of its link, and th
   from one that hung.
 - Unit tests that call a daemon have the daemons' own 2 s to connect over loopback, and 5 s for an audit's answers.
 - A planted bug would go unseen if stalls covered both of its moments.
+
+The controller's cures in this section were later [taken out one at a time](noise-rules.md), and two of them stayed out.

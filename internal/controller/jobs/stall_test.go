@@ -40,7 +40,7 @@ func TestAJobGetsItsWayThoughAHostThatItNeedsSeemsSlow(t *testing.T) {
 	}
 }
 
-func TestADrainIsNotRefusedForWhatAnEarlierOneShuns(t *testing.T) {
+func TestADrainIsNotRefusedForAPathThatAnEarlierOneAvoids(t *testing.T) {
 	onStage(t, map[string]string{"a": "r0h0", "b": "r1h0"}, func(t *testing.T, s *stage) {
 		release := s.hold()
 		s.TakeForSlow("r0h0", "r2h0")
@@ -80,22 +80,22 @@ var tooHot = []precopy.Point{{Within: time.Millisecond, Written: fleet.MiB}}
 
 func TestAStallDoesNotMakeABurstPassForAHabit(t *testing.T) {
 	for name, test := range map[string]struct {
-		hotLooks int
-		first    time.Duration // the first look takes so long
-		outcome  string
+		hotProfiles int
+		first       time.Duration // the first profile takes this long
+		outcome     string
 	}{
 		"a burst on each side of a stall": {2, 2 * time.Second, ferryv1.Drained},
 		"a habit":                         {1000, 0, ferryv1.Refused},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
-				var looks atomic.Int32
+				var profiles atomic.Int32
 				s.watch = func() []precopy.Point {
-					look := int(looks.Add(1))
-					if look == 1 {
+					n := int(profiles.Add(1))
+					if n == 1 {
 						time.Sleep(test.first)
 					}
-					if time.Sleep(256 * time.Millisecond); look > test.hotLooks {
+					if time.Sleep(256 * time.Millisecond); n > test.hotProfiles {
 						return nil
 					}
 					return tooHot
@@ -110,7 +110,7 @@ func TestAStallDoesNotMakeABurstPassForAHabit(t *testing.T) {
 	}
 }
 
-func TestALeaderThatIsDeposedInTheMiddleOfWeighingRefusesNothing(t *testing.T) {
+func TestALeaderThatIsDeposedDuringAdmissionRefusesNothing(t *testing.T) {
 	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
 		s.watch = func() []precopy.Point { return tooHot }
 		time.AfterFunc(250*time.Millisecond, s.depose)

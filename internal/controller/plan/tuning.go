@@ -8,7 +8,7 @@ import (
 
 // Tuning: only speed and the accuracy of estimates depend on these numbers.
 //
-// Unless a comment says otherwise, a number is a guess that has never been varied alone.
+// Each number is a guess, for which no experiment of its own is recorded.
 // Together they drained rack-slice in 1.07 to 1.08 times its wire bound, within about 1% of the
 // estimate, and 1,109 simulated fleets in a median of 0.99 times what their sources' links
 // needed (journal/schedule.md).

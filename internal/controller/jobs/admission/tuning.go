@@ -5,8 +5,9 @@ import "time"
 // Tuning: these numbers trade how soon a job is refused against how often it is refused wrongly.
 const (
 	// A VM that writes too fast to move may be in a burst. It is refused only once it has been
-	// watched for burstWatchTime and profiled minProfileRounds times. Both were chosen so that a
-	// refusal comes within two seconds: it took 1.2 to 1.9 s in 146 runs (journal/chance-failures.md).
+	// watched for burstWatchTime and profiled minProfileRounds times. Refusals took 1.2 to 1.9 s
+	// in 146 lab runs (journal/chance-failures.md). Planning a full rack between profiles would
+	// make that about 3 s (journal/noise-rules.md).
 	burstWatchTime   = 1200 * time.Millisecond
 	minProfileRounds = 4
 

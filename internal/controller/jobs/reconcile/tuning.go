@@ -35,7 +35,7 @@ const (
 	reprofileDelay = 500 * time.Millisecond
 
 	// silentHostGrace is how long a plan that cannot do without a silent host keeps its
-	// room there.
+	// room there. Without it, a drain that fits exactly can end partial (journal/noise-rules.md).
 	silentHostGrace = 5 * time.Second
 
 	// A move to a host that has been marked slow is cancelled, unless it has already sent
