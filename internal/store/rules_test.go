@@ -154,3 +154,13 @@ func FuzzCheckWrite(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkCheckClaim is the store's extra work for each VM after a wipe.
+func BenchmarkCheckClaim(b *testing.B) {
+	vm := claimAfterAWipe(authority)
+	req := write("vm/db", nil, must.Get(json.Marshal(vm)))
+	for b.Loop() {
+		must.Get(checkWrite(self, hostA, req))
+	}
+	b.ReportMetric(float64(len(must.Get(json.Marshal(vm.Permit)))), "permit-bytes")
+}

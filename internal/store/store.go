@@ -43,6 +43,10 @@ const (
 	// says that this member stood still, and nothing about the others.
 	longestRound = idleRound + pollTimeout
 
+	// retireUnprovenAfter gives a member two polls to prove that it is not the one that
+	// was revoked, and leaves time to retire it before the followers' reluctance ends.
+	retireUnprovenAfter = reluctance / 3
+
 	reseatTimeout = 2 * time.Second
 )
 
@@ -120,7 +124,13 @@ func (m *member) keepPlace(ctx context.Context) error {
 		if err := m.take(ctx, step); err != nil {
 			return err
 		}
-		if step.Action != roster.Stay || self.Leads && m.reseat(ctx, self, others) {
+		change, needed := roster.Change{}, false
+		if retirement, spare := trust.Retirement(self); spare && waited > retireUnprovenAfter {
+			change, needed = retirement, true
+		} else if self.Leads {
+			change, needed = roster.Reseat(self, others)
+		}
+		if step.Action != roster.Stay || needed && m.reseat(ctx, self, change) {
 			continue
 		}
 		rest := busyRound
@@ -241,11 +251,7 @@ func (m *member) mature(ctx context.Context) error {
 }
 
 // reseat is the leader's share of a round, and reports whether it made a change.
-func (m *member) reseat(ctx context.Context, self roster.Report, others []roster.Report) bool {
-	change, ok := roster.Reseat(self, others)
-	if !ok {
-		return false
-	}
+func (m *member) reseat(ctx context.Context, self roster.Report, change roster.Change) bool {
 	var err error
 	if change.Edit == roster.Promote && self.Stage == roster.Founding {
 		err = m.disk.Keep(m.replica) // the new voter may serve before this member's next round

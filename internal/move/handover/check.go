@@ -64,7 +64,7 @@ func restores(host string, r Record, next fleet.VM) bool {
 		return reclaims(host, r, vm, next)
 	}
 	vm.Sequence, vm.Incarnation = next.Sequence, next.Incarnation
-	plausible := next.Sequence >= next.Permit.Sequence && next.Sequence-next.Permit.Sequence <= MaxDrift
+	plausible := int64(next.Sequence) <= int64(next.Permit.Sequence)+MaxDrift
 	return next == vm && host == vm.Host && plausible && next.Incarnation != r.Incarnation
 }
 
@@ -72,7 +72,7 @@ func restores(host string, r Record, next fleet.VM) bool {
 // the record or the permit bears out.
 func reclaims(host string, r Record, vm, next fleet.VM) bool {
 	highest := int64(next.Sequence) - recoveryStep - restoreJump
-	least := int64(max(r.VM.Sequence, next.Permit.Sequence))
-	most := max(int64(r.VM.Sequence), int64(next.Permit.Sequence)+MaxDrift)
+	least := int64(r.VM.Sequence)
+	most := max(least, int64(next.Permit.Sequence)+MaxDrift)
 	return least <= highest && highest <= most && next == reclaimed(vm, host, r.Incarnation, uint32(highest))
 }

@@ -7,8 +7,9 @@ import "slices"
 // revoked certificates when it does.
 //
 // A seat does not record whose certificate it was taken with. So after each
-// revocation of a member, every other seat must answer a poll, which does check. If
-// one does not, the member leaves, and the store begins again without that seat.
+// revocation of a member, every other seat must answer a poll, which does check. The
+// leader retires a seat that does not. If that is not done in time, as when the revoked
+// member leads, the others leave, and the store begins again without it.
 type Trust struct {
 	revocations int
 	unproven    []Seat
@@ -31,4 +32,14 @@ func (t *Trust) Next(revocations int, self Report, others []Report) (Step, bool)
 		return Step{}, false
 	}
 	return Step{Action: Leave, Reluctant: true, Why: "the member at " + t.unproven[0].Addr.String() + " may be the one whose certificate was revoked"}, true
+}
+
+// Retirement gives the change by which a leader is rid of an unproven seat, if the
+// cluster can spare that seat.
+func (t *Trust) Retirement(leader Report) (Change, bool) {
+	if !leader.Leads || len(t.unproven) != 1 {
+		return Change{}, false
+	}
+	seat, seated := SeatOf(leader.Seats, Report{Addr: t.unproven[0].Addr, Ticket: t.unproven[0].Ticket})
+	return Change{Retire, seat}, seated && (!seat.Voter || voters(leader.Seats) == len(leader.Members))
 }
