@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
@@ -96,7 +97,7 @@ func (g *diskGuest) launch(path string, staged bool) *keeper.Copy {
 	defer tap.Close()
 	spec := g.spec
 	spec.Guest.Disk = path
-	vm, err := keeper.Launch(g.Context(), keeper.Config{Dir: g.dir}, spec, nil, tap, staged)
+	vm, err := keeper.Launch(g.Context(), keeper.Config{Dir: g.dir, GuestDirs: guestfile.Anywhere}, spec, nil, tap, staged)
 	must.Do(g, err)
 	g.Cleanup(func() { vm.Destroy(); vm.Close(); other.Close() })
 	return vm
@@ -336,7 +337,7 @@ func TestAHostWhoseStorageIsStalledRefusesTheGuest(t *testing.T) {
 	there := mountImage(t, g.image)
 	there.stall()
 	g.spec.Guest.Disk = there.path
-	if err := keeper.Admit(g.spec); err == nil || !strings.Contains(err.Error(), "has not answered") {
+	if err := keeper.Admit(g.spec, guestfile.Anywhere); err == nil || !strings.Contains(err.Error(), "has not answered") {
 		t.Errorf("got %v", err)
 	}
 }

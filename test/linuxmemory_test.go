@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -39,7 +40,7 @@ func TestEveryByteOfALinuxGuestMatchesTwentyTimes(t *testing.T) {
 	defer tap.Close()
 	defer other.Close()
 	launch := func(staged bool) *keeper.Copy {
-		vm, err := keeper.Launch(t.Context(), keeper.Config{Dir: dir}, spec, nil, tap, staged)
+		vm, err := keeper.Launch(t.Context(), keeper.Config{Dir: dir, GuestDirs: guestfile.Anywhere}, spec, nil, tap, staged)
 		must.Do(t, err)
 		t.Cleanup(func() { vm.Destroy(); vm.Close() })
 		return vm

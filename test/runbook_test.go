@@ -26,6 +26,11 @@ func TestTheRunbooksCuresForHosts(t *testing.T) {
 	followRunbook(t, "hosts.sh", "")
 }
 
+func TestTheRunbookForAHostThatIsBrokenInto(t *testing.T) {
+	reserve(t, 3, 2*fleet.GiB)
+	followRunbook(t, "breakin.sh", "")
+}
+
 // countingGuest keeps a count of its boots in the disk's first sector, and a count
 // of its ticks in the second.
 const countingGuest = `

@@ -31,6 +31,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/priority"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
@@ -42,6 +43,9 @@ type Config struct {
 	Memory       fleet.Bytes
 	Link, Uplink fleet.Rate
 	Reflectors   []netip.Addr
+
+	// GuestDirs are the only places from which guests' files are opened.
+	GuestDirs guestfile.Dirs
 
 	// Run is a directory that need not outlive the host's uptime.
 	Run string
@@ -90,7 +94,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	// Nobody is answered before every copy is accounted for: "I hold no such copy" must be true.
 	mover, err := startMover(ctx, node.Identity, localvm.Config{
 		Self: self, Records: localvm.Records{Ledger: store}, Network: kernelNetwork{kernel}, Routes: routes, Log: node.Log,
-		Keepers: keeper.Config{Dir: keepersDir, Witness: hooks.WitnessDir()}, ExternalsDir: externalsDir,
+		Keepers: keeper.Config{Dir: keepersDir, Witness: hooks.WitnessDir(), GuestDirs: config.GuestDirs}, ExternalsDir: externalsDir,
 		Observe: func(e trace.Event) {
 			metrics.observe(e)
 			phases.observe(e)
@@ -113,7 +117,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 
 	mux := http.NewServeMux()
 	mux.Handle(agentv1.NewAgentServiceHandler(&api{
-		self: self.Name, vms: mover.vms, sender: mover.sender, records: localvm.Records{Ledger: store},
+		self: self.Name, vms: mover.vms, sender: mover.sender, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs,
 		registration: registration, kernel: kernel, metrics: metrics, log: node.Log,
 	}))
 	return node.Serve(ctx, fleet.AgentPort, daemon.Only(mux, pki.Controller))

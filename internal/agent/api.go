@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
@@ -27,6 +28,7 @@ type api struct {
 	vms          *localvm.Host
 	sender       *source.Sender
 	records      localvm.Records
+	guestDirs    guestfile.Dirs
 	registration *registration
 	kernel       *forwarder.Forwarder
 	metrics      *metrics
@@ -168,7 +170,7 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 		if err != nil {
 			return reply[agentv1.AdmitResponse](nil, err)
 		}
-		if err := keeper.Admit(record.VM.Spec); err != nil {
+		if err := keeper.Admit(record.VM.Spec, a.guestDirs); err != nil {
 			obstacles[name] = err.Error()
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
 func init() { verbs = append(verbs, agentCommand) }
@@ -29,6 +30,7 @@ func agentCommand() *cobra.Command {
 	flags.Var(rateValue(&config.Uplink), "uplink", "the rate of the rack's uplink, if that can be the bottleneck")
 	flags.Var((*daemon.Addrs)(&config.Reflectors), "reflectors", "the pair of reflectors that serves this host")
 	flags.StringVar(&config.Run, "run", "/run/ferry", "a `directory` for runtime state, which must last until the host reboots")
+	flags.StringSliceVar((*[]string)(&config.GuestDirs), "guest-dirs", guestfile.Default, "the only `directories` from which guests' disks, kernels and initrds are opened")
 	flags.StringVar(&config.Rehearsal.Witness, "witness", "", "for rehearsals: a `directory` where hypervisors record when their VMs ran")
 	flags.StringVar(&config.Rehearsal.Observer, "observer", "", "for rehearsals: a local `socket` that is told of every phase of every move")
 	hold := flags.StringSlice("hold", nil, "for rehearsals: the `phases` at which a move waits for the observer")
@@ -39,6 +41,8 @@ func agentCommand() *cobra.Command {
 			return badInput(errors.New("no reflectors are named; pass --reflectors ADDR,ADDR"))
 		case config.Memory > 0 && config.Rack == "":
 			return badInput(errors.New("a host that takes VMs must be in a rack; pass --rack NAME"))
+		case config.GuestDirs.Check() != nil:
+			return badInput(config.GuestDirs.Check())
 		case config.Link <= 0:
 			return badInput(fmt.Errorf("--link is %v; give the host's real rate, such as 10Gbit", config.Link.Bits()))
 		}

@@ -38,6 +38,7 @@ cordon it: the store accepts those changes only from a cordoned host.`,
 	flags.StringVar(&node.Rack, "rack", "", "the `name` of the host's rack")
 	flags.StringVar(&node.Memory, "memory", "", "the `size` of the host's memory that VMs may use")
 	flags.StringVar(&node.Link, "link", "", "the `rate` of the host's link (default 10Gbit)")
+	flags.StringSliceVar((*[]string)(&node.GuestDirs), "guest-dirs", nil, "the only `directories` from which the host opens guests' files (default /var/lib/ferry/guests)")
 	flags.StringVar(&node.Uplink, "uplink", "", "the `rate` of the rack's uplink, if that can be the bottleneck")
 	dir := flags.String("dir", "", "the `directory` to write into (default: /etc/ferry, or for a person ~/.config/ferry)")
 	return asLocal(cmd, func(cmd *cobra.Command, c *console, args []string) error {

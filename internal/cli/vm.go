@@ -43,7 +43,7 @@ func vmCreateCommand() *cobra.Command {
 Repeating the command is safe. A VM that already runs is left alone, and a lost VM
 is booted again. Exit code 0 means that every VM is running.`,
 		Example: `  ferry vm create web --count 8 --memory 256MiB --dirty-rate 20MB/s --at r0
-  ferry vm create db --memory 4GiB --cpus 2 --disk /srv/images/db.img --tenant acme`,
+  ferry vm create db --memory 4GiB --cpus 2 --disk /var/lib/ferry/guests/db.img --tenant acme`,
 		Args: cobra.ExactArgs(1),
 	}
 	spec, policy := specFlags(cmd.Flags()), policyFlags(cmd.Flags())

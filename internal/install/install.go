@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
 // Where the files belong on their machine.
@@ -127,6 +128,8 @@ type Node struct {
 	Memory string `yaml:"memory,omitempty"`
 	Link   string `yaml:"link,omitempty"`
 	Uplink string `yaml:"uplink,omitempty"`
+
+	GuestDirs guestfile.Dirs `yaml:"guest-dirs,flow,omitempty"`
 }
 
 // settings is a configuration file. Its keys are the daemon's flags.

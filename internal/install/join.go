@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -150,6 +151,9 @@ func (j *Join) keepSettings() error {
 func (n *Node) fillFrom(other Node) {
 	n.Addr, n.Rack, n.Memory = cmp.Or(n.Addr, other.Addr), cmp.Or(n.Rack, other.Rack), cmp.Or(n.Memory, other.Memory)
 	n.Link, n.Uplink = cmp.Or(n.Link, other.Link), cmp.Or(n.Uplink, other.Uplink)
+	if n.GuestDirs == nil {
+		n.GuestDirs = other.GuestDirs
+	}
 }
 
 // nodeOf writes a host's record as settings, without rounding.
@@ -179,13 +183,13 @@ func addressFacing(other netip.Addr) (netip.Addr, error) {
 
 func (n Node) check() error {
 	switch {
-	case n.Role != pki.Host && n.Rack+n.Memory+n.Link+n.Uplink != "":
-		return fmt.Errorf("the token is for a %s, and only a host takes --rack, --memory, --link and --uplink", n.Role)
+	case n.Role != pki.Host && n.Rack+n.Memory+n.Link+n.Uplink+strings.Join(n.GuestDirs, "") != "":
+		return fmt.Errorf("the token is for a %s, and only a host takes --rack, --memory, --link, --uplink and --guest-dirs", n.Role)
 	case (n.Memory == "") != (n.Rack == ""):
 		return errors.New("a host that runs VMs needs both --rack and --memory; a gateway, which runs none, needs neither, or --memory 0")
 	}
 	_, memory := fleet.ParseBytes(cmp.Or(n.Memory, "0"))
 	_, link := fleet.ParseRate(cmp.Or(n.Link, "0"))
 	_, uplink := fleet.ParseRate(cmp.Or(n.Uplink, "0"))
-	return errors.Join(memory, link, uplink)
+	return errors.Join(memory, link, uplink, n.GuestDirs.Check())
 }

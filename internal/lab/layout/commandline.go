@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
 // CommandLine is how an operator would start the node's daemon, followed by the
@@ -29,7 +30,8 @@ func (l *Layout) CommandLine(n Node) []string {
 	case pki.Host:
 		args[0] = "agent"
 		args = append(args, "--rack", cmp.Or(n.Rack, record.OwnRack), "--memory", fmt.Sprintf("%dKiB", n.memory/fleet.KiB),
-			"--link", megabits(cmp.Or(n.Link, l.Scenario.Fleet.HostLink)), "--reflectors", list(l.Reflectors), "--run", n.RunDir())
+			"--link", megabits(cmp.Or(n.Link, l.Scenario.Fleet.HostLink)), "--reflectors", list(l.Reflectors), "--run", n.RunDir(),
+			"--guest-dirs", strings.Join(guestfile.Anywhere, ","))
 		if n.Rack != "" {
 			args = append(args, "--uplink", megabits(l.Scenario.Fleet.RackUplink))
 		}

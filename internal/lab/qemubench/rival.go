@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
 )
@@ -116,7 +117,7 @@ func (g *guest) uri() qemu.Object {
 // start gives QEMU what it likes best: private memory in huge pages, and the TAP itself.
 // The memory is touched beforehand, for the reason that a lab warms Ferry's.
 func (g *guest) start(h *host, tuning Tuning, more ...string) (*qemu.Monitor, error) {
-	c := qemu.NewCommandLine(g.spec)
+	c := qemu.NewCommandLine(g.spec, guestfile.Anywhere)
 	tap, noTAP := h.newTAP(g.spec.Name)
 	socket, noMonitor := c.AddMonitor()
 	if err := errors.Join(c.Err(), noTAP, noMonitor); err != nil {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -22,7 +23,7 @@ import (
 // A Backend is one kind of hypervisor.
 type Backend struct {
 	// Admit says why this host cannot run a VM, or returns nil. It starts nothing.
-	Admit func(fleet.Spec) error
+	Admit func(fleet.Spec, guestfile.Dirs) error
 
 	Costs func(fleet.Spec) Costs
 
@@ -41,6 +42,9 @@ type Machine struct {
 	Spec    fleet.Spec
 	Staged  bool   // leave the memory untouched: it is about to be copied in
 	Witness string // the directory that records when the guest ran, if any
+
+	// GuestDirs are the only places from which the guest's files may be opened.
+	GuestDirs guestfile.Dirs
 
 	TAP *os.File `json:"-"`
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
 	"github.com/tallowmere/ferry/internal/vm/standin"
@@ -16,7 +17,7 @@ var backends = map[fleet.Hypervisor]hypervisor.Backend{
 }
 
 // Admit says why this host cannot run a VM, or returns nil. It starts nothing.
-func Admit(spec fleet.Spec) error {
+func Admit(spec fleet.Spec, dirs guestfile.Dirs) error {
 	if spec.Memory <= 0 || spec.Memory%fleet.PageSize != 0 {
 		return fmt.Errorf("%s has %d bytes of memory, which is not a whole number of pages", spec.Name, spec.Memory)
 	}
@@ -24,7 +25,7 @@ func Admit(spec fleet.Spec) error {
 	if !known {
 		return fmt.Errorf("%s needs the hypervisor %q, which this agent does not have", spec.Name, spec.Hypervisor)
 	}
-	return backend.Admit(spec)
+	return backend.Admit(spec, dirs)
 }
 
 // Costs are what the hypervisor of an admitted VM adds to the silence of a move.

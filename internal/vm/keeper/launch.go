@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/cgroup"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -23,18 +24,21 @@ import (
 type Config struct {
 	Dir     string // holds the keepers' sockets; only the agent may enter it
 	Witness string // if set, hypervisors record here when their guests ran
+
+	// GuestDirs are the only places from which guests' files may be opened.
+	GuestDirs guestfile.Dirs
 }
 
 // Launch starts a keeper and its hypervisor. A staged copy has untouched holes
 // for memory; any other has booted and is running. The caller still owns tap.
 // If ctx ends first, the copy is killed.
 func Launch(ctx context.Context, config Config, spec fleet.Spec, label []byte, tap *os.File, staged bool) (*Copy, error) {
-	if err := Admit(spec); err != nil {
+	if err := Admit(spec, config.GuestDirs); err != nil {
 		return nil, err
 	}
 	socket := filepath.Join(config.Dir, rand.Text()[:10]+socketSuffix)
 	c, err := launch(ctx, tap, order{
-		Machine: hypervisor.Machine{Spec: spec, Staged: staged, Witness: config.Witness},
+		Machine: hypervisor.Machine{Spec: spec, Staged: staged, Witness: config.Witness, GuestDirs: config.GuestDirs},
 		Label:   label,
 		Socket:  socket,
 	})

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -155,7 +156,7 @@ func TestAnImageHasOneVMAtATime(t *testing.T) {
 	defer os.RemoveAll(second)
 	wantInUse := func() {
 		t.Helper()
-		if _, err := Launch(t.Context(), Config{Dir: second}, spec, nil, os.Stdin, false); err == nil || !strings.Contains(err.Error(), "is in use") {
+		if _, err := Launch(t.Context(), Config{Dir: second, GuestDirs: guestfile.Anywhere}, spec, nil, os.Stdin, false); err == nil || !strings.Contains(err.Error(), "is in use") {
 			t.Errorf("booting a second VM from the image gave %v", err)
 		}
 		if out, _ := exec.Command("qemu-io", "-f", "raw", "-c", "write 4k 4k", spec.Guest.Disk).CombinedOutput(); !bytes.Contains(out, []byte("lock")) {
@@ -278,6 +279,33 @@ func TestFramesThatAGuestHasNotReceivedGoWithItsDevices(t *testing.T) {
 	}
 }
 
+// The check at admission is for a clear answer. The one that counts is made as the
+// file is opened, since a link could be planted between the two.
+func TestQEMUGetsNoFileFromOutsideTheGuestDirectories(t *testing.T) {
+	spec := counting(t)
+	secret := filepath.Join(t.TempDir(), "secret")
+	must.Do(t, os.WriteFile(secret, make([]byte, fleet.MiB), 0o644))
+	dirs := guestfile.Dirs{filepath.Dir(spec.Guest.Disk)}
+	link := filepath.Join(dirs[0], "planted")
+	must.Do(t, os.Symlink(secret, link))
+
+	sockets := must.Get(os.MkdirTemp("", "keeper")) // a test's name would not fit in a socket's path
+	defer os.RemoveAll(sockets)
+
+	for name, file := range map[string]*string{"disk": &spec.Guest.Disk, "kernel": &spec.Guest.Kernel, "initrd": &spec.Guest.Initrd} {
+		honest := *file
+		*file = link
+		if err := Admit(spec, dirs); err == nil || !strings.Contains(err.Error(), "is outside") {
+			t.Errorf("admitting the %s: %v", name, err)
+		}
+		unchecked := order{Machine: hypervisor.Machine{Spec: spec, GuestDirs: dirs}, Socket: filepath.Join(sockets, name+socketSuffix)}
+		if _, err := launch(t.Context(), os.Stdin, unchecked); err == nil || !strings.Contains(err.Error(), "is outside") {
+			t.Errorf("opening the %s: %v", name, err)
+		}
+		*file = honest
+	}
+}
+
 func TestGuestsThatAHostRefuses(t *testing.T) {
 	tests := []struct {
 		want string
@@ -290,12 +318,13 @@ func TestGuestsThatAHostRefuses(t *testing.T) {
 		{"with its version", func(g *fleet.Guest) { g.Machine = "q35" }},
 		{"requested feature", func(g *fleet.Guest) { g.CPU = "Icelake-Server" }},
 		{"differs from host to host", func(g *fleet.Guest) { g.CPU = "host" }},
+		{"may not have a romfile", func(g *fleet.Guest) { g.Devices = "virtio-rng-pci,romfile=/etc/passwd" }},
 		{"vfio-pci cannot be tracked", func(g *fleet.Guest) { g.Devices = "pvpanic vfio-pci,host=01:00.0" }},
 	}
 	for _, test := range tests {
 		spec := counting(t)
 		test.edit(&spec.Guest)
-		if err := Admit(spec); err == nil || !strings.Contains(err.Error(), test.want) {
+		if err := Admit(spec, guestfile.Anywhere); err == nil || !strings.Contains(err.Error(), test.want) {
 			t.Errorf("got %v, want %q", err, test.want)
 		}
 	}

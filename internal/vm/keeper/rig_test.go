@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
@@ -62,7 +63,7 @@ func newRig(t testing.TB) (*rig, *os.File) {
 	dir, err := os.MkdirTemp("", "keeper") // a test's name would not fit in a socket's path
 	must.Do(t, err)
 
-	r := &rig{TB: t, config: Config{Dir: dir, Witness: dir}, wire: ends[0]}
+	r := &rig{TB: t, config: Config{Dir: dir, Witness: dir, GuestDirs: guestfile.Anywhere}, wire: ends[0]}
 	t.Cleanup(func() {
 		if r.Copy != nil {
 			r.Close()

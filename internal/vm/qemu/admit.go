@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
@@ -34,8 +35,8 @@ var (
 )
 
 // Admit says why this host cannot run a guest, or returns nil.
-func Admit(spec fleet.Spec) error {
-	if err := errors.Join(Check(spec), checkHost(spec.Guest)); err != nil {
+func Admit(spec fleet.Spec, dirs guestfile.Dirs) error {
+	if err := errors.Join(Check(spec), checkHost(spec.Guest, dirs)); err != nil {
 		return fmt.Errorf("%s cannot run here: %w", spec.Name, err)
 	}
 	return nil
@@ -47,6 +48,9 @@ func Check(spec fleet.Spec) error {
 	for device := range strings.FieldsSeq(g.Devices) {
 		if kind, _, _ := strings.Cut(device, ","); !slices.Contains(trackable, kind) || strings.Contains(device, "driver=") {
 			return fmt.Errorf("writes by the device %s cannot be tracked; those of %s can", kind, strings.Join(trackable, ", "))
+		}
+		if strings.Contains(device, "romfile") { // the only option of those devices that names a file
+			return fmt.Errorf("the device %s may not have a romfile, which QEMU would read from anywhere on the host", device)
 		}
 	}
 	switch model, _, _ := strings.Cut(g.CPU, ","); {
@@ -60,18 +64,17 @@ func Check(spec fleet.Spec) error {
 	return nil
 }
 
-func checkHost(g fleet.Guest) error {
+func checkHost(g fleet.Guest, dirs guestfile.Dirs) error {
 	for _, path := range []string{g.Kernel, g.Initrd} {
-		switch info, err := os.Stat(path); {
-		case path == "":
-		case err != nil:
-			return fmt.Errorf("%w (the file must be at that path on every host)", err)
-		case info.Mode()&0o004 == 0:
-			return fmt.Errorf("QEMU does not run as root, and cannot read %s; try chmod o+r", path)
+		if path == "" {
+			continue
+		}
+		if err := checkBootFile(dirs, path); err != nil {
+			return err
 		}
 	}
 	if g.Disk != "" {
-		if err := disk.Check(g.Disk); err != nil {
+		if err := disk.Check(dirs, g.Disk); err != nil {
 			return err
 		}
 	}
@@ -79,6 +82,22 @@ func checkHost(g fleet.Guest) error {
 		return fmt.Errorf("the guest runs under KVM, which needs a CPU with vmx or svm, and %s open to its group", kvmDevice)
 	}
 	return probePlatform(g)
+}
+
+// checkBootFile says why QEMU could not be given a kernel or an initrd.
+func checkBootFile(dirs guestfile.Dirs, path string) error {
+	file, err := dirs.Open(path, os.O_RDONLY)
+	if errors.As(err, new(*os.PathError)) {
+		return fmt.Errorf("%w (the file must be at that path on every host)", err)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err == nil && info.Mode()&0o004 == 0 {
+		return fmt.Errorf("QEMU does not run as root, and cannot read %s; try chmod o+r", path)
+	}
+	return err
 }
 
 // workingPlatforms holds the platforms that have been seen to work.

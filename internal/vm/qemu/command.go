@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
 // Program is the QEMU that is run, from the PATH.
@@ -36,7 +37,7 @@ func platform(g fleet.Guest) []string {
 // NewCommandLine describes the guest's machine, stopped, with its console on
 // standard output. The caller adds a memory backend "ram", a netdev "net", a
 // monitor, and the disk if there is one.
-func NewCommandLine(spec fleet.Spec) *CommandLine {
+func NewCommandLine(spec fleet.Spec, dirs guestfile.Dirs) *CommandLine {
 	g := spec.Guest
 	c := &CommandLine{Cmd: exec.Command(Program, platform(g)...)}
 	c.Add("-name", spec.Name, "-S", "-serial", "stdio", "-m", fmt.Sprint(int64(spec.Memory), "B"), "-machine", "memory-backend=ram")
@@ -49,10 +50,10 @@ func NewCommandLine(spec fleet.Spec) *CommandLine {
 	}
 	if g.Kernel != "" {
 		mask := net.IP(net.CIDRMask(fleet.TenantPrefix.Bits(), 32))
-		c.Add("-kernel", c.open(g.Kernel), "-append", fmt.Sprintf("ip=%v:::%v::eth0:off %s", spec.IP, mask, g.Cmdline))
+		c.Add("-kernel", c.open(dirs, g.Kernel), "-append", fmt.Sprintf("ip=%v:::%v::eth0:off %s", spec.IP, mask, g.Cmdline))
 	}
 	if g.Initrd != "" {
-		c.Add("-initrd", c.open(g.Initrd))
+		c.Add("-initrd", c.open(dirs, g.Initrd))
 	}
 	return c
 }
@@ -70,8 +71,8 @@ func (c *CommandLine) Pass(file *os.File) int {
 func (c *CommandLine) Err() error { return c.err }
 
 // open passes a file for reading, and returns a path by which QEMU can find it.
-func (c *CommandLine) open(path string) string {
-	file, err := os.Open(path)
+func (c *CommandLine) open(dirs guestfile.Dirs, path string) string {
+	file, err := dirs.Open(path, os.O_RDONLY)
 	if c.err == nil {
 		c.err = err
 	}

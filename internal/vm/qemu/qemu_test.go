@@ -148,7 +148,7 @@ func TestAnOldQEMUIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	must.Do(t, os.WriteFile(filepath.Join(dir, Program), []byte("#!/bin/sh\necho QEMU 6.2.0 monitor"), 0o755))
 	t.Setenv("PATH", dir)
-	if err := Admit(fleet.Spec{Guest: fleet.DefaultGuest}); err == nil || !strings.Contains(err.Error(), "upgrade it to 7.2") {
+	if err := Admit(fleet.Spec{Guest: fleet.DefaultGuest}, nil); err == nil || !strings.Contains(err.Error(), "upgrade it to 7.2") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -31,7 +31,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 		return nil, fmt.Errorf("make QEMU's network: %w", err)
 	}
 	if path := m.Spec.Guest.Disk; path != "" {
-		if d.disk, err = disk.Open(path, m.Staged); err != nil {
+		if d.disk, err = disk.Open(m.GuestDirs, path, m.Staged); err != nil {
 			return nil, err
 		}
 	}
@@ -94,7 +94,7 @@ func (d *driver) start(m hypervisor.Machine) error {
 
 // spawn leaves QEMU traced and stopped at its first instruction.
 func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, err error) {
-	c := NewCommandLine(m.Spec)
+	c := NewCommandLine(m.Spec, m.GuestDirs)
 	defer func() { ipc.CloseAll(c.ExtraFiles) }()
 	lend := func(fd int) int {
 		duplicate, _ := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0) // QEMU will complain

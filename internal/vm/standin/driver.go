@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/standin/guest"
@@ -41,7 +42,7 @@ type (
 )
 
 // Admit says what is wrong with a stand-in's spec, or returns nil.
-func Admit(spec fleet.Spec) error {
+func Admit(spec fleet.Spec, _ guestfile.Dirs) error {
 	if !spec.IP.Is4() {
 		return fmt.Errorf("%s cannot run: a stand-in needs an IPv4 address", spec.Name)
 	}

@@ -24,6 +24,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
 // A Disk is one copy's use of an image. It lasts as long as its process.
@@ -51,8 +53,8 @@ const (
 
 // Open opens and locks an image. A copy that is about to boot must be the image's only
 // user. A staged copy shares the lock with its source, and cannot write until AllowWrites.
-func Open(path string, staged bool) (*Disk, error) {
-	image, err := openImage(path)
+func Open(dirs guestfile.Dirs, path string, staged bool) (*Disk, error) {
+	image, err := openImage(dirs, path)
 	if err != nil {
 		return nil, err
 	}

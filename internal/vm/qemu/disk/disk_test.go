@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
 // Real guests use this package in test/linuxdisk_test.go, on storage that stalls.
@@ -28,7 +29,7 @@ func qemuImg(t *testing.T, args ...string) {
 func openRaw(t *testing.T, contents []byte, staged bool) (d *Disk, sector []byte) {
 	path := filepath.Join(t.TempDir(), "disk")
 	must.Do(t, os.WriteFile(path, contents, 0o600))
-	d, err := Open(path, staged)
+	d, err := Open(guestfile.Anywhere, path, staged)
 	must.Do(t, err)
 	sector, err = alignedBuffer(int(d.image.alignment))
 	must.Do(t, err)
@@ -58,7 +59,7 @@ func TestImagesThatAreRefused(t *testing.T) {
 		"pipe":          "a regular file or a block device",
 		"/dev/null":     "a regular file or a block device",
 	} {
-		if err := Check(path); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+		if err := Check(guestfile.Anywhere, must.Get(filepath.Abs(path))); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", path, err, want)
 		}
 	}

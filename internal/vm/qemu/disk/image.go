@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
 // A Format is decided by an image's name. It is never guessed from the contents, which
@@ -32,10 +34,10 @@ type image struct {
 }
 
 // Check says why this host cannot serve an image, or returns nil. It takes no lock.
-func Check(path string) error {
+func Check(dirs guestfile.Dirs, path string) error {
 	checked := make(chan error, 1)
 	go func() { // which cannot be interrupted, and outlives the call if the storage is stalled
-		image, err := openImage(path)
+		image, err := openImage(dirs, path)
 		if err == nil {
 			err = image.file.Close()
 		}
@@ -49,21 +51,19 @@ func Check(path string) error {
 	}
 }
 
-func openImage(path string) (*image, error) {
-	// Merely opening some other devices has an effect.
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() && info.Mode().Type() != os.ModeDevice {
-		return nil, fmt.Errorf("the disk %s must be a regular file or a block device", path)
-	}
-	fd, err := unix.Open(path, unix.O_RDWR|unix.O_DIRECT|unix.O_DSYNC|unix.O_CLOEXEC, 0)
+func openImage(dirs guestfile.Dirs, path string) (*image, error) {
+	file, err := dirs.Open(path, unix.O_RDWR|unix.O_DIRECT|unix.O_DSYNC)
 	switch {
-	case err == unix.EINVAL:
+	case errors.Is(err, unix.EINVAL):
 		return nil, fmt.Errorf("the disk %s does not support O_DIRECT, without which a moved guest could read stale data; put the image on a file system that does, such as NFS", path)
-	case errors.Is(err, os.ErrPermission), err == unix.EROFS:
-		return nil, fmt.Errorf("open the disk %s for writing: %w (the agent's user must be able to write it: on NFS, export it with no_root_squash, or give the image to the export's anonymous user)", path, err)
+	case errors.Is(err, os.ErrPermission), errors.Is(err, unix.EROFS):
+		return nil, fmt.Errorf("the disk cannot be written: %w (the agent's user must be able to write it: on NFS, export it with no_root_squash, or give the image to the export's anonymous user)", err)
+	case errors.As(err, new(*os.PathError)):
+		return nil, fmt.Errorf("%w (the disk must be on storage that every host sees)", err)
 	case err != nil:
-		return nil, fmt.Errorf("open the disk %s: %w (the image must be on storage that every host sees)", path, err)
+		return nil, fmt.Errorf("the disk %w", err)
 	}
-	i := &image{file: os.NewFile(uintptr(fd), path), format: Raw}
+	i := &image{file: file, format: Raw}
 	if err := i.inspect(); err != nil {
 		i.file.Close()
 		return nil, fmt.Errorf("the disk %s cannot be used: %w", path, err)

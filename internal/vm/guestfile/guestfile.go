@@ -1,0 +1,88 @@
+// Package guestfile opens a guest's disk, kernel and initrd, but only inside the
+// directories that the host's operator has set aside for guests.
+//
+// The agent runs as root, and a VM's record may name any path. Those directories
+// are often shared storage, where another host can plant a symbolic link. So the
+// check is made on the file that a path leads to, and that same file is opened.
+package guestfile
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Dirs lists the directories that may hold guests' files. An entry may also be a
+// single file or block device. The empty list allows nothing.
+type Dirs []string
+
+var (
+	// Default is what an agent allows unless it is told otherwise.
+	Default = Dirs{"/var/lib/ferry/guests"}
+
+	// Anywhere is for rehearsals, in which one user owns every host.
+	Anywhere = Dirs{"/"}
+)
+
+// Open opens a regular file or a block device, with the flags of open(2). A
+// failure of the system call is returned as an *os.PathError.
+func (d Dirs) Open(path string, flags int) (*os.File, error) {
+	if !filepath.IsAbs(path) {
+		return nil, fmt.Errorf("%s must be an absolute path", path)
+	}
+	// O_PATH finds the file without opening it, which for some devices has an effect.
+	// The links in /proc could lead into another mount namespace, whose paths mislead.
+	found, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_MAGICLINKS})
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	defer unix.Close(found)
+	handle := fmt.Sprint("/proc/self/fd/", found)
+	target, err := os.Readlink(handle)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(d, func(dir string) bool { return holds(dir, target) }) {
+		subject := path
+		if target != path {
+			subject = fmt.Sprintf("%s leads to %s, which", path, target)
+		}
+		return nil, fmt.Errorf("%s is outside this host's directories for guests (%s); move the file there, or add its directory to guest-dirs in the agent's configuration",
+			subject, strings.Join(d, ", "))
+	}
+
+	var status unix.Stat_t
+	if err := unix.Fstat(found, &status); err != nil {
+		return nil, &os.PathError{Op: "stat", Path: path, Err: err}
+	}
+	if kind := status.Mode & unix.S_IFMT; kind != unix.S_IFREG && kind != unix.S_IFBLK {
+		return nil, fmt.Errorf("%s must be a regular file or a block device", path)
+	}
+	fd, err := unix.Open(handle, flags|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(fd), path), nil
+}
+
+// holds reports whether target, which has no symbolic links, is dir or lies under it.
+func holds(dir, target string) bool {
+	dir, err := filepath.EvalSymlinks(dir)
+	if err != nil {
+		return false
+	}
+	relative, err := filepath.Rel(dir, target)
+	return err == nil && filepath.IsLocal(relative)
+}
+
+// Check fails unless every entry is an absolute path. They need not exist yet.
+func (d Dirs) Check() error {
+	if i := slices.IndexFunc(d, func(dir string) bool { return !filepath.IsAbs(dir) }); i >= 0 {
+		return fmt.Errorf("--guest-dirs takes absolute paths, and %q is not one", d[i])
+	}
+	return nil
+}
