@@ -1,0 +1,255 @@
+package replica_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/store/replica"
+	"github.com/tallowmere/ferry/internal/store/roster"
+	"github.com/tallowmere/ferry/internal/store/storetest"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// A member is one machine's disk and address. Its replicas are real etcds on loopback.
+type member struct {
+	replica.Disk
+	t    *testing.T
+	seat roster.Seat
+}
+
+func newMember(t *testing.T, authority *pki.Authority) *member {
+	certs := t.TempDir()
+	must.Do(t, authority.Issue(certs, pki.Store, "store"))
+	disk := replica.Disk{Dir: t.TempDir(), Certs: certs, Identity: must.Get(pki.Load(certs))}
+	return &member{Disk: disk, t: t, seat: roster.Seat{Addr: storetest.Loopback(), Ticket: "first"}}
+}
+
+func soleMember(t *testing.T) *member {
+	t.Parallel()
+	return newMember(t, must.Get(pki.NewAuthority()))
+}
+
+// A running replica is stopped when its test ends, unless the test stops it first.
+type running struct {
+	*replica.Replica
+	t    *testing.T
+	stop func()
+}
+
+func (m *member) track(r *replica.Replica, err error) running {
+	must.Do(m.t, err)
+	stop := sync.OnceFunc(r.Stop)
+	m.t.Cleanup(stop)
+	return running{r, m.t, stop}
+}
+
+// found starts a cluster of one, with records written as "key=value".
+func (m *member) found(epoch int64, records ...string) running {
+	var initial []*ledgerv1.Record
+	for _, record := range records {
+		key, value, _ := strings.Cut(record, "=")
+		initial = append(initial, &ledgerv1.Record{Key: key, Value: []byte(value)})
+	}
+	m.seat.Ticket, m.seat.Voter = fmt.Sprint("ticket", epoch), true
+	return m.track(m.Found(m.t.Context(), roster.Cluster{Incarnation: fmt.Sprint("incarnation", epoch), Epoch: epoch}, m.seat, initial))
+}
+
+// salvaged is what a stopped member's disk holds, as "key=value key=value".
+func (m *member) salvaged() string { return describe(must.Get(m.Records(m.t.Context()))) }
+
+func describe(records []*ledgerv1.Record) string {
+	texts := make([]string, len(records))
+	for i, record := range records {
+		texts[i] = record.Key + "=" + string(record.Value)
+	}
+	return strings.Join(texts, " ")
+}
+
+func swap(key, old, value string) *ledgerv1.Change {
+	return &ledgerv1.Change{Old: &ledgerv1.Record{Key: key, Value: []byte(old)}, Value: []byte(value)}
+}
+
+// write reports whether the changes were made.
+func (r running) write(changes ...*ledgerv1.Change) bool {
+	return must.Get(r.Write(r.t.Context(), changes)) == nil
+}
+
+func (r running) read(keys ...string) []*ledgerv1.Record {
+	return must.Get(r.Read(r.t.Context(), keys)).Records
+}
+
+func TestAWriteIsMadeWhollyOrNotAtAll(t *testing.T) {
+	r := soleMember(t).found(1, "a=1", "b=1")
+	onlyCompared := &ledgerv1.Change{Old: &ledgerv1.Record{Key: "b", Value: []byte("1")}}
+	steps := []struct {
+		story   string
+		changes []*ledgerv1.Change
+		made    bool
+		want    string
+	}{
+		{"the old value matches", []*ledgerv1.Change{swap("a", "1", "2")}, true, "a=2 b=1 c="},
+		{"one of two does not", []*ledgerv1.Change{swap("a", "2", "3"), swap("b", "0", "3")}, false, "a=2 b=1 c="},
+		{"a key that exists is expected to be absent", []*ledgerv1.Change{swap("a", "", "3")}, false, "a=2 b=1 c="},
+		{"an absent key is expected to exist", []*ledgerv1.Change{swap("c", "1", "3")}, false, "a=2 b=1 c="},
+		{"an absent key is created", []*ledgerv1.Change{swap("c", "", "1")}, true, "a=2 b=1 c=1"},
+		{"a change with no value only compares", []*ledgerv1.Change{swap("a", "2", "3"), onlyCompared}, true, "a=3 b=1 c=1"},
+		{"an empty value deletes", []*ledgerv1.Change{swap("c", "1", "")}, true, "a=3 b=1 c="},
+		{"a deleted key can be created again", []*ledgerv1.Change{swap("c", "", "2")}, true, "a=3 b=1 c=2"},
+	}
+	for _, step := range steps {
+		if made, got := r.write(step.changes...), describe(r.read("a", "b", "c")); made != step.made || got != step.want {
+			t.Fatalf("%s: made is %v and the records are %s, want %v and %s", step.story, made, got, step.made, step.want)
+		}
+	}
+	if found := must.Get(r.Write(t.Context(), []*ledgerv1.Change{swap("a", "1", "9")})); describe(found.Records) != "a=3" || found.Incarnation != "incarnation1" {
+		t.Errorf("a write that fails should return what is in its way, and returned %v", found)
+	}
+}
+
+func TestALateDuplicateFailsOnItsRevisionThoughTheValueIsBack(t *testing.T) {
+	r := soleMember(t).found(1, "host=open")
+	cordon := &ledgerv1.Change{Old: r.read("host")[0], Value: []byte("cordoned")}
+	if !r.write(cordon) || !r.write(swap("host", "cordoned", "open")) {
+		t.Fatal("a write with the right revision or value failed")
+	}
+	if r.write(cordon) {
+		t.Error("the duplicate was applied")
+	}
+}
+
+func TestAScanSeesOneRevisionAcrossItsPages(t *testing.T) {
+	const count = 10_000 // more than two pages, and with these values more than one founding write
+	var want []string
+	for i := range count {
+		want = append(want, fmt.Sprintf("vm/%05d=%0200d", i, i))
+	}
+	r := soleMember(t).found(1, append([]string{"host/a=1", "vm0=1"}, want...)...)
+	revision := must.Get(r.Read(t.Context(), nil)).Revision
+
+	var got []*ledgerv1.Record
+	pages := 0
+	must.Do(t, r.Scan(t.Context(), "vm/", revision, func(page []*ledgerv1.Record) error {
+		got, pages = append(got, page...), pages+1
+		r.write(swap(fmt.Sprint("vm/added-during-page-", pages), "", "1"))
+		return nil
+	}))
+	if pages < 2 || describe(got) != strings.Join(want, " ") {
+		t.Errorf("the scan gave %d records in %d pages, want the %d that there were at first", len(got), pages, count)
+	}
+}
+
+func TestEveryConfirmedWriteIsSalvagedAfterACrash(t *testing.T) {
+	m := soleMember(t)
+	r := m.found(1, "count=0", "doomed=1")
+	must.Do(t, m.Keep(r.Replica))
+	r.write(swap("doomed", "1", ""))
+	r.write(swap("count", "wrong", "9")) // is in the log, and must fail again when that is applied
+
+	// etcd flushes its database only now and then, so this early copy stands for
+	// the one that a power cut leaves behind its log.
+	database := must.Get(filepath.Glob(filepath.Join(m.Dir, "*", "member", "snap", "db")))[0]
+	r.Backend().ForceCommit()
+	early := must.Get(os.ReadFile(database))
+	for i := range 20 {
+		r.write(swap("count", fmt.Sprint(i), fmt.Sprint(i+1)), swap("doomed", "", ""))
+	}
+	r.write(swap("count", "0", "9"))
+	r.stop()
+	must.Do(t, os.WriteFile(database, early, 0o600))
+
+	for range 2 { // salvaging leaves the disk as it was
+		if got := m.salvaged(); got != "count=20" {
+			t.Errorf("the disk holds %s", got)
+		}
+	}
+	if position := must.Get(m.Position()); position.Epoch != 1 || position.Index < 23 {
+		t.Errorf("after 23 writes the disk is at %+v", position)
+	}
+}
+
+func TestADiskKeepsItsOldReplicaUntilTheNewOneIsKept(t *testing.T) {
+	m := soleMember(t)
+	if position := must.Get(m.Position()); position != (roster.Position{}) || m.salvaged() != "" {
+		t.Errorf("an empty disk is at %+v", position)
+	}
+	old := m.found(1, "a=old")
+	must.Do(t, m.Keep(old.Replica))
+	old.stop()
+	before := must.Get(m.Position())
+
+	m.found(2, "a=never kept").stop()
+	must.Do(t, m.Tidy())
+	if position, got := must.Get(m.Position()), m.salvaged(); position != before || got != "a=old" {
+		t.Errorf("the disk was at %+v; it is at %+v, and holds %s", before, position, got)
+	}
+
+	kept := m.found(3, "a=new")
+	must.Do(t, m.Keep(kept.Replica))
+	kept.stop()
+	if position, got := must.Get(m.Position()), m.salvaged(); position.Compare(before) <= 0 || got != "a=new" {
+		t.Errorf("the disk was at %+v; it is at %+v, and holds %s", before, position, got)
+	}
+	if replicas := must.Get(filepath.Glob(filepath.Join(m.Dir, "replica-*"))); len(replicas) != 1 {
+		t.Errorf("the disk still has %v", replicas)
+	}
+}
+
+func TestADamagedDiskIsAnErrorAndNeverLooksEmpty(t *testing.T) {
+	for pattern, damage := range map[string]string{
+		"kept.json":          `{"replica": "../elsewhere", "epoch": 1}`,
+		"*/member/wal/*.wal": "not a log",
+		"*/member/snap/db":   strings.Repeat("not a database", 4096),
+	} {
+		t.Run(filepath.Base(pattern), func(t *testing.T) {
+			m := soleMember(t)
+			r := m.found(1, "a=1")
+			must.Do(t, m.Keep(r.Replica))
+			r.stop()
+			must.Do(t, os.WriteFile(must.Get(filepath.Glob(filepath.Join(m.Dir, pattern)))[0], []byte(damage), 0o600))
+			if records, err := m.Records(t.Context()); err == nil {
+				t.Errorf("the disk gave %q, and no error", describe(records))
+			}
+		})
+	}
+}
+
+func TestALearnerHasEveryEarlierWriteOnceItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	authority := must.Get(pki.NewAuthority())
+	first, second := newMember(t, authority), newMember(t, authority)
+	leader := first.found(1, "a=1")
+	leader.write(swap("b", "", "2"))
+	must.Do(t, leader.Reseat(t.Context(), roster.Change{Edit: roster.Add, Seat: second.seat}))
+	if seats := leader.Seats(); len(seats) != 2 || !slices.Contains(seats, second.seat) || !leader.Leads() {
+		t.Fatalf("the seats are %+v", seats)
+	}
+
+	learner := second.track(second.Join(second.seat, roster.Report{Cluster: leader.Cluster, Seats: leader.Seats(), Committed: leader.CommittedIndex()}))
+	for !learner.CaughtUp() {
+		if learner.Stopped() {
+			t.Fatal("the learner has stopped")
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	if a, b := learner.Peek(t.Context(), "a"), learner.Peek(t.Context(), "b"); string(a) != "1" || string(b) != "2" {
+		t.Errorf("the learner has a=%s and b=%s", a, b)
+	}
+
+	impostor := second.seat
+	impostor.Ticket = "another"
+	if leader.Reseat(t.Context(), roster.Change{Edit: roster.Retire, Seat: impostor}) == nil {
+		t.Error("a seat was retired by another seat's ticket")
+	}
+	must.Do(t, leader.Reseat(t.Context(), roster.Change{Edit: roster.Retire, Seat: second.seat}))
+	if seats := leader.Seats(); len(seats) != 1 {
+		t.Errorf("after retiring one, the seats are %+v", seats)
+	}
+}
