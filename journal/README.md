@@ -30,6 +30,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [The job runner's shape](job-runner.md) | Every decision about jobs is made in a pure package, and the runner only carries it out. |
 | [Rules for a noisy machine](noise-rules.md) | Each rule that a noisy test machine had prompted was taken out in turn, and four stayed out. |
 | [The operator's API](operator-api.md) | Every call can safely be repeated. |
+| [A careless operator](careless-operator.md) | No answer rests on a setting that can be dropped, and the runbook's cures are tests. |
 
 ## The network
 

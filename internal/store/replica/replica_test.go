@@ -126,12 +126,17 @@ func TestALateDuplicateFailsOnItsRevisionThoughTheValueIsBack(t *testing.T) {
 }
 
 func TestAScanSeesOneRevisionAcrossItsPages(t *testing.T) {
-	const count = 10_000 // more than two pages, and with these values more than one founding write
+	const count = 4200 // more than a page
+	r := soleMember(t).found(1, "host/a=1", "vm0=1")
 	var want []string
-	for i := range count {
-		want = append(want, fmt.Sprintf("vm/%05d=%0200d", i, i))
+	for len(want) < count {
+		var changes []*ledgerv1.Change // a few at a time, so that etcd's time limit is far off on a slow machine
+		for range 50 {
+			key := fmt.Sprintf("vm/%05d", len(want))
+			changes, want = append(changes, swap(key, "", "1")), append(want, key+"=1")
+		}
+		r.write(changes...)
 	}
-	r := soleMember(t).found(1, append([]string{"host/a=1", "vm0=1"}, want...)...)
 	revision := must.Get(r.Read(t.Context(), nil)).Revision
 
 	var got []*ledgerv1.Record
@@ -143,6 +148,16 @@ func TestAScanSeesOneRevisionAcrossItsPages(t *testing.T) {
 	}))
 	if pages < 2 || describe(got) != strings.Join(want, " ") {
 		t.Errorf("the scan gave %d records in %d pages, want the %d that there were at first", len(got), pages, count)
+	}
+}
+
+func TestFoundingLoadsMoreThanFitsInOneWrite(t *testing.T) {
+	large := strings.Repeat("x", replica.MaxWriteBytes/6)
+	r := soleMember(t).found(1, "a="+large, "b="+large, "c="+large)
+	for _, record := range r.read("a", "b", "c") {
+		if string(record.Value) != large {
+			t.Errorf("%s has %d bytes, want %d", record.Key, len(record.Value), len(large))
+		}
 	}
 }
 
