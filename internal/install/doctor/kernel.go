@@ -14,7 +14,7 @@ import (
 // Kernel checks what a host needs in order to run and move VMs.
 func Kernel() []Finding {
 	if os.Geteuid() != 0 {
-		return []Finding{finding("user", "", errors.New("Ferry needs root, to create network devices and load eBPF programs\n  try: the same command under sudo"))}
+		return []Finding{finding("user", "", errors.New("this command needs root, to create network devices and load eBPF programs\n  try: the same command under sudo"))}
 	}
 	return []Finding{
 		finding("write tracking", "the kernel finds a VM's dirty pages", memory.Supported()),
