@@ -1054,7 +1054,11 @@ type Share struct {
 	Rate float64 `protobuf:"fixed64,1,opt,name=rate,proto3" json:"rate,omitempty"`
 	// Without this the move sends its cold pages, and then waits. With it, the
 	// move may go on to its hot pages and its pause, and may throttle the VM.
-	Finish        bool `protobuf:"varint,2,opt,name=finish,proto3" json:"finish,omitempty"`
+	Finish bool `protobuf:"varint,2,opt,name=finish,proto3" json:"finish,omitempty"`
+	// With this the move copies ahead of a drain. It sends its cold pages and then
+	// keeps the copy fresh, all within the rate, and never pauses or throttles the VM.
+	// Only the deadline itself ends it, and no forecast. It overrides finish.
+	Ahead         bool `protobuf:"varint,3,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1103,12 +1107,19 @@ func (x *Share) GetFinish() bool {
 	return false
 }
 
+func (x *Share) GetAhead() bool {
+	if x != nil {
+		return x.Ahead
+	}
+	return false
+}
+
 // Progress comes at every change of stage, and otherwise ten times a second.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stage Progress_Stage         `protobuf:"varint,1,opt,name=stage,proto3,enum=ferry.agent.v1.Progress_Stage" json:"stage,omitempty"`
 	Sent  int64                  `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
-	// What is unsent or dirty now.
+	// What is unsent or dirty now: for a prepared move, what a drain would have to send.
 	Left  int64 `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
 	Round int32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
 	// The rate lately achieved, in bytes a second.
@@ -1117,7 +1128,12 @@ type Progress struct {
 	Report []byte `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
 	// The destination has said that the VM runs there. The move ends only once it
 	// has told the ledger too.
-	Resumed       bool `protobuf:"varint,7,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	Resumed bool `protobuf:"varint,7,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	// The move is copying ahead, or was, and its first pass is complete. The stage
+	// stays STAGE_COLD for as long as it keeps the copy fresh.
+	Prepared bool `protobuf:"varint,8,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	// The part of sent that was sent while copying ahead.
+	SentAhead     int64 `protobuf:"varint,9,opt,name=sent_ahead,json=sentAhead,proto3" json:"sent_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,11 +1217,30 @@ func (x *Progress) GetResumed() bool {
 	return false
 }
 
+func (x *Progress) GetPrepared() bool {
+	if x != nil {
+		return x.Prepared
+	}
+	return false
+}
+
+func (x *Progress) GetSentAhead() int64 {
+	if x != nil {
+		return x.SentAhead
+	}
+	return 0
+}
+
 type GrantRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	Move          string                 `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
-	Share         *Share                 `protobuf:"bytes,3,opt,name=share,proto3" json:"share,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	Move  string                 `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
+	Share *Share                 `protobuf:"bytes,3,opt,name=share,proto3" json:"share,omitempty"`
+	// The rest replace those of the SendRequest, unless they are zero. A drain gives
+	// them when it takes over a move that has been copying ahead.
+	DeadlineNs    int64    `protobuf:"varint,4,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
+	Profile       *Profile `protobuf:"bytes,5,opt,name=profile,proto3" json:"profile,omitempty"`
+	PathRate      float64  `protobuf:"fixed64,6,opt,name=path_rate,json=pathRate,proto3" json:"path_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1259,6 +1294,27 @@ func (x *GrantRequest) GetShare() *Share {
 		return x.Share
 	}
 	return nil
+}
+
+func (x *GrantRequest) GetDeadlineNs() int64 {
+	if x != nil {
+		return x.DeadlineNs
+	}
+	return 0
+}
+
+func (x *GrantRequest) GetProfile() *Profile {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
+}
+
+func (x *GrantRequest) GetPathRate() float64 {
+	if x != nil {
+		return x.PathRate
+	}
+	return 0
 }
 
 type GrantResponse struct {
@@ -1654,10 +1710,11 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
 	"\x04move\x18\x04 \x01(\tR\x04move\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\tR\x02to\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\tR\tsignature\"3\n" +
+	"\tsignature\x18\x06 \x01(\tR\tsignature\"I\n" +
 	"\x05Share\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12\x16\n" +
-	"\x06finish\x18\x02 \x01(\bR\x06finish\"\xcd\x02\n" +
+	"\x06finish\x18\x02 \x01(\bR\x06finish\x12\x14\n" +
+	"\x05ahead\x18\x03 \x01(\bR\x05ahead\"\x88\x03\n" +
 	"\bProgress\x124\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1e.ferry.agent.v1.Progress.StageR\x05stage\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x12\n" +
@@ -1665,7 +1722,10 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05round\x18\x04 \x01(\x05R\x05round\x12\x12\n" +
 	"\x04rate\x18\x05 \x01(\x01R\x04rate\x12\x16\n" +
 	"\x06report\x18\x06 \x01(\fR\x06report\x12\x18\n" +
-	"\aresumed\x18\a \x01(\bR\aresumed\"\x86\x01\n" +
+	"\aresumed\x18\a \x01(\bR\aresumed\x12\x1a\n" +
+	"\bprepared\x18\b \x01(\bR\bprepared\x12\x1d\n" +
+	"\n" +
+	"sent_ahead\x18\t \x01(\x03R\tsentAhead\"\x86\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTAGE_STAGING\x10\x01\x12\x0e\n" +
@@ -1674,11 +1734,15 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\rSTAGE_WAITING\x10\x03\x12\r\n" +
 	"\tSTAGE_HOT\x10\x04\x12\x10\n" +
 	"\fSTAGE_HANDED\x10\x05\x12\x0f\n" +
-	"\vSTAGE_ENDED\x10\x06\"_\n" +
+	"\vSTAGE_ENDED\x10\x06\"\xd0\x01\n" +
 	"\fGrantRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12+\n" +
-	"\x05share\x18\x03 \x01(\v2\x15.ferry.agent.v1.ShareR\x05share\"\x0f\n" +
+	"\x05share\x18\x03 \x01(\v2\x15.ferry.agent.v1.ShareR\x05share\x12\x1f\n" +
+	"\vdeadline_ns\x18\x04 \x01(\x03R\n" +
+	"deadlineNs\x121\n" +
+	"\aprofile\x18\x05 \x01(\v2\x17.ferry.agent.v1.ProfileR\aprofile\x12\x1b\n" +
+	"\tpath_rate\x18\x06 \x01(\x01R\bpathRate\"\x0f\n" +
 	"\rGrantResponse\"K\n" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
@@ -1765,34 +1829,35 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	17, // 7: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
 	0,  // 8: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Progress.Stage
 	18, // 9: ferry.agent.v1.GrantRequest.share:type_name -> ferry.agent.v1.Share
-	12, // 10: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	1,  // 11: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	3,  // 12: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	5,  // 13: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	8,  // 14: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	10, // 15: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	14, // 16: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	16, // 17: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	20, // 18: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	22, // 19: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	24, // 20: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	26, // 21: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	2,  // 22: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	4,  // 23: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	6,  // 24: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	9,  // 25: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	11, // 26: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	15, // 27: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	19, // 28: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	21, // 29: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	23, // 30: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	25, // 31: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	27, // 32: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	22, // [22:33] is the sub-list for method output_type
-	11, // [11:22] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 10: ferry.agent.v1.GrantRequest.profile:type_name -> ferry.agent.v1.Profile
+	12, // 11: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	1,  // 12: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	3,  // 13: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	5,  // 14: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	8,  // 15: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	10, // 16: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	14, // 17: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	16, // 18: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	20, // 19: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	22, // 20: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	24, // 21: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	26, // 22: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	2,  // 23: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	4,  // 24: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	6,  // 25: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	9,  // 26: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	11, // 27: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	15, // 28: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	19, // 29: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	21, // 30: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	23, // 31: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	25, // 32: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	27, // 33: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	23, // [23:34] is the sub-list for method output_type
+	12, // [12:23] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
