@@ -38,7 +38,7 @@ faults:
 	},
 	{
 		"delete on committed",
-		plant{"move/handover/source.go", "return []Action{Tell{Release}}", "s.stage = Gone; return []Action{Tell{Release}, Destroy{}}"},
+		plant{"move/handover/source.go", "return []Action{Tell{Released}}", "s.stage = SourceSettled; return []Action{Tell{Released}, Destroy{}}"},
 		oneMove + `faults: [{when: {vm: db-0, phase: committed}, do: crash, target: destination, for: 300ms}]`,
 		judge.NeverLost, "the source's copy is gone",
 	},
@@ -69,7 +69,7 @@ faults: [{when: {at: 0s}, do: lag, target: reflector, by: 3s}]`,
 	},
 	{
 		"advertise before commit",
-		plant{"move/handover/destination.go", "return []Action{Tell{Whole}}", "return []Action{Advertise{d.label.Sequence}, Tell{Whole}}"},
+		plant{"move/handover/destination.go", "return []Action{Tell{Transferred}}", "return []Action{Advertise{d.label.Sequence}, Tell{Transferred}}"},
 		`steps: [{move: db-0, to: r1h0, deadline: 20s, expect: any}]
 faults: [{when: {vm: db-0, phase: transferred}, do: cut, target: destination, from: source, for: 1s}]`,
 		judge.SequenceOrder, "took a route",

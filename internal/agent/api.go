@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
@@ -229,19 +228,8 @@ func shareOf(share *agentv1.Share) source.Share {
 	return source.Share{Rate: fleet.Rate(share.GetRate()), Finish: share.GetFinish()}
 }
 
-var stages = map[trace.Phase]agentv1.Progress_Stage{
-	trace.Staging:    agentv1.Progress_STAGE_STAGING,
-	trace.Copying:    agentv1.Progress_STAGE_COLD,
-	trace.Converging: agentv1.Progress_STAGE_HOT,
-	trace.Paused:     agentv1.Progress_STAGE_HANDED,
-	trace.Ended:      agentv1.Progress_STAGE_ENDED,
-}
-
 func describeProgress(now source.Progress) *agentv1.Progress {
-	p := &agentv1.Progress{Stage: stages[now.Phase], Sent: int64(now.Sent), Left: int64(now.Left), Round: int32(now.Round), Rate: float64(now.Rate), Resumed: now.Resumed}
-	if now.Waiting {
-		p.Stage = agentv1.Progress_STAGE_WAITING
-	}
+	p := &agentv1.Progress{Phase: string(now.Phase), Waiting: now.Waiting, Sent: int64(now.Sent), Left: int64(now.Left), Round: int32(now.Round), Rate: float64(now.Rate), Resumed: now.Resumed}
 	if now.Report != nil {
 		p.Sent, p.Left = int64(now.Report.Sent), 0
 		p.Report, _ = json.Marshal(now.Report) // of plain fields, so it cannot fail

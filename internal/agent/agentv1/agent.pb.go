@@ -24,67 +24,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Progress_Stage int32
-
-const (
-	Progress_STAGE_UNSPECIFIED Progress_Stage = 0
-	Progress_STAGE_STAGING     Progress_Stage = 1
-	Progress_STAGE_COLD        Progress_Stage = 2 // the first pass; any rate will do
-	Progress_STAGE_WAITING     Progress_Stage = 3 // for a first share, or one with finish; sends nothing
-	Progress_STAGE_HOT         Progress_Stage = 4 // further passes, which must outrun the VM
-	Progress_STAGE_HANDED      Progress_Stage = 5 // the last page is sent; the path is free
-	Progress_STAGE_ENDED       Progress_Stage = 6
-)
-
-// Enum value maps for Progress_Stage.
-var (
-	Progress_Stage_name = map[int32]string{
-		0: "STAGE_UNSPECIFIED",
-		1: "STAGE_STAGING",
-		2: "STAGE_COLD",
-		3: "STAGE_WAITING",
-		4: "STAGE_HOT",
-		5: "STAGE_HANDED",
-		6: "STAGE_ENDED",
-	}
-	Progress_Stage_value = map[string]int32{
-		"STAGE_UNSPECIFIED": 0,
-		"STAGE_STAGING":     1,
-		"STAGE_COLD":        2,
-		"STAGE_WAITING":     3,
-		"STAGE_HOT":         4,
-		"STAGE_HANDED":      5,
-		"STAGE_ENDED":       6,
-	}
-)
-
-func (x Progress_Stage) Enum() *Progress_Stage {
-	p := new(Progress_Stage)
-	*p = x
-	return p
-}
-
-func (x Progress_Stage) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Progress_Stage) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_agent_agentv1_agent_proto_enumTypes[0].Descriptor()
-}
-
-func (Progress_Stage) Type() protoreflect.EnumType {
-	return &file_internal_agent_agentv1_agent_proto_enumTypes[0]
-}
-
-func (x Progress_Stage) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Progress_Stage.Descriptor instead.
-func (Progress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18, 0}
-}
-
 type StartRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
@@ -1114,17 +1053,21 @@ func (x *Share) GetAhead() bool {
 	return false
 }
 
-// Progress comes at every change of stage, and otherwise ten times a second.
+// Progress comes at every change of phase, and otherwise ten times a second.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Stage Progress_Stage         `protobuf:"varint,1,opt,name=stage,proto3,enum=ferry.agent.v1.Progress_Stage" json:"stage,omitempty"`
-	Sent  int64                  `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
+	// A trace.Phase: `staging`, `copying`, `converging`, `paused` or `ended`. It
+	// becomes `paused` only when the last page is sent, and the path is free.
+	Phase string `protobuf:"bytes,20,opt,name=phase,proto3" json:"phase,omitempty"`
+	// The move sends nothing, and waits for a share with which that phase can go on.
+	Waiting bool  `protobuf:"varint,21,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Sent    int64 `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
 	// What is unsent or dirty now: for a prepared move, what a drain would have to send.
 	Left  int64 `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
 	Round int32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
 	// The rate lately achieved, in bytes a second.
 	Rate float64 `protobuf:"fixed64,5,opt,name=rate,proto3" json:"rate,omitempty"`
-	// At STAGE_ENDED: a trace.Report, as JSON.
+	// At the end: a trace.Report, as JSON.
 	Report []byte `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
 	// The destination has said that the VM runs there. The move ends only once it
 	// has told the ledger too.
@@ -1168,11 +1111,18 @@ func (*Progress) Descriptor() ([]byte, []int) {
 	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *Progress) GetStage() Progress_Stage {
+func (x *Progress) GetPhase() string {
 	if x != nil {
-		return x.Stage
+		return x.Phase
 	}
-	return Progress_STAGE_UNSPECIFIED
+	return ""
+}
+
+func (x *Progress) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
 }
 
 func (x *Progress) GetSent() int64 {
@@ -1714,9 +1664,10 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05Share\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12\x16\n" +
 	"\x06finish\x18\x02 \x01(\bR\x06finish\x12\x14\n" +
-	"\x05ahead\x18\x03 \x01(\bR\x05ahead\"\x88\x03\n" +
-	"\bProgress\x124\n" +
-	"\x05stage\x18\x01 \x01(\x0e2\x1e.ferry.agent.v1.Progress.StageR\x05stage\x12\x12\n" +
+	"\x05ahead\x18\x03 \x01(\bR\x05ahead\"\xff\x01\n" +
+	"\bProgress\x12\x14\n" +
+	"\x05phase\x18\x14 \x01(\tR\x05phase\x12\x18\n" +
+	"\awaiting\x18\x15 \x01(\bR\awaiting\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04left\x18\x03 \x01(\x03R\x04left\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x05R\x05round\x12\x12\n" +
@@ -1725,16 +1676,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\aresumed\x18\a \x01(\bR\aresumed\x12\x1a\n" +
 	"\bprepared\x18\b \x01(\bR\bprepared\x12\x1d\n" +
 	"\n" +
-	"sent_ahead\x18\t \x01(\x03R\tsentAhead\"\x86\x01\n" +
-	"\x05Stage\x12\x15\n" +
-	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x11\n" +
-	"\rSTAGE_STAGING\x10\x01\x12\x0e\n" +
-	"\n" +
-	"STAGE_COLD\x10\x02\x12\x11\n" +
-	"\rSTAGE_WAITING\x10\x03\x12\r\n" +
-	"\tSTAGE_HOT\x10\x04\x12\x10\n" +
-	"\fSTAGE_HANDED\x10\x05\x12\x0f\n" +
-	"\vSTAGE_ENDED\x10\x06\"\xd0\x01\n" +
+	"sent_ahead\x18\t \x01(\x03R\tsentAheadJ\x04\b\x01\x10\x02\"\xd0\x01\n" +
 	"\fGrantRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12+\n" +
@@ -1783,81 +1725,78 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 	return file_internal_agent_agentv1_agent_proto_rawDescData
 }
 
-var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
-	(Progress_Stage)(0),      // 0: ferry.agent.v1.Progress.Stage
-	(*StartRequest)(nil),     // 1: ferry.agent.v1.StartRequest
-	(*StartResponse)(nil),    // 2: ferry.agent.v1.StartResponse
-	(*StopRequest)(nil),      // 3: ferry.agent.v1.StopRequest
-	(*StopResponse)(nil),     // 4: ferry.agent.v1.StopResponse
-	(*StatusRequest)(nil),    // 5: ferry.agent.v1.StatusRequest
-	(*StatusResponse)(nil),   // 6: ferry.agent.v1.StatusResponse
-	(*Copy)(nil),             // 7: ferry.agent.v1.Copy
-	(*NextHopsRequest)(nil),  // 8: ferry.agent.v1.NextHopsRequest
-	(*NextHopsResponse)(nil), // 9: ferry.agent.v1.NextHopsResponse
-	(*ProfileRequest)(nil),   // 10: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),  // 11: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),          // 12: ferry.agent.v1.Profile
-	(*Written)(nil),          // 13: ferry.agent.v1.Written
-	(*AdmitRequest)(nil),     // 14: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),    // 15: ferry.agent.v1.AdmitResponse
-	(*SendRequest)(nil),      // 16: ferry.agent.v1.SendRequest
-	(*Permit)(nil),           // 17: ferry.agent.v1.Permit
-	(*Share)(nil),            // 18: ferry.agent.v1.Share
-	(*Progress)(nil),         // 19: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),     // 20: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),    // 21: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),    // 22: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),   // 23: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),   // 24: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),  // 25: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),  // 26: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil), // 27: ferry.agent.v1.ReassertResponse
-	nil,                      // 28: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                      // 29: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                      // 30: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*StartRequest)(nil),     // 0: ferry.agent.v1.StartRequest
+	(*StartResponse)(nil),    // 1: ferry.agent.v1.StartResponse
+	(*StopRequest)(nil),      // 2: ferry.agent.v1.StopRequest
+	(*StopResponse)(nil),     // 3: ferry.agent.v1.StopResponse
+	(*StatusRequest)(nil),    // 4: ferry.agent.v1.StatusRequest
+	(*StatusResponse)(nil),   // 5: ferry.agent.v1.StatusResponse
+	(*Copy)(nil),             // 6: ferry.agent.v1.Copy
+	(*NextHopsRequest)(nil),  // 7: ferry.agent.v1.NextHopsRequest
+	(*NextHopsResponse)(nil), // 8: ferry.agent.v1.NextHopsResponse
+	(*ProfileRequest)(nil),   // 9: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),  // 10: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),          // 11: ferry.agent.v1.Profile
+	(*Written)(nil),          // 12: ferry.agent.v1.Written
+	(*AdmitRequest)(nil),     // 13: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),    // 14: ferry.agent.v1.AdmitResponse
+	(*SendRequest)(nil),      // 15: ferry.agent.v1.SendRequest
+	(*Permit)(nil),           // 16: ferry.agent.v1.Permit
+	(*Share)(nil),            // 17: ferry.agent.v1.Share
+	(*Progress)(nil),         // 18: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),     // 19: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),    // 20: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),    // 21: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),   // 22: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),   // 23: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),  // 24: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),  // 25: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil), // 26: ferry.agent.v1.ReassertResponse
+	nil,                      // 27: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                      // 28: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                      // 29: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
-	7,  // 0: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	28, // 1: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	29, // 2: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	13, // 3: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	30, // 4: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	18, // 5: ferry.agent.v1.SendRequest.share:type_name -> ferry.agent.v1.Share
-	12, // 6: ferry.agent.v1.SendRequest.profile:type_name -> ferry.agent.v1.Profile
-	17, // 7: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	0,  // 8: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Progress.Stage
-	18, // 9: ferry.agent.v1.GrantRequest.share:type_name -> ferry.agent.v1.Share
-	12, // 10: ferry.agent.v1.GrantRequest.profile:type_name -> ferry.agent.v1.Profile
-	12, // 11: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	1,  // 12: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	3,  // 13: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	5,  // 14: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	8,  // 15: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	10, // 16: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	14, // 17: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	16, // 18: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	20, // 19: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	22, // 20: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	24, // 21: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	26, // 22: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	2,  // 23: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	4,  // 24: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	6,  // 25: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	9,  // 26: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	11, // 27: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	15, // 28: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	19, // 29: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	21, // 30: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	23, // 31: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	25, // 32: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	27, // 33: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	23, // [23:34] is the sub-list for method output_type
-	12, // [12:23] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 0: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
+	27, // 1: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	28, // 2: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	12, // 3: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	29, // 4: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	17, // 5: ferry.agent.v1.SendRequest.share:type_name -> ferry.agent.v1.Share
+	11, // 6: ferry.agent.v1.SendRequest.profile:type_name -> ferry.agent.v1.Profile
+	16, // 7: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	17, // 8: ferry.agent.v1.GrantRequest.share:type_name -> ferry.agent.v1.Share
+	11, // 9: ferry.agent.v1.GrantRequest.profile:type_name -> ferry.agent.v1.Profile
+	11, // 10: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	0,  // 11: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	2,  // 12: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	4,  // 13: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	7,  // 14: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	9,  // 15: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	13, // 16: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	15, // 17: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	19, // 18: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	21, // 19: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	23, // 20: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	25, // 21: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	1,  // 22: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	3,  // 23: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	5,  // 24: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	8,  // 25: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	10, // 26: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	14, // 27: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	18, // 28: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	20, // 29: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	22, // 30: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	24, // 31: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	26, // 32: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	22, // [22:33] is the sub-list for method output_type
+	11, // [11:22] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
@@ -1870,14 +1809,13 @@ func file_internal_agent_agentv1_agent_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      0,
 			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_internal_agent_agentv1_agent_proto_goTypes,
 		DependencyIndexes: file_internal_agent_agentv1_agent_proto_depIdxs,
-		EnumInfos:         file_internal_agent_agentv1_agent_proto_enumTypes,
 		MessageInfos:      file_internal_agent_agentv1_agent_proto_msgTypes,
 	}.Build()
 	File_internal_agent_agentv1_agent_proto = out.File

@@ -34,7 +34,7 @@ type move struct {
 	settled  chan struct{} // closed when the ledger gives the VM to this host
 
 	link       *stream.Link          // on which the source last spoke
-	prepare    stream.Message        // the source's account of its last pass
+	paused     stream.Message        // the source's account of its last pass
 	firstError atomic.Pointer[error] // the reason to give if the copy is discarded
 }
 
@@ -71,20 +71,20 @@ func (m *move) run() {
 
 // receivePages lasts until the source has paused the VM and sent its last pages.
 // The goroutines of the source's connections store the pages meanwhile.
-func (m *move) receivePages() error { return m.handleEventsWhile(handover.Receiving) }
+func (m *move) receivePages() error { return m.handleEventsWhile(handover.DestinationCopying) }
 
 // verifyMemory lasts until checkLastPages has found the copy whole.
-func (m *move) verifyMemory() error { return m.handleEventsWhile(handover.Checking) }
+func (m *move) verifyMemory() error { return m.handleEventsWhile(handover.DestinationPaused) }
 
 // commitOnRelease waits until the source has let go. The destination then commits,
 // which is its point of no return, resumes the VM and advertises it.
-func (m *move) commitOnRelease() error { return m.handleEventsWhile(handover.Ready) }
+func (m *move) commitOnRelease() error { return m.handleEventsWhile(handover.DestinationTransferred) }
 
 // decideAfterRestart is the only phase of a copy that an earlier agent staged: it
 // is resumed if it was committed, and otherwise destroyed.
 func (m *move) decideAfterRestart() error {
 	m.overdue.Reset(0)
-	return m.handleEventsWhile(handover.Adopted)
+	return m.handleEventsWhile(handover.DestinationAdopted)
 }
 
 // handleEventsWhile returns when the state machine has left a stage. An error
@@ -108,8 +108,8 @@ func (m *move) nextEvent() (handover.Event, error) {
 	select {
 	case said := <-m.messages:
 		m.link = said.link
-		if said.Word == handover.Prepare {
-			m.prepare = said.Message
+		if said.Word == handover.Paused {
+			m.paused = said.Message
 			m.overdue.Reset(said.Within)
 		}
 		return handover.Heard{Word: said.Word}, nil
@@ -130,7 +130,7 @@ func (m *move) nextEvent() (handover.Event, error) {
 func (m *move) do(action handover.Action) error {
 	switch action := action.(type) {
 	case handover.Check:
-		go m.checkLastPages(m.prepare)
+		go m.checkLastPages(m.paused)
 		return nil
 	case handover.Tell:
 		m.tell(action.Word)
@@ -156,13 +156,13 @@ func (m *move) do(action handover.Action) error {
 
 // checkLastPages waits for the last pages, compares the two hosts' digests, and
 // loads the device state.
-func (m *move) checkLastPages(prepare stream.Message) {
-	digest, err := m.pages.Seal(prepare.Passes)
-	if err == nil && digest != prepare.Digest {
-		err = fmt.Errorf("%w: its digest is %x, and that of the pages sent is %x", pages.ErrNotIdentical, digest, prepare.Digest)
+func (m *move) checkLastPages(paused stream.Message) {
+	digest, err := m.pages.Seal(paused.Passes)
+	if err == nil && digest != paused.Digest {
+		err = fmt.Errorf("%w: its digest is %x, and that of the pages sent is %x", pages.ErrNotIdentical, digest, paused.Digest)
 	}
-	if err == nil && len(prepare.Devices) > 0 {
-		err = m.vm.Keeper().LoadDevices(prepare.Devices)
+	if err == nil && len(paused.Devices) > 0 {
+		err = m.vm.Keeper().LoadDevices(paused.Devices)
 	}
 	if err == nil {
 		m.passed(trace.Event{Phase: trace.Transferred, Digest: digest})

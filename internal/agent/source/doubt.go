@@ -17,7 +17,7 @@ import (
 // updateDoubt shows whether only an operator can say where the VM is, and reports
 // the move as in doubt once that has lasted.
 func (h *sourceHandover) updateDoubt() {
-	inDoubt := h.machine.Stage() == handover.Waiting && (h.machine.Vanished() || time.Since(h.heardAt) > doubtAfter)
+	inDoubt := h.machine.Stage() == handover.SourceReleased && (h.machine.Vanished() || time.Since(h.heardAt) > doubtAfter)
 	h.vm.SetInDoubt(inDoubt)
 	h.progress.update(func(p *Progress) { p.Resumed = h.answer.Word == handover.Resumed && !inDoubt })
 	if !inDoubt {

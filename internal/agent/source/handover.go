@@ -41,7 +41,7 @@ func (m *Move) handOver(machine handover.Source, last lastPass) (trace.Outcome, 
 		check.cancel()
 		m.vm.Abandon(err)
 		return trace.Lost, err
-	case h.machine.Stage() == handover.TakenBack:
+	case h.machine.Stage() == handover.SourceAborted:
 		return m.abort(takenBack{m.move.To, h.answer.Reason, precopy.Watchdog(m.spec.Policy)})
 	}
 	// The VM has moved even if the check fails, which is then the move's reason.
@@ -102,7 +102,7 @@ type sourceHandover struct {
 // keeper has failed, an operator has deleted the VM, or the agent is stopping.
 func (h *sourceHandover) run() error {
 	defer close(h.inbox.Closed)
-	if h.machine.Stage() == handover.Waiting {
+	if h.machine.Stage() == handover.SourceReleased {
 		go h.check.runSoon()
 	}
 	err := h.step(handover.Sent{})
@@ -111,7 +111,7 @@ func (h *sourceHandover) run() error {
 	overdue := time.NewTimer(time.Until(h.last.pausedAt.Add(precopy.Overdue(h.spec.Policy))))
 	defer overdue.Stop()
 	var brokenLink *stream.Link
-	for retry := firstRetry; err == nil && h.machine.Stage() <= handover.Waiting; {
+	for retry := firstRetry; err == nil && h.machine.Stage() <= handover.SourceReleased; {
 		messages := h.peer.link.In
 		if h.peer.link == brokenLink {
 			messages = nil
@@ -142,7 +142,7 @@ func (h *sourceHandover) run() error {
 func (h *sourceHandover) hear(message stream.Message) error {
 	h.heardAt, h.answer = time.Now(), message
 	switch pause := &h.account.Pause; {
-	case message.Word == handover.Owned && !h.last.pausedAt.IsZero():
+	case message.Word == handover.Committed && !h.last.pausedAt.IsZero():
 		pause.Commit = time.Since(h.last.pausedAt) - pause.Stop - pause.Pages
 	case message.Word == handover.Resumed:
 		h.notePauseEnded()
@@ -187,23 +187,23 @@ func (h *sourceHandover) do(actions []handover.Action) (err error) {
 
 // letGo is the point of no return, unless the keeper's watchdog has come first.
 func (h *sourceHandover) letGo(label handover.Label) error {
-	err := h.vm.Release(label, h.last.prepare.Digest)
+	err := h.vm.Release(label, h.last.paused.Digest)
 	if errors.Is(err, keeper.ErrNotPaused) {
-		return h.step(handover.Released{InTime: false})
+		return h.step(handover.LetGoResult{InTime: false})
 	}
 	if err != nil {
 		return err
 	}
 	go h.check.runSoon()
-	err = h.step(handover.Released{InTime: true})
+	err = h.step(handover.LetGoResult{InTime: true})
 	h.passed(trace.Event{Phase: trace.Released})
 	return err
 }
 
 func (h *sourceHandover) tell(word handover.Word) {
 	message := stream.Message{Word: word}
-	if word == handover.Prepare {
-		message, message.Word = h.last.prepare, word
+	if word == handover.Paused {
+		message, message.Word = h.last.paused, word
 	} else if h.peer.link.Broken().Err() != nil {
 		h.peer.call(h.ctx, stream.Ask)
 	}

@@ -52,7 +52,7 @@ type copier struct {
 // A lastPass is what the handover needs to know of the pause.
 type lastPass struct {
 	pausedAt time.Time      // zero in a move that was adopted
-	prepare  stream.Message // tells the destination what it should now hold
+	paused   stream.Message // tells the destination what it should now hold
 }
 
 func (m *Move) newCopier(conns []*stream.Conn) (*copier, error) {

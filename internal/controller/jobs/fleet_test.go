@@ -348,11 +348,11 @@ func (a actor) Send(ctx context.Context, req *connect.Request[agentv1.SendReques
 	if req.Msg.Share.GetFinish() {
 		move.grant()
 	}
-	for !a.isDead(a.host) && out.Send(&agentv1.Progress{Stage: agentv1.Progress_STAGE_WAITING}) == nil {
+	for !a.isDead(a.host) && out.Send(&agentv1.Progress{Phase: string(trace.Copying), Waiting: true}) == nil {
 		select {
 		case <-move.ended:
 			report, _ := json.Marshal(move.report)
-			return out.Send(&agentv1.Progress{Stage: agentv1.Progress_STAGE_ENDED, Report: report})
+			return out.Send(&agentv1.Progress{Phase: string(trace.Ended), Report: report})
 		case <-time.After(100 * time.Millisecond):
 		case <-ctx.Done():
 			return ctx.Err()

@@ -98,7 +98,7 @@ func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*t
 	for first := true; stream.Receive(); first = false {
 		timeout.Reset(sourceTimeout)
 		message := stream.Msg()
-		if message.Stage == agentv1.Progress_STAGE_ENDED {
+		if trace.Phase(message.Phase) == trace.Ended {
 			report := &trace.Report{}
 			if err := json.Unmarshal(message.Report, report); err != nil {
 				return nil, fmt.Errorf("read the source's report: %w", err)
@@ -121,19 +121,24 @@ func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*t
 	return nil, cmp.Or(err, errors.New("the source closed the connection without a report"))
 }
 
-var stages = map[agentv1.Progress_Stage]plan.Stage{
-	agentv1.Progress_STAGE_COLD:    plan.Cold,
-	agentv1.Progress_STAGE_WAITING: plan.Waiting,
-	agentv1.Progress_STAGE_HOT:     plan.Hot,
-	agentv1.Progress_STAGE_HANDED:  plan.Handed,
+func stageOf(p *agentv1.Progress) plan.Stage {
+	switch phase := trace.Phase(p.Phase); {
+	case phase == trace.Copying && p.Waiting:
+		return plan.Staged
+	case phase == trace.Copying:
+		return plan.Copying
+	case phase == trace.Converging && p.Waiting:
+		return plan.Copied
+	case phase == trace.Converging:
+		return plan.Converging
+	case phase == trace.Paused:
+		return plan.Paused
+	}
+	return plan.Staging
 }
 
 func progressOf(p *agentv1.Progress) attempt.Progress {
-	stage := cmp.Or(stages[p.Stage], plan.Staging)
-	if stage == plan.Waiting && p.Round == 0 {
-		stage = plan.Ready
-	}
-	return attempt.Progress{Stage: stage, Round: p.Round, Sent: fleet.Bytes(p.Sent), Left: fleet.Bytes(p.Left), Rate: fleet.Rate(p.Rate), Resumed: p.Resumed}
+	return attempt.Progress{Stage: stageOf(p), Round: p.Round, Sent: fleet.Bytes(p.Sent), Left: fleet.Bytes(p.Left), Rate: fleet.Rate(p.Rate), Resumed: p.Resumed}
 }
 
 // sendInstructions tells the source its share, or to abort, one call at a time. It repeats

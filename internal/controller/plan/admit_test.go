@@ -234,7 +234,7 @@ func TestEveryPlanCanBeCarriedOut(t *testing.T) {
 					t.Fatalf("%s has gone to %s, which cannot have it", r.VM.Name, r.To)
 				}
 				for _, l := range r.path {
-					if r.Share.Finish && r.demanding() && r.Stage != Handed {
+					if r.Share.Finish && r.demanding() && r.Stage != Paused {
 						if sure[l] += r.need(); sure[l] > 1.01*l.rate {
 							t.Fatalf("%v is promised twice", l)
 						}

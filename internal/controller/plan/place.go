@@ -156,7 +156,7 @@ func (p *placer) book(m *Move, to *node) {
 	to.book(&m.VM, 1)
 	path := p.pathOf(m)
 	path.add(m.toSend(m.costAt(path.rate())))
-	if m.Stage != Handed {
+	if m.Stage != Paused {
 		to.addSender(p.node(m.From))
 	}
 	p.leaving = append(p.leaving, m)
@@ -174,7 +174,7 @@ func (p *placer) unbook(m *Move) {
 
 // toSend is what the move has yet to send, as far as can be told.
 func (m *Move) toSend(c Cost) fleet.Bytes {
-	if m.Stage == Handed {
+	if m.Stage == Paused {
 		return 0
 	}
 	return max(c.Bytes()-m.Sent, m.Left)

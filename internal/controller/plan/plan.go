@@ -101,18 +101,19 @@ type Move struct {
 	wave int
 }
 
-// A Stage is how far a move has come.
+// A Stage is how far a move has come, as far as that bears on its share of the
+// links. Stages are named for the phases of package trace.
 type Stage int
 
 // The stages, in order.
 const (
-	Queued  Stage = iota // nothing has been asked of its hosts
-	Staging              // they are setting it up
-	Ready                // it has sent nothing, and can begin at once
-	Cold                 // its first pass, for which any rate will do
-	Waiting              // for a share with which it can finish
-	Hot                  // further passes, which must outrun the VM
-	Handed               // it holds memory at both ends, and needs no link
+	Queued     Stage = iota // nothing has been asked of the move's hosts
+	Staging                 // the hosts are setting the move up
+	Staged                  // the move has sent nothing, and waits for a share
+	Copying                 // the first pass, for which any rate will do
+	Copied                  // the move waits for a share with which it can finish
+	Converging              // further passes, which must outrun the VM
+	Paused                  // the last page is sent: the move holds memory at both ends, and needs no link
 )
 
 // A Share is what a move may take of its path.

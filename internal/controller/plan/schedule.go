@@ -21,7 +21,7 @@ func Schedule(hosts Fleet, moves []*Move) (grants []Grant) {
 	s := newSchedule(hosts, moves)
 	s.decide()
 	for _, f := range s.flows {
-		if f.starts || f.Stage != Queued && f.Stage != Handed && f.next.differs(f.Share) {
+		if f.starts || f.Stage != Queued && f.Stage != Paused && f.next.differs(f.Share) {
 			grants = append(grants, Grant{f.Move, f.next, f.rate})
 		}
 	}
@@ -52,7 +52,7 @@ type flow struct {
 // need is the rate that the flow must be sure of, to go on to its hot passes. If the flow has
 // sent much more than was forecast, its profile is wrong, and it gets all of its path.
 func (f *flow) need() fleet.Rate {
-	if f.WholePath || f.Stage == Hot && f.Sent > scale(f.cost.Bytes(), overrunFactor)+overrunSlack {
+	if f.WholePath || f.Stage == Converging && f.Sent > scale(f.cost.Bytes(), overrunFactor)+overrunSlack {
 		return f.rate
 	}
 	return min(f.cost.need, f.rate)
@@ -62,7 +62,7 @@ func (f *flow) need() fleet.Rate {
 func (f *flow) demanding() bool { return f.need() > f.rate*demandingFraction }
 
 // begun reports whether the flow has sent pages, or has been told to.
-func (f *flow) begun() bool { return f.Stage >= Cold || f.Share.Rate > 0 }
+func (f *flow) begun() bool { return f.Stage >= Copying || f.Share.Rate > 0 }
 
 // A sourceQueue is the flows of one job from one source, in the order in which they should
 // begin. Demanding flows go first, while there are others to fill the gaps around them. Then

@@ -91,23 +91,23 @@ func TestShares(t *testing.T) {
 		flows []flow // behind an uplink of 13Gbit
 	}{
 		{"one leads, and one fills the uplink and a quarter more", []flow{
-			{web, "r0h0", Cold, link, 0, "10!"}, {web, "r0h1", Ready, 0, 0, "6!"}, {web, "r0h2", Ready, 0, 0, "0"}}},
+			{web, "r0h0", Copying, link, 0, "10!"}, {web, "r0h1", Staged, 0, 0, "6!"}, {web, "r0h2", Staged, 0, 0, "0"}}},
 		{"writers take turns", []flow{
-			{writer, "r0h0", Hot, link, 0, "10!"}, {writer, "r0h1", Ready, 0, 0, "0"}}},
+			{writer, "r0h0", Converging, link, 0, "10!"}, {writer, "r0h1", Staged, 0, 0, "0"}}},
 		{"a cold pass waits for a writer on its link", []flow{
-			{web, "r0h0", Cold, link, 0, "0"}, {writer, "r0h0", Ready, 0, 0, "10!"}}},
+			{web, "r0h0", Copying, link, 0, "0"}, {writer, "r0h0", Staged, 0, 0, "10!"}}},
 		{"but not for one that is still being set up", []flow{
-			{web, "r0h0", Cold, link, 0, "10!"}, {writer, "r0h0", Staging, 0, 0, "0"}}},
+			{web, "r0h0", Copying, link, 0, "10!"}, {writer, "r0h0", Staging, 0, 0, "0"}}},
 		{"last passes are not interrupted", []flow{
-			{web, "r0h0", Hot, link, 0, "10!"}, {writer, "r0h0", Ready, 0, 0, "0"}}},
+			{web, "r0h0", Converging, link, 0, "10!"}, {writer, "r0h0", Staged, 0, 0, "0"}}},
 		{"the next move begins beside them", []flow{
-			{web, "r0h0", Hot, link, 0, "10!"}, {web, "r0h0", Ready, 0, 0, "10!"}}},
+			{web, "r0h0", Converging, link, 0, "10!"}, {web, "r0h0", Staged, 0, 0, "10!"}}},
 		{"a move that has been handed over holds no link", []flow{
-			{writer, "r0h0", Handed, 0, 0, "0"}, {writer, "r0h0", Ready, 0, 0, "10!"}}},
+			{writer, "r0h0", Paused, 0, 0, "0"}, {writer, "r0h0", Staged, 0, 0, "10!"}}},
 		{"a stalled move leaves the uplink to others", []flow{
-			{web, "r0h0", Cold, link, 1, "10!"}, {web, "r0h1", Ready, 0, 0, "10!"}}},
+			{web, "r0h0", Copying, link, 1, "10!"}, {web, "r0h1", Staged, 0, 0, "10!"}}},
 		{"if all are slow, no more begin", []flow{
-			{web, "r0h0", Cold, link, link / 4, "10!"}, {web, "r0h1", Cold, link / 2, link / 8, "6!"}, {web, "r0h2", Ready, 0, 0, "0"}}},
+			{web, "r0h0", Copying, link, link / 4, "10!"}, {web, "r0h1", Copying, link / 2, link / 8, "6!"}, {web, "r0h2", Staged, 0, 0, "0"}}},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {

@@ -16,7 +16,7 @@ func (s *schedule) share() {
 	var flows []*flow
 	for _, f := range s.flows {
 		switch {
-		case f.Stage == Handed:
+		case f.Stage == Paused:
 		case f.begun():
 			f.countCopy()
 			flows = append(flows, f)
@@ -24,11 +24,11 @@ func (s *schedule) share() {
 			flows = append(flows, f)
 		}
 	}
-	// Hot passes are not interrupted for any job: they are nearly done, and
+	// Converging passes are not interrupted for any job: they are nearly done, and
 	// waiting would undo them.
 	slices.SortStableFunc(flows, byClaim)
 	for _, f := range flows {
-		if f.Stage == Hot && (!f.demanding() || f.path.free() >= f.need()) {
+		if f.Stage == Converging && (!f.demanding() || f.path.free() >= f.need()) {
 			f.reserve()
 		}
 	}
@@ -50,7 +50,7 @@ func byClaim(a, b *flow) int {
 		trueFirst(a.demanding(), b.demanding()),
 		trueFirst(a.Share.Finish, b.Share.Finish),
 		trueFirst(a.begun(), b.begun()),
-		trueFirst(a.Stage == Ready, b.Stage == Ready),
+		trueFirst(a.Stage == Staged, b.Stage == Staged),
 		cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)),
 	)
 }
@@ -59,7 +59,7 @@ func byClaim(a, b *flow) int {
 func (s *schedule) shareAmong(flows []*flow) {
 	for _, f := range flows {
 		// A demanding flow stops others, so it has to be ready to use what they leave.
-		claims := f.begun() && !f.demanding() || f.demanding() && f.Stage >= Ready
+		claims := f.begun() && !f.demanding() || f.demanding() && f.Stage >= Staged
 		if claims && !f.next.Finish && f.path.free() >= f.need() {
 			f.reserve()
 		}
@@ -115,10 +115,10 @@ func classify(flows []*flow) {
 func byUrgency(a, b *flow) int {
 	return cmp.Or(
 		trueFirst(a.next.Finish && a.demanding(), b.next.Finish && b.demanding()),
-		trueFirst(a.Stage == Hot, b.Stage == Hot),
+		trueFirst(a.Stage == Converging, b.Stage == Converging),
 		trueFirst(a.critical, b.critical),
 		trueFirst(a.begun(), b.begun()),
-		trueFirst(a.Stage == Ready, b.Stage == Ready),
+		trueFirst(a.Stage == Staged, b.Stage == Staged),
 		cmp.Compare(b.needOnceBegun(), a.needOnceBegun()),
 		cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)),
 	)
@@ -174,7 +174,7 @@ func (f *flow) copiesAtHosts() int {
 func (f *flow) topUp(more fleet.Rate) {
 	offer := max(min(f.taken+max(more, 0), f.rate), f.next.Rate)
 	switch {
-	case f.next.Finish && f.Stage == Hot && !f.demanding():
+	case f.next.Finish && f.Stage == Converging && !f.demanding():
 		// Its last passes are a few megabytes between round trips. The next move
 		// begins beside them, so that the link does not idle through the handover.
 		f.next.Rate = offer
@@ -184,7 +184,7 @@ func (f *flow) topUp(more fleet.Rate) {
 		return
 	case offer >= f.need() && !f.demanding():
 		f.next.Finish = true
-	case f.Stage > Cold || f.copiesAtHosts() >= maxCopiesPerHost/2 || !f.staysClean(offer):
+	case f.Stage > Copying || f.copiesAtHosts() >= maxCopiesPerHost/2 || !f.staysClean(offer):
 		return // in the remaining case, the flow sends its cold pages and then waits
 	}
 

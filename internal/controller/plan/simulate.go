@@ -70,7 +70,7 @@ func (s *simulation) step() bool {
 		}
 	}
 	for _, r := range s.active {
-		if r.Stage == Ready && r.Share.Rate > 0 || r.Stage == Waiting && r.Share.Finish {
+		if r.Stage == Staged && r.Share.Rate > 0 || r.Stage == Copied && r.Share.Finish {
 			s.enter(r.flow, r.Stage+1)
 		}
 	}
@@ -93,7 +93,7 @@ func (s *simulation) step() bool {
 // setSpeeds finds what each flow really gets. Where the shares add up to more than a link
 // carries, all shrink in proportion, and other flows take up what that frees on other links.
 func (s *simulation) setSpeeds() {
-	sending := filter(s.active, func(r *run) bool { return r.Stage == Cold || r.Stage == Hot })
+	sending := filter(s.active, func(r *run) bool { return r.Stage == Copying || r.Stage == Converging })
 	sum := func(rate func(*run) fleet.Rate) {
 		for _, r := range sending {
 			for _, l := range r.path {
@@ -127,9 +127,9 @@ func (s *simulation) setSpeeds() {
 // timeLeft is how long the run's stage will last, if nothing else changes.
 func (r *run) timeLeft() time.Duration {
 	switch r.Stage {
-	case Staging, Handed:
+	case Staging, Paused:
 		return r.wait
-	case Cold, Hot:
+	case Copying, Converging:
 		return r.speed.Time(r.bytes)
 	}
 	return fleet.Forever
@@ -138,17 +138,17 @@ func (r *run) timeLeft() time.Duration {
 func (s *simulation) advance(r *run, span time.Duration) {
 	done := r.timeLeft() <= span+simulationStep
 	r.wait -= span
-	if r.Stage == Cold || r.Stage == Hot {
+	if r.Stage == Copying || r.Stage == Converging {
 		sent := r.speed.In(span)
 		r.bytes, r.Left = r.bytes-sent, r.bytes-sent
 		r.Sent = min(r.Sent+sent, r.cost.Bytes())
 	}
 	switch {
 	case !done:
-	case r.Stage == Handed:
+	case r.Stage == Paused:
 		s.end(r)
-	case r.Stage == Cold && r.Share.Finish:
-		s.enter(r.flow, Hot)
+	case r.Stage == Copying && r.Share.Finish:
+		s.enter(r.flow, Converging)
 	default:
 		s.enter(r.flow, r.Stage+1)
 	}
@@ -163,13 +163,13 @@ func (s *simulation) enter(f *flow, stage Stage) {
 	switch f.Stage = stage; stage {
 	case Staging:
 		r.wait = stagingTime
-	case Cold:
+	case Copying:
 		r.began, r.bytes = s.now, f.cost.Cold-f.Sent
-	case Hot:
+	case Converging:
 		// A first pass that took longer than forecast has left more dirty.
 		decay := f.profile.Written(s.now-r.began) - f.profile.Written(f.rate.Time(f.cost.Cold))
 		r.bytes = min(f.cost.Hot, f.toSend(f.cost)) + max(decay, 0)
-	case Handed:
+	case Paused:
 		r.wait = settleTime + precopy.CheckRate.Time(f.VM.Memory)
 	}
 }

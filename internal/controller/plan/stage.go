@@ -12,7 +12,7 @@ func (s *schedule) pickStarts() {
 		n.sender = nil
 	}
 	for _, f := range s.flows {
-		if f.Stage != Queued && f.Stage != Handed {
+		if f.Stage != Queued && f.Stage != Paused {
 			f.to.addSender(f.from)
 		}
 	}

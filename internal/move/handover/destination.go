@@ -17,12 +17,12 @@ type Destination struct {
 type DestinationStage int
 
 const (
-	Receiving DestinationStage = iota
-	Checking                   // the last pages are on their way
-	Ready                      // it has said Whole, so the source may have let go
-	Adopted                    // the agent has restarted
-	Arrived                    // the VM runs here
-	Discarded
+	DestinationCopying     DestinationStage = iota
+	DestinationPaused                       // the last pages are on their way
+	DestinationTransferred                  // it has said Transferred, so the source may have let go
+	DestinationAdopted                      // the agent has restarted
+	DestinationResumed                      // the VM runs here
+	DestinationAborted
 )
 
 // NewDestination begins to receive the move that is open in the record.
@@ -33,7 +33,9 @@ func NewDestination(opened Record) Destination {
 }
 
 // AdoptDestination carries on with a staged copy after a restart.
-func AdoptDestination(label Label) Destination { return Destination{label: label, stage: Adopted} }
+func AdoptDestination(label Label) Destination {
+	return Destination{label: label, stage: DestinationAdopted}
+}
 
 // Label is the label of the staged copy.
 func (d Destination) Label() Label { return d.label }
@@ -43,7 +45,7 @@ func (d Destination) Stage() DestinationStage { return d.stage }
 
 // Step takes one event, and returns what to do about it.
 func (d *Destination) Step(e Event) []Action {
-	if d.stage == Arrived || d.stage == Discarded {
+	if d.stage == DestinationResumed || d.stage == DestinationAborted {
 		return nil
 	}
 	switch e := e.(type) {
@@ -53,12 +55,12 @@ func (d *Destination) Step(e Event) []Action {
 		if !e.Whole {
 			return d.discard()
 		}
-		d.stage = Ready
-		return []Action{Tell{Whole}}
+		d.stage = DestinationTransferred
+		return []Action{Tell{Transferred}}
 	case Saw:
 		return d.saw(e.Record)
 	case Overdue:
-		if d.stage == Adopted {
+		if d.stage == DestinationAdopted {
 			return []Action{Read{}}
 		}
 		return d.discard()
@@ -68,10 +70,10 @@ func (d *Destination) Step(e Event) []Action {
 
 func (d *Destination) heard(w Word) []Action {
 	switch {
-	case w == Prepare && d.stage == Receiving:
-		d.stage = Checking
+	case w == Paused && d.stage == DestinationCopying:
+		d.stage = DestinationPaused
 		return []Action{Check{}}
-	case w == Release && d.stage >= Ready:
+	case w == Released && d.stage >= DestinationTransferred:
 		return d.arrive()
 	}
 	return nil
@@ -91,10 +93,10 @@ func (d *Destination) saw(r Record) []Action {
 // arrive tells the source before it resumes: the waiting packets travel while
 // the VM wakes.
 func (d *Destination) arrive() []Action {
-	d.stage = Arrived
+	d.stage = DestinationResumed
 	committed, running := d.label, d.label
 	committed.Committed, running.Committed = true, false
-	return []Action{Commit{committed}, Tell{Owned}, Resume{running}, Tell{Resumed}, Advertise{running.Sequence}}
+	return []Action{Commit{committed}, Tell{Committed}, Resume{running}, Tell{Resumed}, Advertise{running.Sequence}}
 }
 
 // discard destroys the copy before it says so, since the source resumes on the
@@ -102,10 +104,10 @@ func (d *Destination) arrive() []Action {
 // is the link between them that has failed.
 func (d *Destination) discard() []Action {
 	actions := []Action{Destroy{}, Tell{Destroyed}}
-	if d.stage >= Ready && d.label.stateIn(d.record) == fleet.Open {
+	if d.stage >= DestinationTransferred && d.label.stateIn(d.record) == fleet.Open {
 		actions = append(actions, Swap{d.record, aborted(d.record.VM)})
 	}
-	d.stage = Discarded
+	d.stage = DestinationAborted
 	return actions
 }
 

@@ -52,21 +52,21 @@ func TestTheExplorationCanFail(t *testing.T) {
 		bug        bug
 	}{
 		{"resume on a timeout", "two copies run", func(s *Source, e Event, decided []Action) []Action {
-			if e == (Overdue{}) && s.stage == Waiting {
+			if e == (Overdue{}) && s.stage == SourceReleased {
 				return s.takeBack()
 			}
 			return decided
 		}},
 		{"delete on committed", "before the move had settled", func(s *Source, _ Event, decided []Action) []Action {
-			if s.redirected && s.stage == Waiting {
-				s.stage = Gone
+			if s.redirected && s.stage == SourceReleased {
+				s.stage = SourceSettled
 				return []Action{Destroy{}}
 			}
 			return decided
 		}},
 		{"release before letting go", "two copies run", func(_ *Source, e Event, decided []Action) []Action {
-			if e == (Heard{Whole}) {
-				return append([]Action{Tell{Release}}, decided...)
+			if e == (Heard{Transferred}) {
+				return append([]Action{Tell{Released}}, decided...)
 			}
 			return decided
 		}},

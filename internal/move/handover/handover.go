@@ -7,10 +7,10 @@
 //
 //	source                        destination                ledger
 //	                                                         open: sequence + 1 is set aside
-//	pause, last pages, Prepare ─► check the digest
-//	let go (gate: released) ◄──── Whole
-//	Release ────────────────────► commit, in its keeper
-//	redirect packets ◄─────────── Owned; resume, advertise
+//	pause, last pages, Paused ──► check the digest
+//	let go (gate: released) ◄──── Transferred
+//	Released ───────────────────► commit, in its keeper
+//	redirect packets ◄─────────── Committed; resume, advertise
 //	                              Claim ───────────────────► settled, sequence + 1
 //	delete its copy ◄──────────── Settled
 //
@@ -58,23 +58,24 @@ type Record struct {
 // stale record says did happen. It may only leave out what came after.
 func (r Record) stale() bool { return !r.Exists || r.VM.Incarnation != r.Incarnation }
 
-// A Word is a message between the two hosts of a move.
+// A Word is a message between the two hosts of a move. Most are named for the
+// phase that their sender has just passed: see package trace.
 type Word string
 
 // What a source says.
 const (
-	Prepare Word = "prepare" // those were the last pages
-	Release Word = "release" // I have let go
+	Paused   Word = "paused"   // the VM is paused, and those were its last pages
+	Released Word = "released" // I have let go
 )
 
 // What a destination says.
 const (
-	Whole     Word = "whole"     // I hold every byte, and can run it
-	Owned     Word = "owned"     // I have committed, and am about to
-	Resumed   Word = "resumed"   // my copy has run
-	Settled   Word = "settled"   // and the ledger knows
-	Destroyed Word = "destroyed" // my copy never ran, and is gone
-	Unknown   Word = "unknown"   // I hold no copy, and cannot say whether one ran
+	Transferred Word = "transferred" // I hold every byte, and can run it
+	Committed   Word = "committed"   // I have committed, and am about to
+	Resumed     Word = "resumed"     // my copy has run
+	Settled     Word = "settled"     // and the ledger knows
+	Destroyed   Word = "destroyed"   // my copy never ran, and is gone
+	Unknown     Word = "unknown"     // I hold no copy, and cannot say whether one ran
 )
 
 // An Event is something that happened to a move.
@@ -84,8 +85,8 @@ type (
 	// Sent: the source has sent the last pages of a paused VM.
 	Sent struct{}
 
-	// Released: the outcome of LetGo. The keeper's watchdog may have been first.
-	Released struct{ InTime bool }
+	// LetGoResult: the outcome of LetGo. The keeper's watchdog may have been first.
+	LetGoResult struct{ InTime bool }
 
 	// Heard: a word from the other host.
 	Heard struct{ Word Word }
@@ -101,12 +102,12 @@ type (
 	Checked struct{ Whole bool }
 )
 
-func (Sent) event()     {}
-func (Released) event() {}
-func (Heard) event()    {}
-func (Saw) event()      {}
-func (Overdue) event()  {}
-func (Checked) event()  {}
+func (Sent) event()        {}
+func (LetGoResult) event() {}
+func (Heard) event()       {}
+func (Saw) event()         {}
+func (Overdue) event()     {}
+func (Checked) event()     {}
 
 // An Action is something for the agent to do. It does them in order, and takes
 // the next event only after the last.

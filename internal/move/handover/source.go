@@ -26,11 +26,11 @@ type Source struct {
 type SourceStage int
 
 const (
-	Holding    SourceStage = iota // the VM is paused, and still the source's
-	Waiting                       // it has let go
-	TakenBack                     // the VM runs here again, and the move is over
-	Gone                          // the VM has settled elsewhere
-	Superseded                    // an operator has given this copy up, and the VM is to boot afresh here
+	SourcePaused   SourceStage = iota // the VM is paused, and still the source's
+	SourceReleased                    // it has let go
+	SourceAborted                     // the VM runs here again, and the move is over
+	SourceSettled                     // the VM has settled elsewhere
+	Superseded                        // an operator has given this copy up, and the VM is to boot afresh here
 )
 
 // NewSource begins the handover of a paused VM whose move is open in the record.
@@ -40,7 +40,7 @@ func NewSource(opened Record) Source {
 
 // AdoptSource carries on the handover of a released copy after a restart.
 func AdoptSource(spec fleet.Spec, label Label) Source {
-	return Source{spec: spec, label: label, stage: Waiting}
+	return Source{spec: spec, label: label, stage: SourceReleased}
 }
 
 // Stage says where the source stands.
@@ -52,9 +52,9 @@ func (s Source) Vanished() bool { return s.vanished }
 // Step takes one event, and returns what to do about it.
 func (s *Source) Step(e Event) []Action {
 	switch s.stage {
-	case Holding:
+	case SourcePaused:
 		return s.holding(e)
-	case Waiting:
+	case SourceReleased:
 		return s.waiting(e)
 	}
 	return nil
@@ -63,14 +63,14 @@ func (s *Source) Step(e Event) []Action {
 func (s *Source) holding(e Event) []Action {
 	switch e {
 	case Sent{}:
-		return []Action{Tell{Prepare}}
-	case Heard{Whole}:
+		return []Action{Tell{Paused}}
+	case Heard{Transferred}:
 		return []Action{LetGo{s.label}}
-	case Released{InTime: true}:
+	case LetGoResult{InTime: true}:
 		// The point of no return. The gate is shut before the word leaves, so
 		// whatever happens to this agent, both copies cannot run.
-		s.stage = Waiting
-		return []Action{Tell{Release}}
+		s.stage = SourceReleased
+		return []Action{Tell{Released}}
 	}
 	return s.takeBack()
 }
@@ -83,19 +83,19 @@ func (s *Source) waiting(e Event) []Action {
 		return s.saw(e.Record)
 	case Overdue:
 		// Ask both, so that losing either the link or the store holds nobody up.
-		return []Action{Tell{Release}, s.consult()}
+		return []Action{Tell{Released}, s.consult()}
 	}
 	return nil
 }
 
 func (s *Source) heard(w Word) []Action {
 	switch w {
-	case Owned, Resumed:
+	case Committed, Resumed:
 		// Not yet a reason to delete: if that host loses power now, this copy is
 		// the only one.
 		return s.redirect()
 	case Settled:
-		s.stage = Gone
+		s.stage = SourceSettled
 		return append(s.redirect(), Destroy{})
 	case Destroyed:
 		return s.takeBack()
@@ -115,7 +115,7 @@ func (s *Source) saw(r Record) []Action {
 		// after a restore. Either way it proves nothing, and consult replaces it.
 	case deleted, replaced:
 		// An operator has deleted the VM, and may have used its name again.
-		s.stage = Gone
+		s.stage = SourceSettled
 		return []Action{Destroy{}}
 	case s.label.stateIn(r) == fleet.Aborted:
 		// A recovery has raised the sequence above the destination's.
@@ -127,14 +127,14 @@ func (s *Source) saw(r Record) []Action {
 		return []Action{Destroy{}}
 	case r.Exists && r.VM.Sequence > s.label.Sequence:
 		// Settled, or moved on since: a later copy has run.
-		s.stage = Gone
+		s.stage = SourceSettled
 		return []Action{Redirect{r.VM.Host, r.VM.Sequence}, Destroy{}}
 	}
 	return nil
 }
 
 func (s *Source) takeBack() []Action {
-	s.stage = TakenBack
+	s.stage = SourceAborted
 	return []Action{Resume{s.label}}
 }
 
@@ -163,7 +163,7 @@ func (s *Source) consult() Action {
 func (s *Source) Recover(fenced bool) ([]Action, error) {
 	to := s.label.Move.To
 	switch {
-	case s.stage != Waiting || s.label.stateIn(s.record) != fleet.Open:
+	case s.stage != SourceReleased || s.label.stateIn(s.record) != fleet.Open:
 		return nil, errors.New("its source has not heard from the store; try again once it has")
 	case !fenced && s.record.stale():
 		return nil, fmt.Errorf("the store was restored during its move, so it may have run on %s and moved on; once every host has reported or is powered off, pass --fenced", to)

@@ -16,12 +16,12 @@ func TestAReleasedCopyGoesOnlyWhenItsVMWasDeletedOrBootedAfresh(t *testing.T) {
 		record Record
 		want   SourceStage
 	}{
-		{"its record is gone", Record{Incarnation: "i"}, Gone},
-		{"another VM has its name", Record{namesake, true, "i"}, Gone},
+		{"its record is gone", Record{Incarnation: "i"}, SourceSettled},
+		{"another VM has its name", Record{namesake, true, "i"}, SourceSettled},
 		{"an operator has had it booted afresh", Record{Reboot(Record{open, true, "i"}), true, "i"}, Superseded},
 		{"it was booted afresh after a restore", Record{Reboot(Record{open, true, "j"}), true, "j"}, Superseded},
-		{"a wiped store has only forgotten it", Record{Incarnation: "j"}, Waiting},
-		{"a rewound store has an earlier VM of that name", Record{namesake, true, "j"}, Waiting},
+		{"a wiped store has only forgotten it", Record{Incarnation: "j"}, SourceReleased},
+		{"a rewound store has an earlier VM of that name", Record{namesake, true, "j"}, SourceReleased},
 	} {
 		source := AdoptSource(fleet.Spec{}, label)
 		if source.Step(Saw{story.record}); source.Stage() != story.want {

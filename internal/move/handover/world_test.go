@@ -71,7 +71,7 @@ const (
 var (
 	spec      = fleet.Spec{Name: "db-0", NIC: fleet.NIC{VNI: 1}}
 	hostNames = [2]string{"A", "B"}
-	words     = []Word{Prepare, Release, Whole, Owned, Resumed, Settled, Destroyed, Unknown}
+	words     = []Word{Paused, Released, Transferred, Committed, Resumed, Settled, Destroyed, Unknown}
 )
 
 // formerPermit is held by a third host, which once had the VM and is now hostile.
@@ -149,7 +149,7 @@ func (w *world) act(i int) {
 		if won {
 			h.gate, h.label = fleet.Released, intern(action.Label)
 		}
-		w.feed(i, Released{won}, nil)
+		w.feed(i, LetGoResult{won}, nil)
 	case Commit:
 		h.label = intern(action.Label)
 	case Resume:
@@ -258,7 +258,7 @@ func (w *world) tidy() {
 		if h.todo[0] != 0 {
 			continue
 		}
-		if h.role == releasing && h.source.value().Stage() > Waiting || h.role == arriving && h.destination.value().Stage() >= Arrived {
+		if h.role == releasing && h.source.value().Stage() > SourceReleased || h.role == arriving && h.destination.value().Stage() >= DestinationResumed {
 			*h = host{gate: h.gate, label: h.label, fresh: h.fresh, discarded: h.discarded}
 		}
 	}

@@ -21,7 +21,7 @@ type Message struct {
 	Word   handover.Word `json:"word,omitzero"`
 	Reason string        `json:"reason,omitzero"` // for a refusal, or for Destroyed
 
-	// With Prepare:
+	// With Paused:
 	Passes  int           `json:"passes,omitzero"` // how many the channels have carried
 	Digest  uint64        `json:"digest,omitzero"`
 	Within  time.Duration `json:"within,omitzero"` // how long to wait for Release

@@ -61,7 +61,7 @@ func TestALinkCarriesWordsAndNoticesSilence(t *testing.T) {
 		}
 		defer near.Close()
 		link := NewLink(t.Context(), func(context.Context) (*Conn, error) { return far.conn, nil })
-		release := Message{Word: handover.Release, Passes: 3, Digest: 1<<64 - 1, Devices: bytes.Repeat([]byte{7}, 300_000)}
+		release := Message{Word: handover.Released, Passes: 3, Digest: 1<<64 - 1, Devices: bytes.Repeat([]byte{7}, 300_000)}
 		if err := near.send(release, release.Devices); err != nil {
 			t.Fatal(err)
 		}
@@ -77,7 +77,7 @@ func TestALinkCarriesWordsAndNoticesSilence(t *testing.T) {
 
 func FuzzFrame(f *testing.F) {
 	var frame bytes.Buffer
-	writeFrame(&frame, Message{Word: handover.Release, Digest: 7}, []byte("devices"))
+	writeFrame(&frame, Message{Word: handover.Released, Digest: 7}, []byte("devices"))
 	f.Add(frame.Bytes())
 	f.Add([]byte{255, 255, 255, 255, 0, 0, 0, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -74,7 +74,7 @@ func findUnmovable(t *job.Task, vmState string) (b plan.Blocker, found bool) {
 func waitsItsTurn(t *job.Task, v *job.View, running job.Bookings) bool {
 	ahead, moving := running.Next[t.VM.Name], running.Moving[t.VM.Name]
 	queuedBehind := ahead != nil && !t.Parent.Overtakes(ahead.Parent)
-	leftToFinish := moving != nil && (moving.Stage == plan.Handed || t.Parent.IsDrain() && moving.Sent > 0)
+	leftToFinish := moving != nil && (moving.Stage == plan.Paused || t.Parent.IsDrain() && moving.Sent > 0)
 	if !queuedBehind && !leftToFinish {
 		return false
 	}
@@ -88,7 +88,7 @@ func (t *Trial) Plan() {
 	hosts := t.view.Fleet
 	for _, m := range t.clones {
 		// A move to a host that the new job closes will be cancelled.
-		if m.Stage != plan.Handed && m.To != "" && !hosts.MayGoTo(m, m.To) {
+		if m.Stage != plan.Paused && m.To != "" && !hosts.MayGoTo(m, m.To) {
 			m.Stage, m.Sent, m.Left = plan.Queued, 0, 0
 		}
 	}

@@ -77,12 +77,12 @@ func TestLikelyOutcome(t *testing.T) {
 		ledger        fleet.MoveState
 		vmState, want string
 	}{
-		{"the source vanished while copying", plan.Cold, nil, fleet.Open, ferryv1.Moving, ferryv1.Aborted},
-		{"the source vanished after the last page", plan.Handed, nil, fleet.Open, ferryv1.Moving, ferryv1.InDoubt},
-		{"the source's keeper is in doubt", plan.Hot, nil, fleet.Open, ferryv1.InDoubt, ferryv1.InDoubt},
-		{"the source has reported doubt", plan.Handed, &trace.Report{Outcome: trace.InDoubt}, fleet.Open, ferryv1.Moving, ferryv1.InDoubt},
-		{"the ledger has settled", plan.Cold, nil, fleet.Settled, ferryv1.Running, ferryv1.Committed},
-		{"no host has a copy", plan.Handed, nil, fleet.Open, ferryv1.Lost, ferryv1.Lost},
+		{"the source vanished while copying", plan.Copying, nil, fleet.Open, ferryv1.Moving, ferryv1.Aborted},
+		{"the source vanished after the last page", plan.Paused, nil, fleet.Open, ferryv1.Moving, ferryv1.InDoubt},
+		{"the source's keeper is in doubt", plan.Converging, nil, fleet.Open, ferryv1.InDoubt, ferryv1.InDoubt},
+		{"the source has reported doubt", plan.Paused, &trace.Report{Outcome: trace.InDoubt}, fleet.Open, ferryv1.Moving, ferryv1.InDoubt},
+		{"the ledger has settled", plan.Copying, nil, fleet.Settled, ferryv1.Running, ferryv1.Committed},
+		{"no host has a copy", plan.Paused, nil, fleet.Open, ferryv1.Lost, ferryv1.Lost},
 	}
 	for _, test := range tests {
 		a := New(move, start)
@@ -126,15 +126,15 @@ func TestSpeed(t *testing.T) {
 		span          time.Duration
 		lags, restart bool
 	}{
-		{"at its share", Progress{Stage: plan.Cold, Rate: share, Left: fleet.GiB}, 2 * time.Second, false, false},
-		{"at half", Progress{Stage: plan.Cold, Rate: share / 2, Left: fleet.GiB}, 2 * time.Second, true, false},
-		{"at a tenth, while ramping up", Progress{Stage: plan.Cold, Rate: share / 10, Left: fleet.GiB}, 200 * time.Millisecond, false, false},
-		{"at a tenth, briefly", Progress{Stage: plan.Cold, Rate: share / 10, Left: fleet.GiB}, time.Second, true, false},
-		{"at a tenth, for long", Progress{Stage: plan.Cold, Rate: share / 10, Left: fleet.GiB}, 2 * time.Second, true, true},
+		{"at its share", Progress{Stage: plan.Copying, Rate: share, Left: fleet.GiB}, 2 * time.Second, false, false},
+		{"at half", Progress{Stage: plan.Copying, Rate: share / 2, Left: fleet.GiB}, 2 * time.Second, true, false},
+		{"at a tenth, while ramping up", Progress{Stage: plan.Copying, Rate: share / 10, Left: fleet.GiB}, 200 * time.Millisecond, false, false},
+		{"at a tenth, briefly", Progress{Stage: plan.Copying, Rate: share / 10, Left: fleet.GiB}, time.Second, true, false},
+		{"at a tenth, for long", Progress{Stage: plan.Copying, Rate: share / 10, Left: fleet.GiB}, 2 * time.Second, true, true},
 		{"stuck in setting up", Progress{Stage: plan.Staging}, 2 * time.Second, true, true},
-		{"with much to lose", Progress{Stage: plan.Cold, Rate: share / 10, Sent: fleet.GiB, Left: fleet.GiB}, 2 * time.Second, true, false},
-		{"nearly done", Progress{Stage: plan.Cold, Rate: share / 10, Sent: 10 * fleet.MiB, Left: fleet.MiB}, 2 * time.Second, true, false},
-		{"later passes have gaps", Progress{Stage: plan.Hot, Rate: share / 10, Left: fleet.GiB}, 2 * time.Second, false, false},
+		{"with much to lose", Progress{Stage: plan.Copying, Rate: share / 10, Sent: fleet.GiB, Left: fleet.GiB}, 2 * time.Second, true, false},
+		{"nearly done", Progress{Stage: plan.Copying, Rate: share / 10, Sent: 10 * fleet.MiB, Left: fleet.MiB}, 2 * time.Second, true, false},
+		{"later passes have gaps", Progress{Stage: plan.Converging, Rate: share / 10, Left: fleet.GiB}, 2 * time.Second, false, false},
 	}
 	for _, test := range tests {
 		a, now, lagRate := New(move, start), start, fleet.Rate(0)

@@ -82,7 +82,7 @@ func (a *Attempt) LikelyOutcome(record fleet.VM, vmState string) Outcome {
 		return Outcome{ferryv1.Lost, fmt.Sprintf("neither %s nor %s holds a copy of the VM", a.From, a.To)}
 	case a.report != nil && a.report.Outcome != trace.Moved:
 		return Outcome{string(a.report.Outcome), a.report.Reason}
-	case recorded && (vmState == ferryv1.InDoubt || a.Progress.Stage == plan.Handed):
+	case recorded && (vmState == ferryv1.InDoubt || a.Progress.Stage == plan.Paused):
 		return Outcome{ferryv1.InDoubt, a.From + " has released the VM, and " + a.To + " has not told the ledger that the VM runs there"}
 	}
 	return Outcome{ferryv1.Aborted, a.From + " has not said how the move ended"}

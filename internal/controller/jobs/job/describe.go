@@ -76,7 +76,7 @@ func (j *Job) progress(now time.Time) *ferryv1.Progress {
 			p.Moving++
 			p.Sent += int64(t.Sent)
 			done += min(float64(t.Sent), maxDoneWhileCopying*bytes)
-			if t.Stage == plan.Cold || t.Stage == plan.Hot {
+			if t.Stage == plan.Copying || t.Stage == plan.Converging {
 				p.Rate += float64(t.Attempt.Progress.Rate)
 			}
 		}

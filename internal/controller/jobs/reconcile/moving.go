@@ -87,7 +87,7 @@ func (s *State) RecordProgress(t *job.Task, a *attempt.Attempt, p attempt.Progre
 // of the move, the links are not kept idle for it.
 func ReleaseLinks(t *job.Task, a *attempt.Attempt) {
 	if t.Attempt == a {
-		t.Stage = plan.Handed
+		t.Stage = plan.Paused
 	}
 }
 
@@ -144,7 +144,7 @@ func cancelReason(task, next *job.Task, hosts *health.Tracker, t turn) string {
 		return a.To + " has been cordoned or declared down"
 	case next != nil && next != task && (notBegun || !next.SatisfiedBy(to.Host)):
 		return "job " + next.Parent.ID() + " is moving the VM instead"
-	case notBegun && task.Stage == plan.Ready && task.Parent.Paused:
+	case notBegun && task.Stage == plan.Staged && task.Parent.Paused:
 		return jobPaused
 	case a.To == task.Within:
 		return "" // the remaining cases look for a better destination, and the order allows no other

@@ -176,14 +176,14 @@ func (r *rack) advance(m *modelMove, now time.Time) {
 		return
 	}
 	m.sent = min(m.sent+m.rate.In(rackStep), vm.Memory)
-	p := attempt.Progress{Stage: plan.Cold, Sent: m.sent, Left: vm.Memory - m.sent, Rate: m.rate}
+	p := attempt.Progress{Stage: plan.Copying, Sent: m.sent, Left: vm.Memory - m.sent, Rate: m.rate}
 	switch {
 	case p.Left == 0 && m.task.Share.Finish:
-		p.Stage, m.handedOver = plan.Handed, true
+		p.Stage, m.handedOver = plan.Paused, true
 	case p.Left == 0:
-		p.Stage = plan.Waiting
+		p.Stage = plan.Copied
 	case m.sent == 0 && m.task.Share.Rate == 0:
-		p.Stage = plan.Ready
+		p.Stage = plan.Staged
 	}
 	r.RecordProgress(m.task, a, p, now)
 }

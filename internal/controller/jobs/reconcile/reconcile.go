@@ -90,7 +90,7 @@ func (s *State) fetchMissingProfiles(booked []*job.Task, t turn) {
 	lacking := map[string][]*job.Task{}
 	for _, task := range booked {
 		task.WholePath = task.NeedsWholePath || !task.Profiled && task.Attempt != nil
-		if task.Profiled || task.Over() || task.Stage == plan.Handed {
+		if task.Profiled || task.Over() || task.Stage == plan.Paused {
 			continue
 		}
 		if task.Profile().Memory == 0 {
