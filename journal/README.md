@@ -16,6 +16,9 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Dirty page tracking](dirty-tracking.md) | Asynchronous userfaultfd write-protection finds the written pages, under any hypervisor. |
 | [The destination's digest](destination-digest.md) | The destination hashes each page where it has stored it, and aborts the move at the first difference. |
 | [The stop rule](stop-rule.md) | The duration of the latest passes decides when to pause, and when to throttle. |
+| [One throttle for every VM](one-throttle.md) | A VM is stalled past its policy's share only on evidence that holds for any pattern of writes. |
+| [Which heuristics earn their place](heuristics.md) | Rules were taken out one at a time, and three were deleted. |
+| [The seam for hypervisors](hypervisor-seam.md) | A keeper knows a VM only through a driver, of which one part depends on who copies the memory. |
 | [Compression and deltas](encoding.md) | Pages are compressed one at a time with S2, and only where that pays. |
 | [Large VMs](large-vms.md) | A large VM gets one channel for every 2 GiB. |
 | [Driving QEMU](qemu.md) | Ferry copies an unmodified QEMU's memory from outside, and relays its frames. |

@@ -63,3 +63,7 @@ To forecast a move, Ferry profiles the VM. A sixteenth of the memory is write-pr
 gives five points of the working-set curve. A pass of a large VM takes a hundred times as long, so the curve is extended: as
 a power law, on the scale on which an even writer is a straight line. A burst that does not fall in those 256 ms is not seen,
 and is left to the rule above.
+
+## Since then
+
+Stand-ins and QEMU guests now take the same path through the governor, and the test for an even writer has gone. See [one throttle for every VM](one-throttle.md).

@@ -214,7 +214,8 @@ func (c *Copy) Profile(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		profile.Devices, profile.WarmUp = keeper.DeviceTime(c.spec), keeper.WarmUp(c.spec)
+		costs := keeper.Costs(c.spec)
+		profile.Devices, profile.WarmUp = costs.Devices, costs.WarmUp
 		c.update(func(s *State) { s.Profile = profile })
 		return nil
 	})

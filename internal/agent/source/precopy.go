@@ -100,7 +100,7 @@ func (c *copier) copyColdPages() error {
 func (c *copier) convergeAndPause() (lastPass, error) {
 	c.passed(trace.Event{Phase: trace.Converging})
 	defer c.unthrottle()
-	rule := precopy.NewStopRule(c.spec.Policy, keeper.DeviceTime(c.spec), c.order.Path.Time(c.spec.Memory))
+	rule := precopy.NewStopRule(c.spec.Policy, keeper.Costs(c.spec).Devices, c.order.Path.Time(c.spec.Memory))
 	c.forecast = precopy.Estimate(c.order.Profile, c.spec.Policy, c.order.Path*precopy.Goodput)
 	if c.mustThrottle = c.forecast.Slowdown > 0; c.mustThrottle {
 		rule.Throttled()

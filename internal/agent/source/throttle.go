@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/move/precopy"
-	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
 // throttle stalls the VM as the governor says, until unthrottle or leaveThrottle.
@@ -15,15 +14,13 @@ func (c *copier) throttle() {
 	var steering sync.WaitGroup
 	c.stopSteering = func() { stop(); steering.Wait() }
 	steering.Go(func() {
-		governor := precopy.NewGovernor(c.spec.Policy, c.forecast.Slowdown)
-		if keeper.CatchesUp(c.spec) {
-			governor.AllowForCatchingUp(c.order.Profile, c.order.Path)
-		}
+		governor := precopy.NewGovernor(c.order.Profile, c.spec.Policy, c.forecast.Slowdown)
 		tick := time.NewTicker(steerEvery)
 		defer tick.Stop()
 		for {
+			now, _ := c.progress.read()
 			dirtied, err := c.tracker.Dirtied()
-			share := governor.Steer(precopy.Sample{At: time.Since(c.account.Started), Dirtied: dirtied, Sent: c.sender.Sent()})
+			share := governor.Steer(precopy.Sample{At: time.Since(c.account.Started), Dirtied: dirtied, Sent: c.sender.Sent(), Passes: now.Round})
 			if err != nil || c.vm.Throttle(share, throttleLease) != nil {
 				return
 			}

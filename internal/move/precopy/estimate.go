@@ -2,40 +2,10 @@ package precopy
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-)
-
-// Goodput is the share of a link's wire rate that carries pages. The rest is
-// Ethernet, IP, TCP and TLS framing on jumbo frames.
-const Goodput = 0.985
-
-const (
-	// handoverCost is the part of a pause that does not depend on memory:
-	// stopping, the hosts' few words, resuming.
-	handoverCost = 3 * time.Millisecond
-
-	// scanCostPerGiB is what finding the last dirty pages adds to it, on one channel.
-	scanCostPerGiB = 680 * time.Microsecond
-
-	// usualChannels stands in for a number that is not known.
-	usualChannels = 4
-
-	// roundCost is what a pass costs beyond its bytes.
-	roundCost = 300 * time.Microsecond
-
-	// maxRounds is where a forecast gives up. Each pass of a VM that writes at
-	// 95% of the rate is about a tenth shorter than the one before.
-	maxRounds = 60
-
-	// throttleTo is the share of the copy rate that a throttled VM is left to
-	// write at: passes then shrink by half each.
-	throttleTo = 0.7
-
-	// slowdownUse is how much of a policy's max_slowdown a throttle may aim for.
-	// The rest is left for the cost of tracking, and for error.
-	slowdownUse = 0.9
 )
 
 // A Forecast is what a move is expected to cost, given a rate of its own.
@@ -69,11 +39,10 @@ func Estimate(p Profile, policy fleet.Policy, rate fleet.Rate) Forecast {
 // so that later passes can send only what changed. The forecast does not count on
 // it.
 func (f Forecast) DeltaCache(p Profile) fleet.Bytes {
-	const most = 256 * fleet.MiB
-	if p.Changed == 0 || p.Changed > 0.5 || f.Hot < p.Memory/4 {
+	if p.Changed == 0 || p.Changed > deltaChanged || float64(f.Hot) < deltaHot*float64(p.Memory) {
 		return 0
 	}
-	return min(p.Memory, most)
+	return min(p.Memory, maxDeltaCache)
 }
 
 // slowdownFor is the share of its write speed that a VM has to give up for a
@@ -83,20 +52,24 @@ func slowdownFor(writes fleet.Rate, policy fleet.Policy, rate fleet.Rate) float6
 	return min(max(needed, 0), slowdownUse*policy.MaxSlowdown)
 }
 
-// pauseLimit is the longest pause that a move may plan for. The other half of
-// max_silence is for finding out that a handover has failed, and undoing it.
-func pauseLimit(policy fleet.Policy) time.Duration { return policy.MaxSilence / 2 }
+// pauseLimit is the longest pause that a move may plan for.
+func pauseLimit(policy fleet.Policy) time.Duration { return scale(policy.MaxSilence, pauseShare) }
+
+// scale multiplies a duration by a factor, up to Forever.
+func scale(d time.Duration, factor float64) time.Duration {
+	return time.Duration(min(math.Round(float64(d)*factor), float64(fleet.Forever)))
+}
 
 // pauseFor predicts a pause that begins with so much memory dirty.
 func (p Profile) pauseFor(dirty fleet.Bytes, rate fleet.Rate) time.Duration {
 	perChannel := float64(p.Memory) / float64(fleet.GiB) / float64(cmp.Or(p.Channels, usualChannels))
-	return handoverCost + p.Devices + time.Duration(float64(scanCostPerGiB)*perChannel) + rate.Time(dirty)
+	return handoverCost + p.Devices + scale(scanCostPerGiB, perChannel) + rate.Time(dirty)
 }
 
 // simulate plays the copy engine's sweep over memory cut into a few parts. A
 // part is dirty with whatever was written since the sweep last came by.
 func simulate(p Profile, policy fleet.Policy, rate fleet.Rate, slowdown float64) Forecast {
-	const parts = 16
+	const parts = simulatedParts
 	var (
 		f       = Forecast{Slowdown: slowdown}
 		ran     time.Duration // on the VM's clock, which a throttle slows
@@ -113,7 +86,7 @@ func simulate(p Profile, policy fleet.Policy, rate fleet.Rate, slowdown float64)
 
 	pass := func(d time.Duration) {
 		f.Time += d
-		ran += time.Duration(float64(d) * (1 - slowdown))
+		ran += scale(d, 1-slowdown)
 	}
 	for range maxRounds {
 		for i := range visited {
@@ -144,5 +117,5 @@ func simulate(p Profile, policy fleet.Policy, rate fleet.Rate, slowdown float64)
 // worthAnotherRound reports whether the predicted pause is still falling fast
 // enough to pay for the link time of one more pass.
 func worthAnotherRound(before, now time.Duration) bool {
-	return before == 0 || now < before*95/100
+	return before == 0 || now < scale(before, worthwhileGain)
 }

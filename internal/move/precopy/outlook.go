@@ -6,10 +6,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// CheckRate is about how fast a source reads a VM's whole memory, to check it
-// after the move.
-const CheckRate = 8000 * fleet.MBps
-
 // Closing is the time to leave before a deadline for a pause that goes badly,
 // and for reading the whole memory once more.
 func Closing(memory fleet.Bytes, policy fleet.Policy) time.Duration {
@@ -38,17 +34,13 @@ func NewOutlook(p Profile, policy fleet.Policy, path fleet.Rate) *Outlook {
 // Needs takes the time since the last call, all that has been sent, and the rate
 // that was granted meanwhile.
 func (o *Outlook) Needs(elapsed time.Duration, sent fleet.Bytes, granted fleet.Rate) time.Duration {
-	// Moves that share a link each get less than their grant, but not this much
-	// less for this long. That is a link gone slow.
-	const fairPart, tooLong = 6, 3 * time.Second
-
 	o.starved += elapsed
-	if (sent - o.sent).Per(elapsed) >= min(granted, o.path)/fairPart {
+	if (sent - o.sent).Per(elapsed) >= min(granted, o.path)*starvedShare {
 		o.starved, o.starvedFrom = 0, sent
 	}
 	o.sent = sent
 	rate := o.path
-	if o.starved >= tooLong {
+	if o.starved >= starvedAfter {
 		rate = (sent - o.starvedFrom).Per(o.starved)
 	}
 	return rate.Time(o.profile.NonZero-sent) + Closing(o.profile.Memory, o.policy)

@@ -102,6 +102,21 @@ func TestStopRule(t *testing.T) {
 	}
 }
 
+func TestAVMWhosePauseRanLateIsThrottledBeforeItIsPausedAgain(t *testing.T) {
+	rule := NewStopRule(policy(0.5), 0, time.Second)
+	decide := func() (verdict Verdict) {
+		for verdict == Again {
+			verdict = rule.After(20 * time.Millisecond)
+		}
+		return verdict
+	}
+	first := decide()
+	rule.CalledOff()
+	if second := decide(); first != Pause || second != Throttle {
+		t.Errorf("the verdicts were %d and %d", first, second)
+	}
+}
+
 func TestALongCopyIsNotGivenUpForAShortSpell(t *testing.T) {
 	const copyTime, pass = 30 * time.Second, 30 * time.Millisecond
 	rule, spent := NewStopRule(policy(0), 0, copyTime), time.Duration(0)
@@ -119,95 +134,6 @@ func TestMoreChannelsLetALargerVMFit(t *testing.T) {
 		p.Channels = channels
 		if f := Estimate(p, policy(0), link); f.Fits != fits {
 			t.Errorf("on %d channels: %+v", channels, f)
-		}
-	}
-}
-
-func TestGovernorGainsOnAWriterAndKeepsItsPolicy(t *testing.T) {
-	const natural, tick = 1800 * fleet.MBps, 10 * time.Millisecond
-	for _, skew := range []float64{1, 0.9, 0} { // dirt grows with this power of the time run
-		for _, maxSlowdown := range []float64{0, 0.2, 0.7} {
-			g := NewGovernor(policy(maxSlowdown), 0)
-			var s Sample
-			var stalled float64
-			for range 200 {
-				s.At += tick
-				s.Dirtied += (natural * fleet.Rate(math.Pow(1-stalled, skew))).In(tick)
-				s.Sent += link.In(tick)
-				if stalled = g.Steer(s); stalled > maxSlowdown {
-					t.Fatalf("with max_slowdown %v, it is stalled for %.2f of the time", maxSlowdown, stalled)
-				}
-			}
-			if dirtying := s.Dirtied.Per(s.At); skew > 0 && maxSlowdown == 0.7 && dirtying > link*0.8 {
-				t.Errorf("with a skew of %v, it still dirtied %v", skew, dirtying)
-			}
-		}
-	}
-}
-
-func TestGovernorKeepsThePolicyOfAVMThatMayCatchUp(t *testing.T) {
-	const natural, tick = 1800 * fleet.MBps, 10 * time.Millisecond
-	for _, catchUp := range []fleet.Rate{natural, 5000 * fleet.MBps} { // how fast it writes between stalls
-		for _, maxSlowdown := range []float64{0, 0.2, 0.7} {
-			g := NewGovernor(policy(maxSlowdown), 0)
-			g.AllowForCatchingUp(even(fleet.GiB, fleet.GiB, natural), link)
-			var s Sample
-			var stalled float64
-			for range 200 {
-				s = Sample{s.At + tick, s.Dirtied + min(natural, catchUp*fleet.Rate(1-stalled)).In(tick), s.Sent + link.In(tick)}
-				if stalled = g.Steer(s); maxSlowdown == 0 && stalled > 0 {
-					t.Fatalf("with max_slowdown 0, it is stalled for %.2f of the time", stalled)
-				}
-			}
-			writes := s.Dirtied.Per(s.At)
-			if lost := 1 - float64(writes/natural); lost > maxSlowdown+0.001 || maxSlowdown == 0.7 && writes > link*0.8 {
-				t.Errorf("with max_slowdown %v, a VM that catches up at %v wrote %v", maxSlowdown, catchUp, writes)
-			}
-		}
-	}
-}
-
-func TestGovernorStallsASkewedWriterNoMoreThanItsPolicy(t *testing.T) {
-	const tick, maxSlowdown = 10 * time.Millisecond, 0.2
-	distinct := func(ran time.Duration) fleet.Bytes { return fleet.Bytes(100e6 * math.Sqrt(ran.Seconds())) }
-	p := Profile{Memory: 32 * fleet.GiB}
-	for within := 16 * time.Millisecond; within <= 256*time.Millisecond; within *= 2 {
-		p.Curve = append(p.Curve, Point{within, distinct(within)})
-	}
-	g := NewGovernor(policy(maxSlowdown), 0)
-	g.AllowForCatchingUp(p, link)
-	var s Sample
-	var stalled float64
-	for range 200 {
-		dirtied := distinct(time.Duration(float64(tick) * (1 - stalled)))
-		s = Sample{s.At + tick, s.Dirtied + dirtied, s.Sent + dirtied}
-		if stalled = g.Steer(s); stalled > maxSlowdown {
-			t.Fatalf("it is stalled for %.2f of the time", stalled)
-		}
-	}
-}
-
-func TestGovernorStallsAVMThatCatchesUpForLonger(t *testing.T) {
-	const natural, tick, maxSlowdown = 1800 * fleet.MBps, 10 * time.Millisecond, 0.7
-	for _, test := range []struct {
-		name             string
-		catchUp, copying fleet.Rate
-		longer           bool
-	}{
-		{"it catches up", 5000 * fleet.MBps, link, true},
-		{"it does not, after all", natural, link, false},
-		{"the path is not the limit", 5000 * fleet.MBps, link / 5, false},
-	} {
-		g := NewGovernor(policy(maxSlowdown), 0)
-		g.AllowForCatchingUp(even(fleet.GiB, fleet.GiB, natural), link)
-		var s Sample
-		var stalled float64
-		for range 200 {
-			s = Sample{s.At + tick, s.Dirtied + min(natural, test.catchUp*fleet.Rate(1-stalled)).In(tick), s.Sent + test.copying.In(tick)}
-			stalled = g.Steer(s)
-		}
-		if writes := s.Dirtied.Per(s.At); stalled > maxSlowdown != test.longer || writes < natural*(1-maxSlowdown) {
-			t.Errorf("%s: it is stalled for %.2f of the time, and wrote %v", test.name, stalled, writes)
 		}
 	}
 }

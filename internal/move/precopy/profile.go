@@ -44,16 +44,17 @@ type Point struct {
 
 // WriteRate is how fast the VM dirties memory that is all clean.
 func (p Profile) WriteRate() fleet.Rate {
-	// Shorter spans hold too few sampled writes to be trusted.
-	const span = 64 * time.Millisecond
-	return fleet.Rate(p.writes(span) / span.Seconds())
+	return fleet.Rate(p.writes(writeRateSpan) / writeRateSpan.Seconds())
 }
 
-// writesEvenly reports whether the VM seldom writes a page that it has only just
-// written.
-func (p Profile) writesEvenly() bool {
-	const span = 16 * time.Millisecond
-	return p.writes(span) > 0 && p.writes(4*span) >= 3.7*p.writes(span)
+// fastestWriteRate is the highest rate that any point of the curve shows. Unlike
+// WriteRate, it changes little if the VM stood still for part of its profile.
+func (p Profile) fastestWriteRate() fleet.Rate {
+	fastest := p.WriteRate()
+	for _, point := range p.Curve {
+		fastest = max(fastest, fleet.Bytes(p.spread(point)).Per(point.Within))
+	}
+	return fastest
 }
 
 // Written is how much distinct memory the VM writes within d.

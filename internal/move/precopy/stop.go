@@ -7,31 +7,12 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-const (
-	// shortEnough is a pass that no further one could usefully beat.
-	shortEnough = 700 * time.Microsecond
-
-	// Passes have found their floor when a few in a row come no closer. A floor
-	// above highFloor is more often a spell of bad luck, and gets more tries.
-	tries, highTries = 2, 8
-	highFloor        = 3 * time.Millisecond
-
-	// patience is how long passes may fail to shrink before the VM is throttled
-	// and, at least as long again after that, before the move is given up. It
-	// outlasts a short burst of writes, which is better waited out.
-	patience = 1500 * time.Millisecond
-
-	// maxCalledOff is how many pauses may run late before the move is given up.
-	maxCalledOff = 5
-)
-
 // Watchdog is how long a VM may stay paused before its source has let go.
 func Watchdog(policy fleet.Policy) time.Duration { return pauseLimit(policy) }
 
 // Overdue is how long after the pause began the two hosts stop counting on each
-// other. What is left of max_silence is for a word through the ledger, and a
-// resume.
-func Overdue(policy fleet.Policy) time.Duration { return policy.MaxSilence * 6 / 10 }
+// other.
+func Overdue(policy fleet.Policy) time.Duration { return scale(policy.MaxSilence, overdueShare) }
 
 // A Verdict is what to do after a pass.
 type Verdict int
@@ -54,7 +35,6 @@ type StopRule struct {
 	throttled bool
 	calledOff int
 
-	last      time.Duration // the latest pass
 	best      time.Duration // the shortest pass so far
 	sinceBest time.Duration // spent on passes that came no closer
 	stale     int           // how many of them
@@ -68,46 +48,48 @@ func NewStopRule(policy fleet.Policy, devices, copyTime time.Duration) *StopRule
 
 // After takes the time of one more pass.
 func (r *StopRule) After(took time.Duration) Verdict {
-	r.last = took
-	if took < r.best*9/10 {
+	if took < scale(r.best, progressRatio) {
 		r.best, r.sinceBest, r.stale = took, 0, 0
 	} else {
 		r.sinceBest += took
 		r.stale++
 	}
 
-	allowed := tries
-	if r.best > highFloor {
-		allowed = highTries
-	}
-	// A slow pass leaves more pages dirty, so it is the worst moment to pause.
-	// Wait for one near the best, and be less choosy the longer that takes.
-	nearBest := took <= r.best+r.best*time.Duration(r.stale-allowed+tries)/8
 	// Each pause that was called off has shown the rehearsals to be too hopeful.
-	fits := r.fixed+took+took*time.Duration(r.calledOff)/2 <= pauseLimit(r.policy)
+	predicted := r.fixed + scale(took, 1+marginPerLatePause*float64(r.calledOff))
+	stuck := r.stale >= stuckPasses && r.sinceBest >= stuckAfter
 	switch {
-	case r.calledOff >= maxCalledOff:
+	case r.calledOff >= maxLatePauses:
 		return GiveUp
-	case fits && (took <= shortEnough || r.stale >= allowed && nearBest):
+	case predicted <= pauseLimit(r.policy) && (took <= shortEnough || r.atFloor(took)):
 		return Pause
-	case r.stale < 3 || r.sinceBest < patience:
+	case !stuck:
 		return Again
 	case !r.throttled && r.policy.MaxSlowdown > 0:
 		r.Throttled()
 		return Throttle
-	case r.sinceBest < r.copyTime/2: // a long copy is worth waiting out a longer spell
+	case r.sinceBest < scale(r.copyTime, stuckShareOfCopy):
 		return Again
 	}
 	return GiveUp
 }
 
+// atFloor reports whether passes have stopped shrinking, and the latest was near the
+// best. A slow pass leaves more pages dirty, so it is the worst moment to pause. The
+// longer a good one takes to come, the less choosy the rule is.
+func (r *StopRule) atFloor(took time.Duration) bool {
+	needed := floorPasses
+	if r.best > highFloor {
+		needed = highFloorPasses
+	}
+	tolerance := tolerancePerPass * float64(r.stale-needed+floorPasses)
+	return r.stale >= needed && took <= scale(r.best, 1+tolerance)
+}
+
 // WaitsToLand reports whether a move should spend a round trip of its pause on
 // seeing its last pages land. If they are late then, the pause is called off and
-// one pass is lost; later, the whole copy would be. That pays if the copy was
-// long, or the last pass was.
-func (r *StopRule) WaitsToLand() bool {
-	return r.copyTime > 5*time.Second || r.last > pauseLimit(r.policy)/4
-}
+// one pass is lost; later, the whole copy would be. That pays if the copy was long.
+func (r *StopRule) WaitsToLand() bool { return r.copyTime > longCopy }
 
 // Throttled notes that the VM is throttled from now on.
 func (r *StopRule) Throttled() { r.throttled, r.sinceBest, r.stale = true, 0, 0 }
@@ -120,9 +102,9 @@ func (r *StopRule) CalledOff() {
 
 // Reason says why the rule gave up.
 func (r *StopRule) Reason() error {
-	if r.calledOff >= maxCalledOff {
+	if r.calledOff >= maxLatePauses {
 		return fmt.Errorf("%d pauses in a row could not send the last pages within %v, and were called off", r.calledOff, Watchdog(r.policy))
 	}
-	return fmt.Errorf("it writes as fast as the path carries: its pause would have taken %v, and its max_silence of %v allows %v",
+	return fmt.Errorf("the VM writes as fast as the path carries: the pause would have taken %v, and its max_silence of %v allows %v",
 		(r.fixed + r.best).Round(time.Millisecond), r.policy.MaxSilence, pauseLimit(r.policy))
 }

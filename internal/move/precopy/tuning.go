@@ -1,0 +1,140 @@
+package precopy
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// The five promises depend on none of these numbers. Each says what was measured,
+// or that it is a guess. The files that are named are in journal/.
+
+// The forecast.
+const (
+	// Goodput is the share of a link's wire rate that carries pages. The rest is
+	// Ethernet, IP, TCP and TLS framing on jumbo frames. A first pass was measured at
+	// 1,202 and 1,221 MB/s of 1,250 (dirty-tracking.md).
+	Goodput = 0.985
+
+	// CheckRate is about how fast a source reads a VM's whole memory, to check it
+	// after the move. One thread was measured at 6,700 MB/s (dirty-tracking.md).
+	CheckRate = 8000 * fleet.MBps
+
+	// handoverCost is the part of a pause that does not depend on memory: stopping,
+	// the hosts' messages, resuming. Their medians add up to 3.3 ms (bottlenecks.md, 7).
+	handoverCost = 3 * time.Millisecond
+
+	// scanCostPerGiB is what finding the last dirty pages adds to a pause, on one
+	// channel. It was measured at about 0.6 ms (large-vms.md).
+	scanCostPerGiB = 680 * time.Microsecond
+
+	// usualChannels stands in for a number that is not known. A small VM has so many.
+	usualChannels = 4
+
+	// roundCost is what a pass costs beyond its bytes. It is a guess.
+	roundCost = 300 * time.Microsecond
+
+	// simulatedParts is how many parts a forecast cuts memory into. With so many, an
+	// even writer's forecast is within a few percent of the formula (TestEstimate).
+	simulatedParts = 16
+
+	// maxRounds is where a forecast gives up. Each pass of a VM that writes at
+	// 95% of the rate is about a tenth shorter than the one before.
+	maxRounds = 60
+
+	// A forecast makes another pass while its pause falls below worthwhileGain of the
+	// one before. It is a guess.
+	worthwhileGain = 0.95
+
+	// writeRateSpan is the part of a profile that gives a VM's rate of writing. Shorter
+	// ones hold too few sampled writes: 30 in 16 ms, at 125 MB/s.
+	writeRateSpan = 64 * time.Millisecond
+
+	// Deltas are sent for a VM whose writes change at most deltaChanged of a page, and
+	// whose hot passes send at least deltaHot of its memory. The source keeps at most
+	// maxDeltaCache for them. All three are guesses; encoding.md has what deltas save.
+	deltaChanged, deltaHot = 0.5, 0.25
+	maxDeltaCache          = 256 * fleet.MiB
+)
+
+// How a policy's max_silence is divided. Both shares are guesses; handover.md has
+// the silences that follow from them when a handover fails.
+const (
+	// pauseShare is the longest pause that a move may plan for. The rest is for
+	// finding out that a handover has failed, and undoing it.
+	pauseShare = 0.5
+
+	// overdueShare is when the two hosts stop counting on each other. The rest is for
+	// a message through the ledger, and a resume.
+	overdueShare = 0.6
+)
+
+// The stop rule. stop-rule.md has the pauses that it gives.
+const (
+	// shortEnough is a pass that no further one could usefully beat. The last pages of
+	// a quiet VM take 0.5 to 0.6 ms (bottlenecks.md).
+	shortEnough = 700 * time.Microsecond
+
+	// A pass makes progress if it takes less than progressRatio of the best so far.
+	// Passes have found their floor after floorPasses without. Both are guesses.
+	progressRatio = 0.9
+	floorPasses   = 2
+
+	// A floor above highFloor needs highFloorPasses. With only floorPasses, a VM at 85%
+	// of its link sent its last pages in 7.8 ms instead of 0.6, at p90 (heuristics.md).
+	highFloor       = 3 * time.Millisecond
+	highFloorPasses = 8
+
+	// Each pass without progress widens "near the best" by tolerancePerPass. It is a guess.
+	tolerancePerPass = 1.0 / 8
+
+	// Each pause that ran late adds marginPerLatePause to the predicted one, and the
+	// move is given up after maxLatePauses. Both are guesses.
+	marginPerLatePause = 0.5
+	maxLatePauses      = 5
+
+	// A VM is throttled once stuckPasses in a row have made no progress for stuckAfter,
+	// and the move is given up when that happens again. The time is meant to outlast a
+	// burst of writes, which is better waited out. Both are guesses.
+	stuckPasses = 3
+	stuckAfter  = 1500 * time.Millisecond
+
+	// A long copy is not given up until it has been stuck for stuckShareOfCopy of what
+	// starting again would cost. It is a guess (large-vms.md).
+	stuckShareOfCopy = 0.5
+
+	// A pause waits for its last pages to land if the copy took over longCopy. It is a guess.
+	longCopy = 5 * time.Second
+)
+
+// The throttle.
+const (
+	// throttleTo is the share of the copy rate that a throttled VM is left to write
+	// at. By calculation, passes then shrink by half each.
+	throttleTo = 0.7
+
+	// slowdownUse is how much of a policy's max_slowdown a throttle may aim for. The
+	// rest is for error, and for tracking, which cost up to 0.3% (stand-in.md).
+	slowdownUse = 0.9
+
+	// profileMargin is how much faster a VM may write than its profile says. At
+	// 125 MB/s the sample's standard error is 9%, and this allows for nearly three
+	// of those (one-throttle.md).
+	profileMargin = 4.0 / 3
+
+	// leastRun is the share of time that even the most throttled VM runs for. It is a guess.
+	leastRun = 0.04
+
+	// One sample changes a VM's share of time by a factor from stepDown to stepUp: a
+	// small step, since each reading is noisy, and a larger one towards safety. The
+	// gains are the weight of a new reading in a smoothed rate. All four are guesses.
+	stepDown, stepUp          = 0.85, 1.25
+	dirtyingGain, copyingGain = 0.5, 0.25
+)
+
+// The outlook. Moves that share a link each get less than their grant, but not less
+// than starvedShare of it for starvedAfter: that is a link gone slow. Both are guesses.
+const (
+	starvedShare = 1.0 / 6
+	starvedAfter = 3 * time.Second
+)
