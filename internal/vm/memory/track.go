@@ -80,7 +80,7 @@ func (t *Tracker) Written(s Span, runs []Span) ([]Span, error) { return t.scan(s
 func (t *Tracker) Harvest(s Span, runs []Span) ([]Span, error) { return t.scan(s, scanProtect, runs) }
 
 func (t *Tracker) scan(s Span, flags uint64, runs []Span) ([]Span, error) {
-	var found [256]scanned
+	var found [runsPerScan]scanned
 	page := func(address uint64) int { return int((address - uint64(t.region.Base)) / fleet.PageSize) }
 	for start, end := t.region.address(s.First), t.region.address(s.End); start < end; {
 		arg := scanArg{

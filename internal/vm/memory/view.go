@@ -35,7 +35,7 @@ func (v View) Replace(page int, data []byte) { copy(v.Page(page), data) }
 // Close lets go a piece at a time. All at once would lock this process's address
 // space for long enough to hold up another move's pause.
 func (v View) Close() {
-	for piece := range slices.Chunk(v, int(8*fleet.MiB)) {
+	for piece := range slices.Chunk(v, int(unmapPiece)) {
 		unix.Madvise(piece, unix.MADV_DONTNEED)
 	}
 	unix.Munmap(v)

@@ -106,8 +106,8 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 // PreparePause has nothing to do: a stand-in has no disk.
 func (d *driver) PreparePause(time.Duration) (bool, error) { return true, nil }
 
-func (d *driver) Pause() error                   { return d.order(false) }
-func (d *driver) Resume() error                  { return d.order(true) }
+func (d *driver) Pause() error                   { return d.setRunning(false) }
+func (d *driver) Resume() error                  { return d.setRunning(true) }
 func (d *driver) SaveDevices() (*os.File, error) { return hypervisor.NewStateFile() }
 func (d *driver) LoadDevices(*os.File) error     { return nil }
 func (d *driver) ExitDetails() []string          { return nil }
@@ -118,7 +118,7 @@ func (d *driver) Unstall(stalled time.Duration) {
 	d.Process.Unstall(stalled)
 }
 
-func (d *driver) order(run bool) error {
+func (d *driver) setRunning(run bool) error {
 	d.sent++
 	want := command{d.sent, run}
 	if err := d.conn.Send(want); err != nil {

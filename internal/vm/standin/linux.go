@@ -22,7 +22,7 @@ type program struct {
 	socket int
 	disk   int    // -1 if there is none
 	sector []byte // aligned, as O_DIRECT needs
-	batch  [64]datagram
+	batch  [maxBatch]datagram
 }
 
 type datagram struct {
@@ -75,8 +75,7 @@ func listen() (socket int, err error) {
 	if socket, err = unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0); err != nil {
 		return 0, err
 	}
-	// All that waited through a pause arrives at once.
-	if err := unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 4<<20); err != nil {
+	if err := unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, receiveBuffer); err != nil {
 		return 0, err
 	}
 	return socket, unix.Bind(socket, &unix.SockaddrInet4{Port: service.Port})

@@ -14,17 +14,6 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
-const (
-	// heartbeat keeps the witness current while no frame arrives.
-	heartbeat = 20 * time.Millisecond
-
-	// writerPatience is how often a pause looks whether the writers have stopped.
-	writerPatience = 20 * time.Microsecond
-
-	// A frame that has waited this long is answered by a writer.
-	neglected = 500 * time.Microsecond
-)
-
 // A machine runs the guest. One goroutine, ahead of all ordinary work, obeys
 // the keeper and answers frames. Each writer has an ordinary thread.
 type machine struct {
@@ -52,7 +41,7 @@ type machine struct {
 func (m *machine) run(keeper *ipc.Conn) {
 	for {
 		m.serveUntilCalled(keeper.Fd())
-		if m.obey(keeper) != nil {
+		if m.handleCommand(keeper) != nil {
 			return
 		}
 	}
@@ -70,7 +59,7 @@ func (m *machine) serveUntilCalled(keeper int) {
 			poll(fds[:1], fleet.Forever)
 		}
 		if fds[1].Revents != 0 && !m.answer() {
-			poll(fds[:1], writerPatience) // a writer may need this CPU to finish its answer
+			poll(fds[:1], writerPollInterval) // a writer may need this CPU to finish its answer
 		}
 		if fds[0].Revents != 0 {
 			return
@@ -78,7 +67,7 @@ func (m *machine) serveUntilCalled(keeper int) {
 	}
 }
 
-func (m *machine) obey(keeper *ipc.Conn) error {
+func (m *machine) handleCommand(keeper *ipc.Conn) error {
 	var c command
 	if _, err := keeper.Receive(&c); err != nil {
 		return err
@@ -96,7 +85,7 @@ func (m *machine) pause() {
 	m.open.Store(false)
 	// A writer may have lost its CPU in mid-page. Clients need not wait for it.
 	for m.busy.Load() > 0 {
-		poll([]unix.PollFd{m.frameWaits()}, writerPatience)
+		poll([]unix.PollFd{m.frameWaits()}, writerPollInterval)
 		m.answer()
 	}
 	now := time.Now()
@@ -146,10 +135,10 @@ func (m *machine) answer() bool {
 	return true
 }
 
-// cover answers the frames that the first thread is not getting to, as any vCPU
+// answerOverdueFrames answers the frames that the first thread is not getting to, as any vCPU
 // of a real guest could. That thread always wakes on the same CPU, and on a
 // machine that is itself a VM, one CPU can stand still for 50ms.
-func (m *machine) cover() {
+func (m *machine) answerOverdueFrames() {
 	if m.tap.Load() < 0 {
 		return
 	}
@@ -157,7 +146,7 @@ func (m *machine) cover() {
 	if poll(waiting[:], 0); waiting[0].Revents != unix.POLLIN {
 		return
 	}
-	if poll(nil, neglected); m.frames.Load() != before {
+	if poll(nil, frameOverdue); m.frames.Load() != before {
 		return
 	}
 	m.busy.Add(1)
@@ -188,7 +177,7 @@ func (m *machine) write(i int) {
 			sleepWhileFalse(&m.open)
 		} else if sleep > 0 {
 			poll(nil, sleep)
-			m.cover()
+			m.answerOverdueFrames()
 		}
 	}
 }

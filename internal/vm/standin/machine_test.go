@@ -19,12 +19,12 @@ func TestAWriterAnswersANeglectedFrameUnlessPaused(t *testing.T) {
 	arp, reply := conversations[0], make([]byte, 100)
 	must.Get(unix.Write(wire[1], frame(arp.heard)))
 
-	m.cover()
+	m.answerOverdueFrames()
 	if _, err := unix.Read(wire[1], reply); err != unix.EAGAIN {
 		t.Fatalf("a paused VM answered: %v", err)
 	}
 	m.open.Store(true)
-	m.cover()
+	m.answerOverdueFrames()
 	if got := reply[:must.Get(unix.Read(wire[1], reply))]; !bytes.Equal(got, frame(arp.want)) {
 		t.Errorf("it answered %x", got)
 	}

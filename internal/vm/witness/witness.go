@@ -69,7 +69,7 @@ func ReadDir(dir string) ([]Copy, error) {
 
 func parse(data []byte) (Copy, error) {
 	if len(data) < nameSize {
-		return Copy{}, errors.New("it is cut short")
+		return Copy{}, errors.New("the record is cut short")
 	}
 	record := Copy{VM: string(bytes.TrimRight(data[:nameSize], "\x00"))}
 	for entry := data[nameSize:]; len(entry) >= entrySize; entry = entry[entrySize:] {

@@ -18,11 +18,6 @@ const (
 	noise
 )
 
-const (
-	fillChunk      = 512      // pages that a worker takes at once
-	pagesPerWorker = 32 << 10 // 128 MiB: less is not worth a thread
-)
-
 // Boot gives memory, which must be all zeros, its first contents. Pages that
 // stay zero are not touched. Each run of the others is first passed to
 // allocate, which can save a fault for each page.

@@ -50,15 +50,15 @@ func Check(w fleet.Workload, memory fleet.Bytes) error {
 	d := w.Dirty
 	switch {
 	case memory < 2*fleet.PageSize:
-		return errors.New("it needs at least two pages of memory")
+		return errors.New("a stand-in needs at least two pages of memory")
 	case w.Fill.Zero < 0 || w.Fill.Text < 0 || w.Fill.Zero+w.Fill.Text > 1+1e-9:
-		return errors.New("the shares of its fill must be from 0 to 1 in all")
+		return errors.New("the shares of zero and text pages must add up to between 0 and 1")
 	case d.Rate < 0 || d.Burst.Rate < 0 || d.Drift < 0 || d.Burst.For < 0:
-		return errors.New("its rates and times may not be negative")
+		return errors.New("the rates and times of a workload may not be negative")
 	case d.WorkingSet < 0 || d.WorkingSet > 1:
-		return errors.New("its working set must be a share from 0 to 1")
+		return errors.New("the working set must be a share from 0 to 1")
 	case d.BytesPerPage < 0 || d.BytesPerPage > fleet.PageSize:
-		return fmt.Errorf("it can write from 1 to %d bytes per page", fleet.PageSize)
+		return fmt.Errorf("a stand-in can write from 1 to %d bytes per page", fleet.PageSize)
 	case d.Burst.For > d.Burst.Every:
 		return errors.New("a burst must end before the next begins")
 	}
@@ -66,7 +66,7 @@ func Check(w fleet.Workload, memory fleet.Bytes) error {
 	case "", fleet.Uniform, fleet.Zipf, fleet.Sequential:
 		return nil
 	}
-	return fmt.Errorf("it has no pattern %q; use uniform, zipf or sequential", d.Pattern)
+	return fmt.Errorf("there is no write pattern %q; use uniform, zipf or sequential", d.Pattern)
 }
 
 // New returns the guest that lives in memory, which it does not yet touch. The

@@ -7,18 +7,8 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-const (
-	// ratePerWriter is what one thread is asked for: a fraction of what it can
-	// do when every write takes a fault, so that it can also catch up.
-	ratePerWriter = 500 * fleet.MBps
-	maxWriters    = 32
-
-	// A writer sleeps for a tick and then makes the writes that fell due. Slow
-	// writers take long ticks, because waking costs more than their writes do.
-	minTick      = time.Millisecond
-	maxTick      = 10 * time.Millisecond
-	pagesPerTick = 64
-)
+// maxWriters is how many writers' state fits in the first page.
+const maxWriters = 32
 
 // A schedule says when writes fall due, by the guest's clock.
 type schedule struct {

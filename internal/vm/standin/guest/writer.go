@@ -9,15 +9,8 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-const (
-	// catchUp is how late a write may be and still be made.
-	catchUp = 10 * time.Millisecond
-
-	// pagesPerTurn is how many writes are made between looks at the clock.
-	pagesPerTurn = 256
-
-	zipfSkew = 1.1
-)
+// zipfSkew is the exponent that the scenario format gives to the pattern zipf.
+const zipfSkew = 1.1
 
 // writerState fills a cache line, so that writers share none.
 type writerState struct {

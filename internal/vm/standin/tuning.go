@@ -1,0 +1,23 @@
+package standin
+
+import "time"
+
+const (
+	// heartbeat keeps the witness current while no frame arrives. It is a guess.
+	heartbeat = 20 * time.Millisecond
+
+	// writerPollInterval is how often a pause looks whether the writers have
+	// stopped. A page takes a writer about 2 µs.
+	writerPollInterval = 20 * time.Microsecond
+
+	// A frame that has waited for frameOverdue is answered by a writer. An answer
+	// usually takes 104 to 129 µs (journal/stand-in.md).
+	frameOverdue = 500 * time.Microsecond
+
+	// maxBatch is how many requests share one write to the disk, inside Linux. It is a guess.
+	maxBatch = 64
+
+	// receiveBuffer holds all the requests that waited through a pause, which arrive
+	// at once. It is a guess.
+	receiveBuffer = 4 << 20
+)
