@@ -104,7 +104,11 @@ func (s *State) failIfTooLate(task *job.Task, now time.Time) {
 	if ahead := s.moving[task.VM.Name]; ahead != nil && ahead.Attempt.Progress.Resumed {
 		task.Origin, task.Reason = ahead.To, ahead.UnsettledReason()
 	}
-	s.out.finish(task, ferryv1.Aborted, cmp.Or(task.Reason, "the move could not start in time to meet the deadline"))
+	reason := "the move could not start in time to meet the deadline"
+	if !task.Profiled && task.From != "" {
+		reason += ", and " + task.From + " has not measured how the VM writes; run ferry doctor there"
+	}
+	s.out.finish(task, ferryv1.Aborted, cmp.Or(task.Reason, reason))
 }
 
 // stopIfCancelled ends the tasks of a cancelled job. A task that has an attempt ends with
