@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
 func (r *rig) wantOrphan(want fleet.Spec) Orphan {
@@ -56,4 +57,19 @@ func TestAPauseThatWasGivenUpEndsByItself(t *testing.T) {
 	r.wantRunning()
 	r.wantStallsToEnd()
 	r.wantGate(fleet.Running, "awake")
+}
+
+// Moving its VM is the only way to be rid of an old keeper, so that must always work.
+func TestAKeeperThatIsTooOldToPrepareIsReadyToPause(t *testing.T) {
+	for _, refusal := range []string{errTooOld.Error(), tooOldInFirstVersion} {
+		ours, theirs, err := ipc.Pair()
+		must.Do(t, err)
+		defer ours.Close()
+		old := ipc.New(theirs)
+		defer old.Close()
+		must.Do(t, old.Send(reply{Gate: fleet.Running, Error: refusal}))
+		if ready, err := (&Copy{conn: ours}).PreparePause(time.Second); !ready || err != nil {
+			t.Errorf("after %q, ready is %t, %v", refusal, ready, err)
+		}
+	}
 }

@@ -78,8 +78,11 @@ func (c *Copy) State() (gate fleet.Gate, label []byte, err error) {
 // disk requests wait, until the pause or the end of the lease. An error means that
 // the storage has stalled for too long.
 func (c *Copy) PreparePause(lease time.Duration) (ready bool, err error) {
-	if err = c.do(request{Op: opPrepare, For: lease}); errors.Is(err, errNotReady) {
+	switch err = c.do(request{Op: opPrepare, For: lease}); {
+	case errors.Is(err, errNotReady):
 		return false, nil
+	case errors.Is(err, errTooOld):
+		return true, nil // such a keeper does it all in the pause
 	}
 	return err == nil, err
 }

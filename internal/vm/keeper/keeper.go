@@ -153,7 +153,7 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 	case opDestroy:
 		k.destroy()
 	default:
-		err = fmt.Errorf("the keeper is too old to support %q; move the VM to start a new keeper", q.Op)
+		err = errTooOld
 	}
 	return result, err
 }

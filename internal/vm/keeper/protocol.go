@@ -63,6 +63,12 @@ type reply struct {
 	Died     string `json:",omitempty"` // how; this reply answers no request, and is the last
 }
 
+// errTooOld is a keeper's reply to an op that it does not know.
+var errTooOld = errors.New("the keeper is too old for this request; move the VM to start a new keeper")
+
+// tooOldInFirstVersion is how the first keepers said the same.
+const tooOldInFirstVersion = "its keeper is older than the agent and cannot; move the VM to renew it"
+
 func (r reply) err() error {
 	switch r.Error {
 	case "":
@@ -71,6 +77,8 @@ func (r reply) err() error {
 		return ErrNotPaused
 	case errNotReady.Error():
 		return errNotReady
+	case errTooOld.Error(), tooOldInFirstVersion:
+		return errTooOld
 	}
 	return errors.New(r.Error)
 }
