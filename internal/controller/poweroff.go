@@ -103,7 +103,11 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 			}
 			for _, held := range h.Report.Copies {
 				vm, _ := c.fleet.VM(held.Vm)
-				if blocker := copyBlocker(target, name, held, vm, c.fleet.Incarnation()); blocker != nil {
+				switch blocker := copyBlocker(target, name, held, vm, c.fleet.Incarnation()); {
+				case blocker == nil:
+				case fleet.Gate(held.Gate) == fleet.GateUnknown:
+					blockers = slices.Insert(blockers, 0, blocker) // only the first few are spelled out
+				default:
 					blockers = append(blockers, blocker)
 				}
 			}

@@ -42,7 +42,7 @@ var (
 
 // A Copy is an agent's hold on one copy of a VM. It is safe for concurrent use.
 //
-// State, Pause and Throttle give up on a keeper that is stuck, with ErrNoAnswer:
+// State, PreparePause, Pause and Throttle give up on a stuck keeper, with ErrNoAnswer:
 // what they ask for ends by itself. Any other call waits for as long as the keeper
 // is stuck, because its outcome must be known.
 type Copy struct {
