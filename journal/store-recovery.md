@@ -47,6 +47,7 @@ Three details carry weight:
 | the model, seed 27 | With five members, a founder that left early stranded voters that had a leader, no majority, and nobody willing to join them. | They count as founders until there is a majority. |
 | random faults on real processes, 2 of 120 stories | `panic: removed all voters`. We read a stopped replica by starting it with etcd's `ForceNewCluster` (da4404b), which a learner's disk cannot survive. It also appended to the log, so a disk ranked higher for having been read. | Apply the log to a copy of the database, with no Raft (c57f025). |
 | the snapshot story on two cores, 6 of 7 runs | A member that got everything in one snapshot never caught up in an idle store: etcd leaves its applied index at zero until the next entry. | Wait on what a snapshot does advance. |
+| the full-disk test, 4 of 30 runs | The disk filled between two looks at it, and etcd died on a write to its database, which is a sparse file. | Allocate 32 MiB ahead of the database in every round. Then 90 of 90 runs passed. |
 
 ## Evidence
 

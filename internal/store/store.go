@@ -104,6 +104,7 @@ func (m *member) keepPlace(ctx context.Context) error {
 	var trust roster.Trust
 	var waited time.Duration // with a step that it is reluctant to take
 	for looked := time.Now(); ctx.Err() == nil; {
+		m.reserveRoom()
 		if err := m.mature(ctx); err != nil {
 			return err
 		}
@@ -140,6 +141,15 @@ func (m *member) keepPlace(ctx context.Context) error {
 		wait.For(ctx, rest)
 	}
 	return nil
+}
+
+func (m *member) reserveRoom() {
+	if m.replica == nil {
+		return
+	}
+	if err := m.replica.ReserveRoom(); err != nil {
+		m.Log.Debug("cannot reserve room for the database", "error", err) // CheckRoom notices a full disk
+	}
 }
 
 func (m *member) next(self roster.Report, others []roster.Report) roster.Step {

@@ -25,6 +25,9 @@ const (
 	// needs room for a copy of the records as well.
 	roomToRun   = 96 * fleet.MiB
 	roomToStart = 384 * fleet.MiB
+
+	// reserveAhead is twice the step by which etcd's database file grows.
+	reserveAhead = 32 * fleet.MiB
 )
 
 // A Disk is a member's data directory. It holds a directory for each replica,
@@ -96,4 +99,22 @@ func (d Disk) CheckRoom(running bool) error {
 		return fmt.Errorf("the disk of %s is full: less than %s is free; make room, and the member rejoins by itself", d.Dir, need)
 	}
 	return nil
+}
+
+// ReserveRoom allocates the blocks into which the replica's database will grow next.
+// Something else can fill the disk between two calls of CheckRoom, and etcd must
+// survive that, and then write once more as it stops. Its log is allocated ahead already.
+func (r *Replica) ReserveRoom() error {
+	database, err := os.OpenFile(r.Cfg.BackendPath(), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	info, err := database.Stat()
+	if err != nil {
+		return err
+	}
+	// The end of the file is sparse, so the reserve begins before it.
+	from := max(info.Size()-int64(reserveAhead), 0)
+	return unix.Fallocate(int(database.Fd()), unix.FALLOC_FL_KEEP_SIZE, from, info.Size()-from+int64(reserveAhead))
 }
