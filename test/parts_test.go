@@ -1,15 +1,18 @@
 package test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/netip"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/lab/judge"
+	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/topology"
 )
 
@@ -58,27 +61,37 @@ func (m *separateMachines) start(part int, args ...string) func() result {
 	}
 }
 
-// run plays every part and judges their records together, which must pass.
+// run gives every part the same command. Part 0 must end with the verdict, a pass.
 func (m *separateMachines) run(args ...string) *judge.Report {
+	written := filepath.Join(filepath.Dir(m.file), "report.json")
 	var ends []func() result
-	command := []string{"lab", "judge", "--judge", "safety", "--json"}
+	rejudge := []string{"lab", "judge", "--judge", "safety", "--json"}
 	for part := range m.peers {
-		end := m.start(part, args...)
-		ends, command = append(ends, end), append(command, m.record(part))
+		end := m.start(part, append(args, "--judge", "safety", "--report", written)...)
+		ends, rejudge = append(ends, end), append(rejudge, m.record(part))
 	}
 	for part, end := range ends {
 		if r := end(); r.code != 0 {
 			m.t.Errorf("part %d: %v", part, r)
 		}
 	}
+	text, err := os.ReadFile(written)
 	report := new(judge.Report)
-	if err := json.Unmarshal([]byte(m.ferry(command...)), report); err != nil {
+	if err := cmp.Or(err, json.Unmarshal(text, report)); err != nil {
 		m.t.Fatal(err)
 	}
-	// One part's evidence must not pass for the whole.
-	if r := m.try(command[:len(command)-1]...); r.code == 0 {
+	// The parts' own folders repeat what part 0 has collected, and must not count twice.
+	if again := m.ferry(rejudge...); strings.TrimSpace(again) != strings.TrimSpace(string(text)) {
+		m.t.Errorf("part 0 reported\n%s\nand all the folders together give\n%s", text, again)
+	}
+	// Some parts' evidence must not pass for the whole.
+	if err := os.RemoveAll(record.PartDir(m.record(0), len(m.peers)-1)); err != nil {
+		m.t.Fatal(err)
+	}
+	if r := m.try(rejudge[:len(rejudge)-1]...); r.code == 0 {
 		m.t.Errorf("the run passed without the last part's record: %v", r)
 	}
+	m.ferry(rejudge...)
 	return report
 }
 
@@ -121,11 +134,27 @@ faults:
 	l.onMachines(2).run()
 }
 
+func TestPartZeroFailsARunThatBreaksAnExpectation(t *testing.T) {
+	m := newLab(t, `
+fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB}
+vms: [{group: web, count: 1, at: r0, memory: 16MiB, policy: {max_silence: 1s}}]
+steps: [{drain: r0, expect: refused}]
+`).onMachines(2)
+	flags := []string{"--judge", "safety", "--service-machines", "1"}
+	leader, follower := m.start(0, flags...), m.start(1, flags...)
+	if r := leader(); r.code != 1 || !strings.Contains(r.stdout, "refused") {
+		t.Errorf("part 0: %v", r)
+	}
+	if r := follower(); r.code != 0 || !strings.Contains(r.stderr, "part 1 has r0h0") {
+		t.Errorf("part 1: %v", r)
+	}
+}
+
 func TestPartsThatDisagreeDoNotStart(t *testing.T) {
 	m := newLab(t, twoTenants).onMachines(2)
 	leader := m.start(0)
 	follower := m.start(1, "--scale", "0.5")
-	if r := leader(); r.code == 0 || !strings.Contains(r.stderr, "another scenario, --scale or --peers") {
+	if r := leader(); r.code == 0 || !strings.Contains(r.stderr, "another scenario, --scale, --peers") {
 		t.Errorf("part 0: %v", r)
 	}
 	if r := follower(); r.code == 0 {

@@ -35,7 +35,7 @@ func labRunCommand() *cobra.Command {
 		if err := runWhereFree(cmd.Context(), &config, *keep); err != nil {
 			return labExit(err)
 		}
-		if len(config.Peers) > 1 {
+		if config.Part > 0 {
 			return spread.done(config, flags.json)
 		}
 		return verdict.give(cmd, flags.json, config.Record)

@@ -51,10 +51,14 @@ type Config struct {
 	// this one's place among them.
 	Peers []netip.Addr
 	Part  int
+
+	// ServiceMachines is how many of the first Peers run none of the racks' hosts.
+	// Zero leaves the choice to the layout.
+	ServiceMachines int
 }
 
 func (c Config) layout() *layout.Layout {
-	return layout.New(layout.Config{Dir: c.Dir, Scenario: c.Scenario, Record: c.Record, IsolatedGuests: c.IsolatedGuests, Peers: c.Peers, Part: c.Part})
+	return layout.New(layout.Config{Dir: c.Dir, Scenario: c.Scenario, Record: c.Record, IsolatedGuests: c.IsolatedGuests, Peers: c.Peers, Part: c.Part, ServiceMachines: c.ServiceMachines})
 }
 
 // An UnfitError says why nothing was started.

@@ -16,7 +16,8 @@ import (
 	"github.com/tallowmere/ferry/internal/system/priority"
 )
 
-// play boots the fleet, plays the scenario under its traffic, and completes the record.
+// play boots the fleet, plays the scenario under its traffic, and completes the
+// record, with those of any other machines inside it.
 func play(ctx context.Context, bed *testbed.Testbed, pagePath string) error {
 	if err := bed.Boot(ctx); err != nil {
 		return err
@@ -59,7 +60,7 @@ func play(ctx context.Context, bed *testbed.Testbed, pagePath string) error {
 	if injector.LeaderPossible() {
 		savePage(ctx, bed, pagePath)
 	}
-	return nil
+	return bed.CollectRecords()
 }
 
 // savePage keeps the controller's pictures of the run. They are no part of the

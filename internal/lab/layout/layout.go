@@ -45,6 +45,10 @@ type Config struct {
 	// this one's place among them.
 	Peers []netip.Addr
 	Part  int
+
+	// ServiceMachines is how many of the first Peers run none of the racks' hosts.
+	// Zero leaves the choice to the layout.
+	ServiceMachines int
 }
 
 // A Node is one simulated computer of the fleet.
@@ -70,18 +74,18 @@ type Layout struct {
 // New plans a lab.
 func New(c Config) *Layout {
 	s, f := c.Scenario, c.Scenario.Fleet
-	machines := max(len(c.Peers), 1)
+	machines := divideMachines(c)
 	l := &Layout{
 		Config:      c,
 		Operator:    services(pki.Operator, 0, 1)[0],
 		Stores:      services(pki.Store, 1, f.StoreMembers),
 		Reflectors:  services(pki.Reflector, 2, f.Reflectors),
 		Controllers: services(pki.Controller, 3, f.Controllers),
-		SimNodes:    simNodes(f, machines),
+		SimNodes:    simNodes(f, len(machines.extras)),
 	}
 	l.Operator.Here = true
 	if c.Record != "" {
-		l.ControlAt, l.ProbeHosts = placeControl(s), probeHosts(s, machines)
+		l.ControlAt, l.ProbeHosts = placeControl(s), probeHosts(s, len(machines.extras))
 	}
 	for r := range f.Racks {
 		for h := range f.HostsPerRack {

@@ -1,9 +1,11 @@
 package layout
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"net/netip"
+	"slices"
 
 	"github.com/tallowmere/ferry/internal/lab/fit"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
@@ -11,13 +13,47 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/topology"
 )
 
-// serviceMachines is how many of the machines take the nodes outside the racks:
-// those that are left when each host has one to itself, or else all of them.
-func serviceMachines(f scenario.Fleet, machines int) int {
-	if spare := machines - f.Racks*f.HostsPerRack; spare > 0 {
-		return spare
+// A division says which machines, by part, take which kind of node. The operator is
+// always on part 0.
+type division struct {
+	controlPlane []int // the store's members, the controllers and the reflectors
+	extras       []int // the lab's own hosts, such as the probers', and the simulated hosts
+	racks        []int // the racks' hosts
+}
+
+// divideMachines keeps the racks off the service machines, if there are any. Among
+// those, each daemon of the control plane has one to itself if there are enough.
+func divideMachines(c Config) division {
+	f, machines := c.Scenario.Fleet, max(len(c.Peers), 1)
+	apart := cmp.Or(c.ServiceMachines, spareMachines(f, machines))
+	services := append(partsFrom(1, cmp.Or(apart, machines)), 0) // part 0 is the last to be given more work
+	d := division{racks: partsFrom(apart, machines)}
+	if daemons := f.StoreMembers + f.Controllers + f.Reflectors; daemons < apart {
+		d.controlPlane, d.extras = services[:daemons], services[daemons:]
+	} else {
+		next := daemons % len(services)
+		d.controlPlane, d.extras = services, slices.Concat(services[next:], services[:next])
 	}
-	return machines
+	return d
+}
+
+// spareMachines is how many machines are left when each host has one to itself, or
+// else when each rack has one and there are too few to give each rack two.
+func spareMachines(f scenario.Fleet, machines int) int {
+	switch hosts := f.Racks * f.HostsPerRack; {
+	case machines > hosts:
+		return machines - hosts
+	case machines > f.Racks && machines < 2*f.Racks:
+		return machines - f.Racks
+	}
+	return 0
+}
+
+func partsFrom(first, end int) (parts []int) {
+	for part := first; part < end; part++ {
+		parts = append(parts, part)
+	}
+	return parts
 }
 
 // probeHosts names the hosts of the clients that probe every VM.
@@ -25,7 +61,7 @@ func probeHosts(s *scenario.Scenario, machines int) []string {
 	const subnetSize = 250
 	needed := (len(s.VMs()) + vmsPerProbeHost - 1) / vmsPerProbeHost
 	hosts := []string{probeHost}
-	for i := 1; i < min(needed, serviceMachines(s.Fleet, machines), subnetSize); i++ {
+	for i := 1; i < min(needed, machines, subnetSize); i++ {
 		hosts = append(hosts, fmt.Sprint(probeHost, i))
 	}
 	return hosts
@@ -35,7 +71,7 @@ func probeHosts(s *scenario.Scenario, machines int) []string {
 // too many for one machine and there are machines to spare.
 func simNodes(f scenario.Fleet, machines int) []Node {
 	addressBits, count := bits.Len(uint(simHostCount(f))), 1
-	for 1<<addressBits > simHostsPerMachine && 2*count <= serviceMachines(f, machines) {
+	for 1<<addressBits > simHostsPerMachine && 2*count <= machines {
 		addressBits, count = addressBits-1, 2*count
 	}
 	nodes := make([]Node, count)
@@ -46,20 +82,23 @@ func simNodes(f scenario.Fleet, machines int) []Node {
 	return nodes
 }
 
-// assignMachines gives every node to one of the machines. The racks' hosts take the
-// last machines, in order and evenly. The other nodes go round the first machines,
-// in the order below, so that the operator is on part 0 and replicas are apart.
-func (l *Layout) assignMachines(machines int) {
-	f := l.Scenario.Fleet
-	racked := f.Racks * f.HostsPerRack
-	taken := min(racked, machines)
+// assignMachines gives every node to one of the machines. The racks' hosts are spread
+// over theirs in order and evenly. The other nodes go round theirs, so that replicas
+// are apart.
+func (l *Layout) assignMachines(machines division) {
+	racked := l.Scenario.Fleet.Racks * l.Scenario.Fleet.HostsPerRack
 	for i := range racked {
-		l.Hosts[i].Part = machines - taken + i*taken/racked
+		l.Hosts[i].Part = machines.racks[i*len(machines.racks)/racked]
 	}
-	turn := 1
-	for _, nodes := range [][]Node{l.Stores, l.Controllers, l.Reflectors, l.Hosts[racked:], l.SimNodes} {
+	dealOut(machines.controlPlane, l.Stores, l.Controllers, l.Reflectors)
+	dealOut(machines.extras, l.Hosts[racked:], l.SimNodes)
+}
+
+func dealOut(parts []int, groups ...[]Node) {
+	turn := 0
+	for _, nodes := range groups {
 		for i := range nodes {
-			nodes[i].Part = turn % serviceMachines(f, machines)
+			nodes[i].Part = parts[turn%len(parts)]
 			turn++
 		}
 	}

@@ -66,3 +66,39 @@ func TestEveryEndpointIsInOneSimNodeAndNoMachineHasTwo(t *testing.T) {
 		}
 	}
 }
+
+func TestServicesHaveMachinesOfTheirOwn(t *testing.T) {
+	tests := []struct {
+		name                     string
+		racks, machines, flag    int
+		firstRacked, hostsOnEach int
+	}{
+		{"a rack on each machine, and ten over", 100, 110, 0, 10, 40},
+		{"two racks on each, by the flag", 100, 60, 10, 10, 80},
+		{"a rack on four, by the flag", 2, 18, 10, 10, 10},
+	}
+	for _, tt := range tests {
+		s, err := scenario.Parse(fmt.Appendf(nil, `{fleet: {racks: %d, hosts_per_rack: 40, host_memory: 1GiB}, vms: [{group: web, count: 1200, at: r0, memory: 16MiB}]}`, tt.racks))
+		if err != nil {
+			t.Fatal(err)
+		}
+		lay := New(Config{Scenario: s, Record: "record", Peers: make([]netip.Addr, tt.machines), ServiceMachines: tt.flag})
+		nodes := map[int]int{}
+		for _, n := range lay.Daemons() {
+			nodes[n.Part]++
+			if racked := n.Rack != ""; racked != (n.Part >= tt.firstRacked) {
+				t.Errorf("%s: %s is on part %d", tt.name, n.Name, n.Part)
+			}
+		}
+		for _, n := range slices.Concat(lay.Stores, lay.Controllers, lay.Reflectors) {
+			if n.Part == 0 || nodes[n.Part] != 1 {
+				t.Errorf("%s: %s shares part %d", tt.name, n.Name, n.Part)
+			}
+		}
+		for part := tt.firstRacked; part < tt.machines; part++ {
+			if nodes[part] != tt.hostsOnEach {
+				t.Errorf("%s: part %d has %d hosts, want %d", tt.name, part, nodes[part], tt.hostsOnEach)
+			}
+		}
+	}
+}

@@ -58,7 +58,9 @@ func NewLocal(l *layout.Layout, outside *topology.Namespace, fail func(error)) (
 	if m.observer, err = net.Listen("unix", layout.ObserverSocket); err != nil {
 		return nil, fmt.Errorf("listen for the agents' events: %w", err)
 	}
-	m.log, err = record.Create(l.Record)
+	if m.log, err = record.Create(l.Record); err == nil && l.Part > 0 {
+		m.log.Add(record.Entry{Part: l.Part})
+	}
 	return m, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -35,9 +36,10 @@ type Nothing struct{}
 
 // An Invitation is the run that part 0 is about to play.
 type Invitation struct {
-	Scenario  *scenario.Scenario
-	Peers     []netip.Addr
-	Authority []byte // of the lab's certificates, with its key
+	Scenario        *scenario.Scenario
+	Peers           []netip.Addr
+	ServiceMachines int
+	Authority       []byte // of the lab's certificates, with its key
 }
 
 // A Request has the arguments of a call to a follower. Each call uses those that it needs.
@@ -65,6 +67,7 @@ type follower struct {
 	local    *machine.Local
 	progress *progress.Printer
 	fail     func(error)
+	packed   func() io.Reader // the record, for part 0 to collect
 
 	joined, ended atomic.Bool
 
@@ -75,7 +78,7 @@ type follower struct {
 // Follow plays a part other than 0: it does on this machine what part 0 asks,
 // until that has gone.
 func Follow(ctx context.Context, l *layout.Layout, local *machine.Local, printer *progress.Printer, fail func(error)) error {
-	f := &follower{ctx: ctx, layout: l, local: local, progress: printer, fail: fail}
+	f := &follower{ctx: ctx, layout: l, local: local, progress: printer, fail: fail, packed: packOnDemand(l.Record)}
 	leaderGone := make(chan struct{}, 1)
 	if err := Serve(local.Parts(), f, func(int) { wait.Wake(leaderGone) }); err != nil {
 		return err
@@ -100,8 +103,8 @@ func (f *follower) Join(in Invitation, _ *Nothing) error {
 	l.Scenario.Seed, l.Scenario.Seeded = in.Scenario.Seed, in.Scenario.Seeded
 	ours, _ := json.Marshal(l.Scenario)
 	theirs, _ := json.Marshal(in.Scenario)
-	if !bytes.Equal(ours, theirs) || !slices.Equal(l.Peers, in.Peers) {
-		return errors.New("this part was started with another scenario, --scale or --peers than part 0")
+	if !bytes.Equal(ours, theirs) || !slices.Equal(l.Peers, in.Peers) || l.ServiceMachines != in.ServiceMachines {
+		return errors.New("this part was started with another scenario, --scale, --peers or --service-machines than part 0")
 	}
 	dir := l.AuthorityDir()
 	if err := cmp.Or(os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, pki.AuthorityKeyFile), in.Authority, 0o600)); err != nil {

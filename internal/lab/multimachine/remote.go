@@ -31,7 +31,7 @@ type Remote struct {
 
 // Invite waits for the other parts of the run, if there are any, and has them
 // build their share of the fleet. It calls fail if one of them later goes away.
-func Invite(ctx context.Context, l *layout.Layout, parts topology.Parts, fail func(error)) ([]machine.Machine, error) {
+func Invite(ctx context.Context, l *layout.Layout, parts topology.Parts, fail func(error)) ([]*Remote, error) {
 	authority, err := os.ReadFile(filepath.Join(l.AuthorityDir(), pki.AuthorityKeyFile))
 	if err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func Invite(ctx context.Context, l *layout.Layout, parts topology.Parts, fail fu
 	defer cancel()
 	shared := &leader{parts: parts, fail: fail}
 	var peers []*Peer
-	var machines []machine.Machine
+	var machines []*Remote
 	for part := 1; part < len(l.Peers); part++ {
 		peer, err := Dial(ctx, parts, part)
 		if err != nil {
@@ -48,7 +48,9 @@ func Invite(ctx context.Context, l *layout.Layout, parts topology.Parts, fail fu
 		}
 		peers, machines = append(peers, peer), append(machines, &Remote{peer, shared})
 	}
-	return machines, wait.Each(peers, func(p *Peer) error { return p.Call("Join", Invitation{l.Scenario, l.Peers, authority}, nil) })
+	return machines, wait.Each(peers, func(p *Peer) error {
+		return p.Call("Join", Invitation{l.Scenario, l.Peers, l.ServiceMachines, authority}, nil)
+	})
 }
 
 // A leader is what part 0 serves to all its followers: their way to its Listener.

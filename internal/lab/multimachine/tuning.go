@@ -12,6 +12,10 @@ const (
 	clockInterval = 5 * time.Second
 	clockReadings = 16
 
+	// recordChunkBytes is how much of a packed record one call carries: 8 ms of a
+	// 1 Gb/s link, so that the round trips between the calls cost little.
+	recordChunkBytes = 1 << 20
+
 	// A part that has not been started yet is dialled again after redialInterval.
 	dialTimeout    = 5 * time.Second
 	redialInterval = 100 * time.Millisecond

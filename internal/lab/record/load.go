@@ -36,6 +36,8 @@ type Run struct {
 
 	// ClockError is the most by which times from two machines can disagree.
 	ClockError time.Duration
+
+	loaded map[int]bool // by part, except part 0
 }
 
 // A Witness says when one copy of a VM ran.
@@ -45,9 +47,10 @@ type Witness struct {
 	ClockError time.Duration // of its machine
 }
 
-// Load reads the folders that the machines of one run wrote.
+// Load reads the folders that the machines of one run wrote, and those that were
+// collected in them. A part's folder that comes twice is read once.
 func Load(dirs ...string) (*Run, error) {
-	run := new(Run)
+	run := &Run{loaded: map[int]bool{}}
 	for _, dir := range dirs {
 		if err := run.load(dir); err != nil {
 			return nil, fmt.Errorf("read the record in %s: %w", dir, err)
@@ -75,6 +78,11 @@ func (r *Run) check() error {
 	case slices.ContainsFunc(r.Faults, func(f Fault) bool { return f.Index < 0 || f.Index >= len(r.Scenario.Faults) }):
 		return errors.New("the log has a fault that is not in the scenario")
 	}
+	for part := 1; part <= r.Followers; part++ {
+		if !r.loaded[part] {
+			return fmt.Errorf("no folder has the record of part %d; copy it from that machine, and name it too", part)
+		}
+	}
 	return nil
 }
 
@@ -86,6 +94,12 @@ func (r *Run) load(dir string) error {
 	entries, err := decodeLog(log)
 	if err != nil {
 		return err
+	}
+	if len(entries) > 0 && entries[0].Part > 0 {
+		if r.loaded[entries[0].Part] {
+			return nil
+		}
+		r.loaded[entries[0].Part] = true
 	}
 	clock, err := timelineOf(entries)
 	if err != nil {
@@ -99,6 +113,7 @@ func (r *Run) load(dir string) error {
 		eachIn(filepath.Join(dir, clientsDir), func(path string) error { return r.loadHistory(path, clock) }),
 		eachIn(filepath.Join(dir, installsDir), func(path string) error { return r.loadInstalls(path, clock) }),
 		eachIn(filepath.Join(dir, witnessDir), func(path string) error { return r.loadWitnesses(path, clock) }),
+		eachIn(filepath.Join(dir, partsDir), r.load),
 	)
 }
 

@@ -5,6 +5,7 @@
 //	clients/NAME    every request of one client, and every reply
 //	installs/NAME   every route that some endpoints put in their tables
 //	witness/HOST/   when each VM process on that host really ran
+//	parts/N/        on part 0, the folder of part N, once the run has ended
 //
 // Every time in a folder is on its own machine's wall clock. Load puts them all
 // on one. The package draws no conclusions; package judge does.
@@ -22,6 +23,7 @@ import (
 // An Entry is one line of the log. Exactly one of its fields is set.
 type Entry struct {
 	Setup  *Setup       `json:"setup,omitzero"`
+	Part   int          `json:"part,omitzero"` // whose log this is, unless it has the Setup
 	Clock  *Clock       `json:"clock,omitzero"`
 	Span   *Span        `json:"span,omitzero"`
 	Step   *Step        `json:"step,omitzero"`
@@ -50,6 +52,9 @@ type Setup struct {
 	Reflectors []string     `json:"reflectors"`
 	Stores     []string     `json:"stores"`
 	Routes     int          `json:"routes"` // in the fabric, as counted
+
+	// Followers is how many other machines played the run. They are parts 1 and up.
+	Followers int `json:"followers,omitzero"`
 
 	// VMs are the scenario's, and the control.
 	VMs     []fleet.VM `json:"vms"`
@@ -129,7 +134,7 @@ type Change struct {
 }
 
 // A Link is one reading of the counter of one direction of a link. Every link
-// is read when a step starts and ends, and a few times a second.
+// is logged when a step starts and ends, and a few times a second while it is busy.
 type Link struct {
 	Name   string      `json:"name"` // of a host, or of a rack for its uplink
 	Out    bool        `json:"out"`  // away from that host or rack

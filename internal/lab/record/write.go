@@ -17,6 +17,7 @@ const (
 	clientsDir  = "clients"
 	installsDir = "installs"
 	witnessDir  = "witness"
+	partsDir    = "parts"
 )
 
 // WitnessDir is where the VM processes of a host say when they ran.
@@ -29,7 +30,7 @@ type Log struct {
 
 // Create starts a record in dir, in place of any that is there.
 func Create(dir string) (*Log, error) {
-	for _, sub := range []string{clientsDir, installsDir, witnessDir} {
+	for _, sub := range []string{clientsDir, installsDir, witnessDir, partsDir} {
 		if err := os.RemoveAll(filepath.Join(dir, sub)); err != nil {
 			return nil, fmt.Errorf("clear the old record: %w", err)
 		}

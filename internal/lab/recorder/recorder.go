@@ -8,7 +8,6 @@ package recorder
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -28,6 +27,7 @@ type Recorder struct {
 	*record.Log
 	bed    *testbed.Testbed
 	mirror *ledger.Mirror
+	links  linkFilter
 
 	mu        sync.Mutex
 	vms       map[string]fleet.VM    // those of the Setup, as the ledger last had them
@@ -51,7 +51,7 @@ func (r *Recorder) Begin(ctx context.Context, atPhase func(trace.Event)) (setup 
 	bed := r.bed
 	setup = record.Setup{
 		Scenario: bed.Scenario, Reflectors: layout.Names(bed.Reflectors), Stores: layout.Names(bed.Stores),
-		Hosts: slices.Clone(bed.SimHosts), VMs: bed.VMs, Control: layout.ControlVM,
+		Hosts: slices.Clone(bed.SimHosts), VMs: bed.VMs, Control: layout.ControlVM, Followers: len(bed.Machines) - 1,
 	}
 	for _, n := range bed.Hosts {
 		setup.Hosts = append(setup.Hosts, bed.HostRecord(n))
@@ -62,7 +62,7 @@ func (r *Recorder) Begin(ctx context.Context, atPhase func(trace.Event)) (setup 
 	r.Add(record.Entry{Setup: &setup})
 	go func() {
 		for wait.For(ctx, linkInterval) {
-			r.LogLinks()
+			r.logLinks(false)
 		}
 	}()
 	// This machine begins first, so that it is ready for the others' events.
@@ -87,16 +87,6 @@ func (r *Recorder) End(ctx context.Context, span record.Span, leaks []string) er
 	defer cancel()
 	_ = r.mirror.Sync(syncing) // the store may be down for good
 	return wait.Each(r.bed.Machines, machine.Machine.EndRecording)
-}
-
-// LogLinks logs the counters of every link.
-func (r *Recorder) LogLinks() {
-	links, err := r.bed.ReadLinks()
-	if err != nil {
-		r.bed.Fail(fmt.Errorf("read the links' counters: %w", err))
-		return
-	}
-	r.Add(record.Entry{Links: links})
 }
 
 // LogStatus logs what each of the hosts holds, if its agent answers.

@@ -118,13 +118,13 @@ func (w *Watcher) run() {
 		case <-w.stop:
 			return
 		case now := <-ticker.C:
-			w.poll(n%sweepTicks, now)
+			w.poll(n, now)
 		}
 	}
 }
 
 // poll reads the awaited routes, and one turn's share of the others.
-func (w *Watcher) poll(turn int, now time.Time) {
+func (w *Watcher) poll(ticks int, now time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for vm, a := range w.awaited {
@@ -139,8 +139,9 @@ func (w *Watcher) poll(turn int, now time.Time) {
 			}
 		}
 	}
+	turns := max(sweepTicks, len(w.hosts)*len(w.vms)/maxSweptPerTick)
 	for addr := range w.hosts {
-		for vm := turn; vm < len(w.vms); vm += sweepTicks {
+		for vm := ticks % turns; vm < len(w.vms); vm += turns {
 			w.read(addr, vm)
 		}
 	}

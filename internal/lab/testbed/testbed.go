@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/machine"
 	"github.com/tallowmere/ferry/internal/lab/multimachine"
 	"github.com/tallowmere/ferry/internal/lab/progress"
+	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -40,6 +41,7 @@ type Testbed struct {
 	VMs      []fleet.VM   // the scenario's and the control, as they began
 	SimHosts []fleet.Host // the endpoints beyond the racks
 
+	followers   []*multimachine.Remote // parts 1 and up
 	nodes       map[string]*Node
 	portsOpened atomic.Uint32
 }
@@ -88,11 +90,13 @@ func (b *Testbed) buildMachines(ctx context.Context) error {
 	if others := len(b.Peers) - 1; others > 0 {
 		b.Progress.Printf("waiting for %s", show.Count(others, "other part"))
 	}
-	followers, err := multimachine.Invite(ctx, b.Layout, b.Local.Parts(), b.Fail)
-	if err != nil {
+	if b.followers, err = multimachine.Invite(ctx, b.Layout, b.Local.Parts(), b.Fail); err != nil {
 		return err
 	}
-	b.Machines = append([]machine.Machine{b.Local}, followers...)
+	b.Machines = []machine.Machine{b.Local}
+	for _, f := range b.followers {
+		b.Machines = append(b.Machines, f)
+	}
 	b.nodes = map[string]*Node{}
 	for _, n := range b.Daemons() {
 		b.nodes[n.Name] = &Node{Node: b.Machines[n.Part].Node(n.Name), Name: n.Name, addr: n.Addr, fail: b.Fail}
@@ -104,15 +108,40 @@ func (b *Testbed) buildMachines(ctx context.Context) error {
 func (b *Testbed) StartDaemons(ctx context.Context, nodes []layout.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, machine.BootTimeout)
 	defer cancel()
-	return wait.Each(b.Nodes(layout.Names(nodes)...), func(n *Node) error {
-		if err := n.SetPower(true); err != nil {
-			return err
-		}
-		if err := n.AwaitHealth(ctx); err != nil {
-			return fmt.Errorf("%s did not become ready: %w%s", n.Name, err, n.LogTail())
+	if err := wait.Each(b.Nodes(layout.Names(nodes)...), func(n *Node) error { return n.SetPower(true) }); err != nil {
+		return err
+	}
+	// One node of each machine is asked at a time. Polling thousands at once would be
+	// a greater load than their start.
+	byPart := make([][]*Node, len(b.Machines))
+	for _, n := range nodes {
+		byPart[n.Part] = append(byPart[n.Part], b.Node(n.Name))
+	}
+	return wait.Each(byPart, func(nodes []*Node) error {
+		for _, n := range nodes {
+			if err := n.AwaitHealth(ctx); err != nil {
+				return fmt.Errorf("%s did not become ready: %w%s", n.Name, err, n.LogTail())
+			}
 		}
 		return nil
 	})
+}
+
+// CollectRecords copies the other machines' records into this machine's. They must
+// have ended their recording.
+func (b *Testbed) CollectRecords() error {
+	if len(b.followers) > 0 {
+		b.Progress.Printf("collecting the records of %s", show.Count(len(b.followers), "other part"))
+	}
+	var copies errgroup.Group
+	copies.SetLimit(recordsCopiedAtOnce)
+	for i, f := range b.followers {
+		copies.Go(func() error { return f.CopyRecord(record.PartDir(b.Record, i+1)) })
+	}
+	if err := copies.Wait(); err != nil {
+		return fmt.Errorf("collect the records: %w\n  try: copy the other parts' records to this machine, and run ferry lab judge on them all", err)
+	}
+	return nil
 }
 
 func (b *Testbed) connect() error {

@@ -7,6 +7,10 @@ const (
 	// healthTimeout bounds one request to a daemon's /healthz.
 	healthTimeout = time.Second
 
+	// recordsCopiedAtOnce keeps part 0's link full while some of the others' stall,
+	// without a hundred machines sending to it at once.
+	recordsCopiedAtOnce = 8
+
 	// guestFillTimePerGiB is added to the time that a guest has to boot. Under
 	// emulation, it takes some seconds to fill each GiB.
 	guestFillTimePerGiB = 10 * time.Second

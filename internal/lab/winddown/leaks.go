@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
@@ -66,15 +67,22 @@ func (r Run) takeSnapshot(ctx context.Context) (snapshot, error) {
 	}
 	s.storeUp = 2*unstruck(r.Bed.Stores) > len(r.Bed.Stores)
 	s.controllerUp = s.storeUp && unstruck(r.Bed.Controllers) > 0
-	for _, host := range r.Bed.HostNodes() {
+	var mu sync.Mutex
+	err := wait.Each(r.Bed.HostNodes(), func(host *testbed.Node) error {
 		if !host.Powered() || slices.Contains(s.struck, host.Name) {
-			continue
+			return nil
 		}
 		contents, err := readContents(ctx, host)
 		if err != nil {
-			return s, fmt.Errorf("%s cannot say what it holds: %w", host.Name, err)
+			return fmt.Errorf("%s cannot say what it holds: %w", host.Name, err)
 		}
+		mu.Lock()
+		defer mu.Unlock()
 		s.hosts[host.Name] = contents
+		return nil
+	})
+	if err != nil {
+		return s, err
 	}
 	if !s.controllerUp {
 		return s, nil
