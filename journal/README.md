@@ -22,6 +22,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Compression and deltas](encoding.md) | Pages are compressed one at a time with S2, and only where that pays. |
 | [Large VMs](large-vms.md) | A large VM gets one channel for every 2 GiB. |
 | [Driving QEMU](qemu.md) | Ferry copies an unmodified QEMU's memory from outside, and relays its frames. |
+| [Disks](disks.md) | The keeper serves a guest's disk to QEMU, so that no host caches it and no pause waits for it. |
 | [How the agent is divided](agent-structure.md) | Each side of a move has its own package, and both are tested together without root. |
 
 ## Draining a rack
