@@ -20,10 +20,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
@@ -76,20 +75,21 @@ func (d *Disk) Format() Format { return d.image.format }
 
 // Serve begins to serve the image, and returns the socket that QEMU is to be given.
 func (d *Disk) Serve() (*os.File, error) {
-	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	ours, theirs, err := newSocket()
 	if err != nil {
 		return nil, fmt.Errorf("make a socket for the disk %s: %w", d.image.file.Name(), err)
-	}
-	for _, end := range ends {
-		unix.SetsockoptInt(end, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, maxRequest) // only speed depends on it
 	}
 	buffers, err := alignedBuffer(workers * maxRequest)
 	if err != nil {
 		return nil, err
 	}
-	s := &server{socket: os.NewFile(uintptr(ends[0]), "disk"), size: d.image.size, alignment: d.image.alignment, do: d.do}
+	// A goroutine keeps its processor for a while after it blocks in the kernel. Without
+	// processors of their own, the workers could keep the gate waiting for one.
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + workers)
+
+	s := &server{socket: ours, receiving: ours, size: d.image.size, alignment: d.image.alignment, do: d.do}
 	go s.serve(buffers)
-	return os.NewFile(uintptr(ends[1]), "disk"), nil
+	return theirs, nil
 }
 
 // AllowWrites lets a staged copy write. Until then its source may still be writing.

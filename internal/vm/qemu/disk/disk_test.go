@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -129,7 +130,7 @@ func encodeRequest(command uint16, offset uint64, length uint32) []byte {
 // play returns what a server with one worker says to requests.
 func play(requests []byte, size int64, do func(write bool, data []byte, offset int64) error) []byte {
 	client := &script{Reader: io.MultiReader(bytes.NewReader(negotiation), bytes.NewReader(requests))}
-	(&server{socket: client, size: size, alignment: sectorSize, do: do}).serve(make([]byte, maxRequest))
+	(&server{socket: client, receiving: new(sync.Mutex), size: size, alignment: sectorSize, do: do}).serve(make([]byte, maxRequest))
 	return client.Bytes()
 }
 

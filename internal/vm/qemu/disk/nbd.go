@@ -49,8 +49,8 @@ type server struct {
 	size, alignment int64
 	do              func(write bool, data []byte, offset int64) error
 
-	receiving sync.Mutex // held for one whole request
-	broken    error      // why no more can be received
+	receiving sync.Locker // held for one whole request
+	broken    error       // why no more can be received
 
 	replying sync.Mutex // held for one whole reply
 	header   [replySize]byte
@@ -79,6 +79,7 @@ func (s *server) serve(buffers []byte) {
 
 // work takes its turn at receiving a request, and then sees that request through.
 func (s *server) work(buffer []byte) {
+	defer s.socket.Close() // so that the other workers end too
 	for {
 		q, err := s.next(buffer)
 		if err != nil || s.reply(q, s.do(q.write, q.data, q.offset)) != nil {
