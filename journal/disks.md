@@ -54,6 +54,11 @@ The price, as medians of three runs of `qemu-img bench`, on the same busy machin
 That is still more than a 10 Gb/s link to the storage carries. We also gave up qcow2 backing files, which QEMU would have opened itself, through
 the cache, by a path from the image. Serving each layer in the same way would bring them back.
 
+**A wrong first version.** The server's workers passed a mutex from one to the next. That woke nearly four threads for each request, and took 52 µs
+of the keeper's CPU, at real-time priority. We looked because a fault test had lost requests on a machine with a load average of 190, and could not
+tell whether this was why. The workers now wait in `epoll`, which wakes one thread, and a request takes 6 µs of CPU. The last column above is from
+before that change.
+
 ## Locks are shared, and not handed over
 
 The obvious way to take locking out of `cont` is to have the destination take the locks as it loads the devices. We did not build that. A
@@ -97,7 +102,19 @@ to be restarted once.
 
 ## On Debian hosts with KVM and NFS
 
-@@RIG@@
+We tried Debian 12 guests on two Debian hosts with systemd, Linux 6.12, KVM and an NFS 4.2 mount. The hosts were themselves emulated, on one CPU
+each, so a pause took 0.4 to 1.8 s and the times say nothing. The images belonged to root, with mode 0600.
+
+| Case | Before | After |
+| --- | --- | --- |
+| A qcow2 image boots | I/O errors, and a read-only file system | no error |
+| The guest writes zeros to a raw image | I/O error | no error |
+| The guest reboots after a move | QEMU ended with SIGSEGV | it came back, raw and qcow2, and later powered off with status 0 |
+| Moves while the guest checks its disk with `O_DIRECT` | no bad block, in one move | no bad block, in six; `qemu-img check` found nothing wrong |
+| NFS drops all packets for 6 s in every 8, through a move of the qcow2 guest | not tried | the move committed; 591 of 591 pings were answered, and the longest gap was the pause |
+| A second VM, or `qemu-io`, uses the image from the other host | not tried | both were refused |
+| The export squashes root | not tried | refused, with the cure; once the image belonged to `nobody`, the guest booted and moved |
+| A host loses power, and a VM boots from its image on the other | not tried | it booted, once the server had given up the lock |
 
 ## Why no test, soak or audit saw these
 
