@@ -1,7 +1,7 @@
 # Disks
 
 The keeper opens a guest's image with `O_DIRECT`, and serves it to QEMU over NBD. That takes caches, locks and QEMU's user out of a move,
-and costs about 85 µs for each request.
+and costs a guest the host's read cache, and nearly half of its peak rate of small reads.
 
 ## The problem
 
@@ -45,19 +45,19 @@ The price, as medians of three runs of `qemu-img bench`, on the same busy machin
 
 | Requests | Page cache, all hits | `O_DIRECT` in QEMU | Through the keeper |
 | --- | --- | --- | --- |
-| 4 KiB reads, one at a time | 54 µs | 134 µs | 218 µs |
-| 4 KiB reads, 16 at once | 78,000/s | 55,000/s | 30,000/s |
-| 1 MiB reads, 8 at once | 23 GB/s | 2.8 GB/s | 2.1 GB/s |
-| 4 KiB writes, one at a time | 332 µs | 330 µs | 313 µs |
-| 1 MiB writes, 8 at once | 2.4 GB/s | 2.4 GB/s | 1.9 GB/s |
+| 4 KiB reads, one at a time | 64 µs | 112 µs | 119 µs |
+| 4 KiB reads, 16 at once | 72,000/s | 66,000/s | 37,000/s |
+| 1 MiB reads, 8 at once | 22 GB/s | 3.1 GB/s | 2.4 GB/s |
+| 4 KiB writes, one at a time | 276 µs | 248 µs | 202 µs |
+| 1 MiB writes, 8 at once | 2.4 GB/s | 2.4 GB/s | 2.0 GB/s |
 
 That is still more than a 10 Gb/s link to the storage carries. We also gave up qcow2 backing files, which QEMU would have opened itself, through
 the cache, by a path from the image. Serving each layer in the same way would bring them back.
 
 **A wrong first version.** The server's workers passed a mutex from one to the next. That woke nearly four threads for each request, and took 52 µs
 of the keeper's CPU, at real-time priority. We looked because a fault test had lost requests on a machine with a load average of 190, and could not
-tell whether this was why. The workers now wait in `epoll`, which wakes one thread, and a request takes 6 µs of CPU. The last column above is from
-before that change.
+tell whether this was why. The workers now wait in `epoll`, which wakes one thread, and a request takes 6 µs of CPU. A small read had taken
+218 µs, and now takes 119.
 
 ## Locks are shared, and not handed over
 
@@ -103,7 +103,7 @@ to be restarted once.
 ## On Debian hosts with KVM and NFS
 
 We tried Debian 12 guests on two Debian hosts with systemd, Linux 6.12, KVM and an NFS 4.2 mount. The hosts were themselves emulated, on one CPU
-each, so a pause took 0.4 to 1.8 s and the times say nothing. The images belonged to root, with mode 0600.
+each, so a pause took 0.4 to 1.8 s and the times say nothing. The images belonged to root, and only root could write them.
 
 | Case | Before | After |
 | --- | --- | --- |
@@ -114,7 +114,7 @@ each, so a pause took 0.4 to 1.8 s and the times say nothing. The images belonge
 | NFS drops all packets for 6 s in every 8, through a move of the qcow2 guest | not tried | the move committed; 591 of 591 pings were answered, and the longest gap was the pause |
 | A second VM, or `qemu-io`, uses the image from the other host | not tried | both were refused |
 | The export squashes root | not tried | refused, with the cure; once the image belonged to `nobody`, the guest booted and moved |
-| A host loses power, and a VM boots from its image on the other | not tried | it booted, once the server had given up the lock |
+| A host loses power, and a VM boots from its image on the other | not tried | it booted, 93 s later |
 
 ## Why no test, soak or audit saw these
 
