@@ -27,6 +27,19 @@ throttle, the VM has sped up since it was measured, and is never stalled past it
 **The wrong guess** was that the cure lay in telling even writers from skewed ones. Even writers were slowed too far as well: by 0.30 where 0.2 was allowed, from
 the noise in the profile alone.
 
-**What it costs.** With that margin, a VM whose `max_slowdown` is under about 0.3 is never stalled past its share. If it catches up and outruns its path, its move aborts.
+**In the lab.** These are alternating runs of 24f3bf8 and a5ed1cc, on a machine with a load of 28 to 130 from other work. Other changes lie between those commits too.
+
+| | Before | After |
+| --- | --- | --- |
+| A Linux guest at 170 MB/s on 1 Gb/s, with a `max_slowdown` of 0.7 | One run aborted eight times, at a share of 0.63. The other had not ended after 100 s. | 8 moves of 8 committed, at shares of 0.80 to 0.90. The guest lost at most 0.45. |
+| `faster-than-the-link`: times the wire bound | 2.38, 2.46, 2.52 | 2.45, 2.59, 2.09 |
+| `faster-than-the-link`: slowdown, of 0.7 allowed | 0.59, 0.56, 0.57 | 0.53, 0.52, 0.62 |
+| `sixteen-writers`, which is never throttled: times the wire bound | 2.74, 2.07, 2.72 | 3.01, 2.17, 4.19 |
+
+In the first and last runs of `sixteen-writers`, on both commits, the VMs were short of CPU and missed their `max_slowdown` of 0. That row needs a quiet machine.
+
+**What it costs.** The margin leaves a VM that catches up a third more speed than its policy asks. So its move aborts if that is more than the path carries.
+By calculation, the default policy of 0.9 reaches a VM that writes up to nearly four times as fast as its path, and 0.7 twice as fast. Under about 0.3, a VM is
+never stalled past its share.
 
 A stand-in still gives up the writes that fall due in a stall. That is its workload, a guest with no CPU to spare, and the mover knows nothing of it.

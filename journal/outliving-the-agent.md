@@ -47,5 +47,8 @@ would move none of its VMs. So the agent vouches if the ledger's record of the V
 | `ferry vm delete` hung, and the VM ended whenever its keeper woke. | It fails, and says why. |
 | Any error in one adoption ended the agent. | That copy is tried again, and the others are served. |
 
-**Left as it is.** Release, resume, relabel, destroy and the device state still wait for ever, because their outcome must be known. So a keeper that
+On the Debian hosts, a Linux guest's keeper was stopped and its agent killed. The new agent served the other fourteen VMs, listed the guest as `unknown`, and
+refused to delete it. A drain moved the rest and ended `partial`. After `kill -CONT`, the guest was adopted and drained.
+
+**Left as it is.** A QEMU guest's frames pass through its keeper, so the guest has no network while its keeper is stuck. Release, resume, relabel, destroy and the device state still wait for ever, because their outcome must be known. So a keeper that
 sticks inside a pause, which lasts milliseconds, leaves its VM paused until it wakes, and that move keeps its share of the path.

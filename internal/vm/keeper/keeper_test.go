@@ -60,7 +60,7 @@ func TestNoSignalOpensTheGate(t *testing.T) {
 	}
 	r.wantStill()
 	must.Do(t, r.Resume(nil))
-	if _, answered := r.await(patience); !answered {
+	if _, answered := r.await(testTimeout); !answered {
 		t.Error("the request that waited through the pause was lost")
 	}
 }

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	patience = 20 * time.Second       // for what must happen
-	aWhile   = 100 * time.Millisecond // for what must not
+	testTimeout = 20 * time.Second       // for what must happen
+	aWhile      = 100 * time.Millisecond // for what must not
 )
 
 // A rig is one real keeper and stand-in, with a datagram socket for a TAP.
@@ -94,7 +94,7 @@ func adoptAll(t testing.TB, dir string) (copies []*Copy) {
 	t.Helper()
 	for _, orphan := range must.Get(Orphans(dir)) {
 		c, err := orphan.Adopt()
-		for deadline := time.Now().Add(patience); err != nil && !errors.Is(err, ErrGone); c, err = orphan.Adopt() {
+		for deadline := time.Now().Add(testTimeout); err != nil && !errors.Is(err, ErrGone); c, err = orphan.Adopt() {
 			if time.Now().After(deadline) {
 				t.Fatal(err)
 			}
@@ -144,7 +144,7 @@ func (r *rig) await(limit time.Duration) (service.Reply, bool) {
 func (r *rig) add(n uint64) service.Reply {
 	r.Helper()
 	r.send(n)
-	reply, ok := r.await(patience)
+	reply, ok := r.await(testTimeout)
 	if !ok {
 		r.Fatal("the VM does not answer")
 	}
@@ -188,14 +188,14 @@ func (r *rig) wantGone() {
 	r.Helper()
 	select {
 	case <-r.Gone():
-	case <-time.After(patience):
+	case <-time.After(testTimeout):
 		r.Fatal("the keeper is still there")
 	}
 }
 
 func (r *rig) eventually(what string, holds func() bool) {
 	r.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !holds(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			r.Fatalf("waited in vain until %s", what)
 		}
