@@ -77,7 +77,9 @@ func compare(cmd *cobra.Command, trials []qemubench.Trial, asJSON bool) error {
 		cmd.PrintErrf("%d moved in %.1fs, silent up to %.0fms\n", result.Moved, result.Seconds, slices.Max(result.Silences))
 		results = append(results, result)
 		if asJSON {
-			json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+			if err := json.NewEncoder(cmd.OutOrStdout()).Encode(result); err != nil {
+				return fmt.Errorf("print the result: %w", err)
+			}
 		}
 	}
 	if !asJSON {

@@ -43,7 +43,9 @@ cordon it: the store accepts those changes only from a cordoned host.`,
 	dir := flags.String("dir", "", "the `directory` to write into (default: /etc/ferry, or for a person ~/.config/ferry)")
 	return asLocal(cmd, func(cmd *cobra.Command, c *console, args []string) error {
 		if args[0] == "-" {
-			fmt.Fscan(cmd.InOrStdin(), &args[0])
+			if _, err := fmt.Fscan(cmd.InOrStdin(), &args[0]); err != nil {
+				return badInput(fmt.Errorf("read the token from standard input: %w", err))
+			}
 		}
 		token, err := enroll.ParseToken(args[0])
 		if err != nil {

@@ -107,7 +107,9 @@ func (v *verdictFlags) give(cmd *cobra.Command, asJSON bool, dirs ...string) err
 	}
 	text = append(text, '\n')
 	if asJSON {
-		cmd.OutOrStdout().Write(text)
+		if _, err := cmd.OutOrStdout().Write(text); err != nil {
+			return fmt.Errorf("print the report: %w", err)
+		}
 	} else {
 		fmt.Fprint(cmd.OutOrStdout(), report.Table())
 	}

@@ -49,7 +49,9 @@ func labSoakCommand() *cobra.Command {
 			return labExit(err)
 		}
 		if *asJSON {
-			json.NewEncoder(cmd.OutOrStdout()).Encode(tally)
+			if err := json.NewEncoder(cmd.OutOrStdout()).Encode(tally); err != nil {
+				return fmt.Errorf("print the result: %w", err)
+			}
 		} else {
 			fmt.Fprintf(cmd.OutOrStdout(), "%d moves (%d committed) under %d faults, in %s from seed %d: %d failed\n",
 				tally.Moves, tally.Committed, tally.Faults, show.Count(tally.Rounds, "round"), tally.Seed, len(tally.Failed))

@@ -132,7 +132,11 @@ func (n *Node) serveMetrics(ctx context.Context) error {
 	mux.HandleFunc("GET /healthz", n.serveHealth)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: handshakeTimeout}
 	context.AfterFunc(ctx, func() { server.Close() })
-	go server.Serve(listener)
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			n.Log.Error("metrics and health checks are no longer served", "error", err)
+		}
+	}()
 	return nil
 }
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -42,7 +43,9 @@ func (c *Client) followStatus(ctx context.Context, member int) {
 		defer c.noteLead(member, false)
 		for stream.Receive() {
 			status := stream.Msg()
-			Distrust(c.id, status.Revoked) // a damaged record revokes nobody
+			if err := Distrust(c.id, status.Revoked); err != nil {
+				slog.Error("cannot learn which certificates are revoked", "error", err)
+			}
 			c.noteLead(member, status.Leader)
 			if status.Incarnation != incarnation && status.Incarnation != "" {
 				incarnation = status.Incarnation

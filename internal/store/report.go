@@ -46,7 +46,7 @@ func (m *member) state() (roster.Report, *replica.Replica) {
 }
 
 func (m *member) serveReport(w http.ResponseWriter, _ *http.Request) {
-	json.NewEncoder(w).Encode(m.report())
+	_ = json.NewEncoder(w).Encode(m.report()) // the other member asks again
 }
 
 // poll gathers the reports of the other members that answer in time. One with

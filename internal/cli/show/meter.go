@@ -78,7 +78,7 @@ func (m *Meter) draw(lines []string, columns int) {
 		fmt.Fprintf(&frame, "%.*s\n", columns-1, line)
 	}
 	m.drawn = len(lines)
-	io.WriteString(m.w, frame.String())
+	fmt.Fprint(m.w, frame.String())
 }
 
 func bar(done float64) string {

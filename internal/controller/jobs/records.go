@@ -125,7 +125,7 @@ func shifted[M proto.Message](record M, by time.Duration) M {
 		return record
 	}
 	record = proto.CloneOf(record)
-	protorange.Range(record.ProtoReflect(), func(path protopath.Values) error {
+	_ = protorange.Range(record.ProtoReflect(), func(path protopath.Values) error { // only this function could fail
 		if field, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
 			if at, ok := field.Interface().(*timestamppb.Timestamp); ok {
 				later := timestamppb.New(at.AsTime().Add(by))

@@ -38,7 +38,7 @@ func Handler() http.Handler {
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		w.Header().Set("Content-Security-Policy", fmt.Sprintf(
 			"default-src 'none'; connect-src 'self'; img-src data:; frame-ancestors 'none'; script-src %s; style-src %s", hash(script()), hash(style())))
-		write(w, nil)
+		_ = write(w, nil) // the browser may have gone
 	})
 }
 

@@ -237,6 +237,6 @@ func (r *rig) reflectorPids() (pids []int) {
 func kill(nodes ...*node) {
 	for _, n := range nodes {
 		n.cmd.Process.Kill()
-		n.cmd.Wait()
+		_ = n.cmd.Wait() // it was killed
 	}
 }

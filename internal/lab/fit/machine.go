@@ -17,7 +17,7 @@ import (
 // ThisMachine is what this process could take now.
 func ThisMachine() Resources {
 	var files unix.Rlimit
-	unix.Getrlimit(unix.RLIMIT_NOFILE, &files)
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // fails only for an unknown resource
 	return Resources{
 		Memory: min(field("/proc/meminfo", "MemAvailable:")*fleet.KiB, cgroupRoom()),
 		Cores:  float64(runtime.NumCPU()),

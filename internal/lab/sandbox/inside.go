@@ -35,7 +35,7 @@ func Enter(dir string) (*Inside, error) {
 	unix.CloseOnExec(tetherFD)
 	in := &Inside{tether: os.NewFile(tetherFD, "tether")}
 	go func() {
-		in.tether.Read(make([]byte, 1))
+		_, _ = in.tether.Read(make([]byte, 1)) // returns when the parent has gone
 		if !in.detached.Load() {
 			os.Exit(1)
 		}

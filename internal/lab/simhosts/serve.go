@@ -114,7 +114,7 @@ func (s *server) move(routes []location.Route) {
 		delete(s.owners, r.Key)
 		if next != nil {
 			s.owners[r.Key] = next
-			next.endpoint.Load().Advertise(r)
+			_ = next.endpoint.Load().Advertise(r) // a simulated host's Install cannot fail
 		}
 		if old != nil && old != next {
 			old.endpoint.Load().Withdraw(r.Key)

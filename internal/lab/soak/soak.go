@@ -110,8 +110,8 @@ func play(ctx context.Context, dir string, seed uint64) (result, error) {
 	}
 	switch {
 	case ctx.Err() != nil || errors.As(err, new(lab.UnfitError)):
-		lab.Down(dir)
-		return r, err
+		_, downErr := lab.Down(dir)
+		return r, errors.Join(err, downErr)
 	case err != nil:
 		r.failures = []string{err.Error()}
 	default:

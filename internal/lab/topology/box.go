@@ -116,7 +116,7 @@ func (b *box) unplug() error {
 func (b *box) stop() (err error) {
 	if b.process != nil {
 		b.power.Close()
-		b.process.Wait() // how it ended no longer matters
+		_ = b.process.Wait() // how it ended no longer matters
 	}
 	if b.trunk != nil {
 		err = b.ns.netlink.LinkDel(b.trunk) // now, for its number may be wanted again at once

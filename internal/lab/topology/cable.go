@@ -131,7 +131,7 @@ func Plug(host *Namespace, name string, nic fleet.NIC) (*Namespace, error) {
 // lost power. The programs in it keep their sockets.
 func Replug(guest, host *Namespace, name string, nic fleet.NIC) error {
 	if old, err := guest.netlink.LinkByName(nicName); err == nil {
-		guest.netlink.LinkDel(old) // unless the host's old namespace has just taken it along
+		_ = guest.netlink.LinkDel(old) // unless the host's old namespace has just taken it along
 	}
 	if err := plug(guest, host, name, nic); err != nil {
 		return fmt.Errorf("plug %s back into its host: %w", name, err)

@@ -112,7 +112,7 @@ func (c *client) run(ready io.Writer) {
 	}
 	runtime.GOMAXPROCS(threads + 1) // each keeps one, even as it sleeps
 	start := time.Now()
-	ready.Write([]byte{'\n'}) // if the lab has gone, notices ends too
+	_, _ = ready.Write([]byte{'\n'}) // if the lab has gone, notices ends too
 
 	var running sync.WaitGroup
 	for thread := range threads {
@@ -207,7 +207,9 @@ func sleepUntil(t time.Time) {
 // pinToCores confines the calling thread to one of so many parts of its cores.
 func pinToCores(part, parts int) {
 	var all, own unix.CPUSet
-	unix.SchedGetaffinity(0, &all)
+	if err := unix.SchedGetaffinity(0, &all); err != nil {
+		return
+	}
 	for core, seen, count := 0, 0, all.Count(); seen < count; core++ {
 		if all.IsSet(core) {
 			if seen*parts/count == part {

@@ -92,7 +92,7 @@ func (p *Process) Wait() (how string) {
 	for !ipc.Await(p.Handle, time.Now().Add(time.Hour)) {
 	}
 	var status unix.WaitStatus
-	unix.Wait4(p.Pid, &status, 0, nil)
+	_, _ = unix.Wait4(p.Pid, &status, 0, nil) // fails only if the process was reaped before
 	if status.Signaled() {
 		return "was ended by " + unix.SignalName(status.Signal())
 	}

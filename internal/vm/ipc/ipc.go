@@ -153,7 +153,7 @@ func (c *Conn) Fd() int { return int(c.file.Fd()) }
 // Shutdown ends the conversation, and any Receive that is waiting.
 func (c *Conn) Shutdown() {
 	if raw, err := c.file.SyscallConn(); err == nil {
-		raw.Control(func(fd uintptr) { unix.Shutdown(int(fd), unix.SHUT_RDWR) })
+		raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RDWR) }) // fails only if it has ended
 	}
 }
 

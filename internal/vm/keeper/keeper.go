@@ -65,9 +65,9 @@ func (k *keeper) serve() {
 func (k *keeper) runTimers() {
 	now := time.Now()
 	if k.gate.overdue(now) {
-		k.resume(k.gate.label)
+		_ = k.resume(k.gate.label) // fails only for a staged copy, which has no watchdog
 	} else if k.resumePending {
-		k.resumeHypervisor()
+		_ = k.resumeHypervisor() // a failure sets resumePending, and is tried again
 	}
 	if k.throttle.wait(now) > 0 {
 		return
@@ -174,7 +174,7 @@ func (k *keeper) pause(watchdog time.Duration) error {
 	k.runTimers()
 	if err := k.driver.Pause(); err != nil {
 		// The hypervisor may yet obey, and then it must find the opposite order next.
-		k.resumeHypervisor()
+		_ = k.resumeHypervisor() // a failure sets resumePending, and is tried again
 		return err
 	}
 	k.resumePending = false

@@ -112,7 +112,7 @@ func spawn(ctx context.Context, o order, tap, listener *os.File) (*os.Process, e
 	}
 	if err != nil {
 		cmd.Process.Kill()
-		cmd.Wait()
+		_ = cmd.Wait() // it was killed
 		return nil, err
 	}
 	return cmd.Process, nil

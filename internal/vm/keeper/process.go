@@ -36,7 +36,7 @@ func keep() {
 	k.machine.TAP = files[0]
 	if err := k.start(); err != nil {
 		if agent, gone := ipc.Accept(k.listener); gone == nil {
-			agent.Send(greeting{Error: err.Error()})
+			_ = agent.Send(greeting{Error: err.Error()}) // the agent may have gone
 		}
 		return
 	}
@@ -47,9 +47,9 @@ func keep() {
 
 	how := k.driver.Wait()
 	if k.destroyed {
-		k.driver.Memory().Clear() // frees it here and now, whoever still holds the file
+		_ = k.driver.Memory().Clear() // frees it here and now, whoever still holds the file
 	} else if k.agent != nil {
-		k.agent.Send(reply{Died: strings.Join(append([]string{"the hypervisor " + how}, k.driver.ExitDetails()...), "; ")})
+		_ = k.agent.Send(reply{Died: strings.Join(append([]string{"the hypervisor " + how}, k.driver.ExitDetails()...), "; ")}) // the agent may have gone
 	}
 }
 

@@ -130,7 +130,9 @@ func probePlatform(g fleet.Guest) error {
 		return fmt.Errorf("QEMU cannot make a %s with %d of the CPU %s: %w: %s", g.Machine, g.CPUs, g.CPU, err, bytes.TrimSpace(stderr.Bytes()))
 	}
 	version := make([]int, 2)
-	fmt.Sscanf(string(banner), "QEMU %d.%d", &version[0], &version[1])
+	if _, err := fmt.Sscanf(string(banner), "QEMU %d.%d", &version[0], &version[1]); err != nil {
+		return fmt.Errorf("QEMU's monitor began with %.60q, and not with its version", banner)
+	}
 	if slices.Compare(version, oldestVersion) < 0 {
 		return fmt.Errorf("QEMU is version %d.%d; upgrade it to %d.%d or later", version[0], version[1], oldestVersion[0], oldestVersion[1])
 	}

@@ -88,7 +88,7 @@ func (d *driver) Resume() error {
 	if err := d.relay.start(d.cont); err != nil {
 		return err
 	}
-	d.prepareStream() // the guest runs, whatever comes of this; SaveDevices tries again
+	_ = d.prepareStream() // the guest runs, whatever comes of this; SaveDevices tries again
 	return nil
 }
 

@@ -45,7 +45,7 @@ func touchCodeBuffers(pid int, maps string, cpus int) {
 		cpus--
 		for at := start; at < min(start+int64(firstCodeSize), end); at += int64(len(code)) {
 			n, _ := memory.ReadAt(code, at)
-			memory.WriteAt(code[:n], at)
+			_, _ = memory.WriteAt(code[:n], at) // only speed depends on it
 		}
 	}
 }

@@ -26,14 +26,14 @@ func newLog(name string) (*os.File, error) {
 // tail returns the end of what a log has taken.
 func tail(log *os.File) string {
 	all := make([]byte, logSize)
-	log.ReadAt(all, 0) // what cannot be read is left out
+	_, _ = log.ReadAt(all, 0) // what cannot be read is left out
 	text := strings.TrimRight(string(all), "\x00")
 	return strings.TrimSpace(text[max(0, len(text)-tailSize):])
 }
 
 // ExitDetails quotes both logs: a guest can write what it likes on its console.
 func (d *driver) ExitDetails() (details []string) {
-	d.monitor.Await(func() bool { return d.poweredOff }) // QEMU has ended, so this reads its last events
+	_ = d.monitor.Await(func() bool { return d.poweredOff }) // QEMU has ended, so this reads its last events
 	if d.poweredOff {
 		details = append(details, "the guest powered itself off")
 	}

@@ -72,7 +72,7 @@ func (r *relay) run() {
 		r.mu.Unlock()
 		ipc.Poll(fds, wait)
 		if fds[0].Revents != 0 {
-			unix.Read(r.wakeup, make([]byte, 8))
+			_, _ = unix.Read(r.wakeup, make([]byte, 8)) // only resets the eventfd
 		}
 	}
 }
@@ -119,7 +119,7 @@ func (r *relay) flush() {
 		if err != nil {
 			return
 		}
-		r.witness.Beat(time.Now()) // whatever the gate says
-		unix.Write(r.tap, r.frame[:n])
+		r.witness.Beat(time.Now())            // whatever the gate says
+		_, _ = unix.Write(r.tap, r.frame[:n]) // like a wire, the TAP may drop a frame
 	}
 }

@@ -26,7 +26,7 @@ func init() {
 	keeper := ipc.New(os.Stdin)
 	m, err := powerOn(keeper)
 	if err != nil {
-		keeper.Send(booted{Error: err.Error()})
+		_ = keeper.Send(booted{Error: err.Error()}) // the keeper may have gone
 		os.Exit(1)
 	}
 	// During init this goroutine is tied to its thread, and would pay for each

@@ -148,7 +148,7 @@ func (d *Disk) probe() {
 	d.countActive()
 	go func() {
 		defer d.finish()
-		d.image.readHeader() // if this fails, so will the destination, before the commit
+		_, _ = d.image.readHeader() // if this fails, so will the destination, before the commit
 	}()
 }
 
