@@ -24,10 +24,13 @@ LABS = go test -count=1 -parallel 256 -timeout 3h
 # check is the quick check before a commit. It needs no root, and nothing but Go.
 check: lint generated-is-current unit
 
+# errcheck exempts Close, which can lose data only for a file that was written. Check it
+# there, or use system/durable.
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet ./...
 	$(TOOL) staticcheck ./...
+	$(TOOL) errcheck -ignoretests -ignore '^Close$$' -exclude tools/errcheck-exclude.txt ./...
 	$(TOOL) buf lint
 
 # Compiling eBPF needs clang, so the object is checked by the hashes that generate-ebpf records.
