@@ -63,6 +63,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Fault testing](fault-testing.md) | Agents hold a move at a phase, so that a fault lands exactly there. |
 | [The audits](audit.md) | A second set of checks shares no client, fault or judge with the lab. |
 | [Tests that failed by chance](chance-failures.md) | Tests must pass on a machine that stalls. |
+| [Three sets of tests](test-sets.md) | `make check`, `make test` and `make test-all` divide the tests by two lists. |
 | [The stand-in](stand-in.md) | The lab's VM is a process whose threads avoid Go's scheduler. |
 | [The lab's sandbox](lab-sandbox.md) | The whole lab runs inside namespaces, so that it cannot leak. |
 | [One interface to every machine](lab-machines.md) | The lab does the same things to this computer and to any other. |

@@ -1,0 +1,39 @@
+# Three sets of tests
+
+`make check` needs only Go, `make test` covers every promise on two cores, and `make test-all` is everything. Two lists divide the tests, and
+each list both selects one set and is skipped by the other, so no test can fall between them.
+
+## The problem
+
+`make test` ran everything. That took 13 minutes on 32 cores, and on two cores labs run one at a time. There was no quick check, generating
+code needed protoc, and nothing noticed generated code that was out of date or an error that was ignored.
+
+## How a test gets into a set
+
+| Option | |
+| --- | --- |
+| `testing.Short` and `t.Skip` | Not built. A skipped test looks the same whether or not anything else runs it. |
+| Build tags | Not built. They work by file, and the labs that `make test` needs are rows of tables. |
+| **Lists of names, given to `-run` and to `-skip`** | Chosen. A new lab test is in `make test-all`, and a new unit test in `make check`, with no entry. |
+
+A test checks that each listed test exists. It cannot check the names of subtests, so a renamed row moves to `make test-all` unnoticed.
+Nor does anything notice an unlisted unit test that needs root, as long as `make check` is run by root. We found the list by running the unit
+tests as `nobody`, with only `go`, `sh`, `cat`, `cp` and `sleep` on the path.
+
+## Measured
+
+On a 32-vCPU Xeon VM that other work was loading:
+
+| | |
+| --- | --- |
+| `make check`, with the tools built and few test results cached | 30 to 50 s, most of it the store's tests and the handover's exploration |
+| Building buf, once | 49 s, and 190 s of CPU time. So `make test` does not include the linters. |
+| `make test` on two cores, from an empty build cache | 18.3 minutes while the machine's load was 40 to 310, and 12.6 minutes while it was 40 to 125. The other work shared those cores. |
+
+## What errcheck found
+
+It reported 589 calls, 373 of them outside tests. Most were `Close` and printing. Tests and `Close` are exempt, and `tools/errcheck-exclude.txt`
+gives the reason for each other exemption.
+
+No ignored error broke a promise. Three lab commands exited 0 when their JSON could not be written. A damaged record of revocations and a failed
+metrics server were not logged. A QEMU whose banner could not be read was reported as version 0.0.
