@@ -26,6 +26,7 @@ var pure = []string{
 	"internal/fleet",
 	"internal/move/handover",
 	"internal/move/precopy",
+	"internal/move/refresh",
 	"internal/move/trace",
 	"internal/network/evpn",
 	"internal/network/location",

@@ -73,6 +73,7 @@ func (a *api) Stop(ctx context.Context, req *connect.Request[agentv1.StopRequest
 	if move := a.sender.Find(now.Leaving.ID); move != nil && now.InDoubt {
 		err = move.Delete(ctx)
 	} else {
+		a.sender.GiveWay(vm, "the VM is being stopped")
 		err = vm.Stop(ctx)
 	}
 	if err == nil {
@@ -144,13 +145,11 @@ func (a *api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileR
 			continue
 		}
 		vms = append(vms, vm)
-		if vm.State().Leaving.ID == "" { // else its last profile must do
-			profiling.Go(func() {
-				if err := vm.Profile(ctx); err != nil {
-					vm.Log().Debug("cannot profile the VM", "error", err)
-				}
-			})
-		}
+		profiling.Go(func() {
+			if err := a.sender.Profile(ctx, vm); err != nil {
+				vm.Log().Debug("cannot profile the VM", "error", err)
+			}
+		})
 	}
 	profiling.Wait()
 	profiles := map[string]*agentv1.Profile{}
@@ -181,16 +180,17 @@ func (a *api) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest
 	if err != nil {
 		return err
 	}
-	tick := time.NewTicker(progressEvery)
+	tick := time.NewTimer(fleet.Forever)
 	defer tick.Stop()
 	var shown source.Progress
 	for due := true; ; {
 		now, changed := move.Progress()
-		if due || now.Phase != shown.Phase || now.Waiting != shown.Waiting {
+		if due || now.Phase != shown.Phase || now.Waiting != shown.Waiting || now.Prepared != shown.Prepared {
 			if err := out.Send(describeProgress(now)); err != nil || now.Report != nil {
 				return err
 			}
 			due, shown = false, now
+			tick.Reset(now.NewsEvery())
 		}
 		select {
 		case <-changed:
@@ -225,11 +225,12 @@ func (a *api) findOrSend(req *agentv1.SendRequest) (*source.Move, error) {
 }
 
 func shareOf(share *agentv1.Share) source.Share {
-	return source.Share{Rate: fleet.Rate(share.GetRate()), Finish: share.GetFinish()}
+	return source.Share{Rate: fleet.Rate(share.GetRate()), Finish: share.GetFinish(), Ahead: share.GetAhead()}
 }
 
 func describeProgress(now source.Progress) *agentv1.Progress {
 	p := &agentv1.Progress{Phase: string(now.Phase), Waiting: now.Waiting, Sent: int64(now.Sent), Left: int64(now.Left), Round: int32(now.Round), Rate: float64(now.Rate), Resumed: now.Resumed}
+	p.Prepared, p.SentAhead = now.Prepared, int64(now.Ahead.Sent)
 	if now.Report != nil {
 		p.Sent, p.Left = int64(now.Report.Sent), 0
 		p.Report, _ = json.Marshal(now.Report) // of plain fields, so it cannot fail
@@ -242,6 +243,11 @@ func (a *api) Grant(_ context.Context, req *connect.Request[agentv1.GrantRequest
 	if move == nil {
 		return nil, a.notHere("move " + req.Msg.Move)
 	}
+	var deadline time.Time
+	if req.Msg.DeadlineNs != 0 {
+		deadline = time.Now().Add(time.Duration(req.Msg.DeadlineNs))
+	}
+	move.Amend(deadline, fleet.Rate(req.Msg.PathRate), req.Msg.Profile.Precopy())
 	move.Grant(shareOf(req.Msg.Share))
 	return reply(&agentv1.GrantResponse{}, nil)
 }
@@ -277,6 +283,7 @@ func (a *api) Reassert(ctx context.Context, req *connect.Request[agentv1.Reasser
 	if err != nil {
 		return reply[agentv1.ReassertResponse](nil, err)
 	}
+	a.sender.GiveWay(vm, "the VM's record had to be checked")
 	sequence, err := vm.Reassert(ctx)
 	return reply(&agentv1.ReassertResponse{Sequence: sequence}, err)
 }

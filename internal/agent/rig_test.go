@@ -34,6 +34,7 @@ import (
 type rig struct {
 	authority *pki.Authority
 	t         *testing.T
+	vm        fleet.Spec
 	ledger    *memoryLedger
 	a, b      *host
 
@@ -53,9 +54,11 @@ var testVM = fleet.Spec{
 	Policy: fleet.Policy{MaxSilence: time.Minute},
 }
 
-func newRig(t *testing.T) *rig {
-	r := &rig{t: t, ledger: &memoryLedger{hosts: map[string]fleet.Host{}}}
-	r.ledger.entry = ledger.Entry{VM: fleet.VM{Spec: testVM, Host: "A", Sequence: 1, Incarnation: "first"}, Exists: true, Incarnation: "first"}
+func newRig(t *testing.T) *rig { return newRigWith(t, testVM) }
+
+func newRigWith(t *testing.T, vm fleet.Spec) *rig {
+	r := &rig{t: t, vm: vm, ledger: &memoryLedger{hosts: map[string]fleet.Host{}}}
+	r.ledger.entry = ledger.Entry{VM: fleet.VM{Spec: vm, Host: "A", Sequence: 1, Incarnation: "first"}, Exists: true, Incarnation: "first"}
 	r.authority = must.Get(pki.NewAuthority())
 	r.ledger.entry.VM.Permit = r.authority.PermitToRun(r.ledger.entry.VM)
 	r.a, r.b = r.newHost(r.authority, "A"), r.newHost(r.authority, "B")
@@ -64,13 +67,18 @@ func newRig(t *testing.T) *rig {
 }
 
 // send begins a move from A to B, which has the whole path.
-func (r *rig) send() *source.Move {
-	const path = 10 * fleet.Gbit
+func (r *rig) send() *source.Move { return r.sendWith(wholePath) }
+
+const path = 10 * fleet.Gbit
+
+var wholePath = source.Share{Rate: path, Finish: true}
+
+func (r *rig) sendWith(share source.Share) *source.Move {
 	sender, id := r.a.mover(), rand.Text()
 	r.latestID.Store(id)
 	return sender.sender.Send(must.Get(sender.vms.Find(vmName)), source.Order{
-		ID: id, To: "B", Deadline: time.Now().Add(time.Hour), Path: path, Share: source.Share{Rate: path, Finish: true},
-		Profile: precopy.Profile{Memory: testVM.Memory, NonZero: testVM.Memory},
+		ID: id, To: "B", Deadline: time.Now().Add(time.Hour), Path: path, Share: share,
+		Profile: precopy.Profile{Memory: r.vm.Memory, NonZero: r.vm.Memory},
 		Permit:  r.authority.PermitToMove(r.ledger.read().VM, fleet.Move{ID: id, From: "A", To: "B"}),
 	})
 }
@@ -126,6 +134,8 @@ type host struct {
 	keepers  string
 
 	keeperIsStuck bool // so a new agent will not adopt its copy
+
+	stalled sync.RWMutex // held to stall the connections that it has accepted
 
 	mu       sync.Mutex
 	current  *mover
@@ -248,9 +258,31 @@ func (l recordingListener) Accept() (net.Conn, error) {
 	if err == nil {
 		l.host.mu.Lock()
 		defer l.host.mu.Unlock()
+		conn = stallableConn{conn.(*net.TCPConn), &l.host.stalled}
 		l.host.conns = append(l.host.conns, conn)
 	}
 	return conn, err
+}
+
+// A stallableConn carries nothing, either way, while its lock is held.
+type stallableConn struct {
+	*net.TCPConn
+	stalled *sync.RWMutex
+}
+
+func (c stallableConn) Read(p []byte) (int, error) {
+	defer c.awaitFlow()
+	return c.TCPConn.Read(p)
+}
+
+func (c stallableConn) Write(p []byte) (int, error) {
+	c.awaitFlow()
+	return c.TCPConn.Write(p)
+}
+
+func (c stallableConn) awaitFlow() {
+	c.stalled.RLock()
+	defer c.stalled.RUnlock()
 }
 
 // wiped is what a store that has lost its disks says of any VM.

@@ -9,9 +9,6 @@ const (
 	// spare, the kernel decides who runs.
 	minThreads = 16
 
-	// progressEvery is how often the controller hears of a move whose phase has not changed.
-	progressEvery = 100 * time.Millisecond
-
 	// countersEvery is how often the forwarder's counts are read.
 	countersEvery = 500 * time.Millisecond
 

@@ -214,9 +214,15 @@ func (c *Copy) Profile(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		costs := keeper.Costs(c.spec)
-		profile.Devices, profile.WarmUp = costs.Devices, costs.WarmUp
-		c.update(func(s *State) { s.Profile = profile })
+		c.KeepProfile(profile)
 		return nil
 	})
+}
+
+// KeepProfile adds what the hypervisor costs to a profile of the VM's memory, and keeps
+// that in the copy's State.
+func (c *Copy) KeepProfile(profile precopy.Profile) {
+	costs := keeper.Costs(c.spec)
+	profile.Devices, profile.WarmUp = costs.Devices, costs.WarmUp
+	c.update(func(s *State) { s.Profile = profile })
 }

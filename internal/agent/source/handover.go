@@ -22,7 +22,7 @@ import (
 func (m *Move) handOver(machine handover.Source, last lastPass) (trace.Outcome, error) {
 	check := m.newMemoryCheck()
 	h := &sourceHandover{
-		ctx: m.ctx, machine: machine, spec: m.spec, last: last, deadline: m.order.Deadline,
+		ctx: m.ctx, machine: machine, spec: m.spec, last: last, deadline: m.progress.order().Deadline,
 		vm: m.vm, peer: m.peer, learnRoute: m.host.LearnRoute, check: check, requests: m.requests,
 		progress: &m.progress, account: &m.account, passed: m.passed, log: m.log,
 		inbox: localvm.NewInbox(), heardAt: time.Now(),

@@ -19,21 +19,22 @@ import (
 // A Move is one attempt to send a VM to another host. The goroutine of the VM's
 // copy runs it; its exported methods are for any goroutine.
 type Move struct {
-	ctx   context.Context // ends when the agent stops
-	host  Config
-	vm    *localvm.Copy
-	spec  fleet.Spec
-	move  fleet.Move
-	order Order
-	log   *slog.Logger
+	ctx  context.Context // ends when the agent stops
+	host Config
+	vm   *localvm.Copy
+	spec fleet.Spec
+	move fleet.Move
+	log  *slog.Logger
 
 	// copying ends when the move should be given up. That has no effect once the
 	// last pages have been sent.
 	copying context.Context
 	giveUp  context.CancelCauseFunc
+	expiry  *time.Timer // gives the move up at its deadline
 
 	peer       *peer
 	progress   progress
+	profiler   profiler
 	requests   chan operatorRequest
 	account    trace.Report // filled in as the move goes
 	redirected time.Time    // when the VM's packets began to follow it
@@ -42,14 +43,17 @@ type Move struct {
 
 func (s *Sender) newMove(vm *localvm.Copy, order Order) *Move {
 	m := &Move{
-		ctx: s.ctx, host: s.config, vm: vm, spec: vm.Spec(), order: order, log: vm.Log().With("move", order.ID),
+		ctx: s.ctx, host: s.config, vm: vm, spec: vm.Spec(), log: vm.Log().With("move", order.ID),
 		move:     fleet.Move{ID: order.ID, From: s.config.Self, To: order.To},
 		requests: make(chan operatorRequest),
 		account:  trace.Report{Started: time.Now()},
 	}
 	m.copying, m.giveUp = context.WithCancelCause(s.ctx)
+	m.expiry = time.AfterFunc(fleet.Forever, func() { m.giveUp(errors.New("the move's deadline has passed")) })
+	m.expiry.Stop()
 	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: stream.Hello{VM: m.spec.Name, Move: order.ID, Channels: pages.Channels(m.spec.Memory)}}
-	m.progress.update(func(p *Progress) { p.Phase, p.Share = trace.Staging, order.Share })
+	m.progress.update(func(p *Progress) { p.Phase, p.order, p.goal = trace.Staging, order, order.Profile.NonZero })
+	m.Grant(order.Share)
 	return m
 }
 
@@ -74,6 +78,9 @@ func (m *Move) run() (trace.Outcome, error) {
 	}
 	defer copier.close()
 	if err := copier.copyColdPages(); err != nil {
+		return m.abort(err)
+	}
+	if err := copier.waitForDrain(); err != nil {
 		return m.abort(err)
 	}
 	last, err := copier.convergeAndPause()
@@ -112,7 +119,7 @@ func (m *Move) openInLedger() (handover.Record, error) {
 	if claimed.VM.Move.ID == m.move.ID {
 		return claimed, errors.New("the move had already ended")
 	}
-	m.vm.OpenMove(claimed, m.order.Permit)
+	m.vm.OpenMove(claimed, m.progress.order().Permit)
 	opened, err := m.retryWhileStoreUnavailable(func() (handover.Record, error) { return m.vm.ReadRecord(m.copying) })
 	if err == nil && !m.vm.State().Label.Opened(opened, m.move.ID) {
 		err = fmt.Errorf("the record of %s changed while its move was being opened", m.spec.Name)
@@ -203,6 +210,10 @@ func (m *Move) report(outcome trace.Outcome, reason error) {
 		m.giveUp(errors.New("the move has ended"))
 		report := m.account
 		report.Outcome, report.Took = outcome, time.Since(report.Started)
+		now, _ := m.progress.read()
+		if report.Ahead, report.Comparisons = now.Ahead, now.Comparisons; now.Share.Ahead {
+			report.Ahead = trace.Round{Sent: report.Sent, Took: report.Took}
+		}
 		report.Sequence = max(report.Sequence, m.vm.State().Label.Sequence)
 		if reason != nil {
 			report.Reason = reason.Error()
@@ -211,6 +222,7 @@ func (m *Move) report(outcome trace.Outcome, reason error) {
 		m.log.Info("move ended", "to", m.move.To, "outcome", outcome, "reason", report.Reason, "took", report.Took, "pause", report.Pause.Total)
 		m.passed(trace.Event{Phase: trace.Ended, Sequence: report.Sequence, Report: &report})
 		m.progress.update(func(p *Progress) { p.Phase, p.Waiting, p.Report = trace.Ended, false, &report })
+		m.expiry.Stop()
 	})
 }
 

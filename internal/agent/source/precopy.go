@@ -31,15 +31,16 @@ type copier struct {
 	ctx    context.Context // ends when the move is given up
 	giveUp context.CancelCauseFunc
 	spec   fleet.Spec
-	order  Order
 
 	vm           pausableVM
 	callOffPause func() error
+	region       memory.Region
 	tracker      *memory.Tracker
 	conns        []*stream.Conn
 	sender       *pages.Sender
 
 	progress *progress
+	profiler *profiler
 	account  *trace.Report
 	passed   func(trace.Event)
 	log      *slog.Logger
@@ -66,22 +67,26 @@ func (m *Move) newCopier(conns []*stream.Conn) (*copier, error) {
 		pageConns[i] = conn
 	}
 	c := &copier{
-		ctx: m.copying, giveUp: m.giveUp, spec: m.spec, order: m.order,
+		ctx: m.copying, giveUp: m.giveUp, spec: m.spec,
 		vm: m.vm.Keeper(), callOffPause: m.vm.CallOffPause,
-		tracker: tracker, conns: conns, sender: pages.NewSender(region, tracker, pageConns),
-		progress: &m.progress, account: &m.account, passed: m.passed, log: m.log,
+		region: region, tracker: tracker, conns: conns, sender: pages.NewSender(region, tracker, pageConns),
+		progress: &m.progress, profiler: &m.profiler, account: &m.account, passed: m.passed, log: m.log,
 	}
-	go c.supervise()
+	go c.supervise(m.peer.link, m.vm.Keeper().Gone())
 	return c, nil
 }
 
 func (c *copier) close() {
+	c.profiler.lend(nil)
 	c.sender.Close()
 	c.tracker.Close()
 }
 
 // copyColdPages is the first pass, which leaves out the pages that the VM is writing.
 func (c *copier) copyColdPages() error {
+	if now, _ := c.progress.read(); now.early {
+		c.profiler.lend(c.sender.Profile)
+	}
 	if err := c.awaitShare(trace.Copying, func(s Share) bool { return s.Rate > 0 }); err != nil {
 		return err
 	}
@@ -100,12 +105,13 @@ func (c *copier) copyColdPages() error {
 func (c *copier) convergeAndPause() (lastPass, error) {
 	c.passed(trace.Event{Phase: trace.Converging})
 	defer c.unthrottle()
-	rule := precopy.NewStopRule(c.spec.Policy, keeper.Costs(c.spec).Devices, c.order.Path.Time(c.spec.Memory))
-	c.forecast = precopy.Estimate(c.order.Profile, c.spec.Policy, c.order.Path*precopy.Goodput)
+	order := c.progress.order()
+	rule := precopy.NewStopRule(c.spec.Policy, keeper.Costs(c.spec).Devices, order.Path.Time(c.spec.Memory))
+	c.forecast = precopy.Estimate(order.Profile, c.spec.Policy, order.Path*precopy.Goodput)
 	if c.mustThrottle = c.forecast.Slowdown > 0; c.mustThrottle {
 		rule.Throttled()
 	}
-	c.sender.UseDeltas(c.forecast.DeltaCache(c.order.Profile))
+	c.sender.UseDeltas(c.forecast.DeltaCache(order.Profile))
 	for {
 		if err := c.converge(rule); err != nil {
 			return lastPass{}, err
@@ -125,7 +131,7 @@ func (c *copier) convergeAndPause() (lastPass, error) {
 func (c *copier) converge(rule *precopy.StopRule) error {
 	c.tune(stream.Hot)
 	for {
-		if err := c.awaitShare(trace.Converging, func(s Share) bool { return s.Finish && s.Rate > 0 }); err != nil {
+		if err := c.awaitTurnToFinish(); err != nil {
 			return err
 		}
 		if c.mustThrottle && c.stopSteering == nil {
@@ -143,6 +149,23 @@ func (c *copier) converge(rule *precopy.StopRule) error {
 		case precopy.GiveUp:
 			return rule.Reason()
 		}
+	}
+}
+
+// awaitTurnToFinish waits until the move may send hot pages. A move whose drain is
+// called off goes back to keeping its copy fresh meanwhile.
+func (c *copier) awaitTurnToFinish() error {
+	for {
+		if err := c.awaitShare(trace.Converging, func(s Share) bool { return s.Finish && s.Rate > 0 || s.Ahead }); err != nil {
+			return err
+		}
+		if now, _ := c.progress.read(); !now.early {
+			return nil
+		}
+		if err := c.waitForDrain(); err != nil {
+			return err
+		}
+		c.tune(stream.Hot)
 	}
 }
 
@@ -177,7 +200,7 @@ func (c *copier) round(pass func(context.Context) error) (time.Duration, error) 
 
 	c.account.Sent = c.sender.Sent()
 	c.account.Rounds = append(c.account.Rounds[:min(len(c.account.Rounds), maxRoundsReported-1)], round)
-	c.progress.update(func(p *Progress) { p.Round, p.Left = p.Round+1, c.order.Profile.Written(round.Took) })
+	c.progress.update(func(p *Progress) { p.Round, p.Left, p.goal = p.Round+1, p.order.Profile.Written(round.Took), 0 })
 	return round.Took, err
 }
 
@@ -186,7 +209,7 @@ var errPauseRanLate = errors.New("the pause ran late")
 // pause stops the VM and sends what is left of it. If that fails or takes too
 // long, the pause is called off: the VM runs, and the move is still open.
 func (c *copier) pause(rule *precopy.StopRule) (lastPass, error) {
-	if time.Until(c.order.Deadline) < precopy.Closing(c.spec.Memory, c.spec.Policy) {
+	if time.Until(c.progress.order().Deadline) < precopy.Closing(c.spec.Memory, c.spec.Policy) {
 		return lastPass{}, errors.New("the move's deadline came before its pause")
 	}
 	c.leaveThrottle()
@@ -238,7 +261,7 @@ func (c *copier) sendLastPages(waitToLand bool) (devices []byte, err error) {
 
 func (c *copier) tune(class stream.Class) {
 	for _, conn := range c.conns {
-		conn.Tune(class, c.order.Path/fleet.Rate(len(c.conns)))
+		conn.Tune(class, c.progress.order().Path/fleet.Rate(len(c.conns)))
 	}
 }
 
@@ -257,49 +280,13 @@ func (c *copier) awaitShare(phase trace.Phase, enough func(Share) bool) error {
 			return context.Cause(c.ctx)
 		}
 		if enough(now.Share) {
-			c.limit(now.Share)
+			c.limit(now)
 			c.progress.enter(phase)
 			return nil
 		}
 		select {
 		case <-changed:
 		case <-c.ctx.Done():
-		}
-	}
-}
-
-func (c *copier) limit(share Share) { c.sender.Limit(max(share.Rate, c.order.Path*leastShareOfPath)) }
-
-// supervise runs beside the passes. It applies new shares, measures progress, and
-// gives the move up as soon as it cannot meet its deadline.
-func (c *copier) supervise() {
-	tick := time.NewTicker(superviseEvery)
-	defer tick.Stop()
-	outlook := precopy.NewOutlook(c.order.Profile, c.spec.Policy, c.order.Path)
-	for {
-		now, changed := c.progress.read()
-		c.limit(now.Share)
-		select {
-		case <-changed:
-			continue
-		case <-c.ctx.Done():
-			return
-		case <-tick.C:
-		}
-		sent := c.sender.Sent()
-		c.progress.update(func(p *Progress) {
-			p.Rate, p.Sent = (sent - p.Sent).Per(superviseEvery), sent
-			if p.Round == 0 {
-				p.Left = max(c.order.Profile.NonZero-sent, 0)
-			}
-		})
-		var granted fleet.Rate
-		if sending := now.Phase == trace.Copying || now.Phase == trace.Converging; sending && !now.Waiting {
-			granted = now.Share.Rate
-		}
-		needs, has := outlook.Needs(superviseEvery, sent, granted), time.Until(c.order.Deadline)
-		if needs > has && now.Phase != trace.Paused {
-			c.giveUp(fmt.Errorf("the move needs at least %v more, and its deadline is in %v", needs.Round(time.Millisecond), has.Round(time.Millisecond)))
 		}
 	}
 }

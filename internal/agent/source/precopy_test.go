@@ -35,7 +35,7 @@ func TestAFailureToSaveDevicesIsNotTakenForALatePause(t *testing.T) {
 	for _, test := range tests {
 		resumed, policy := false, fleet.Policy{MaxSilence: time.Hour}
 		c := &copier{
-			ctx: t.Context(), spec: fleet.Spec{Name: "db-0", Policy: policy}, order: Order{Deadline: time.Now().Add(2 * time.Hour)},
+			ctx: t.Context(), spec: fleet.Spec{Name: "db-0", Policy: policy}, progress: &progress{now: Progress{order: Order{Deadline: time.Now().Add(2 * time.Hour)}}},
 			vm: unsavableVM{failure: test.failure}, callOffPause: func() error { resumed = true; return nil },
 			sender: pages.NewSender(memory.Region{}, nil, nil), account: new(trace.Report), passed: func(trace.Event) {}, log: slog.New(slog.DiscardHandler),
 		}

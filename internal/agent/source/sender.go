@@ -65,9 +65,9 @@ func (s *Sender) Send(vm *localvm.Copy, order Order) *Move {
 		m.giveUp(errors.New("the move was asked for twice"))
 		return known
 	}
-	expiry := time.AfterFunc(time.Until(order.Deadline), func() { m.giveUp(errors.New("the move's deadline has passed")) })
+	m.expiry.Reset(time.Until(order.Deadline))
+	s.GiveWay(vm, "another move of the VM has been asked for")
 	go func() {
-		defer expiry.Stop()
 		err := vm.Do(m.copying, func() error {
 			vm.SetLeaving(m.move)
 			m.finish(m.run())

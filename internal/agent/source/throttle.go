@@ -14,7 +14,7 @@ func (c *copier) throttle() {
 	var steering sync.WaitGroup
 	c.stopSteering = func() { stop(); steering.Wait() }
 	steering.Go(func() {
-		governor := precopy.NewGovernor(c.order.Profile, c.spec.Policy, c.forecast.Slowdown)
+		governor := precopy.NewGovernor(c.progress.order().Profile, c.spec.Policy, c.forecast.Slowdown)
 		tick := time.NewTicker(steerEvery)
 		defer tick.Stop()
 		for {

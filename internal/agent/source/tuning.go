@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // No promise about safety depends on these numbers. Those without a measurement
@@ -19,7 +20,10 @@ const (
 // Copying.
 const (
 	// superviseEvery is how often a copy's progress is measured against its deadline.
-	superviseEvery = 100 * time.Millisecond
+	// The controller hears of the move as often. A copy that only waits for its drain
+	// needs less.
+	superviseEvery     = 100 * time.Millisecond
+	superviseIdleEvery = time.Second
 
 	// A pass cannot be stopped, only slowed. One that is granted nothing still gets
 	// this share of its path, which shows that its connections work.
@@ -37,6 +41,20 @@ const (
 	// throttleLease, so the VM soon runs free if this agent dies or freezes.
 	steerEvery    = 10 * time.Millisecond
 	throttleLease = 100 * time.Millisecond
+)
+
+// Copying ahead. See journal/refreshing.md, and package refresh.
+const (
+	// leastRateAhead takes the place of leastShareOfPath. A thousand moves may copy
+	// ahead under one cap.
+	leastRateAhead fleet.Rate = 1000
+
+	// comparisonRate is how fast all the waiting moves of a host compare their memories,
+	// together. That takes about a twentieth of a core at each end.
+	comparisonRate = 250 * fleet.MBps
+
+	// shortestScanRest spares a scan a timer for every piece of memory.
+	shortestScanRest = 20 * time.Millisecond
 )
 
 // Handing over.

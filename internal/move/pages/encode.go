@@ -21,6 +21,7 @@ const (
 	raw        encoding = iota
 	compressed          // with S2
 	delta               // XORed with its last version, and then compressed
+	patched             // only the blocks that differ from its last version: see patch.go
 )
 
 // maxEncodedSize is the most that an encoded page may take. Past that, decoding

@@ -18,10 +18,12 @@
 //
 // The destination acknowledges each pass with a zero byte. If it cannot store a
 // batch, it sends a length byte and that much text to say why, and hangs up.
+// Between batches, the source may ask what the destination holds: see request.go.
 package pages
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"iter"
@@ -126,16 +128,11 @@ func Digest(ctx context.Context, region memory.Region) (uint64, error) {
 	threads := Channels(region.Size)
 	for channel := range threads {
 		group.Go(func() error {
-			buf := make([]byte, maxBatch*page)
 			for stripe := range stripes(region.Pages(), channel, threads) {
-				for first := stripe.First; first < stripe.End && ctx.Err() == nil; first += maxBatch {
-					n := min(maxBatch, stripe.End-first)
-					if err := region.Read(first, buf[:n*page]); err != nil {
-						return err
-					}
+				for piece := range stripe.Pieces(maxBatch) {
 					var sum uint64
-					for i := range n {
-						sum += hashPage(uint32(first+i), buf[i*page:][:page])
+					if err := cmp.Or(ctx.Err(), hashPages(region, piece, func(_ int, hash uint64) { sum += hash })); err != nil {
+						return err
 					}
 					whole.sum.Add(sum)
 				}

@@ -9,13 +9,19 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
+// A Watcher is what a profile needs of a [memory.Tracker].
+type Watcher interface {
+	Protect(memory.Span) error
+	Written(span memory.Span, runs []memory.Span) ([]memory.Span, error)
+}
+
 // Profile measures how a running VM writes, in a quarter of a second. It
 // protects a sample of the memory once and watches it turn dirty, so each
 // sampled page costs the VM one fault at most, and nothing stalls.
 //
 // A VM writes nothing while its host stands still, and would pass for calm. If
 // that may have happened it is watched again.
-func Profile(region memory.Region, tracker *memory.Tracker) (precopy.Profile, error) {
+func Profile(region memory.Region, tracker Watcher) (precopy.Profile, error) {
 	for try := 1; ; try++ {
 		profile, err := measureProfile(region, tracker)
 		if err != nil || try == maxProfileTries || !interrupted(profile.Curve) {
@@ -34,7 +40,7 @@ func interrupted(curve []precopy.Point) bool {
 	return false
 }
 
-func measureProfile(region memory.Region, tracker *memory.Tracker) (precopy.Profile, error) {
+func measureProfile(region memory.Region, tracker Watcher) (precopy.Profile, error) {
 	nonZero, err := region.Allocated()
 	if err != nil {
 		return precopy.Profile{}, err

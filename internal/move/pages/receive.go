@@ -112,6 +112,12 @@ func (r *Receiver) serve(conn Conn, channel int) error {
 		if err := b.read(conn, view); err != nil {
 			return &PeerError{err}
 		}
+		if b.request != 0 {
+			if err := r.answer(conn, b.request, view); err != nil {
+				return err
+			}
+			continue
+		}
 		if len(b.index) > 0 {
 			if err := r.memory.store(&b, view); err != nil {
 				return err
@@ -149,6 +155,8 @@ type batch struct {
 	index []uint32
 	buf   []byte // the pages, decoded
 
+	request request // unless zero, the source has sent a request in the place of a batch
+
 	entries [maxBatch * entrySize]byte
 	scratch [page]byte
 }
@@ -158,11 +166,15 @@ func (b *batch) page(i int) []byte { return b.buf[i*page:][:page] }
 
 // read takes in one batch, and changes nothing in the region.
 func (b *batch) read(r io.Reader, view memory.View) error {
-	b.index = b.index[:0]
+	b.index, b.request = b.index[:0], 0
 	if _, err := io.ReadFull(r, b.entries[:4]); err != nil {
 		return err
 	}
 	count := int(binary.BigEndian.Uint32(b.entries[:]))
+	if count >= int(blockHashesRequest) {
+		b.request = request(count)
+		return nil
+	}
 	if count > maxBatch {
 		return fmt.Errorf("a batch of %d pages is longer than %d", count, maxBatch)
 	}
@@ -176,6 +188,9 @@ func (b *batch) read(r io.Reader, view memory.View) error {
 			return fmt.Errorf("page %d is out of order, or outside a memory of %v", index, fleet.Bytes(len(view)))
 		}
 		encoding, size := encoding(binary.BigEndian.Uint16(entry[4:])), int(binary.BigEndian.Uint16(entry[6:]))
+		if encoding == patched {
+			copy(into, view.Page(int(index)))
+		}
 		if err := b.readPage(r, encoding, size, into); err != nil {
 			return fmt.Errorf("page %d: %w", index, err)
 		}
@@ -191,6 +206,12 @@ func (b *batch) readPage(r io.Reader, encoding encoding, size int, into []byte) 
 	if encoding == raw && size == page {
 		_, err := io.ReadFull(r, into)
 		return err
+	}
+	if encoding == patched && size < page {
+		if _, err := io.ReadFull(r, b.scratch[:size]); err != nil {
+			return err
+		}
+		return applyPatch(into, b.scratch[:size])
 	}
 	if encoding != compressed && encoding != delta || size > maxEncodedSize {
 		return fmt.Errorf("encoding %d cannot have %d bytes", encoding, size)

@@ -19,6 +19,7 @@ type Sender struct {
 	tracker  *memory.Tracker
 	channels []*channelSender
 	digest   *digest
+	deferred *deferredPages
 	pace     pacer
 
 	sent   atomic.Int64
@@ -28,7 +29,7 @@ type Sender struct {
 
 // NewSender returns a sender that is not yet limited to any rate.
 func NewSender(region memory.Region, tracker *memory.Tracker, conns []Conn) *Sender {
-	s := &Sender{region: region, tracker: tracker, digest: newDigest(region.Pages())}
+	s := &Sender{region: region, tracker: tracker, digest: newDigest(region.Pages()), deferred: newDeferredPages(region.Pages())}
 	for i, conn := range conns {
 		s.channels = append(s.channels, &channelSender{Sender: s, number: i, conn: conn, data: make([]byte, 0, maxBatch*page)})
 	}
@@ -53,8 +54,8 @@ func (s *Sender) Close() {
 	}
 }
 
-// Sent counts the memory sent so far, before any encoding. It may be called at
-// any time.
+// Sent counts the memory sent so far, before compression and deltas. Of a patched page
+// it counts only the patch. It may be called at any time.
 func (s *Sender) Sent() fleet.Bytes { return fleet.Bytes(s.sent.Load()) }
 
 // Passes counts the passes sent so far.
@@ -67,7 +68,7 @@ func (s *Sender) Digest() uint64 { return s.digest.value() }
 // VM writes before its turn: that one is likely to be written again, and stays
 // dirty for a later pass. It calls begun once, when it is under way.
 func (s *Sender) Cold(ctx context.Context, begun func()) error {
-	if err := s.eachChannel(func(c *channelSender) error { return c.eachStripe(s.tracker.Protect) }); err != nil {
+	if err := s.protectAll(); err != nil {
 		return err
 	}
 	return s.pass(ctx, true, func(c *channelSender, stripe memory.Span) (err error) {
@@ -153,6 +154,7 @@ type channelSender struct {
 	runs   []memory.Span         // scratch
 
 	encoder
+	patcher
 
 	index   []uint32
 	hashes  []uint64
@@ -173,6 +175,7 @@ func (c *channelSender) addWritten(stripe memory.Span) (err error) {
 	if c.runs, err = c.tracker.Harvest(stripe, c.runs[:0]); err != nil {
 		return err
 	}
+	c.runs = c.deferred.take(stripe, c.runs)
 	for _, run := range c.runs {
 		if err := c.add(run); err != nil {
 			return err
@@ -209,7 +212,8 @@ func (c *channelSender) addPage(index uint32, data []byte) {
 	if hash == 0 && c.digest.hashes[index] == 0 {
 		return
 	}
-	encoding, data := c.encode(index, data)
+	encoding, encoded := c.encode(index, data)
+	encoding, data = c.patchIfSmaller(data, encoding, encoded)
 	c.data = append(c.data, data...) // copies nothing if every page so far was kept raw
 	c.entries = binary.BigEndian.AppendUint32(c.entries, index)
 	c.entries = binary.BigEndian.AppendUint16(c.entries, uint16(encoding))
@@ -234,7 +238,8 @@ func (c *channelSender) send(ended bool) error {
 		return &PeerError{preferPeersReason(c.conn, err)}
 	}
 	c.digest.set(c.index, c.hashes)
-	c.sent.Add(int64(len(c.index) * page))
+	c.sent.Add(int64(len(c.index)*page - c.saved))
+	c.saved = 0
 	c.index, c.hashes, c.entries, c.data = c.index[:0], c.hashes[:0], c.entries[:0], c.data[:0]
 	return nil
 }

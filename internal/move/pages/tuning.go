@@ -32,6 +32,17 @@ const (
 	unmapDelay = 50 * time.Millisecond
 )
 
+// Copying ahead. See journal/refreshing.md. Both are guesses.
+const (
+	// scanPiece is how many pages one system call scans outside a pass. The VM's address
+	// space is locked against changes for that long.
+	scanPiece = 1 << 14
+
+	// maxSampled is the most dirty pages that are looked at, to estimate how much of all
+	// of them has changed.
+	maxSampled = 256
+)
+
 // Compression. See journal/encoding.md.
 const (
 	// compressionRate takes about half a core. That is enough for all the pages of a

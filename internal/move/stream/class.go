@@ -43,6 +43,15 @@ func (c *Conn) Tune(class Class, rate fleet.Rate) {
 	})
 }
 
+// outlastCuts leaves it to the link's heartbeats to say when the other host is gone.
+// The first option needs Linux 6.15; without it a connection only recovers later.
+func (c *Conn) outlastCuts() {
+	c.control(func(fd int) {
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(longestRetransmitTimeout.Milliseconds()))
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(2*patientTimeout.Milliseconds()))
+	})
+}
+
 func roundTrip(fd int) time.Duration {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
@@ -52,7 +61,11 @@ func roundTrip(fd int) time.Duration {
 }
 
 func (c *Conn) control(f func(fd int)) {
-	if raw, err := c.socket.Conn.(syscall.Conn).SyscallConn(); err == nil {
+	socket, ok := c.socket.Conn.(syscall.Conn)
+	if !ok {
+		return
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) { f(int(fd)) })
 	}
 }

@@ -103,7 +103,9 @@ func newConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true
 	b := &buffered{Conn: socket, in: bufio.NewReaderSize(socket, readBufferSize)}
-	return &Conn{side(b, config), b}
+	c := &Conn{side(b, config), b}
+	c.outlastCuts()
+	return c
 }
 
 func (c *Conn) Read(p []byte) (int, error) { return c.tls.Read(p) }

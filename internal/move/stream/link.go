@@ -9,9 +9,11 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A Message is what one host of a move says to the other. An empty one is a
@@ -20,6 +22,9 @@ type Message struct {
 	Ready  bool          `json:"ready,omitzero"` // the copy is staged
 	Word   handover.Word `json:"word,omitzero"`
 	Reason string        `json:"reason,omitzero"` // for a refusal, or for Destroyed
+
+	// Patient, unless nil, tells the other host what SetPatient was told.
+	Patient *bool `json:"patient,omitzero"`
 
 	// With Paused:
 	Passes  int           `json:"passes,omitzero"` // how many the channels have carried
@@ -36,12 +41,16 @@ type Link struct {
 	out    chan Message
 	broken context.Context
 	fail   context.CancelCauseFunc
+
+	retimed chan struct{} // the heartbeats' timing has changed
+	mu      sync.Mutex
+	patient bool
 }
 
 // NewLink returns at once, with a link over whatever connect returns.
 func NewLink(ctx context.Context, connect func(context.Context) (*Conn, error)) *Link {
 	in := make(chan Message, maxQueued)
-	l := &Link{In: in, out: make(chan Message, maxQueued)}
+	l := &Link{In: in, out: make(chan Message, maxQueued), retimed: make(chan struct{}, 1)}
 	l.broken, l.fail = context.WithCancelCause(ctx)
 	go func() {
 		defer close(in)
@@ -65,6 +74,36 @@ func (l *Link) Send(m Message) {
 	}
 }
 
+// SetPatient says whether the link should outlast a long silence, at both its ends. That
+// is for a move that waits for its drain, which has hours of work to lose and no hurry.
+func (l *Link) SetPatient(patient bool) {
+	if l.retime(patient) {
+		l.Send(Message{Patient: &patient})
+	}
+}
+
+func (l *Link) retime(patient bool) (changed bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if changed, l.patient = l.patient != patient, patient; changed {
+		wait.Wake(l.retimed)
+	}
+	return changed
+}
+
+// expectHeartbeat starts the wait for the other host's next message. It returns how
+// long that wait is, and how often to send heartbeats.
+func (l *Link) expectHeartbeat(c *Conn) (timeout, interval time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	timeout, interval = heartbeatTimeout, heartbeatInterval
+	if l.patient {
+		timeout, interval = patientTimeout, patientInterval
+	}
+	c.socket.SetReadDeadline(time.Now().Add(timeout))
+	return timeout, interval
+}
+
 // Broken is done once the link is, and its cause says why.
 func (l *Link) Broken() context.Context { return l.broken }
 
@@ -79,6 +118,9 @@ func (l *Link) write(c *Conn) {
 		select {
 		case m = <-l.out:
 		case <-beat.C:
+		case <-l.retimed:
+			_, interval := l.expectHeartbeat(c)
+			beat.Reset(interval)
 		case <-l.broken.Done():
 			return
 		}
@@ -90,16 +132,20 @@ func (l *Link) write(c *Conn) {
 
 func (l *Link) read(c *Conn, in chan<- Message) error {
 	for {
-		c.socket.SetReadDeadline(time.Now().Add(heartbeatTimeout))
+		l.expectHeartbeat(c)
 		var m Message
 		devices, err := readFrame(c, &m)
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded):
-			return fmt.Errorf("no heartbeat from the host at %v for %v", c.socket.RemoteAddr(), heartbeatTimeout)
+			timeout, _ := l.expectHeartbeat(c)
+			return fmt.Errorf("no heartbeat from the host at %v for %v", c.socket.RemoteAddr(), timeout)
 		case errors.Is(err, io.EOF):
 			return fmt.Errorf("the host at %v closed the connection", c.socket.RemoteAddr())
 		case err != nil:
 			return err
+		case m.Patient != nil:
+			l.retime(*m.Patient)
+			continue
 		case !m.Ready && m.Word == "" && m.Reason == "":
 			continue
 		}

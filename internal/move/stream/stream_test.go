@@ -3,12 +3,15 @@ package stream
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 	"net"
 	"reflect"
 	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -71,6 +74,25 @@ func TestALinkCarriesWordsAndNoticesSilence(t *testing.T) {
 		// The near end has no link, and so sends no heartbeats.
 		if _, ok := <-link.In; ok || !strings.Contains(context.Cause(link.Broken()).Error(), "no heartbeat") {
 			t.Errorf("the link ended with %v", context.Cause(link.Broken()))
+		}
+	})
+}
+
+func TestAPatientLinkOutlastsALongSilenceAtBothEnds(t *testing.T) {
+	onOwnClock(t, func(t *testing.T) {
+		near, far, err := call(t, pki.Host, "r1h0")
+		must.Do(t, errors.Join(err, far.err))
+		link := NewLink(t.Context(), func(context.Context) (*Conn, error) { return far.conn, nil })
+		go io.Copy(io.Discard, near)
+		defer near.Close()
+		must.Do(t, near.send(Message{Patient: new(true)}, nil))
+		if time.Sleep(patientTimeout - time.Second); link.Broken().Err() != nil {
+			t.Fatalf("a link that was asked for patience ended with %v", context.Cause(link.Broken()))
+		}
+		must.Do(t, near.send(Message{}, nil))
+		link.SetPatient(false)
+		if time.Sleep(2 * heartbeatTimeout); link.Broken().Err() == nil {
+			t.Error("the link is still patient")
 		}
 	})
 }

@@ -19,6 +19,15 @@ const (
 	heartbeatInterval = 200 * time.Millisecond
 	heartbeatTimeout  = 1500 * time.Millisecond
 
+	// The same for a link that is patient. A minute outlasts a switch's failover, and a
+	// stall of either agent.
+	patientInterval = 2 * time.Second
+	patientTimeout  = time.Minute
+
+	// longestRetransmitTimeout is how soon a connection works again after its path has
+	// healed. Left to itself, TCP would wait for up to as long again as the cut lasted.
+	longestRetransmitTimeout = time.Second
+
 	// maxQueued is more messages than a whole handover sends. A message is repeated
 	// until it is answered, so one that finds the queue full can be dropped.
 	maxQueued = 16

@@ -78,6 +78,10 @@ type Report struct {
 	Pauses   int           `json:"pauses,omitzero"`   // more than one if some were called off
 	Throttle float64       `json:"throttle,omitzero"` // the largest share of time that the VM was stalled
 
+	// Comparisons is how often both hosts' whole memories were found to be what was sent,
+	// while the copy waited for its drain.
+	Comparisons int `json:"comparisons,omitzero"`
+
 	// Digest is of the pages as they were sent, and zero if the source's agent
 	// restarted before it had noted one. Frozen is of the source's whole
 	// memory, read again after the commit. If they differ, a write was missed.
@@ -93,7 +97,7 @@ const NotIdentical = "the destination's memory is not identical to the source's"
 // is unharmed, but the cause is a bug or faulty hardware.
 func (r Report) AbortedAsNotIdentical() bool { return strings.Contains(r.Reason, NotIdentical) }
 
-// A Round is one pass over a VM's memory while it runs.
+// A Round is one pass over a VM's memory while it runs, or several.
 type Round struct {
 	Sent fleet.Bytes   `json:"sent"`
 	Took time.Duration `json:"took"`

@@ -29,6 +29,9 @@ type Region struct {
 // Pages is the size of the region in pages.
 func (r Region) Pages() int { return int(r.Size / fleet.PageSize) }
 
+// Whole is the span of all the region's pages.
+func (r Region) Whole() Span { return Span{End: r.Pages()} }
+
 func (r Region) address(page int) uint64 { return uint64(r.Base) + uint64(page)*fleet.PageSize }
 
 // From linux/userfaultfd.h.

@@ -3,6 +3,7 @@ package memory
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"os"
 	"strconv"
 	"unsafe"
@@ -15,6 +16,27 @@ type Span struct{ First, End int }
 
 // Len is the number of pages in the span.
 func (s Span) Len() int { return s.End - s.First }
+
+// Pieces cuts the span into pieces of so many pages. The last may be shorter.
+func (s Span) Pieces(pages int) iter.Seq[Span] {
+	return func(yield func(Span) bool) {
+		for first := s.First; first < s.End && yield(Span{first, min(first+pages, s.End)}); first += pages {
+		}
+	}
+}
+
+// PagesOf yields every page of some spans.
+func PagesOf(spans []Span) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for _, span := range spans {
+			for page := span.First; page < span.End; page++ {
+				if !yield(page) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // A Tracker finds the pages of a region that were written since they were last
 // protected. A page that never was counts as written.

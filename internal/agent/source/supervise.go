@@ -1,0 +1,100 @@
+package source
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+func (c *copier) limit(now Progress) {
+	least := now.order.Path * leastShareOfPath
+	if now.early {
+		least = leastRateAhead
+	}
+	c.sender.Limit(max(now.Share.Rate, least))
+}
+
+// supervise runs beside the passes. It applies new shares, measures progress, and
+// gives the move up as soon as it cannot meet its deadline, or its VM has died.
+func (c *copier) supervise(link *stream.Link, vmGone <-chan struct{}) {
+	tick := time.NewTimer(fleet.Forever)
+	defer tick.Stop()
+	var (
+		deadline   deadlineWatch
+		measuredAt = time.Now()
+		measured   fleet.Bytes // had been sent by then
+		wasAhead   bool
+	)
+	for {
+		now, changed := c.progress.read()
+		if wasAhead && !now.Share.Ahead {
+			c.progress.update(c.noteAhead)
+		}
+		wasAhead = now.Share.Ahead
+		c.limit(now)
+		link.SetPatient(now.early)
+		tick.Reset(time.Until(measuredAt.Add(now.NewsEvery())))
+		select {
+		case <-changed:
+			continue
+		case <-vmGone:
+			c.giveUp(errors.New("the VM has died"))
+			return
+		case <-c.ctx.Done():
+			return
+		case <-tick.C:
+		}
+		sent, elapsed := c.sender.Sent(), time.Since(measuredAt)
+		c.progress.update(func(p *Progress) {
+			p.Rate, p.Sent = (sent - measured).Per(elapsed), sent
+			if p.goal > 0 {
+				p.Left = max(p.goal-sent, 0)
+			}
+			if p.Share.Ahead {
+				c.noteAhead(p)
+			}
+			now = *p
+		})
+		measuredAt, measured = time.Now(), sent
+		if err := deadline.check(now, c.spec); err != nil {
+			c.giveUp(err)
+		}
+	}
+}
+
+func (c *copier) noteAhead(p *Progress) {
+	p.Ahead = trace.Round{Sent: c.sender.Sent(), Took: time.Since(c.account.Started)}
+}
+
+// A deadlineWatch notices when a move can no longer end in time.
+type deadlineWatch struct {
+	outlook *precopy.Outlook
+	goal    fleet.Bytes // that the outlook was made for
+}
+
+// check takes each new measurement of the progress. A move that copies ahead has no end
+// to meet: its deadline is when it expires.
+func (w *deadlineWatch) check(now Progress, spec fleet.Spec) error {
+	if now.Share.Ahead || now.Phase == trace.Paused {
+		w.outlook = nil
+		return nil
+	}
+	if w.outlook == nil || now.goal > 0 && now.goal != w.goal {
+		toSend := now.order.Profile
+		toSend.NonZero = now.goal
+		w.outlook, w.goal = precopy.NewOutlook(toSend, spec.Policy, now.order.Path), now.goal
+	}
+	var granted fleet.Rate
+	if sending := now.Phase == trace.Copying || now.Phase == trace.Converging; sending && !now.Waiting {
+		granted = now.Share.Rate
+	}
+	if needs, has := w.outlook.Needs(now.NewsEvery(), now.Sent, granted), time.Until(now.order.Deadline); needs > has {
+		return fmt.Errorf("the move needs at least %v more, and its deadline is in %v", needs.Round(time.Millisecond), has.Round(time.Millisecond))
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package pages
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// Compare reads a span of both hosts' memories while the VM runs. Every page of the
+// destination's must be what was sent, and so must every page of the source's that is
+// not known to be dirty. Otherwise the error is ErrNotIdentical.
+//
+// It must not be called during a pass, nor before the first.
+func (s *Sender) Compare(span memory.Span) error {
+	if err := s.WaitAcked(0); err != nil {
+		return err
+	}
+	var sent uint64
+	var changed []int
+	err := hashPages(s.region, span, func(index int, hash uint64) {
+		if sent += s.digest.hashes[index]; hash != s.digest.hashes[index] {
+			changed = append(changed, index)
+		}
+	})
+	if err == nil {
+		err = s.checkTracked(span, changed)
+	}
+	if err != nil {
+		return err
+	}
+	var held [8]byte
+	if err := s.channels[0].ask(sumRequest, []uint32{uint32(span.First), uint32(span.End)}, held[:]); err != nil {
+		return err
+	}
+	if binary.BigEndian.Uint64(held[:]) != sent {
+		return fmt.Errorf("%w: one of its pages %d to %d no longer holds what was sent", ErrNotIdentical, span.First, span.End-1)
+	}
+	return nil
+}
+
+// checkTracked makes sure that pages which were seen to have changed are known to be
+// dirty. The kernel marks a page as written before the write lands, so a scan that
+// follows the reading cannot come too early.
+func (s *Sender) checkTracked(span memory.Span, changed []int) error {
+	if len(changed) == 0 {
+		return nil
+	}
+	s.deferred.protecting.Lock()
+	defer s.deferred.protecting.Unlock()
+	written, err := s.tracker.Written(span, nil)
+	if err != nil {
+		return err
+	}
+	for _, index := range changed {
+		for len(written) > 0 && written[0].End <= index {
+			written = written[1:]
+		}
+		if !s.deferred.has(index) && (len(written) == 0 || index < written[0].First) {
+			return fmt.Errorf("%w: tracking missed a write to page %d", ErrNotIdentical, index)
+		}
+	}
+	return nil
+}
+
+var readBuffers = sync.Pool{New: func() any { return new([maxBatch * page]byte) }}
+
+// hashPages reads a span, and passes on the hash of each page. Holes stay holes.
+func hashPages(region memory.Region, span memory.Span, each func(index int, hash uint64)) error {
+	buf := readBuffers.Get().(*[maxBatch * page]byte)
+	defer readBuffers.Put(buf)
+	for piece := range span.Pieces(maxBatch) {
+		if err := region.Read(piece.First, buf[:piece.Len()*page]); err != nil {
+			return err
+		}
+		for i := range piece.Len() {
+			each(piece.First+i, hashPage(uint32(piece.First+i), buf[i*page:][:page]))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package pages
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// A patch is the blocks in which a page differs from the destination's, after a 16-bit
+// mask that says which they are. The source learns that from the hashes of the
+// destination's blocks, as rsync does, and so keeps no old version of the page.
+//
+// A block whose change the hashes hid would make the two digests differ.
+const (
+	blocksPerPage = 16
+	blockSize     = page / blocksPerPage
+	maskSize      = 2
+
+	// blockHashesSize is the size of the hashes of one page's blocks.
+	blockHashesSize = blocksPerPage * 8
+)
+
+func appendBlockHashes(hashes, data []byte) []byte {
+	for at := 0; at < page; at += blockSize {
+		hashes = binary.BigEndian.AppendUint64(hashes, xxh3.Hash(data[at:][:blockSize]))
+	}
+	return hashes
+}
+
+// changedBlocks compares a page with the hashes of another version's blocks.
+func changedBlocks(data, held []byte) (mask uint16) {
+	for i := range blocksPerPage {
+		if xxh3.Hash(data[i*blockSize:][:blockSize]) != binary.BigEndian.Uint64(held[i*8:]) {
+			mask |= 1 << i
+		}
+	}
+	return mask
+}
+
+func patchSize(mask uint16) int { return maskSize + bits.OnesCount16(mask)*blockSize }
+
+func appendPatch(patch, data []byte, mask uint16) []byte {
+	patch = binary.BigEndian.AppendUint16(patch, mask)
+	for ; mask != 0; mask &= mask - 1 {
+		patch = append(patch, data[bits.TrailingZeros16(mask)*blockSize:][:blockSize]...)
+	}
+	return patch
+}
+
+// applyPatch changes the old version of a page into the new one.
+func applyPatch(data, patch []byte) error {
+	if len(patch) < maskSize || len(patch) != patchSize(binary.BigEndian.Uint16(patch)) {
+		return errors.New("a patch is not as long as its mask says")
+	}
+	blocks := patch[maskSize:]
+	for mask := binary.BigEndian.Uint16(patch); mask != 0; mask &= mask - 1 {
+		blocks = blocks[copy(data[bits.TrailingZeros16(mask)*blockSize:][:blockSize], blocks):]
+	}
+	return nil
+}
+
+// A patcher is the part of a channel that makes patches.
+type patcher struct {
+	held  []byte // the block hashes of the destination's version of the page that is being added, if known
+	patch [page]byte
+	saved int // bytes that patches have spared the batch
+}
+
+// patchIfSmaller returns the page as a patch, or else as it was encoded. A patch is valid
+// until the next call.
+func (p *patcher) patchIfSmaller(data []byte, how encoding, encoded []byte) (encoding, []byte) {
+	if p.held == nil {
+		return how, encoded
+	}
+	mask := changedBlocks(data, p.held)
+	if patchSize(mask) >= len(encoded) {
+		return how, encoded
+	}
+	p.saved += page - patchSize(mask)
+	return patched, appendPatch(p.patch[:0], data, mask)
+}
+
+// addPatches adds deferred pages to the channel's batches, until ctx ends.
+func (c *channelSender) addPatches(ctx context.Context, group []uint32) (added int, err error) {
+	held, err := c.askBlockHashes(group)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { c.held = nil }()
+	for ; added < len(group) && ctx.Err() == nil; added++ {
+		index := int(group[added])
+		c.deferred.remove(index)
+		c.held = held[added]
+		if err := c.add(memory.Span{First: index, End: index + 1}); err != nil {
+			return added, err
+		}
+	}
+	return added, nil
+}
+
+// sizeAsPatches is what addPatches would send for some pages, if nothing were compressed.
+func (c *channelSender) sizeAsPatches(pages []uint32) (size fleet.Bytes, err error) {
+	held, err := c.askBlockHashes(pages)
+	if err != nil {
+		return 0, err
+	}
+	data := make([]byte, page)
+	for i, index := range pages {
+		if held[i] == nil {
+			size += page
+			continue
+		}
+		if err := c.region.Read(int(index), data); err != nil {
+			return 0, err
+		}
+		size += fleet.Bytes(min(patchSize(changedBlocks(data, held[i])), page))
+	}
+	return size, nil
+}
