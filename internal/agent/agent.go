@@ -84,7 +84,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	if err != nil {
 		return err
 	}
-	routes, err := endpoint.New(endpoint.Config{Addr: node.Addr, Reflectors: config.Reflectors, Identity: node.Identity, Log: node.Log}, kernel)
+	routes, err := endpoint.New(endpoint.Config{Addr: node.Addr, Reflectors: config.Reflectors, Identity: node.Identity, Hosts: kernel, Log: node.Log}, kernel)
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,6 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	go registration.keep(ctx, store, self, node.Log, mover.storeChanged)
 	go mover.receiver.Serve(listener)
 	go routes.Run(ctx)
-	go followPeers(ctx, store, kernel, node.Log)
 	go metrics.follow(ctx, kernel)
 	node.Check(func() error { return health(registration, routes, mover.vms.Unadopted()) })
 

@@ -4,11 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
-	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A registration is the host's own record in the ledger.
@@ -26,6 +25,7 @@ func (r *registration) incarnation() string {
 // keep registers the host under each incarnation of the store, and then calls
 // registered, until ctx ends.
 func (r *registration) keep(ctx context.Context, store *ledger.Client, self fleet.Host, log *slog.Logger, registered func(incarnation string)) {
+	ctx = ledger.Routine(ctx)
 	for recorded := ""; ; {
 		next, err := store.NextIncarnation(ctx, recorded)
 		if err != nil {
@@ -34,7 +34,7 @@ func (r *registration) keep(ctx context.Context, store *ledger.Client, self flee
 		err = store.RegisterHost(ctx, self)
 		if err != nil && !ledger.Denied(err) {
 			log.Warn("cannot register this host", "error", err)
-			time.Sleep(localvm.StoreRetryInterval)
+			wait.For(ctx, wait.Jitter(registrationRetry))
 			continue
 		}
 		// If the store denies new settings, the host carries on under its old record.
@@ -50,6 +50,6 @@ func (r *registration) keep(ctx context.Context, store *ledger.Client, self flee
 		if r.denial.Swap(&err) == nil {
 			log.Error("the store does not accept this host's settings", "error", err)
 		}
-		time.Sleep(deniedRegistrationRetry)
+		wait.For(ctx, wait.Jitter(registrationRetry))
 	}
 }

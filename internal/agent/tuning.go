@@ -19,6 +19,6 @@ const (
 	maxPhasesQueued = 1024
 )
 
-// deniedRegistrationRetry is how soon a host's new settings take effect after an
-// operator has cordoned it. It is a guess.
-const deniedRegistrationRetry = time.Second
+// registrationRetry is the rest after a registration has failed, and so how soon a
+// host's new settings take effect after an operator has cordoned it. It is a guess.
+const registrationRetry = time.Second

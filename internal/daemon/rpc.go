@@ -23,6 +23,10 @@ const Protocol = "2"
 
 const protocolHeader = "Ferry-Protocol"
 
+// HostHint is a name that a host adds to the protocols in its TLS hello. It lets a
+// server pace thousands of hosts before it has checked any certificate. It proves nothing.
+const HostHint = "ferry-host"
+
 const (
 	// A connection that has been quiet for pingAfter is pinged, and closed if
 	// it stays quiet for pingTimeout. TCP alone would take minutes to notice a
@@ -149,7 +153,11 @@ func Client(id *pki.Identity, role pki.Role, name string) *http.Client {
 // ClientVia is Client with its own way to connect, such as from another network
 // namespace. A nil dial is the ordinary way.
 func ClientVia(dial Dial, id *pki.Identity, role pki.Role, name string) *http.Client {
-	return newClient(dial, id.ClientTLS(role, name), id.AwaitRevocation)
+	config := id.ClientTLS(role, name)
+	if id.Role == pki.Host {
+		config.NextProtos = []string{HostHint}
+	}
+	return newClient(dial, config, id.AwaitRevocation)
 }
 
 // ClientTLS is ClientVia with its own terms for a handshake.
@@ -164,7 +172,7 @@ func newClient(dial Dial, config *tls.Config, awaitRevocation func(context.Conte
 		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
 	config = config.Clone()
-	config.NextProtos = []string{"h2"}
+	config.NextProtos = append([]string{"h2"}, config.NextProtos...)
 	dialTLS := func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := dial(ctx, network, address)
 		if err != nil {

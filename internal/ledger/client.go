@@ -14,7 +14,6 @@ package ledger
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/netip"
 	"sync"
@@ -28,22 +27,6 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
-)
-
-// How long a call waits for one member before it also asks the next.
-const (
-	hedgeUrgent   = 4 * time.Millisecond // just past a healthy swap; a paused VM waits on one if its hosts cannot talk
-	hedgeOrdinary = 50 * time.Millisecond
-	hedgeBulk     = time.Second
-)
-
-const (
-	// patience ends a call whose context would let it go on for longer.
-	patience     = 15 * time.Second
-	patienceBulk = time.Minute
-
-	// retryAfter is the rest between two tries of one member.
-	retryAfter = 25 * time.Millisecond
 )
 
 // ErrUnavailable is in the error of a call that no member answered.
@@ -96,17 +79,22 @@ func (c *Client) Close() {
 // StoreLeader is the member that last said that it leads, or else the first.
 func (c *Client) StoreLeader() netip.Addr { return c.addrs[c.preferred.Load()] }
 
+// A call is one of the store's methods that has a single answer.
+type call[Req, Resp any] = func(ledgerv1.LedgerClient, context.Context, *connect.Request[Req]) (*connect.Response[Resp], error)
+
 // ask puts one question to the preferred member, and to one more each time
-// that hedge passes or a member fails, until one of them answers.
-func ask[Req, Resp any](ctx context.Context, c *Client, hedge time.Duration,
-	method func(ledgerv1.LedgerClient, context.Context, *connect.Request[Req]) (*connect.Response[Resp], error), req *Req,
-) (*Resp, error) {
+// that hedge passes or a member fails, until one of them answers. A Routine
+// question is never put to two members at once.
+func ask[Req, Resp any](ctx context.Context, c *Client, hedge time.Duration, method call[Req, Resp], req *Req) (*Resp, error) {
 	limit := patience
 	if hedge == hedgeBulk {
 		limit = patienceBulk
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
+	if ctx.Value(routineKey{}) != nil {
+		return askInTurn(ctx, c, method, req)
+	}
 
 	type answer struct {
 		resp *connect.Response[Resp]
@@ -114,13 +102,13 @@ func ask[Req, Resp any](ctx context.Context, c *Client, hedge time.Duration,
 	}
 	answers := make(chan answer)
 	keepAsking := func(member ledgerv1.LedgerClient) {
-		for {
+		for backoff := (wait.Backoff{First: firstRetry, Last: lastRetry}); ; {
 			resp, err := method(member, ctx, connect.NewRequest(req))
 			select {
 			case answers <- answer{resp, err}:
 			case <-ctx.Done():
 			}
-			if !wait.For(ctx, retryAfter) {
+			if !wait.For(ctx, backoff.Next()) {
 				return
 			}
 		}
@@ -146,7 +134,7 @@ func ask[Req, Resp any](ctx context.Context, c *Client, hedge time.Duration,
 			last = a.err
 		case <-timer.C:
 		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: %w (%v; a majority of its members must be up and within reach)", ErrUnavailable, ctx.Err(), last)
+			return nil, unanswered(ctx, last)
 		}
 	}
 }

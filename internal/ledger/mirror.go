@@ -18,6 +18,7 @@ type Update struct {
 	// first update is one, and so is the first under each new incarnation.
 	Reset       bool
 	Incarnation string
+	Revision    int64 // the store's, once these changes were made
 
 	VMs          []fleet.VM
 	DeletedVMs   []string
@@ -44,8 +45,8 @@ func (c *Client) Mirror(apply func(Update)) *Mirror {
 	return c.mirror(apply, ledgerv1.HostPrefix, ledgerv1.TombstonePrefix, ledgerv1.VMPrefix)
 }
 
-// FollowHosts runs a mirror of the hosts alone, until ctx ends. Every agent can
-// afford one, since the store tells it nothing of other writes.
+// FollowHosts runs a mirror of the hosts alone, until ctx ends. Agents must not
+// use it: what the store sent would grow with the square of the fleet.
 func (c *Client) FollowHosts(ctx context.Context, apply func(Update)) {
 	c.mirror(apply, ledgerv1.HostPrefix).Run(ctx)
 }
@@ -108,7 +109,7 @@ func (m *Mirror) Sync(ctx context.Context) error {
 }
 
 func updateOf(resp *ledgerv1.ReadResponse, reset bool) Update {
-	u := Update{Reset: reset, Incarnation: resp.Incarnation}
+	u := Update{Reset: reset, Incarnation: resp.Incarnation, Revision: resp.Revision}
 	latest := make(map[string]*ledgerv1.Record, len(resp.Records))
 	for _, record := range resp.Records {
 		latest[record.Key] = record

@@ -27,7 +27,7 @@ func keepOpen(ctx context.Context, stream func()) {
 		if time.Since(began) > reconnectAtMost {
 			lost = time.Now()
 		}
-		wait.For(ctx, min(reconnectAfter+time.Since(lost)/10, reconnectAtMost))
+		wait.For(ctx, wait.Jitter(min(reconnectAfter+time.Since(lost)/5, reconnectAtMost)))
 	}
 }
 
@@ -66,6 +66,15 @@ func (c *Client) noteLead(member int, leads bool) {
 	}
 	if n := len(c.hints.leaders); n > 0 {
 		c.preferred.Store(int32(c.hints.leaders[n-1]))
+	}
+}
+
+// noteAnswer prefers a member that has answered, unless some member claims to lead.
+func (c *Client) noteAnswer(member int) {
+	c.hints.Lock()
+	defer c.hints.Unlock()
+	if len(c.hints.leaders) == 0 {
+		c.preferred.Store(int32(member))
 	}
 }
 

@@ -29,7 +29,7 @@ func (c *Client) list(ctx context.Context, prefixes ...string) (*ledgerv1.ReadRe
 		if err == nil || final(err) {
 			return all, err
 		}
-		if !wait.For(ctx, retryAfter) {
+		if !wait.For(ctx, wait.Jitter(lastRetry)) {
 			return nil, fmt.Errorf("%w: %w (%v)", ErrUnavailable, ctx.Err(), err)
 		}
 	}

@@ -10,6 +10,8 @@ import (
 type metrics struct {
 	writes prometheus.Histogram
 	denied prometheus.Counter
+	calls  prometheus.Counter
+	shed   prometheus.Counter
 }
 
 func (m *member) registerMetrics() {
@@ -22,6 +24,14 @@ func (m *member) registerMetrics() {
 	m.metrics.denied = factory.NewCounter(prometheus.CounterOpts{
 		Name: "ferry_store_denied_total",
 		Help: "Writes refused because the caller's certificate does not entitle it to them.",
+	})
+	m.metrics.calls = factory.NewCounter(prometheus.CounterOpts{
+		Name: "ferry_store_calls_total",
+		Help: "Calls that this member has received from the ledger's clients.",
+	})
+	m.metrics.shed = factory.NewCounter(prometheus.CounterOpts{
+		Name: "ferry_store_shed_total",
+		Help: "Hosts' calls and handshakes that this member turned away because it was busy. The hosts try again.",
 	})
 	flag := func(name, help string, is func(roster.Report) bool) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {

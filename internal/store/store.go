@@ -83,13 +83,25 @@ func Run(ctx context.Context, node *daemon.Node) error {
 	m.registerMetrics()
 	node.Check(m.health)
 
+	listener, err := node.Listen(fleet.StorePort)
+	if err != nil {
+		return err
+	}
+	admission, secure := newAdmission(m.metrics.shed), node.Identity.ServerTLS()
+	secure.GetConfigForClient = admission.paceHandshake
+
 	mux := http.NewServeMux()
-	mux.Handle(ledgerv1.NewLedgerHandler(service{m}, connect.WithReadMaxBytes(replica.MaxWriteBytes), connect.WithCompression("gzip", nil, nil)))
+	path, ledger := ledgerv1.NewLedgerHandler(service{m}, connect.WithInterceptors(connect.UnaryInterceptorFunc(admission.limit)),
+		connect.WithReadMaxBytes(replica.MaxWriteBytes), connect.WithCompression("gzip", nil, nil))
+	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+		m.metrics.calls.Inc()
+		ledger.ServeHTTP(w, r)
+	})
 	mux.HandleFunc("GET "+reportPath, m.serveReport)
 
 	group, ctx := errgroup.WithContext(ctx)
 	go m.announce(ctx)
-	group.Go(func() error { return node.Serve(ctx, fleet.StorePort, mux) })
+	group.Go(func() error { return daemon.ServeTLS(ctx, listener, node.Identity, secure, mux) })
 	group.Go(func() error { return m.keepPlace(ctx) })
 	return group.Wait()
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -149,19 +150,44 @@ func (c *Copy) Passed(move fleet.Move, e trace.Event) {
 
 // serve is the goroutine of a copy that runs. It keeps the copy's record true and
 // does the tasks that it is given, until the copy runs no more or ctx ends.
-func (c *Copy) serve(ctx context.Context) {
+//
+// The claim that ends a move is made at once. Any other is routine: after the store or
+// the agents have restarted, every copy in the fleet makes one. A host's copies
+// take turns at those, by way of routineTurn.
+func (c *Copy) serve(ctx context.Context, afterMove bool, routineTurn chan struct{}) {
 	var retry <-chan time.Time
+	backoff := wait.Backoff{First: StoreRetryInterval, Last: lastClaimRetry}
+	claim := func(ctx context.Context) {
+		if _, err := c.Claim(ctx); err != nil && !c.State().Claimed {
+			retry = time.After(backoff.Next())
+		}
+	}
 	for c.State().Gate == fleet.Running && ctx.Err() == nil {
-		if retry == nil && !c.State().Claimed {
-			if _, err := c.Claim(ctx); errors.Is(err, ErrStoreUnavailable) || errors.Is(err, keeper.ErrNoAnswer) {
-				retry = time.After(StoreRetryInterval)
-			}
+		var turn chan<- struct{}
+		switch {
+		case c.State().Claimed:
+			afterMove = false
+			backoff.Reset()
+		case retry == nil && afterMove:
+			claim(ctx)
+			afterMove = retry != nil
+		case retry == nil:
+			turn = routineTurn
 		}
 		select {
+		case turn <- struct{}{}:
+			endTurn := sync.OnceFunc(func() { <-routineTurn })
+			stuck := time.AfterFunc(StoreTimeout, endTurn) // one stuck keeper must not hold up the others
+			claim(ledger.Routine(ctx))
+			stuck.Stop()
+			endTurn()
 		case task := <-c.tasks:
+			claimed := c.State().Claimed
 			task()
+			afterMove = afterMove || claimed && !c.State().Claimed
 		case <-c.recheck:
 			c.update(func(s *State) { s.Claimed = false })
+			retry = nil
 		case <-retry:
 			retry = nil
 		case <-c.holder.Gone():

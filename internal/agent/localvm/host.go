@@ -72,11 +72,13 @@ type Host struct {
 	ctx    context.Context
 	config Config
 	room   *room
+
+	routineTurn chan struct{} // holds a token while a copy makes a routine claim
 }
 
 // NewHost returns a host with no copies. Call Adopt before anybody is answered.
 func NewHost(ctx context.Context, config Config) *Host {
-	return &Host{ctx: ctx, config: config, room: newRoom(config.Self.Memory)}
+	return &Host{ctx: ctx, config: config, room: newRoom(config.Self.Memory), routineTurn: make(chan struct{}, 1)}
 }
 
 // Find returns the host's copy of a VM, or nil if there is certainly none. It fails
@@ -174,7 +176,7 @@ func (h *Host) Start(c *Copy, finishMove func()) (err error) {
 		if finishMove != nil {
 			finishMove()
 		}
-		c.serve(h.ctx)
+		c.serve(h.ctx, finishMove != nil, h.routineTurn)
 		if h.ctx.Err() == nil {
 			h.remove(c)
 		}

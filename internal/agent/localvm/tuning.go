@@ -11,6 +11,9 @@ const (
 	// StoreRetryInterval is the wait before the store is tried again. It is a guess.
 	StoreRetryInterval = 100 * time.Millisecond
 
+	// The wait before a claim is tried again doubles up to lastClaimRetry. It is a guess.
+	lastClaimRetry = time.Second
+
 	// roomTimeout bounds the wait for other copies to leave and free their memory.
 	// Freeing takes about 200ms for each GiB.
 	roomTimeout = 10 * time.Second

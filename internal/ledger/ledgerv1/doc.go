@@ -20,6 +20,9 @@ const (
 	HeartbeatKey = "leader/heartbeat"
 )
 
+// RoutineHeader marks a call that no move waits for, which may queue behind all others.
+const RoutineHeader = "Ferry-Routine"
+
 // MaxChanges is the most that one Write may change, or one Read may ask for.
 const MaxChanges = 512
 

@@ -1,5 +1,5 @@
-// Package endpoint is a host's side of the fabric: it learns where every VM is,
-// and says which ones are here.
+// Package endpoint is a host's side of the fabric: it learns where every VM is and
+// which hosts there are, and says which VMs are here.
 //
 // It has a session to each of its reflectors, and the first copy of a route to
 // arrive wins. No route is ever replaced by an older one, or dropped because a
@@ -40,13 +40,17 @@ type Config struct {
 	// 179, for reflectors that are not Ferry's.
 	Identity *pki.Identity
 
+	// Hosts, unless it is nil, is told which hosts are registered.
+	Hosts HostFilter
+
 	Log *slog.Logger
 }
 
 // An Endpoint is safe for concurrent use.
 type Endpoint struct {
-	config Config
-	links  []*link
+	config   Config
+	links    []*link
+	admitted *admittedHosts
 
 	synced     chan struct{} // closed once some reflector has sent a whole table
 	markSynced func()
@@ -66,6 +70,7 @@ func New(config Config, installer Installer) (*Endpoint, error) {
 	e := &Endpoint{
 		config:    config,
 		installer: installer,
+		admitted:  newAdmittedHosts(config.Hosts),
 		own:       make(map[location.Key]location.Route),
 		synced:    make(chan struct{}),
 		download:  make(chan struct{}, 1),

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -30,7 +29,9 @@ type link struct {
 	unsent map[location.Key]location.Route
 	wake   chan struct{}
 
-	heard []location.Route // and not yet learned; the receiving goroutine's
+	// Only the receiving goroutine uses these.
+	heard    []location.Route  // and not yet learned
+	hostList location.HostList // as this session has given it
 }
 
 func newLink(e *Endpoint, reflector netip.Addr, standby bool) *link {
@@ -38,25 +39,31 @@ func newLink(e *Endpoint, reflector netip.Addr, standby bool) *link {
 }
 
 func (l *link) run(ctx context.Context) {
-	retry := firstRetry
-	for logged := false; ; retry = min(2*retry, lastRetry) {
-		again := time.After(retry/2 + rand.N(retry/2))
+	unreachable := wait.Backoff{First: firstRetry, Last: lastRetry}
+	unserved := wait.Backoff{First: firstRetry, Last: lastUnservedRetry}
+	for logged := false; ; {
+		began := time.Now()
 		s, err := l.dial(ctx)
 		if err == nil {
 			l.session.Store(s)
 			err = l.serve(s)
 		}
+		backoff := &unserved
+		if errors.Is(err, session.ErrUnreachable) {
+			unserved.Reset()
+			backoff = &unreachable
+		}
 		if l.current.Swap(false) {
-			retry, logged = firstRetry, false
+			unreachable.Reset()
+			unserved.Reset()
+			logged = false
 		}
 		if !logged && ctx.Err() == nil {
 			l.config.Log.Warn("no session; forwarding goes on as it was", "reflector", l.reflector, "error", err)
 			logged = true
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, backoff.Next()-time.Since(began)) {
 			return
-		case <-again:
 		}
 	}
 }
@@ -90,6 +97,7 @@ func (l *link) serve(s *session.Session) error {
 	l.unsent = maps.Clone(l.own)
 	l.mu.Unlock()
 
+	l.hostList = location.HostList{}
 	told := make(chan struct{})
 	go func() {
 		defer close(told)
@@ -167,7 +175,9 @@ func (e *Endpoint) catchup() []byte {
 func (l *link) hear(s *session.Session, m evpn.Message) error {
 	switch m.Type {
 	case evpn.Update:
-		return l.hearUpdate(m.Body, s.More(evpn.Update))
+		return l.hearUpdate(s, m.Body)
+	case evpn.Hosts:
+		return l.hearHosts(m.Body)
 	case evpn.Confirm:
 		mark, err := evpn.DecodeMark(m.Body)
 		if err != nil {
@@ -190,9 +200,9 @@ func (l *link) hear(s *session.Session, m evpn.Message) error {
 
 // hearUpdate lets routes gather while more updates are in hand, since the table
 // takes many at once for little more than one.
-func (l *link) hearUpdate(body []byte, more bool) (err error) {
+func (l *link) hearUpdate(s *session.Session, body []byte) (err error) {
 	var whole bool
-	if l.heard, whole, err = evpn.DecodeUpdate(l.heard, body); err == nil && more && !whole {
+	if l.heard, whole, err = evpn.DecodeUpdate(l.heard, body); err == nil && s.More(evpn.Update) && !whole {
 		return nil
 	}
 	l.mu.Lock()
@@ -200,6 +210,7 @@ func (l *link) hearUpdate(body []byte, more bool) (err error) {
 	l.mu.Unlock()
 	l.heard = l.heard[:0]
 	if whole && err == nil {
+		s.EndWhenCut()
 		l.current.Store(true)
 		l.markSynced()
 	}

@@ -10,6 +10,10 @@ const (
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = 300 * time.Millisecond
 
+	// An attempt that reaches the reflector costs it a handshake. If such attempts keep
+	// failing, the time between them doubles up to lastUnservedRetry.
+	lastUnservedRetry = 5 * time.Second
+
 	// plainHold is BGP's usual hold time. Reflectors that are not Ferry's need it when
 	// they are busy.
 	plainHold = 180 * time.Second

@@ -3,6 +3,7 @@ package evpn
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 
 	"github.com/tallowmere/ferry/internal/network/location"
 )
@@ -19,6 +20,8 @@ import (
 //	                          ←   Audit(digest)
 //	Holding(bucket, routes)…  →   for the buckets that differ
 //	Audited                   →
+//
+//	                          ←   Hosts(added, removed)…, from an empty list at first
 const (
 	Catchup Type = 240 + iota
 	Confirm
@@ -26,6 +29,7 @@ const (
 	Audit
 	Holding
 	Audited
+	Hosts
 )
 
 // AppendDigest appends a Catchup or an Audit.
@@ -86,4 +90,45 @@ func DecodeHolding(body []byte) (bucket int, routes []location.Route, err error)
 	}
 	routes, _, err = DecodeUpdate(nil, body[2:])
 	return int(binary.BigEndian.Uint16(body)), routes, err
+}
+
+// A Hosts message has a byte that is 1 in the last message of a change, the revision, the
+// incarnation and the added addresses (each after its length), and the removed addresses.
+const hostsPerMessage = 900
+
+// AppendHosts appends the Hosts messages that carry one change to the list of hosts.
+func AppendHosts(b []byte, c location.HostChanges) []byte {
+	for last := byte(0); last == 0; {
+		added := c.Added[:min(len(c.Added), hostsPerMessage)]
+		removed := c.Removed[:min(len(c.Removed), hostsPerMessage-len(added))]
+		if c.Added, c.Removed = c.Added[len(added):], c.Removed[len(removed):]; len(c.Added)+len(c.Removed) == 0 {
+			last = 1
+		}
+		body := binary.BigEndian.AppendUint64([]byte{last}, uint64(c.Revision))
+		body = append(binary.BigEndian.AppendUint16(body, uint16(len(c.Incarnation))), c.Incarnation...)
+		body = binary.BigEndian.AppendUint16(body, uint16(4*len(added)))
+		for _, addr := range slices.Concat(added, removed) {
+			body = append(body, addr.AsSlice()...)
+		}
+		b = append(appendHeader(b, Hosts, len(body)), body...)
+	}
+	return b
+}
+
+// DecodeHosts reads a Hosts, and reports whether it is the last of its change.
+func DecodeHosts(body []byte) (c location.HostChanges, last bool, err error) {
+	head, rest, _ := cut(body, 1+8)
+	incarnation, rest, _ := cutLong(rest)
+	added, removed, ok := cutLong(rest)
+	if !ok || len(added)%4 != 0 || len(removed)%4 != 0 {
+		return c, false, malformed("list of hosts")
+	}
+	addrs := func(packed []byte) (all []netip.Addr) {
+		for addr := range slices.Chunk(packed, 4) {
+			all = append(all, netip.AddrFrom4([4]byte(addr)))
+		}
+		return all
+	}
+	revision := int64(binary.BigEndian.Uint64(head[1:]))
+	return location.HostChanges{Incarnation: string(incarnation), Revision: revision, Added: addrs(added), Removed: addrs(removed)}, head[0] == 1, nil
 }

@@ -42,7 +42,9 @@ type Forwarder struct {
 	links  *netlink.Handle
 	tunnel netlink.Link
 
-	routing sync.Mutex // makes a route and its address change together
+	routing      sync.Mutex // makes a route and its address change together
+	lastAdmitted netip.Addr // the host of the last route installed; routing guards it
+
 	porting sync.Mutex // keeps two copies of one VM from racing for its entry
 }
 
@@ -125,6 +127,9 @@ func (f *Forwarder) Expel(host netip.Addr) error {
 	if !host.Is4() {
 		return nil
 	}
+	f.routing.Lock()
+	defer f.routing.Unlock()
+	f.lastAdmitted = netip.Addr{}
 	return remove(f.kernel.Hosts, hostNumber(host))
 }
 

@@ -97,8 +97,11 @@ func (f *Forwarder) install(route location.Route) error {
 	if route.Deleted() {
 		return remove(f.routes, keyOf(route.Key))
 	}
-	if err := f.Admit(route.Host); err != nil {
-		return err
+	if route.Host != f.lastAdmitted { // a table arrives host by host
+		if err := f.Admit(route.Host); err != nil {
+			return err
+		}
+		f.lastAdmitted = route.Host
 	}
 	value := kernelRoute{Host: hostNumber(route.Host), Sequence: route.Sequence}
 	if route.IP.Is4() {

@@ -54,9 +54,19 @@ func (r *Reflector) admit(s *session.Session) error {
 	case <-s.Done():
 		return s.Err()
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.checkRegistered(s)
+	for late := time.After(registrationWait); ; {
+		r.mu.Lock()
+		err, listed := r.checkRegistered(s), r.hostsListed.Next()
+		r.mu.Unlock()
+		if err == nil || s.Peer.Role != pki.Host {
+			return err
+		}
+		select {
+		case <-listed:
+		case <-late:
+			return err
+		}
+	}
 }
 
 // checkRegistered needs r.mu.

@@ -44,6 +44,7 @@ func (p *peer) download(buckets []int) {
 	// A route may have left a bucket before that was sent, so the table is whole
 	// only with the log so far.
 	p.sending.Lock()
+	p.sendHosts()
 	p.sendLog(newest, p.sendUpdates)
 	p.caughtUp.Store(p.send(evpn.AppendEndOfRIB(nil)))
 	p.sending.Unlock()
@@ -52,18 +53,32 @@ func (p *peer) download(buckets []int) {
 
 // takeTurn sends buckets until the peer stalls, and returns those that are left.
 // It gives back the caller's token.
+//
+// A peer that stalls makes way for another, but only so many do at once. If it is the
+// reflector's own link that is full, every download stalls, and more would make it worse.
 func (p *peer) takeTurn(buckets []int) []int {
+	over := make(chan struct{})
+	defer close(over)
 	giveBack := sync.OnceFunc(func() { <-p.r.downloads })
 	defer giveBack()
-	stalled := time.AfterFunc(downloadStallTimeout, giveBack)
+	stalled := time.AfterFunc(downloadStallTimeout, func() {
+		select {
+		case p.r.stalled <- struct{}{}:
+			giveBack()
+			<-over
+			<-p.r.stalled
+		case <-over:
+		}
+	})
 	defer stalled.Stop()
 
 	var buffer []byte
 	for len(buckets) > 0 && p.Err() == nil {
 		buffer, buckets = p.sendBuckets(buffer[:0], buckets)
-		if !stalled.Reset(downloadStallTimeout) {
+		if !stalled.Stop() {
 			break
 		}
+		stalled.Reset(downloadStallTimeout)
 	}
 	return buckets
 }

@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	claims         *prometheus.CounterVec
-	refused, ended prometheus.Counter
+	claims                      *prometheus.CounterVec
+	refused, ended, interrupted prometheus.Counter
 }
 
 func newMetrics(r *Reflector) *metrics {
@@ -31,9 +31,10 @@ func newMetrics(r *Reflector) *metrics {
 		return n
 	})
 	m := &metrics{
-		claims:  factory.NewCounterVec(prometheus.CounterOpts{Name: "ferry_reflector_claims_total", Help: "New routes that peers advertised, by the ledger's verdict."}, []string{"verdict"}),
-		refused: factory.NewCounter(prometheus.CounterOpts{Name: "ferry_reflector_sessions_refused_total", Help: "Connections that did not become sessions."}),
-		ended:   factory.NewCounter(prometheus.CounterOpts{Name: "ferry_reflector_sessions_ended_total", Help: "Sessions that have ended."}),
+		claims:      factory.NewCounterVec(prometheus.CounterOpts{Name: "ferry_reflector_claims_total", Help: "New routes that peers advertised, by the ledger's verdict."}, []string{"verdict"}),
+		refused:     factory.NewCounter(prometheus.CounterOpts{Name: "ferry_reflector_sessions_refused_total", Help: "Connections that did not become sessions."}),
+		ended:       factory.NewCounter(prometheus.CounterOpts{Name: "ferry_reflector_sessions_ended_total", Help: "Sessions that have ended."}),
+		interrupted: factory.NewCounter(prometheus.CounterOpts{Name: "ferry_reflector_catchups_interrupted_total", Help: "Sessions that ended while the peer was being sent the table."}),
 	}
 	for _, v := range []verdict{accepted, parked, rejected} {
 		m.claims.WithLabelValues(string(v))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -28,10 +29,11 @@ type peer struct {
 	backlogged  chan struct{} // wakes sendBacklog
 	jitterShare float64       // its share of a lag's jitter
 
-	sending sync.Mutex    // keeps what is sent in order; held to change these three
-	sent    atomic.Uint64 // the place that it has been sent up to
-	asked   uint64        // the last place that it was asked to confirm
-	plain   *plainSpeaker // nil unless it is a third party, which only sendBacklog serves
+	sending  sync.Mutex         // keeps what is sent in order; held to change these four
+	sent     atomic.Uint64      // the place that it has been sent up to
+	asked    uint64             // the last place that it was asked to confirm
+	hostList *location.HostList // as it has been sent
+	plain    *plainSpeaker      // nil unless it is a third party, which only sendBacklog serves
 
 	caughtUp  atomic.Bool // it has been sent all that came before its session
 	confirmed atomic.Uint64
@@ -42,7 +44,7 @@ type peer struct {
 
 // serve returns when the session has ended.
 func (r *Reflector) serve(s *session.Session) {
-	p := &peer{Session: s, r: r, backlogged: make(chan struct{}, 1), jitterShare: rand.Float64()}
+	p := &peer{Session: s, r: r, backlogged: make(chan struct{}, 1), jitterShare: rand.Float64(), hostList: noHosts}
 	if !s.Speaker.Ferry {
 		p.plain = newPlainSpeaker(r.config.Addr)
 	}
@@ -58,6 +60,10 @@ func (r *Reflector) serve(s *session.Session) {
 	}
 	err := s.Receive(p.hear)
 	r.metrics.ended.Inc()
+	if p.catchingUp && !p.caughtUp.Load() {
+		r.metrics.interrupted.Inc()
+		r.config.Log.Info("a session ended before its peer had caught up", "peer", s.Addr, "error", err)
+	}
 	r.config.Log.Debug("a session ended", "peer", s.Addr, "error", err)
 }
 
@@ -138,6 +144,7 @@ func (p *peer) sendBacklog() {
 			p.sending.Unlock()
 		}
 		p.sending.Lock()
+		p.sendHosts()
 		p.sendLog(newest, p.sendUpdates)
 		if p.mustAsk() {
 			p.asked = p.sent.Load()

@@ -65,14 +65,20 @@ type Reflector struct {
 	peers    map[netip.Addr]*peer
 	joined   int // sessions so far
 
+	lister      hostLister
+	hostsListed wait.News // after hosts have registered
+
 	// What the send workers and the peers read without the lock.
-	log    atomic.Pointer[updateLog]
-	lag    atomic.Pointer[lag]
-	wanted atomic.Uint64 // the place in the log that peers are to confirm
+	log      atomic.Pointer[updateLog]
+	lag      atomic.Pointer[lag]
+	hostList atomic.Pointer[location.HostList]
+	wanted   atomic.Uint64 // the place in the log that peers are to confirm
 
 	workers      []*sendWorker
 	downloads    chan struct{} // a token for each that is under way
+	stalled      chan struct{} // a token for each download that has stalled, and given up its turn
 	routesParked chan struct{} // wakes resolve
+	hostsChanged chan struct{} // wakes spreadHosts
 	auditing     sync.Mutex
 }
 
@@ -86,9 +92,12 @@ func New(config Config) *Reflector {
 		peers:        make(map[netip.Addr]*peer),
 		workers:      newSendWorkers(),
 		downloads:    make(chan struct{}, maxDownloads),
+		stalled:      make(chan struct{}, maxStalledDownloads),
 		routesParked: make(chan struct{}, 1),
+		hostsChanged: make(chan struct{}, 1),
 	}
 	r.log.Store(newLog())
+	r.hostList.Store(noHosts)
 	r.mirror = config.Ledger.Mirror(r.follow)
 	r.metrics = newMetrics(r)
 	return r
@@ -110,6 +119,7 @@ func (r *Reflector) Run(ctx context.Context) error {
 	start := func(f func(context.Context)) { g.Go(func() error { f(ctx); return nil }) }
 	start(r.mirror.Run)
 	start(r.resolve)
+	start(r.spreadHosts)
 	for _, w := range r.workers {
 		start(func(ctx context.Context) { r.sweep(ctx, w) })
 	}
@@ -141,6 +151,9 @@ func (r *Reflector) follow(u ledger.Update) {
 	defer r.mu.Unlock()
 	facts, removed := r.registry.update(u)
 	r.publish(facts)
+	if r.lister.update(u) {
+		wait.Wake(r.hostsChanged)
+	}
 	for _, addr := range removed {
 		// The session may be that of a new host at a retired one's address.
 		if p := r.peers[addr]; p != nil && r.checkRegistered(p.Session) != nil {

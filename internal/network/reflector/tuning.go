@@ -54,6 +54,21 @@ const (
 
 	// A download that stalls for downloadStallTimeout gives its turn to another.
 	downloadStallTimeout = 200 * time.Millisecond
+
+	// maxStalledDownloads have given their turn away at once, at most. It is more than
+	// a rack, so that a rack that is cut off while it starts holds up nobody.
+	maxStalledDownloads = 48
+)
+
+// Telling endpoints of the hosts.
+const (
+	// hostsRestPerPeer is about ten times what it costs to send a peer a change, so
+	// the list takes a tenth of a core at most. At 4,000 peers a round rests for 0.4s.
+	hostsRestPerPeer = 100 * time.Microsecond
+
+	// registrationWait is how long a new session waits for its host's record to reach
+	// the mirror. An agent connects as it starts, and registers at the same time.
+	registrationWait = 3 * time.Second
 )
 
 // Asking the store about parked routes.

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -63,13 +64,24 @@ func HearKnocks(ctx context.Context, addr netip.AddrPort, hear func(Knock)) erro
 	}
 }
 
-// HandleKnock ends the session if the knock is about it and nothing has arrived lately.
+// EndWhenCut makes a session with one of Ferry's reflectors end soon after its packets
+// stop getting through, and not only after the hold time. Call it once the session has
+// caught up. Until then the link may be full of tables, and a new session would only add to that.
+func (s *Session) EndWhenCut() {
+	if _, secure := s.conn.(*tls.Conn); secure {
+		s.wire.setUserTimeout(unacknowledgedTimeout)
+	}
+	s.endsWhenCut.Store(true)
+}
+
+// HandleKnock ends the session if the knock is about it and nothing has arrived lately,
+// but not before EndWhenCut.
 // A long queue also makes TCP back off, but then the bytes arrive before the knock.
 func (s *Session) HandleKnock(k Knock) {
 	if k == (Knock{from: s.Addr}) {
 		s.Offer(evpn.AppendKeepalive(nil)) // a kernel that has forgotten the session resets it
 	}
-	if k == (Knock{s.Addr, uint16(s.wire.LocalAddr().(*net.TCPAddr).Port)}) && time.Duration(s.wire.info().Last_data_recv)*time.Millisecond >= quietBeforeReconnect {
+	if s.endsWhenCut.Load() && k == (Knock{s.Addr, uint16(s.wire.LocalAddr().(*net.TCPAddr).Port)}) && time.Duration(s.wire.info().Last_data_recv)*time.Millisecond >= quietBeforeReconnect {
 		s.End(errKnocked)
 	}
 }

@@ -26,6 +26,9 @@ import (
 // keepalivesPerHold is the number of keepalives in a hold time (RFC 4271, section 10).
 const keepalivesPerHold = 3
 
+// ErrUnreachable is in the error of a Dial that made no TCP connection.
+var ErrUnreachable = errors.New("cannot connect")
+
 // A Session is an established BGP session.
 type Session struct {
 	Addr    netip.Addr   // the peer's
@@ -41,6 +44,7 @@ type Session struct {
 
 	sending      sync.Mutex  // held until the kernel has taken the last byte
 	heard, spoke atomic.Bool // in this keepalive interval
+	endsWhenCut  atomic.Bool
 
 	// Only the receiving goroutine uses these. unread is a part of buffer.
 	buffer, unread []byte
@@ -53,7 +57,7 @@ func Dial(ctx context.Context, local evpn.Speaker, to netip.AddrPort, secure *tl
 	dialer.SetMultipathTCP(false)
 	tcp, err := dialer.DialTCP(ctx, "tcp4", netip.AddrPortFrom(local.ID, 0), to)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
 	}
 	return Initiate(ctx, local, tcp, secure)
 }
@@ -67,6 +71,7 @@ func Initiate(ctx context.Context, local evpn.Speaker, tcp *net.TCPConn, secure 
 	}
 	if secure != nil {
 		s.wire.setUserTimeout(unacknowledgedTimeout)
+		defer s.wire.setUserTimeout(0) // until EndWhenCut
 		s.conn = tls.Client(s.wire, withLargeRecords(secure))
 	}
 	return s.establish(local, func(*Session) error { return nil })

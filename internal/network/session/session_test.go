@@ -157,6 +157,8 @@ func TestAKnockEndsOnlyTheQuietSessionThatItNames(t *testing.T) {
 	}
 	port := uint16(host.wire.LocalAddr().(*net.TCPAddr).Port)
 	time.Sleep(5 * KnockEvery)
+	host.HandleKnock(Knock{host.Addr, port}) // the session has not caught up yet
+	host.EndWhenCut()
 	host.HandleKnock(Knock{from: host.Addr})
 	host.HandleKnock(Knock{host.Addr, port + 1})
 	host.HandleKnock(Knock{host.Addr.Next(), port})

@@ -3,15 +3,20 @@
 package storetest
 
 import (
+	"bufio"
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store"
@@ -96,4 +101,20 @@ func (s *Store) Restart() {
 	defer client.Close()
 	_, err = client.Incarnation(ctx)
 	must.Do(s.t, err)
+}
+
+// Metric reads one of the store's metrics, named as /metrics prints it.
+func (s *Store) Metric(name string) float64 {
+	resp, err := http.Get("http://" + netip.AddrPortFrom(s.Addrs[0], fleet.MetricsPort).String() + "/metrics")
+	must.Do(s.t, err)
+	defer resp.Body.Close()
+	for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
+		if text, found := strings.CutPrefix(lines.Text(), name+" "); found {
+			value, err := strconv.ParseFloat(text, 64)
+			must.Do(s.t, err)
+			return value
+		}
+	}
+	s.t.Fatalf("the store has no metric named %s", name)
+	return 0
 }

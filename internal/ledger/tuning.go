@@ -1,0 +1,28 @@
+package ledger
+
+import "time"
+
+// No promise about safety depends on these numbers. Those without a measurement are guesses.
+
+// How long a call waits for one member before it also asks the next.
+const (
+	hedgeUrgent   = 4 * time.Millisecond // just past a healthy swap; a paused VM waits on one if its hosts cannot talk
+	hedgeOrdinary = 50 * time.Millisecond
+	hedgeBulk     = time.Second
+)
+
+const (
+	// patience ends a call whose context would let it go on for longer.
+	patience     = 15 * time.Second
+	patienceBulk = time.Minute
+
+	// The rest between two tries of one member grows from firstRetry to lastRetry.
+	// It stays short, because a paused VM may be waiting for the end of an election.
+	firstRetry, lastRetry = 25 * time.Millisecond, 100 * time.Millisecond
+
+	// For a routine call it grows until 4,000 hosts make about 3,000 tries a second.
+	firstRoutineRetry, lastRoutineRetry = 50 * time.Millisecond, 2 * time.Second
+
+	// routineTryTimeout outlasts the second for which a busy member lets a call queue.
+	routineTryTimeout = 1500 * time.Millisecond
+)

@@ -1,0 +1,78 @@
+package endpoint
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"sync"
+
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// A HostFilter decides which addresses may send tunnelled packets to this host.
+//
+// The routes alone would not do: a VM that has moved to an empty host answers its
+// clients a moment before they have any route that leads there.
+type HostFilter interface {
+	Admit(netip.Addr) error
+	Expel(netip.Addr) error
+}
+
+// admittedHosts keeps a filter in step with the newest list that any reflector has sent.
+//
+// It expels an address only when a list lacks what an older list of the same incarnation
+// had. A store that has been restored may merely have forgotten a host.
+type admittedHosts struct {
+	filter HostFilter
+
+	mu     sync.Mutex
+	latest map[netip.Addr]string        // the incarnation that each reflector last named
+	newest map[string]location.HostList // of each of those incarnations
+}
+
+func newAdmittedHosts(filter HostFilter) *admittedHosts {
+	return &admittedHosts{filter: filter, latest: map[netip.Addr]string{}, newest: map[string]location.HostList{}}
+}
+
+// take applies a reflector's list, unless a newer one is in effect.
+func (a *admittedHosts) take(reflector netip.Addr, list location.HostList) (err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.latest[reflector] = list.Incarnation
+	named := map[string]bool{}
+	for _, incarnation := range a.latest {
+		named[incarnation] = true
+	}
+	maps.DeleteFunc(a.newest, func(incarnation string, _ location.HostList) bool { return !named[incarnation] })
+
+	inEffect := a.newest[list.Incarnation]
+	if a.filter == nil || list.Revision <= inEffect.Revision {
+		return nil
+	}
+	changes := inEffect.ChangesTo(list)
+	for _, addr := range changes.Removed {
+		err = errors.Join(err, a.filter.Expel(addr))
+	}
+	for _, addr := range changes.Added {
+		err = errors.Join(err, a.filter.Admit(addr))
+	}
+	if err != nil {
+		return fmt.Errorf("update the hosts that may send packets here: %w", err)
+	}
+	a.newest[list.Incarnation] = list
+	return nil
+}
+
+// hearHosts follows the reflector's list of hosts.
+func (l *link) hearHosts(body []byte) error {
+	changes, last, err := evpn.DecodeHosts(body)
+	if err != nil {
+		return err
+	}
+	if l.hostList = l.hostList.Apply(changes); !last {
+		return nil
+	}
+	return l.admitted.take(l.reflector, l.hostList)
+}
