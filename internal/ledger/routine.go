@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -24,7 +25,7 @@ func askInTurn[Req, Resp any](ctx context.Context, c *Client, method call[Req, R
 		req := connect.NewRequest(msg)
 		req.Header().Set(ledgerv1.RoutineHeader, "1")
 		member := (int(c.preferred.Load()) + tries) % len(c.members)
-		try, cancel := context.WithTimeout(ctx, routineTryTimeout)
+		try, cancel := context.WithTimeout(ctx, time.Duration(1+tries)*routineTryTimeout)
 		resp, err := method(c.members[member], try, req)
 		cancel()
 		switch {

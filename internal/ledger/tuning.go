@@ -24,5 +24,7 @@ const (
 	firstRoutineRetry, lastRoutineRetry = 50 * time.Millisecond, 2 * time.Second
 
 	// routineTryTimeout outlasts the second for which a busy member lets a call queue.
+	// Each try is allowed that much longer than the last, or a store that is slower
+	// still would do nothing but work that its callers have given up.
 	routineTryTimeout = 1500 * time.Millisecond
 )

@@ -169,6 +169,9 @@ func (b *Testbed) registerSimHosts(ctx context.Context) error {
 	}
 	var fillers []fleet.VM
 	b.SimHosts, fillers = b.SimHostRecords(incarnation)
+	if err := b.permitToRun(fillers); err != nil {
+		return err
+	}
 	if err := b.Ledger.RegisterHost(registering, b.SimHosts...); err != nil {
 		return fmt.Errorf("register the simulated hosts: %w", err)
 	}
@@ -176,6 +179,20 @@ func (b *Testbed) registerSimHosts(ctx context.Context) error {
 		return fmt.Errorf("register the simulated hosts' routes: %w", err)
 	}
 	go b.keepSimHostsRegistered(ctx, incarnation)
+	return nil
+}
+
+// permitToRun signs a permit for each VM, so that its record is as large as a real one.
+func (b *Testbed) permitToRun(vms []fleet.VM) error {
+	authority, err := pki.LoadAuthority(b.AuthorityDir())
+	if err != nil {
+		return err
+	}
+	wait.Do(slices.Collect(slices.Chunk(vms, permitsPerGoroutine)), func(some []fleet.VM) {
+		for i := range some {
+			some[i].Permit = authority.PermitToRun(some[i])
+		}
+	})
 	return nil
 }
 

@@ -18,6 +18,9 @@ const (
 	// guestCheckInterval is how often the lab asks whether a booting guest has died.
 	guestCheckInterval = time.Second
 
+	// permitsPerGoroutine take about a quarter of a second to sign.
+	permitsPerGoroutine = 8192
+
 	// portClaimDelay is how long an agent has to tell a restored store of a port,
 	// before the lab does so.
 	portClaimDelay = 2 * time.Second
