@@ -32,6 +32,8 @@ type listedJob struct {
 	Paused   bool
 	Due      time.Time
 	Progress struct{ Moved, Moving int }
+
+	Preparation struct{ Copies int }
 }
 
 func (l *lab) decode(into any, args ...string) {

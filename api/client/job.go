@@ -19,14 +19,14 @@ import (
 // NewJobID makes an id that is short enough to type: 40 random bits.
 func NewJobID() string { return strings.ToLower(rand.Text()[:8]) }
 
-// Run submits an order and follows its job to the end. Its deadline counts from
+// Run submits an order and follows its job until that has an outcome. Its deadline counts from
 // this call, however long a controller takes to answer. It calls progress,
 // unless that is nil, with the whole job after every change. If ctx ends the
 // job goes on, and Run returns it as last seen beside the error.
 func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*ferryv1.Job)) (*ferryv1.Job, error) {
 	order = proto.CloneOf(order)
 	order.Id = cmp.Or(order.Id, NewJobID())
-	f := follower{progress: progress}
+	f := follower{progress: progress, until: (*ferryv1.Job).Answered}
 	given, accepted := time.Now(), false
 	err := c.atLeader(ctx, func(ctx context.Context, answering func()) (err error) {
 		var job *ferryv1.Job
@@ -40,7 +40,7 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 		}
 		accepted = true
 		f.replace(job)
-		if f.job.Over() {
+		if f.job.Answered() {
 			return nil
 		}
 		return f.watch(ctx, c.direct, order.Id, answering)
@@ -66,7 +66,7 @@ func (c *Client) resubmit(ctx context.Context, order *ferryv1.Order, given time.
 	if known, err := c.direct.GetJob(ctx, &ferryv1.GetJobRequest{Id: order.Id}); connect.CodeOf(err) != connect.CodeNotFound {
 		return known.GetJob(), err
 	}
-	due := given.Add(cmp.Or(order.Deadline.AsDuration(), ferryv1.DefaultDeadline))
+	due := given.Add(order.TimeAllowed(given))
 	again := proto.CloneOf(order)
 	again.DryRun = true // a refusal in earnest would use up the id
 	for began := time.Now(); ; {
@@ -86,7 +86,15 @@ func (c *Client) resubmit(ctx context.Context, order *ferryv1.Order, given time.
 
 // Attach follows a job that is already known, as Run does.
 func (c *Client) Attach(ctx context.Context, id string, progress func(*ferryv1.Job)) (*ferryv1.Job, error) {
-	f := follower{progress: progress}
+	return c.follow(ctx, id, follower{progress: progress, until: (*ferryv1.Job).Answered})
+}
+
+// AwaitEnd returns a job once it has ended. A preparation ends when it holds no more copies.
+func (c *Client) AwaitEnd(ctx context.Context, id string) (*ferryv1.Job, error) {
+	return c.follow(ctx, id, follower{until: (*ferryv1.Job).Over})
+}
+
+func (c *Client) follow(ctx context.Context, id string, f follower) (*ferryv1.Job, error) {
 	err := c.atLeader(ctx, func(ctx context.Context, answering func()) error {
 		return f.watch(ctx, c.direct, id, answering)
 	})
@@ -99,6 +107,7 @@ type follower struct {
 	job      *ferryv1.Job
 	places   map[string]int // in job.Moves, by VM
 	progress func(*ferryv1.Job)
+	until    func(*ferryv1.Job) bool
 }
 
 func (f *follower) watch(ctx context.Context, api ferryv1.FerryServiceClient, id string, answering func()) error {
@@ -110,7 +119,7 @@ func (f *follower) watch(ctx context.Context, api ferryv1.FerryServiceClient, id
 	for apply := f.replace; stream.Receive(); apply = f.merge {
 		answering()
 		apply(stream.Msg().Job)
-		if f.job.Over() {
+		if f.until(f.job) {
 			return nil
 		}
 	}

@@ -71,7 +71,7 @@ func (c *console) checkNotDraining(ctx context.Context, hosts []*ferryv1.Host) e
 	list, err := c.ListJobs(ctx, &ferryv1.ListJobsRequest{})
 	for _, job := range list.GetJobs() {
 		drain := job.Order.Drain
-		if !job.Over() && drain != "" && slices.ContainsFunc(hosts, func(h *ferryv1.Host) bool { return h.Name == drain || h.Rack == drain }) {
+		if !job.Over() && drain != "" && !job.Order.Prepare && slices.ContainsFunc(hosts, func(h *ferryv1.Host) bool { return h.Name == drain || h.Rack == drain }) {
 			return exitError{exitRefused, fmt.Errorf("refused: %s stays cordoned while job %s drains it\n  try: ferry cancel %[2]s", drain, job.Order.Id)}
 		}
 	}

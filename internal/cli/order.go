@@ -79,6 +79,9 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 	if !c.json {
 		show.Outcome(c.out, job)
 	}
+	if job.Order.At != nil && job.Outcome != ferryv1.Planned && job.Outcome != ferryv1.Refused {
+		return c.followScheduledDrain(ctx, job)
+	}
 	result := jobResult{job: job}
 	if job.Outcome == ferryv1.Drained {
 		if result.powerOff, err = c.checkPowerOff(ctx, job.Order.Drain, confirmTimeout); err != nil {
@@ -95,7 +98,7 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 		return errors.New("a VM's memory was corrupted during its move; see \"The memory check failed\" in the runbook")
 	}
 	switch job.Outcome {
-	case ferryv1.Drained, ferryv1.Committed, ferryv1.Planned:
+	case ferryv1.Drained, ferryv1.Committed, ferryv1.Planned, ferryv1.Prepared, ferryv1.TakenOver:
 		if next := job.Next(); next != nil {
 			return c.run(ctx, next)
 		}
@@ -104,6 +107,17 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 		return exitError{code: exitRefused}
 	}
 	return exitError{code: exitFailed}
+}
+
+// followScheduledDrain goes on from a preparation with --at to its drain, whose outcome is the command's.
+func (c *console) followScheduledDrain(ctx context.Context, preparation *ferryv1.Job) error {
+	if drain := preparation.Next(); drain != nil {
+		return c.run(ctx, drain)
+	}
+	if err := c.print(apiJSON{preparation}, func(io.Writer) {}); err != nil {
+		return err
+	}
+	return fmt.Errorf("job %s has not begun the drain of %s, and will not\n  try: ferry history, to see whether another job has; or ferry drain %[2]s", preparation.Order.Id, preparation.Order.Drain)
 }
 
 // A jobResult is a job that has ended and, after a drain, the answer to what

@@ -88,13 +88,15 @@ func cancelCommand() *cobra.Command {
 		Short: "Stop a drain or move; every VM keeps running",
 		Long: `Cancel aborts the moves that are still copying, and waits for the job to end. VMs that
 have already moved stay on their new hosts, and a drained rack stays cordoned. Run
-"ferry undrain" to remove the cordon, and add --return to bring the VMs back.` + namingJobs,
+"ferry undrain" to remove the cordon, and add --return to bring the VMs back.
+
+Cancelling a preparation frees its copies, and calls off a drain that --at has scheduled.` + namingJobs,
 	}
 	return onJob(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		if _, err := c.SteerJob(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Cancel: true}); err != nil {
 			return err
 		}
-		job, err := c.Attach(ctx, job.Order.Id, nil)
+		job, err := c.AwaitEnd(ctx, job.Order.Id)
 		if err != nil {
 			return err
 		}
@@ -112,7 +114,7 @@ func (c *console) steer(ctx context.Context, change *ferryv1.SteerJobRequest, do
 		return fmt.Errorf("job %s has already ended, with the outcome %s\n  try: ferry explain %[1]s", job.Order.Id, job.Outcome)
 	}
 	return c.print(apiJSON{job}, func(w io.Writer) {
-		fmt.Fprintf(w, "%s: %s (job %s), with %d of %d VMs moved\n", done, show.Subject(job.Order), job.Order.Id, job.Progress.GetMoved(), job.Progress.GetVms())
+		fmt.Fprintf(w, "%s: %s (job %s), with %s\n", done, show.Subject(job.Order), job.Order.Id, show.Tally(job))
 	})
 }
 

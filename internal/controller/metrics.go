@@ -77,7 +77,9 @@ func measureJobs(emit emitter, jobs []*ferryv1.Job) {
 			continue
 		}
 		emit(doneGauge, job.Progress.Done, job.Order.Id)
-		emit(slackGauge, (time.Until(job.Due.AsTime()) - job.Progress.Left.AsDuration()).Seconds(), job.Order.Id)
+		if job.Outcome != ferryv1.Prepared { // or it has met its deadline, and only keeps its copies fresh
+			emit(slackGauge, (time.Until(job.Due.AsTime()) - job.Progress.Left.AsDuration()).Seconds(), job.Order.Id)
+		}
 		emit(pausedGauge, truth(job.Paused), job.Order.Id)
 	}
 	for outcome, at := range ended {

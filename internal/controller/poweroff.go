@@ -135,7 +135,7 @@ func copyBlocker(target, host string, held *agentv1.Copy, vm fleet.VM, incarnati
 	case gate == fleet.Released:
 		return blocker("the move of %s from %s is not yet recorded in the store", "wait a few seconds, and check again")
 	case gate == fleet.Staged:
-		return blocker("%s is moving to %s", "ferry drain "+target)
+		return blocker("%s is being copied to %s, for a move or for a prepared drain", "ferry drain "+target)
 	}
 	return blocker("%s runs on %s", "ferry drain "+target)
 }

@@ -180,6 +180,9 @@ func (c *Controller) reassert(ctx context.Context, vm, hostName string) error {
 	if err != nil {
 		return err
 	}
+	if t, err := c.leading(); err == nil {
+		defer t.jobs.Unprepare(ctx, vm, "the VM's route is being repaired")()
+	}
 	ctx, cancel := context.WithTimeout(ctx, reassertTimeout)
 	defer cancel()
 	_, err = agent.Reassert(ctx, connect.NewRequest(&agentv1.ReassertRequest{Vm: vm}))

@@ -67,7 +67,7 @@ func (c *Controller) vmsNamed(names []string) ([]fleet.VM, error) {
 
 // DeleteVMs destroys VMs for good.
 func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsRequest) (*ferryv1.DeleteVMsResponse, error) {
-	ctx, _, err := c.begin(ctx)
+	ctx, t, err := c.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,10 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 		if vm, known := c.fleet.VM(name); known {
 			addresses.Add(vm)
 		}
-		deletes.Go(func() error { return c.delete(ctx, name) })
+		deletes.Go(func() error {
+			defer t.jobs.Unprepare(ctx, name, "the VM is being deleted")()
+			return c.delete(ctx, name)
+		})
 	}
 	err = deletes.Wait()
 	c.raiseSurvivors(ctx, &addresses)
@@ -123,7 +126,7 @@ func (c *Controller) stop(ctx context.Context, vm fleet.VM) error {
 
 // SetPolicy changes VMs' policies, one by one.
 func (c *Controller) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyRequest) (*ferryv1.SetPolicyResponse, error) {
-	ctx, _, err := c.begin(ctx)
+	ctx, t, err := c.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -136,6 +139,13 @@ func (c *Controller) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyReques
 	}
 	response := &ferryv1.SetPolicyResponse{}
 	for _, vm := range vms {
+		if _, err := req.Policy.Apply(vm.Policy); err != nil { // before a prepared copy is thrown away for it
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		defer t.jobs.Unprepare(ctx, vm.Name, "the VM's policy is being changed")()
+		if latest, exists := c.fleet.VM(vm.Name); exists {
+			vm = latest
+		}
 		if vm, err = c.setPolicy(ctx, ledger.Entry{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()}, req.Policy); err != nil {
 			return nil, err
 		}

@@ -51,7 +51,17 @@ type Order struct {
 	// For a drain: more racks or hosts, which get no VMs meanwhile. Once it is
 	// drained, a like job with the id ID-then1 begins for the first of them, and
 	// so on.
-	Then          []string `protobuf:"bytes,10,rep,name=then,proto3" json:"then,omitempty"`
+	Then []string `protobuf:"bytes,10,rep,name=then,proto3" json:"then,omitempty"`
+	// For a drain: only copy the VMs' memory ahead, and keep the copies fresh for a
+	// later drain of the same place. Nothing is cordoned, paused or moved. The
+	// deadline is for the first pass, and is 12 hours if left out.
+	Prepare bool `protobuf:"varint,11,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	// For a preparation: when to begin its drain, as a job with the id ID-drain. The
+	// copies must then be ready by this time, and the deadline is the drain's.
+	At *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=at,proto3" json:"at,omitempty"`
+	// For a preparation: how long its copies are kept beyond the time by which they
+	// must be ready. Left out: 24 hours.
+	Keep          *durationpb.Duration `protobuf:"bytes,13,opt,name=keep,proto3" json:"keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +166,27 @@ func (x *Order) GetThen() []string {
 	return nil
 }
 
+func (x *Order) GetPrepare() bool {
+	if x != nil {
+		return x.Prepare
+	}
+	return false
+}
+
+func (x *Order) GetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Order) GetKeep() *durationpb.Duration {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
+}
+
 // A Job is an order, and what has come of it.
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -168,6 +199,10 @@ type Job struct {
 	// `refused` (nothing was changed), `aborted` (started, and every VM runs
 	// where it was), `partial` (some moved), `in-doubt` or `lost` (none moved, and
 	// a VM is so), or `planned` (a dry run that would go ahead).
+	//
+	// A preparation has an outcome before it ends: `prepared`, or `partial` if some VM
+	// has no copy at the deadline. It ends `taken-over` by a later job, `cancelled`
+	// or `expired`.
 	Outcome string `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The first plan, which is what was promised. Left out while planning.
 	Plan     *Plan     `protobuf:"bytes,6,opt,name=plan,proto3" json:"plan,omitempty"`
@@ -186,7 +221,11 @@ type Job struct {
 	Bandwidth float64                `protobuf:"fixed64,13,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"`
 	// Why a drain that has no VM left to move is not `drained`: its place may hold
 	// others. It waits until its deadline, and then ends `partial`.
-	Holdup        *Blocker `protobuf:"bytes,14,opt,name=holdup,proto3" json:"holdup,omitempty"`
+	Holdup *Blocker `protobuf:"bytes,14,opt,name=holdup,proto3" json:"holdup,omitempty"`
+	// Only for an order with `prepare`.
+	Preparation *Preparation `protobuf:"bytes,15,opt,name=preparation,proto3" json:"preparation,omitempty"`
+	// What preparations had done for this job, if it took over their copies.
+	CopiedAhead   *CopiedAhead `protobuf:"bytes,16,opt,name=copied_ahead,json=copiedAhead,proto3" json:"copied_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +358,217 @@ func (x *Job) GetHoldup() *Blocker {
 	return nil
 }
 
+func (x *Job) GetPreparation() *Preparation {
+	if x != nil {
+		return x.Preparation
+	}
+	return nil
+}
+
+func (x *Job) GetCopiedAhead() *CopiedAhead {
+	if x != nil {
+		return x.CopiedAhead
+	}
+	return nil
+}
+
+// A Preparation is the state of a job that copies ahead of a drain.
+type Preparation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The job has not ended, whatever its outcome says: it holds copies, or room for them.
+	Holding bool `protobuf:"varint,1,opt,name=holding,proto3" json:"holding,omitempty"`
+	// When copying begins. For an order with `at`, that may be long after the job's start.
+	Begins *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=begins,proto3" json:"begins,omitempty"`
+	// When every VM first had a copy.
+	Ready *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	// When the job first had an outcome.
+	Answered *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=answered,proto3" json:"answered,omitempty"`
+	// When the copies are freed, unless a drain has taken them over.
+	Expires *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
+	// How many VMs have a copy now, or had one when the job ended.
+	Copies int32 `protobuf:"varint,6,opt,name=copies,proto3" json:"copies,omitempty"`
+	// What a drain would take and send, if it began now and had the links to itself.
+	DrainEstimate *durationpb.Duration `protobuf:"bytes,7,opt,name=drain_estimate,json=drainEstimate,proto3" json:"drain_estimate,omitempty"`
+	DrainBytes    int64                `protobuf:"varint,8,opt,name=drain_bytes,json=drainBytes,proto3" json:"drain_bytes,omitempty"`
+	// The part of progress.sent that went into copies which other jobs took over.
+	PassedOn      int64 `protobuf:"varint,9,opt,name=passed_on,json=passedOn,proto3" json:"passed_on,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Preparation) Reset() {
+	*x = Preparation{}
+	mi := &file_api_ferry_v1_job_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Preparation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Preparation) ProtoMessage() {}
+
+func (x *Preparation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_job_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Preparation.ProtoReflect.Descriptor instead.
+func (*Preparation) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Preparation) GetHolding() bool {
+	if x != nil {
+		return x.Holding
+	}
+	return false
+}
+
+func (x *Preparation) GetBegins() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Begins
+	}
+	return nil
+}
+
+func (x *Preparation) GetReady() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Ready
+	}
+	return nil
+}
+
+func (x *Preparation) GetAnswered() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
+func (x *Preparation) GetExpires() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Expires
+	}
+	return nil
+}
+
+func (x *Preparation) GetCopies() int32 {
+	if x != nil {
+		return x.Copies
+	}
+	return 0
+}
+
+func (x *Preparation) GetDrainEstimate() *durationpb.Duration {
+	if x != nil {
+		return x.DrainEstimate
+	}
+	return nil
+}
+
+func (x *Preparation) GetDrainBytes() int64 {
+	if x != nil {
+		return x.DrainBytes
+	}
+	return 0
+}
+
+func (x *Preparation) GetPassedOn() int64 {
+	if x != nil {
+		return x.PassedOn
+	}
+	return 0
+}
+
+// CopiedAhead is the work that was done for a job before it began.
+type CopiedAhead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The preparation, or the latest one if there were several.
+	Job string `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// How long that took to make its copies, and how long it then kept them fresh.
+	CopiedFor    *durationpb.Duration `protobuf:"bytes,2,opt,name=copied_for,json=copiedFor,proto3" json:"copied_for,omitempty"`
+	RefreshedFor *durationpb.Duration `protobuf:"bytes,3,opt,name=refreshed_for,json=refreshedFor,proto3" json:"refreshed_for,omitempty"`
+	// The VMs whose copies were taken over, and all that had been sent for them.
+	Vms           int32 `protobuf:"varint,4,opt,name=vms,proto3" json:"vms,omitempty"`
+	Sent          int64 `protobuf:"varint,5,opt,name=sent,proto3" json:"sent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopiedAhead) Reset() {
+	*x = CopiedAhead{}
+	mi := &file_api_ferry_v1_job_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopiedAhead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopiedAhead) ProtoMessage() {}
+
+func (x *CopiedAhead) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_job_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopiedAhead.ProtoReflect.Descriptor instead.
+func (*CopiedAhead) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CopiedAhead) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *CopiedAhead) GetCopiedFor() *durationpb.Duration {
+	if x != nil {
+		return x.CopiedFor
+	}
+	return nil
+}
+
+func (x *CopiedAhead) GetRefreshedFor() *durationpb.Duration {
+	if x != nil {
+		return x.RefreshedFor
+	}
+	return nil
+}
+
+func (x *CopiedAhead) GetVms() int32 {
+	if x != nil {
+		return x.Vms
+	}
+	return 0
+}
+
+func (x *CopiedAhead) GetSent() int64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
 // An Intervention is an operator's change to a job under way.
 type Intervention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -332,7 +582,7 @@ type Intervention struct {
 
 func (x *Intervention) Reset() {
 	*x = Intervention{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[2]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +594,7 @@ func (x *Intervention) String() string {
 func (*Intervention) ProtoMessage() {}
 
 func (x *Intervention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[2]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +607,7 @@ func (x *Intervention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intervention.ProtoReflect.Descriptor instead.
 func (*Intervention) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{2}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Intervention) GetAt() *timestamppb.Timestamp {
@@ -394,7 +644,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[3]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +656,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[3]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +669,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{3}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Sample) GetAt() *durationpb.Duration {
@@ -447,15 +697,19 @@ type Plan struct {
 	Bottleneck     string  `protobuf:"bytes,3,opt,name=bottleneck,proto3" json:"bottleneck,omitempty"`
 	BottleneckRate float64 `protobuf:"fixed64,4,opt,name=bottleneck_rate,json=bottleneckRate,proto3" json:"bottleneck_rate,omitempty"`
 	// Expected on the wire, with pages that are sent again.
-	Bytes         int64      `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Blockers      []*Blocker `protobuf:"bytes,6,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	Bytes    int64      `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Blockers []*Blocker `protobuf:"bytes,6,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	// For a preparation: what its drain is expected to take and send, once every VM
+	// has a copy.
+	DrainEstimate *durationpb.Duration `protobuf:"bytes,7,opt,name=drain_estimate,json=drainEstimate,proto3" json:"drain_estimate,omitempty"`
+	DrainBytes    int64                `protobuf:"varint,8,opt,name=drain_bytes,json=drainBytes,proto3" json:"drain_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[4]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +721,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[4]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +734,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{4}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Plan) GetEstimate() *durationpb.Duration {
@@ -525,6 +779,20 @@ func (x *Plan) GetBlockers() []*Blocker {
 	return nil
 }
 
+func (x *Plan) GetDrainEstimate() *durationpb.Duration {
+	if x != nil {
+		return x.DrainEstimate
+	}
+	return nil
+}
+
+func (x *Plan) GetDrainBytes() int64 {
+	if x != nil {
+		return x.DrainBytes
+	}
+	return 0
+}
+
 // A Blocker is one reason to refuse, for one VM or host or for the whole job.
 type Blocker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -547,7 +815,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[5]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +827,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[5]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +840,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{5}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Blocker) GetKind() string {
@@ -630,7 +898,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[6]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +910,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[6]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +923,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{6}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetVms() int32 {
@@ -717,7 +985,7 @@ type Move struct {
 	To     string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	Memory int64  `protobuf:"varint,4,opt,name=memory,proto3" json:"memory,omitempty"`
 	// `queued` or `copying`, and in the end `committed`, `refused`, `aborted`,
-	// `in-doubt` or `lost`.
+	// `in-doubt` or `lost`. In a preparation also `prepared`, and in the end `taken-over`.
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// Why it did not commit.
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -742,7 +1010,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[7]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +1022,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[7]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +1035,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{7}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Move) GetVm() string {
@@ -893,7 +1161,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[8]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1173,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[8]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1186,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{8}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Forecast) GetWriteRate() float64 {
@@ -977,8 +1245,9 @@ type Attempt struct {
 	Took     *durationpb.Duration   `protobuf:"bytes,8,opt,name=took,proto3" json:"took,omitempty"`
 	// Of `took`, for its turn on the links.
 	Waited *durationpb.Duration `protobuf:"bytes,9,opt,name=waited,proto3" json:"waited,omitempty"`
-	Sent   int64                `protobuf:"varint,10,opt,name=sent,proto3" json:"sent,omitempty"`
-	Rounds []*Round             `protobuf:"bytes,11,rep,name=rounds,proto3" json:"rounds,omitempty"`
+	// For this job. What an earlier job sent for the same attempt is in its own report.
+	Sent   int64    `protobuf:"varint,10,opt,name=sent,proto3" json:"sent,omitempty"`
+	Rounds []*Round `protobuf:"bytes,11,rep,name=rounds,proto3" json:"rounds,omitempty"`
 	// The last pause, and how many there were: one that runs late is called off.
 	Pause  *Pause `protobuf:"bytes,12,opt,name=pause,proto3" json:"pause,omitempty"`
 	Pauses int32  `protobuf:"varint,13,opt,name=pauses,proto3" json:"pauses,omitempty"`
@@ -994,7 +1263,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1275,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1288,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{9}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Attempt) GetId() string {
@@ -1145,7 +1414,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[10]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1426,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[10]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1439,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{10}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Round) GetSent() int64 {
@@ -1206,7 +1475,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[11]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1487,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[11]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1500,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{11}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pause) GetStop() *durationpb.Duration {
@@ -1273,7 +1542,7 @@ var File_api_ferry_v1_job_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8a\x02\n" +
+	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xff\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x12\n" +
@@ -1285,7 +1554,10 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\tbandwidth\x18\b \x01(\x01R\tbandwidth\x12\x1b\n" +
 	"\treturn_to\x18\t \x01(\tR\breturnTo\x12\x12\n" +
 	"\x04then\x18\n" +
-	" \x03(\tR\x04then\"\xb5\x04\n" +
+	" \x03(\tR\x04then\x12\x18\n" +
+	"\aprepare\x18\v \x01(\bR\aprepare\x12*\n" +
+	"\x02at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12-\n" +
+	"\x04keep\x18\r \x01(\v2\x19.google.protobuf.DurationR\x04keep\"\xa8\x05\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -1301,14 +1573,34 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\asamples\x18\v \x03(\v2\x10.ferry.v1.SampleR\asamples\x12,\n" +
 	"\x03due\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x03due\x12\x1c\n" +
 	"\tbandwidth\x18\r \x01(\x01R\tbandwidth\x12)\n" +
-	"\x06holdup\x18\x0e \x01(\v2\x11.ferry.v1.BlockerR\x06holdup\"b\n" +
+	"\x06holdup\x18\x0e \x01(\v2\x11.ferry.v1.BlockerR\x06holdup\x127\n" +
+	"\vpreparation\x18\x0f \x01(\v2\x15.ferry.v1.PreparationR\vpreparation\x128\n" +
+	"\fcopied_ahead\x18\x10 \x01(\v2\x15.ferry.v1.CopiedAheadR\vcopiedAhead\"\x93\x03\n" +
+	"\vPreparation\x12\x18\n" +
+	"\aholding\x18\x01 \x01(\bR\aholding\x122\n" +
+	"\x06begins\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x06begins\x120\n" +
+	"\x05ready\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05ready\x126\n" +
+	"\banswered\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\banswered\x124\n" +
+	"\aexpires\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x16\n" +
+	"\x06copies\x18\x06 \x01(\x05R\x06copies\x12@\n" +
+	"\x0edrain_estimate\x18\a \x01(\v2\x19.google.protobuf.DurationR\rdrainEstimate\x12\x1f\n" +
+	"\vdrain_bytes\x18\b \x01(\x03R\n" +
+	"drainBytes\x12\x1b\n" +
+	"\tpassed_on\x18\t \x01(\x03R\bpassedOn\"\xbf\x01\n" +
+	"\vCopiedAhead\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\x128\n" +
+	"\n" +
+	"copied_for\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tcopiedFor\x12>\n" +
+	"\rrefreshed_for\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\frefreshedFor\x12\x10\n" +
+	"\x03vms\x18\x04 \x01(\x05R\x03vms\x12\x12\n" +
+	"\x04sent\x18\x05 \x01(\x03R\x04sent\"b\n" +
 	"\fIntervention\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
 	"\x04what\x18\x03 \x01(\tR\x04what\"M\n" +
 	"\x06Sample\x12)\n" +
 	"\x02at\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x02at\x12\x18\n" +
-	"\acarried\x18\x02 \x01(\x03R\acarried\"\x85\x02\n" +
+	"\acarried\x18\x02 \x01(\x03R\acarried\"\xe8\x02\n" +
 	"\x04Plan\x125\n" +
 	"\bestimate\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bestimate\x128\n" +
 	"\n" +
@@ -1318,7 +1610,10 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"bottleneck\x12'\n" +
 	"\x0fbottleneck_rate\x18\x04 \x01(\x01R\x0ebottleneckRate\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12-\n" +
-	"\bblockers\x18\x06 \x03(\v2\x11.ferry.v1.BlockerR\bblockers\"{\n" +
+	"\bblockers\x18\x06 \x03(\v2\x11.ferry.v1.BlockerR\bblockers\x12@\n" +
+	"\x0edrain_estimate\x18\a \x01(\v2\x19.google.protobuf.DurationR\rdrainEstimate\x12\x1f\n" +
+	"\vdrain_bytes\x18\b \x01(\x03R\n" +
+	"drainBytes\"{\n" +
 	"\aBlocker\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
@@ -1398,63 +1693,77 @@ func file_api_ferry_v1_job_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_job_proto_rawDescData
 }
 
-var file_api_ferry_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_ferry_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_ferry_v1_job_proto_goTypes = []any{
 	(*Order)(nil),                 // 0: ferry.v1.Order
 	(*Job)(nil),                   // 1: ferry.v1.Job
-	(*Intervention)(nil),          // 2: ferry.v1.Intervention
-	(*Sample)(nil),                // 3: ferry.v1.Sample
-	(*Plan)(nil),                  // 4: ferry.v1.Plan
-	(*Blocker)(nil),               // 5: ferry.v1.Blocker
-	(*Progress)(nil),              // 6: ferry.v1.Progress
-	(*Move)(nil),                  // 7: ferry.v1.Move
-	(*Forecast)(nil),              // 8: ferry.v1.Forecast
-	(*Attempt)(nil),               // 9: ferry.v1.Attempt
-	(*Round)(nil),                 // 10: ferry.v1.Round
-	(*Pause)(nil),                 // 11: ferry.v1.Pause
-	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(*Policy)(nil),                // 14: ferry.v1.Policy
+	(*Preparation)(nil),           // 2: ferry.v1.Preparation
+	(*CopiedAhead)(nil),           // 3: ferry.v1.CopiedAhead
+	(*Intervention)(nil),          // 4: ferry.v1.Intervention
+	(*Sample)(nil),                // 5: ferry.v1.Sample
+	(*Plan)(nil),                  // 6: ferry.v1.Plan
+	(*Blocker)(nil),               // 7: ferry.v1.Blocker
+	(*Progress)(nil),              // 8: ferry.v1.Progress
+	(*Move)(nil),                  // 9: ferry.v1.Move
+	(*Forecast)(nil),              // 10: ferry.v1.Forecast
+	(*Attempt)(nil),               // 11: ferry.v1.Attempt
+	(*Round)(nil),                 // 12: ferry.v1.Round
+	(*Pause)(nil),                 // 13: ferry.v1.Pause
+	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*Policy)(nil),                // 16: ferry.v1.Policy
 }
 var file_api_ferry_v1_job_proto_depIdxs = []int32{
-	12, // 0: ferry.v1.Order.deadline:type_name -> google.protobuf.Duration
-	0,  // 1: ferry.v1.Job.order:type_name -> ferry.v1.Order
-	13, // 2: ferry.v1.Job.started:type_name -> google.protobuf.Timestamp
-	13, // 3: ferry.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	4,  // 4: ferry.v1.Job.plan:type_name -> ferry.v1.Plan
-	6,  // 5: ferry.v1.Job.progress:type_name -> ferry.v1.Progress
-	7,  // 6: ferry.v1.Job.moves:type_name -> ferry.v1.Move
-	2,  // 7: ferry.v1.Job.interventions:type_name -> ferry.v1.Intervention
-	3,  // 8: ferry.v1.Job.samples:type_name -> ferry.v1.Sample
-	13, // 9: ferry.v1.Job.due:type_name -> google.protobuf.Timestamp
-	5,  // 10: ferry.v1.Job.holdup:type_name -> ferry.v1.Blocker
-	13, // 11: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
-	12, // 12: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
-	12, // 13: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
-	12, // 14: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
-	5,  // 15: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
-	12, // 16: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
-	8,  // 17: ferry.v1.Move.forecast:type_name -> ferry.v1.Forecast
-	9,  // 18: ferry.v1.Move.attempts:type_name -> ferry.v1.Attempt
-	13, // 19: ferry.v1.Move.started:type_name -> google.protobuf.Timestamp
-	14, // 20: ferry.v1.Move.policy:type_name -> ferry.v1.Policy
-	12, // 21: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
-	12, // 22: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
-	13, // 23: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
-	12, // 24: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
-	12, // 25: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
-	10, // 26: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
-	11, // 27: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	12, // 28: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	12, // 29: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	12, // 30: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	12, // 31: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	12, // 32: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	14, // 0: ferry.v1.Order.deadline:type_name -> google.protobuf.Duration
+	15, // 1: ferry.v1.Order.at:type_name -> google.protobuf.Timestamp
+	14, // 2: ferry.v1.Order.keep:type_name -> google.protobuf.Duration
+	0,  // 3: ferry.v1.Job.order:type_name -> ferry.v1.Order
+	15, // 4: ferry.v1.Job.started:type_name -> google.protobuf.Timestamp
+	15, // 5: ferry.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	6,  // 6: ferry.v1.Job.plan:type_name -> ferry.v1.Plan
+	8,  // 7: ferry.v1.Job.progress:type_name -> ferry.v1.Progress
+	9,  // 8: ferry.v1.Job.moves:type_name -> ferry.v1.Move
+	4,  // 9: ferry.v1.Job.interventions:type_name -> ferry.v1.Intervention
+	5,  // 10: ferry.v1.Job.samples:type_name -> ferry.v1.Sample
+	15, // 11: ferry.v1.Job.due:type_name -> google.protobuf.Timestamp
+	7,  // 12: ferry.v1.Job.holdup:type_name -> ferry.v1.Blocker
+	2,  // 13: ferry.v1.Job.preparation:type_name -> ferry.v1.Preparation
+	3,  // 14: ferry.v1.Job.copied_ahead:type_name -> ferry.v1.CopiedAhead
+	15, // 15: ferry.v1.Preparation.begins:type_name -> google.protobuf.Timestamp
+	15, // 16: ferry.v1.Preparation.ready:type_name -> google.protobuf.Timestamp
+	15, // 17: ferry.v1.Preparation.answered:type_name -> google.protobuf.Timestamp
+	15, // 18: ferry.v1.Preparation.expires:type_name -> google.protobuf.Timestamp
+	14, // 19: ferry.v1.Preparation.drain_estimate:type_name -> google.protobuf.Duration
+	14, // 20: ferry.v1.CopiedAhead.copied_for:type_name -> google.protobuf.Duration
+	14, // 21: ferry.v1.CopiedAhead.refreshed_for:type_name -> google.protobuf.Duration
+	15, // 22: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
+	14, // 23: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
+	14, // 24: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
+	14, // 25: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
+	7,  // 26: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
+	14, // 27: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
+	14, // 28: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
+	10, // 29: ferry.v1.Move.forecast:type_name -> ferry.v1.Forecast
+	11, // 30: ferry.v1.Move.attempts:type_name -> ferry.v1.Attempt
+	15, // 31: ferry.v1.Move.started:type_name -> google.protobuf.Timestamp
+	16, // 32: ferry.v1.Move.policy:type_name -> ferry.v1.Policy
+	14, // 33: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
+	14, // 34: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
+	15, // 35: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
+	14, // 36: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
+	14, // 37: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
+	12, // 38: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
+	13, // 39: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
+	14, // 40: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	14, // 41: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	14, // 42: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	14, // 43: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	14, // 44: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }
@@ -1469,7 +1778,7 @@ func file_api_ferry_v1_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_job_proto_rawDesc), len(file_api_ferry_v1_job_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

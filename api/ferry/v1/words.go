@@ -1,6 +1,7 @@
 package ferryv1
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -23,7 +24,17 @@ const (
 	Planned   = "planned"
 )
 
-// The states of a Move that has not ended.
+// Prepared is the outcome of a preparation while it holds a copy of every VM, and the state
+// of each Move that has its copy.
+const Prepared = "prepared"
+
+// A preparation ends with one of these outcomes, or with Cancelled.
+const (
+	TakenOver = "taken-over"
+	Expired   = "expired"
+)
+
+// The states of a Move that has not ended, besides Prepared.
 const (
 	Queued  = "queued"
 	Copying = "copying"
@@ -56,6 +67,16 @@ const Cancelled = "cancelled"
 // DefaultDeadline is the deadline of an Order that states none.
 const DefaultDeadline = 20 * time.Minute
 
+// The defaults of an Order with Prepare.
+const (
+	DefaultPrepareDeadline = 12 * time.Hour
+	DefaultKeep            = 24 * time.Hour
+)
+
+// LateStart is how long after it was due a drain that another job has scheduled may still
+// begin. Nobody expects a rack to start emptying when the controllers return hours later.
+const LateStart = 5 * time.Minute
+
 // DefaultTenant is the tenant of a Spec that states none.
 const DefaultTenant = "default"
 
@@ -73,13 +94,30 @@ func (h *Host) State() string {
 	return "ready"
 }
 
-// Over reports whether the job has ended.
-func (j *Job) Over() bool { return j.GetOutcome() != "" }
+// TimeAllowed is how long an order that is given at that time has until its outcome is due.
+func (o *Order) TimeAllowed(given time.Time) time.Duration {
+	switch {
+	case o.GetAt() != nil:
+		return o.At.AsTime().Sub(given)
+	case o.GetPrepare():
+		return cmp.Or(o.Deadline.AsDuration(), DefaultPrepareDeadline)
+	}
+	return cmp.Or(o.GetDeadline().AsDuration(), DefaultDeadline)
+}
 
-// Next is the order that follows from the job's `then`, or nil if there is none
+// Over reports whether the job has ended.
+func (j *Job) Over() bool { return j.Answered() && !j.GetPreparation().GetHolding() }
+
+// Answered reports whether the job has an outcome. Only a preparation goes on after that.
+func (j *Job) Answered() bool { return j.GetOutcome() != "" }
+
+// Next is the order that follows from the job's `then` or `at`, or nil if there is none
 // or the job has not succeeded. The controller submits it; so may anyone else.
 func (j *Job) Next() *Order {
 	cancelled := slices.ContainsFunc(j.GetInterventions(), func(i *Intervention) bool { return i.What == Cancelled })
+	if j.GetOrder().GetAt() != nil && !cancelled {
+		return j.scheduledDrain()
+	}
 	if len(j.GetOrder().GetThen()) == 0 || cancelled || j.Outcome != Drained && j.Outcome != Planned {
 		return nil
 	}
@@ -91,8 +129,21 @@ func (j *Job) Next() *Order {
 	return next
 }
 
+// scheduledDrain is the drain of an order with `at`, once that time has come. The
+// preparation's cap is not the drain's.
+func (j *Job) scheduledDrain() *Order {
+	o, answered := j.Order, j.Preparation.GetAnswered()
+	if late := answered.AsTime().Sub(o.At.AsTime()); answered == nil || late > LateStart {
+		return nil
+	}
+	return &Order{Id: o.Id + "-drain", Drain: o.Drain, Deadline: o.Deadline, Partial: o.Partial}
+}
+
 // Over reports whether the move has ended, with no more attempts to come.
-func (m *Move) Over() bool { return m.GetState() != Queued && m.GetState() != Copying }
+func (m *Move) Over() bool { return IsFinal(m.GetState()) }
+
+// IsFinal reports whether a Move in that state has ended.
+func IsFinal(state string) bool { return state != Queued && state != Copying && state != Prepared }
 
 // Damaged reports whether the VM moved, and then failed the whole-memory check.
 func (m *Move) Damaged() bool {

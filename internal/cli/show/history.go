@@ -15,10 +15,10 @@ import (
 // State is a job's outcome, or else what it is doing.
 func State(job *ferryv1.Job) string {
 	switch {
-	case job.Over():
-		return job.Outcome
 	case job.Paused:
 		return "paused"
+	case job.Answered():
+		return job.Outcome
 	case job.Plan != nil:
 		return "running"
 	}
@@ -69,10 +69,11 @@ func ExplainJob(w io.Writer, job *ferryv1.Job) {
 	if job.Plan != nil && job.Outcome != ferryv1.Refused {
 		fmt.Fprintln(w, "planned:", planLine(job))
 	}
-	if job.Over() {
+	if job.Answered() {
 		Outcome(w, job)
 	} else {
-		fmt.Fprintf(w, "%s: %d of %s moved so far\n", State(job), job.Progress.GetMoved(), Count(len(job.Moves), "VM"))
+		fmt.Fprintf(w, "%s: %s so far\n", State(job), Tally(job))
+		drainNow(w, job)
 	}
 	slowest := slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Move) bool { return len(m.Attempts) == 0 })
 	slices.SortStableFunc(slowest, func(a, b *ferryv1.Move) int { return cmp.Compare(attemptsTime(b), attemptsTime(a)) })

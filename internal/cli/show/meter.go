@@ -43,7 +43,7 @@ func NewMeter(w io.Writer) *Meter {
 
 // Update shows the job as it is now.
 func (m *Meter) Update(job *ferryv1.Job) {
-	if job.Over() || job.Plan == nil {
+	if job.Answered() || job.Plan == nil {
 		return
 	}
 	now := time.Now()
@@ -51,6 +51,7 @@ func (m *Meter) Update(job *ferryv1.Job) {
 		m.planned, m.logged = true, now
 		m.rate, m.sent, m.sentAt = job.Progress.GetRate(), job.Progress.GetSent(), now
 		fmt.Fprintf(m.w, "%s (job %s)\n", planLine(job), job.Order.GetId())
+		plannedDrain(m.w, job)
 	}
 	m.done = min(max(m.done, job.Progress.GetDone()), 1)
 	if sent, since := job.Progress.GetSent(), now.Sub(m.sentAt); since >= rateWindow {
@@ -97,6 +98,9 @@ func (m *Meter) status(job *ferryv1.Job, now time.Time) string {
 		ahead = job.Holdup.Reason
 	} else if held >= 0 && m.rate == 0 {
 		ahead = job.Moves[held].Vm + " is held up: " + job.Moves[held].Reason
+	}
+	if job.Order.GetPrepare() {
+		return preparationStatus(job, m.done, m.rate, ahead, now)
 	}
 	return fmt.Sprintf("%3d%%  %d/%d moved  %s  %s", int(100*m.done), p.GetMoved(), p.GetVms(), speed(m.rate), ahead)
 }

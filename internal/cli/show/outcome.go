@@ -20,6 +20,10 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 	case ferryv1.Planned:
 		dryRun(w, job)
 	default:
+		if job.Order.GetPrepare() {
+			preparationOutcome(w, job)
+			return
+		}
 		fmt.Fprintf(w, "%s: %s\n", job.Outcome, headline(job))
 		for _, m := range job.Moves {
 			if m.Damaged() {
@@ -27,6 +31,7 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 			}
 		}
 		costs(w, job)
+		copiedAhead(w, job)
 		leftBehind(w, job)
 		if job.Holdup != nil {
 			reasons(w, []*ferryv1.Blocker{job.Holdup})
@@ -44,6 +49,10 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 // Subject is what a job is about: "drain r0", "move db-0 to r1h0".
 func Subject(order *ferryv1.Order) string {
 	switch {
+	case order.GetAt() != nil:
+		return "prepare " + order.Drain + " and drain it at " + date(order.At)
+	case order.GetPrepare():
+		return "prepare " + order.Drain
 	case order.GetDrain() != "":
 		return "drain " + order.Drain
 	case order.GetReturnTo() != "":
@@ -224,6 +233,7 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 		}
 		t.Flush()
 	}
+	plannedDrain(w, job)
 	reasons(w, job.Plan.GetBlockers())
 	fmt.Fprintln(w, "  this was a dry run; nothing was changed")
 	cures(w, job.Plan.GetBlockers())

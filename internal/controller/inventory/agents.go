@@ -221,6 +221,16 @@ func (inv *Inventory) BootingOn(host string) (names []string) {
 	return names
 }
 
+// SetCopyingAhead says whether a move only copies ahead of a drain. Its VM does not count
+// as moving meanwhile, since nothing will come of the move until a later job says so.
+func (inv *Inventory) SetCopyingAhead(move string, ahead bool) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	if inv.ahead[move] = true; !ahead {
+		delete(inv.ahead, move)
+	}
+}
+
 // State says how a VM is, in the API's words.
 func (inv *Inventory) State(vm fleet.VM) string {
 	inv.mu.RLock()
@@ -242,7 +252,7 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.Disconnected
 	case inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.lacks(inv.hosts[vm.Move.To], vm)) && !inv.mayBeElsewhere(vm):
 		return ferryv1.Lost
-	case vm.Move.UnderWay():
+	case vm.Move.UnderWay() && !inv.ahead[vm.Move.ID]:
 		return ferryv1.Moving
 	case h.report.Silent() || vm.Incarnation != inv.incarnation || fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.GateUnknown:
 		return ferryv1.Unknown

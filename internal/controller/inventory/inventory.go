@@ -34,6 +34,7 @@ type Inventory struct {
 	incarnation string
 	vms         map[string]fleet.VM
 	underWay    map[string]bool // VMs whose move is open
+	ahead       map[string]bool // by id: the moves that only copy ahead of a drain
 	stale       map[string]bool // VMs that no host has vouched for under this incarnation
 	booting     map[string]int  // how many calls are starting each VM
 	hosts       map[string]*host
@@ -66,7 +67,7 @@ type host struct {
 func New(store *ledger.Client, dial Dial) *Inventory {
 	inv := &Inventory{
 		dial: dial, changed: make(chan struct{}, 1),
-		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, hosts: map[string]*host{},
+		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, ahead: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, hosts: map[string]*host{},
 	}
 	inv.mirror = store.Mirror(inv.apply)
 	return inv

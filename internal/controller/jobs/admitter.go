@@ -45,8 +45,10 @@ func (a *admitter) submit(ctx context.Context, req *ferryv1.SubmitJobRequest, us
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	j := job.New(order, user, time.Now())
-	// The deadline counts from when the order was given, and the client may have had to wait for a leader.
-	j.Due = j.Due.Add(-min(max(req.Waited.AsDuration(), 0), j.Due.Sub(j.Started)))
+	if order.At == nil {
+		// The deadline counts from when the order was given, and the client may have had to wait for a leader.
+		j.Due = j.Due.Add(-min(max(req.Waited.AsDuration(), 0), j.Due.Sub(j.Started)))
+	}
 	if order.DryRun {
 		if err := a.admit(j); err != nil {
 			return nil, err

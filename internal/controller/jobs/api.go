@@ -10,6 +10,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // Submit plans an order, and returns its job once that is running or has been refused. If
@@ -102,6 +103,18 @@ func (r *Runner) Steer(ctx context.Context, req *ferryv1.SteerJobRequest, user s
 		return steered, nil
 	}
 	return steered, r.await(ctx, durable)
+}
+
+// Unprepare frees the copy that a preparation has made of a VM, if there is one, and lets no
+// other be made until done is called. A VM's record can change only while it has no open move.
+func (r *Runner) Unprepare(ctx context.Context, vm, reason string) (done func()) {
+	ctx, cancel := context.WithTimeout(ctx, unprepareTimeout)
+	defer cancel()
+	r.state.update(func(s *state, _ time.Time) { s.running.Unprepare(vm, reason) })
+	for held := true; held; held = held && wait.For(ctx, tick/10) {
+		r.state.with(func(s *state, _ time.Time) { held = s.running.IsCopyingAhead(vm) })
+	}
+	return func() { r.state.update(func(s *state, _ time.Time) { s.running.PrepareAgain(vm) }) }
 }
 
 func (r *Runner) find(id string) (j *entry, err error) {

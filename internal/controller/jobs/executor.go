@@ -45,11 +45,15 @@ func (e *executor) execute(s *state, action reconcile.Action, now time.Time) {
 	case reconcile.AttachToMove:
 		slog.Info("attaching to a move", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID())
 		e.follow(a.Task, a.Attempt, attachRequest(a.Task.VM.Name, a.Attempt.ID))
+	case reconcile.TakeOverMove:
+		e.followers[a.Attempt].task = a.Task
+		e.fleet.SetCopyingAhead(a.Attempt.ID, a.Task.Parent.Ahead)
 	case reconcile.InstructSource:
 		wait.Wake(e.followers[a.Attempt].instruct)
 	case reconcile.MoveEnded:
 		e.followers[a.Attempt].stop()
 		delete(e.followers, a.Attempt)
+		e.fleet.SetCopyingAhead(a.Attempt.ID, false)
 		slog.Info("a move has ended", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID(), "outcome", a.Report.Outcome, "reason", a.Report.Reason)
 	case reconcile.FetchProfiles:
 		vms := vmNames(a.Tasks)
@@ -62,6 +66,9 @@ func (e *executor) execute(s *state, action reconcile.Action, now time.Time) {
 		e.startOnce("cordon", func() { e.cordon(a.Hosts) })
 	case reconcile.SaveTask:
 		e.records.saveTask(a.Task)
+	case reconcile.SaveJob:
+		e.records.saveJob(a.Job, now)
+		e.startNextDrain(s, a.Job, now)
 	case reconcile.JobEnded:
 		e.records.saveJob(a.Job, now)
 		close(s.known[a.Job.ID()].ended)
@@ -79,6 +86,7 @@ func (e *executor) follow(t *job.Task, a *attempt.Attempt, request *agentv1.Send
 	ctx, stop := context.WithCancel(e.term)
 	f := &follower{fleet: e.fleet, state: e.state, task: t, attempt: a, vm: request.Vm, instruct: make(chan struct{}, 1), stop: stop}
 	e.followers[a] = f
+	e.fleet.SetCopyingAhead(a.ID, t.Parent.Ahead)
 	e.work.Go(func() { f.receiveReports(ctx, request) })
 	e.work.Go(func() { f.sendInstructions(ctx) })
 }

@@ -25,7 +25,7 @@ import (
 func startRequest(a reconcile.StartMove, permit fleet.Permit) *agentv1.SendRequest {
 	return &agentv1.SendRequest{
 		Vm: a.Task.VM.Name, Move: a.Attempt.ID, To: a.Attempt.To, Permit: agentv1.PermitOf(permit), DeadlineNs: int64(a.TimeLeft),
-		PathRate: float64(a.PathRate), Share: shareMessage(a.Task.Share), Profile: agentv1.ProfileOf(a.Task.Profile()),
+		PathRate: float64(a.PathRate), Share: shareMessage(a.Task.Share, a.Task.Parent.Ahead), Profile: agentv1.ProfileOf(a.Task.Profile()),
 	}
 }
 
@@ -34,8 +34,19 @@ func attachRequest(vm, move string) *agentv1.SendRequest {
 	return &agentv1.SendRequest{Vm: vm, Move: move}
 }
 
-func shareMessage(s plan.Share) *agentv1.Share {
-	return &agentv1.Share{Rate: float64(s.Rate), Finish: s.Finish}
+func shareMessage(s plan.Share, ahead bool) *agentv1.Share {
+	return &agentv1.Share{Rate: float64(s.Rate), Finish: s.Finish, Ahead: ahead}
+}
+
+func grantRequest(vm, move string, in reconcile.Instructions) *agentv1.GrantRequest {
+	request := &agentv1.GrantRequest{
+		Vm: vm, Move: move, Share: shareMessage(in.Share, in.Ahead),
+		DeadlineNs: int64(max(time.Until(in.Cutoff), 1)), PathRate: float64(in.PathRate),
+	}
+	if in.Profile.Memory > 0 {
+		request.Profile = agentv1.ProfileOf(in.Profile)
+	}
+	return request
 }
 
 // A follower stays in touch with the source of one attempt. One goroutine receives the
@@ -96,8 +107,10 @@ func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*t
 	defer stream.Close()
 	attaching := request.To == ""
 	for first := true; stream.Receive(); first = false {
-		timeout.Reset(sourceTimeout)
 		message := stream.Msg()
+		if timeout.Reset(sourceTimeout); message.Prepared {
+			timeout.Reset(preparedSourceTimeout)
+		}
 		if trace.Phase(message.Phase) == trace.Ended {
 			report := &trace.Report{}
 			if err := json.Unmarshal(message.Report, report); err != nil {
@@ -138,7 +151,10 @@ func stageOf(p *agentv1.Progress) plan.Stage {
 }
 
 func progressOf(p *agentv1.Progress) attempt.Progress {
-	return attempt.Progress{Stage: stageOf(p), Round: p.Round, Sent: fleet.Bytes(p.Sent), Left: fleet.Bytes(p.Left), Rate: fleet.Rate(p.Rate), Resumed: p.Resumed}
+	return attempt.Progress{
+		Stage: stageOf(p), Round: p.Round, Sent: fleet.Bytes(p.Sent), Left: fleet.Bytes(p.Left), Rate: fleet.Rate(p.Rate), Resumed: p.Resumed,
+		Prepared: p.Prepared, SentAhead: fleet.Bytes(p.SentAhead),
+	}
 }
 
 // sendInstructions tells the source its share, or to abort, one call at a time. It repeats
@@ -172,7 +188,7 @@ func (f *follower) send(ctx context.Context, in reconcile.Instructions) error {
 	if in.CancelReason != "" {
 		_, err = agent.Cancel(ctx, connect.NewRequest(&agentv1.CancelRequest{Vm: f.vm, Move: f.attempt.ID, Reason: in.CancelReason}))
 	} else {
-		_, err = agent.Grant(ctx, connect.NewRequest(&agentv1.GrantRequest{Vm: f.vm, Move: f.attempt.ID, Share: shareMessage(in.Share)}))
+		_, err = agent.Grant(ctx, connect.NewRequest(grantRequest(f.vm, f.attempt.ID, in)))
 	}
 	return err
 }

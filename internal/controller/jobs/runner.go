@@ -133,12 +133,18 @@ func (r *Runner) forecast() {
 			forecast, asOf = s.running.Forecast(observe(r.fleet, s.running.Scope())), now
 		}
 	})
-	timeLeft := forecast.Simulate()
+	timeLeft, drains := forecast.Simulate(), forecast.Drains()
 	r.state.with(func(*state, time.Time) {
 		for j, left := range timeLeft {
-			j.Expected = asOf.Add(left)
+			j.Expect(left, asOf)
+		}
+		for j, drain := range drains {
+			j.Preparation.Drain = drain
 		}
 	})
+	if len(drains) > 0 {
+		wait.For(r.term, forecastRestFactor*time.Since(asOf)) // a preparation lasts for hours
+	}
 }
 
 // prune forgets the oldest jobs, and what was learnt too long ago to be of use.

@@ -12,6 +12,8 @@ const (
 	// sourceTimeout is how long a source may say nothing before contact counts as lost. A
 	// source reports ten times a second.
 	sourceTimeout = 1500 * time.Millisecond
+	// On a prepared move, a source reports only once a second.
+	preparedSourceTimeout = sourceTimeout + time.Second
 
 	// agentCallTimeout bounds a call for profiles, which an agent measures in a quarter of
 	// a second, and a call that asks whether a host can run a guest.
@@ -24,6 +26,13 @@ const (
 	// hostClaimsTimeout is how long a new leader waits for the hosts to say which VMs they
 	// run, after the store has been restored or wiped.
 	hostClaimsTimeout = 3 * time.Second
+
+	// unprepareTimeout is how long a change to a VM waits for its prepared copy to be freed. It
+	// leaves time for one call to the source to fail, and for the store to elect a leader.
+	unprepareTimeout = 5 * time.Second
+
+	// While a preparation runs, forecasting rests for this many times as long as it took.
+	forecastRestFactor = 4
 
 	repeatInstructionsInterval = time.Second            // to each source
 	surveyInterval             = 500 * time.Millisecond // while a drain's hosts are unaccounted for

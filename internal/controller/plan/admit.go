@@ -25,16 +25,18 @@ type Verdict struct {
 // Admit plans the moves of one new job beside those already booked. It sets the
 // destinations of both, and the ranks of their jobs: pass clones to ask what if.
 //
-// A new job never takes the room or the time that an earlier one was promised.
+// A new job never takes the room or the time that an earlier one was promised. A job that
+// copies ahead is promised neither, except against another such job.
 func Admit(f Fleet, booked, wanted []*Move) Verdict {
 	if len(wanted) == 0 {
 		return Verdict{}
 	}
 	job := wanted[0].Job
 	blockers, wanted := dropClosedPlaces(f, wanted)
+	requeueTooHot(f, wanted)
 	promised := map[*Move]bool{}
 	for _, m := range booked {
-		promised[m] = m.To != ""
+		promised[m] = m.To != "" && (mustFinish(m) || job.Ahead)
 	}
 	for _, b := range Place(f, slices.Concat(booked, wanted)) {
 		if b.Move.Job == job {
@@ -55,6 +57,17 @@ func Admit(f Fleet, booked, wanted []*Move) Verdict {
 	}
 	v.Blockers = blockers
 	return v
+}
+
+// requeueTooHot has moves that were taken over placed anew, if their paths are too slow for
+// how their VMs write now, or for the new job's cap.
+func requeueTooHot(f Fleet, wanted []*Move) {
+	n := newNetwork(f)
+	for _, m := range placed(wanted) {
+		if path := n.pathOf(m); !m.fitsAt(path.rate()) {
+			m.Requeue()
+		}
+	}
 }
 
 // blocksEarlierJob turns what would stop an earlier job's move into a blocker of the
@@ -94,9 +107,9 @@ func forecast(f Fleet, booked, wanted []*Move) (v Verdict) {
 	v.WireBound = wireBound(f, wanted)
 	n := newNetwork(f)
 	for _, m := range wanted {
-		path := n.pathOf(m)
-		path.add(m.Cost().Bytes())
-		v.Bytes += m.Cost().Bytes()
+		path, bytes := n.cappedPath(m), m.toSend(m.Cost())
+		path.add(bytes)
+		v.Bytes += bytes
 	}
 	busiest := slices.MaxFunc(n.links, func(a, b *link) int { return cmp.Compare(a.busyFor(0), b.busyFor(0)) })
 	if busiest.wire > 0 {
@@ -126,7 +139,7 @@ func Rank(f Fleet, moves []*Move) (takes map[*Job]time.Duration) {
 		for i, end := range Simulate(f, moves) {
 			job := moves[i].Job
 			takes[job] = max(takes[job], end)
-			onTime = onTime && (end <= job.Deadline || job.Paused)
+			onTime = onTime && (end <= job.Deadline || job.Paused || job.Ahead)
 		}
 		if onTime || len(jobs) == 1 {
 			break
@@ -148,7 +161,7 @@ func wireBound(f Fleet, moves []*Move) (bound time.Duration) {
 	n := newNetwork(f)
 	open := map[string]bool{} // racks with a host that takes VMs
 	for _, h := range f {
-		open[h.Rack] = open[h.Rack] || h.Open()
+		open[h.Rack] = open[h.Rack] || h.Open() && !(h.DrainPrepared && copiesAhead(moves[0]))
 	}
 	for _, m := range moves {
 		path := n.pathOf(m)
@@ -179,11 +192,15 @@ func lateBlocker(job *Job, v Verdict, shared bool) Blocker {
 	if shared {
 		detail += "; earlier jobs are using the links too"
 	}
+	cure := fmt.Sprintf("raise --deadline to %v, or add --partial to move what fits", suggestDeadline(v.Estimate))
+	if job.Ahead {
+		cure = fmt.Sprintf("allow %v, with --deadline or a later --at", suggestDeadline(v.Estimate))
+	}
 	return Blocker{
 		Kind:   Deadline,
 		Reason: fmt.Sprintf("the job would take about %v, and only %v is left until its deadline", round(v.Estimate), round(max(job.Deadline, 0))),
 		Detail: detail,
-		Cure:   fmt.Sprintf("raise --deadline to %v, or add --partial to move what fits", suggestDeadline(v.Estimate)),
+		Cure:   cure,
 	}
 }
 

@@ -59,7 +59,7 @@ func (m *Move) costAt(rate fleet.Rate) Cost {
 	if math.Abs(float64(m.costs.last.Path/rate)-1) < forecastTolerance {
 		return m.costs.last
 	}
-	c := Cost{Forecast: precopy.Estimate(m.profile, m.VM.Policy, rate), Path: rate, need: rate}
+	c := Cost{Forecast: precopy.Estimate(m.unsent(), m.VM.Policy, rate), Path: rate, need: rate}
 	if c.Fits && c.Slowdown == 0 {
 		least := sort.Search(len(needFractions), func(i int) bool { return m.doesAsWellAt(needFractions[i]*rate, c) })
 		if least < len(needFractions) {
@@ -73,6 +73,6 @@ func (m *Move) costAt(rate fleet.Rate) Cost {
 // doesAsWellAt reports whether the move would do about as well at rate as at best:
 // unthrottled, with few more bytes, and with a pause not much longer.
 func (m *Move) doesAsWellAt(rate fleet.Rate, best Cost) bool {
-	f := precopy.Estimate(m.profile, fleet.Policy{MaxSilence: m.VM.Policy.MaxSilence}, rate)
+	f := precopy.Estimate(m.unsent(), fleet.Policy{MaxSilence: m.VM.Policy.MaxSilence}, rate)
 	return f.Fits && float64(f.Cold+f.Hot) <= maxExtraBytes*float64(best.Bytes()) && f.Pause <= scale(best.Pause, maxLongerPause)
 }

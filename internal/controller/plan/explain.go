@@ -53,7 +53,7 @@ func noneOpen(m *Move, hosts []*node) Blocker {
 		switch {
 		case n.Down:
 			down++
-		case n.Cordoned:
+		case n.Cordoned || n.DrainPrepared && m.Job.Ahead:
 			cordoned++
 		case n.Silent:
 			silent++
@@ -89,7 +89,7 @@ func (p *placer) tooHot(m *Move, hosts []*node) Blocker {
 		best *link
 	)
 	for _, n := range hosts {
-		if path := p.path(p.node(m.From), n, p.limit(m.Job)); best == nil || path.rate() > best.rate {
+		if path := p.path(p.node(m.From), n, p.finishingLimit(m.Job)); best == nil || path.rate() > best.rate {
 			to, best = n, path.narrowest()
 		}
 	}

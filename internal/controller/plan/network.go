@@ -191,6 +191,15 @@ func (n *network) limit(job *Job) *link {
 	return n.limits[job]
 }
 
+// finishingLimit is the cap under which a job's moves will finish. Moves that copy ahead
+// are finished by another job.
+func (n *network) finishingLimit(job *Job) *link {
+	if job.Ahead {
+		return n.none
+	}
+	return n.limit(job)
+}
+
 func (n *network) path(from, to *node, limit *link) path {
 	if from.rack == to.rack {
 		return path{from.out, n.none, n.none, to.in, limit}
@@ -211,5 +220,12 @@ func Crosses(f Fleet, job *Job, bottleneck string) func(from, to string) bool {
 	}
 }
 
-// pathOf is the path of a move that has a destination.
-func (n *network) pathOf(m *Move) path { return n.path(n.node(m.From), n.node(m.To), n.limit(m.Job)) }
+// pathOf is the path on which a move that has a destination will finish.
+func (n *network) pathOf(m *Move) path {
+	return n.path(n.node(m.From), n.node(m.To), n.finishingLimit(m.Job))
+}
+
+// cappedPath is pathOf, but under the job's cap even if the move copies ahead.
+func (n *network) cappedPath(m *Move) path {
+	return n.path(n.node(m.From), n.node(m.To), n.limit(m.Job))
+}

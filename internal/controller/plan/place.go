@@ -11,7 +11,12 @@ import (
 // Place gives a destination to each queued move that lacks a good one, and
 // returns a blocker for each that no host will do for. Earlier jobs choose
 // first, and keep what they chose unless that leaves a later one without room.
+// Moves that copy ahead give up their room to any other that needs it.
 func Place(f Fleet, moves []*Move) []Blocker {
+	return evictCopies(f, moves, place(f, filter(moves, func(m *Move) bool { return !m.Evicted })))
+}
+
+func place(f Fleet, moves []*Move) []Blocker {
 	p := newPlacer(f)
 	open := p.keepPlaced(moves, true)
 	var left []*Move
@@ -135,11 +140,14 @@ func (p *placer) allows(m *Move, to *node) bool {
 
 // mayGoTo is Fleet.MayGoTo, but also wants the host to answer, unless the order names it.
 func (p *placer) mayGoTo(m *Move, to *node) bool {
+	if to.DrainPrepared && m.Job.Ahead {
+		return false
+	}
 	return to.Open() || to.Name == m.Within || !to.Silent && p.fleet.MayGoTo(m, to.Name)
 }
 
 func (p *placer) fastEnough(m *Move, to *node) bool {
-	path := p.path(p.node(m.From), to, p.limit(m.Job))
+	path := p.path(p.node(m.From), to, p.finishingLimit(m.Job))
 	return m.fitsAt(path.rate())
 }
 
@@ -156,7 +164,7 @@ func (p *placer) book(m *Move, to *node) {
 	to.book(&m.VM, 1)
 	path := p.pathOf(m)
 	path.add(m.toSend(m.costAt(path.rate())))
-	if m.Stage != Paused {
+	if m.Stage != Paused && !m.idle() {
 		to.addSender(p.node(m.From))
 	}
 	p.leaving = append(p.leaving, m)
@@ -174,8 +182,11 @@ func (p *placer) unbook(m *Move) {
 
 // toSend is what the move has yet to send, as far as can be told.
 func (m *Move) toSend(c Cost) fleet.Bytes {
-	if m.Stage == Paused {
+	switch {
+	case m.Stage == Paused || m.idle():
 		return 0
+	case m.Job.Ahead:
+		return max(c.Cold-m.Sent, 0)
 	}
 	return max(c.Bytes()-m.Sent, m.Left)
 }
@@ -191,7 +202,7 @@ func (p *placer) placeInWaves(moves []*Move) []*Move {
 		if len(moves) == 0 || len(p.leaving) == 0 {
 			return moves
 		}
-		for _, m := range p.leaving {
+		for _, m := range filter(p.leaving, mustFinish) {
 			p.node(m.From).book(&m.VM, -1)
 		}
 		p.leaving = nil
@@ -277,7 +288,7 @@ func (p *placer) balance(moves []*Move) (left []*Move) {
 // bestHost is the host at which the move adds least to the time of the whole plan.
 func (p *placer) bestHost(m *Move, sources int) (best *node) {
 	var (
-		from, limit = p.node(m.From), p.limit(m.Job)
+		from, limit = p.node(m.From), p.finishingLimit(m.Job)
 		bytes       = max(m.profile.NonZero, 1)
 		hosts       = p.candidates(m)
 		least       float64
@@ -305,6 +316,8 @@ func (p *placer) bestHost(m *Move, sources int) (best *node) {
 func (p *placer) penalty(from, to *node, busy float64, scarce bool) float64 {
 	d := fullHostPenalty*(1-float64(to.free)/float64(to.Memory)) + busyRackPenalty*to.rack.in.busyFor(0)/busy
 	switch {
+	case to.DrainPrepared:
+		d += movesAgainPenalty
 	case to.hasOtherSender(from):
 		d += sharedPenalty + to.in.busyFor(0)/busy
 	case to.sender == nil && scarce:

@@ -29,6 +29,10 @@ type Host struct {
 
 	In, Out fleet.Rate // tenants' traffic on its link, which moves cannot use
 	Silent  bool       // its agent does not answer
+
+	// DrainPrepared means that a drain of the host is being prepared. Nothing is copied ahead
+	// to it, and other moves go there only for want of a better host.
+	DrainPrepared bool
 }
 
 // Open reports whether the host takes VMs.
@@ -39,7 +43,7 @@ func (h *Host) Open() bool { return !h.Cordoned && !h.Down && !h.Silent }
 // drain then moves it on.
 func (f Fleet) MayGoTo(m *Move, host string) bool {
 	switch h := f[host]; {
-	case h == nil || h.Down:
+	case h == nil || h.Down || h.DrainPrepared && m.Job.Ahead:
 		return false
 	case !h.Cordoned || host == m.Within:
 		return true
@@ -68,6 +72,7 @@ type Job struct {
 	Rank     int           // a job of lower rank gets the links first; set by Rank
 	Limit    fleet.Rate    // the bandwidth cap on all its moves together; zero for none
 	Paused   bool          // no more of its moves begin to copy
+	Ahead    bool          // its moves only copy ahead of a drain: see ahead.go
 }
 
 // A Move is one VM that has to leave its host.
@@ -93,8 +98,15 @@ type Move struct {
 	Left    fleet.Bytes // unsent or dirty, once it has begun to copy
 	LagRate fleet.Rate  // the rate achieved, if that stays well below the share; otherwise zero
 
+	// Evicted is set by Place on a move that copies ahead, when another job needs its room.
+	// The move must be aborted.
+	Evicted bool
+
 	profile precopy.Profile
 	costs   costs
+
+	prepared bool        // see SetPrepared
+	stale    fleet.Bytes // of a prepared move: Left, as of its latest forecast
 
 	// wave is zero if To has room now. Otherwise moves of earlier waves have to
 	// leave To first.

@@ -13,10 +13,14 @@ import (
 // a wide uplink part empty. So a flow is first made sure of what it needs, and
 // then what is left goes to as few flows as can use it.
 func (s *schedule) share() {
-	var flows []*flow
+	var flows, ahead []*flow
 	for _, f := range s.flows {
 		switch {
 		case f.Stage == Paused:
+		case f.Job.Ahead:
+			if f.starts || f.Stage != Queued {
+				ahead = append(ahead, f)
+			}
 		case f.begun():
 			f.countCopy()
 			flows = append(flows, f)
@@ -41,6 +45,7 @@ func (s *schedule) share() {
 		s.shareAmong(flows[:n])
 		flows = flows[n:]
 	}
+	s.shareAhead(ahead)
 }
 
 // byClaim orders flows by their claim to what they need. A demanding flow comes
@@ -184,7 +189,7 @@ func (f *flow) topUp(more fleet.Rate) {
 		return
 	case offer >= f.need() && !f.demanding():
 		f.next.Finish = true
-	case f.Stage > Copying || f.copiesAtHosts() >= maxCopiesPerHost/2 || !f.staysClean(offer):
+	case f.Stage > Copying || f.prepared || f.copiesAtHosts() >= maxCopiesPerHost/2 || !f.staysClean(offer):
 		return // in the remaining case, the flow sends its cold pages and then waits
 	}
 

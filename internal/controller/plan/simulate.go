@@ -9,7 +9,7 @@ import (
 )
 
 // Simulate plays the schedule, and says how long from now each move will end.
-// One that never can, such as one of a paused job, ends at fleet.Forever.
+// One that copies ahead ends when it is prepared. One that never can, such as one of a paused job, ends at fleet.Forever.
 func Simulate(f Fleet, moves []*Move) []time.Duration {
 	clones := Clone(moves)
 	sim := newSimulation(f, clones)
@@ -41,10 +41,15 @@ func newSimulation(hosts Fleet, moves []*Move) *simulation {
 		n.Host = new(*n.Host)
 		n.Silent = false
 	}
-	for _, f := range sim.flows {
-		f.Held = false
-		if f.Stage != Queued {
+	for _, f := range slices.Clone(sim.flows) {
+		if f.Held = false; f.idle() || f.Evicted {
+			sim.ends[f.Move] = simulationStep
+			sim.remove(f)
+		} else if f.Stage != Queued {
 			sim.enter(f, f.Stage)
+		}
+		if f.Evicted {
+			f.to.book(&f.VM, -1)
 		}
 	}
 	return sim
@@ -146,6 +151,9 @@ func (s *simulation) advance(r *run, span time.Duration) {
 	switch {
 	case !done:
 	case r.Stage == Paused:
+		r.from.book(&r.VM, -1)
+		s.end(r)
+	case r.Job.Ahead && r.Stage >= Copying:
 		s.end(r)
 	case r.Stage == Copying && r.Share.Finish:
 		s.enter(r.flow, Converging)
@@ -164,7 +172,9 @@ func (s *simulation) enter(f *flow, stage Stage) {
 	case Staging:
 		r.wait = stagingTime
 	case Copying:
-		r.began, r.bytes = s.now, f.cost.Cold-f.Sent
+		if r.began, r.bytes = s.now, f.cost.Cold-f.Sent; f.prepared {
+			r.bytes += f.staleAfter(s.now) - f.stale
+		}
 	case Converging:
 		// A first pass that took longer than forecast has left more dirty.
 		decay := f.profile.Written(s.now-r.began) - f.profile.Written(f.rate.Time(f.cost.Cold))
@@ -176,7 +186,6 @@ func (s *simulation) enter(f *flow, stage Stage) {
 
 func (s *simulation) end(r *run) {
 	s.ends[r.Move] = s.now
-	r.from.book(&r.VM, -1)
 	s.active = slices.DeleteFunc(s.active, func(other *run) bool { return other == r })
 	s.remove(r.flow)
 }

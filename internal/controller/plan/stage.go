@@ -12,7 +12,7 @@ func (s *schedule) pickStarts() {
 		n.sender = nil
 	}
 	for _, f := range s.flows {
-		if f.Stage != Queued && f.Stage != Paused {
+		if f.Stage != Queued && f.Stage != Paused && !f.idle() {
 			f.to.addSender(f.from)
 		}
 	}
@@ -38,7 +38,7 @@ func (s *schedule) nextOf(q *sourceQueue) (next *flow) {
 		demanding bool
 	)
 	for _, f := range q.flows {
-		if f.starts || f.Stage != Queued && !f.begun() {
+		if f.starts || f.Stage != Queued && !f.begun() && !f.prepared {
 			count, bytes, demanding = count+1, bytes+f.cost.Bytes(), demanding || f.demanding()
 		}
 	}

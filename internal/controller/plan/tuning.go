@@ -77,6 +77,28 @@ const (
 	stagedWork = 200 * time.Millisecond
 )
 
+// Copying ahead.
+const (
+	// refreshFraction is the part of each link that is for keeping prepared copies fresh. It
+	// is spent for hours, so it has to be small beside what tenants may need.
+	refreshFraction = 0.1
+
+	// Even a copy that lacks nothing is refreshed as if it lacked this part of its memory.
+	minRefreshWeight = 1.0 / 64
+
+	// A share for refreshing is set this fraction below what it may be, and is left alone
+	// while it stays that near.
+	refreshSlack = 0.15
+
+	// A prepared move is forecast again when what it has left changes by this fraction.
+	staleTolerance = 0.1
+
+	// Before any copy exists, a copy is expected to lack what its VM writes in a period between
+	// these two. The least is about how long a source takes to trust that a page will stay clean.
+	minRefreshPeriod = 10 * time.Second
+	maxRefreshPeriod = 24 * time.Hour
+)
+
 // Choosing among destinations that would do equally well. A penalty is in units of the time
 // that the move would take with its path to itself.
 const (
@@ -84,6 +106,8 @@ const (
 	busyRackPenalty  = 0.2 // times how busy the rack's uplink is, beside the path's busiest link
 	sharedPenalty    = 0.6 // another source sends to the host too
 	unclaimedPenalty = 0.3 // no source sends to the host yet, and hosts are scarce
+
+	movesAgainPenalty = 1000 // a drain of the host is being prepared, so the VM would soon move again
 
 	// Hosts are scarce if there are fewer than this many for each source.
 	scarceHostsPerSource = 3

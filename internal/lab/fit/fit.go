@@ -86,20 +86,26 @@ func resident(g *scenario.Group) fleet.Bytes {
 }
 
 // doubled is the most memory that exists twice at one time. A source's copy is
-// freed as its move ends, so that is a few VMs and not all that move.
+// freed as its move ends, so that is a few VMs and not all that move,
+// unless they are copied ahead.
 func doubled(s *scenario.Scenario) fleet.Bytes {
-	var hosts, named []string
+	var hosts, named, prepared []string
 	for _, step := range s.Steps {
 		switch step.Verb {
+		case scenario.Prepare:
+			prepared = append(prepared, s.Fleet.Hosts(step.Subject)...)
 		case scenario.Drain:
 			hosts = append(hosts, s.Fleet.Hosts(step.Subject)...)
 		case scenario.Move, scenario.Bounce:
 			named = append(named, s.Members(step.Subject)...)
 		}
 	}
-	var all, largestOfEach fleet.Bytes
+	var all, largestOfEach, copiedAhead fleet.Bytes
 	largest := map[string]fleet.Bytes{}
 	for _, vm := range s.VMs() {
+		if slices.Contains(prepared, vm.Host) {
+			copiedAhead += resident(vm.Group)
+		}
 		if size := resident(vm.Group); slices.Contains(hosts, vm.Host) || slices.Contains(named, vm.Name) {
 			all += size
 			largest[vm.Host] = max(largest[vm.Host], size)
@@ -108,7 +114,7 @@ func doubled(s *scenario.Scenario) fleet.Bytes {
 	for _, size := range largest {
 		largestOfEach += size
 	}
-	return max(largestOfEach, all/4)
+	return max(largestOfEach, all/4, copiedAhead)
 }
 
 // AwaitRoom checks this machine, again for as long as memory is coming free: a

@@ -16,7 +16,7 @@ type step struct {
 	answer record.Step
 
 	vms   []*vm   // that it asks to move, and are not there already
-	moves []*move // of those VMs, begun during it
+	moves []*move // of those VMs, begun during it, or begun ahead of it and paused during it
 }
 
 func (c *checker) checkSteps() {
@@ -30,6 +30,7 @@ func (c *checker) checkSteps() {
 		s := c.gatherStep(planned, c.Steps[at])
 		c.checkExpectation(s)
 		c.checkAnswer(s)
+		c.checkPreparation(s)
 		c.checkDeadline(s)
 		c.report.Steps = append(c.report.Steps, c.measureStep(s))
 	}
@@ -41,7 +42,7 @@ func (c *checker) gatherStep(planned scenario.Step, answer record.Step) step {
 	for _, v := range c.vms {
 		asked := false
 		switch s.Verb {
-		case scenario.Drain:
+		case scenario.Prepare, scenario.Drain:
 			asked = inside(v.hostAt(s.from), s.Subject) && v.runningAt(s.from)
 		case scenario.Move:
 			asked = slices.Contains(members, v.Name) && !inside(v.hostAt(s.from), s.To)
@@ -53,7 +54,8 @@ func (c *checker) gatherStep(planned scenario.Step, answer record.Step) step {
 		}
 		s.vms = append(s.vms, v)
 		for _, m := range v.moves {
-			if m.copied() && s.holds(m.from) && (s.Verb != scenario.Drain || inside(m.From, s.Subject)) {
+			takenOver := s.Verb != scenario.Prepare && c.beganAhead(m) && s.holds(m.phases[trace.Paused])
+			if m.copied() && (s.holds(m.from) || takenOver) && (!s.hasPlace() || inside(m.From, s.Subject)) {
 				s.moves = append(s.moves, m)
 			}
 		}
@@ -64,8 +66,11 @@ func (c *checker) gatherStep(planned scenario.Step, answer record.Step) step {
 // inside reports whether a host is place, or is in the rack that place names.
 func inside(host, place string) bool { return host == place || scenario.RackOf(host) == place }
 
+// hasPlace reports whether the step concerns every VM of a rack or a host.
+func (s step) hasPlace() bool { return s.Verb == scenario.Drain || s.Verb == scenario.Prepare }
+
 func (s step) succeeded() bool {
-	return s.answer.Outcome == scenario.Drained || s.answer.Outcome == scenario.Committed
+	return s.answer.Outcome == scenario.Prepared || s.answer.Outcome == scenario.Drained || s.answer.Outcome == scenario.Committed
 }
 
 func (c *checker) checkExpectation(s step) {
@@ -95,8 +100,8 @@ func (c *checker) checkAnswer(s step) {
 				c.fail(Expect, "%s was said to be drained, with %s still on %s", s.Subject, v.Name, host)
 			}
 		}
-	case s.Verb == scenario.Drain && s.answer.Outcome == scenario.Refused:
-		if i := slices.IndexFunc(s.moves, func(m *move) bool { return !c.anotherStepMayMove(m.vm, s) }); i >= 0 {
+	case s.hasPlace() && s.answer.Outcome == scenario.Refused:
+		if i := slices.IndexFunc(s.moves, func(m *move) bool { return !c.anotherStepMayMove(m.vm, s) && !c.beganAhead(m) }); i >= 0 {
 			c.fail(Expect, "%s was said to be refused, and the move of %s had begun", s.Step, s.moves[i])
 		}
 	case s.Verb == scenario.Bounce && s.succeeded() && s.bounces() < s.Moves:
@@ -154,7 +159,7 @@ func (c *checker) checkMoveAnswer(s step, v *vm) {
 	switch {
 	case said == scenario.Committed && !moved:
 		c.fail(Expect, "%s was said to be committed, and %s was never handed over", s.Step, v.Name)
-	case said == scenario.Refused && slices.ContainsFunc(s.moves, func(m *move) bool { return m.vm == v }):
+	case said == scenario.Refused && slices.ContainsFunc(s.moves, func(m *move) bool { return m.vm == v && !c.beganAhead(m) }):
 		c.fail(Expect, "%s was said to be refused, and a move of %s had begun", s.Step, v.Name)
 	case said == scenario.Aborted && v.hostAt(s.to) != v.hostAt(s.from):
 		c.fail(Expect, "%s was said to be aborted, and %s ran on %s", s.Step, v.Name, v.hostAt(s.to))
@@ -164,7 +169,7 @@ func (c *checker) checkMoveAnswer(s step, v *vm) {
 // checkDeadline asks that a step which cannot make its deadline be refused or
 // given up, and not run over.
 func (c *checker) checkDeadline(s step) {
-	if s.Verb != scenario.Drain && s.Verb != scenario.Move && s.Verb != scenario.Bounce {
+	if !s.hasPlace() && s.Verb != scenario.Move && s.Verb != scenario.Bounce {
 		return
 	}
 	limit := s.Deadline
@@ -176,7 +181,7 @@ func (c *checker) checkDeadline(s step) {
 		return
 	}
 	for _, m := range s.moves {
-		if late := m.phases[trace.Paused] - s.from; m.granted && late > int64(s.Deadline) {
+		if late := m.phases[trace.Paused] - s.from; m.granted && s.Verb != scenario.Prepare && late > int64(s.Deadline) {
 			c.tooSlow(Deadline, "%s handed over %s after %s, and its deadline is %s", s.Step, m.vm.Name, millis(time.Duration(late)), s.Deadline)
 		}
 	}
@@ -196,7 +201,7 @@ func (c *checker) measureStep(s step) Step {
 	if bound > 0 && (s.succeeded() || s.answer.Outcome == scenario.Partial) {
 		measured.WireRatio = measured.Seconds / measured.WireBound
 	}
-	if limit := c.Scenario.Limits.WireRatio; limit > 0 && measured.WireRatio > limit {
+	if limit := c.Scenario.Limits.WireRatio; limit > 0 && measured.WireRatio > limit && s.Verb != scenario.Prepare {
 		c.tooSlow(Limits, "%s took %s, %.2f times its wire bound of %s, and wire_ratio is %g", s.Step, seconds(measured.Seconds), measured.WireRatio, seconds(measured.WireBound), limit)
 	}
 	return measured

@@ -38,11 +38,11 @@ func (c *checker) wireBound(s step) time.Duration {
 	loads := load{}
 	for _, v := range s.vms {
 		// A partial drain answers only for the VMs that it moved.
-		if s.answer.Outcome == scenario.Partial && v.hostAt(s.to) == v.hostAt(s.from) {
+		if s.Verb == scenario.Drain && s.answer.Outcome == scenario.Partial && v.hostAt(s.to) == v.hostAt(s.from) {
 			continue
 		}
 		leaving := ""
-		if s.Verb == scenario.Drain {
+		if s.hasPlace() {
 			leaving = s.Subject
 		}
 		loads.add(v, c.mustCross(v.hostAt(s.from), s.To, leaving))
@@ -94,8 +94,12 @@ func (c *checker) busiest(loads load) (longest time.Duration) {
 }
 
 // wireBytes is what left the hosts of a step's VMs while it ran, as their links
-// counted it: pages, headers, retries and tenants' replies alike.
+// counted it: pages, headers, retries and tenants' replies alike. A preparation
+// runs until its drain begins.
 func (c *checker) wireBytes(s step) (total fleet.Bytes) {
+	if s.Verb == scenario.Prepare && s.answer.Outcome != scenario.Refused {
+		s.span = c.heldDuring(s.answer)
+	}
 	sources := map[string]bool{}
 	for _, v := range s.vms {
 		sources[v.hostAt(s.from)] = true

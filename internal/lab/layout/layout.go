@@ -127,7 +127,7 @@ func placeControl(s *scenario.Scenario) string {
 	var arrivals, disturbed []string
 	for _, step := range s.Steps {
 		arrivals = append(append(arrivals, step.To), step.Via...)
-		if step.Verb == scenario.Drain || step.Verb == scenario.PowerOff {
+		if step.Verb == scenario.Prepare || step.Verb == scenario.Drain || step.Verb == scenario.PowerOff {
 			disturbed = append(disturbed, step.Subject)
 		}
 	}

@@ -112,7 +112,7 @@ func (s *Scenario) checkStep(step Step) error {
 		return fmt.Errorf("expect lists nothing; try %v", outcomes[step.Verb])
 	}
 	switch step.Verb {
-	case Drain, PowerOff, Undrain:
+	case Prepare, Drain, PowerOff, Undrain:
 		return s.checkPlaces(step.Subject)
 	case Move:
 		if step.To != "" {

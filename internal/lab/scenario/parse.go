@@ -148,6 +148,7 @@ func readTraffic(t *Traffic) reader {
 
 // outcomes is how each kind of step can be expected to end, the default first.
 var outcomes = map[Verb][]Outcome{
+	Prepare:  {Prepared, Refused, Any},
 	Drain:    {Drained, Refused, Partial, Any},
 	Move:     {Committed, Refused, Aborted, Any},
 	Bounce:   {Committed, Refused, Aborted, Any},
@@ -159,7 +160,7 @@ var outcomes = map[Verb][]Outcome{
 
 func readStep(s *Step) reader {
 	return func(_ string, n *yaml.Node) error {
-		verbs := []Verb{Drain, Move, Bounce, Wait, Recover, PowerOff, Undrain}
+		verbs := []Verb{Prepare, Drain, Move, Bounce, Wait, Recover, PowerOff, Undrain}
 		i := slices.IndexFunc(verbs, func(v Verb) bool { return lookup(n, string(v)) != nil })
 		if i < 0 {
 			return errorAt(n.Line, "a step needs one of the keys %v", verbs)
@@ -174,6 +175,8 @@ func readStep(s *Step) reader {
 		}
 		var required []string
 		switch verb {
+		case Prepare:
+			known["bandwidth"] = linkRate(&s.Bandwidth)
 		case Drain:
 			known["partial"] = flag(&s.Partial)
 		case Move:

@@ -71,6 +71,7 @@ type Traffic struct {
 type Verb string
 
 const (
+	Prepare  Verb = "prepare"
 	Drain    Verb = "drain"
 	Move     Verb = "move"
 	Bounce   Verb = "bounce"
@@ -84,6 +85,7 @@ const (
 type Outcome string
 
 const (
+	Prepared  Outcome = "prepared"
 	Drained   Outcome = "drained"
 	Partial   Outcome = "partial"
 	Committed Outcome = "committed"
@@ -104,14 +106,15 @@ type Step struct {
 	Timed bool          `json:"timed,omitzero"`
 	At    time.Duration `json:"at,omitzero"`
 
-	To       string        `json:"to,omitzero"`
-	Via      []string      `json:"via,omitzero"`
-	Moves    int           `json:"moves,omitzero"`
-	Wait     time.Duration `json:"wait,omitzero"`
-	Deadline time.Duration `json:"deadline,omitzero"` // from the step's start
-	Partial  bool          `json:"partial,omitzero"`
-	Expect   []Outcome     `json:"expect"`
-	Line     int           `json:"line"`
+	To        string        `json:"to,omitzero"`
+	Via       []string      `json:"via,omitzero"`
+	Moves     int           `json:"moves,omitzero"`
+	Wait      time.Duration `json:"wait,omitzero"`
+	Deadline  time.Duration `json:"deadline,omitzero"` // from the step's start
+	Partial   bool          `json:"partial,omitzero"`
+	Bandwidth fleet.Rate    `json:"bandwidth,omitzero"` // a cap on a Prepare
+	Expect    []Outcome     `json:"expect"`
+	Line      int           `json:"line"`
 }
 
 // Expects reports whether the file allows the step to end so.
@@ -223,6 +226,7 @@ func (s *Scenario) Scale(f float64) {
 	}
 	for i := range s.Steps {
 		step := &s.Steps[i]
+		rates = append(rates, &step.Bandwidth)
 		times = append(times, &step.At, &step.Wait, &step.Deadline)
 	}
 	for i := range s.Faults {

@@ -17,7 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// runJob plays a drain or a move.
+// runJob plays a preparation, a drain or a move.
 func (p Player) runJob(ctx context.Context, played *record.Step, step scenario.Step, order *ferryv1.Order) error {
 	order.Deadline = durationpb.New(step.Deadline)
 	job, err := p.Bed.API.Run(ctx, order, p.Bed.Progress.Meter())
@@ -31,7 +31,7 @@ func (p Player) runJob(ctx context.Context, played *record.Step, step scenario.S
 		played.Results = resultsOf(job)
 		played.Outcome = overallOutcome(played.Results)
 	}
-	if played.Outcome != scenario.Drained && played.Outcome != scenario.Committed {
+	if played.Outcome != scenario.Drained && played.Outcome != scenario.Committed && played.Outcome != scenario.Prepared {
 		played.Reason = describe(job)
 	}
 	return nil

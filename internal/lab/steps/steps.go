@@ -85,6 +85,8 @@ func (p Player) playOne(ctx context.Context, index int, step scenario.Step) {
 func (p Player) ask(ctx context.Context, played *record.Step, step scenario.Step) error {
 	vms := p.Bed.Scenario.Members(step.Subject)
 	switch step.Verb {
+	case scenario.Prepare:
+		return p.runJob(ctx, played, step, &ferryv1.Order{Drain: step.Subject, Prepare: true, Bandwidth: float64(step.Bandwidth)})
 	case scenario.Drain:
 		return p.runJob(ctx, played, step, &ferryv1.Order{Drain: step.Subject, Partial: step.Partial})
 	case scenario.Move:

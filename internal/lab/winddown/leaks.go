@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/layout"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/testbed"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -30,6 +31,10 @@ type snapshot struct {
 	// be no way to learn how a move ended.
 	storeUp      bool
 	controllerUp bool // and some controller can lead
+
+	// prepared means that the scenario has copied ahead. Only a controller can free those
+	// copies before they expire.
+	prepared bool
 }
 
 // hostContents is what is on one host.
@@ -61,6 +66,7 @@ func (r Run) takeSnapshot(ctx context.Context) (snapshot, error) {
 	s := snapshot{
 		records: r.Recorder.LedgerRecords(), hosts: map[string]hostContents{},
 		struck: r.Faults.StillStruck(), cutFromStore: r.Faults.CutFromStore(),
+		prepared: slices.ContainsFunc(r.Bed.Scenario.Steps, func(step scenario.Step) bool { return step.Verb == scenario.Prepare }),
 	}
 	unstruck := func(nodes []layout.Node) int {
 		return len(slices.DeleteFunc(layout.Names(nodes), func(name string) bool { return slices.Contains(s.struck, name) }))
@@ -92,8 +98,14 @@ func (r Run) takeSnapshot(ctx context.Context) (snapshot, error) {
 		return s, fmt.Errorf("no controller can list the jobs: %w", err)
 	}
 	for _, job := range jobs.Jobs {
-		if !job.Over() {
-			s.jobs = append(s.jobs, job.Order.GetId())
+		if job.Over() {
+			continue
+		}
+		s.jobs = append(s.jobs, job.Order.GetId())
+		if job.Order.GetPrepare() { // which no drain has used: cancelling it must free all that it holds
+			if _, err := r.Bed.API.SteerJob(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Cancel: true}); err != nil {
+				return s, fmt.Errorf("no controller can cancel the preparation of %s: %w", job.Order.Drain, err)
+			}
 		}
 	}
 	return s, nil
@@ -118,6 +130,10 @@ func readContents(ctx context.Context, host *testbed.Node) (contents hostContent
 // leaks lists what should have gone by now. A keeper holds its copy's memory
 // and its TAP, so a TAP too many is also memory that its agent has forgotten.
 func (s snapshot) leaks() (leaks []string) {
+	// The source of a prepared copy keeps it until a controller tells it otherwise.
+	keptPrepared := func(move fleet.Move) bool {
+		return s.prepared && move.UnderWay() && (!s.controllerUp || slices.Contains(s.struck, move.From))
+	}
 	alive, inDoubt := map[string]bool{}, map[string]bool{}
 	for _, host := range slices.Sorted(maps.Keys(s.hosts)) {
 		held := s.hosts[host]
@@ -127,7 +143,8 @@ func (s snapshot) leaks() (leaks []string) {
 		for _, c := range held.copies {
 			alive[c.Vm], inDoubt[c.Vm] = true, inDoubt[c.Vm] || c.InDoubt
 			cannotSettle := !s.storeUp || slices.Contains(s.cutFromStore, c.To) && s.records[c.Vm].Move.UnderWay()
-			if fleet.Gate(c.Gate) != fleet.Running && !c.InDoubt && !cannotSettle {
+			stillPrepared := fleet.Gate(c.Gate) == fleet.Staged && keptPrepared(s.records[c.Vm].Move)
+			if fleet.Gate(c.Gate) != fleet.Running && !c.InDoubt && !cannotSettle && !stillPrepared {
 				leaks = append(leaks, fmt.Sprintf("%s still holds a %s copy of %s", host, c.Gate, c.Vm))
 			}
 		}
@@ -136,7 +153,7 @@ func (s snapshot) leaks() (leaks []string) {
 		move := s.records[name].Move
 		// A VM that died in mid-move has nobody to close its record, and books nothing.
 		cannotEnd := !s.storeUp || !alive[name] || inDoubt[name] || slices.Contains(s.struck, move.From) || slices.Contains(s.struck, move.To)
-		if move.UnderWay() && !cannotEnd {
+		if move.UnderWay() && !cannotEnd && !keptPrepared(move) {
 			leaks = append(leaks, fmt.Sprintf("the ledger still has %s's move to %s as %s", name, move.To, move.State))
 		}
 	}

@@ -119,10 +119,14 @@ func (a *Admission) Apply(j *job.Job, t *Trial, now time.Time) {
 		Estimate: durationpb.New(j.Expected.Sub(j.Started)), WireBound: durationpb.New(t.WireBound),
 		Bottleneck: t.Bottleneck, BottleneckRate: float64(t.BottleneckRate), Bytes: int64(t.Bytes),
 	}
+	if j.Ahead {
+		j.PlanPreparation(t.drainNow, t.drainOncePrepared)
+	}
 	for _, task := range j.Tasks {
 		if task.To != "" {
 			task.RecordForecast()
 		}
+		task.Requeue() // the trial only supposed that it had taken over a prepared move
 	}
 	for _, b := range t.Blockers {
 		subject := ""

@@ -30,15 +30,18 @@ type Trial struct {
 	clones []*plan.Move // of booked, as they would be beside the new job
 
 	blockedBySilentHost bool
+
+	drainNow, drainOncePrepared plan.Drain // if the draft is a preparation
 }
 
 // NewTrial copies from the running jobs all that Plan needs, and changes none of them.
 func (a *Admission) NewTrial(v *job.View, running job.Bookings, now time.Time) *Trial {
 	t := &Trial{draft: a.draft, view: v, at: now}
-	a.draft.Deadline = a.draft.Cutoff().Sub(now)
+	a.draft.Deadline = a.draft.AnswerBy().Sub(now)
 
 	takenOver := map[string]bool{}
 	for _, task := range a.draft.Tasks {
+		task.Requeue()
 		task.To, task.Barred = "", task.Incompatible
 		vm := v.VMs[task.VM.Name]
 		if vm.Stale {
@@ -48,6 +51,9 @@ func (a *Admission) NewTrial(v *job.View, running job.Bookings, now time.Time) *
 			t.unmovable = append(t.unmovable, b)
 		} else if here := v.Fleet[vm.Host]; here != nil && !task.SatisfiedBy(here.Host) && !waitsItsTurn(task, v, running) {
 			task.From, t.wanted, takenOver[task.VM.Name] = here.Name, append(t.wanted, &task.Move), true
+			if earlier := running.Moving[task.VM.Name]; task.CanTakeOver(earlier, v) {
+				task.Move.TakeOver(&earlier.Move)
+			}
 		}
 	}
 	t.booked = slices.DeleteFunc(slices.Clone(running.Tasks), func(other *job.Task) bool { return takenOver[other.VM.Name] })
@@ -63,7 +69,7 @@ func findUnmovable(t *job.Task, vmState string) (b plan.Blocker, found bool) {
 		b.Kind, b.Reason, b.Cure = plan.Hypervisor, name+" is external: Ferry connects its network, but does not run it and cannot move it", "delete "+name+", and create it again on the other host"
 	case vmState == ferryv1.InDoubt:
 		b.Reason, b.Cure = name+" is in doubt: the destination of its last move vanished", "ferry recover "+name
-	case vmState == ferryv1.Lost && !t.Parent.IsDrain():
+	case vmState == ferryv1.Lost && !t.Parent.HasPlace():
 		b.Reason, b.Cure = fmt.Sprintf("%s is lost: %s holds no copy of it", name, t.From), "delete "+name+", and create it again"
 	}
 	return b, b.Reason != ""
@@ -74,7 +80,7 @@ func findUnmovable(t *job.Task, vmState string) (b plan.Blocker, found bool) {
 func waitsItsTurn(t *job.Task, v *job.View, running job.Bookings) bool {
 	ahead, moving := running.Next[t.VM.Name], running.Moving[t.VM.Name]
 	queuedBehind := ahead != nil && !t.Parent.Overtakes(ahead.Parent)
-	leftToFinish := moving != nil && (moving.Stage == plan.Paused || t.Parent.IsDrain() && moving.Sent > 0)
+	leftToFinish := moving != nil && !moving.Parent.Ahead && (moving.Stage == plan.Paused || t.Parent.IsDrain() && moving.Sent > 0)
 	if !queuedBehind && !leftToFinish {
 		return false
 	}
@@ -89,10 +95,13 @@ func (t *Trial) Plan() {
 	for _, m := range t.clones {
 		// A move to a host that the new job closes will be cancelled.
 		if m.Stage != plan.Paused && m.To != "" && !hosts.MayGoTo(m, m.To) {
-			m.Stage, m.Sent, m.Left = plan.Queued, 0, 0
+			m.Requeue()
 		}
 	}
 	t.Verdict = plan.Admit(hosts, t.clones, t.wanted)
+	if t.draft.Ahead {
+		t.drainNow, t.drainOncePrepared = plan.DrainNow(hosts, t.wanted), plan.DrainOncePrepared(hosts, t.wanted)
+	}
 	t.blockedBySilentHost = t.silentHostsWouldHelp()
 	t.Blockers = append(t.unmovable, t.Blockers...)
 

@@ -28,6 +28,9 @@ type Progress struct {
 	Left    fleet.Bytes // unsent or dirty
 	Rate    fleet.Rate  // lately achieved
 	Resumed bool        // the destination has told the source that the VM runs there
+
+	Prepared  bool        // the move's first pass was completed while it copied ahead
+	SentAhead fleet.Bytes // the part of Sent that was sent while it copied ahead
 }
 
 // An Attempt is one move of one VM, from one host to another.
@@ -35,6 +38,9 @@ type Attempt struct {
 	fleet.Move
 	Started  time.Time
 	Progress Progress // the latest, or zero if the source has not reported yet
+
+	// Inherited is what was sent before the attempt's present job took it over from a preparation.
+	Inherited fleet.Bytes
 
 	heard         bool      // the source has reported, so it knows the move
 	lastSentAt    time.Time // when the source last sent any pages
@@ -73,6 +79,9 @@ func (a *Attempt) RecordProgress(p Progress, now time.Time) (sentPages, instruct
 // contact was lost. The caller's view of the ledger must already include all that
 // the source wrote, or a move that succeeded could be taken for aborted.
 func (a *Attempt) RecordEnd(report *trace.Report, err error) { a.report, a.lostWith = report, err }
+
+// SentForJob is what has been sent since the attempt's present job has had it.
+func (a *Attempt) SentForJob() fleet.Bytes { return max(a.Progress.Sent-a.Inherited, 0) }
 
 // HasReport reports whether the source has said how the move ended.
 func (a *Attempt) HasReport() bool { return a.report != nil }

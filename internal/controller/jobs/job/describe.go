@@ -19,6 +19,10 @@ func (j *Job) Summary(now time.Time) *ferryv1.Job {
 		Order: j.Order, User: j.User, Started: timestamppb.New(j.Started), Due: timestamppb.New(j.Due),
 		Outcome: j.Outcome, Plan: j.Plan, Progress: j.progress(now), Holdup: j.Holdup,
 		Bandwidth: float64(j.Limit), Paused: j.Paused && j.Outcome == "", Interventions: slices.Clip(j.Interventions),
+		CopiedAhead: j.copiedAhead,
+	}
+	if j.Ahead {
+		out.Preparation, out.Outcome = j.describePreparation(), cmp.Or(j.Outcome, j.Preparation.Answer)
 	}
 	if j.Outcome != "" {
 		out.Ended = timestamppb.New(j.Ended)
@@ -53,14 +57,14 @@ func (t *Task) Describe() *ferryv1.Move {
 	}
 	m.To = cmp.Or(m.To, m.LastAttempt().GetTo())
 	if a := t.Attempt; a != nil && !t.Over() {
-		m.Sent, m.Left, m.Round, m.Rate = int64(a.Progress.Sent), int64(a.Progress.Left), a.Progress.Round, float64(a.Progress.Rate)
+		m.Sent, m.Left, m.Round, m.Rate = int64(a.SentForJob()), int64(a.Progress.Left), a.Progress.Round, float64(a.Progress.Rate)
 		m.Started = timestamppb.New(a.Started)
 	}
 	return m
 }
 
 func (j *Job) progress(now time.Time) *ferryv1.Progress {
-	p := &ferryv1.Progress{Vms: int32(len(j.Tasks))}
+	p := &ferryv1.Progress{Vms: int32(len(j.Tasks)), Sent: int64(j.Preparation.PassedOn)}
 	var done, all float64
 	for _, t := range j.Tasks {
 		bytes := float64(cmp.Or(t.forecast.GetBytes(), int64(t.VM.Memory)))
@@ -68,13 +72,17 @@ func (j *Job) progress(now time.Time) *ferryv1.Progress {
 		for _, a := range t.attempts {
 			p.Sent += a.Sent
 		}
+		if t.Attempt != nil {
+			p.Sent += int64(t.Attempt.SentForJob())
+		}
 		switch {
+		case t.State == ferryv1.Prepared || t.State == ferryv1.TakenOver:
+			done += bytes
 		case t.State == ferryv1.Committed:
 			p.Moved++
 			done += bytes
 		case t.State == ferryv1.Copying && t.Attempt != nil:
 			p.Moving++
-			p.Sent += int64(t.Sent)
 			done += min(float64(t.Sent), maxDoneWhileCopying*bytes)
 			if t.Stage == plan.Copying || t.Stage == plan.Converging {
 				p.Rate += float64(t.Attempt.Progress.Rate)
@@ -101,6 +109,10 @@ func Restore(record *ferryv1.Job) *Job {
 		// The record's deadline is as of its last intervention.
 		j.Paused, j.Limit = record.Paused, fleet.Rate(record.Bandwidth)
 		j.ExtendedAt = j.Interventions[len(j.Interventions)-1].At.AsTime()
+	}
+	j.copiedAhead = record.CopiedAhead
+	if j.Ahead {
+		j.restorePreparation(record)
 	}
 	for _, m := range record.Moves {
 		t := j.Add(fleet.Spec{Name: m.Vm, Memory: fleet.Bytes(m.Memory)}, m.From)
@@ -139,7 +151,7 @@ func (j *Job) Sample(f plan.Fleet, now time.Time) {
 			}
 		}
 		if t.Attempt != nil && crosses(t.From, t.To) {
-			carried += int64(t.Sent)
+			carried += int64(t.Attempt.SentForJob())
 		}
 	}
 	if len(j.samples) >= maxSamples {

@@ -8,10 +8,10 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 )
 
-// AddVMsToDrain gives a drain a task for each VM that is in its place now, however
+// AddVMsToDrain gives a drain or a preparation a task for each VM that is in its place now, however
 // the VM came there. It leaves out VMs that are already lost.
 func (j *Job) AddVMsToDrain(v *View) {
-	if !j.IsDrain() {
+	if !j.HasPlace() || j.Preparation.Ending != "" {
 		return
 	}
 	var found []string
@@ -27,7 +27,7 @@ func (j *Job) AddVMsToDrain(v *View) {
 		givenUp := t.State == ferryv1.Refused || t.State == ferryv1.Aborted
 		if t.Over() && !givenUp && t.Attempt == nil && vm.State == ferryv1.Running {
 			t.SetState(ferryv1.Queued, "") // the VM has been recovered there, or was moved back
-			t.To = ""
+			t.To, t.Profiled = "", t.Profiled && t.VM == vm.Spec
 			t.ClearBlocked()
 		}
 	}
@@ -70,10 +70,14 @@ func (j *Job) FindHoldup(booked []*Task, v *View) *ferryv1.Blocker {
 	return nil
 }
 
-// NextDrain is the order for the drain that should begin now that the job has ended,
-// or nil.
+// NextDrain is the order for the drain that should begin now that the job has its
+// outcome, or nil.
 func (j *Job) NextDrain(now time.Time) *ferryv1.Order {
-	if now.Sub(j.Ended) > nextDrainWindow {
+	answered := j.Ended
+	if j.Ahead {
+		answered = j.Preparation.Answered
+	}
+	if now.Sub(answered) > ferryv1.LateStart {
 		return nil
 	}
 	return j.Summary(now).Next()

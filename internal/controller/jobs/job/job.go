@@ -40,6 +40,9 @@ type Job struct {
 	// Holdup is what keeps a drain from ending although all its tasks are over.
 	Holdup *ferryv1.Blocker
 
+	Preparation Preparation          // zero unless the job copies Ahead
+	copiedAhead *ferryv1.CopiedAhead // replaced, never changed: readers share it
+
 	Interventions []*ferryv1.Intervention
 	ExtendedAt    time.Time // while it is paused: when its deadline was last extended
 
@@ -49,29 +52,48 @@ type Job struct {
 
 // New returns a job without tasks.
 func New(order *ferryv1.Order, user string, started time.Time) *Job {
-	return &Job{
-		Job:   plan.Job{Partial: order.GetPartial(), Limit: fleet.Rate(order.GetBandwidth())},
+	j := &Job{
+		Job:   plan.Job{Partial: order.GetPartial(), Limit: fleet.Rate(order.GetBandwidth()), Ahead: order.GetPrepare()},
 		Order: order, User: user, Started: started,
-		Due:  started.Add(cmp.Or(order.GetDeadline().AsDuration(), ferryv1.DefaultDeadline)),
+		Due:  started.Add(order.TimeAllowed(started)),
 		ByVM: map[string]*Task{},
 	}
+	if j.Ahead {
+		j.Preparation = Preparation{Begins: started, Expires: j.Due.Add(cmp.Or(order.Keep.AsDuration(), ferryv1.DefaultKeep))}
+	}
+	return j
 }
 
 // ID is the id of the job's order.
 func (j *Job) ID() string { return j.Order.GetId() }
 
 // IsDrain reports whether the job empties a rack or a host.
-func (j *Job) IsDrain() bool { return j.Order.GetDrain() != "" }
+func (j *Job) IsDrain() bool { return j.HasPlace() && !j.Ahead }
 
-// Cutoff is when the job's moves must have ended, if its answer is to be on time.
+// HasPlace reports whether the job concerns every VM of a rack or a host, as a drain
+// and a preparation do.
+func (j *Job) HasPlace() bool { return j.Order.GetDrain() != "" }
+
+// Cutoff is when the job's moves must have ended.
 func (j *Job) Cutoff() time.Time {
+	if j.Ahead {
+		return j.Preparation.Expires
+	}
+	return j.AnswerBy()
+}
+
+// AnswerBy is when the job must have its outcome, if that is to reach the operator on time.
+func (j *Job) AnswerBy() time.Time {
 	return j.Due.Add(-min(answerMargin, j.Due.Sub(j.Started)/answerMarginDivisor))
 }
 
 // Overtakes reports whether the job gets to move a VM that an earlier job also wants
 // to move. A drain only wants the VM gone, so it gives way to a move, or to a drain
-// with a nearer deadline. Moves take turns.
+// with a nearer deadline. Moves take turns. A preparation gives way to any later job.
 func (j *Job) Overtakes(earlier *Job) bool {
+	if earlier.Ahead || j.Ahead {
+		return earlier.Ahead
+	}
 	return earlier.IsDrain() && (!j.IsDrain() || j.Due.Before(earlier.Due))
 }
 

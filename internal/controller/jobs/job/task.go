@@ -44,12 +44,12 @@ func (j *Job) Add(vm fleet.Spec, from string) *Task {
 }
 
 // Over reports whether the task has its final state. Its last attempt may still be open.
-func (t *Task) Over() bool { return t.State != ferryv1.Queued && t.State != ferryv1.Copying }
+func (t *Task) Over() bool { return ferryv1.IsFinal(t.State) }
 
 // SatisfiedBy reports whether the task is done once its VM is on that host.
 func (t *Task) SatisfiedBy(h fleet.Host) bool {
 	switch {
-	case t.Parent.IsDrain():
+	case t.Parent.HasPlace():
 		return !plan.In(h, t.Parent.Order.Drain)
 	case t.Within != "":
 		return plan.In(h, t.Within)

@@ -9,9 +9,10 @@ const (
 	answerMargin        = 200 * time.Millisecond
 	answerMarginDivisor = 20
 
-	// nextDrainWindow is how soon after a drain the next one in its order must begin, if
-	// at all. Nobody expects a rack to start emptying when the controllers return hours later.
-	nextDrainWindow = 5 * time.Minute
+	// A preparation for a set time begins leadFactor times its estimate before that time, and
+	// leadMargin more. That leaves time to copy everything twice, and for an operator to react.
+	leadFactor = 2
+	leadMargin = 30 * time.Minute
 
 	// maxDoneWhileCopying is the most of a move that counts as done before it has ended.
 	maxDoneWhileCopying = 0.95

@@ -21,7 +21,7 @@ type Scope struct {
 // Include widens the scope to what the job concerns.
 func (s *Scope) Include(j *Job) {
 	s.VMs = slices.AppendSeq(s.VMs, maps.Keys(j.ByVM))
-	if j.IsDrain() {
+	if j.HasPlace() {
 		s.Places = append(s.Places, j.Order.Drain)
 	}
 }
@@ -62,13 +62,16 @@ func (v *View) In(host, place string) bool {
 // since a VM sent there would only have to move again. Hosts to which a dry run would
 // return VMs are open, as undraining would leave them.
 func (v *View) ApplyCordons(jobs []*Job) {
-	var draining []string
+	var draining, preparing []string
 	for _, j := range jobs {
 		if j.IsDrain() {
 			draining = append(draining, j.Order.Drain)
+		} else if j.Ahead {
+			preparing = append(preparing, j.Order.Drain)
 		}
 	}
 	for name, h := range v.Fleet {
+		h.DrainPrepared = inAny(h, preparing)
 		if !h.Cordoned && inAny(h, draining) {
 			h.Cordoned, v.PendingCordons = true, append(v.PendingCordons, name)
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -26,6 +27,12 @@ type (
 
 	// AttachToMove is like StartMove, for a move that another leader began.
 	AttachToMove struct {
+		Task    *job.Task
+		Attempt *attempt.Attempt
+	}
+
+	// TakeOverMove means that an attempt, which a preparation began, now belongs to the task.
+	TakeOverMove struct {
 		Task    *job.Task
 		Attempt *attempt.Attempt
 	}
@@ -59,6 +66,9 @@ type (
 	// SaveTask writes the task to the ledger.
 	SaveTask struct{ Task *job.Task }
 
+	// SaveJob writes the job to the ledger, and submits the drain that it has scheduled if that is due.
+	SaveJob struct{ Job *job.Job }
+
 	// JobEnded writes the job to the ledger, and tells its watchers.
 	JobEnded struct{ Job *job.Job }
 
@@ -77,6 +87,8 @@ func (FetchProfiles) action()  {}
 func (ForgetProfile) action()  {}
 func (Survey) action()         {}
 func (Cordon) action()         {}
+func (TakeOverMove) action()   {}
+func (SaveJob) action()        {}
 func (SaveTask) action()       {}
 func (JobEnded) action()       {}
 func (WarnOfSlowHost) action() {}
@@ -85,11 +97,24 @@ func (WarnOfSlowHost) action() {}
 type Instructions struct {
 	Share        plan.Share
 	CancelReason string // if it is not empty, the source should abort the move
+
+	// These may have changed since the move began, above all if another job has taken it over.
+	Ahead    bool
+	Cutoff   time.Time
+	PathRate fleet.Rate
+	Profile  precopy.Profile // zero unless it was measured
 }
 
 // InstructionsFor returns the instructions for an attempt of the task, unless that has ended.
 func InstructionsFor(t *job.Task, a *attempt.Attempt) (_ Instructions, ended bool) {
-	return Instructions{t.Share, a.CancelReason()}, t.Attempt != a || a.HasReport()
+	in := Instructions{Share: t.Share, CancelReason: a.CancelReason(), Ahead: t.Parent.Ahead, Cutoff: t.Parent.Cutoff(), PathRate: t.Cost().Path}
+	if t.Prepared() && !t.Share.Finish {
+		in.Ahead = true // a move that has been taken over stays as it was until its turn comes
+	}
+	if t.Profiled {
+		in.Profile = t.Profile()
+	}
+	return in, t.Attempt != a || a.HasReport()
 }
 
 // An outbox collects actions.

@@ -38,6 +38,21 @@ func (f Forecast) Simulate() map[*job.Job]time.Duration {
 	return left
 }
 
+// Drains says, for each preparation, what its drain would take if it began now.
+func (f Forecast) Drains() map[*job.Job]plan.Drain {
+	moves := map[*job.Job][]*plan.Move{}
+	for i, m := range f.moves {
+		if m.Job.Ahead {
+			moves[f.jobs[i]] = append(moves[f.jobs[i]], m)
+		}
+	}
+	drains := map[*job.Job]plan.Drain{}
+	for j := range moves {
+		drains[j] = plan.DrainNow(f.hosts, moves[j])
+	}
+	return drains
+}
+
 // Room returns the view's fleet as it will be once every booked move has arrived and none
 // has left. The view must be of Scope, and is changed.
 func (s *State) Room(v *job.View) plan.Fleet {

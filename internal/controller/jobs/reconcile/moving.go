@@ -63,15 +63,16 @@ func (s *State) RecordProgress(t *job.Task, a *attempt.Attempt, p attempt.Progre
 		return false
 	}
 	sentPages, instruct := a.RecordProgress(p, now)
+	if !t.Parent.Ahead {
+		a.Inherited = max(a.Inherited, p.SentAhead)
+	}
 	if instruct {
 		s.out.add(InstructSource{a})
 	}
-	if sentPages && !t.Over() {
-		t.SetState(ferryv1.Copying, "")
-		t.MarkChanged()
-	}
-	newStage = p.Stage != t.Stage
-	t.Stage, t.Sent, t.Left, t.LagRate = p.Stage, p.Sent, p.Left, a.Measure(t.Share.Rate, now)
+	stage, prepared := t.Stage, t.Prepared()
+	t.Advance(p, sentPages)
+	newStage = t.Stage != stage || t.Prepared() != prepared
+	t.LagRate = a.Measure(t.Share.Rate, now)
 	t.ClearBlocked()
 
 	if a.AboveCrawl(t.Cost().Path) {
@@ -99,7 +100,7 @@ func (s *State) reviewAttempts(t turn) {
 	next := s.nextTasks()
 	for name, task := range s.moving {
 		a, vm := task.Attempt, t.view.VMs[name]
-		evidence := attempt.Evidence{Record: vm.VM, Destination: t.view.Destinations[name], Cutoff: task.Parent.Cutoff(), Due: task.Parent.Due}
+		evidence := attempt.Evidence{Record: vm.VM, Destination: t.view.Destinations[name], Cutoff: task.Parent.Cutoff(), Due: task.Parent.GiveUpAt()}
 		status := a.Review(evidence, t.now)
 		if status == attempt.Closed {
 			s.closeAttempt(task, a.FinalReport(vm.VM, vm.Stale, t.now), t.now)
@@ -133,21 +134,27 @@ func (s *State) reviewAttempts(t turn) {
 func cancelReason(task, next *job.Task, hosts *health.Tracker, t turn) string {
 	a := task.Attempt
 	to := t.view.Fleet[a.To]
-	notBegun := task.Share.Rate == 0 && task.Sent == 0
+	notBegun := task.Share.Rate == 0 && task.Sent == 0 && !task.Prepared()
 	slowSince, _ := hosts.SlowSince(a.To)
 	switch {
 	case task.Over():
 		return cmp.Or(task.Reason, "the job has ended")
 	case t.now.After(task.Parent.Cutoff()):
 		return "the job's deadline has been reached"
+	case task.Evicted:
+		return "another job needs the room on " + a.To
+	case task.Parent.Ahead && to != nil && to.DrainPrepared:
+		return "a drain of " + a.To + " is being prepared"
 	case !t.view.Fleet.MayGoTo(&task.Move, a.To):
 		return a.To + " has been cordoned or declared down"
-	case next != nil && next != task && (notBegun || !next.SatisfiedBy(to.Host)):
+	case next != nil && next != task && (notBegun || task.Parent.Ahead || !next.SatisfiedBy(to.Host)):
 		return "job " + next.Parent.ID() + " is moving the VM instead"
 	case notBegun && task.Stage == plan.Staged && task.Parent.Paused:
 		return jobPaused
 	case a.To == task.Within:
 		return "" // the remaining cases look for a better destination, and the order allows no other
+	case task.Prepared():
+		return "" // and none is better than one that has the memory already
 	case to.Silent && task.Sent == 0:
 		// Once pages flow, the source is the better judge of whether the destination is alive.
 		return a.To + " does not answer"
@@ -183,7 +190,8 @@ func (s *State) restartElsewhere(task *job.Task, t turn) {
 func (s *State) closeAttempt(t *job.Task, report trace.Report, now time.Time) {
 	a := t.Attempt
 	delete(s.moving, t.VM.Name)
-	t.Attempt, t.Stage, t.Share, t.Sent, t.Left, t.LagRate = nil, plan.Queued, plan.Share{}, 0, 0, 0
+	t.Attempt, report.Sent = nil, max(report.Sent-a.Inherited, 0)
+	t.Requeue()
 	s.out.add(MoveEnded{t, a, report})
 
 	unwanted := t.Parent.ID() == ""
@@ -213,7 +221,7 @@ func (s *State) retry(t *job.Task, a *attempt.Attempt, report trace.Report, now 
 	if a.CancelReason() != "" {
 		return
 	}
-	if t.Failures++; t.Failures >= maxFailures && !t.Parent.IsDrain() {
+	if t.Failures++; t.Failures >= maxFailures && !t.Parent.HasPlace() {
 		t.SetState(ferryv1.Aborted, report.Reason)
 		return
 	}

@@ -29,10 +29,12 @@ func (s *State) Reconcile(v *job.View, now time.Time) (placed bool) {
 	t := turn{view: v, derated: s.health.Derate(v.Fleet), now: now}
 
 	// Learn what has happened.
+	s.takeOverCopies(t)
 	s.reviewAttempts(t)
 	s.updateJobs(t)
 	s.attachToOpenMoves(t)
 	s.reviewWaitingTasks(t)
+	s.reviewPreparations(t)
 
 	// Do what is left to do.
 	booked := s.Bookings(v).Tasks
@@ -137,7 +139,11 @@ func (s *State) endIfDone(j *job.Job, booked []*job.Task, t turn) bool {
 		return false
 	}
 	outcome := j.Result()
-	if j.IsDrain() {
+	if j.Ahead {
+		if outcome = j.Preparation.Ending; outcome == "" {
+			return false // more VMs may come to its place
+		}
+	} else if j.IsDrain() {
 		j.Holdup = j.FindHoldup(booked, t.view)
 	}
 	if j.Holdup != nil {

@@ -38,7 +38,7 @@ func newStory(order *ferryv1.Order) *story {
 		s.hosts[name] = &plan.Host{Host: fleet.Host{Name: name, Rack: name[:2], Memory: fleet.GiB, Link: 10 * fleet.Gbit}}
 	}
 	s.vm = job.VM{VM: fleet.VM{Spec: fleet.Spec{Name: "a", Memory: fleet.GiB, Policy: fleet.DefaultPolicy}, Host: "r0h0"}, State: ferryv1.Running}
-	s.hosts["r0h0"].Cordoned = order.Drain != ""
+	s.hosts["r0h0"].Cordoned = order.Drain != "" && !order.Prepare
 
 	order.Id, order.Deadline = "j", durationpb.New(time.Minute)
 	s.job = job.New(order, "ann", s.now)

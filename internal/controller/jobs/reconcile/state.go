@@ -17,6 +17,8 @@ type State struct {
 	running []*job.Job           // oldest first
 	moving  map[string]*job.Task // by VM: the tasks that have an attempt
 
+	unprepared map[string]int // by VM: how many callers of Unprepare are not done yet
+
 	health    *health.Tracker
 	placer    placer
 	out       outbox
@@ -25,11 +27,14 @@ type State struct {
 
 // NewState returns a state without jobs. newMoveID must never repeat itself.
 func NewState(hosts *health.Tracker, newMoveID func() string) *State {
-	return &State{moving: map[string]*job.Task{}, health: hosts, placer: placer{health: hosts}, newMoveID: newMoveID}
+	return &State{moving: map[string]*job.Task{}, unprepared: map[string]int{}, health: hosts, placer: placer{health: hosts}, newMoveID: newMoveID}
 }
 
 // Start adds a job that has been admitted, and is recorded in the ledger.
 func (s *State) Start(j *job.Job) {
+	if slices.ContainsFunc(s.running, func(earlier *job.Job) bool { return earlier.Ahead }) {
+		s.PlaceAgain() // the job may need the room that a preparation holds
+	}
 	s.running = append(s.running, j)
 	s.unplaceMovesTo(s.health.SlowHosts()...) // admission has placed moves as if no host were slow
 }

@@ -67,7 +67,7 @@ func (s *State) prepare(task *job.Task, vm job.VM, t turn) {
 			return
 		}
 	}
-	task.Held = !task.Profiled || t.now.Before(task.NotBefore)
+	task.Held = !task.Profiled || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now)
 	if task.To != "" {
 		task.ClearBlocked()
 	} else if task.Blocked() {
@@ -80,7 +80,7 @@ func (s *State) prepare(task *job.Task, vm job.VM, t turn) {
 // that is lost or in doubt, nor for a source that the operator has declared down.
 func (s *State) failIfStuck(task *job.Task, state, reason string, t turn) {
 	task.MarkBlocked(reason, t.now)
-	if from := t.view.Fleet[task.From]; task.Parent.IsDrain() && state == ferryv1.Aborted && from != nil && !from.Down {
+	if from := t.view.Fleet[task.From]; task.Parent.HasPlace() && state == ferryv1.Aborted && from != nil && !from.Down {
 		return
 	}
 	timeout := blockedTimeout
@@ -98,7 +98,7 @@ func (s *State) failIfTooLate(task *job.Task, now time.Time) {
 	if _, slow := s.health.SlowSince(task.To); task.Held || task.To == "" || slow {
 		needs = 0 // its forecast may still change
 	}
-	if task.Over() || !now.Add(needs).After(task.Parent.Cutoff()) {
+	if task.Over() || task.Parent.Ahead || !now.Add(needs).After(task.Parent.Cutoff()) {
 		return
 	}
 	if ahead := s.moving[task.VM.Name]; ahead != nil && ahead.Attempt.Progress.Resumed {
@@ -115,7 +115,7 @@ func (s *State) failIfTooLate(task *job.Task, now time.Time) {
 // that attempt, since the VM may be past the point of no return.
 func (s *State) stopIfCancelled(j *job.Job) {
 	cancellation := j.Cancellation()
-	if cancellation == nil {
+	if cancellation == nil || j.Ahead {
 		return
 	}
 	reason := ferryv1.Cancelled + " by " + cancellation.User

@@ -12,7 +12,8 @@ function stateOf(job) {
   return job.plan ? 'running' : 'planning';
 }
 
-function subject({drain, move, to, returnTo}) {
+function subject({drain, move, to, returnTo, prepare, at}) {
+  if (prepare) return `prepare ${drain}${at ? ` and drain it at ${clock(instant(at))}` : ''}`;
   if (drain) return `drain ${drain}`;
   if (returnTo) return `return to ${returnTo}`;
   return `move ${move.slice(0, 3).join(', ')}${move.length > 3 ? ', …' : ''}${to ? ` to ${to}` : ''}`;
@@ -24,7 +25,7 @@ function drawJob(job, chosen) {
   replace('job',
     heading(subject(job.order), pill(state), quiet(`job ${job.order.id}, asked by ${job.user} at ${clock(instant(job.started))}`)),
     meter([[state, number(job.progress?.done)]]),
-    job.plan && state !== 'refused' && [jobFigures(job), charts(job, chosen)],
+    job.plan && state !== 'refused' && [job.preparation ? preparationFigures(job) : jobFigures(job), charts(job, chosen)],
     troubles(job).slice(0, 6).map((b) => html('div', {class: 'blocker'}, b.reason, quiet(b.detail), b.cure && quiet(`try: ${b.cure}`))));
 }
 
@@ -39,7 +40,7 @@ function troubles(job) {
 const elapsed = (job) => (job.ended ? instant(job.ended) - instant(job.started) : seconds(job.samples?.at(-1).at));
 
 function jobFigures(job) {
-  const {plan, progress = {}} = job;
+  const {plan, progress = {}, copiedAhead: ahead} = job;
   const moves = paused(job);
   const left = seconds(progress.left);
   return html('div', {class: 'figures'},
@@ -48,9 +49,22 @@ function jobFigures(job) {
       ? figure(time(elapsed(job)), `taken; estimated ${time(seconds(plan.estimate))}`)
       : figure(time(Math.round(left)), job.paused ? 'left, once resumed' : `left; done at ${clock(instant(job.started) + elapsed(job) + left)}`),
     figure(size(progress.sent), `sent; wire bound ${time(seconds(plan.wireBound))}`),
+    ahead && figure(size(ahead.sent), `sent ahead, in ${time(seconds(ahead.copiedFor))} of copying and ${time(seconds(ahead.refreshedFor))} of refreshing`),
     moves.length > 0 && [
       figure(time(pauseOf(moves[(moves.length - 1) >> 1])), 'median pause'),
       figure(time(pauseOf(moves.at(-1))), `longest pause, ${moves.at(-1).vm}`)]);
+}
+
+function preparationFigures(job) {
+  const {plan, progress = {}, preparation: p} = job;
+  return html('div', {class: 'figures'},
+    figure(`${digits(p.copies)} / ${digits(progress.vms)}`, 'VMs prepared'),
+    p.ready || job.ended
+      ? figure(time(Math.max(instant(p.ready ?? job.ended) - instant(p.begins), 0)), `of copying; estimated ${time(seconds(plan.estimate))}`)
+      : figure(time(Math.round(seconds(progress.left))), 'until every VM has a copy'),
+    figure(size(progress.sent), p.holding ? `sent; kept fresh until ${new Date(p.expires).toLocaleString()}` : 'sent'),
+    p.holding && figure(time(seconds(p.drainEstimate)), `for a drain that began now, sending ${size(p.drainBytes)}`),
+    p.holding && !p.ready && figure(time(seconds(plan.drainEstimate)), 'for the drain, once prepared'));
 }
 
 function charts(job, chosen) {
@@ -101,8 +115,8 @@ function bars(job) {
       state: a.outcome !== 'committed' ? 'aborted' : a.throttle ? 'throttled' : 'sent',
       tip: `${move.vm}: ${a.from} → ${a.to}\n${size(a.sent)} in ${time(seconds(a.took))}\n${a.reason ?? `paused for ${time(seconds(a.pause?.total))}`}`,
     }));
-    if (move.state === 'copying' && move.started) {
-      all.push({move, start: since(move.started), end: elapsed(job), waited: 0, state: 'copying', tip: `${move.vm}: ${move.from} → ${move.to}\n${size(move.left)} to go`});
+    if (['copying', 'prepared'].includes(move.state) && move.started) {
+      all.push({move, start: since(move.started), end: elapsed(job), waited: 0, state: move.state === 'prepared' ? 'sent' : 'copying', tip: `${move.vm}: ${move.from} → ${move.to}\n${size(move.left)} to go`});
     }
     return all;
   });
@@ -150,7 +164,7 @@ function drawJobs(jobs, chosen) {
   const list = html('div', {class: 'scroll'}, jobs.map((job) =>
     html('a', {href: link(job.order.id), class: job.order.id === chosen?.order.id ? 'job chosen' : 'job'},
       subject(job.order), pill(stateOf(job)),
-      quiet(`${clock(instant(job.started))}, ${job.user}, ${digits(job.progress?.moved)} of ${count(number(job.progress?.vms), 'VM')}`))));
+      quiet(`${clock(instant(job.started))}, ${job.user}, ${digits(job.preparation ? job.preparation.copies : job.progress?.moved)} of ${count(number(job.progress?.vms), 'VM')}`))));
   replace('jobs', heading('History'), jobs.length > 0 ? list : quiet('Nothing has been moved.'));
   list.scrollTop = scrolled;
 }

@@ -38,7 +38,7 @@ function draw() {
 async function refresh() {
   try {
     const [{hosts = []}, {jobs = []}, lag] = await Promise.all([ask('ListHosts'), ask('ListJobs', {limit: 100}), ask('ListLagging')]);
-    const id = wanted('job') ?? (jobs.findLast((j) => !j.outcome) ?? jobs[0])?.order.id;
+    const id = wanted('job') ?? (jobs.findLast((j) => !j.ended) ?? jobs[0])?.order.id;
     latest = {hosts, jobs, lag, job: undefined};
     if (id) latest.job = (await ask('GetJob', {id})).job;
     byId('connection').className = '';

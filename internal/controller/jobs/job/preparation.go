@@ -1,0 +1,159 @@
+package job
+
+import (
+	"cmp"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A Preparation is the state of a job that copies ahead of a drain.
+//
+// Each of its attempts is an ordinary move that is not allowed to finish. The job answers its
+// operator once every VM has a copy, and then goes on holding the copies. It ends when a
+// later job has taken them over, when it is cancelled, or when it expires.
+type Preparation struct {
+	Begins   time.Time // no copy is made before this
+	Ready    time.Time // when every VM first had a copy; zero until then
+	Answered time.Time // when it first had an Answer; zero until then
+	Expires  time.Time
+
+	Answer string // Prepared or Partial, in the API's words
+	Ending string // the outcome with which it will end, once it has freed its copies
+
+	Copies   int         // how many VMs have one
+	Drain    plan.Drain  // if it began now, as last forecast
+	PassedOn fleet.Bytes // sent by attempts that other jobs have taken over
+}
+
+// PlanPreparation completes the plan of a preparation that has just been admitted. One that is
+// for a set time begins as late as is safe, since every hour of waiting costs refreshes.
+func (j *Job) PlanPreparation(now, oncePrepared plan.Drain) {
+	j.Plan.DrainEstimate, j.Plan.DrainBytes = durationpb.New(oncePrepared.Time), int64(oncePrepared.Bytes)
+	j.Preparation.Drain = now
+	estimate := j.Plan.Estimate.AsDuration()
+	if begins := j.Due.Add(-leadFactor*estimate - leadMargin); j.Order.At != nil && begins.After(j.Started) {
+		j.Preparation.Begins, j.Expected = begins, begins.Add(estimate)
+	}
+}
+
+// Expect takes in a forecast of how long the job's moves have left.
+func (j *Job) Expect(left time.Duration, asOf time.Time) {
+	j.Expected = latest(asOf, j.Preparation.Begins).Add(left)
+}
+
+// GiveUpAt is when the job stops waiting for its moves.
+func (j *Job) GiveUpAt() time.Time { return latest(j.Due, j.Cutoff()) }
+
+func latest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// Covers reports whether every host of the other job's place is in this job's.
+func (j *Job) Covers(other *Job, v *View) bool {
+	return j.HasPlace() && (j.Order.Drain == other.Order.Drain || v.In(other.Order.Drain, j.Order.Drain))
+}
+
+// CanTakeOver reports whether the task can go on with the attempt of an earlier task of the
+// same VM, which may be nil. Only a preparation's attempts are ever taken over.
+func (t *Task) CanTakeOver(earlier *Task, v *View) bool {
+	if earlier == nil || earlier == t || !earlier.Parent.Ahead || earlier.Evicted {
+		return false
+	}
+	a := earlier.Attempt
+	chosenAnother := t.To != "" && t.To != a.To
+	return a.CancelReason() == "" && !chosenAnother && v.Fleet.MayGoTo(&t.Move, a.To) && t.SatisfiedBy(v.Fleet[a.To].Host)
+}
+
+// TakeOver moves a preparation's attempt to the task, and accounts for what it has cost so far.
+func (t *Task) TakeOver(earlier *Task, now time.Time) {
+	a, preparation := earlier.Attempt, earlier.Parent
+	before, p := t.Parent.copiedAhead, preparation.Preparation
+	ready := cmp.Or(p.Ready, now)
+	t.Parent.copiedAhead = &ferryv1.CopiedAhead{
+		Job: preparation.ID(), CopiedFor: durationpb.New(ready.Sub(p.Begins)), RefreshedFor: durationpb.New(now.Sub(ready)),
+		Vms: before.GetVms() + 1, Sent: before.GetSent() + int64(a.Progress.Sent),
+	}
+	for _, ended := range earlier.attempts {
+		t.Parent.copiedAhead.Sent += ended.Sent
+	}
+	preparation.Preparation.PassedOn += a.SentForJob()
+	a.Inherited = a.Progress.Sent
+
+	if !t.Profiled {
+		t.SetProfile(earlier.Profile())
+		t.Profiled = earlier.Profiled
+	}
+	t.Move.TakeOver(&earlier.Move)
+	t.Attempt, t.Origin = a, cmp.Or(t.Origin, a.From)
+	t.ClearBlocked()
+
+	earlier.Attempt = nil
+	earlier.Requeue()
+	earlier.SetState(ferryv1.Queued, "")
+}
+
+// Advance brings the task up to date with its source's latest report.
+func (t *Task) Advance(p attempt.Progress, sentPages bool) {
+	// A prepared move that may not finish yet only refreshes its copy, or waits. One that
+	// has just been allowed to finish may not have heard of that.
+	waits := p.Prepared && p.Stage <= plan.Copied && (!t.Share.Finish || p.Stage != plan.Copying)
+	switch {
+	case waits:
+		t.SetPrepared(p.Left)
+	case t.Prepared():
+		t.Stage, t.Sent, t.Left = p.Stage, t.Attempt.SentForJob(), p.Left
+	default:
+		t.Stage, t.Sent, t.Left = p.Stage, p.Sent, p.Left
+	}
+
+	switch {
+	case t.Over():
+	case waits && !t.Share.Finish:
+		t.SetState(ferryv1.Prepared, "")
+	case sentPages:
+		t.SetState(ferryv1.Copying, "")
+		t.MarkChanged()
+	}
+}
+
+func (j *Job) describePreparation() *ferryv1.Preparation {
+	p := j.Preparation
+	return &ferryv1.Preparation{
+		Holding: j.Outcome == "", Begins: timestampOf(p.Begins), Ready: timestampOf(p.Ready), Answered: timestampOf(p.Answered), Expires: timestampOf(p.Expires),
+		Copies: int32(p.Copies), DrainEstimate: durationpb.New(p.Drain.Time), DrainBytes: int64(p.Drain.Bytes), PassedOn: int64(p.PassedOn),
+	}
+}
+
+func (j *Job) restorePreparation(record *ferryv1.Job) {
+	p := record.GetPreparation()
+	j.Preparation = Preparation{
+		Begins: timeOf(p.GetBegins()), Ready: timeOf(p.GetReady()), Answered: timeOf(p.GetAnswered()), Expires: timeOf(p.GetExpires()),
+		Answer: record.Outcome, Copies: int(p.GetCopies()), PassedOn: fleet.Bytes(p.GetPassedOn()),
+		Drain: plan.Drain{Time: p.GetDrainEstimate().AsDuration(), Bytes: fleet.Bytes(p.GetDrainBytes())},
+	}
+}
+
+// timestampOf and timeOf turn the zero time into nil, and back.
+func timestampOf(t time.Time) *timestamppb.Timestamp {
+	if t.IsZero() {
+		return nil
+	}
+	return timestamppb.New(t)
+}
+
+func timeOf(t *timestamppb.Timestamp) time.Time {
+	if t == nil {
+		return time.Time{}
+	}
+	return t.AsTime()
+}

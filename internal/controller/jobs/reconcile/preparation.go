@@ -1,0 +1,157 @@
+package reconcile
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+)
+
+// This file has what is particular to preparations: see job.Preparation.
+
+// takeOverCopies passes each attempt of a preparation to the job that now has the best claim on
+// its VM. An attempt that such a job cannot use is cancelled by reviewAttempts.
+func (s *State) takeOverCopies(t turn) {
+	next := s.nextTasks()
+	var changed []*job.Job
+	for name, earlier := range s.moving {
+		task := next[name]
+		if task == nil || !task.CanTakeOver(earlier, t.view) {
+			continue
+		}
+		task.TakeOver(earlier, t.now)
+		s.moving[name] = task
+		s.out.add(TakeOverMove{task, task.Attempt})
+		s.out.add(InstructSource{task.Attempt})
+		for _, j := range []*job.Job{earlier.Parent, task.Parent} {
+			if !slices.Contains(changed, j) {
+				changed = append(changed, j)
+			}
+		}
+	}
+	for _, j := range changed {
+		s.out.add(SaveJob{j})
+	}
+}
+
+// reviewPreparations answers the preparations that are ready or due, and winds up those that are
+// no longer wanted.
+func (s *State) reviewPreparations(t turn) {
+	for i, j := range s.running {
+		if !j.Ahead {
+			continue
+		}
+		if ending, reason := endingOf(j, s.running, i, t); ending != "" {
+			s.windUp(j, ending, reason)
+		} else {
+			s.answerIfDue(j, t.now)
+		}
+	}
+}
+
+// endingOf says how the i-th running job, a preparation, is to end. The outcome is empty if the
+// job goes on.
+func endingOf(j *job.Job, running []*job.Job, i int, t turn) (outcome, reason string) {
+	if cancellation := j.Cancellation(); cancellation != nil {
+		return ferryv1.Cancelled, ferryv1.Cancelled + " by " + cancellation.User
+	}
+	for k, other := range running {
+		// A preparation with `at` stands for its drain too, which another preparation does not replace.
+		replaces := other.Ahead && k > i && (j.Order.At == nil || other.Order.At != nil)
+		if (other.IsDrain() || replaces) && other.Covers(j, t.view) && other.Cancellation() == nil {
+			return ferryv1.TakenOver, ""
+		}
+	}
+	if t.now.After(j.Preparation.Expires) {
+		return ferryv1.Expired, "the preparation has expired"
+	}
+	return j.Preparation.Ending, "the preparation has ended"
+}
+
+// windUp ends a preparation's tasks, and frees the copies that no other job has taken over.
+func (s *State) windUp(j *job.Job, outcome, reason string) {
+	j.Preparation.Ending = outcome
+	for _, task := range j.Tasks {
+		switch {
+		case task.Over():
+		case task.Attempt != nil:
+			s.out.cancel(task.Attempt, cmp.Or(reason, "the job that took over the preparation has no use for this copy"))
+			if task.Attempt.SourceIsDone() {
+				task.SetState(ferryv1.Aborted, task.Attempt.CancelReason()) // a source that is gone must not keep the job from ending
+			}
+		case outcome == ferryv1.TakenOver:
+			task.SetState(ferryv1.TakenOver, "")
+		default:
+			task.SetState(ferryv1.Aborted, reason)
+		}
+	}
+}
+
+// answerIfDue counts a preparation's copies, and gives the job its outcome once every VM has one
+// or the deadline has come. An order with `at` is answered only then, which begins its drain.
+func (s *State) answerIfDue(j *job.Job, now time.Time) {
+	p := &j.Preparation
+	var copies, awaited, leftOut int
+	for _, task := range j.Tasks {
+		// The copy may belong to a later preparation, of a part of the place.
+		switch holder := s.moving[task.VM.Name]; {
+		case task.State == ferryv1.Committed || task.State == ferryv1.Lost: // the VM is no longer there
+		case task.Over():
+			leftOut++
+		case holder != nil && holder.Prepared() && holder.Attempt.CancelReason() == "" && !holder.Attempt.SourceIsDone():
+			copies++
+		default:
+			awaited++
+		}
+	}
+	p.Copies = copies
+	changed := awaited == 0 && p.Ready.IsZero()
+	if changed {
+		p.Ready = now
+	}
+
+	due := !p.Ready.IsZero() || now.After(j.AnswerBy())
+	if j.Order.At != nil {
+		due = !now.Before(j.Order.At.AsTime()) && !j.Paused
+	}
+	if due && p.Answered.IsZero() {
+		p.Answered, changed = now, true
+	}
+	if !p.Answered.IsZero() {
+		// The answer stays true: it falls back to partial while a lost copy is made again.
+		if p.Answer = ferryv1.Partial; awaited+leftOut == 0 {
+			p.Answer = ferryv1.Prepared
+		}
+	}
+	if changed {
+		s.out.add(SaveJob{j})
+	}
+}
+
+// mustNotCopyAhead reports whether the task is a preparation's, and has to wait.
+func (s *State) mustNotCopyAhead(task *job.Task, now time.Time) bool {
+	p := task.Parent.Preparation
+	return task.Parent.Ahead && (now.Before(p.Begins) || p.Ending != "" || s.unprepared[task.VM.Name] > 0)
+}
+
+// Unprepare cancels the move that copies a VM ahead, if there is one, and lets no other begin
+// until PrepareAgain has been called as often.
+func (s *State) Unprepare(vm, reason string) {
+	if s.unprepared[vm]++; s.IsCopyingAhead(vm) {
+		s.out.cancel(s.moving[vm].Attempt, reason)
+	}
+}
+
+// PrepareAgain undoes one call of Unprepare.
+func (s *State) PrepareAgain(vm string) {
+	if s.unprepared[vm]--; s.unprepared[vm] == 0 {
+		delete(s.unprepared, vm)
+	}
+}
+
+// IsCopyingAhead reports whether a preparation has an open move of the VM.
+func (s *State) IsCopyingAhead(vm string) bool {
+	return s.moving[vm] != nil && s.moving[vm].Parent.Ahead
+}

@@ -1,0 +1,244 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+// This file plans the moves of a job that copies ahead of a drain. Such a move gets only the
+// links and the memory that no other job wants, and never finishes. Once it is prepared,
+// another job can take it over, and has only to send what the VM has written since.
+
+// Prepared reports whether the move's first pass was completed ahead of time.
+func (m *Move) Prepared() bool { return m.prepared }
+
+// SetPrepared notes that the move's first pass was completed ahead of time, and how much the
+// VM has written since. From then on the move is planned as one that is Staged, and whose
+// first pass has only that much to send.
+func (m *Move) SetPrepared(left fleet.Bytes) {
+	m.Stage, m.Sent, m.Left = Staged, 0, left
+	if change := max(left-m.stale, m.stale-left); !m.prepared || change > scale(m.stale, staleTolerance) {
+		m.prepared, m.stale, m.costs.last = true, left, Cost{}
+	}
+}
+
+// Requeue forgets how far the move has come.
+func (m *Move) Requeue() {
+	if m.prepared {
+		m.costs.last = Cost{}
+	}
+	m.Stage, m.Share, m.Sent, m.Left, m.LagRate, m.prepared, m.Evicted = Queued, Share{}, 0, 0, 0, false, false
+}
+
+// TakeOver makes the move go on from where another move of the same VM has come to.
+func (m *Move) TakeOver(other *Move) {
+	m.From, m.To, m.wave, m.Held = other.From, other.To, 0, false
+	m.Stage, m.Share, m.Sent, m.Left = other.Stage, Share{}, other.Sent, other.Left
+	m.prepared, m.stale, m.costs.last = other.prepared, other.stale, Cost{}
+}
+
+// unsent is the VM's profile, as if it had only the memory that its first pass has to send.
+func (m *Move) unsent() precopy.Profile {
+	p := m.profile
+	if m.prepared {
+		p.NonZero = m.stale
+	}
+	return p
+}
+
+// staleAfter is what a prepared move will have to send if its copy is not refreshed for that long.
+func (m *Move) staleAfter(wait time.Duration) fleet.Bytes {
+	// The copy is as stale now as one that was complete this long ago.
+	age := time.Millisecond
+	for age < maxRefreshPeriod && m.profile.Written(age) < m.stale {
+		age += age / 4
+	}
+	return m.stale + m.profile.Written(age+wait) - m.profile.Written(age)
+}
+
+// idle reports whether the move only keeps its copy fresh, until another job takes it over.
+func (m *Move) idle() bool { return m.prepared && m.Job.Ahead }
+
+func copiesAhead(m *Move) bool { return m.Job.Ahead }
+func mustFinish(m *Move) bool  { return !m.Job.Ahead }
+
+// evictCopies is for a plan that has left a move without room. It places the moves that must
+// finish as if nothing had been copied ahead, and then evicts the copies that are in their way.
+// It changes nothing, and returns the blockers that it was given, if that helps no move.
+func evictCopies(f Fleet, moves []*Move, blockers []Blocker) []Blocker {
+	stuck := filter(blockers, func(b Blocker) bool { return mustFinish(b.Move) })
+	lacksRoom := func(b Blocker) bool { return b.Kind == Room || b.Kind == Spread }
+	if !slices.ContainsFunc(stuck, lacksRoom) || !slices.ContainsFunc(moves, copiesAhead) {
+		return blockers
+	}
+	urgent := filter(moves, mustFinish)
+	trial := Clone(urgent)
+	fewer := place(f, trial)
+	if len(fewer) >= len(stuck) {
+		return blockers
+	}
+	for i, m := range urgent {
+		m.TakePlanOf(trial[i])
+	}
+	for i, b := range fewer {
+		fewer[i].Move = urgent[slices.Index(trial, b.Move)]
+	}
+
+	p := newPlacer(f)
+	for _, m := range placed(urgent) {
+		p.node(m.To).book(&m.VM, 1)
+	}
+	// The copies that have cost the most are the first to keep their room.
+	ahead := placed(filter(moves, copiesAhead))
+	slices.SortStableFunc(ahead, func(a, b *Move) int {
+		return cmp.Or(trueFirst(a.prepared, b.prepared), cmp.Compare(b.Sent, a.Sent), cmp.Compare(b.VM.Memory, a.VM.Memory))
+	})
+	for _, m := range ahead {
+		switch to := p.node(m.To); {
+		case m.Evicted:
+		case to.canBook(&m.VM):
+			to.book(&m.VM, 1)
+		case m.Stage == Queued:
+			m.To = ""
+		default:
+			m.Evicted = true
+		}
+	}
+	return append(fewer, filter(blockers, func(b Blocker) bool { return copiesAhead(b.Move) })...)
+}
+
+// shareAhead gives the flows that copy ahead what all other flows leave of the links. A fixed
+// part of each link is for refreshing prepared copies, and the rest is for first passes.
+func (s *schedule) shareAhead(flows []*flow) {
+	var refreshing, copying []*flow
+	for _, f := range flows {
+		if f.prepared {
+			refreshing = append(refreshing, f)
+		} else if f.begun() || !f.Job.Paused {
+			copying = append(copying, f)
+		}
+	}
+	forRefresh, forCopying := map[*link]fleet.Rate{}, map[*link]fleet.Rate{}
+	for _, f := range flows {
+		for _, l := range s.cappedPath(f.Move) {
+			free := max(l.rate-l.given, 0)
+			forRefresh[l], forCopying[l] = min(free, refreshFraction*l.rate), free*(1-refreshFraction)
+		}
+	}
+	for _, f := range refreshing {
+		if limit := s.limit(f.Job); !slices.ContainsFunc(copying, func(other *flow) bool { return other.Job == f.Job }) {
+			forRefresh[limit] = limit.rate // the job has no other use for its cap
+		}
+	}
+	s.shareRefresh(refreshing, forRefresh)
+	s.shareFirstPasses(copying, forCopying)
+}
+
+// shareRefresh divides each link's budget among the prepared flows, by how stale they are.
+func (s *schedule) shareRefresh(flows []*flow, budget map[*link]fleet.Rate) {
+	weight := func(f *flow) fleet.Rate { return fleet.Rate(f.stale + scale(f.VM.Memory, minRefreshWeight) + 1) }
+	total := map[*link]fleet.Rate{}
+	for _, f := range flows {
+		for _, l := range s.cappedPath(f.Move) {
+			total[l] += weight(f)
+		}
+	}
+	for _, f := range flows {
+		allowed := f.rate
+		for _, l := range s.cappedPath(f.Move) {
+			allowed = min(allowed, budget[l]*weight(f)/total[l])
+		}
+		// Weights change all the time, and a thousand sources should not hear of each change.
+		if f.next.Rate = f.Share.Rate; f.next.Rate > allowed || f.next.Rate < allowed*(1-2*refreshSlack) {
+			f.next.Rate = allowed * (1 - refreshSlack)
+		}
+	}
+}
+
+// shareFirstPasses gives each link's budget to as few flows as can use it.
+func (s *schedule) shareFirstPasses(flows []*flow, budget map[*link]fleet.Rate) {
+	slices.SortStableFunc(flows, func(a, b *flow) int {
+		return cmp.Or(
+			trueFirst(a.begun(), b.begun()),
+			cmp.Compare(a.Job.Rank, b.Job.Rank),
+			trueFirst(a.Stage == Staged, b.Stage == Staged),
+			cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)),
+		)
+	})
+	for _, f := range flows {
+		path := s.cappedPath(f.Move)
+		offer := f.rate
+		for _, l := range path {
+			offer = min(offer, budget[l])
+		}
+		if offer < minStartFraction*path.rate() || f.copiesAtHosts() >= maxCopiesPerHost {
+			continue
+		}
+		f.countCopy()
+		f.next.Rate = offer
+		for i, l := range path {
+			if f.LagRate > 0 && i != jobLimit {
+				budget[l] -= min(f.LagRate*overbooking, offer) // others may have what it cannot use
+			} else {
+				budget[l] -= offer
+			}
+		}
+	}
+}
+
+// A Drain is a forecast of the drain that would take over the moves of a job that copies ahead.
+type Drain struct {
+	Time  time.Duration
+	Bytes fleet.Bytes
+}
+
+// DrainNow forecasts a drain that takes over the moves as they are now, with the links to itself.
+func DrainNow(f Fleet, moves []*Move) (d Drain) {
+	job := &Job{Deadline: fleet.Forever}
+	moves = Clone(placed(moves))
+	for _, m := range moves {
+		m.Job, m.Share, m.LagRate, m.WholePath = job, Share{}, 0, false
+	}
+	n := newNetwork(f)
+	for i, end := range Simulate(f, moves) {
+		if path := n.pathOf(moves[i]); end < fleet.Forever {
+			d.Time, d.Bytes = max(d.Time, end), d.Bytes+moves[i].toSend(moves[i].costAt(path.rate()))
+		}
+	}
+	return d
+}
+
+// DrainOncePrepared forecasts the same drain for when every move is prepared. It takes each copy
+// to lack all that its VM writes in one refreshPeriod.
+func DrainOncePrepared(f Fleet, moves []*Move) Drain {
+	moves = Clone(placed(moves))
+	period := refreshPeriod(f, moves)
+	for _, m := range moves {
+		if !m.prepared {
+			m.SetPrepared(m.profile.Written(period))
+		}
+	}
+	return DrainNow(f, moves)
+}
+
+// refreshPeriod is how often all that the VMs write can be sent again, within the part of
+// the links that is for refreshing.
+func refreshPeriod(f Fleet, moves []*Move) time.Duration {
+	for period := minRefreshPeriod; ; period += period / 4 {
+		n, fits := newNetwork(f), true
+		for _, m := range moves {
+			path := n.cappedPath(m)
+			path.add(m.profile.Written(period))
+			for i, l := range path {
+				fits = fits && (l.busyFor(0) <= refreshFraction*period.Seconds() || i == jobLimit && l.busyFor(0) <= period.Seconds())
+			}
+		}
+		if fits || period > maxRefreshPeriod {
+			return period
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// heldDuring is the time for which a prepare step's copies are its own: until its drain begins,
+// or a later preparation that replaces it, or else for good.
+func (c *checker) heldDuring(prepare record.Step) span {
+	held, place := span{prepare.Start.UnixNano(), never}, c.Scenario.Steps[prepare.Index].Subject
+	for _, later := range c.Steps {
+		planned := c.Scenario.Steps[later.Index]
+		takesOver := (planned.Verb == scenario.Drain || planned.Verb == scenario.Prepare) && inside(place, planned.Subject)
+		if takesOver && later.Outcome != scenario.Refused && later.Outcome != scenario.Failed && later.Start.After(prepare.Start) {
+			held.to = min(held.to, later.Start.UnixNano())
+		}
+	}
+	return held
+}
+
+// beganAhead reports whether a preparation may have begun the move.
+func (c *checker) beganAhead(m *move) bool {
+	return slices.ContainsFunc(c.Steps, func(s record.Step) bool {
+		planned := c.Scenario.Steps[s.Index]
+		return planned.Verb == scenario.Prepare && s.Outcome != scenario.Refused && inside(m.From, planned.Subject) && c.heldDuring(s).holds(m.from)
+	})
+}
+
+// checkPreparation asks that a preparation have copied what it says, and have done nothing else.
+func (c *checker) checkPreparation(s step) {
+	if s.Verb != scenario.Prepare {
+		return
+	}
+	held := c.heldDuring(s.answer)
+	for _, v := range s.vms {
+		hasCopy := slices.ContainsFunc(v.moves, func(m *move) bool { return m.copied() && m.overlaps(s.span) && !inside(m.To, s.Subject) })
+		if s.answer.Outcome == scenario.Prepared && !hasCopy && inside(v.hostAt(s.to), s.Subject) && v.runningAt(s.to) {
+			c.fail(Expect, "%s was said to be prepared, and %s had no copy outside it", s.Subject, v.Name)
+		}
+		for _, m := range v.moves {
+			paused, wasPaused := m.phases[trace.Paused]
+			throttled := m.report != nil && m.report.Throttle > 0
+			if (wasPaused || throttled) && held.holds(m.from) && !c.askedToMove(v, span{m.from, max(paused, m.to)}) {
+				c.fail(Expect, "%s must only copy, and it paused or throttled %s, which no step had asked to move", s.Step, v.Name)
+			}
+		}
+	}
+}
+
+// askedToMove reports whether a step that could move the VM ran during a span.
+func (c *checker) askedToMove(v *vm, during span) bool {
+	return c.anotherStepMayMove(v, step{span: during, answer: record.Step{Index: -1}})
+}
