@@ -154,7 +154,7 @@ func cancelReason(task, next *job.Task, hosts *health.Tracker, t turn) string {
 	case a.To == task.Within:
 		return "" // the remaining cases look for a better destination, and the order allows no other
 	case task.Prepared():
-		return "" // and none is better than one that has the memory already
+		return lostCopyReason(task, t) // short of that, no destination is better than one that has the memory
 	case to.Silent && task.Sent == 0:
 		// Once pages flow, the source is the better judge of whether the destination is alive.
 		return a.To + " does not answer"

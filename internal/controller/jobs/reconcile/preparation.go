@@ -130,6 +130,19 @@ func (s *State) answerIfDue(j *job.Job, now time.Time) {
 	}
 }
 
+// lostCopyReason says why a prepared copy is taken to be lost, and is empty if it is not. A source
+// that has nothing to send is slow to notice that its destination has lost power.
+func lostCopyReason(task *job.Task, t turn) string {
+	patience := idleCopyPatience
+	if !task.Parent.Ahead {
+		patience = neededCopyPatience
+	}
+	if since, silent := t.view.SilentSince[task.To]; silent && t.now.Sub(since) > patience && task.Attempt.Progress.Rate == 0 {
+		return task.To + " does not answer"
+	}
+	return ""
+}
+
 // mustNotCopyAhead reports whether the task is a preparation's, and has to wait.
 func (s *State) mustNotCopyAhead(task *job.Task, now time.Time) bool {
 	p := task.Parent.Preparation

@@ -78,6 +78,7 @@ func TestAPreparedCopyIsFreed(t *testing.T) {
 		{"when the job is cancelled", func(s *story) { s.job.Steer(&ferryv1.SteerJobRequest{Cancel: true}, "ann", s.now) }, 0, "end cancelled", ferryv1.Cancelled},
 		{"when it expires", func(*story) {}, 31 * time.Minute, "end expired", ferryv1.Expired},
 		{"and made elsewhere when its host is cordoned", func(s *story) { s.hosts["r1h0"].Cordoned = true }, 0, "start to r2h0", ferryv1.Partial},
+		{"and made elsewhere when its host falls silent", func(s *story) { s.hosts["r1h0"].Silent = true }, 0, "start to r2h0", ferryv1.Partial},
 		{"and not made again while the VM is being changed", func(s *story) { s.Unprepare("a", "changing") }, 0, "", ferryv1.Partial},
 		{"when the VM is moved to another host", func(s *story) { s.submit(&ferryv1.Order{Move: []string{"a"}, To: "r2h0"}) }, 0, "profile", ferryv1.Partial},
 	}
