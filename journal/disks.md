@@ -112,6 +112,7 @@ each, so a pause took 0.4 to 1.8 s and the times say nothing. The images belonge
 | The guest reboots after a move | QEMU ended with SIGSEGV | it came back, raw and qcow2, and later powered off with status 0 |
 | Moves while the guest checks its disk with `O_DIRECT` | no bad block, in one move | no bad block, in six; `qemu-img check` found nothing wrong |
 | NFS drops all packets for 6 s in every 8, through a move of the qcow2 guest | not tried | the move committed; 591 of 591 pings were answered, and the longest gap was the pause |
+| The same with the raw guest, on a much busier machine | not tried | the move committed, with a pause of 0.9 s; 584 of 584 pings were answered. The longest gap was 2.9 s, and we did not find out why |
 | A second VM, or `qemu-io`, uses the image from the other host | not tried | both were refused |
 | The export squashes root | not tried | refused, with the cure; once the image belonged to `nobody`, the guest booted and moved |
 | A host loses power, and a VM boots from its image on the other | not tried | it booted, 93 s later |
