@@ -33,7 +33,7 @@ import (
 // network leads nowhere, so a rig needs no root.
 type rig struct {
 	authority *pki.Authority
-	t         *testing.T
+	t         testing.TB
 	vm        fleet.Spec
 	ledger    *memoryLedger
 	a, b      *host
@@ -56,7 +56,7 @@ var testVM = fleet.Spec{
 
 func newRig(t *testing.T) *rig { return newRigWith(t, testVM) }
 
-func newRigWith(t *testing.T, vm fleet.Spec) *rig {
+func newRigWith(t testing.TB, vm fleet.Spec) *rig {
 	r := &rig{t: t, vm: vm, ledger: &memoryLedger{hosts: map[string]fleet.Host{}}}
 	r.ledger.entry = ledger.Entry{VM: fleet.VM{Spec: vm, Host: "A", Sequence: 1, Incarnation: "first"}, Exists: true, Incarnation: "first"}
 	r.authority = must.Get(pki.NewAuthority())

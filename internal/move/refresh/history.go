@@ -103,7 +103,7 @@ func (h *History) rank(page int) int {
 	if heat := h.pieces[page/PiecePages]; heat != nil {
 		return h.policy.Rank(heat[page%PiecePages], h.scans)
 	}
-	return 0
+	return h.policy.Rank(0, h.scans)
 }
 
 // Choose picks about so many of the dirty pages: those that are likely to stay clean
