@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/move/refresh"
 )
 
 var (
@@ -25,20 +24,9 @@ var writers = map[string]fleet.Dirty{
 	"bursty":       {Rate: fleet.MBps, Pattern: fleet.Zipf, WorkingSet: 0.5, Burst: fleet.Burst{Rate: 100 * fleet.MBps, For: time.Second, Every: 20 * time.Second}},
 }
 
-type never struct{ refresh.InOrder }
-
-func (never) Rank(uint16, int) int { return 1 << 20 }
-
-func BenchmarkRefresh(b *testing.B) {
-	for name, policy := range map[string]refresh.Policy{"never": never{}, "in-order": refresh.InOrder{}, "longest-quiet": refresh.LongestQuiet{}, "least-written": refresh.LeastWritten{}} {
-		refresh.Default = policy
-		b.Run(name, benchmarkRefresh)
-	}
-}
-
-// benchmarkRefresh prepares a real VM for each kind of writer, waits, and drains them. It
+// BenchmarkRefresh prepares a real VM for each kind of writer, waits, and drains them. It
 // logs bytes as multiples of the VM's memory. Run it with -benchtime 1x.
-func benchmarkRefresh(b *testing.B) {
+func BenchmarkRefresh(b *testing.B) {
 	var running sync.WaitGroup
 	for name, dirty := range writers {
 		vm := testVM

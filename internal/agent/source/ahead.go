@@ -3,7 +3,7 @@ package source
 import (
 	"context"
 	"errors"
-	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -105,6 +105,7 @@ type refresher struct {
 	history *refresh.History
 	budget  *refresh.Budget
 	runs    []memory.Span // scratch
+	written []int         // scratch
 
 	measureAt time.Time
 
@@ -177,8 +178,9 @@ func (r *refresher) scan(limit fleet.Rate) (err error) {
 		if r.runs, err = r.sender.Defer(piece, r.runs[:0]); err != nil {
 			return err
 		}
-		r.history.Scanned(r.toScan, memory.PagesOf(r.runs))
-		rest += refresh.RestAfterProtecting(count(memory.PagesOf(r.runs)), r.spec.Policy)
+		r.written = slices.AppendSeq(r.written[:0], memory.PagesOf(r.runs))
+		r.history.Scanned(r.toScan, r.written)
+		rest += refresh.RestAfterProtecting(len(r.written), r.spec.Policy)
 		r.scanAt, r.toScan = time.Now().Add(rest), next
 		if next == 0 {
 			r.scanAt = time.Now().Add(max(rest, r.interval()-time.Since(r.scanBegan)))
@@ -188,19 +190,13 @@ func (r *refresher) scan(limit fleet.Rate) (err error) {
 	return nil
 }
 
-func count(pages iter.Seq[int]) (n int) {
-	for range pages {
-		n++
-	}
-	return n
-}
-
 // resend stops early if a drain takes the move over.
 func (r *refresher) resend(limit fleet.Rate) error {
 	ctx, stop := r.progress.while(r.ctx, func(p Progress) bool { return p.Share.Ahead && p.Share.Rate > 0 })
 	defer stop()
-	before, most := r.sender.Sent(), r.budget.Next(time.Since(r.began), limit)
-	resent, err := r.sender.Resend(ctx, r.history.Choose(r.sender.Deferred(), most))
+	before := r.sender.Sent()
+	bytes, perPage := r.budget.Next(time.Since(r.began), limit)
+	resent, err := r.sender.Resend(ctx, r.history.Choose(r.sender.Deferred(), bytes, perPage))
 	r.account.Sent = r.sender.Sent()
 	r.budget.Spent(resent, r.account.Sent-before)
 	return err

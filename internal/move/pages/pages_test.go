@@ -259,6 +259,9 @@ func FuzzReceiver(f *testing.F) {
 	small := s2.Encode(nil, bytes.Repeat([]byte("text"), page/4))
 	f.Add(append([]byte{0, 0, 0, 1, 0, 0, 0, 7, 0, byte(delta), 0, byte(len(small))}, small...))
 	f.Add([]byte{255, 255, 255, 255})
+	f.Add(append(batchOf(7), 0, 0, 0, 1, 0, 0, 0, 7, 0, byte(patched), 0, 2, 0, 0))
+	f.Add(append(batchOf(7), requestOf(blockHashesRequest, 7, 8, 1024)...))
+	f.Add(append(requestOf(sumRequest, 0, 1024), requestOf(sumRequest, 9, 3)...))
 	region := launch(f, standin(4*fleet.MiB, fleet.Workload{}), true).Memory()
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		must.Do(t, region.Clear())

@@ -25,19 +25,19 @@ func NewBudget(nonZero, sent fleet.Bytes) *Budget {
 	return &Budget{memory: nonZero, credit: max(nonZero-sent, 0), perPage: fleet.PageSize}
 }
 
-// Allowance is the most that refreshing sends by the time that a copy has waited for
+// allowance is the most that refreshing sends by the time that a copy has waited for
 // age, as a multiple of the VM's non-zero memory.
-func Allowance(age time.Duration) float64 {
+func allowance(age time.Duration) float64 {
 	return earlyAllowance*math.Log1p(float64(age)/float64(earlyAge)) + float64(age)/float64(steadyAllowanceEvery)
 }
 
-// Next is how many pages may be resent now. They take no longer at the given rate
-// than the wait for the next scan.
-func (b *Budget) Next(age time.Duration, rate fleet.Rate) (pages int) {
-	earned := fleet.Bytes((Allowance(age) - Allowance(b.age)) * float64(b.memory))
+// Next is how much may be resent now, and what a page is expected to take of it. That
+// much takes no longer at the given rate than the wait for the next scan.
+func (b *Budget) Next(age time.Duration, rate fleet.Rate) (bytes, perPage fleet.Bytes) {
+	earned := fleet.Bytes((allowance(age) - allowance(b.age)) * float64(b.memory))
 	b.credit = max(b.credit, min(b.credit+earned, b.memory/2))
 	b.age = age
-	return int(max(min(b.credit/spendOverScans, rate.In(Interval(b.memory, age))), 0) / b.perPage)
+	return max(min(b.credit/spendOverScans, rate.In(Interval(b.memory, age))), 0), b.perPage
 }
 
 // Spent notes that so many pages were resent, and their bytes on the wire.

@@ -12,13 +12,17 @@ import (
 // Choosing pages.
 const (
 	// A page's heat rises by heatPerWrite in each scan that finds it written, and loses
-	// one part in memoryScans in every scan. Their product must fit in 16 bits.
-	heatPerWrite = 1000
-	memoryScans  = 32
+	// one part in rememberedScans in every scan. Their product must fit in 16 bits.
+	heatPerWrite    = 1000
+	rememberedScans = 32
 
-	// worthScans is for how many scans a page must be expected to stay clean, to be
-	// worth resending. It is a guess.
-	worthScans = 4
+	// rememberedQuietScans applies to a piece in which nothing was written. It left 0.11
+	// of a drifting VM's memory dirty, where rememberedScans left 0.15.
+	rememberedQuietScans = 2
+
+	// To be worth resending, a page must be expected to stay clean for so many scans. Of
+	// 4, 8 and 16, the last was best for whole pages, and the first for small patches.
+	wholePageScans, patchScans = 16, 4
 )
 
 // The budget. It allows 0.3 of the memory in the first minute, and 1.9 in the first hour.
