@@ -86,7 +86,7 @@ faults: [{when: {phase: paused}, do: crash, target: %s}]`, target)).run()
 
 func TestAMoveCommitsThoughItsDestinationCannotReachTheStore(t *testing.T) {
 	newLab(t, smallRack+`
-steps: [{move: web-0, to: r1h0, deadline: 30s, expect: [committed, aborted]}, {drain: r0h0, deadline: 5s, expect: any}]
+steps: [{move: web-0, to: r1h0, deadline: 30s, expect: [committed, aborted]}, {drain: r0h0, deadline: 60s}]
 faults: [{when: {phase: transferred}, do: cut, target: destination, from: store}]`).run()
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/ledger/relay"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
@@ -69,7 +70,8 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 			return fmt.Errorf("make the agent's run directory: %w (choose another with --run)", err)
 		}
 	}
-	store := ledger.Open(node.Identity, node.Store)
+	storeDialer := relay.NewDialer(node.Identity, node.Log)
+	store := ledger.OpenVia(storeDialer.Dial, node.Identity, node.Store)
 	defer store.Close()
 
 	// The port is the lock: a second agent must not adopt the first one's VMs.
@@ -92,7 +94,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	self := fleet.Host{Name: node.Name, Rack: config.Rack, Addr: node.Addr, Memory: config.Memory, Link: config.Link, Uplink: config.Uplink, Accelerator: qemu.Accelerator()}
 	metrics, phases, hooks := newMetrics(node.Metrics), startPhaseLog(ctx, node.Log), rehearsal.Start(ctx, config.Rehearsal)
 	// Nobody is answered before every copy is accounted for: "I hold no such copy" must be true.
-	mover, err := startMover(ctx, node.Identity, localvm.Config{
+	mover, err := startMover(ctx, node.Identity, storeDialer.HeardFrom, localvm.Config{
 		Self: self, Records: localvm.Records{Ledger: store}, Network: kernelNetwork{kernel}, Routes: routes, Log: node.Log,
 		Keepers: keeper.Config{Dir: keepersDir, Witness: hooks.WitnessDir(), GuestDirs: config.GuestDirs}, ExternalsDir: externalsDir,
 		Observe: func(e trace.Event) {
@@ -113,13 +115,14 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	go routes.Run(ctx)
 	go metrics.follow(ctx, kernel)
 	node.Check(func() error { return health(registration, routes, mover.vms.Unadopted()) })
+	node.Check(storeDialer.Check)
 
 	mux := http.NewServeMux()
 	mux.Handle(agentv1.NewAgentServiceHandler(&api{
 		self: self.Name, vms: mover.vms, sender: mover.sender, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs,
 		registration: registration, kernel: kernel, metrics: metrics, log: node.Log,
 	}))
-	return node.Serve(ctx, fleet.AgentPort, daemon.Only(mux, pki.Controller))
+	return node.Serve(ctx, fleet.AgentPort, relay.Serve(node.Store, daemon.Only(storeDialer.NoteCallers(mux), pki.Controller)))
 }
 
 func health(registration *registration, routes *endpoint.Endpoint, unadopted []localvm.Unadopted) error {

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"net/netip"
 
 	"github.com/tallowmere/ferry/internal/agent/destination"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
@@ -21,8 +22,9 @@ type mover struct {
 	receiver *destination.Receiver
 }
 
-// startMover adopts the copies that an earlier agent left, and carries on their moves.
-func startMover(ctx context.Context, id *pki.Identity, host localvm.Config) (*mover, error) {
+// startMover adopts the copies that an earlier agent left, and carries on their moves. It
+// calls heardFrom whenever the source of a move to this host says something.
+func startMover(ctx context.Context, id *pki.Identity, heardFrom func(pki.Peer, netip.Addr), host localvm.Config) (*mover, error) {
 	m := &mover{self: host.Self.Name}
 	host.Agreed = m.ledgerAgreed
 	m.vms = localvm.NewHost(ctx, host)
@@ -32,7 +34,7 @@ func startMover(ctx context.Context, id *pki.Identity, host localvm.Config) (*mo
 			return stream.Dial(ctx, id, to, hello)
 		},
 	})
-	m.receiver = destination.NewReceiver(ctx, destination.Config{Self: m.self, Identity: id, VMs: m.vms, ReadRecord: host.Records.Read, Log: host.Log})
+	m.receiver = destination.NewReceiver(ctx, destination.Config{Self: m.self, Identity: id, VMs: m.vms, ReadRecord: host.Records.Read, HeardFrom: heardFrom, Log: host.Log})
 	return m, m.vms.Adopt(m.adoptMove)
 }
 

@@ -35,6 +35,10 @@ type Config struct {
 	VMs        VMs
 	ReadRecord func(ctx context.Context, vm string) (handover.Record, error)
 	Log        *slog.Logger
+
+	// HeardFrom is told of each message from a source, which a host that is cut off
+	// from the store can use as a relay.
+	HeardFrom func(pki.Peer, netip.Addr)
 }
 
 // VMs is the copies on the host. See [localvm.Host].
@@ -98,6 +102,7 @@ func (r *Receiver) serveConn(socket net.Conn) {
 		}
 	}
 	for message := range link.In {
+		r.config.HeardFrom(pki.Peer{Role: pki.Host, Name: from}, conn.Peer())
 		if _, err := r.config.VMs.Find(hello.VM); err != nil {
 			continue // the copy that has not been adopted may have run; the source asks again
 		}

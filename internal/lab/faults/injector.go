@@ -46,8 +46,7 @@ type Injector struct {
 	down        map[string]int  // those of them that keep it from serving
 	downForGood map[string]int
 
-	cutFromStore []string // the nodes that are cut off for good from the store, and only from it
-	hiding       []hidingFault
+	hiding []hidingFault
 }
 
 // New returns an Injector that logs what it does.

@@ -20,9 +20,6 @@ type hidingFault struct {
 func (in *Injector) noteLasting(fault scenario.Fault, nodes []string, e effect) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if fault.From == scenario.Store {
-		in.cutFromStore = append(in.cutFromStore, nodes...)
-	}
 	if fault.Do == scenario.FreezeAll || fault.Do == scenario.Cut && fault.From == "" {
 		in.hiding = append(in.hiding, hidingFault{fault, nodes, e.undo})
 	}
@@ -38,14 +35,6 @@ func (in *Injector) StillStruck() (nodes []string) {
 		}
 	}
 	return nodes
-}
-
-// CutFromStore names the nodes that a lasting fault cuts off from the whole store,
-// and from nothing else.
-func (in *Injector) CutFromStore() []string {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return slices.Clone(in.cutFromStore)
 }
 
 // Reveal undoes the faults that hide any of the hosts, now that the scenario is over,

@@ -24,8 +24,7 @@ type snapshot struct {
 	hosts   map[string]hostContents // those with no lasting fault
 	jobs    []string                // that have not ended, and so book links and memory
 
-	struck       []string // the nodes with a lasting fault
-	cutFromStore []string // those of them that cannot tell the ledger that a VM has come
+	struck []string // the nodes with a lasting fault
 
 	// storeUp is false if most of the store has a lasting fault, so that there may
 	// be no way to learn how a move ended.
@@ -65,7 +64,7 @@ func (r Run) awaitCleanup(ctx context.Context) (leaks []string) {
 func (r Run) takeSnapshot(ctx context.Context) (snapshot, error) {
 	s := snapshot{
 		records: r.Recorder.LedgerRecords(), hosts: map[string]hostContents{},
-		struck: r.Faults.StillStruck(), cutFromStore: r.Faults.CutFromStore(),
+		struck:   r.Faults.StillStruck(),
 		prepared: slices.ContainsFunc(r.Bed.Scenario.Steps, func(step scenario.Step) bool { return step.Verb == scenario.Prepare }),
 	}
 	unstruck := func(nodes []layout.Node) int {
@@ -142,9 +141,8 @@ func (s snapshot) leaks() (leaks []string) {
 		}
 		for _, c := range held.copies {
 			alive[c.Vm], inDoubt[c.Vm] = true, inDoubt[c.Vm] || c.InDoubt
-			cannotSettle := !s.storeUp || slices.Contains(s.cutFromStore, c.To) && s.records[c.Vm].Move.UnderWay()
 			stillPrepared := fleet.Gate(c.Gate) == fleet.Staged && keptPrepared(s.records[c.Vm].Move)
-			if fleet.Gate(c.Gate) != fleet.Running && !c.InDoubt && !cannotSettle && !stillPrepared {
+			if fleet.Gate(c.Gate) != fleet.Running && !c.InDoubt && s.storeUp && !stillPrepared {
 				leaks = append(leaks, fmt.Sprintf("%s still holds a %s copy of %s", host, c.Gate, c.Vm))
 			}
 		}
