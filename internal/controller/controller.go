@@ -25,6 +25,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/page"
+	"github.com/tallowmere/ferry/internal/controller/reach"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -37,6 +38,7 @@ type Controller struct {
 	ledger *ledger.Client
 	fleet  *inventory.Inventory // a standby keeps it too, to take over at once
 	routes Routes
+	reach  *reach.Candidate
 
 	authority *pki.Authority // signs permits
 
@@ -51,7 +53,9 @@ type term struct {
 
 // New returns a controller that does nothing until Run.
 func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, agents inventory.Dial, routes Routes) *Controller {
-	return &Controller{self: self, ledger: store, fleet: inventory.New(store, agents), routes: routes, authority: authority}
+	hosts := inventory.New(store, agents)
+	candidate := &reach.Candidate{Self: self, Ledger: store, Fleet: reachableFleet{hosts}}
+	return &Controller{self: self, ledger: store, fleet: hosts, routes: routes, reach: candidate, authority: authority}
 }
 
 // Agents reaches each host's agent at its port, and checks that it is that host.
@@ -63,24 +67,29 @@ func Agents(id *pki.Identity) inventory.Dial {
 
 // Run follows the ledger and stands for election, until ctx ends.
 func (c *Controller) Run(ctx context.Context) {
-	var mirror sync.WaitGroup
-	mirror.Go(func() { c.fleet.Run(ctx) })
+	var background sync.WaitGroup
+	background.Go(func() { c.fleet.Run(ctx) })
+	background.Go(func() { c.reach.AnswerLeader(ctx) })
 	c.ledger.Lead(ctx, c.self, c.lead)
-	mirror.Wait()
+	background.Wait()
 }
 
 func (c *Controller) lead(ctx context.Context) {
 	ctx, resign := context.WithCancel(ctx)
-	var poll sync.WaitGroup
-	defer poll.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	defer resign()
-	poll.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
+	background.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
 
 	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority)
 	if err != nil {
 		slog.Warn("this controller was elected, but could not take over", "error", err)
 		return
 	}
+	background.Go(func() {
+		defer resign()
+		c.reach.YieldIfOutdone(ctx, openJobs{runner, c.fleet})
+	})
 	slog.Info("leading")
 	defer slog.Info("no longer leading")
 	c.term.Store(&term{ctx, runner})

@@ -15,6 +15,15 @@ const (
 	// maxParallelVMs bounds the VMs that one call boots or stops at a time. It is a guess.
 	maxParallelVMs = 32
 
+	// yieldAfterSilence is how long a host must have been known not to answer, before the
+	// leader asks whether a standby can reach it. It is a guess at how long an agent
+	// takes to restart.
+	yieldAfterSilence = time.Second
+
+	// maxParallelProbes bounds the hosts that are called at a time to find that out. It
+	// is a guess, and about what the leader polls in half a second.
+	maxParallelProbes = 256
+
 	// reconnectTimeout bounds one try at connecting an External VM again. The next poll
 	// tries once more. It is a guess.
 	reconnectTimeout = time.Second

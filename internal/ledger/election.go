@@ -75,6 +75,23 @@ func (c *Client) Lead(ctx context.Context, self Leader, lead func(context.Contex
 	}
 }
 
+// Yield ends a term of Lead in favour of another candidate, which then need not wait
+// for the lease to run out. If that one does not take office, any candidate may once it has.
+func (c *Client) Yield(during context.Context, successor Leader) error {
+	ending := termOf(during)
+	// The write is fenced by the record that it replaces, and not by the context.
+	err := c.update(context.WithValue(during, termKey{}, nil), []string{ledgerv1.LeaderKey}, func(_ int, office []byte) ([]byte, error) {
+		if !bytes.Equal(office, ending.GetValue()) {
+			return office, nil // the term is already over
+		}
+		return encode(term{successor, rand.Text()}), nil
+	})
+	if err != nil {
+		return fmt.Errorf("hand the lead to %s: %w", successor.Name, err)
+	}
+	return nil
+}
+
 func (c *Client) campaign(ctx context.Context, self Leader, term []byte, clock *clock) (incarnation string, won bool) {
 	var last []byte
 	heard := time.Now()

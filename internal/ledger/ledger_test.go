@@ -219,6 +219,24 @@ func TestDeposedLeaderCannotWrite(t *testing.T) {
 	}
 }
 
+func TestALeaderThatYieldsIsFencedAtOnce(t *testing.T) {
+	s, client, _ := start(t)
+	terms := make(chan context.Context, 1)
+	go s.Client(pki.Controller, "c0").Lead(t.Context(), ledger.Leader{Name: "c0"}, func(term context.Context) {
+		terms <- term
+		<-t.Context().Done()
+	})
+	term := context.WithoutCancel(<-terms)
+	must.Do(t, client.Yield(term, ledger.Leader{Name: "c1"}))
+	if err := client.PutDocument(term, "job", []byte("late")); !errors.Is(err, ledger.ErrDeposed) {
+		t.Errorf("the old leader's write: %v", err)
+	}
+	must.Do(t, client.Yield(term, ledger.Leader{Name: "c2"}))
+	if leader := must.Get(client.Leader(t.Context())); leader.Name != "c1" {
+		t.Errorf("the office is held for %q", leader.Name)
+	}
+}
+
 func FuzzParseBackup(f *testing.F) {
 	client := storetest.Start(f).Client(pki.Operator, "admin")
 	must.Work(client.PutDocument(f.Context(), "job", []byte("drain r0")))

@@ -47,6 +47,18 @@ func (r *Runner) List(vm string, limit int) (list []*ferryv1.Job) {
 	return list
 }
 
+// OpenOrders returns the orders of the jobs that are running or being admitted.
+func (r *Runner) OpenOrders() (orders []*ferryv1.Order) {
+	r.state.with(func(s *state, _ time.Time) {
+		for _, j := range s.known {
+			if j.Outcome == "" {
+				orders = append(orders, j.Order)
+			}
+		}
+	})
+	return orders
+}
+
 // Watch calls send with the whole job, and then again and again with the moves that have
 // changed, until the job has ended.
 func (r *Runner) Watch(ctx context.Context, id string, send func(*ferryv1.Job) error) error {

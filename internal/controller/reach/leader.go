@@ -1,0 +1,87 @@
+package reach
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"log/slog"
+	mathrand "math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// YieldIfOutdone returns when the term has ended, or the lead has been handed to a
+// standby. The term must be one of ledger.Client.Lead.
+func (c *Candidate) YieldIfOutdone(term context.Context, jobs Jobs) {
+	var last schedule
+	for wait.For(term, checkInterval) {
+		lacks, began := c.Fleet.Silent(), time.Now()
+		if !last.due(lacks, len(lacks) > 0 && jobs.Busy(), began) {
+			continue
+		}
+		successor, answered := c.findBetterStandby(term, lacks, jobs)
+		if successor != (ledger.Leader{}) && c.yield(term, successor) {
+			return
+		}
+		last = schedule{asked: slices.Sorted(slices.Values(lacks)), ended: time.Now(), took: answered}
+	}
+}
+
+// findBetterStandby asks the standbys about hosts that this controller cannot reach. It
+// returns the zero Leader if none should lead, and how long the last answer took.
+func (c *Candidate) findBetterStandby(term context.Context, lacks []string, jobs Jobs) (successor ledger.Leader, took time.Duration) {
+	mathrand.Shuffle(len(lacks), func(a, b int) { lacks[a], lacks[b] = lacks[b], lacks[a] })
+	q, asked := question{ID: rand.Text(), From: c.Self, Hosts: sample(lacks, jobs.Needed())}, time.Now()
+	if c.put(term, questionKey, q) != nil {
+		return ledger.Leader{}, 0 // the store is away, so the term is about to end
+	}
+	heard := map[ledger.Leader]bool{}
+	for time.Since(asked) < answerTimeout && wait.For(term, pollInterval) {
+		answers := c.readAnswers(term)
+		for _, a := range answers {
+			if a.Question != q.ID || heard[a.From] {
+				continue
+			}
+			heard[a.From], took = true, time.Since(asked)
+			// A host counts against the leader only if it failed both before and after the
+			// standby called it. One that has just restarted does not.
+			if a.Willing && standbyIsBetter(c.Fleet.Probe(term, lacks), a.Lacks, jobs.Needed()) {
+				return a.From, took
+			}
+		}
+		if len(answers) > 0 && len(heard) == len(answers) {
+			break
+		}
+	}
+	return ledger.Leader{}, took
+}
+
+// readAnswers returns the latest answer of each other controller that has ever given one.
+func (c *Candidate) readAnswers(ctx context.Context) (answers []answer) {
+	documents, _ := c.Ledger.Documents(ctx, answerPrefix) // the caller reads again
+	for _, document := range documents {
+		var a answer
+		if json.Unmarshal(document.Value, &a) == nil && a.From.Name != c.Self.Name {
+			answers = append(answers, a)
+		}
+	}
+	return answers
+}
+
+func (c *Candidate) yield(term context.Context, successor ledger.Leader) bool {
+	if term.Err() != nil {
+		return true
+	}
+	slog.Warn("yielding the lead to a controller that reaches hosts which this one does not", "to", successor.Name)
+	c.mu.Lock()
+	c.holdDown.noteYield(time.Now())
+	c.mu.Unlock()
+	err := c.Ledger.Yield(term, successor)
+	if err != nil {
+		slog.Warn("could not yield the lead", "error", err)
+	}
+	return err == nil
+}

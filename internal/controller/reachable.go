@@ -1,0 +1,70 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/jobs"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// reachableFleet is the inventory as a reach.Fleet.
+type reachableFleet struct{ inventory *inventory.Inventory }
+
+func (f reachableFleet) Hosts() []string {
+	return f.agentsWhere(func(inventory.Report) bool { return true })
+}
+
+func (f reachableFleet) Silent() []string {
+	return f.agentsWhere(func(r inventory.Report) bool { return r.Silent() && time.Since(r.Failing) > yieldAfterSilence })
+}
+
+func (f reachableFleet) agentsWhere(matches func(inventory.Report) bool) []string {
+	return hostNames(slices.DeleteFunc(f.inventory.Hosts(""), func(h inventory.Host) bool { return !h.HasAgent() || h.Down || !matches(h.Report) }))
+}
+
+func (f reachableFleet) Probe(ctx context.Context, hosts []string) (silent []string) {
+	for some := range slices.Chunk(hosts, maxParallelProbes) {
+		f.inventory.Ask(ctx, some...)
+	}
+	for _, name := range hosts {
+		if h, known := f.inventory.Host(name); !known || h.Report.Silent() {
+			silent = append(silent, name)
+		}
+	}
+	return silent
+}
+
+// openJobs is a term's jobs as a reach.Jobs. It goes by their orders, since a job has
+// no tasks until it is admitted, and it is admission that waits for a silent host.
+type openJobs struct {
+	runner    *jobs.Runner
+	inventory *inventory.Inventory
+}
+
+func (o openJobs) Busy() bool { return len(o.runner.OpenOrders()) > 0 }
+
+// Needed has the hosts of the VMs that are to move, and any host that an order names
+// as their destination. Other destinations can be replaced.
+func (o openJobs) Needed() map[string]bool {
+	needed, moving := map[string]bool{}, map[string]bool{}
+	for _, order := range o.runner.OpenOrders() {
+		needed[order.To] = true // a rack's name matches no host
+		for _, name := range order.Move {
+			moving[name] = true
+		}
+		if order.Drain != "" {
+			for _, h := range o.inventory.Hosts(order.Drain) {
+				needed[h.Name] = needed[h.Name] || h.Used > 0
+			}
+		}
+	}
+	if len(moving) > 0 {
+		for _, vm := range o.inventory.VMs(func(vm fleet.VM) bool { return moving[vm.Name] || moving[vm.Group] }) {
+			needed[vm.Host] = true
+		}
+	}
+	return needed
+}
