@@ -20,11 +20,12 @@ const (
 
 // Round is the text of the scenario that a seed stands for. VMs bounce between
 // the hosts of two racks, and a third is drained, powered off and filled again,
-// all while faults overlap. Whatever the outcomes, the promises must hold. A VM in
+// all while faults overlap. Half of the drains are prepared. Whatever the outcomes, the promises must hold. A VM in
 // doubt is left so: it may have answered from its destination, and recovering it
 // would undo that.
 func Round(seed uint64) string {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
+	ahead := dice{rand.New(rand.NewPCG(seed, 1))} // dice of its own, so that old seeds keep their faults
 	var b strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
 	line("name: soak-%d\nseed: %[1]d", seed)
@@ -50,9 +51,15 @@ func Round(seed uint64) string {
 	}
 	line("  - {at: 0s, wait: %v}", d.time(0, time.Second))
 	for range 2 {
+		if ahead.IntN(2) == 0 {
+			line("  - {prepare: r2, deadline: 5s, expect: any}\n  - {wait: %v}", ahead.time(0, time.Second))
+		}
 		line("  - {drain: r2, partial: %v, deadline: 15s, expect: any}", d.IntN(2) == 0)
 		line("  - {power_off: r2, deadline: 3s, expect: any}\n  - {undrain: r2, deadline: 15s, expect: any}")
 		line("  - {move: web, to: r2, deadline: 15s, expect: any}\n  - {move: db, to: r2, deadline: 15s, expect: any}")
+	}
+	if ahead.IntN(2) == 0 { // the bouncing VMs then take over, or cancel, copies that were made ahead
+		line("  - {at: %v, prepare: %s, deadline: 5s, expect: any}", ahead.time(0, roundTime/2), ahead.host())
 	}
 	line("faults:")
 	for range faultsPerRound {
