@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -23,47 +25,82 @@ func capacityCommand() *cobra.Command {
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print the result as JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		var rows [][]capacity.Drain
-		for _, mean := range []fleet.Bytes{4e9, 8e9, 12e9, 16e9, 24e9, 32e9, 44e9, 48e9, 64e9} {
-			var row []capacity.Drain
-			for _, uplink := range []fleet.Rate{40, 100, 133, 200, 400} {
-				if err := cmd.Context().Err(); err != nil {
-					return err
-				}
-				row = append(row, capacity.Plan(mean, uplink*fleet.Gbit))
+		var unprepared, prepared, byWorkingSet []capacityColumn
+		for _, uplink := range []fleet.Rate{40 * fleet.Gbit, 100 * fleet.Gbit, 133 * fleet.Gbit, 200 * fleet.Gbit, 400 * fleet.Gbit} {
+			heading := uplink.Bits() + " uplink"
+			unprepared = append(unprepared, capacityColumn{heading, func(mean fleet.Bytes) capacity.Drain { return capacity.Plan(mean, uplink) }})
+			prepared = append(prepared, preparedColumn(heading, uplink, capacity.RackSlice))
+		}
+		for _, set := range []capacity.WorkingSet{
+			{Name: "a tenth of rack-slice", Scale: 0.1}, capacity.RackSlice, {Name: "twice rack-slice", Scale: 2},
+			{Name: "10% evenly", Even: 0.1}, {Name: "25% evenly", Even: 0.25}, {Name: "50% evenly", Even: 0.5},
+		} {
+			byWorkingSet = append(byWorkingSet, preparedColumn(set.Name, 100*fleet.Gbit, set))
+		}
+		var all [][]capacity.Drain
+		for _, columns := range [][]capacityColumn{unprepared, prepared, byWorkingSet} {
+			rows, err := planCapacity(cmd.Context(), columns)
+			if err != nil {
+				return err
 			}
-			rows = append(rows, row)
+			if all = append(all, rows...); !*asJSON {
+				printCapacity(cmd.OutOrStdout(), columns, rows)
+			}
 		}
 		if *asJSON {
-			return json.NewEncoder(cmd.OutOrStdout()).Encode(rows)
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(all)
 		}
-		printCapacity(cmd.OutOrStdout(), rows)
 		return nil
 	}
 	return cmd
 }
 
-// printCapacity writes the table of docs/capacity.md.
-func printCapacity(w io.Writer, rows [][]capacity.Drain) {
-	fmt.Fprint(w, "| mean size |")
-	for _, d := range rows[0] {
-		fmt.Fprintf(w, " %s uplink |", d.Uplink.Bits())
+// A capacityColumn is one column of a table in docs/capacity.md.
+type capacityColumn struct {
+	heading string
+	plan    func(mean fleet.Bytes) capacity.Drain
+}
+
+func preparedColumn(heading string, uplink fleet.Rate, set capacity.WorkingSet) capacityColumn {
+	return capacityColumn{heading, func(mean fleet.Bytes) capacity.Drain { return capacity.PlanPrepared(mean, uplink, set) }}
+}
+
+// planCapacity fills in a table, with a row for each mean size of VM.
+func planCapacity(ctx context.Context, columns []capacityColumn) (rows [][]capacity.Drain, err error) {
+	for _, mean := range []fleet.Bytes{4e9, 8e9, 12e9, 16e9, 24e9, 32e9, 44e9, 48e9, 64e9} {
+		var row []capacity.Drain
+		for _, column := range columns {
+			if err := ctx.Err(); err != nil {
+				return nil, err
+			}
+			row = append(row, column.plan(mean))
+		}
+		rows = append(rows, row)
 	}
-	fmt.Fprintf(w, "\n|%s\n", strings.Repeat(" --- |", len(rows[0])+1))
+	return rows, nil
+}
+
+// printCapacity writes a table of docs/capacity.md.
+func printCapacity(w io.Writer, columns []capacityColumn, rows [][]capacity.Drain) {
+	fmt.Fprint(w, "| mean size |")
+	for _, column := range columns {
+		fmt.Fprintf(w, " %s |", column.heading)
+	}
+	fmt.Fprintf(w, "\n|%s\n", strings.Repeat(" --- |", len(columns)+1))
 	var slowest time.Duration
 	for _, row := range rows {
 		fmt.Fprintf(w, "| %d GB |", row[0].MeanSize/1e9)
 		for _, d := range row {
 			format := " **%.1f** (%.1f) |"
-			if d.WireBound > capacity.Deadline {
+			if d.WireBound > capacity.Deadline && d.Preparation == 0 {
 				format = " impossible: %.1f (%.1f) |"
 			} else if d.Estimate > capacity.Deadline || d.Blockers > 0 {
 				format = " refused: %.1f (%.1f) |"
 			}
-			fmt.Fprintf(w, format, d.Estimate.Minutes(), d.WireBound.Minutes())
+			fmt.Fprintf(w, format, d.Estimate.Minutes(), cmp.Or(d.Preparation, d.WireBound).Minutes())
 			slowest = max(slowest, d.Planning)
 		}
 		fmt.Fprintln(w)
 	}
-	fmt.Fprintf(w, "\nThe slowest of these plans took %v to make.\n", slowest.Round(time.Millisecond))
+	fmt.Fprintf(w, "\nThe slowest of these plans took %v to make.\n\n", slowest.Round(time.Millisecond))
 }

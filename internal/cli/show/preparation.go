@@ -28,7 +28,7 @@ func plannedDrain(w io.Writer, job *ferryv1.Job) {
 	if p.GetBegins().AsTime().After(job.Started.AsTime()) {
 		fmt.Fprintf(w, "  the room is reserved from the start, and copying begins at %s\n", date(p.Begins))
 	}
-	fmt.Fprintf(w, "  once prepared, the drain should send about %s in %s\n", size(plan.GetDrainBytes()), span(plan.GetDrainEstimate()))
+	fmt.Fprintf(w, "  once prepared, the drain should send up to %s in %s\n", size(plan.GetDrainBytes()), span(plan.GetDrainEstimate()))
 	drainNow(w, job)
 	if allowed := cmp.Or(order.Deadline.AsDuration(), ferryv1.DefaultDeadline); order.At != nil && plan.GetDrainEstimate().AsDuration() > allowed {
 		fmt.Fprintf(w, "  WARNING: the drain may be refused when its time comes, since its deadline is %s\n", Time(allowed))

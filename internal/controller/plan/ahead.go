@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/refresh"
 )
 
 // This file plans the moves of a job that copies ahead of a drain. Such a move gets only the
@@ -54,7 +55,7 @@ func (m *Move) unsent() precopy.Profile {
 func (m *Move) staleAfter(wait time.Duration) fleet.Bytes {
 	// The copy is as stale now as one that was complete this long ago.
 	age := time.Millisecond
-	for age < maxRefreshPeriod && m.profile.Written(age) < m.stale {
+	for age < maxCopyAge && m.profile.Written(age) < m.stale {
 		age += age / 4
 	}
 	return m.stale + m.profile.Written(age+wait) - m.profile.Written(age)
@@ -212,33 +213,47 @@ func DrainNow(f Fleet, moves []*Move) (d Drain) {
 	return d
 }
 
-// DrainOncePrepared forecasts the same drain for when every move is prepared. It takes each copy
-// to lack all that its VM writes in one refreshPeriod.
-func DrainOncePrepared(f Fleet, moves []*Move) Drain {
+// DrainOncePrepared forecasts the same drain for when every move is prepared, and the copies
+// have reached that age. It errs on the slow side: a profile does not show where a VM's working
+// set ends, and a page that has changed only in part is counted whole.
+func DrainOncePrepared(f Fleet, moves []*Move, age time.Duration) Drain {
 	moves = Clone(placed(moves))
-	period := refreshPeriod(f, moves)
+	lag := leastLag(age, func(lag time.Duration) bool { return linksKeepUp(f, moves, lag) })
 	for _, m := range moves {
 		if !m.prepared {
-			m.SetPrepared(m.profile.Written(period))
+			own := leastLag(age, func(lag time.Duration) bool { return m.refreshRate(lag) <= refresh.SteadyRate(m.VM.Memory) })
+			m.SetPrepared(m.profile.Written(max(lag, own)))
 		}
 	}
 	return DrainNow(f, moves)
 }
 
-// refreshPeriod is how often all that the VMs write can be sent again, within the part of
-// the links that is for refreshing.
-func refreshPeriod(f Fleet, moves []*Move) time.Duration {
-	for period := minRefreshPeriod; ; period += period / 4 {
-		n, fits := newNetwork(f), true
-		for _, m := range moves {
-			path := n.cappedPath(m)
-			path.add(m.profile.Written(period))
-			for i, l := range path {
-				fits = fits && (l.busyFor(0) <= refreshFraction*period.Seconds() || i == jobLimit && l.busyFor(0) <= period.Seconds())
+// leastLag is the shortest lag that can be afforded. No copy lags by more than its age.
+func leastLag(age time.Duration, affordable func(lag time.Duration) bool) time.Duration {
+	lag := refresh.SteadyLag
+	for lag < age && !affordable(lag) {
+		lag += lag / 4
+	}
+	return min(lag, age)
+}
+
+// refreshRate is what it takes to keep a copy lacking only the pages that were written within
+// the lag. Pages leave that set as fast as others enter it, and each is sent as it leaves.
+func (m *Move) refreshRate(lag time.Duration) fleet.Rate {
+	return (m.profile.Written(lag+lag/8) - m.profile.Written(lag)).Per(lag / 8)
+}
+
+// linksKeepUp reports whether the part of the links that is for refreshing allows every copy that lag.
+func linksKeepUp(f Fleet, moves []*Move, lag time.Duration) bool {
+	n := newNetwork(f)
+	for _, m := range moves {
+		path := n.cappedPath(m)
+		path.give(m.refreshRate(lag))
+		for i, l := range path {
+			if l.given > l.rate || l.given > refreshFraction*l.rate && i != jobLimit {
+				return false
 			}
 		}
-		if fits || period > maxRefreshPeriod {
-			return period
-		}
 	}
+	return true
 }

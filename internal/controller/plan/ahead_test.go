@@ -112,7 +112,7 @@ func TestAPreparedDrainIsForecastFromWhatIsLeft(t *testing.T) {
 	if now := DrainNow(w.Fleet, moves); now.Time < bound {
 		t.Errorf("with no copies the drain takes %v, below its wire bound of %v", now.Time, bound)
 	}
-	if later := DrainOncePrepared(w.Fleet, moves); later.Time > bound/3 {
+	if later := DrainOncePrepared(w.Fleet, moves, time.Minute); later.Time > bound/3 {
 		t.Errorf("once prepared the drain takes %v, and its wire bound is %v", later.Time, bound)
 	}
 	setPrepared(moves, 100*fleet.MiB)

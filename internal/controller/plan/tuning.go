@@ -93,10 +93,8 @@ const (
 	// A prepared move is forecast again when what it has left changes by this fraction.
 	staleTolerance = 0.1
 
-	// Before any copy exists, a copy is expected to lack what its VM writes in a period between
-	// these two. The least is about how long a source takes to trust that a page will stay clean.
-	minRefreshPeriod = 10 * time.Second
-	maxRefreshPeriod = 24 * time.Hour
+	// A forecast takes no copy to be staler than one that has not been refreshed for this long.
+	maxCopyAge = 24 * time.Hour
 )
 
 // Choosing among destinations that would do equally well. A penalty is in units of the time

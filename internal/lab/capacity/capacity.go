@@ -22,10 +22,27 @@ const (
 
 	// Deadline is the time that a rack should take.
 	Deadline = 20 * time.Minute
+
+	// copyAge is how long prepared copies have waited for their drain.
+	copyAge = 24 * time.Hour
 )
 
 // sizes are the VMs' sizes.
 var sizes = []fleet.Bytes{4e9, 8e9, 16e9, 32e9, 64e9}
+
+// A WorkingSet is an assumption about how much of its memory each VM writes. Only a prepared
+// drain depends much on it.
+type WorkingSet struct {
+	Name string `json:"name"`
+
+	// Scale multiplies the working set of each workload. If Even is not zero, every VM
+	// instead writes evenly over that share of its memory, so that no page of it stays clean.
+	Scale float64 `json:"scale,omitzero"`
+	Even  float64 `json:"even,omitzero"`
+}
+
+// RackSlice is the working sets of scenarios/rack-slice.yaml.
+var RackSlice = WorkingSet{Name: "rack-slice", Scale: 1}
 
 // A Drain is what the planner says of one rack.
 type Drain struct {
@@ -35,15 +52,39 @@ type Drain struct {
 	WireBound time.Duration `json:"wire_bound"`
 	Blockers  int           `json:"blockers"` // other than the deadline
 	Planning  time.Duration `json:"planning"` // how long the planner took
+
+	// Of a prepared drain only: the working sets, and how long the copying took before it.
+	WorkingSet  WorkingSet    `json:"working_set,omitzero"`
+	Preparation time.Duration `json:"preparation,omitzero"`
 }
 
 // Plan drains a rack whose VMs have that mean size, from 4 to 64 GB.
 func Plan(mean fleet.Bytes, uplink fleet.Rate) Drain {
-	f, job := plan.Fleet{}, &plan.Job{Deadline: fleet.Forever}
-	var moves []*plan.Move
+	f, moves := newRack(mean, uplink, RackSlice, &plan.Job{Deadline: fleet.Forever})
+	began := time.Now()
+	v := plan.Admit(f, nil, moves)
+	return Drain{MeanSize: mean, Uplink: uplink, Estimate: v.Estimate, WireBound: v.WireBound, Blockers: len(v.Blockers), Planning: time.Since(began)}
+}
+
+// PlanPrepared is Plan, for a rack that was prepared a day before its drain.
+func PlanPrepared(mean fleet.Bytes, uplink fleet.Rate, set WorkingSet) Drain {
+	f, moves := newRack(mean, uplink, set, &plan.Job{Deadline: fleet.Forever, Ahead: true})
+	began := time.Now()
+	v := plan.Admit(f, nil, moves)
+	drain := plan.DrainOncePrepared(f, moves, copyAge)
+	return Drain{mean, uplink, drain.Time, v.WireBound, len(v.Blockers), time.Since(began), set, v.Estimate}
+}
+
+// newRack returns the fleet, and a move of the job for each VM of r0.
+func newRack(mean fleet.Bytes, uplink fleet.Rate, set WorkingSet, job *plan.Job) (f plan.Fleet, moves []*plan.Move) {
+	f = plan.Fleet{}
 	for i, size := range mix(mean, hostsPerRack*vmsPerHost) {
 		// Sizes are spread evenly over the hosts, and workloads over the sizes.
-		moves = append(moves, move(job, fmt.Sprint("r0h", i%hostsPerRack), size, workloadOf((i/hostsPerRack+7*i)%vmsPerHost)))
+		w := workloadOf((i/hostsPerRack + 7*i) % vmsPerHost)
+		if w.workingSet = min(w.workingSet*set.Scale, 1); set.Even > 0 {
+			w.workingSet, w.skew = set.Even, 0
+		}
+		moves = append(moves, move(job, fmt.Sprint("r0h", i%hostsPerRack), size, w))
 	}
 	for i := range racks * hostsPerRack {
 		// Every host is as full as the rack's, and has room for two of the largest VMs.
@@ -52,9 +93,7 @@ func Plan(mean fleet.Bytes, uplink fleet.Rate) Drain {
 		h.Memory = vmsPerHost*mean + 2*sizes[len(sizes)-1]
 		f[h.Name] = &plan.Host{Host: h, Used: vmsPerHost * mean}
 	}
-	began := time.Now()
-	v := plan.Admit(f, nil, moves)
-	return Drain{mean, uplink, v.Estimate, v.WireBound, len(v.Blockers), time.Since(began)}
+	return f, moves
 }
 
 // mix draws sizes with the given mean, each a constant factor rarer or commoner
@@ -112,7 +151,7 @@ func move(job *plan.Job, from string, size fleet.Bytes, w workload) *plan.Move {
 	policy := fleet.Policy{MaxSilence: fleet.DefaultPolicy.MaxSilence, MaxSlowdown: w.slowdown}
 	m := &plan.Move{Job: job, From: from, VM: fleet.Spec{Memory: size, Policy: policy}}
 	p := precopy.Profile{Memory: size, NonZero: size}
-	for d := time.Millisecond; d < 10*time.Minute; d *= 4 {
+	for d := time.Millisecond; d < 4*copyAge; d *= 2 {
 		p.Curve = append(p.Curve, precopy.Point{Within: d, Written: w.written(size, d)})
 	}
 	m.SetProfile(p)

@@ -15,3 +15,11 @@ func TestARackOfRealSizeIsPlannedNearItsBound(t *testing.T) {
 		t.Errorf("%+v: want no blockers, and up to 1.15 times the wire bound", d)
 	}
 }
+
+// A prepared drain sends the pages that never stay clean, and little else.
+func TestAPreparedRackDrainsInTheTimeOfItsWorkingSets(t *testing.T) {
+	d := PlanPrepared(16e9, 100*fleet.Gbit, WorkingSet{Even: 0.1})
+	if d.Blockers > 0 || d.Estimate < d.WireBound/20 || d.Estimate > d.WireBound/5 || d.Preparation < d.WireBound*9/10 {
+		t.Errorf("%+v: want a drain of about a tenth of the wire bound, after a preparation of about all of it", d)
+	}
+}

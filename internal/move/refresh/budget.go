@@ -65,3 +65,9 @@ func RestAfterProtecting(pages int, policy fleet.Policy) time.Duration {
 func RestAfterComparing(age time.Duration) time.Duration {
 	return min(max(age/2, shortestInterval), longestComparisonRest)
 }
+
+// SteadyLag is for how long a page of an old copy must be expected to stay clean, to be resent.
+const SteadyLag = worthScans * longestInterval
+
+// SteadyRate is the most that is spent on refreshing an old copy of that much memory.
+func SteadyRate(memory fleet.Bytes) fleet.Rate { return memory.Per(steadyAllowanceEvery) }

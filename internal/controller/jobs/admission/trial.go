@@ -100,7 +100,8 @@ func (t *Trial) Plan() {
 	}
 	t.Verdict = plan.Admit(hosts, t.clones, t.wanted)
 	if t.draft.Ahead {
-		t.drainNow, t.drainOncePrepared = plan.DrainNow(hosts, t.wanted), plan.DrainOncePrepared(hosts, t.wanted)
+		t.drainNow = plan.DrainNow(hosts, t.wanted)
+		t.drainOncePrepared = plan.DrainOncePrepared(hosts, t.wanted, t.draft.MeanCopyAge(t.Estimate))
 	}
 	t.blockedBySilentHost = t.silentHostsWouldHelp()
 	t.Blockers = append(t.unmovable, t.Blockers...)

@@ -38,9 +38,25 @@ func (j *Job) PlanPreparation(now, oncePrepared plan.Drain) {
 	j.Plan.DrainEstimate, j.Plan.DrainBytes = durationpb.New(oncePrepared.Time), int64(oncePrepared.Bytes)
 	j.Preparation.Drain = now
 	estimate := j.Plan.Estimate.AsDuration()
-	if begins := j.Due.Add(-leadFactor*estimate - leadMargin); j.Order.At != nil && begins.After(j.Started) {
-		j.Preparation.Begins, j.Expected = begins, begins.Add(estimate)
+	j.Preparation.Begins = j.beginsFor(estimate)
+	j.Expected = j.Preparation.Begins.Add(estimate)
+}
+
+// beginsFor is when a preparation should begin, if copying will take that long.
+func (j *Job) beginsFor(estimate time.Duration) time.Time {
+	if j.Order.At == nil {
+		return j.Started
 	}
+	return latest(j.Started, j.Due.Add(-leadFactor*estimate-leadMargin))
+}
+
+// MeanCopyAge is how old a preparation's copies will be when its drain begins, if copying takes
+// that long. A drain that has no set time is taken to begin as soon as it can.
+func (j *Job) MeanCopyAge(estimate time.Duration) time.Duration {
+	if j.Order.At == nil {
+		return estimate / 2
+	}
+	return max(j.Due.Sub(j.beginsFor(estimate)), estimate) - estimate/2
 }
 
 // Expect takes in a forecast of how long the job's moves have left.
