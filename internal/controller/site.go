@@ -26,6 +26,12 @@ func newSite(room plan.Fleet) *site {
 // binds only Ferry's own choices: an operator who names a host gets it.
 func (s *site) place(vm fleet.Spec, at string) (string, error) {
 	free := func(h *plan.Host) fleet.Bytes { return h.Memory - h.Used }
+	better := func(a, b *plan.Host) bool {
+		if a.DrainPrepared != b.DrainPrepared && min(free(a), free(b)) >= vm.Memory {
+			return b.DrainPrepared // the VM would soon have to move
+		}
+		return free(a) > free(b)
+	}
 	var best *plan.Host
 	there, open := 0, 0
 	for i := range s.hosts {
@@ -41,7 +47,7 @@ func (s *site) place(vm fleet.Spec, at string) (string, error) {
 		if vm.Policy.Spread && h.Groups[vm.Group] > 0 && h.Name != at {
 			continue
 		}
-		if best == nil || free(h) > free(best) {
+		if best == nil || better(h, best) {
 			best = h
 		}
 	}
@@ -54,7 +60,7 @@ func (s *site) place(vm fleet.Spec, at string) (string, error) {
 	case best == nil:
 		return "", errorf(connect.CodeResourceExhausted, "%s has the spread policy, and every available host in %s already has a VM of the group %s; name more hosts with --at, or leave out --spread", vm.Name, where, vm.Group)
 	case free(best) < vm.Memory:
-		return "", errorf(connect.CodeResourceExhausted, "%s needs %v, and the most that is free in %s is %v, on %s; free some memory, or name other hosts with --at",
+		return "", errorf(connect.CodeResourceExhausted, "%s needs %v, and the most that is free in %s is %v, on %s, after what moves and prepared drains have reserved; free some memory, or name other hosts with --at",
 			vm.Name, vm.Memory, where, max(free(best), 0), best.Name)
 	}
 	best.Used += vm.Memory

@@ -1245,9 +1245,8 @@ type Attempt struct {
 	Took     *durationpb.Duration   `protobuf:"bytes,8,opt,name=took,proto3" json:"took,omitempty"`
 	// Of `took`, for its turn on the links.
 	Waited *durationpb.Duration `protobuf:"bytes,9,opt,name=waited,proto3" json:"waited,omitempty"`
-	// For this job. What an earlier job sent for the same attempt is in its own report.
-	Sent   int64    `protobuf:"varint,10,opt,name=sent,proto3" json:"sent,omitempty"`
-	Rounds []*Round `protobuf:"bytes,11,rep,name=rounds,proto3" json:"rounds,omitempty"`
+	Sent   int64                `protobuf:"varint,10,opt,name=sent,proto3" json:"sent,omitempty"`
+	Rounds []*Round             `protobuf:"bytes,11,rep,name=rounds,proto3" json:"rounds,omitempty"`
 	// The last pause, and how many there were: one that runs late is called off.
 	Pause  *Pause `protobuf:"bytes,12,opt,name=pause,proto3" json:"pause,omitempty"`
 	Pauses int32  `protobuf:"varint,13,opt,name=pauses,proto3" json:"pauses,omitempty"`
@@ -1255,8 +1254,11 @@ type Attempt struct {
 	Throttle float64 `protobuf:"fixed64,14,opt,name=throttle,proto3" json:"throttle,omitempty"`
 	// Of the pages as they were sent, and of the source's whole memory read
 	// again after the commit. If they differ, a write was missed.
-	Digest        uint64 `protobuf:"fixed64,15,opt,name=digest,proto3" json:"digest,omitempty"`
-	Frozen        uint64 `protobuf:"fixed64,16,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Digest uint64 `protobuf:"fixed64,15,opt,name=digest,proto3" json:"digest,omitempty"`
+	Frozen uint64 `protobuf:"fixed64,16,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// If the job took the attempt over from a preparation: what that had sent, and for how
+	// long it had run. The other fields leave this out.
+	Ahead         *Round `protobuf:"bytes,20,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1401,6 +1403,13 @@ func (x *Attempt) GetFrozen() uint64 {
 		return x.Frozen
 	}
 	return 0
+}
+
+func (x *Attempt) GetAhead() *Round {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
 }
 
 // A Round is one pass over a VM's memory while it runs.
@@ -1652,7 +1661,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12-\n" +
 	"\x04time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04time\x12/\n" +
 	"\x05pause\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05pause\x12\x1a\n" +
-	"\bslowdown\x18\x06 \x01(\x01R\bslowdown\"\xeb\x03\n" +
+	"\bslowdown\x18\x06 \x01(\x01R\bslowdown\"\x92\x04\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1670,7 +1679,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x06pauses\x18\r \x01(\x05R\x06pauses\x12\x1a\n" +
 	"\bthrottle\x18\x0e \x01(\x01R\bthrottle\x12\x16\n" +
 	"\x06digest\x18\x0f \x01(\x06R\x06digest\x12\x16\n" +
-	"\x06frozen\x18\x10 \x01(\x06R\x06frozen\"J\n" +
+	"\x06frozen\x18\x10 \x01(\x06R\x06frozen\x12%\n" +
+	"\x05ahead\x18\x14 \x01(\v2\x0f.ferry.v1.RoundR\x05ahead\"J\n" +
 	"\x05Round\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12-\n" +
 	"\x04took\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04took\"\xdf\x01\n" +
@@ -1754,16 +1764,17 @@ var file_api_ferry_v1_job_proto_depIdxs = []int32{
 	14, // 37: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
 	12, // 38: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
 	13, // 39: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	14, // 40: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	14, // 41: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	14, // 42: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	14, // 43: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	14, // 44: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	12, // 40: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
+	14, // 41: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	14, // 42: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	14, // 43: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	14, // 44: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	14, // 45: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }

@@ -120,6 +120,9 @@ func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Move) {
 }
 
 func attempt(w io.Writer, a *ferryv1.Attempt, queued time.Duration) {
+	if a.Ahead != nil {
+		fmt.Fprintf(w, "  a preparation had sent %s ahead, over %s\n", size(a.Ahead.Sent), span(a.Ahead.Took))
+	}
 	t := newTable(w, "  queued", Time(max(queued, 0)), "being planned, or behind other moves")
 	if a.Waited.AsDuration() >= time.Millisecond {
 		t.row("  waited", span(a.Waited), "for its turn on the links")

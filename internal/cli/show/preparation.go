@@ -61,15 +61,15 @@ func preparationOutcome(w io.Writer, job *ferryv1.Job) {
 	p, place, sent := job.Preparation, job.Order.Drain, size(job.Progress.GetSent())
 	switch {
 	case job.Outcome == ferryv1.TakenOver:
-		fmt.Fprintf(w, "%s: a later job for %s has taken over the copies, for which %s were sent; see ferry history\n", job.Outcome, place, sent)
+		fmt.Fprintf(w, "%s: a later job for %s has taken over the copies, for which %s was sent; see ferry history\n", job.Outcome, place, sent)
 		return
 	case job.Over():
-		fmt.Fprintf(w, "%s: the copies that were prepared for %s are freed, after %s were sent; nothing was moved for them\n", job.Outcome, place, sent)
+		fmt.Fprintf(w, "%s: the copies that were prepared for %s are freed, after %s was sent for them\n", job.Outcome, place, sent)
 		return
 	}
 	fmt.Fprintf(w, "%s: %s on %s; nothing has moved\n", job.Outcome, Tally(job), place)
 	if p.Ready != nil {
-		fmt.Fprintf(w, "  copying took %s, against an estimate of %s; %s have been sent so far\n", Time(p.Ready.AsTime().Sub(p.Begins.AsTime())), span(job.Plan.GetEstimate()), sent)
+		fmt.Fprintf(w, "  copying took %s, against an estimate of %s; %s has been sent so far\n", Time(p.Ready.AsTime().Sub(p.Begins.AsTime())), span(job.Plan.GetEstimate()), sent)
 	}
 	lacking := slices.Concat(inState(job, ferryv1.Refused), inState(job, ferryv1.Aborted), inState(job, ferryv1.Queued), inState(job, ferryv1.Copying))
 	if job.Outcome == ferryv1.Partial {
@@ -77,6 +77,7 @@ func preparationOutcome(w io.Writer, job *ferryv1.Job) {
 			fmt.Fprintf(w, "  no copy of %s: %s\n", Names(each(same.items, (*ferryv1.Move).GetVm)), cmp.Or(same.key, "the copying goes on"))
 		}
 	}
+	copiedAhead(w, job)
 	drainNow(w, job)
 	if job.Next() == nil {
 		fmt.Fprintf(w, "  the copies are kept fresh until %s\n", date(p.Expires))

@@ -67,7 +67,7 @@ func RestAfterComparing(age time.Duration) time.Duration {
 }
 
 // SteadyLag is for how long a page of an old copy must be expected to stay clean, to be resent.
-const SteadyLag = worthScans * longestInterval
+const SteadyLag = wholePageScans * longestInterval
 
 // SteadyRate is the most that is spent on refreshing an old copy of that much memory.
 func SteadyRate(memory fleet.Bytes) fleet.Rate { return memory.Per(steadyAllowanceEvery) }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -109,4 +111,20 @@ func (a *Attempt) FinalReport(record fleet.VM, stale bool, now time.Time) trace.
 		report.Outcome, report.Reason = trace.Aborted, fmt.Sprintf("the VM was handed over to %s, and then recovered on its source", a.To)
 	}
 	return report
+}
+
+// Describe is the attempt's entry in its job's report. What a preparation did before the job
+// took the attempt over is set apart.
+func (a *Attempt) Describe(report trace.Report) *ferryv1.Attempt {
+	if a.Inherited == 0 {
+		return ferryv1.AttemptOf(a.Move, report)
+	}
+	ahead := trace.Round{Sent: min(a.Inherited, report.Sent), Took: report.Ahead.Took}
+	report.Started, report.Took, report.Sent = report.Started.Add(ahead.Took), report.Took-ahead.Took, report.Sent-ahead.Sent
+	if report.Waited = min(report.Waited, report.Took); a.Progress.Prepared && len(report.Rounds) > 0 {
+		report.Rounds = report.Rounds[1:]
+	}
+	described := ferryv1.AttemptOf(a.Move, report)
+	described.Ahead = &ferryv1.Round{Sent: int64(ahead.Sent), Took: durationpb.New(ahead.Took)}
+	return described
 }

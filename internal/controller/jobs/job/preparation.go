@@ -95,8 +95,11 @@ func (t *Task) TakeOver(earlier *Task, now time.Time) {
 	a, preparation := earlier.Attempt, earlier.Parent
 	before, p := t.Parent.copiedAhead, preparation.Preparation
 	ready := cmp.Or(p.Ready, now)
+	older := preparation.copiedAhead // the preparation may itself have taken over from another
+	copiedFor := older.GetCopiedFor().AsDuration() + max(ready.Sub(p.Begins), 0)
+	refreshedFor := older.GetRefreshedFor().AsDuration() + now.Sub(ready)
 	t.Parent.copiedAhead = &ferryv1.CopiedAhead{
-		Job: preparation.ID(), CopiedFor: durationpb.New(ready.Sub(p.Begins)), RefreshedFor: durationpb.New(now.Sub(ready)),
+		Job: preparation.ID(), CopiedFor: durationpb.New(copiedFor), RefreshedFor: durationpb.New(refreshedFor),
 		Vms: before.GetVms() + 1, Sent: before.GetSent() + int64(a.Progress.Sent),
 	}
 	for _, ended := range earlier.attempts {

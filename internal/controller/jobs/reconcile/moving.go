@@ -190,7 +190,7 @@ func (s *State) restartElsewhere(task *job.Task, t turn) {
 func (s *State) closeAttempt(t *job.Task, report trace.Report, now time.Time) {
 	a := t.Attempt
 	delete(s.moving, t.VM.Name)
-	t.Attempt, report.Sent = nil, max(report.Sent-a.Inherited, 0)
+	t.Attempt = nil
 	t.Requeue()
 	s.out.add(MoveEnded{t, a, report})
 
@@ -199,7 +199,7 @@ func (s *State) closeAttempt(t *job.Task, report trace.Report, now time.Time) {
 	if unwanted || neverBegan {
 		return // no job's report should mention it
 	}
-	t.RecordAttempt(ferryv1.AttemptOf(a.Move, report))
+	t.RecordAttempt(a.Describe(report))
 	switch {
 	case t.Over():
 	case report.Outcome == trace.Moved:
