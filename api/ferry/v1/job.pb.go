@@ -498,8 +498,10 @@ type CopiedAhead struct {
 	CopiedFor    *durationpb.Duration `protobuf:"bytes,2,opt,name=copied_for,json=copiedFor,proto3" json:"copied_for,omitempty"`
 	RefreshedFor *durationpb.Duration `protobuf:"bytes,3,opt,name=refreshed_for,json=refreshedFor,proto3" json:"refreshed_for,omitempty"`
 	// The VMs whose copies were taken over, and all that had been sent for them.
-	Vms           int32 `protobuf:"varint,4,opt,name=vms,proto3" json:"vms,omitempty"`
-	Sent          int64 `protobuf:"varint,5,opt,name=sent,proto3" json:"sent,omitempty"`
+	Vms  int32 `protobuf:"varint,4,opt,name=vms,proto3" json:"vms,omitempty"`
+	Sent int64 `protobuf:"varint,5,opt,name=sent,proto3" json:"sent,omitempty"`
+	// The attempts that were aborted on the way, because a copy differed from its VM.
+	NotIdentical  []*Attempt `protobuf:"bytes,6,rep,name=not_identical,json=notIdentical,proto3" json:"not_identical,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +569,13 @@ func (x *CopiedAhead) GetSent() int64 {
 		return x.Sent
 	}
 	return 0
+}
+
+func (x *CopiedAhead) GetNotIdentical() []*Attempt {
+	if x != nil {
+		return x.NotIdentical
+	}
+	return nil
 }
 
 // An Intervention is an operator's change to a job under way.
@@ -1595,14 +1604,15 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x0edrain_estimate\x18\a \x01(\v2\x19.google.protobuf.DurationR\rdrainEstimate\x12\x1f\n" +
 	"\vdrain_bytes\x18\b \x01(\x03R\n" +
 	"drainBytes\x12\x1b\n" +
-	"\tpassed_on\x18\t \x01(\x03R\bpassedOn\"\xbf\x01\n" +
+	"\tpassed_on\x18\t \x01(\x03R\bpassedOn\"\xf7\x01\n" +
 	"\vCopiedAhead\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x128\n" +
 	"\n" +
 	"copied_for\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tcopiedFor\x12>\n" +
 	"\rrefreshed_for\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\frefreshedFor\x12\x10\n" +
 	"\x03vms\x18\x04 \x01(\x05R\x03vms\x12\x12\n" +
-	"\x04sent\x18\x05 \x01(\x03R\x04sent\"b\n" +
+	"\x04sent\x18\x05 \x01(\x03R\x04sent\x126\n" +
+	"\rnot_identical\x18\x06 \x03(\v2\x11.ferry.v1.AttemptR\fnotIdentical\"b\n" +
 	"\fIntervention\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
@@ -1746,35 +1756,36 @@ var file_api_ferry_v1_job_proto_depIdxs = []int32{
 	14, // 19: ferry.v1.Preparation.drain_estimate:type_name -> google.protobuf.Duration
 	14, // 20: ferry.v1.CopiedAhead.copied_for:type_name -> google.protobuf.Duration
 	14, // 21: ferry.v1.CopiedAhead.refreshed_for:type_name -> google.protobuf.Duration
-	15, // 22: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
-	14, // 23: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
-	14, // 24: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
-	14, // 25: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
-	7,  // 26: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
-	14, // 27: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
-	14, // 28: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
-	10, // 29: ferry.v1.Move.forecast:type_name -> ferry.v1.Forecast
-	11, // 30: ferry.v1.Move.attempts:type_name -> ferry.v1.Attempt
-	15, // 31: ferry.v1.Move.started:type_name -> google.protobuf.Timestamp
-	16, // 32: ferry.v1.Move.policy:type_name -> ferry.v1.Policy
-	14, // 33: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
-	14, // 34: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
-	15, // 35: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
-	14, // 36: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
-	14, // 37: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
-	12, // 38: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
-	13, // 39: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	12, // 40: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
-	14, // 41: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	14, // 42: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	14, // 43: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	14, // 44: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	14, // 45: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	11, // 22: ferry.v1.CopiedAhead.not_identical:type_name -> ferry.v1.Attempt
+	15, // 23: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
+	14, // 24: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
+	14, // 25: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
+	14, // 26: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
+	7,  // 27: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
+	14, // 28: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
+	14, // 29: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
+	10, // 30: ferry.v1.Move.forecast:type_name -> ferry.v1.Forecast
+	11, // 31: ferry.v1.Move.attempts:type_name -> ferry.v1.Attempt
+	15, // 32: ferry.v1.Move.started:type_name -> google.protobuf.Timestamp
+	16, // 33: ferry.v1.Move.policy:type_name -> ferry.v1.Policy
+	14, // 34: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
+	14, // 35: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
+	15, // 36: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
+	14, // 37: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
+	14, // 38: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
+	12, // 39: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
+	13, // 40: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
+	12, // 41: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
+	14, // 42: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	14, // 43: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	14, // 44: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	14, // 45: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	14, // 46: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }

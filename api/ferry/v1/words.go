@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
 // The API's states are strings rather than enums, so that curl, the command
@@ -150,6 +152,9 @@ func (m *Move) Damaged() bool {
 	a := m.LastAttempt()
 	return a.GetOutcome() == Committed && a.Digest != 0 && a.Frozen != 0 && a.Digest != a.Frozen
 }
+
+// NotIdentical reports whether the attempt was aborted because the copy differed from the VM.
+func (a *Attempt) NotIdentical() bool { return strings.Contains(a.GetReason(), trace.NotIdentical) }
 
 // LastAttempt is the latest attempt that has ended, or nil.
 func (m *Move) LastAttempt() *Attempt {

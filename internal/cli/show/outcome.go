@@ -14,6 +14,7 @@ import (
 
 // Outcome says how a job ended, and where that leaves its VMs.
 func Outcome(w io.Writer, job *ferryv1.Job) {
+	defer warnOfBadCopies(w, job)
 	switch job.Outcome {
 	case ferryv1.Refused:
 		refusal(w, job)
@@ -42,6 +43,20 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 		}
 		if drain := job.Order.GetDrain(); drain != "" && job.Outcome != ferryv1.Drained {
 			fmt.Fprintf(w, "  %s stays cordoned: to finish, run the drain again; to go back, run ferry undrain %[1]s --return\n", drain)
+		}
+	}
+}
+
+// warnOfBadCopies speaks up about attempts that a later one has made good. The VMs are
+// unharmed, but something has corrupted memory.
+func warnOfBadCopies(w io.Writer, job *ferryv1.Job) {
+	attempts := slices.Clone(job.CopiedAhead.GetNotIdentical())
+	for _, m := range job.Moves {
+		attempts = append(attempts, m.Attempts...)
+	}
+	for _, a := range attempts {
+		if a.NotIdentical() {
+			fmt.Fprintf(w, "  WARNING: a copy from %s to %s was thrown away, which points to faulty hardware or a bug: %s\n", a.From, a.To, a.Reason)
 		}
 	}
 }

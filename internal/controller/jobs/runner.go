@@ -139,7 +139,7 @@ func (r *Runner) forecast() {
 			j.Expect(left, asOf)
 		}
 		for j, drain := range drains {
-			j.Preparation.Drain = drain
+			j.Preparation.ExpectDrain(drain, asOf)
 		}
 	})
 	if len(drains) > 0 {

@@ -42,9 +42,16 @@ func (c *checker) checkPreparation(s step) {
 			c.fail(Expect, "%s was said to be prepared, and %s had no copy outside it", s.Subject, v.Name)
 		}
 		for _, m := range v.moves {
+			untilHarm := m.span
 			paused, wasPaused := m.phases[trace.Paused]
+			if wasPaused {
+				untilHarm.to = paused
+			}
+			if len(c.Scenario.Faults) > 0 {
+				untilHarm.from = 0 // a job can outlive the step that gave up waiting for it
+			}
 			throttled := m.report != nil && m.report.Throttle > 0
-			if (wasPaused || throttled) && held.holds(m.from) && !c.askedToMove(v, span{m.from, max(paused, m.to)}) {
+			if (wasPaused || throttled) && held.holds(m.from) && !c.askedToMove(v, untilHarm) {
 				c.fail(Expect, "%s must only copy, and it paused or throttled %s, which no step had asked to move", s.Step, v.Name)
 			}
 		}

@@ -2,6 +2,7 @@ package job
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -30,6 +31,15 @@ type Preparation struct {
 	Copies   int         // how many VMs have one
 	Drain    plan.Drain  // if it began now, as last forecast
 	PassedOn fleet.Bytes // sent by attempts that other jobs have taken over
+
+	drainAsOf time.Time
+}
+
+// ExpectDrain takes in a forecast of a drain that begins at that time, unless there is a later one.
+func (p *Preparation) ExpectDrain(d plan.Drain, asOf time.Time) {
+	if !asOf.Before(p.drainAsOf) {
+		p.Drain, p.drainAsOf = d, asOf
+	}
 }
 
 // PlanPreparation completes the plan of a preparation that has just been admitted. One that is
@@ -100,10 +110,13 @@ func (t *Task) TakeOver(earlier *Task, now time.Time) {
 	refreshedFor := older.GetRefreshedFor().AsDuration() + now.Sub(ready)
 	t.Parent.copiedAhead = &ferryv1.CopiedAhead{
 		Job: preparation.ID(), CopiedFor: durationpb.New(copiedFor), RefreshedFor: durationpb.New(refreshedFor),
-		Vms: before.GetVms() + 1, Sent: before.GetSent() + int64(a.Progress.Sent),
+		Vms: before.GetVms() + 1, Sent: before.GetSent() + int64(a.Progress.Sent), NotIdentical: slices.Clip(before.GetNotIdentical()),
 	}
 	for _, ended := range earlier.attempts {
 		t.Parent.copiedAhead.Sent += ended.Sent
+		if ended.NotIdentical() {
+			t.Parent.copiedAhead.NotIdentical = append(t.Parent.copiedAhead.NotIdentical, ended)
+		}
 	}
 	preparation.Preparation.PassedOn += a.SentForJob()
 	a.Inherited = a.Progress.Sent

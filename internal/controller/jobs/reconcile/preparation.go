@@ -7,6 +7,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/plan"
 )
 
 // This file has what is particular to preparations: see job.Preparation.
@@ -46,7 +47,7 @@ func (s *State) reviewPreparations(t turn) {
 		if ending, reason := endingOf(j, s.running, i, t); ending != "" {
 			s.windUp(j, ending, reason)
 		} else {
-			s.answerIfDue(j, t.now)
+			s.answerIfDue(j, t)
 		}
 	}
 }
@@ -91,8 +92,8 @@ func (s *State) windUp(j *job.Job, outcome, reason string) {
 
 // answerIfDue counts a preparation's copies, and gives the job its outcome once every VM has one
 // or the deadline has come. An order with `at` is answered only then, which begins its drain.
-func (s *State) answerIfDue(j *job.Job, now time.Time) {
-	p := &j.Preparation
+func (s *State) answerIfDue(j *job.Job, t turn) {
+	p, now := &j.Preparation, t.now
 	var copies, awaited, leftOut int
 	for _, task := range j.Tasks {
 		// The copy may belong to a later preparation, of a part of the place.
@@ -109,7 +110,10 @@ func (s *State) answerIfDue(j *job.Job, now time.Time) {
 	p.Copies = copies
 	changed := awaited == 0 && p.Ready.IsZero()
 	if changed {
+		// The routine forecast may be a second old, and this one goes to the operator.
+		booked := slices.DeleteFunc(s.Bookings(t.view).Tasks, func(task *job.Task) bool { return task.Parent != j })
 		p.Ready = now
+		p.ExpectDrain(plan.DrainNow(t.derated, job.Moves(booked)), now)
 	}
 
 	due := !p.Ready.IsZero() || now.After(j.AnswerBy())
@@ -133,7 +137,7 @@ func (s *State) answerIfDue(j *job.Job, now time.Time) {
 // lostCopyReason says why a prepared copy is taken to be lost, and is empty if it is not. A source
 // that has nothing to send is slow to notice that its destination has lost power.
 func lostCopyReason(task *job.Task, t turn) string {
-	patience := idleCopyPatience
+	patience := min(max(task.Cost().Path.Time(task.VM.Memory), minIdleCopyPatience), maxIdleCopyPatience)
 	if !task.Parent.Ahead {
 		patience = neededCopyPatience
 	}

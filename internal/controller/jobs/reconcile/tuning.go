@@ -43,10 +43,11 @@ const (
 	maxSentToLeaveSlowHost = 0.5
 )
 
-// A prepared copy is made again elsewhere once its host has not answered for idleCopyPatience, or for
-// neededCopyPatience if a drain or a move is waiting for the copy. Left to the sources, a dead
-// host made a drain of 0.4 s take 7.6 s (journal/preparation.md).
+// A prepared copy is made again elsewhere once its host has not answered for as long as copying it again
+// would take, within these bounds, or for neededCopyPatience if a job is waiting for the copy. Left to the
+// sources, a dead host made a drain of 0.4 s take 7.6 s (journal/preparation.md).
 const (
-	idleCopyPatience   = 5 * time.Second
+	minIdleCopyPatience, maxIdleCopyPatience = 5 * time.Second, time.Minute
+
 	neededCopyPatience = time.Second
 )

@@ -1,0 +1,54 @@
+package judge
+
+import (
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+)
+
+// prepared has a preparation begin the story's move, and a drain that starts at that time finish it.
+func (s *story) prepared(drainAt int) {
+	s.Scenario.Steps = []scenario.Step{
+		{Verb: scenario.Prepare, Subject: "r0", Deadline: s.Scenario.Steps[0].Deadline, Expect: []scenario.Outcome{scenario.Prepared}},
+		{Verb: scenario.Drain, Subject: "r0", Deadline: s.Scenario.Steps[0].Deadline, Expect: []scenario.Outcome{scenario.Drained}},
+	}
+	s.Steps = []record.Step{
+		{Start: at(990), End: at(1500), Outcome: scenario.Prepared},
+		{Index: 1, Start: at(drainAt), End: at(2100), Outcome: scenario.Drained},
+	}
+}
+
+func TestPreparations(t *testing.T) {
+	judgeStories(t, []storyCase{
+		{"a drain finishes the move", "", func(s *story) { s.prepared(1950) }},
+		{"the preparation pauses the VM itself", "expect broken", func(s *story) { s.prepared(2050) }},
+		{"the preparation answers before it has begun a copy", "expect broken", func(s *story) {
+			s.prepared(1950)
+			s.Steps[0].Start, s.Steps[0].End = at(100), at(200)
+		}},
+		{"only the drain is held to the wire ratio", "", func(s *story) {
+			s.prepared(1950)
+			s.Scenario.Limits.WireRatio = 0.3
+		}},
+		{"the drain is over its wire ratio", "limits broken", func(s *story) {
+			s.prepared(1600)
+			s.Scenario.Limits.WireRatio = 0.3
+		}},
+	})
+}
+
+func TestAPreparationsBytesRunUntilItsDrainBegins(t *testing.T) {
+	s := newStory(t)
+	s.prepared(1950)
+	for ms, total := range []fleet.Bytes{990: 1, 1500: 500, 1950: 600, 2100: 630} {
+		if total > 0 {
+			s.carry("r0h0", ms, total*fleet.MiB)
+		}
+	}
+	steps := s.judge(Options{}).Steps
+	if steps[0].WireBytes != int64(599*fleet.MiB) || steps[1].WireBytes != int64(30*fleet.MiB) || steps[1].WireBound != steps[0].WireBound {
+		t.Errorf("the steps are %+v", steps)
+	}
+}
