@@ -77,7 +77,7 @@ func (r *rig) sendWith(share source.Share) *source.Move {
 	sender, id := r.a.mover(), rand.Text()
 	r.latestID.Store(id)
 	return sender.sender.Send(must.Get(sender.vms.Find(vmName)), source.Order{
-		ID: id, To: "B", Deadline: time.Now().Add(time.Hour), Path: path, Share: share,
+		ID: id, To: "B", Deadline: time.Now().Add(24 * time.Hour), Path: path, Share: share,
 		Profile: precopy.Profile{Memory: r.vm.Memory, NonZero: r.vm.Memory},
 		Permit:  r.authority.PermitToMove(r.ledger.read().VM, fleet.Move{ID: id, From: "A", To: "B"}),
 	})
@@ -149,7 +149,7 @@ func (r *rig) newHost(authority *pki.Authority, name string) *host {
 	rand.Read(addr[:])
 	addr[0], addr[3] = 127, addr[3]%250+2 // each host listens on the same port
 	h := &host{
-		rig: r, self: fleet.Host{Name: name, Addr: netip.AddrFrom4(addr), Memory: fleet.GiB},
+		rig: r, self: fleet.Host{Name: name, Addr: netip.AddrFrom4(addr), Memory: max(fleet.GiB, r.vm.Memory)},
 		identity: must.Get(authority.Identity(pki.Host, name)),
 		keepers:  must.Get(os.MkdirTemp("", "agent")), // short enough for a socket's path
 	}

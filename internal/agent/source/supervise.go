@@ -37,7 +37,7 @@ func (c *copier) supervise(link *stream.Link, vmGone <-chan struct{}) {
 		}
 		wasAhead = now.Share.Ahead
 		c.limit(now)
-		link.SetPatient(now.early)
+		link.SetPatient(now.early && (now.Share.Ahead || now.Share.Rate == 0)) // with its turn, a move is in a hurry again
 		tick.Reset(time.Until(measuredAt.Add(now.NewsEvery())))
 		select {
 		case <-changed:
