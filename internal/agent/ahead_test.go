@@ -183,6 +183,24 @@ func TestAWriteThatWasMissedStopsAPreparedMove(t *testing.T) {
 	}
 }
 
+// An ordinary move would notice the next such write only after its commit.
+func TestAVMWhoseWriteWasMissedIsNotMovedAgain(t *testing.T) {
+	t.Parallel()
+	r := newRigWith(t, sleeper())
+	move := r.prepare()
+	must.Get(r.a.copy().Keeper().Memory().File.WriteAt([]byte("untracked"), 3000*fleet.PageSize))
+	r.report(move)
+	for _, restart := range []bool{false, true} {
+		if r.awaitRest(); restart {
+			r.a.killAgent()
+			r.a.startAgent()
+		}
+		if report := r.report(r.send()); report.Outcome != trace.Aborted || !strings.Contains(report.Reason, "cannot be moved safely") {
+			t.Fatalf("the next move reports %+v", report)
+		}
+	}
+}
+
 // A profile protects pages. If the move lost track of them, its check would fail.
 func TestAPreparedVMCanBeProfiled(t *testing.T) {
 	t.Parallel()

@@ -47,7 +47,8 @@ func (c *Copy) giveUpClaim(conflict error) error {
 // does, so that after a restore no sequence in use is unknown to the next claim.
 func (c *Copy) agree(record handover.Record) error {
 	old := c.State().Label
-	label := Label{Label: old.Agree(record), Policy: record.VM.Policy}
+	label := c.withLabel(old.Agree(record))
+	label.Policy = record.VM.Policy
 	if label != old {
 		if err := c.holder.Relabel(label.bytes()); err != nil {
 			return err

@@ -72,6 +72,10 @@ type Label struct {
 	// Policy is the ledger's, when the copy last read its record. It is zero until
 	// then, and the policy that the copy was launched with holds.
 	Policy fleet.Policy `json:"policy,omitzero"`
+
+	// MissedWrite means that something has written to the copy's memory without tracking
+	// seeing it. That could happen again in any move, and be noticed only after the commit.
+	MissedWrite bool `json:"missed_write,omitzero"`
 }
 
 func (l Label) bytes() []byte {
@@ -96,7 +100,17 @@ func (c *Copy) Spec() fleet.Spec {
 
 // withLabel returns the copy's label as a step of a handover changes it.
 func (c *Copy) withLabel(next handover.Label) Label {
-	return Label{Label: next, Policy: c.State().Label.Policy}
+	old := c.State().Label
+	return Label{Label: next, Policy: old.Policy, MissedWrite: old.MissedWrite}
+}
+
+// NoteMissedWrite sets the label's MissedWrite, for as long as the copy lives. Only the
+// copy's goroutine may call it.
+func (c *Copy) NoteMissedWrite() {
+	c.update(func(s *State) { s.Label.MissedWrite = true })
+	if err := c.holder.Relabel(c.State().Label.bytes()); err != nil {
+		c.log.Error("the next agent will not know that a write to the VM was missed", "error", err)
+	}
 }
 
 // Keeper returns the copy's keeper. It is nil for an External VM, which cannot move.

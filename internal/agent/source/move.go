@@ -63,6 +63,9 @@ func (m *Move) run() (trace.Outcome, error) {
 	if err := m.vm.PingKeeper(); err != nil { // or the move would take its path, and then be unable to pause
 		return m.abort(err)
 	}
+	if m.vm.State().Label.MissedWrite {
+		return m.abort(fmt.Errorf("%s cannot be moved safely, because dirty page tracking has missed a write to it; shut it down, and create it again elsewhere", m.spec.Name))
+	}
 	opened, err := m.openInLedger()
 	if err != nil {
 		return m.abort(err)
@@ -157,6 +160,9 @@ func (m *Move) connect() ([]*stream.Conn, error) {
 
 // abort is the one way to unwind a move whose VM has stayed here.
 func (m *Move) abort(err error) (trace.Outcome, error) {
+	if errors.Is(err, pages.ErrMissedWrite) {
+		m.vm.NoteMissedWrite()
+	}
 	err = m.rootCause(err)
 	m.peer.hangUp() // a destination that is still receiving discards its copy
 	if m.ctx.Err() != nil {
@@ -177,7 +183,7 @@ func (m *Move) abort(err error) (trace.Outcome, error) {
 // rootCause replaces an error that is only a symptom by what caused it.
 func (m *Move) rootCause(err error) error {
 	switch {
-	case errors.As(err, new(refusal)), errors.As(err, new(takenBack)):
+	case errors.As(err, new(refusal)), errors.As(err, new(takenBack)), errors.Is(err, pages.ErrNotIdentical):
 		return err
 	case m.copying.Err() != nil:
 		return context.Cause(m.copying)

@@ -8,6 +8,10 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
+// ErrMissedWrite is the ErrNotIdentical of a source whose VM changed a page without the
+// tracker's seeing it.
+var ErrMissedWrite = fmt.Errorf("%w: tracking missed a write", ErrNotIdentical)
+
 // Compare reads a span of both hosts' memories while the VM runs. Every page of the
 // destination's must be what was sent, and so must every page of the source's that is
 // not known to be dirty. Otherwise the error is ErrNotIdentical.
@@ -58,7 +62,7 @@ func (s *Sender) checkTracked(span memory.Span, changed []int) error {
 			written = written[1:]
 		}
 		if !s.deferred.has(index) && (len(written) == 0 || index < written[0].First) {
-			return fmt.Errorf("%w: tracking missed a write to page %d", ErrNotIdentical, index)
+			return fmt.Errorf("%w to page %d", ErrMissedWrite, index)
 		}
 	}
 	return nil
