@@ -61,7 +61,7 @@ func TestEveryByteOfALinuxGuestMatchesTwentyTimes(t *testing.T) {
 	}
 }
 
-const writerPatience = 3 * time.Minute
+const writerTimeout = 3 * time.Minute
 
 // awaitWrites returns once the guest has written that much.
 func awaitWrites(t *testing.T, vm *keeper.Copy, want fleet.Bytes) {
@@ -70,7 +70,7 @@ func awaitWrites(t *testing.T, vm *keeper.Copy, want fleet.Bytes) {
 	defer tracker.Close()
 	all := memory.Span{End: vm.Memory().Pages()}
 	must.Do(t, tracker.Protect(all))
-	for deadline := time.Now().Add(writerPatience); want > 0; time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(writerTimeout); want > 0; time.Sleep(20 * time.Millisecond) {
 		written, err := tracker.Harvest(all, nil)
 		if err != nil || time.Now().After(deadline) {
 			t.Fatalf("the guest has stopped writing: %v", err)
@@ -129,7 +129,7 @@ func chase(t *testing.T, sender *pages.Sender, want fleet.Bytes) fleet.Rate {
 	must.Do(t, sender.Hot(t.Context())) // it has pages that the first pass left out
 	began, before := time.Now(), sender.Sent()
 	for sender.Sent()-before < want {
-		if time.Since(began) > writerPatience {
+		if time.Since(began) > writerTimeout {
 			t.Fatalf("the guest has written only %v of %v", sender.Sent()-before, want)
 		}
 		must.Do(t, sender.Hot(t.Context()))

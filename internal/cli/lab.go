@@ -140,8 +140,8 @@ func labExecCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().SetInterspersed(false)
-	tenant := cmd.Flags().String("tenant", "default", "whose network")
-	host := cmd.Flags().String("host", "", "where to join it")
+	tenant := cmd.Flags().String("tenant", "default", "the tenant whose network the program joins")
+	host := cmd.Flags().String("host", "", "the host at which the program joins that network")
 	cmd.MarkFlagRequired("host")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		return badInput(lab.Exec(client.LabDir(), *tenant, *host, args))

@@ -23,7 +23,7 @@ func labSoakCommand() *cobra.Command {
 	}
 	var config soak.Config
 	flags := cmd.Flags()
-	flags.Uint64Var(&config.Seed, "seed", 0, "of the first round; the others count on from it (default: a new one)")
+	flags.Uint64Var(&config.Seed, "seed", 0, "the seed of the first round; each later round takes the next number (default: a new one)")
 	flags.IntVar(&config.Moves, "moves", 5000, "go on until so many moves have been tried")
 	flags.IntVar(&config.Faults, "faults", 500, "and so many faults have struck")
 	flags.IntVar(&config.Labs, "labs", 0, "how many rounds to play at once (default: one for every four cores)")

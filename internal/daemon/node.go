@@ -147,7 +147,7 @@ func (n *Node) ailment() (err error) {
 	n.health.Unlock()
 
 	if len(checks) == 0 {
-		return errors.New("it is starting")
+		return errors.New("the daemon is starting")
 	}
 	for _, check := range checks {
 		err = errors.Join(err, check())

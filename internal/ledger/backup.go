@@ -39,7 +39,7 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) (int, error) {
 func ParseBackup(file []byte) ([]*ledgerv1.Record, error) {
 	zip, err := gzip.NewReader(bytes.NewReader(file))
 	if err != nil || zip.Name != backupName {
-		return nil, errors.New("it is not a file that `ferry store backup` made")
+		return nil, errors.New("the file is not a backup that `ferry store backup` made")
 	}
 	var backup ledgerv1.ReadResponse
 	body, err := io.ReadAll(io.LimitReader(zip, maxBackupBytes))

@@ -86,9 +86,9 @@ type call[Req, Resp any] = func(ledgerv1.LedgerClient, context.Context, *connect
 // that hedge passes or a member fails, until one of them answers. A Routine
 // question is never put to two members at once.
 func ask[Req, Resp any](ctx context.Context, c *Client, hedge time.Duration, method call[Req, Resp], req *Req) (*Resp, error) {
-	limit := patience
+	limit := callTimeout
 	if hedge == hedgeBulk {
-		limit = patienceBulk
+		limit = bulkCallTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()

@@ -12,9 +12,9 @@ const (
 )
 
 const (
-	// patience ends a call whose context would let it go on for longer.
-	patience     = 15 * time.Second
-	patienceBulk = time.Minute
+	// callTimeout ends a call whose context would let it go on for longer.
+	callTimeout     = 15 * time.Second
+	bulkCallTimeout = time.Minute
 
 	// The rest between two tries of one member grows from firstRetry to lastRetry.
 	// It stays short, because a paused VM may be waiting for the end of an election.

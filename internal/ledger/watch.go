@@ -22,7 +22,7 @@ const (
 
 // list reads all the records under some prefixes at one instant.
 func (c *Client) list(ctx context.Context, prefixes ...string) (*ledgerv1.ReadResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, patienceBulk)
+	ctx, cancel := context.WithTimeout(ctx, bulkCallTimeout)
 	defer cancel()
 	for member := int(c.preferred.Load()); ; member++ {
 		all, err := listAt(ctx, c.members[member%len(c.members)], prefixes)

@@ -125,7 +125,7 @@ func StrangerTLS(authority Fingerprint) *tls.Config {
 		VerifyConnection: func(state tls.ConnectionState) error {
 			chain := state.PeerCertificates
 			if len(chain) != 2 || sha256.Sum256(chain[1].Raw) != authority {
-				return errors.New("it is not of the cluster that made the token")
+				return errors.New("the controller does not belong to the cluster that made the token")
 			}
 			roots := x509.NewCertPool()
 			roots.AddCert(chain[1])

@@ -175,7 +175,7 @@ func (m *member) next(self roster.Report, others []roster.Report) roster.Step {
 		m.wait()
 		return roster.Step{Action: roster.Stay}
 	case m.replica != nil && m.replica.Stopped():
-		return roster.Step{Action: roster.Leave, Why: "its etcd has stopped"}
+		return roster.Step{Action: roster.Leave, Why: "this member's etcd has stopped"}
 	}
 	return roster.Next(self, others)
 }

@@ -180,7 +180,7 @@ func (a *audit) play(episode string) {
 	a.storm.Store(storm)
 	deadline := "7s" // which some faults outlast
 	if excusesNothing(faults) {
-		deadline = patience.String()
+		deadline = hangTimeout.String()
 	}
 	answers := make([]answer, len(orders))
 	var asking sync.WaitGroup

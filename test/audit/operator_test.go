@@ -13,12 +13,12 @@ import (
 	"time"
 )
 
-// patience is how long anything may take. It only turns a hang into a failure.
-const patience = time.Minute
+// hangTimeout is how long anything may take. It only turns a hang into a failure.
+const hangTimeout = time.Minute
 
 // ferry runs a command, and decodes into result whatever it prints.
 func ferry(result any, args ...string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*hangTimeout)
 	defer cancel()
 	var stderr strings.Builder
 	cmd := exec.CommandContext(ctx, filepath.Join(home, "ferry"), append(args, "--json")...)
@@ -38,8 +38,8 @@ func (a *audit) await(check func() error) {
 	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 		if err := check(); err == nil {
 			return
-		} else if time.Since(began) > patience {
-			a.t.Fatalf("%v after the last fault ended: %v", patience, err)
+		} else if time.Since(began) > hangTimeout {
+			a.t.Fatalf("%v after the last fault ended: %v", hangTimeout, err)
 		}
 	}
 }

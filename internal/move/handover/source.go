@@ -164,11 +164,11 @@ func (s *Source) Recover(fenced bool) ([]Action, error) {
 	to := s.label.Move.To
 	switch {
 	case s.stage != SourceReleased || s.label.stateIn(s.record) != fleet.Open:
-		return nil, errors.New("its source has not heard from the store; try again once it has")
+		return nil, errors.New("the VM's source has not heard from the store; try again once it has")
 	case !fenced && s.record.stale():
 		return nil, fmt.Errorf("the store was restored during its move, so it may have run on %s and moved on; once every host has reported or is powered off, pass --fenced", to)
 	case !fenced && !s.vanished:
-		return nil, fmt.Errorf("it may be running on %s; reboot that host, or power it off and pass --fenced", to)
+		return nil, fmt.Errorf("the VM may be running on %s; reboot that host, or power it off and pass --fenced", to)
 	case s.record.stale():
 		highest := max(s.record.VM.Sequence, s.label.Sequence)
 		return []Action{Swap{s.record, reclaimed(s.record.VM, s.label.Move.From, s.record.Incarnation, highest)}}, nil

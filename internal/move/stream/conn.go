@@ -33,7 +33,7 @@ type Hello struct {
 	Purpose  Purpose `json:"purpose"`
 	VM       string  `json:"vm"`
 	Move     string  `json:"move"`
-	Channels int     `json:"lanes,omitzero"` // in an Offer: how many will follow
+	Channels int     `json:"channels,omitzero"` // in an Offer: how many will follow
 }
 
 // A Purpose is a kind of connection.
@@ -41,7 +41,7 @@ type Purpose string
 
 const (
 	Offer   Purpose = "offer"
-	Channel Purpose = "lane" // protocol 1 calls a channel a lane, here and in Hello
+	Channel Purpose = "channel"
 	Ask     Purpose = "ask"
 )
 

@@ -155,13 +155,13 @@ func DecodeOpen(body []byte) (Speaker, error) {
 	}
 	switch {
 	case open.Version != 4:
-		return refuse(bgp.BGP_ERROR_SUB_UNSUPPORTED_VERSION_NUMBER, "it speaks BGP version %d", open.Version)
+		return refuse(bgp.BGP_ERROR_SUB_UNSUPPORTED_VERSION_NUMBER, "the peer speaks BGP version %d", open.Version)
 	case open.MyAS != AS:
-		return refuse(bgp.BGP_ERROR_SUB_BAD_PEER_AS, "it is in AS %d; put it in AS %d", open.MyAS, AS)
+		return refuse(bgp.BGP_ERROR_SUB_BAD_PEER_AS, "the peer is in AS %d; put it in AS %d", open.MyAS, AS)
 	case open.HoldTime < 3:
-		return refuse(bgp.BGP_ERROR_SUB_UNACCEPTABLE_HOLD_TIME, "its hold time is %s; give it 3s or more", s.Hold)
+		return refuse(bgp.BGP_ERROR_SUB_UNACCEPTABLE_HOLD_TIME, "the peer's hold time is %s; give it 3s or more", s.Hold)
 	case !speaksEVPN:
-		return refuse(bgp.BGP_ERROR_SUB_UNSUPPORTED_CAPABILITY, "it does not offer EVPN; activate its l2vpn evpn address family")
+		return refuse(bgp.BGP_ERROR_SUB_UNSUPPORTED_CAPABILITY, "the peer does not offer EVPN; activate its l2vpn evpn address family")
 	}
 	return s, nil
 }

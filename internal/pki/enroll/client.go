@@ -20,8 +20,8 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// patience lets a command follow at once on the start of the controllers.
-const patience = 20 * time.Second
+// enrollTimeout lets a command follow at once on the start of the controllers.
+const enrollTimeout = 20 * time.Second
 
 // A Client asks the controllers in turn.
 type Client struct {
@@ -37,7 +37,7 @@ func NewClient(id *pki.Identity, controllers []netip.Addr) Client {
 func ask[Req, Resp any](ctx context.Context, c Client, method func(enrollv1.EnrollClient, context.Context, *Req) (*Resp, error), req *Req) (*Resp, error) {
 	defer c.http.CloseIdleConnections()
 	err := errors.New("none is named")
-	for deadline := time.Now().Add(patience); len(c.controllers) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+	for deadline := time.Now().Add(enrollTimeout); len(c.controllers) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 		for _, addr := range c.controllers {
 			var resp *Resp
 			resp, err = method(enrollv1.NewEnrollClient(c.http, daemon.URL(addr, fleet.EnrollPort)), ctx, req)

@@ -113,7 +113,7 @@ func TestSecretIsNotShownToAnImpostor(t *testing.T) {
 	token := r.token(pki.Host, "", time.Hour)
 	token.Authority[0]++
 	client := enrollv1.NewEnrollClient(daemon.ClientTLS(nil, pki.StrangerTLS(token.Authority)), daemon.URL(r.controllers[0], fleet.EnrollPort))
-	if _, err := client.Join(t.Context(), new(enrollv1.JoinRequest)); err == nil || !strings.Contains(err.Error(), "not of the cluster") {
+	if _, err := client.Join(t.Context(), new(enrollv1.JoinRequest)); err == nil || !strings.Contains(err.Error(), "does not belong to the cluster") {
 		t.Errorf("got %v", err)
 	}
 }

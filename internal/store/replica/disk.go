@@ -52,7 +52,7 @@ func (d Disk) kept() (k kept, err error) {
 		err = json.Unmarshal(note, &k)
 	}
 	if err == nil && (k.Epoch <= 0 || filepath.Base(k.Replica) != k.Replica) {
-		err = errors.New("it names no replica")
+		err = errors.New("the file names no replica")
 	}
 	if err != nil {
 		return kept{}, fmt.Errorf("read %s: %w", keptFile, err)

@@ -99,7 +99,7 @@ func readLog(dir string) (log raftLog, err error) {
 	}()
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if len(snapshots) == 0 {
-		return log, errors.Join(errors.New("it has no beginning"), err)
+		return log, errors.Join(errors.New("the log has no beginning"), err)
 	}
 	log.snapshot = snapshots[len(snapshots)-1]
 	file, err := wal.OpenForRead(zap.NewNop(), dir, log.snapshot)
@@ -123,7 +123,7 @@ func (l raftLog) database(dir string) string {
 // apply makes the writes that come after an index.
 func (l raftLog) apply(ctx context.Context, kv mvcc.KV, after uint64) error {
 	if after < l.snapshot.GetIndex() {
-		return fmt.Errorf("it begins at %d, and the database ends at %d", l.snapshot.GetIndex(), after)
+		return fmt.Errorf("the log begins at %d, and the database ends at %d", l.snapshot.GetIndex(), after)
 	}
 	for _, entry := range l.entries {
 		if entry.GetIndex() <= after || entry.GetType() != raftpb.EntryNormal {

@@ -67,13 +67,13 @@ func whileWaiting(self Report, others []Report) Step {
 	all := len(waiting) == len(self.Members)
 	switch {
 	case len(waiting) < majority(len(self.Members)):
-		return Step{Action: Stay, Why: fmt.Sprintf("it reaches %d of the other members, and none leads", len(others))}
+		return Step{Action: Stay, Why: fmt.Sprintf("this member reaches %d of the other members, and none leads", len(others))}
 	case best.Disk == Position{} && !all:
 		return Step{Action: Stay, Why: "every disk in reach is empty, and a missing member's may not be; start them all"}
 	case best.Addr != self.Addr:
 		return Step{Action: Stay, Why: fmt.Sprintf("waiting for %s, which has the best disk", best.Addr)}
 	}
-	return Step{Action: Found, Why: fmt.Sprintf("its disk is the best of the %d that wait", len(waiting)), Reluctant: !all}
+	return Step{Action: Found, Why: fmt.Sprintf("this member's disk is the most recent of the %d members that are waiting", len(waiting)), Reluctant: !all}
 }
 
 // keeps reports whether a cluster holds all that a disk does.
@@ -86,7 +86,7 @@ func whileSeated(self Report, others []Report) Step {
 	if self.Served && !Quorate(self.Seats, n) {
 		// Two leaders each retired a seat at once. Were this cluster to grow
 		// again, it could serve after a newer one had.
-		return Step{Action: Leave, Why: "its cluster has shrunk below a majority"}
+		return Step{Action: Leave, Why: "this member's Raft cluster has shrunk below a majority"}
 	}
 	if self.Stage == Founding {
 		if rival, ok := find(others, func(r Report) bool { return outranks(r, self) }); ok {
@@ -101,7 +101,7 @@ func whileSeated(self Report, others []Report) Step {
 	fellow := func(r Report) bool { return r.Cluster == self.Cluster }
 	if leader, ok := find(others, func(r Report) bool { return fellow(r) && r.Leads }); ok {
 		if _, seated := SeatOf(leader.Seats, self); !seated {
-			return Step{Action: Leave, Why: "its seat was retired"}
+			return Step{Action: Leave, Why: "the leader has removed this member from the Raft cluster"}
 		}
 		return Step{Action: Stay, Why: fmt.Sprintf("catching up with %s", leader.Addr)}
 	}
@@ -116,11 +116,11 @@ func whileSeated(self Report, others []Report) Step {
 	case voting >= majority(n):
 		return Step{Action: Stay, Why: "an election is under way"}
 	case alive+unreached < majority(n):
-		return Step{Action: Leave, Why: "its cluster has lost a majority for good"}
+		return Step{Action: Leave, Why: "this member's Raft cluster has lost its majority for good"}
 	case len(all) >= majority(n):
 		return Step{Action: Leave, Why: "a majority is in reach, but too few of them can vote", Reluctant: true}
 	}
-	return Step{Action: Stay, Why: "it cannot reach a majority"}
+	return Step{Action: Stay, Why: "this member cannot reach a majority"}
 }
 
 // outranks reports whether a founder should give way to another member.
