@@ -11,6 +11,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | Entry | Decision |
 | --- | --- |
 | [The handover](handover.md) | The two hosts pass ownership directly, and write the ledger afterwards. |
+| [A late handover](late-handover.md) | Pauses are numbered, so that a handover that runs late costs one pause and not the whole copy. |
 | [The gate](gate.md) | A separate process for each copy of a VM decides whether that copy may run. |
 | [How VMs outlive their agent](outliving-the-agent.md) | Each keeper has a systemd scope, and one that is stuck holds up only its own VM. |
 | [Dirty page tracking](dirty-tracking.md) | Asynchronous userfaultfd write-protection finds the written pages, under any hypervisor. |

@@ -105,3 +105,7 @@ agent to run two copies: a retry while opening a move could leave an abort in fl
 
 One thing it showed is not a bug: a destination's *settled* can land after its power has gone, and the source then
 deletes the last copy. That is a host dying while it owns the VM.
+
+## Since then
+
+A destination that hears no release now keeps its copy, and the pause is tried again. See [a late handover](late-handover.md).

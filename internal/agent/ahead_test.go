@@ -156,9 +156,11 @@ func TestAPreparedMoveOutlastsAStalledLink(t *testing.T) {
 	r := newRig(t)
 	move := r.prepare()
 	before := r.awaitProgress(move, "a comparison", func(now source.Progress) bool { return now.Comparisons > 0 })
-	r.b.stalled.Lock()
+	r.b.inbound.Lock()
+	r.b.outbound.Lock()
 	time.Sleep(3 * time.Second) // twice what would end any other move
-	r.b.stalled.Unlock()
+	r.b.inbound.Unlock()
+	r.b.outbound.Unlock()
 	r.awaitProgress(move, "more comparisons", func(now source.Progress) bool { return now.Comparisons > before.Comparisons+1 })
 	r.drain(move)
 }

@@ -99,8 +99,8 @@ func (m *metrics) observe(e trace.Event) {
 	if report.AbortedAsNotIdentical() {
 		m.mismatches.Inc()
 	}
-	if report.Pause.Total > 0 {
-		m.pauses.Observe(report.Pause.Total.Seconds())
+	if longest := max(report.Pause.Total, report.CalledOff.Total); longest > 0 {
+		m.pauses.Observe(longest.Seconds())
 	}
 }
 

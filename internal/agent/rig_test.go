@@ -133,9 +133,10 @@ type host struct {
 	identity *pki.Identity
 	keepers  string
 
-	keeperIsStuck bool // so a new agent will not adopt its copy
+	// Bytes pass through the connections that the host has accepted only while these are not locked.
+	inbound, outbound sync.RWMutex
 
-	stalled sync.RWMutex // held to stall the connections that it has accepted
+	keeperIsStuck bool // so a new agent will not adopt its copy
 
 	mu       sync.Mutex
 	current  *mover
@@ -258,31 +259,31 @@ func (l recordingListener) Accept() (net.Conn, error) {
 	if err == nil {
 		l.host.mu.Lock()
 		defer l.host.mu.Unlock()
-		conn = stallableConn{conn.(*net.TCPConn), &l.host.stalled}
+		conn = stallableConn{conn.(*net.TCPConn), l.host}
 		l.host.conns = append(l.host.conns, conn)
 	}
 	return conn, err
 }
 
-// A stallableConn carries nothing, either way, while its lock is held.
+// A stallableConn carries nothing in a direction whose lock is held.
 type stallableConn struct {
 	*net.TCPConn
-	stalled *sync.RWMutex
+	host *host
 }
 
 func (c stallableConn) Read(p []byte) (int, error) {
-	defer c.awaitFlow()
+	defer awaitFlow(&c.host.inbound)
 	return c.TCPConn.Read(p)
 }
 
 func (c stallableConn) Write(p []byte) (int, error) {
-	c.awaitFlow()
+	awaitFlow(&c.host.outbound)
 	return c.TCPConn.Write(p)
 }
 
-func (c stallableConn) awaitFlow() {
-	c.stalled.RLock()
-	defer c.stalled.RUnlock()
+func awaitFlow(direction *sync.RWMutex) {
+	direction.RLock()
+	defer direction.RUnlock()
 }
 
 // wiped is what a store that has lost its disks says of any VM.

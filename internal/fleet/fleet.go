@@ -87,6 +87,10 @@ type Move struct {
 	From  string    `json:"from"`
 	To    string    `json:"to"`
 	State MoveState `json:"state"`
+
+	// Declined is the number of a pause of this open move whose release did not
+	// reach the destination in time. The destination will never commit that pause.
+	Declined int `json:"declined,omitzero"`
 }
 
 // MoveState is how far the ledger knows a move to have come.

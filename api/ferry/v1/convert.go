@@ -213,10 +213,15 @@ func AttemptOf(m fleet.Move, r trace.Report) *Attempt {
 	for _, round := range r.Rounds {
 		a.Rounds = append(a.Rounds, &Round{Sent: int64(round.Sent), Took: span(round.Took)})
 	}
-	if p := r.Pause; p != (trace.Pause{}) {
-		a.Pause = &Pause{Stop: span(p.Stop), Pages: span(p.Pages), Commit: span(p.Commit), Total: span(p.Total), Sent: int64(p.Sent)}
-	}
+	a.Pause, a.CalledOff = pauseOf(r.Pause), pauseOf(r.CalledOff)
 	return a
+}
+
+func pauseOf(p trace.Pause) *Pause {
+	if p == (trace.Pause{}) {
+		return nil
+	}
+	return &Pause{Stop: span(p.Stop), Pages: span(p.Pages), Commit: span(p.Commit), Total: span(p.Total), Sent: int64(p.Sent)}
 }
 
 // span leaves a zero time out.

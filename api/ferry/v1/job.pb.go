@@ -1259,6 +1259,8 @@ type Attempt struct {
 	// The last pause, and how many there were: one that runs late is called off.
 	Pause  *Pause `protobuf:"bytes,12,opt,name=pause,proto3" json:"pause,omitempty"`
 	Pauses int32  `protobuf:"varint,13,opt,name=pauses,proto3" json:"pauses,omitempty"`
+	// The longest pause that was called off.
+	CalledOff *Pause `protobuf:"bytes,17,opt,name=called_off,json=calledOff,proto3" json:"called_off,omitempty"`
 	// The largest share of time for which the VM was stalled.
 	Throttle float64 `protobuf:"fixed64,14,opt,name=throttle,proto3" json:"throttle,omitempty"`
 	// Of the pages as they were sent, and of the source's whole memory read
@@ -1391,6 +1393,13 @@ func (x *Attempt) GetPauses() int32 {
 		return x.Pauses
 	}
 	return 0
+}
+
+func (x *Attempt) GetCalledOff() *Pause {
+	if x != nil {
+		return x.CalledOff
+	}
+	return nil
 }
 
 func (x *Attempt) GetThrottle() float64 {
@@ -1671,7 +1680,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12-\n" +
 	"\x04time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04time\x12/\n" +
 	"\x05pause\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05pause\x12\x1a\n" +
-	"\bslowdown\x18\x06 \x01(\x01R\bslowdown\"\x92\x04\n" +
+	"\bslowdown\x18\x06 \x01(\x01R\bslowdown\"\xc2\x04\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1686,7 +1695,9 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	" \x01(\x03R\x04sent\x12'\n" +
 	"\x06rounds\x18\v \x03(\v2\x0f.ferry.v1.RoundR\x06rounds\x12%\n" +
 	"\x05pause\x18\f \x01(\v2\x0f.ferry.v1.PauseR\x05pause\x12\x16\n" +
-	"\x06pauses\x18\r \x01(\x05R\x06pauses\x12\x1a\n" +
+	"\x06pauses\x18\r \x01(\x05R\x06pauses\x12.\n" +
+	"\n" +
+	"called_off\x18\x11 \x01(\v2\x0f.ferry.v1.PauseR\tcalledOff\x12\x1a\n" +
 	"\bthrottle\x18\x0e \x01(\x01R\bthrottle\x12\x16\n" +
 	"\x06digest\x18\x0f \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06frozen\x18\x10 \x01(\x06R\x06frozen\x12%\n" +
@@ -1775,17 +1786,18 @@ var file_api_ferry_v1_job_proto_depIdxs = []int32{
 	14, // 38: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
 	12, // 39: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
 	13, // 40: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	12, // 41: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
-	14, // 42: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	14, // 43: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	14, // 44: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	14, // 45: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	14, // 46: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	13, // 41: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
+	12, // 42: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
+	14, // 43: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	14, // 44: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	14, // 45: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	14, // 46: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	14, // 47: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }

@@ -26,6 +26,9 @@ type move struct {
 	pages   *pages.Receiver // nil if the copy was adopted
 	log     *slog.Logger
 
+	// devicesLoaded belongs to the goroutines of check.go, which run one after another.
+	devicesLoaded bool
+
 	noteDiscarded func(id string)
 
 	inbox    localvm.Inbox
@@ -33,9 +36,10 @@ type move struct {
 	overdue  *time.Timer
 	settled  chan struct{} // closed when the ledger gives the VM to this host
 
-	link       *stream.Link          // on which the source last spoke
-	paused     stream.Message        // the source's account of its last pass
-	firstError atomic.Pointer[error] // the reason to give if the copy is discarded
+	link         *stream.Link          // on which the source last spoke
+	paused       stream.Message        // the source's account of its last pass
+	stopChecking func()                // calls off the check of that pass, and waits for its end
+	firstError   atomic.Pointer[error] // the reason to give if the copy is discarded
 }
 
 // A message is what the source said, and the link on which to answer.
@@ -54,17 +58,19 @@ func newMove(ctx context.Context, vm *localvm.Copy, machine handover.Destination
 
 // run is a move as its destination sees it, from an empty copy until that copy
 // runs or is destroyed. In any phase the state machine may discard the copy
-// instead, which skips the rest. After a resume, the copy's own goroutine settles
-// the move in the ledger.
+// instead, which skips the rest. A pause that runs late leads back to the first
+// phase. After a resume, the copy's own goroutine settles the move in the ledger.
 func (m *move) run() {
 	defer close(m.inbox.Closed)
 	defer m.overdue.Stop()
-	for _, phase := range []func() error{m.receivePages, m.verifyMemory, m.commitOnRelease, m.decideAfterRestart} {
-		if err := phase(); err != nil {
-			if m.ctx.Err() == nil { // else the next agent carries the move on
-				m.vm.Abandon(err)
+	for m.machine.Stage() < handover.DestinationResumed {
+		for _, phase := range []func() error{m.receivePages, m.verifyMemory, m.commitOnRelease, m.reopenAfterLatePause, m.decideAfterRestart} {
+			if err := phase(); err != nil {
+				if m.ctx.Err() == nil { // else the next agent carries the move on
+					m.vm.Abandon(err)
+				}
+				return
 			}
-			return
 		}
 	}
 }
@@ -79,6 +85,11 @@ func (m *move) verifyMemory() error { return m.handleEventsWhile(handover.Destin
 // commitOnRelease waits until the source has let go. The destination then commits,
 // which is its point of no return, resumes the VM and advertises it.
 func (m *move) commitOnRelease() error { return m.handleEventsWhile(handover.DestinationTransferred) }
+
+// reopenAfterLatePause lasts until reopenCopy has readied the copy for more pages.
+func (m *move) reopenAfterLatePause() error {
+	return m.handleEventsWhile(handover.DestinationReopening)
+}
 
 // decideAfterRestart is the only phase of a copy that an earlier agent staged: it
 // is resumed if it was committed, and otherwise destroyed.
@@ -110,18 +121,16 @@ func (m *move) nextEvent() (handover.Event, error) {
 		m.link = said.link
 		if said.Word == handover.Paused {
 			m.paused = said.Message
-			m.overdue.Reset(said.Within)
 		}
-		return handover.Heard{Word: said.Word}, nil
+		return handover.Heard{Word: said.Word, Pause: said.Pause}, nil
 	case event := <-m.inbox.Events:
 		return event, nil
 	case <-m.overdue.C:
 		m.overdue.Reset(overdueInterval)
-		m.noteError(errors.New("the source did not let go in time"))
 		return handover.Overdue{}, nil
 	case <-m.vm.Keeper().Gone():
 		m.noteError(fmt.Errorf("the staged copy died: %s", m.vm.Keeper().CauseOfDeath()))
-		return handover.Checked{Whole: false}, nil
+		return handover.Failed{}, nil
 	case <-m.ctx.Done():
 		return nil, m.ctx.Err()
 	}
@@ -130,7 +139,12 @@ func (m *move) nextEvent() (handover.Event, error) {
 func (m *move) do(action handover.Action) error {
 	switch action := action.(type) {
 	case handover.Check:
-		go m.checkLastPages(m.paused)
+		m.overdue.Reset(m.paused.Within)
+		m.stopChecking = m.startChecking(m.paused)
+		return nil
+	case handover.Reopen:
+		go m.reopenCopy(m.stopChecking)
+		m.stopChecking = nil
 		return nil
 	case handover.Tell:
 		m.tell(action.Word)
@@ -154,25 +168,8 @@ func (m *move) do(action handover.Action) error {
 	return nil
 }
 
-// checkLastPages waits for the last pages, compares the two hosts' digests, and
-// loads the device state.
-func (m *move) checkLastPages(paused stream.Message) {
-	digest, err := m.pages.Seal(paused.Passes)
-	if err == nil && digest != paused.Digest {
-		err = fmt.Errorf("%w: its digest is %x, and that of the pages sent is %x", pages.ErrNotIdentical, digest, paused.Digest)
-	}
-	if err == nil && len(paused.Devices) > 0 {
-		err = m.vm.Keeper().LoadDevices(paused.Devices)
-	}
-	if err == nil {
-		m.passed(trace.Event{Phase: trace.Transferred, Digest: digest})
-	}
-	m.noteError(err)
-	m.inbox.Post(handover.Checked{Whole: err == nil})
-}
-
 func (m *move) tell(word handover.Word) {
-	answer := stream.Message{Word: word}
+	answer := stream.Message{Word: word, Pause: m.machine.Pause()}
 	if word == handover.Destroyed {
 		answer.Reason = m.reason()
 	}
@@ -183,17 +180,20 @@ func (m *move) tell(word handover.Word) {
 
 func (m *move) passed(e trace.Event) { m.vm.Passed(m.move, e) }
 
-func (m *move) noteError(err error) {
-	if err != nil {
-		m.firstError.CompareAndSwap(nil, &err)
-	}
+// fail has the copy discarded, unless it has been committed. The move's own goroutine
+// must not call it.
+func (m *move) fail(err error) {
+	m.noteError(err)
+	m.inbox.Post(handover.Failed{})
 }
+
+func (m *move) noteError(err error) { m.firstError.CompareAndSwap(nil, &err) }
 
 func (m *move) reason() string {
 	if err := m.firstError.Load(); err != nil {
 		return (*err).Error()
 	}
-	return ""
+	return "its agent restarted"
 }
 
 // The goroutines of the source's connections call the methods below.
@@ -230,6 +230,7 @@ func (m *move) storePages(conn *stream.Conn) {
 
 // sourceHungUp notes that the link on which the move was offered has ended.
 func (m *move) sourceHungUp() {
-	m.pages.Fail(errors.New("the source went away"))
-	m.inbox.Post(handover.Overdue{})
+	err := errors.New("the source went away")
+	m.pages.Fail(err)
+	m.fail(err)
 }

@@ -8,6 +8,7 @@ const (
 	// is out of file descriptors.
 	acceptRetryInterval = 100 * time.Millisecond
 
-	// overdueInterval is how often an adopted copy asks the ledger what to do.
+	// overdueInterval is how often an adopted copy asks the ledger what to do, and
+	// how often the ledger is told of a declined pause until it has taken note.
 	overdueInterval = 100 * time.Millisecond
 )

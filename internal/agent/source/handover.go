@@ -18,11 +18,12 @@ import (
 )
 
 // handOver gives a paused VM to the destination, and returns once it is known
-// which copy runs. That may be never: see doubt.go.
+// which copy runs. That may be never: see doubt.go. The error errPauseRanLate means
+// that the VM runs here again, and both hosts are ready for another pause.
 func (m *Move) handOver(machine handover.Source, last lastPass) (trace.Outcome, error) {
 	check := m.newMemoryCheck()
 	h := &sourceHandover{
-		ctx: m.ctx, machine: machine, spec: m.spec, last: last, deadline: m.progress.order().Deadline,
+		ctx: m.ctx, givenUp: m.copying, machine: machine, spec: m.spec, last: last, deadline: m.progress.order().Deadline,
 		vm: m.vm, peer: m.peer, learnRoute: m.host.LearnRoute, check: check, requests: m.requests,
 		progress: &m.progress, account: &m.account, passed: m.passed, log: m.log,
 		inbox: localvm.NewInbox(), heardAt: time.Now(),
@@ -41,8 +42,12 @@ func (m *Move) handOver(machine handover.Source, last lastPass) (trace.Outcome, 
 		check.cancel()
 		m.vm.Abandon(err)
 		return trace.Lost, err
+	case h.machine.Stage() == handover.SourceCopying:
+		return "", errPauseRanLate
+	case h.machine.Stage() == handover.SourceCalledOff:
+		return m.abort(context.Cause(m.copying))
 	case h.machine.Stage() == handover.SourceAborted:
-		return m.abort(takenBack{m.move.To, h.answer.Reason, precopy.Watchdog(m.spec.Policy)})
+		return m.abort(takenBack{m.move.To, h.answer.Reason})
 	}
 	// The VM has moved even if the check fails, which is then the move's reason.
 	m.account.Frozen, err = check.result()
@@ -53,14 +58,13 @@ func (m *Move) handOver(machine handover.Source, last lastPass) (trace.Outcome, 
 type takenBack struct {
 	to     string
 	reason string // the destination's, if it gave one
-	limit  time.Duration
 }
 
 func (t takenBack) Error() string {
 	if t.reason != "" {
 		return fmt.Sprintf("%s gave the move up: %s", t.to, t.reason)
 	}
-	return fmt.Sprintf("%s did not take the VM over within %v, so the source took it back", t.to, t.limit)
+	return fmt.Sprintf("%s did not take the VM over, so the source took it back", t.to)
 }
 
 // A releasableVM is what a handover needs of the source's copy.
@@ -74,6 +78,7 @@ type releasableVM interface {
 // A sourceHandover feeds a handover.Source its events, and does its actions.
 type sourceHandover struct {
 	ctx      context.Context // ends when the agent stops
+	givenUp  context.Context // ends when no other pause may follow
 	machine  handover.Source
 	spec     fleet.Spec
 	last     lastPass
@@ -94,12 +99,14 @@ type sourceHandover struct {
 
 	answer       stream.Message // the destination's latest
 	heardAt      time.Time      // when that came, or else when the handover began
+	hasLetGo     bool
 	redirectedAt time.Time
 	inDoubtSince time.Time // zero unless the VM is in doubt
 }
 
-// run returns when the source knows where the VM is. An error means that the
-// keeper has failed, an operator has deleted the VM, or the agent is stopping.
+// run returns when the source knows where the VM is and, if the pause was called off,
+// whether another can follow. An error means that the keeper has failed, an operator
+// has deleted the VM, or the agent is stopping.
 func (h *sourceHandover) run() error {
 	defer close(h.inbox.Closed)
 	if h.machine.Stage() == handover.SourceReleased {
@@ -111,12 +118,18 @@ func (h *sourceHandover) run() error {
 	overdue := time.NewTimer(time.Until(h.last.pausedAt.Add(precopy.Overdue(h.spec.Policy))))
 	defer overdue.Stop()
 	var brokenLink *stream.Link
-	for retry := firstRetry; err == nil && h.machine.Stage() <= handover.SourceReleased; {
+	for retry := firstRetry; err == nil && h.machine.Stage() <= handover.SourceCalledOff; {
 		messages := h.peer.link.In
 		if h.peer.link == brokenLink {
 			messages = nil
 		}
+		var givenUp <-chan struct{}
+		if h.machine.Stage() == handover.SourceCalledOff {
+			givenUp = h.givenUp.Done()
+		}
 		select {
+		case <-givenUp:
+			return nil
 		case message, ok := <-messages:
 			if ok {
 				err = h.hear(message)
@@ -147,7 +160,7 @@ func (h *sourceHandover) hear(message stream.Message) error {
 	case message.Word == handover.Resumed:
 		h.notePauseEnded()
 	}
-	return h.step(handover.Heard{Word: message.Word})
+	return h.step(handover.Heard{Word: message.Word, Pause: message.Pause})
 }
 
 func (h *sourceHandover) notePauseEnded() {
@@ -171,10 +184,7 @@ func (h *sourceHandover) do(actions []handover.Action) (err error) {
 			// This is a handover's last action. Move.finish does it, after the copy has
 			// been checked.
 		case handover.Resume:
-			h.check.cancel()
-			err = h.vm.Apply(h.ctx, action, h.inbox)
-			h.account.Sequence = 0 // the source's own, after all
-			h.notePauseEnded()
+			err = h.resume(action)
 		default:
 			err = h.vm.Apply(h.ctx, action, h.inbox)
 		}
@@ -183,6 +193,25 @@ func (h *sourceHandover) do(actions []handover.Action) (err error) {
 		}
 	}
 	return nil
+}
+
+// resume runs the VM on its source again.
+func (h *sourceHandover) resume(action handover.Resume) error {
+	h.check.cancel()
+	err := h.vm.Apply(h.ctx, action, h.inbox)
+	h.account.Sequence = 0 // the source's own, after all
+	h.notePauseEnded()
+	if h.machine.Stage() == handover.SourceCalledOff && !h.last.pausedAt.IsZero() {
+		pause := &h.account.Pause
+		if !h.hasLetGo { // so the watchdog did not wait for this agent
+			pause.Total = min(pause.Total, pause.Stop+precopy.Watchdog(h.spec.Policy))
+		}
+		pause.Commit = max(pause.Total-pause.Stop-pause.Pages, 0)
+		h.account.NoteCalledOff(pause.Total)
+		h.progress.enter(trace.Converging)
+		h.log.Warn("the pause is called off, because its handover ran late", "after", pause.Total)
+	}
+	return err
 }
 
 // letGo is the point of no return, unless the keeper's watchdog has come first.
@@ -194,6 +223,7 @@ func (h *sourceHandover) letGo(label handover.Label) error {
 	if err != nil {
 		return err
 	}
+	h.hasLetGo = true
 	go h.check.runSoon()
 	err = h.step(handover.LetGoResult{InTime: true})
 	h.passed(trace.Event{Phase: trace.Released})
@@ -207,6 +237,7 @@ func (h *sourceHandover) tell(word handover.Word) {
 	} else if h.peer.link.Broken().Err() != nil {
 		h.peer.call(h.ctx, stream.Ask)
 	}
+	message.Pause = h.machine.Pause()
 	h.peer.link.Send(message)
 }
 

@@ -26,8 +26,8 @@ type Move struct {
 	move fleet.Move
 	log  *slog.Logger
 
-	// copying ends when the move should be given up. That has no effect once the
-	// last pages have been sent.
+	// copying ends when the move should be given up. That has no effect from when
+	// the last pages have been sent, unless the pause is then called off.
 	copying context.Context
 	giveUp  context.CancelCauseFunc
 	expiry  *time.Timer // gives the move up at its deadline
@@ -86,18 +86,26 @@ func (m *Move) run() (trace.Outcome, error) {
 	if err := copier.waitForDrain(); err != nil {
 		return m.abort(err)
 	}
-	last, err := copier.convergeAndPause()
-	if err != nil {
-		return m.abort(err)
+	copier.planConvergence()
+	for {
+		last, err := copier.convergeAndPause()
+		if err != nil {
+			return m.abort(err)
+		}
+		// Past the release inside handOver, the VM may resume here only on proof that
+		// the other copy will never run from this pause.
+		outcome, err := m.handOver(handover.NewSource(opened, m.account.Pauses), last)
+		if !errors.Is(err, errPauseRanLate) {
+			return outcome, err
+		}
+		copier.restAfterLatePause()
 	}
-	// Past the release inside handOver, the VM may resume here only on proof that
-	// the other copy never will.
-	return m.handOver(handover.NewSource(opened), last)
 }
 
 // runAdopted is the rest of a move whose copy an earlier agent had released.
 func (m *Move) runAdopted(label localvm.Label) (trace.Outcome, error) {
 	m.account.Digest = label.Digest
+	m.giveUp(fmt.Errorf("the agent of %s restarted", m.move.From)) // so no other pause can follow
 	m.peer.call(m.ctx, stream.Ask)
 	return m.handOver(handover.AdoptSource(m.spec, label.Label), lastPass{})
 }

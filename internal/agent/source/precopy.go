@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -45,6 +46,7 @@ type copier struct {
 	passed   func(trace.Event)
 	log      *slog.Logger
 
+	rule         *precopy.StopRule
 	forecast     precopy.Forecast
 	mustThrottle bool   // the VM is to be throttled during hot passes
 	stopSteering func() // nil unless the VM is being throttled now
@@ -100,35 +102,38 @@ func (c *copier) copyColdPages() error {
 	return c.sender.WaitAcked(0) // or hot pages would overtake these
 }
 
+// planConvergence decides how the hot pages are to be sent.
+func (c *copier) planConvergence() {
+	order := c.progress.order()
+	c.rule = precopy.NewStopRule(c.spec.Policy, keeper.Costs(c.spec).Devices, order.Path.Time(c.spec.Memory))
+	c.forecast = precopy.Estimate(order.Profile, c.spec.Policy, order.Path*precopy.Goodput)
+	if c.mustThrottle = c.forecast.Slowdown > 0; c.mustThrottle {
+		c.rule.Throttled()
+	}
+	c.sender.UseDeltas(c.forecast.DeltaCache(order.Profile))
+}
+
 // convergeAndPause sends hot pages until few are left, and then pauses the VM and
 // sends the rest. Without an error the VM is paused; with one it runs.
 func (c *copier) convergeAndPause() (lastPass, error) {
 	c.passed(trace.Event{Phase: trace.Converging})
 	defer c.unthrottle()
-	order := c.progress.order()
-	rule := precopy.NewStopRule(c.spec.Policy, keeper.Costs(c.spec).Devices, order.Path.Time(c.spec.Memory))
-	c.forecast = precopy.Estimate(order.Profile, c.spec.Policy, order.Path*precopy.Goodput)
-	if c.mustThrottle = c.forecast.Slowdown > 0; c.mustThrottle {
-		rule.Throttled()
-	}
-	c.sender.UseDeltas(c.forecast.DeltaCache(order.Profile))
 	for {
-		if err := c.converge(rule); err != nil {
+		if err := c.converge(); err != nil {
 			return lastPass{}, err
 		}
-		last, err := c.pause(rule)
+		last, err := c.pause()
 		if !errors.Is(err, errPauseRanLate) {
 			return last, err
 		}
-		rule.CalledOff()
-		// Let the VM answer what has queued up, so that a client does not see two
-		// pauses as one.
-		time.Sleep(c.spec.Policy.MaxSilence)
+		c.restAfterLatePause()
 	}
 }
 
+func (c *copier) restAfterLatePause() { wait.For(c.ctx, c.rule.CalledOff()) }
+
 // converge makes passes until the stop rule says that it is time to pause.
-func (c *copier) converge(rule *precopy.StopRule) error {
+func (c *copier) converge() error {
 	c.tune(stream.Hot)
 	for {
 		if err := c.awaitTurnToFinish(); err != nil {
@@ -141,13 +146,13 @@ func (c *copier) converge(rule *precopy.StopRule) error {
 		if err != nil {
 			return err
 		}
-		switch rule.After(took) {
+		switch c.rule.After(took) {
 		case precopy.Pause:
 			return c.preparePause(took)
 		case precopy.Throttle:
 			c.mustThrottle = true
 		case precopy.GiveUp:
-			return rule.Reason()
+			return c.rule.Reason()
 		}
 	}
 }
@@ -208,7 +213,7 @@ var errPauseRanLate = errors.New("the pause ran late")
 
 // pause stops the VM and sends what is left of it. If that fails or takes too
 // long, the pause is called off: the VM runs, and the move is still open.
-func (c *copier) pause(rule *precopy.StopRule) (lastPass, error) {
+func (c *copier) pause() (lastPass, error) {
 	if time.Until(c.progress.order().Deadline) < precopy.Closing(c.spec.Memory, c.spec.Policy) {
 		return lastPass{}, errors.New("the move's deadline came before its pause")
 	}
@@ -221,13 +226,15 @@ func (c *copier) pause(rule *precopy.StopRule) (lastPass, error) {
 	c.account.Pause = trace.Pause{Stop: time.Since(began)}
 	c.passed(trace.Event{Phase: trace.Paused})
 
-	devices, err := c.sendLastPages(rule.WaitsToLand())
+	devices, err := c.sendLastPages()
 	took := time.Since(began)
 	if err == nil && took > watchdog {
 		err = errPauseRanLate
 	}
 	if err != nil {
 		resumed := c.callOffPause()
+		c.account.Pause.Pages = min(time.Since(began)-c.account.Pause.Stop, watchdog)
+		c.account.NoteCalledOff(c.account.Pause.Stop + c.account.Pause.Pages)
 		c.log.Warn("the pause is called off", "after", took, "error", errors.Join(err, resumed))
 		return lastPass{}, err
 	}
@@ -240,13 +247,11 @@ func (c *copier) pause(rule *precopy.StopRule) (lastPass, error) {
 }
 
 // sendLastPages sends a paused VM's last pages, and saves its device state meanwhile.
-func (c *copier) sendLastPages(waitToLand bool) (devices []byte, err error) {
+func (c *copier) sendLastPages() (devices []byte, err error) {
 	var saving sync.WaitGroup
 	var unsaved error
 	saving.Go(func() { devices, unsaved = c.vm.SaveDevices() })
-	if err = c.sender.Last(c.ctx); err == nil && waitToLand {
-		err = c.sender.WaitAcked(0)
-	}
+	err = c.sender.Last(c.ctx)
 	saving.Wait()
 	switch {
 	case err != nil:

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/pages"
-	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -39,7 +38,7 @@ func TestAFailureToSaveDevicesIsNotTakenForALatePause(t *testing.T) {
 			vm: unsavableVM{failure: test.failure}, callOffPause: func() error { resumed = true; return nil },
 			sender: pages.NewSender(memory.Region{}, nil, nil), account: new(trace.Report), passed: func(trace.Event) {}, log: slog.New(slog.DiscardHandler),
 		}
-		_, err := c.pause(precopy.NewStopRule(policy, 0, 0))
+		_, err := c.pause()
 		if !errors.Is(err, test.failure) || errors.Is(err, errPauseRanLate) != test.late || !resumed {
 			t.Errorf("after %q the pause gave %q, and resumed is %v", test.failure, err, resumed)
 		}

@@ -27,7 +27,8 @@ type Share struct {
 // Progress is how far a move has come.
 type Progress struct {
 	// Phase is Staging, Copying, Converging, Paused or Ended. It becomes Paused
-	// only once the last pages are sent, and the move needs its path no more.
+	// only once the last pages are sent, and the move needs its path no more. If
+	// the handover then runs late, it becomes Converging again.
 	Phase   trace.Phase
 	Waiting bool // for a larger Share
 	Share   Share

@@ -135,6 +135,9 @@ func attempt(w io.Writer, a *ferryv1.Attempt, queued time.Duration) {
 		}
 		t.row(fmt.Sprint("  round ", i+1), span(r.Took), size(r.Sent))
 	}
+	if p := a.CalledOff; p != nil && a.Pauses > 1 {
+		t.row("  called off", span(p.Total), size(p.Sent)+"; "+pauseParts(p))
+	}
 	if p := a.Pause; p != nil {
 		t.row("  pause", span(p.Total), size(p.Sent)+"; "+pauseParts(p))
 	}

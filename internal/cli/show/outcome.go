@@ -132,11 +132,13 @@ func costs(w io.Writer, job *ferryv1.Job) {
 		size(job.Progress.GetSent()), span(job.Plan.GetEstimate()), span(job.Plan.GetWireBound()))
 }
 
-// longestPause looks at every attempt: clients notice one that aborts too.
+// longestPause looks at every attempt: clients also notice a pause that is called off.
 func longestPause(m *ferryv1.Move) (longest *ferryv1.Pause) {
 	for _, a := range m.Attempts {
-		if a.Pause.GetTotal().AsDuration() > longest.GetTotal().AsDuration() {
-			longest = a.Pause
+		for _, pause := range []*ferryv1.Pause{a.Pause, a.CalledOff} {
+			if pause.GetTotal().AsDuration() > longest.GetTotal().AsDuration() {
+				longest = pause
+			}
 		}
 	}
 	return longest

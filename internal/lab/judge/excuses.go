@@ -129,6 +129,24 @@ func (c *checker) sourceReachesNobody(v *vm, k conversation) []excuse {
 	return excuses
 }
 
+const sourceStruckAfterRelease = "the source's agent was struck after it had released the VM"
+
+// calledOffExcuses are those for the pauses of a move before its last. In such a
+// pause too the source may have let go, and then only its agent could resume the VM.
+func (c *checker) calledOffExcuses(m *move, k conversation) (excuses []excuse) {
+	for _, paused := range m.paused[:len(m.paused)-1] {
+		pause := span{paused, m.vm.runsAgain(paused)}
+		i := slices.IndexFunc(m.transferred, func(at int64) bool { return pause.from <= at && at < pause.to })
+		for _, f := range c.faults {
+			struck := !f.planned && f.move != m.ID && (f.stopsServiceOf(m.From) || f.isolates(m.From))
+			if struck && i >= 0 && f.struck >= m.transferred[i] && f.from < pause.to {
+				excuses = append(excuses, untilHeard(k, pause.to, f, sourceStruckAfterRelease))
+			}
+		}
+	}
+	return excuses
+}
+
 // handoverExcuses excuses a VM from the fault until it runs and answers again.
 func (c *checker) handoverExcuses(m *move, k conversation) []excuse {
 	paused, ok := m.phases[trace.Paused]
@@ -136,7 +154,7 @@ func (c *checker) handoverExcuses(m *move, k conversation) []excuse {
 		return nil
 	}
 	pause := span{paused, m.vm.runsAgain(paused)}
-	var excuses []excuse
+	excuses := c.calledOffExcuses(m, k)
 	for _, f := range c.faults {
 		switch {
 		case f.planned:
@@ -147,7 +165,7 @@ func (c *checker) handoverExcuses(m *move, k conversation) []excuse {
 			}
 			excuses = append(excuses, e)
 		case m.struckAfterLettingGo(f, pause):
-			excuses = append(excuses, untilHeard(k, pause.to, f, "the source's agent was struck after it had released the VM"))
+			excuses = append(excuses, untilHeard(k, pause.to, f, sourceStruckAfterRelease))
 		}
 	}
 	return excuses
@@ -157,7 +175,8 @@ func (c *checker) handoverExcuses(m *move, k conversation) []excuse {
 // destination held every byte. Nobody reports the letting go itself, or the
 // instant of the commit.
 func (m *move) mayLetGo() int64 {
-	if transferred, ok := m.phases[trace.Transferred]; ok {
+	transferred, ok := m.phases[trace.Transferred]
+	if earlier := len(m.paused) - 2; ok && (earlier < 0 || transferred >= m.vm.runsAgain(m.paused[earlier])) {
 		return transferred
 	}
 	if m.granted { // the destination died with its report unsent

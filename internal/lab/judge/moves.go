@@ -17,13 +17,14 @@ type move struct {
 	vm         *vm
 	span       // from the start of its copy
 
-	phases   map[trace.Phase]int64 // when each was last passed
-	report   *trace.Report
-	landed   uint64 // the destination's digest
-	frozen   uint64 // that of the source's whole memory
-	granted  bool   // ownership passed to the destination, or may have
-	sequence uint32 // that it did so with
-	resumed  int64  // when the destination's copy began to run; never if it did not
+	phases              map[trace.Phase]int64 // when each was last passed
+	paused, transferred []int64               // each time, since a pause that runs late is tried again
+	report              *trace.Report
+	landed              uint64 // the destination's digest
+	frozen              uint64 // that of the source's whole memory
+	granted             bool   // ownership passed to the destination, or may have
+	sequence            uint32 // that it did so with
+	resumed             int64  // when the destination's copy began to run; never if it did not
 
 	silence, unexcusedSilence, controlSilence time.Duration
 
@@ -66,7 +67,10 @@ func (c *checker) gatherMoves() {
 func (m *move) noteEvent(e trace.Event) {
 	m.phases[e.Phase] = e.At.UnixNano()
 	switch e.Phase {
+	case trace.Paused:
+		m.paused, m.frozen = append(m.paused, e.At.UnixNano()), 0
 	case trace.Transferred:
+		m.transferred = append(m.transferred, e.At.UnixNano())
 		m.landed, m.sequence = e.Digest, e.Sequence
 	case trace.Committed:
 		m.granted, m.sequence = true, e.Sequence
@@ -181,7 +185,7 @@ func (m *move) summary(start int64) Move {
 		}
 	}
 	if r := m.report; r != nil {
-		s.Reason, s.Sent, s.Rounds, s.Throttle = r.Reason, int64(r.Sent), len(r.Rounds), r.Throttle
+		s.Reason, s.Sent, s.Rounds, s.Pauses, s.Throttle = r.Reason, int64(r.Sent), len(r.Rounds), r.Pauses, r.Throttle
 		if m.outcome() != trace.Moved || s.Sequence == 0 {
 			s.Sequence = r.Sequence
 		}

@@ -141,6 +141,7 @@ type Move struct {
 	// The rest is the source's own account.
 	Sent     int64   `json:"sent_bytes"`
 	Rounds   int     `json:"rounds"`
+	Pauses   int     `json:"pauses"` // more than one if some were called off
 	Throttle float64 `json:"throttle"`
 	Pause    Pause   `json:"pause_ms,omitzero"`
 }

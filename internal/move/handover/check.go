@@ -45,10 +45,11 @@ func checkUnderSamePermit(host string, r Record, next fleet.VM) error {
 	switch {
 	case isSource && (next == aborted(vm) || next == recovered(vm)),
 		isDestination && (next == aborted(vm) || next == settled(vm) && !r.stale()),
+		isDestination && next.Move.Declined > vm.Move.Declined && next == declined(vm, next.Move.Declined),
 		r.mayBeReclaimedBy(host) && reclaims(host, r, vm, next):
 		return nil
 	}
-	return fmt.Errorf("the write neither ends a move of %s nor claims its VM after a restore", host)
+	return fmt.Errorf("the write neither belongs to a move of %s nor claims its VM after a restore", host)
 }
 
 func opens(host string, r Record, next fleet.VM) bool {

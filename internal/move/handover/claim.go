@@ -108,13 +108,20 @@ func (r Record) mayBeReclaimedBy(host string) bool {
 
 // aborted ends an open move, and leaves the VM with its source.
 func aborted(vm fleet.VM) fleet.VM {
-	vm.Move.State = fleet.Aborted
+	vm.Move.State, vm.Move.Declined = fleet.Aborted, 0
+	return vm
+}
+
+// declined notes that the destination will never commit one pause of an open move.
+func declined(vm fleet.VM, pause int) fleet.VM {
+	vm.Move.Declined = pause
 	return vm
 }
 
 // settled ends an open move, and gives the VM to its destination.
 func settled(vm fleet.VM) fleet.VM {
-	vm.Host, vm.Sequence, vm.Move.State = vm.Move.To, vm.Sequence+1, fleet.Settled
+	vm.Host, vm.Sequence = vm.Move.To, vm.Sequence+1
+	vm.Move.State, vm.Move.Declined = fleet.Settled, 0
 	return vm
 }
 
@@ -139,7 +146,7 @@ func reclaimed(vm fleet.VM, host, incarnation string, highest uint32) fleet.VM {
 	case vm.Move.UnderWay():
 		vm.Move.State, vm.AbortPresumed = fleet.Aborted, true
 	}
-	vm.Host, vm.Incarnation, vm.Reclaimed = host, incarnation, true
+	vm.Host, vm.Incarnation, vm.Reclaimed, vm.Move.Declined = host, incarnation, true, 0
 	vm.Sequence = highest + recoveryStep + restoreJump
 	return vm
 }

@@ -5,12 +5,17 @@ import "github.com/tallowmere/ferry/internal/fleet"
 // A Destination is the side of a move that takes the VM, until its copy runs
 // or is destroyed. [Answer] speaks for it after that.
 //
-// It resumes the VM only once it has heard that the source has let go. Until it
-// has committed it may always destroy its copy, because the source keeps its own.
+// It resumes the VM only once it has heard that the source has let go, in a pause
+// that it has not declined. Until it has committed it may always decline the pause
+// or destroy its copy, because the source keeps its own.
 type Destination struct {
 	label  Label
-	record Record // in which the move is open
+	record Record // the last one seen
 	stage  DestinationStage
+
+	// unanswered is set from saying Transferred until the source is known to have
+	// resumed the VM. A source that has let go meanwhile is waiting for the outcome.
+	unanswered bool
 }
 
 // A DestinationStage is where a Destination stands.
@@ -20,6 +25,7 @@ const (
 	DestinationCopying     DestinationStage = iota
 	DestinationPaused                       // the last pages are on their way
 	DestinationTransferred                  // it has said Transferred, so the source may have let go
+	DestinationReopening                    // the pause came to nothing, and the copy is being readied for more pages
 	DestinationAdopted                      // the agent has restarted
 	DestinationResumed                      // the VM runs here
 	DestinationAborted
@@ -34,60 +40,122 @@ func NewDestination(opened Record) Destination {
 
 // AdoptDestination carries on with a staged copy after a restart.
 func AdoptDestination(label Label) Destination {
-	return Destination{label: label, stage: DestinationAdopted}
+	return Destination{label: label, stage: DestinationAdopted, unanswered: true}
 }
 
 // Label is the label of the staged copy.
 func (d Destination) Label() Label { return d.label }
+
+// Pause is the number of the latest pause that the destination has heard of.
+func (d Destination) Pause() int { return d.label.Pause }
 
 // Stage says where the destination stands.
 func (d Destination) Stage() DestinationStage { return d.stage }
 
 // Step takes one event, and returns what to do about it.
 func (d *Destination) Step(e Event) []Action {
-	if d.stage == DestinationResumed || d.stage == DestinationAborted {
+	switch {
+	case d.stage == DestinationResumed || d.stage == DestinationAborted:
 		return nil
+	case e == Failed{}:
+		return d.discard()
+	case d.stage == DestinationAdopted:
+		return d.adopted(e)
 	}
 	switch e := e.(type) {
 	case Heard:
-		return d.heard(e.Word)
+		return d.heard(e)
 	case Checked:
-		if !e.Whole {
+		if d.stage == DestinationPaused {
+			d.stage, d.unanswered = DestinationTransferred, true
+			return []Action{Tell{Transferred}}
+		}
+	case Reopened:
+		d.stage = DestinationCopying
+		return []Action{Tell{Ready}}
+	case Saw:
+		if e.Record != d.record { // or a store that denies the swap would be asked without a rest
+			d.record = e.Record
+			return d.recordDeclined()
+		}
+	case Overdue:
+		if d.inPause() {
+			return d.decline()
+		}
+		return d.recordDeclined()
+	}
+	return nil
+}
+
+func (d *Destination) inPause() bool {
+	return d.stage == DestinationPaused || d.stage == DestinationTransferred
+}
+
+func (d *Destination) heard(h Heard) []Action {
+	isNext := h.Pause > d.label.Pause && d.stage == DestinationCopying
+	if h.Pause != d.label.Pause && !isNext {
+		return nil
+	}
+	if isNext || h.Word == CalledOff {
+		d.label.Pause, d.unanswered = h.Pause, false
+	}
+	switch {
+	case h.Word == Paused && isNext:
+		d.stage = DestinationPaused
+		return []Action{Check{}}
+	case h.Word == Released && d.stage == DestinationTransferred:
+		return d.arrive()
+	case h.Word == Released && !d.inPause():
+		return []Action{Tell{Declined}}
+	case h.Word == CalledOff && d.inPause():
+		return d.decline()
+	case h.Word == CalledOff && d.stage == DestinationCopying:
+		return []Action{Tell{Ready}}
+	}
+	return nil
+}
+
+// decline gives one pause up for good, and keeps the copy for the next.
+func (d *Destination) decline() []Action {
+	d.stage = DestinationReopening
+	return append(append([]Action{Tell{Declined}}, d.recordDeclined()...), Reopen{})
+}
+
+// recordDeclined tells a source that may have let go through the ledger too, in case
+// it is the link between them that has failed.
+func (d *Destination) recordDeclined() []Action {
+	isOpen := d.label.stateIn(d.record) == fleet.Open
+	if !d.unanswered || d.inPause() || !isOpen || d.record.VM.Move.Declined >= d.label.Pause {
+		return nil
+	}
+	return []Action{Swap{d.record, declined(d.record.VM, d.label.Pause)}}
+}
+
+// adopted decides for a copy that an earlier agent staged. Unless that agent committed
+// it, the copy never runs, since nothing tells which pauses were declined.
+func (d *Destination) adopted(e Event) []Action {
+	switch e := e.(type) {
+	case Overdue:
+		return []Action{Read{}}
+	case Heard:
+		if !d.label.Committed {
 			return d.discard()
 		}
-		d.stage = DestinationTransferred
-		return []Action{Tell{Transferred}}
-	case Saw:
-		return d.saw(e.Record)
-	case Overdue:
-		if d.stage == DestinationAdopted {
-			return []Action{Read{}}
+		if e.Word == Released {
+			return d.arrive()
 		}
+	case Saw:
+		// A commit is reason enough to resume; looking at the ledger too guards against
+		// an operator who has recovered the VM meanwhile.
+		r := e.Record
+		overruled := d.label.stateIn(r) == fleet.Aborted || r.VM.Sequence >= d.label.Sequence
+		if d.label.Committed && (!overruled || r.yieldsTo(d.label.Permit)) {
+			return d.arrive()
+		}
+		d.record = r
 		return d.discard()
 	}
 	return nil
-}
-
-func (d *Destination) heard(w Word) []Action {
-	switch {
-	case w == Paused && d.stage == DestinationCopying:
-		d.stage = DestinationPaused
-		return []Action{Check{}}
-	case w == Released && d.stage >= DestinationTransferred:
-		return d.arrive()
-	}
-	return nil
-}
-
-// saw decides for an adopted copy. A commit is reason enough to resume; looking
-// at the ledger too guards against an operator who has recovered the VM meanwhile.
-func (d *Destination) saw(r Record) []Action {
-	overruled := d.label.stateIn(r) == fleet.Aborted || r.VM.Sequence >= d.label.Sequence
-	if d.label.Committed && (!overruled || r.yieldsTo(d.label.Permit)) {
-		return d.arrive()
-	}
-	d.record = r
-	return d.discard()
 }
 
 // arrive tells the source before it resumes: the waiting packets travel while
@@ -100,11 +168,10 @@ func (d *Destination) arrive() []Action {
 }
 
 // discard destroys the copy before it says so, since the source resumes on the
-// word. A source that may have let go is told through the ledger too, in case it
-// is the link between them that has failed.
+// word. A source that may have let go is told through the ledger too.
 func (d *Destination) discard() []Action {
 	actions := []Action{Destroy{}, Tell{Destroyed}}
-	if d.stage >= DestinationTransferred && d.label.stateIn(d.record) == fleet.Open {
+	if d.unanswered && d.label.stateIn(d.record) == fleet.Open {
 		actions = append(actions, Swap{d.record, aborted(d.record.VM)})
 	}
 	d.stage = DestinationAborted

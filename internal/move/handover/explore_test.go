@@ -17,6 +17,7 @@ import (
 // store's wipes and restores.
 type bounds struct {
 	moves, faults uint8
+	retries       uint8 // pauses after a move's first; with none, a late pause ends its move
 	restores      bool
 	liar          bool // a former owner of the VM is hostile
 }
@@ -31,11 +32,14 @@ func TestEveryHistory(t *testing.T) {
 		{moves: 3, faults: 1, restores: true}, // a move, its retry, and the move back
 		{moves: 1, faults: 2, restores: true},
 		{moves: 2, faults: 1, restores: true, liar: true},
+		{moves: 1, faults: 1, restores: true, retries: 1},
+		{moves: 1, retries: 2},
+		{moves: 2, retries: 1},
 	} {
 		if *deep {
 			b.faults++
 		}
-		states, problem := explore(b, nil)
+		states, problem := explore(b, bug{})
 		t.Logf("%+v: %d states", b, states)
 		if problem != "" {
 			t.Fatal(problem)
@@ -43,43 +47,80 @@ func TestEveryHistory(t *testing.T) {
 	}
 }
 
-// A bug rewrites what a source decided.
-type bug func(s *Source, e Event, decided []Action) []Action
+// A bug stands in for the Step of one side.
+type bug struct {
+	source      func(*Source, Event) []Action
+	destination func(*Destination, Event) []Action
+}
+
+// asIfOfPause makes a word about an earlier pause pass for one about this one.
+func asIfOfPause(pause int, word Word, e Event) Event {
+	if heard, ok := e.(Heard); ok && heard.Word == word {
+		return Heard{word, pause}
+	}
+	return e
+}
 
 func TestTheExplorationCanFail(t *testing.T) {
 	tests := []struct {
 		name, want string
+		faults     uint8
 		bug        bug
 	}{
-		{"resume on a timeout", "two copies run", func(s *Source, e Event, decided []Action) []Action {
+		{"resume on a timeout", "two copies run", 0, bug{source: func(s *Source, e Event) []Action {
 			if e == (Overdue{}) && s.stage == SourceReleased {
 				return s.takeBack()
 			}
-			return decided
-		}},
-		{"delete on committed", "before the move had settled", func(s *Source, _ Event, decided []Action) []Action {
+			return s.Step(e)
+		}}},
+		{"delete on committed", "before the move had settled", 0, bug{source: func(s *Source, e Event) []Action {
+			decided := s.Step(e)
 			if s.redirected && s.stage == SourceReleased {
 				s.stage = SourceSettled
 				return []Action{Destroy{}}
 			}
 			return decided
-		}},
-		{"release before letting go", "two copies run", func(_ *Source, e Event, decided []Action) []Action {
-			if e == (Heard{Transferred}) {
-				return append([]Action{Tell{Released}}, decided...)
+		}}},
+		{"release before letting go", "two copies run", 0, bug{source: func(s *Source, e Event) []Action {
+			if e == (Heard{Transferred, s.Pause()}) {
+				return append([]Action{Tell{Released}}, s.Step(e)...)
 			}
-			return decided
-		}},
-		{"never ask again", "can never end", func(_ *Source, e Event, decided []Action) []Action {
+			return s.Step(e)
+		}}},
+		{"never ask again", "can never end", 0, bug{source: func(s *Source, e Event) []Action {
 			if e == (Overdue{}) {
 				return nil
 			}
-			return decided
-		}},
+			return s.Step(e)
+		}}},
+		{"commit on the release of an earlier pause", "two copies run", 0, bug{destination: func(d *Destination, e Event) []Action {
+			return d.Step(asIfOfPause(d.Pause(), Released, e))
+		}}},
+		{"resume on hearing that an earlier pause was declined", "two copies run", 0, bug{source: func(s *Source, e Event) []Action {
+			return s.Step(asIfOfPause(s.Pause(), Declined, e))
+		}}},
+		{"resume on reading that an earlier pause was declined", "two copies run", 0, bug{source: func(s *Source, e Event) []Action {
+			if saw, ok := e.(Saw); ok && saw.Record.VM.Move.Declined > 0 && s.stage == SourceReleased {
+				return s.callOff()
+			}
+			return s.Step(e)
+		}}},
+		{"pause again before the destination is ready", "runs an old copy", 0, bug{source: func(s *Source, e Event) []Action {
+			if s.stage == SourceCalledOff {
+				e = Heard{Ready, s.Pause()}
+			}
+			return s.Step(e)
+		}}},
+		{"forget a declined pause in a restart", "two copies run", 1, bug{destination: func(d *Destination, e Event) []Action {
+			if heard, ok := e.(Heard); ok && heard.Word == Released && d.stage == DestinationAdopted {
+				return d.arrive()
+			}
+			return d.Step(e)
+		}}},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
-			if _, problem := explore(bounds{moves: 1}, test.bug); !strings.Contains(problem, test.want) {
+			if _, problem := explore(bounds{moves: 1, retries: 1, faults: test.faults}, test.bug); !strings.Contains(problem, test.want) {
 				t.Errorf("the exploration found %q, want %q", problem, test.want)
 			}
 		})
@@ -91,14 +132,16 @@ func TestTheExplorationCanFail(t *testing.T) {
 func explore(b bounds, bug bug) (states int, problem string) {
 	type origin struct {
 		from int32
-		step string
+		who  int
+		step any
 	}
+	clear(transitions)
 	worlds, origins := []world{newWorld()}, []origin{{}}
 	seen := map[world]int32{worlds[0]: 0}
 	calmFrom := [][]int32{nil} // for each state, those that reach it with no fault or new move
 	history := func(n int32) (steps []string) {
 		for ; n != 0; n = origins[n].from {
-			steps = append(steps, origins[n].step)
+			steps = append(steps, describe(origins[n].who, origins[n].step))
 		}
 		slices.Reverse(steps)
 		return steps
@@ -114,7 +157,7 @@ func explore(b bounds, bug bug) (states int, problem string) {
 			if !known {
 				m = int32(len(worlds))
 				seen[next], worlds, calmFrom = m, append(worlds, next), append(calmFrom, nil)
-				origins = append(origins, origin{n, describe(who, step)})
+				origins = append(origins, origin{n, who, step})
 			}
 			if calm && m != n {
 				calmFrom[m] = append(calmFrom[m], n)
@@ -149,10 +192,11 @@ func describe(who int, step any) string {
 	switch step := step.(type) {
 	case string:
 		return name + ": " + step
-	case Heard, Tell, Checked:
+	case Heard, Tell:
 		return fmt.Sprintf("%s: %T%v", name, step, step)
-	case Saw:
-		return fmt.Sprintf("%s: saw %s@%d %v", name, step.Record.VM.Host, step.Record.VM.Sequence, step.Record.VM.Move)
+	case sawInterned:
+		vm := interned[Record](step).value().VM
+		return fmt.Sprintf("%s: saw %s@%d %v", name, vm.Host, vm.Sequence, vm.Move)
 	}
 	return fmt.Sprintf("%s: %T", name, step)
 }
@@ -170,7 +214,7 @@ const store = 2
 func (s *stepper) step(calm bool, who int, name any, change func(w *world)) {
 	next := s.from
 	change(&next)
-	if next.tidy(); next != s.from {
+	if next.tidy(s.bounds.retries > next.retries); next != s.from {
 		s.yield(next, calm, who, name)
 	}
 }
@@ -198,8 +242,11 @@ func (s *stepper) all() {
 		s.answers(i)
 	}
 	s.formerOwner()
+	// A loss matters only to whether the move can end, and is worst after all else that
+	// the bounds allow. So it uses them up.
 	s.step(false, store, "all that is in flight is lost", func(w *world) {
-		w.said, w.swaps, w.hosts[0].answer, w.hosts[1].answer = [maxMoves + 1]uint8{}, [4]interned[Swap]{}, 0, 0
+		w.moves, w.faults, w.retries, w.backup = s.bounds.moves, s.bounds.faults, s.bounds.retries, 0
+		w.said, w.swaps, w.hosts[0].answer, w.hosts[1].answer = [maxMoves + 1]wordSet{}, [4]interned[Swap]{}, 0, 0
 	})
 	if s.from.faults < s.bounds.faults {
 		s.faults()
@@ -232,7 +279,7 @@ func (s *stepper) owner(i int) {
 			w.hosts[i].label = intern(label.Agree(r))
 			w.advertise(i, r.VM.Sequence)
 			if r.VM.Move.State == fleet.Settled {
-				w.say(moveNumber(r.VM.Move.ID), Settled)
+				w.say(moveNumber(r.VM.Move.ID), 0, Settled)
 			}
 		})
 		if s.from.moves < s.bounds.moves && label == label.Agree(r) {
@@ -260,16 +307,25 @@ func (s *stepper) copier(i int) {
 			w.hosts[1-i] = host{gate: fleet.Staged, label: intern(d.Label()), role: arriving, move: h.move, destination: intern(d), discarded: other.discarded}
 		})
 	}
-	if h.asked && h.gate == fleet.Running {
+	if h.asked && h.gate == fleet.Running && (h.pause == 0 || s.from.retries < s.bounds.retries) {
 		s.step(true, i, "pauses, and sends the last pages", func(w *world) {
 			h, other := &w.hosts[i], &w.hosts[1-i]
-			h.gate, h.role, h.source = fleet.Paused, releasing, intern(NewSource(opened))
-			if other.in(h.move) {
-				other.whole, other.fresh = true, true
+			if h.pause++; h.pause > 1 {
+				w.retries++
+			}
+			h.gate, h.role, h.source = fleet.Paused, releasing, intern(NewSource(opened, int(h.pause)))
+			if other.in(h.move) && other.destination.value().Stage() == DestinationCopying {
+				other.fresh = true // in any other stage the copy takes no pages
 			}
 			w.feed(i, Sent{}, s.bug)
 		})
 	}
+	s.giveUp(i)
+}
+
+// giveUp ends a move whose VM runs on its source.
+func (s *stepper) giveUp(i int) {
+	h := s.from.hosts[i]
 	s.step(true, i, "gives up", func(w *world) {
 		w.hosts[i] = host{gate: h.gate, label: h.label, fresh: h.fresh, discarded: h.discarded}
 	})
@@ -281,22 +337,31 @@ func (s *stepper) handover(i int) {
 		s.step(true, i, e, func(w *world) { also(&w.hosts[i]); w.feed(i, e, s.bug) })
 	}
 	nothing := func(*host) {}
-	feed(Overdue{}, nothing)
-	for n, word := range words {
-		if fromSource := n < 2; s.from.said[h.move]&(1<<n) != 0 && fromSource == (h.role == arriving) {
-			feed(Heard{word}, nothing)
-		}
+	receiving := h.role == arriving && h.destination.value().Stage() != DestinationAdopted
+	if receiving {
+		feed(Failed{}, nothing)
 	}
-	if h.checking {
-		feed(Checked{h.whole}, func(h *host) { h.checking = false })
-		feed(Checked{false}, func(h *host) { h.checking = false })
+	if !receiving || s.bounds.retries > 0 {
+		feed(Overdue{}, nothing)
+	}
+	for _, heard := range s.from.said[h.move].heardBy(h.role) {
+		feed(heard, nothing)
+	}
+	switch {
+	case h.checking:
+		feed(Checked{}, func(h *host) { h.checking = false })
+	case h.reopening:
+		feed(Reopened{}, func(h *host) { h.reopening = false })
+	}
+	if h.role == releasing && h.source.value().Stage() == SourceCalledOff {
+		s.giveUp(i)
 	}
 	if h.asked {
-		feed(Saw{s.from.ledger.value()}, nothing)
+		feed(sawInterned(s.from.ledger), nothing)
 		s.step(true, store, "an answer is delayed", func(w *world) { w.hosts[i].answer = w.ledger })
 	}
 	if h.answer != 0 {
-		feed(Saw{h.answer.value()}, func(h *host) { h.answer = 0 })
+		feed(sawInterned(h.answer), func(h *host) { h.answer = 0 })
 	}
 	if h.role == releasing && s.from.blind {
 		s.operator(i)
@@ -315,10 +380,10 @@ func (s *stepper) operator(i int) {
 // answers is host i asked about a move for which it has no staged copy.
 func (s *stepper) answers(i int) {
 	h, other := s.from.hosts[i], s.from.hosts[1-i]
-	if other.role == releasing && !h.in(other.move) && s.from.said[other.move]&0b11 != 0 {
+	if other.role == releasing && !h.in(other.move) && len(s.from.said[other.move].heardBy(arriving)) > 0 {
 		ran := h.gate == fleet.Running && moveNumber(h.label.value().Move.ID) == other.move
 		word := Answer(ran, h.discarded&(1<<other.move) != 0)
-		s.step(true, i, Tell{word}, func(w *world) { w.say(other.move, word) })
+		s.step(true, i, Tell{word}, func(w *world) { w.say(other.move, 0, word) })
 	}
 }
 

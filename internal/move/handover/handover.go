@@ -17,13 +17,25 @@
 // The ledger is not on the path of the pause. It names the move beforehand,
 // records it afterwards, and carries the outcome when the hosts cannot talk.
 //
+// A handover that runs late costs only its pause. The pauses of a move are
+// numbered, and a word about one pause means nothing in another:
+//
+//	                                                         (only if it had said Transferred)
+//	resume, if it had let go ◄─── Declined ────────────────► declined: this pause
+//	CalledOff ──────────────────► reopen the copy for pages
+//	send more pages ◄──────────── Ready
+//
 // [Source] and [Destination] take events and return actions. [Claim] is the one
 // rule for a copy that runs. None of them does I/O, so a test can lose, delay
 // and repeat every message, and kill an agent between any two actions.
 // [CheckWrite] is how the store holds a dishonest host to the same steps.
 package handover
 
-import "github.com/tallowmere/ferry/internal/fleet"
+import (
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
 
 // A Label is what a copy's keeper remembers about it. It changes together with
 // the gate, and is all that an agent knows of the copy after a restart.
@@ -42,6 +54,9 @@ type Label struct {
 	// Permit proves to a store that has lost the record what the VM is, and that
 	// this host may hold it.
 	Permit fleet.Permit `json:"permit,omitzero"`
+
+	// Pause numbers the latest pause of Move, from 1.
+	Pause int `json:"pause,omitzero"`
 
 	// Committed is set on a staged copy whose source has let go.
 	Committed bool `json:"committed,omitzero"`
@@ -64,19 +79,27 @@ type Word string
 
 // What a source says.
 const (
-	Paused   Word = "paused"   // the VM is paused, and those were its last pages
-	Released Word = "released" // I have let go
+	Paused    Word = "paused"     // the VM is paused, and those were its last pages
+	Released  Word = "released"   // I have let go
+	CalledOff Word = "called off" // the VM runs here again, and I will try another pause
 )
 
 // What a destination says.
 const (
 	Transferred Word = "transferred" // I hold every byte, and can run it
+	Declined    Word = "declined"    // I will never commit this pause, and I keep my copy
+	Ready       Word = "ready"       // my copy takes pages again
 	Committed   Word = "committed"   // I have committed, and am about to
 	Resumed     Word = "resumed"     // my copy has run
 	Settled     Word = "settled"     // and the ledger knows
 	Destroyed   Word = "destroyed"   // my copy never ran, and is gone
 	Unknown     Word = "unknown"     // I hold no copy, and cannot say whether one ran
 )
+
+// isAboutOnePause is false of the words that hold for the whole move.
+func (w Word) isAboutOnePause() bool {
+	return slices.Contains([]Word{Paused, Released, CalledOff, Transferred, Declined, Ready}, w)
+}
 
 // An Event is something that happened to a move.
 type Event interface{ event() }
@@ -88,18 +111,28 @@ type (
 	// LetGoResult: the outcome of LetGo. The keeper's watchdog may have been first.
 	LetGoResult struct{ InTime bool }
 
-	// Heard: a word from the other host.
-	Heard struct{ Word Word }
+	// Heard: a word from the other host, and the pause at which that host stood.
+	Heard struct {
+		Word  Word
+		Pause int
+	}
 
 	// Saw: the ledger's answer to a Swap or a Read. Answers may be lost or late.
 	Saw struct{ Record Record }
 
-	// Overdue: time has passed, or the connection has broken. It may come at any
-	// moment, and comes again for as long as the move is undecided.
+	// Overdue: time has passed. It may come at any moment, and comes again for as
+	// long as the move is undecided.
 	Overdue struct{}
 
-	// Checked: the destination's answer to Check.
-	Checked struct{ Whole bool }
+	// Checked: the outcome of Check, if the copy is whole.
+	Checked struct{}
+
+	// Reopened: the outcome of Reopen. No Checked of an earlier pause follows it.
+	Reopened struct{}
+
+	// Failed: the destination's copy is of no more use. It is not whole, or has
+	// died, or the source has hung up.
+	Failed struct{}
 )
 
 func (Sent) event()        {}
@@ -108,13 +141,16 @@ func (Heard) event()       {}
 func (Saw) event()         {}
 func (Overdue) event()     {}
 func (Checked) event()     {}
+func (Reopened) event()    {}
+func (Failed) event()      {}
 
 // An Action is something for the agent to do. It does them in order, and takes
 // the next event only after the last.
 type Action interface{ action() }
 
 type (
-	// Tell sends a word to the other host, without waiting.
+	// Tell sends a word to the other host, with the number of the state machine's
+	// pause, and without waiting.
 	Tell struct{ Word Word }
 
 	// Swap replaces the record if it is still Old, without waiting.
@@ -138,6 +174,9 @@ type (
 	// Check waits for the last pages, compares digests and loads device state.
 	Check struct{}
 
+	// Reopen undoes Check, so that the copy takes pages again. It does not wait.
+	Reopen struct{}
+
 	// Commit relabels a staged copy, so that the next agent would resume it too.
 	Commit struct{ Label Label }
 
@@ -157,6 +196,7 @@ func (Read) action()      {}
 func (LetGo) action()     {}
 func (Redirect) action()  {}
 func (Check) action()     {}
+func (Reopen) action()    {}
 func (Commit) action()    {}
 func (Resume) action()    {}
 func (Advertise) action() {}
@@ -176,4 +216,9 @@ func (l Label) stateIn(r Record) fleet.MoveState {
 		return ""
 	}
 	return r.VM.Move.State
+}
+
+// declinedIn reports whether the record says that the label's pause was declined.
+func (l Label) declinedIn(r Record) bool {
+	return l.stateIn(r) == fleet.Open && l.Pause > 0 && r.VM.Move.Declined == l.Pause
 }

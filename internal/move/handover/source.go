@@ -7,11 +7,13 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// A Source is the side of a move that gives the VM up, from its last page on.
+// A Source is the side of a move that gives the VM up, from the last page of one
+// pause until the move ends or goes back to copying.
 //
 // Until it lets go it may resume the VM whenever it likes. After that it does so
-// only on proof that the other copy will never run: the destination says
-// Destroyed, or the ledger says aborted. Silence proves nothing, however long.
+// only on proof that the other copy will never run from this pause: the destination
+// says Declined or Destroyed, or the ledger says declined or aborted. Silence proves
+// nothing, however long.
 type Source struct {
 	spec   fleet.Spec
 	label  Label
@@ -26,16 +28,21 @@ type Source struct {
 type SourceStage int
 
 const (
-	SourcePaused   SourceStage = iota // the VM is paused, and still the source's
-	SourceReleased                    // it has let go
-	SourceAborted                     // the VM runs here again, and the move is over
-	SourceSettled                     // the VM has settled elsewhere
-	Superseded                        // an operator has given this copy up, and the VM is to boot afresh here
+	SourcePaused    SourceStage = iota // the VM is paused, and still the source's
+	SourceReleased                     // it has let go
+	SourceCalledOff                    // the VM runs here again, and the destination is reopening its copy
+	SourceCopying                      // the destination has done so, and the move goes on to another pause
+	SourceAborted                      // the VM runs here again, and the move is over
+	SourceSettled                      // the VM has settled elsewhere
+	Superseded                         // an operator has given this copy up, and the VM is to boot afresh here
 )
 
 // NewSource begins the handover of a paused VM whose move is open in the record.
-func NewSource(opened Record) Source {
-	return Source{spec: opened.VM.Spec, label: labelOf(opened), record: opened}
+// Each pause of a move must have a higher number than the one before.
+func NewSource(opened Record, pause int) Source {
+	label := labelOf(opened)
+	label.Pause = pause
+	return Source{spec: opened.VM.Spec, label: label, record: opened}
 }
 
 // AdoptSource carries on the handover of a released copy after a restart.
@@ -46,33 +53,48 @@ func AdoptSource(spec fleet.Spec, label Label) Source {
 // Stage says where the source stands.
 func (s Source) Stage() SourceStage { return s.stage }
 
+// Pause is the number of the pause that is being handed over.
+func (s Source) Pause() int { return s.label.Pause }
+
 // Vanished reports whether the destination has come back without its copy.
 func (s Source) Vanished() bool { return s.vanished }
 
 // Step takes one event, and returns what to do about it.
 func (s *Source) Step(e Event) []Action {
+	if heard, ok := e.(Heard); ok && heard.Word.isAboutOnePause() && heard.Pause != s.label.Pause {
+		return nil
+	}
 	switch s.stage {
 	case SourcePaused:
 		return s.holding(e)
 	case SourceReleased:
 		return s.waiting(e)
+	case SourceCalledOff:
+		return s.awaitingReady(e)
 	}
 	return nil
 }
 
 func (s *Source) holding(e Event) []Action {
-	switch e {
-	case Sent{}:
+	switch e := e.(type) {
+	case Sent:
 		return []Action{Tell{Paused}}
-	case Heard{Transferred}:
-		return []Action{LetGo{s.label}}
-	case LetGoResult{InTime: true}:
-		// The point of no return. The gate is shut before the word leaves, so
-		// whatever happens to this agent, both copies cannot run.
-		s.stage = SourceReleased
-		return []Action{Tell{Released}}
+	case Heard:
+		switch e.Word {
+		case Transferred:
+			return []Action{LetGo{s.label}}
+		case Destroyed, Unknown:
+			return s.takeBack()
+		}
+	case LetGoResult:
+		if e.InTime {
+			// The point of no return. The gate is shut before the word leaves, so
+			// whatever happens to this agent, both copies cannot run.
+			s.stage = SourceReleased
+			return []Action{Tell{Released}}
+		}
 	}
-	return s.takeBack()
+	return s.callOff()
 }
 
 func (s *Source) waiting(e Event) []Action {
@@ -97,6 +119,8 @@ func (s *Source) heard(w Word) []Action {
 	case Settled:
 		s.stage = SourceSettled
 		return append(s.redirect(), Destroy{})
+	case Declined:
+		return s.callOff()
 	case Destroyed:
 		return s.takeBack()
 	case Unknown:
@@ -121,6 +145,8 @@ func (s *Source) saw(r Record) []Action {
 		// A recovery has raised the sequence above the destination's.
 		s.label.Sequence = max(s.label.Sequence, r.VM.Sequence)
 		return s.takeBack()
+	case s.label.declinedIn(r):
+		return s.callOff()
 	case r.Exists && r.VM.Sequence > s.label.Sequence && r.VM.Host == s.label.Move.From && r.VM.Move.ID == "":
 		// See Reboot. The VM has gone nowhere, so there is nothing to redirect.
 		s.stage = Superseded
@@ -133,6 +159,25 @@ func (s *Source) saw(r Record) []Action {
 	return nil
 }
 
+func (s *Source) awaitingReady(e Event) []Action {
+	switch heard, _ := e.(Heard); {
+	case heard.Word == Ready:
+		s.stage = SourceCopying
+	case heard.Word == Destroyed, heard.Word == Unknown:
+		s.stage = SourceAborted
+	case e == Overdue{}:
+		return []Action{Tell{CalledOff}}
+	}
+	return nil
+}
+
+// callOff resumes the VM, and leaves the move open for another pause.
+func (s *Source) callOff() []Action {
+	s.stage = SourceCalledOff
+	return []Action{Resume{s.label}, Tell{CalledOff}}
+}
+
+// takeBack resumes the VM, and ends the move.
 func (s *Source) takeBack() []Action {
 	s.stage = SourceAborted
 	return []Action{Resume{s.label}}

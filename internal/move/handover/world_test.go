@@ -23,10 +23,10 @@ type world struct {
 
 	// A word once said can arrive at any time, any number of times, or never.
 	// The same goes for a swap, which is dropped once it can no longer succeed.
-	said  [maxMoves + 1]uint8
+	said  [maxMoves + 1]wordSet
 	swaps [4]interned[Swap]
 
-	moves, faults uint8 // so far
+	moves, faults, retries uint8 // so far
 
 	// What no part of Ferry can see, for the checks.
 	advertised   uint32
@@ -37,14 +37,36 @@ type world struct {
 	broken       interned[string]
 }
 
-const maxMoves = 3
+const maxMoves, maxPauses = 3, 3
+
+// A wordSet has a bit for each of words, by pause. The words that hold for the whole
+// move are kept under pause 0.
+type wordSet [maxPauses + 1]uint16
+
+func (s *wordSet) forget(these ...Word) {
+	for pause := range s {
+		for n := 0; n < len(these) && s[pause] != 0; n++ {
+			s[pause] &^= 1 << slices.Index(words, these[n])
+		}
+	}
+}
+
+func (s wordSet) heardBy(listener role) (all []Heard) {
+	for pause, said := range s {
+		for n, word := range words {
+			if said&(1<<n) != 0 && slices.Contains(sourceWords, word) == (listener == arriving) {
+				all = append(all, Heard{word, pause})
+			}
+		}
+	}
+	return all
+}
 
 type host struct {
 	// In the keeper:
 	gate  fleet.Gate
 	label interned[Label]
 	fresh bool // the copy holds every write that the VM has ever made
-	whole bool // the last pages of some pause have landed in it
 
 	// In the agent, and lost with it:
 	role        role
@@ -55,7 +77,9 @@ type host struct {
 	todo        [5]interned[Action]
 	asked       bool             // the store, in this role
 	answer      interned[Record] // from the store, and late
+	pause       uint8            // the source's latest
 	checking    bool
+	reopening   bool
 	discarded   uint8 // a bit for each move
 }
 
@@ -69,9 +93,11 @@ const (
 )
 
 var (
-	spec      = fleet.Spec{Name: "db-0", NIC: fleet.NIC{VNI: 1}}
-	hostNames = [2]string{"A", "B"}
-	words     = []Word{Paused, Released, Transferred, Committed, Resumed, Settled, Destroyed, Unknown}
+	spec             = fleet.Spec{Name: "db-0", NIC: fleet.NIC{VNI: 1}}
+	hostNames        = [2]string{"A", "B"}
+	sourceWords      = []Word{Paused, Released, CalledOff}
+	destinationWords = []Word{Transferred, Declined, Ready, Committed, Resumed, Settled, Destroyed, Unknown}
+	words            = slices.Concat(sourceWords, destinationWords)
 )
 
 // formerPermit is held by a third host, which once had the VM and is now hostile.
@@ -97,30 +123,65 @@ func moveNumber(id string) uint8 {
 
 func (w *world) fail(format string, args ...any) { w.broken = intern(fmt.Sprintf(format, args...)) }
 
-func (w *world) say(move uint8, word Word) {
-	for i := range words {
-		if words[i] == word {
-			w.said[move] |= 1 << i
-		}
+func (w *world) say(move uint8, pause int, word Word) {
+	if !word.isAboutOnePause() {
+		pause = 0
 	}
+	w.said[move][pause] |= 1 << slices.Index(words, word)
 }
+
+// sawInterned stands for Saw, and is quicker to compare.
+type sawInterned interned[Record]
+
+func (sawInterned) event() {}
+
+// A transition is what a state machine makes of an event.
+type (
+	machines struct {
+		source      interned[Source]
+		destination interned[Destination]
+	}
+	stimulus struct {
+		machines
+		event Event
+	}
+	transition struct {
+		machines
+		todo [5]interned[Action]
+	}
+)
+
+// transitions are remembered, which makes an exploration several times faster.
+var transitions = map[stimulus]transition{}
 
 // feed gives host i's state machine one event.
 func (w *world) feed(i int, e Event, bug bug) {
 	h := &w.hosts[i]
-	if h.role == arriving {
-		d := h.destination.value()
-		h.queue(d.Step(e))
-		h.destination = intern(d)
+	given := stimulus{machines{h.source, h.destination}, e}
+	if known, ok := transitions[given]; ok {
+		h.source, h.destination, h.todo = known.source, known.destination, known.todo
 		return
 	}
-	s := h.source.value()
-	actions := s.Step(e)
-	if bug != nil {
-		actions = bug(&s, e, actions)
+	if record, ok := e.(sawInterned); ok {
+		e = Saw{interned[Record](record).value()}
 	}
-	h.queue(actions)
-	h.source = intern(s)
+	if h.role == arriving {
+		d := h.destination.value()
+		h.queue(step(&d, e, bug.destination))
+		h.destination = intern(d)
+	} else {
+		s := h.source.value()
+		h.queue(step(&s, e, bug.source))
+		h.source = intern(s)
+	}
+	transitions[given] = transition{machines{h.source, h.destination}, h.todo}
+}
+
+func step[M interface{ Step(Event) []Action }](machine M, e Event, buggy func(M, Event) []Action) []Action {
+	if buggy != nil {
+		return buggy(machine, e)
+	}
+	return machine.Step(e)
 }
 
 func (h *host) queue(actions []Action) {
@@ -136,7 +197,7 @@ func (w *world) act(i int) {
 	h.todo = [5]interned[Action]{h.todo[1], h.todo[2], h.todo[3], h.todo[4]}
 	switch action := action.(type) {
 	case Tell:
-		w.say(h.move, action.Word)
+		w.say(h.move, max(h.source.value().Pause(), h.destination.value().Pause()), action.Word)
 	case Swap:
 		h.asked = true
 		w.submit(i, action)
@@ -144,12 +205,14 @@ func (w *world) act(i int) {
 		h.asked = true
 	case Check:
 		h.checking = true
+	case Reopen:
+		h.reopening = true
 	case LetGo:
 		won := h.gate == fleet.Paused
 		if won {
 			h.gate, h.label = fleet.Released, intern(action.Label)
 		}
-		w.feed(i, LetGoResult{won}, nil)
+		w.feed(i, LetGoResult{won}, bug{})
 	case Commit:
 		h.label = intern(action.Label)
 	case Resume:
@@ -184,7 +247,7 @@ func (w *world) destroy(i int) {
 	if h.fresh && !other.fresh && !w.lost {
 		w.fail("%s destroyed the only copy", hostNames[i])
 	}
-	h.gate, h.label, h.fresh, h.whole = "", 0, false, false
+	h.gate, h.label, h.fresh = "", 0, false
 }
 
 func (w *world) advertise(i int, sequence uint32) {
@@ -234,7 +297,7 @@ func (w *world) write(vm fleet.VM) {
 func (w *world) restart(i int) {
 	h := &w.hosts[i]
 	w.blind = w.blind || h.discarded != 0
-	*h = host{gate: h.gate, label: h.label, fresh: h.fresh, whole: h.whole}
+	*h = host{gate: h.gate, label: h.label, fresh: h.fresh}
 	label := h.label.value()
 	switch h.gate {
 	case fleet.Paused, fleet.Running:
@@ -248,8 +311,9 @@ func (w *world) restart(i int) {
 	}
 }
 
-// tidy ends roles that are over, and forgets what can no longer matter.
-func (w *world) tidy() {
+// tidy ends roles that are over, and forgets what can no longer matter. Unless the
+// bounds allow a retry, a source gives up as soon as it has called its pause off.
+func (w *world) tidy(mayRetry bool) {
 	for i := range w.hosts {
 		h := &w.hosts[i]
 		for h.todo[0] != 0 && onlySends(h.todo[0].value()) {
@@ -258,15 +322,28 @@ func (w *world) tidy() {
 		if h.todo[0] != 0 {
 			continue
 		}
-		if h.role == releasing && h.source.value().Stage() > SourceReleased || h.role == arriving && h.destination.value().Stage() >= DestinationResumed {
-			*h = host{gate: h.gate, label: h.label, fresh: h.fresh, discarded: h.discarded}
+		left := host{gate: h.gate, label: h.label, fresh: h.fresh, discarded: h.discarded}
+		switch source := h.source.value().Stage(); {
+		case h.role == arriving && h.destination.value().Stage() >= DestinationResumed:
+			*h = left
+		case source == SourceCopying && h.opened != 0:
+			left.role, left.move, left.opened, left.pause, left.asked = copying, h.move, h.opened, h.pause, true
+			*h = left
+		case source == SourceCalledOff && (!mayRetry || h.opened == 0):
+			w.said[h.move].forget(CalledOff)
+			*h = left
+		case source > SourceCalledOff:
+			*h = left
 		}
 	}
 	for move := range uint8(len(w.said)) {
-		if !w.hosts[0].in(move) && !w.hosts[1].in(move) {
-			w.said[move] = 0
+		if !w.hosts[0].sends(move) && !w.hosts[1].sends(move) {
+			w.said[move].forget(destinationWords...)
 			w.hosts[0].discarded &^= 1 << move
 			w.hosts[1].discarded &^= 1 << move
+		}
+		if !w.hosts[0].in(move) && !w.hosts[1].in(move) {
+			w.said[move] = wordSet{}
 		}
 	}
 }
@@ -282,6 +359,8 @@ func onlySends(action Action) bool {
 }
 
 func (h *host) in(move uint8) bool { return h.role != idle && h.move == move }
+
+func (h *host) sends(move uint8) bool { return h.in(move) && h.role != arriving }
 
 // atRest reports whether one copy runs, no other exists, and the ledger agrees.
 func (w *world) atRest() bool {

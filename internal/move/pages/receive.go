@@ -74,6 +74,13 @@ func (r *Receiver) Seal(passes int) (uint64, error) {
 	return r.memory.seal()
 }
 
+// Unseal accepts pages again after a Seal, for a copy that has not run. The region is
+// the same memory, which another process may map by now.
+func (r *Receiver) Unseal(region memory.Region) { r.memory.unseal(region) }
+
+// Digest is the digest of the pages that have been stored.
+func (r *Receiver) Digest() uint64 { return r.memory.digest.value() }
+
 func (r *Receiver) await(passes int) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()

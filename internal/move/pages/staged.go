@@ -125,6 +125,12 @@ func (m *stagedMemory) seal() (uint64, error) {
 	return m.digest.value(), nil
 }
 
+func (m *stagedMemory) unseal(region memory.Region) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.region, m.sealed = region, false
+}
+
 // compareHoles reads every page that is a hole and should not be, or the other
 // way round. Such a page is not always wrong: the kernel allocates a page of zeros
 // when a hole is read through a mapping, or merged into a huge page.

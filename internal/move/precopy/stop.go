@@ -86,24 +86,24 @@ func (r *StopRule) atFloor(took time.Duration) bool {
 	return r.stale >= needed && took <= scale(r.best, 1+tolerance)
 }
 
-// WaitsToLand reports whether a move should spend a round trip of its pause on
-// seeing its last pages land. If they are late then, the pause is called off and
-// one pass is lost; later, the whole copy would be. That pays if the copy was long.
-func (r *StopRule) WaitsToLand() bool { return r.copyTime > longCopy }
-
 // Throttled notes that the VM is throttled from now on.
 func (r *StopRule) Throttled() { r.throttled, r.sinceBest, r.stale = true, 0, 0 }
 
-// CalledOff notes a pause that ran late, so that the VM was resumed.
-func (r *StopRule) CalledOff() {
+// CalledOff notes a pause that ran late, so that the VM was resumed. It returns how
+// long to wait before the next pass. The VM must first answer what has queued up, or
+// a client would see two pauses as one. Each wait is twice the last, so that the pauses
+// do not all fall into one bad spell of a host or a link.
+func (r *StopRule) CalledOff() (rest time.Duration) {
+	rest = min(r.policy.MaxSilence, longestRest) << r.calledOff
 	r.calledOff++
 	r.best, r.sinceBest, r.stale = fleet.Forever, 0, 0
+	return min(rest, longestRest)
 }
 
 // Reason says why the rule gave up.
 func (r *StopRule) Reason() error {
 	if r.calledOff >= maxLatePauses {
-		return fmt.Errorf("%d pauses in a row could not send the last pages within %v, and were called off", r.calledOff, Watchdog(r.policy))
+		return fmt.Errorf("%d pauses in a row could not hand the VM over within %v, and were called off", r.calledOff, Watchdog(r.policy))
 	}
 	return fmt.Errorf("the VM writes as fast as the path carries: the pause would have taken %v, and its max_silence of %v allows %v",
 		(r.fixed + r.best).Round(time.Millisecond), r.policy.MaxSilence, pauseLimit(r.policy))

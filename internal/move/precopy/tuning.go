@@ -93,6 +93,9 @@ const (
 	marginPerLatePause = 0.5
 	maxLatePauses      = 5
 
+	// longestRest bounds the wait after a pause that ran late. It is a guess.
+	longestRest = time.Second
+
 	// A VM is throttled once stuckPasses in a row have made no progress for stuckAfter,
 	// and the move is given up when that happens again. The time is meant to outlast a
 	// burst of writes, which is better waited out. Both are guesses.
@@ -102,9 +105,6 @@ const (
 	// A long copy is not given up until it has been stuck for stuckShareOfCopy of what
 	// starting again would cost. It is a guess (large-vms.md).
 	stuckShareOfCopy = 0.5
-
-	// A pause waits for its last pages to land if the copy took over longCopy. It is a guess.
-	longCopy = 5 * time.Second
 )
 
 // The throttle.

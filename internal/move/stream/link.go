@@ -21,6 +21,7 @@ import (
 type Message struct {
 	Ready  bool          `json:"ready,omitzero"` // the copy is staged
 	Word   handover.Word `json:"word,omitzero"`
+	Pause  int           `json:"pause,omitzero"`  // the number of the pause at which the sender of Word stood
 	Reason string        `json:"reason,omitzero"` // for a refusal, or for Destroyed
 
 	// Patient, unless nil, tells the other host what SetPatient was told.

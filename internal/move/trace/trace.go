@@ -68,15 +68,16 @@ type Report struct {
 	// DestinationFailed means that another destination might do better.
 	DestinationFailed bool `json:"destination_failed,omitzero"`
 
-	Started  time.Time     `json:"started"`
-	Took     time.Duration `json:"took"`
-	Waited   time.Duration `json:"waited,omitzero"` // of Took, for its turn on the links
-	Sent     fleet.Bytes   `json:"sent"`
-	Ahead    Round         `json:"ahead,omitzero"` // the parts of Sent and Took before a drain took the move over
-	Rounds   []Round       `json:"rounds,omitzero"`
-	Pause    Pause         `json:"pause,omitzero"`    // the last one
-	Pauses   int           `json:"pauses,omitzero"`   // more than one if some were called off
-	Throttle float64       `json:"throttle,omitzero"` // the largest share of time that the VM was stalled
+	Started   time.Time     `json:"started"`
+	Took      time.Duration `json:"took"`
+	Waited    time.Duration `json:"waited,omitzero"` // of Took, for its turn on the links
+	Sent      fleet.Bytes   `json:"sent"`
+	Ahead     Round         `json:"ahead,omitzero"` // the parts of Sent and Took before a drain took the move over
+	Rounds    []Round       `json:"rounds,omitzero"`
+	Pause     Pause         `json:"pause,omitzero"`      // the last one
+	Pauses    int           `json:"pauses,omitzero"`     // more than one if some were called off
+	CalledOff Pause         `json:"called_off,omitzero"` // the longest of those
+	Throttle  float64       `json:"throttle,omitzero"`   // the largest share of time that the VM was stalled
 
 	// Comparisons is how often both hosts' whole memories were found to be what was sent,
 	// while the copy waited for its drain.
@@ -87,6 +88,13 @@ type Report struct {
 	// memory, read again after the commit. If they differ, a write was missed.
 	Digest uint64 `json:"digest,omitzero"`
 	Frozen uint64 `json:"frozen,omitzero"`
+}
+
+// NoteCalledOff notes that the last pause was called off after so long.
+func (r *Report) NoteCalledOff(took time.Duration) {
+	if r.Pause.Total = took; took > r.CalledOff.Total {
+		r.CalledOff = r.Pause
+	}
 }
 
 // NotIdentical is part of the reason for a move that was aborted because the

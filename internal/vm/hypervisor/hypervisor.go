@@ -105,6 +105,11 @@ type Transfer interface {
 
 	// LoadDevices reads that into a staged copy whose memory is complete.
 	LoadDevices(from *os.File) error
+
+	// UnloadDevices readies a staged copy for another LoadDevices. The memory keeps its
+	// contents, but another process may map it afterwards. After an error the copy is
+	// of no more use.
+	UnloadDevices() error
 }
 
 // ErrNoDevices is how Resume refuses a staged copy that still needs LoadDevices. After

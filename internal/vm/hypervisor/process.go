@@ -99,6 +99,12 @@ func (p *Process) Wait() (how string) {
 	return fmt.Sprint("exited with status ", status.ExitStatus())
 }
 
+// Close frees the descriptors of a process that has ended, and leaves its memory be.
+func (p *Process) Close() {
+	unix.Close(p.Handle)
+	p.memory.Faults.Close()
+}
+
 // Self is a command that runs this program again under another name. The
 // package that owns the name takes over in its init function, before most of
 // the binary has been initialised.

@@ -111,7 +111,7 @@ func (o Orphan) Upgrade(ctx context.Context, c *Copy) error {
 	if _, err := fmt.Sscan(number, &pid); err != nil {
 		return fmt.Errorf("find the keeper's process: %w", err)
 	}
-	if err := detach(ctx, c.spec.Name, pid, c.memory.Pid); err != nil {
+	if err := detach(ctx, c.spec.Name, pid, c.Memory().Pid); err != nil {
 		return err
 	}
 	return writeSpec(o.Socket, c.spec)

@@ -16,6 +16,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -47,7 +48,7 @@ var (
 // is stuck, because its outcome must be known.
 type Copy struct {
 	spec   fleet.Spec
-	memory memory.Region
+	memory atomic.Pointer[memory.Region]
 	tap    *os.File
 	keeper *os.File // a pidfd
 	gone   chan struct{}
@@ -61,8 +62,9 @@ type Copy struct {
 // Spec is what the copy was launched with.
 func (c *Copy) Spec() fleet.Spec { return c.spec }
 
-// Memory is the VM's memory, registered for tracking. It is valid until Close.
-func (c *Copy) Memory() memory.Region { return c.memory }
+// Memory is the VM's memory, registered for tracking. It is valid until Close or
+// UnloadDevices.
+func (c *Copy) Memory() memory.Region { return *c.memory.Load() }
 
 // TAP is the Copy's own descriptor of the VM's TAP. It is valid until Close.
 func (c *Copy) TAP() *os.File { return c.tap }
@@ -143,8 +145,9 @@ func (c *Copy) SaveDevices() ([]byte, error) {
 	return state, err
 }
 
-// LoadDevices gives a staged copy what SaveDevices returned. Call it once,
-// after the last page has landed: devices read memory as they load.
+// LoadDevices gives a staged copy what SaveDevices returned. Call it after the last
+// page has landed, since devices read memory as they load. A second call needs
+// UnloadDevices first.
 func (c *Copy) LoadDevices(state []byte) error {
 	file, err := hypervisor.NewStateFile()
 	if err != nil {
@@ -155,6 +158,22 @@ func (c *Copy) LoadDevices(state []byte) error {
 		return fmt.Errorf("load %s: %w", c.spec.Name, err)
 	}
 	return c.do(request{Op: opLoad}, file)
+}
+
+// UnloadDevices readies a staged copy for another LoadDevices. That may take a new
+// hypervisor, so call Memory again afterwards. The memory's contents stay.
+func (c *Copy) UnloadDevices() error {
+	r, files, err := c.call(request{Op: opUnload})
+	if err != nil {
+		return err
+	}
+	if len(files) != 1 {
+		return fmt.Errorf("unload %s: the keeper passed no userfaultfd (raise the agent's limit on open files)", c.spec.Name)
+	}
+	region := c.Memory()
+	region.Pid, region.Base, region.Faults = r.Pid, r.Base, files[0]
+	c.memory.Swap(&region).Faults.Close()
+	return nil
 }
 
 // Destroy returns once the copy can never run, which is no error if it had
@@ -193,7 +212,7 @@ func (c *Copy) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.overdue = false
-	ipc.CloseAll([]*os.File{c.keeper, c.memory.File, c.memory.Faults, c.tap})
+	ipc.CloseAll([]*os.File{c.keeper, c.Memory().File, c.Memory().Faults, c.tap})
 	return c.conn.Close()
 }
 

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
@@ -119,10 +120,14 @@ func (k *keeper) handleRequest() {
 	if q.Op == opState {
 		r.Label = k.gate.label
 	}
+	passed := result
 	if err != nil {
 		r.Error = err.Error()
+	} else if q.Op == opUnload {
+		memory := k.driver.Memory()
+		r.Pid, r.Base, passed = memory.Pid, memory.Base, []*os.File{memory.Faults}
 	}
-	if k.agent.Send(r, result...) != nil {
+	if k.agent.Send(r, passed...) != nil {
 		k.dropAgent()
 	}
 }
@@ -146,6 +151,8 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 		}
 	case opLoad:
 		err = k.load(given)
+	case opUnload:
+		err = k.unload()
 	case opResume:
 		err = k.resume(q.Label)
 	case opRelabel:
@@ -198,6 +205,16 @@ func (k *keeper) load(given []*os.File) error {
 		return fmt.Errorf("the copy is %s, and only a staged copy takes device state", k.gate.state)
 	}
 	return k.driver.LoadDevices(given[0])
+}
+
+func (k *keeper) unload() error {
+	if k.gate.state != fleet.Staged {
+		return fmt.Errorf("the copy is %s, and only a staged copy gives up its device state", k.gate.state)
+	}
+	// Starting a hypervisor and mapping its memory take too long for real-time priority.
+	priority.ResetThread()
+	defer priority.SetRealtime()
+	return k.driver.UnloadDevices()
 }
 
 // resume opens the gate first: if the hypervisor's answer is lost, the VM may

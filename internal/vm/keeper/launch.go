@@ -161,12 +161,12 @@ func greet(conn *ipc.Conn) (*Copy, error) {
 	}
 	c := &Copy{
 		spec:   g.Spec,
-		memory: memory.Region{File: files[0], Faults: files[1], Pid: g.Pid, Base: g.Base, Size: g.Spec.Memory},
 		tap:    files[2],
 		keeper: files[3],
 		gone:   make(chan struct{}),
 		conn:   conn,
 	}
+	c.memory.Store(&memory.Region{File: files[0], Faults: files[1], Pid: g.Pid, Base: g.Base, Size: g.Spec.Memory})
 	go func() {
 		if awaitExit(c.keeper) {
 			close(c.gone)

@@ -45,6 +45,7 @@ const (
 	opThrottle op = "throttle"
 	opSave     op = "save"
 	opLoad     op = "load"
+	opUnload   op = "unload"
 	opDestroy  op = "destroy"
 )
 
@@ -57,10 +58,12 @@ type request struct {
 
 type reply struct {
 	Gate     fleet.Gate
-	Label    []byte `json:",omitempty"`
-	Error    string `json:",omitempty"`
-	Starting bool   `json:",omitempty"` // the gate of a staged copy has opened, and its hypervisor has yet to follow
-	Died     string `json:",omitempty"` // how; this reply answers no request, and is the last
+	Label    []byte  `json:",omitempty"`
+	Error    string  `json:",omitempty"`
+	Starting bool    `json:",omitempty"` // the gate of a staged copy has opened, and its hypervisor has yet to follow
+	Pid      int     `json:",omitempty"` // after an unload, with Base and the userfaultfd: who maps the memory now
+	Base     uintptr `json:",omitempty"`
+	Died     string  `json:",omitempty"` // how; this reply answers no request, and is the last
 }
 
 // errTooOld is a keeper's reply to an op that it does not know.

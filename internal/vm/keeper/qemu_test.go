@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -50,7 +51,7 @@ func counting(t testing.TB) fleet.Spec {
 
 func (r *rig) count() uint32 {
 	page := make([]byte, fleet.PageSize)
-	must.Do(r, r.memory.Read(counterPage, page))
+	must.Do(r, r.Memory().Read(counterPage, page))
 	return binary.LittleEndian.Uint32(page)
 }
 
@@ -97,6 +98,38 @@ func TestQEMUCarriesOnFromMemoryAndDevices(t *testing.T) {
 	arrived, _ := witness.ReadDir(destination.config.Witness)
 	if last, first := left[0].Runs[0], arrived[0].Runs[0]; !last.Paused || !last.To.Before(first.From) {
 		t.Errorf("the witnesses saw %v and then %v", last, first)
+	}
+}
+
+func TestQEMUTakesTheDevicesOfALaterPause(t *testing.T) {
+	spec := counting(t)
+	source, destination := start(t, spec, false), start(t, spec, true)
+	for range 2 {
+		source.wantCounting()
+		must.Do(t, destination.LoadDevices(handOver(source, destination)))
+		must.Do(t, destination.UnloadDevices())
+		if !bytes.Equal(source.dump(), destination.dump()) {
+			t.Error("unloading the devices changed memory")
+		}
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", destination.Memory().Pid))
+		if regexp.MustCompile(`RssShmem:\s+\d{1,3} kB`).Match(status) {
+			t.Errorf("the new QEMU has not been given the guest's pages:\n%s", status)
+		}
+		must.Do(t, source.Resume(nil))
+	}
+	source.wantCounting()
+	must.Do(t, destination.LoadDevices(handOver(source, destination)))
+	reached := source.count()
+
+	destination.Close()
+	destination.restartAgent()
+	must.Do(t, destination.Resume(nil))
+	destination.wantCounting()
+	if now := destination.count(); now < reached {
+		t.Errorf("the guest's count went back from %d to %d", reached, now)
+	}
+	if err := destination.UnloadDevices(); err == nil {
+		t.Error("a running copy gave up its devices")
 	}
 }
 

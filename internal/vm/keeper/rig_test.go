@@ -153,7 +153,7 @@ func (r *rig) add(n uint64) service.Reply {
 
 func (r *rig) dump() []byte {
 	all := make([]byte, r.spec.Memory)
-	must.Do(r, r.memory.Read(0, all))
+	must.Do(r, r.Memory().Read(0, all))
 	return all
 }
 

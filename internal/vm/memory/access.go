@@ -47,6 +47,22 @@ func (r Region) Fill(page int, data []byte) error {
 	return nil
 }
 
+// MapAllocated maps every page that is not a hole in a hypervisor that has touched none
+// of them, as Fill would have done. Only speed depends on it.
+func (r Region) MapAllocated() error {
+	spans, err := r.AllocatedSpans()
+	for i := 0; i < len(spans) && err == nil; i++ {
+		arg := struct {
+			start, length, mode uint64
+			mapped              int64
+		}{start: r.address(spans[i].First), length: uint64(spans[i].Len()) * fleet.PageSize}
+		if _, err = ioctl(r.Faults, ioctlUffdContinue, unsafe.Pointer(&arg)); err != nil {
+			err = fmt.Errorf("map the VM's memory from page %d in its hypervisor: %w", spans[i].First, err)
+		}
+	}
+	return err
+}
+
 // Clear turns the whole region into holes.
 func (r Region) Clear() error {
 	err := whileOpen(r.File, func(fd uintptr) error {

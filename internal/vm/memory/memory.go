@@ -44,6 +44,7 @@ const (
 	ioctlUffdAPI       = 0xc018aa3f
 	ioctlUffdRegister  = 0xc020aa00
 	ioctlUffdCopy      = 0xc028aa03
+	ioctlUffdContinue  = 0xc020aa07
 )
 
 // FaultsFlags are the flags to open Region.Faults with. They need no privilege,

@@ -20,6 +20,7 @@ import (
 
 type driver struct {
 	*hypervisor.Process
+	machine hypervisor.Machine
 	monitor *Monitor
 	relay   *relay
 	disk    *disk.Disk // nil if the guest has none

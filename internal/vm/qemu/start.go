@@ -8,12 +8,14 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/memory"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
@@ -22,7 +24,7 @@ import (
 // It must be called on a thread that lasts as long as the guest is to. After an
 // error, it is left to the end of that thread to clear up.
 func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
-	d := &driver{empty: m.Staged}
+	d := &driver{machine: m, empty: m.Staged}
 	var err error
 	if d.witness, err = witness.Create(m.Witness, m.Spec.Name); err != nil {
 		return nil, err
@@ -41,18 +43,38 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if d.stderr, err = newLog("errors"); err != nil {
 		return nil, err
 	}
-	if err := d.start(m); err != nil {
+	ram, err := hypervisor.NewMemory(m.Spec.Memory)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.start(ram); err != nil {
 		return nil, fmt.Errorf("start QEMU: %w: %s", err, tail(d.stderr))
 	}
 	go d.relay.run()
 	return d, nil
 }
 
-func (d *driver) start(m hypervisor.Machine) error {
-	ram, err := hypervisor.NewMemory(m.Spec.Memory)
-	if err != nil {
-		return err
+// UnloadDevices starts another QEMU on the same memory, because one process takes an
+// incoming migration only once.
+func (d *driver) UnloadDevices() error {
+	used := d.Process
+	used.Kill()
+	used.Wait()
+	d.monitor.socket.Close()
+	d.empty, d.migration, d.stopped = true, "", time.Time{}
+	if err := d.start(used.Memory()); err != nil {
+		d.Process.Kill()
+		d.Process.Wait()
+		d.Process = used // which has ended, and so the keeper will
+		return fmt.Errorf("start QEMU again: %w: %s", err, tail(d.stderr))
 	}
+	used.Close()
+	_ = d.Memory().MapAllocated() // or the guest maps each page as it first touches it
+	return nil
+}
+
+func (d *driver) start(ram memory.Region) error {
+	m := d.machine
 	monitor, err := d.spawn(m, ram.File)
 	if err != nil {
 		return err
@@ -117,7 +139,10 @@ func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, er
 
 	c.Stdout, c.Stderr = d.console, d.stderr
 	c.SysProcAttr = &syscall.SysProcAttr{Ptrace: true, Credential: credential(m.Spec.Guest)}
-	d.Process, err = hypervisor.Spawn(c.Cmd)
+	process, err := hypervisor.Spawn(c.Cmd)
+	if err == nil {
+		d.Process = process
+	}
 	return monitor, err
 }
 

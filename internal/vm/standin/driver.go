@@ -110,6 +110,7 @@ func (d *driver) Pause() error                   { return d.setRunning(false) }
 func (d *driver) Resume() error                  { return d.setRunning(true) }
 func (d *driver) SaveDevices() (*os.File, error) { return hypervisor.NewStateFile() }
 func (d *driver) LoadDevices(*os.File) error     { return nil }
+func (d *driver) UnloadDevices() error           { return nil }
 func (d *driver) ExitDetails() []string          { return nil }
 
 // Unstall first tells the guest how long it was stalled, as KVM does with steal time.

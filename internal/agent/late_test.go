@@ -1,0 +1,103 @@
+package agent
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// Each way of being late lasts until the VM runs on its source again.
+var waysToBeLate = []struct {
+	name string
+	at   trace.Phase
+	be   func(r *rig)
+}{
+	{"the source is slow to send the last pages", trace.Paused, (*rig).awaitSourceRunning},
+	{"the destination is slow to check them", trace.Transferred, (*rig).awaitSourceRunning},
+	{"the last pages are held up on the link", trace.Paused, func(r *rig) { r.stall(&r.b.inbound) }},
+	{"the source does not hear that they arrived", trace.Transferred, func(r *rig) { r.stall(&r.b.outbound) }},
+	{"the destination does not hear of the release", trace.Transferred, func(r *rig) { r.stall(&r.b.inbound) }},
+	{"only the ledger can tell a source that has let go", trace.Transferred, func(r *rig) {
+		r.stall(&r.b.inbound)
+		go func() {
+			r.awaitSourceGate(func(gate fleet.Gate) bool { return gate != fleet.Paused })
+			r.stall(&r.b.outbound)
+		}()
+	}},
+}
+
+func TestALateHandoverCostsOnlyItsPause(t *testing.T) {
+	for _, late := range waysToBeLate {
+		t.Run(late.name, func(t *testing.T) {
+			t.Parallel()
+			const latePauses = 2
+			r := newRig(t)
+			r.ledger.edit(func() { r.ledger.entry.VM.Policy.MaxSilence = 400 * time.Millisecond })
+			var mu sync.Mutex
+			struck := map[string]int{} // by move
+			r.atEachPhase(func(e trace.Event) {
+				if e.Phase != late.at {
+					return
+				}
+				mu.Lock()
+				struck[e.Move.ID]++
+				strikes := struck[e.Move.ID] <= latePauses
+				mu.Unlock()
+				if strikes {
+					late.be(r)
+				}
+			})
+
+			report := r.report(r.send())
+			// As in moveUntilCommitted, a machine that stalls for seconds may cost an attempt.
+			for strings.Contains(report.Reason, "no heartbeat") {
+				report = r.report(r.send())
+			}
+			if report.Outcome != trace.Moved || report.Pauses <= latePauses || report.CalledOff.Total == 0 || report.Frozen != report.Digest {
+				t.Errorf("the move reports %+v after %v", report, r.passed())
+			}
+			if owner := r.awaitRest(); owner != "B" {
+				t.Errorf("the VM runs on %q", owner)
+			}
+		})
+	}
+}
+
+func TestAMoveWhoseHandoverIsAlwaysLateIsGivenUp(t *testing.T) {
+	r := newRig(t)
+	r.ledger.edit(func() { r.ledger.entry.VM.Policy.MaxSilence = 50 * time.Millisecond })
+	r.atEachPhase(func(e trace.Event) {
+		if e.Phase == trace.Transferred {
+			r.awaitSourceRunning()
+		}
+	})
+	if report, owner := r.report(r.send()), r.awaitRest(); report.Outcome != trace.Aborted || owner != "A" {
+		t.Errorf("the VM runs on %q, and the move reports %+v", owner, report)
+	}
+}
+
+// stall stops one direction of B's connections until the VM runs on A again.
+func (r *rig) stall(direction *sync.RWMutex) {
+	direction.Lock()
+	go func() {
+		defer direction.Unlock()
+		r.awaitSourceRunning()
+	}()
+}
+
+func (r *rig) awaitSourceRunning() {
+	r.awaitSourceGate(func(gate fleet.Gate) bool { return gate == fleet.Running })
+}
+
+// awaitSourceGate also returns if A's copy has gone.
+func (r *rig) awaitSourceGate(wanted func(fleet.Gate) bool) {
+	for source := r.a.copy(); source != nil; time.Sleep(time.Millisecond) {
+		if gate, _, err := source.Keeper().State(); err != nil || wanted(gate) {
+			return
+		}
+	}
+}
