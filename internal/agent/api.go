@@ -185,7 +185,7 @@ func (a *api) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest
 	var shown source.Progress
 	for due := true; ; {
 		now, changed := move.Progress()
-		if due || now.Phase != shown.Phase || now.Waiting != shown.Waiting || now.Prepared != shown.Prepared {
+		if due || now.Phase != shown.Phase || now.Waiting != shown.Waiting || now.Prepared != shown.Prepared || now.Bursting != shown.Bursting {
 			if err := out.Send(describeProgress(now)); err != nil || now.Report != nil {
 				return err
 			}
@@ -230,7 +230,7 @@ func shareOf(share *agentv1.Share) source.Share {
 
 func describeProgress(now source.Progress) *agentv1.Progress {
 	p := &agentv1.Progress{Phase: string(now.Phase), Waiting: now.Waiting, Sent: int64(now.Sent), Left: int64(now.Left), Round: int32(now.Round), Rate: float64(now.Rate), Resumed: now.Resumed}
-	p.Prepared, p.SentAhead = now.Prepared, int64(now.Ahead.Sent)
+	p.Prepared, p.SentAhead, p.Bursting = now.Prepared, int64(now.Ahead.Sent), now.Bursting
 	if now.Report != nil {
 		p.Sent, p.Left = int64(now.Report.Sent), 0
 		p.Report, _ = json.Marshal(now.Report) // of plain fields, so it cannot fail

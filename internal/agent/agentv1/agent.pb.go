@@ -563,14 +563,16 @@ func (x *ProfileResponse) GetProfiles() map[string]*Profile {
 }
 
 type Profile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Memory        int64                  `protobuf:"varint,1,opt,name=memory,proto3" json:"memory,omitempty"`
-	NonZero       int64                  `protobuf:"varint,2,opt,name=non_zero,json=nonZero,proto3" json:"non_zero,omitempty"`
-	Curve         []*Written             `protobuf:"bytes,3,rep,name=curve,proto3" json:"curve,omitempty"`
-	Changed       float64                `protobuf:"fixed64,4,opt,name=changed,proto3" json:"changed,omitempty"`
-	DevicesNs     int64                  `protobuf:"varint,5,opt,name=devices_ns,json=devicesNs,proto3" json:"devices_ns,omitempty"`
-	WarmUpNs      int64                  `protobuf:"varint,6,opt,name=warm_up_ns,json=warmUpNs,proto3" json:"warm_up_ns,omitempty"`
-	Channels      int32                  `protobuf:"varint,7,opt,name=channels,proto3" json:"channels,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Memory    int64                  `protobuf:"varint,1,opt,name=memory,proto3" json:"memory,omitempty"`
+	NonZero   int64                  `protobuf:"varint,2,opt,name=non_zero,json=nonZero,proto3" json:"non_zero,omitempty"`
+	Curve     []*Written             `protobuf:"bytes,3,rep,name=curve,proto3" json:"curve,omitempty"`
+	Changed   float64                `protobuf:"fixed64,4,opt,name=changed,proto3" json:"changed,omitempty"`
+	DevicesNs int64                  `protobuf:"varint,5,opt,name=devices_ns,json=devicesNs,proto3" json:"devices_ns,omitempty"`
+	WarmUpNs  int64                  `protobuf:"varint,6,opt,name=warm_up_ns,json=warmUpNs,proto3" json:"warm_up_ns,omitempty"`
+	Channels  int32                  `protobuf:"varint,7,opt,name=channels,proto3" json:"channels,omitempty"`
+	// Absent unless the VM's history shows a rhythm.
+	Bursts        *Bursts `protobuf:"bytes,8,opt,name=bursts,proto3" json:"bursts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +656,98 @@ func (x *Profile) GetChannels() int32 {
 	return 0
 }
 
+func (x *Profile) GetBursts() *Bursts {
+	if x != nil {
+		return x.Bursts
+	}
+	return nil
+}
+
+// Bursts is a precopy.Bursts. Rates are in bytes a second.
+type Bursts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ForNs         int64                  `protobuf:"varint,1,opt,name=for_ns,json=forNs,proto3" json:"for_ns,omitempty"`
+	QuietNs       int64                  `protobuf:"varint,2,opt,name=quiet_ns,json=quietNs,proto3" json:"quiet_ns,omitempty"`
+	Rate          float64                `protobuf:"fixed64,3,opt,name=rate,proto3" json:"rate,omitempty"`
+	QuietRate     float64                `protobuf:"fixed64,4,opt,name=quiet_rate,json=quietRate,proto3" json:"quiet_rate,omitempty"`
+	Reach         int64                  `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
+	PhaseNs       int64                  `protobuf:"varint,6,opt,name=phase_ns,json=phaseNs,proto3" json:"phase_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bursts) Reset() {
+	*x = Bursts{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bursts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bursts) ProtoMessage() {}
+
+func (x *Bursts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bursts.ProtoReflect.Descriptor instead.
+func (*Bursts) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Bursts) GetForNs() int64 {
+	if x != nil {
+		return x.ForNs
+	}
+	return 0
+}
+
+func (x *Bursts) GetQuietNs() int64 {
+	if x != nil {
+		return x.QuietNs
+	}
+	return 0
+}
+
+func (x *Bursts) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *Bursts) GetQuietRate() float64 {
+	if x != nil {
+		return x.QuietRate
+	}
+	return 0
+}
+
+func (x *Bursts) GetReach() int64 {
+	if x != nil {
+		return x.Reach
+	}
+	return 0
+}
+
+func (x *Bursts) GetPhaseNs() int64 {
+	if x != nil {
+		return x.PhaseNs
+	}
+	return 0
+}
+
 // Written is the distinct memory that a VM writes within some time.
 type Written struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -665,7 +759,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[12]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +771,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[12]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +784,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{12}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Written) GetWithinNs() int64 {
@@ -716,7 +810,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[13]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +822,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[13]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +835,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{13}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AdmitRequest) GetVms() []string {
@@ -761,7 +855,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[14]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +867,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[14]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +880,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{14}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AdmitResponse) GetObstacles() map[string]string {
@@ -817,7 +911,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +923,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +936,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{15}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -916,7 +1010,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1022,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1035,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{16}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Permit) GetSerial() int64 {
@@ -1004,7 +1098,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1110,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1123,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Share) GetRate() float64 {
@@ -1060,8 +1154,10 @@ type Progress struct {
 	// becomes `paused` only when the last page is sent, and the path is free.
 	Phase string `protobuf:"bytes,20,opt,name=phase,proto3" json:"phase,omitempty"`
 	// The move sends nothing, and waits for a share with which that phase can go on.
-	Waiting bool  `protobuf:"varint,21,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Sent    int64 `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
+	Waiting bool `protobuf:"varint,21,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// The VM is in a burst of writes, and the move cannot finish until that has ended.
+	Bursting bool  `protobuf:"varint,22,opt,name=bursting,proto3" json:"bursting,omitempty"`
+	Sent     int64 `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
 	// What is unsent or dirty now: for a prepared move, what a drain would have to send.
 	Left  int64 `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
 	Round int32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
@@ -1083,7 +1179,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1191,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1204,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Progress) GetPhase() string {
@@ -1121,6 +1217,13 @@ func (x *Progress) GetPhase() string {
 func (x *Progress) GetWaiting() bool {
 	if x != nil {
 		return x.Waiting
+	}
+	return false
+}
+
+func (x *Progress) GetBursting() bool {
+	if x != nil {
+		return x.Bursting
 	}
 	return false
 }
@@ -1197,7 +1300,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1312,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1325,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{19}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -1275,7 +1378,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1390,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1403,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 type CancelRequest struct {
@@ -1314,7 +1417,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1429,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1442,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -1371,7 +1474,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1486,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1499,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 type RecoverRequest struct {
@@ -1410,7 +1513,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1525,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1538,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -1461,7 +1564,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1576,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1589,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -1505,7 +1608,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1620,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1633,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -1549,7 +1652,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1664,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1677,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -1623,7 +1726,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bprofiles\x18\x01 \x03(\v2-.ferry.agent.v1.ProfileResponse.ProfilesEntryR\bprofiles\x1aT\n" +
 	"\rProfilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\xde\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\x8e\x02\n" +
 	"\aProfile\x12\x16\n" +
 	"\x06memory\x18\x01 \x01(\x03R\x06memory\x12\x19\n" +
 	"\bnon_zero\x18\x02 \x01(\x03R\anonZero\x12-\n" +
@@ -1633,7 +1736,16 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"devices_ns\x18\x05 \x01(\x03R\tdevicesNs\x12\x1c\n" +
 	"\n" +
 	"warm_up_ns\x18\x06 \x01(\x03R\bwarmUpNs\x12\x1a\n" +
-	"\bchannels\x18\a \x01(\x05R\bchannels\"<\n" +
+	"\bchannels\x18\a \x01(\x05R\bchannels\x12.\n" +
+	"\x06bursts\x18\b \x01(\v2\x16.ferry.agent.v1.BurstsR\x06bursts\"\x9e\x01\n" +
+	"\x06Bursts\x12\x15\n" +
+	"\x06for_ns\x18\x01 \x01(\x03R\x05forNs\x12\x19\n" +
+	"\bquiet_ns\x18\x02 \x01(\x03R\aquietNs\x12\x12\n" +
+	"\x04rate\x18\x03 \x01(\x01R\x04rate\x12\x1d\n" +
+	"\n" +
+	"quiet_rate\x18\x04 \x01(\x01R\tquietRate\x12\x14\n" +
+	"\x05reach\x18\x05 \x01(\x03R\x05reach\x12\x19\n" +
+	"\bphase_ns\x18\x06 \x01(\x03R\aphaseNs\"<\n" +
 	"\aWritten\x12\x1b\n" +
 	"\twithin_ns\x18\x01 \x01(\x03R\bwithinNs\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\" \n" +
@@ -1664,10 +1776,11 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05Share\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12\x16\n" +
 	"\x06finish\x18\x02 \x01(\bR\x06finish\x12\x14\n" +
-	"\x05ahead\x18\x03 \x01(\bR\x05ahead\"\xff\x01\n" +
+	"\x05ahead\x18\x03 \x01(\bR\x05ahead\"\x9b\x02\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05phase\x18\x14 \x01(\tR\x05phase\x12\x18\n" +
-	"\awaiting\x18\x15 \x01(\bR\awaiting\x12\x12\n" +
+	"\awaiting\x18\x15 \x01(\bR\awaiting\x12\x1a\n" +
+	"\bbursting\x18\x16 \x01(\bR\bbursting\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04left\x18\x03 \x01(\x03R\x04left\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x05R\x05round\x12\x12\n" +
@@ -1725,7 +1838,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 	return file_internal_agent_agentv1_agent_proto_rawDescData
 }
 
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*StartRequest)(nil),     // 0: ferry.agent.v1.StartRequest
 	(*StartResponse)(nil),    // 1: ferry.agent.v1.StartResponse
@@ -1739,64 +1852,66 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*ProfileRequest)(nil),   // 9: ferry.agent.v1.ProfileRequest
 	(*ProfileResponse)(nil),  // 10: ferry.agent.v1.ProfileResponse
 	(*Profile)(nil),          // 11: ferry.agent.v1.Profile
-	(*Written)(nil),          // 12: ferry.agent.v1.Written
-	(*AdmitRequest)(nil),     // 13: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),    // 14: ferry.agent.v1.AdmitResponse
-	(*SendRequest)(nil),      // 15: ferry.agent.v1.SendRequest
-	(*Permit)(nil),           // 16: ferry.agent.v1.Permit
-	(*Share)(nil),            // 17: ferry.agent.v1.Share
-	(*Progress)(nil),         // 18: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),     // 19: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),    // 20: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),    // 21: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),   // 22: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),   // 23: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),  // 24: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),  // 25: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil), // 26: ferry.agent.v1.ReassertResponse
-	nil,                      // 27: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                      // 28: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                      // 29: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*Bursts)(nil),           // 12: ferry.agent.v1.Bursts
+	(*Written)(nil),          // 13: ferry.agent.v1.Written
+	(*AdmitRequest)(nil),     // 14: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),    // 15: ferry.agent.v1.AdmitResponse
+	(*SendRequest)(nil),      // 16: ferry.agent.v1.SendRequest
+	(*Permit)(nil),           // 17: ferry.agent.v1.Permit
+	(*Share)(nil),            // 18: ferry.agent.v1.Share
+	(*Progress)(nil),         // 19: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),     // 20: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),    // 21: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),    // 22: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),   // 23: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),   // 24: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),  // 25: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),  // 26: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil), // 27: ferry.agent.v1.ReassertResponse
+	nil,                      // 28: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                      // 29: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                      // 30: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	6,  // 0: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	27, // 1: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	28, // 2: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	12, // 3: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	29, // 4: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	17, // 5: ferry.agent.v1.SendRequest.share:type_name -> ferry.agent.v1.Share
-	11, // 6: ferry.agent.v1.SendRequest.profile:type_name -> ferry.agent.v1.Profile
-	16, // 7: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	17, // 8: ferry.agent.v1.GrantRequest.share:type_name -> ferry.agent.v1.Share
-	11, // 9: ferry.agent.v1.GrantRequest.profile:type_name -> ferry.agent.v1.Profile
-	11, // 10: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	0,  // 11: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	2,  // 12: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	4,  // 13: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	7,  // 14: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	9,  // 15: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	13, // 16: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	15, // 17: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	19, // 18: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	21, // 19: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	23, // 20: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	25, // 21: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	1,  // 22: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	3,  // 23: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	5,  // 24: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	8,  // 25: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	10, // 26: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	14, // 27: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	18, // 28: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	20, // 29: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	22, // 30: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	24, // 31: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	26, // 32: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	22, // [22:33] is the sub-list for method output_type
-	11, // [11:22] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	28, // 1: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	29, // 2: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	13, // 3: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	12, // 4: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	30, // 5: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	18, // 6: ferry.agent.v1.SendRequest.share:type_name -> ferry.agent.v1.Share
+	11, // 7: ferry.agent.v1.SendRequest.profile:type_name -> ferry.agent.v1.Profile
+	17, // 8: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	18, // 9: ferry.agent.v1.GrantRequest.share:type_name -> ferry.agent.v1.Share
+	11, // 10: ferry.agent.v1.GrantRequest.profile:type_name -> ferry.agent.v1.Profile
+	11, // 11: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	0,  // 12: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	2,  // 13: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	4,  // 14: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	7,  // 15: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	9,  // 16: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	14, // 17: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	16, // 18: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	20, // 19: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	22, // 20: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	24, // 21: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	26, // 22: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	1,  // 23: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	3,  // 24: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	5,  // 25: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	8,  // 26: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	10, // 27: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	15, // 28: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	19, // 29: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	21, // 30: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	23, // 31: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	25, // 32: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	27, // 33: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	23, // [23:34] is the sub-list for method output_type
+	12, // [12:23] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
@@ -1810,7 +1925,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

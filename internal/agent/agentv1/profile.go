@@ -16,6 +16,12 @@ func ProfileOf(p precopy.Profile) *Profile {
 	for _, point := range p.Curve {
 		msg.Curve = append(msg.Curve, &Written{WithinNs: int64(point.Within), Bytes: int64(point.Written)})
 	}
+	if b := p.Bursts; b.Known() {
+		msg.Bursts = &Bursts{
+			ForNs: int64(b.For), QuietNs: int64(b.Quiet), PhaseNs: int64(b.Phase),
+			Rate: float64(b.Rate), QuietRate: float64(b.QuietRate), Reach: int64(b.Reach),
+		}
+	}
 	return msg
 }
 
@@ -27,6 +33,11 @@ func (msg *Profile) Precopy() precopy.Profile {
 	}
 	for _, point := range msg.GetCurve() {
 		p.Curve = append(p.Curve, precopy.Point{Within: time.Duration(point.WithinNs), Written: fleet.Bytes(point.Bytes)})
+	}
+	b := msg.GetBursts()
+	p.Bursts = precopy.Bursts{
+		For: time.Duration(b.GetForNs()), Quiet: time.Duration(b.GetQuietNs()), Phase: time.Duration(b.GetPhaseNs()),
+		Rate: fleet.Rate(b.GetRate()), QuietRate: fleet.Rate(b.GetQuietRate()), Reach: fleet.Bytes(b.GetReach()),
 	}
 	return p
 }

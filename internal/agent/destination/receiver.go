@@ -138,6 +138,7 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 	if err != nil {
 		return nil, err
 	}
+	vm.InheritBursts(offer.Bursts)
 	region := vm.Keeper().Memory()
 	received := pages.NewReceiver(region, offer.Channels)
 	received.Passed = localvm.ExpectPause

@@ -37,6 +37,9 @@ type Copy struct {
 	// opening is the swap that opens the copy's move, until the store has answered it.
 	opening *handover.Swap
 
+	historian     historian
+	rhythmNotedAt time.Time
+
 	tasks   chan func()   // run while the VM runs here and is in no move
 	recheck chan struct{} // the record must be read again
 	removed chan struct{} // closed when the copy has given up its room
@@ -76,6 +79,9 @@ type Label struct {
 	// MissedWrite means that something has written to the copy's memory without tracking
 	// seeing it. That could happen again in any move, and be noticed only after the commit.
 	MissedWrite bool `json:"missed_write,omitzero"`
+
+	// Bursts is the VM's rhythm, as last found here or on the host that the VM came from.
+	Bursts precopy.Bursts `json:"bursts,omitzero"`
 }
 
 func (l Label) bytes() []byte {
@@ -101,7 +107,7 @@ func (c *Copy) Spec() fleet.Spec {
 // withLabel returns the copy's label as a step of a handover changes it.
 func (c *Copy) withLabel(next handover.Label) Label {
 	old := c.State().Label
-	return Label{Label: next, Policy: old.Policy, MissedWrite: old.MissedWrite}
+	return Label{Label: next, Policy: old.Policy, MissedWrite: old.MissedWrite, Bursts: old.Bursts}
 }
 
 // NoteMissedWrite sets the label's MissedWrite, for as long as the copy lives. Only the
@@ -169,7 +175,11 @@ func (c *Copy) Passed(move fleet.Move, e trace.Event) {
 // the agents have restarted, every copy in the fleet makes one. A host's copies
 // take turns at those, by way of routineTurn.
 func (c *Copy) serve(ctx context.Context, afterMove bool, routineTurn chan struct{}) {
-	var retry <-chan time.Time
+	var retry, sampleDue <-chan time.Time
+	if kept := c.Keeper(); kept != nil && c.State().Gate == fleet.Running {
+		sampleDue = c.historian.start(kept.Memory())
+		defer c.historian.stop()
+	}
 	backoff := wait.Backoff{First: StoreRetryInterval, Last: lastClaimRetry}
 	claim := func(ctx context.Context) {
 		if _, err := c.Claim(ctx); err != nil && !c.State().Claimed {
@@ -198,7 +208,10 @@ func (c *Copy) serve(ctx context.Context, afterMove bool, routineTurn chan struc
 		case task := <-c.tasks:
 			claimed := c.State().Claimed
 			task()
+			c.historian.interrupt()
 			afterMove = afterMove || claimed && !c.State().Claimed
+		case <-sampleDue:
+			c.sample()
 		case <-c.recheck:
 			c.update(func(s *State) { s.Claimed = false })
 			retry = nil
@@ -251,18 +264,24 @@ func (c *Copy) Profile(ctx context.Context) error {
 		}
 		defer tracker.Close()
 		profile, err := pages.Profile(region, tracker)
+		for try := 1; try < maxDoubtedProfiles && err == nil && c.historian.history.Contradicts(profile); try++ {
+			profile, err = pages.Profile(region, tracker)
+		}
 		if err != nil {
 			return err
 		}
+		profile.Bursts = c.bursts()
+		c.noteRhythm()
 		c.KeepProfile(profile)
 		return nil
 	})
 }
 
 // KeepProfile adds what the hypervisor costs to a profile of the VM's memory, and keeps
-// that in the copy's State.
+// that in the copy's State. A profile that was measured during a move gets the VM's last known rhythm.
 func (c *Copy) KeepProfile(profile precopy.Profile) {
 	costs := keeper.Costs(c.spec)
 	profile.Devices, profile.WarmUp = costs.Devices, costs.WarmUp
+	profile.Bursts = cmp.Or(profile.Bursts, c.State().Label.Bursts)
 	c.update(func(s *State) { s.Profile = profile })
 }

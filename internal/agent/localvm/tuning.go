@@ -34,6 +34,22 @@ const (
 	// keeper is stuck. It outlasts a call to the store.
 	profileWait = StoreTimeout + time.Second
 
+	// A profile that the VM's history contradicts is measured again, up to
+	// maxDoubtedProfiles times in all. It is a guess.
+	maxDoubtedProfiles = 3
+
+	// maxSampleError is how far a period of a history may be from its proper length. One
+	// that is further off shows that the host stood still. It is a guess.
+	maxSampleError = 100 * time.Millisecond
+
+	// A VM's rhythm is left with its keeper every noteRhythmEvery, or noteRhythmTimes in
+	// the length of its history if that is less often. Both are guesses.
+	noteRhythmEvery, noteRhythmTimes = 2 * time.Second, 16
+
+	// A rhythm that was found before this agent held the VM is dropped, if inheritedCycles
+	// pass without a sign of it. It is a guess.
+	inheritedCycles = 3
+
 	// shortPass is a pass so short that the pause may come next: a fifth of the
 	// default max_silence.
 	shortPass = 10 * time.Millisecond

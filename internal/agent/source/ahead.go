@@ -30,6 +30,7 @@ func (c *copier) waitForDrain() error {
 		return nil
 	}
 	c.unthrottle()
+	c.stopWatching()
 	if err := c.sender.WaitAcked(0); err != nil {
 		return err
 	}
@@ -40,6 +41,7 @@ func (c *copier) waitForDrain() error {
 	if err != nil {
 		return err
 	}
+	c.watchIfBursty()
 	_, err = c.round(c.sender.CatchUp)
 	return err
 }

@@ -50,6 +50,7 @@ type copier struct {
 	forecast     precopy.Forecast
 	mustThrottle bool   // the VM is to be throttled during hot passes
 	stopSteering func() // nil unless the VM is being throttled now
+	endWatch     func() // nil unless the VM is being watched for bursts now
 }
 
 // A lastPass is what the handover needs to know of the pause.
@@ -79,6 +80,7 @@ func (m *Move) newCopier(conns []*stream.Conn) (*copier, error) {
 }
 
 func (c *copier) close() {
+	c.stopWatching()
 	c.profiler.lend(nil)
 	c.sender.Close()
 	c.tracker.Close()
@@ -89,7 +91,8 @@ func (c *copier) copyColdPages() error {
 	if now, _ := c.progress.read(); now.early {
 		c.profiler.lend(c.sender.Profile)
 	}
-	if err := c.awaitShare(trace.Copying, func(s Share) bool { return s.Rate > 0 }); err != nil {
+	c.watchIfBursty()
+	if err := c.awaitShare(trace.Copying, func(p Progress) bool { return p.Share.Rate > 0 }); err != nil {
 		return err
 	}
 	c.tune(stream.Bulk)
@@ -109,6 +112,9 @@ func (c *copier) planConvergence() {
 	c.forecast = precopy.Estimate(order.Profile, c.spec.Policy, order.Path*precopy.Goodput)
 	if c.mustThrottle = c.forecast.Slowdown > 0; c.mustThrottle {
 		c.rule.Throttled()
+	}
+	if c.forecast.WaitsOutBursts {
+		c.rule.ExpectBursts()
 	}
 	c.sender.UseDeltas(c.forecast.DeltaCache(order.Profile))
 }
@@ -139,6 +145,7 @@ func (c *copier) converge() error {
 		if err := c.awaitTurnToFinish(); err != nil {
 			return err
 		}
+		c.stopWatching()
 		if c.mustThrottle && c.stopSteering == nil {
 			c.throttle()
 		}
@@ -151,6 +158,8 @@ func (c *copier) converge() error {
 			return c.preparePause(took)
 		case precopy.Throttle:
 			c.mustThrottle = true
+		case precopy.Wait:
+			c.suspectBurst()
 		case precopy.GiveUp:
 			return c.rule.Reason()
 		}
@@ -160,8 +169,9 @@ func (c *copier) converge() error {
 // awaitTurnToFinish waits until the move may send hot pages. A move whose drain is
 // called off goes back to keeping its copy fresh meanwhile.
 func (c *copier) awaitTurnToFinish() error {
+	mayGoOn := func(p Progress) bool { return p.Share.Finish && p.Share.Rate > 0 && !p.Bursting || p.Share.Ahead }
 	for {
-		if err := c.awaitShare(trace.Converging, func(s Share) bool { return s.Finish && s.Rate > 0 || s.Ahead }); err != nil {
+		if err := c.awaitShare(trace.Converging, mayGoOn); err != nil {
 			return err
 		}
 		if now, _ := c.progress.read(); !now.early {
@@ -272,10 +282,10 @@ func (c *copier) tune(class stream.Class) {
 
 // awaitShare waits until the controller has granted enough of the path for a
 // phase, and enters that phase. The VM is not throttled while it waits.
-func (c *copier) awaitShare(phase trace.Phase, enough func(Share) bool) error {
+func (c *copier) awaitShare(phase trace.Phase, enough func(Progress) bool) error {
 	began := time.Now()
 	defer func() { c.account.Waited += time.Since(began) }()
-	if now, _ := c.progress.read(); !enough(now.Share) {
+	if now, _ := c.progress.read(); !enough(now) {
 		c.unthrottle()
 		c.progress.update(func(p *Progress) { p.Phase, p.Waiting = phase, true })
 	}
@@ -284,7 +294,7 @@ func (c *copier) awaitShare(phase trace.Phase, enough func(Share) bool) error {
 		if c.ctx.Err() != nil {
 			return context.Cause(c.ctx)
 		}
-		if enough(now.Share) {
+		if enough(now) {
 			c.limit(now)
 			c.progress.enter(phase)
 			return nil

@@ -33,6 +33,9 @@ type Progress struct {
 	Waiting bool // for a larger Share
 	Share   Share
 
+	// Bursting means that the VM is in a burst of writes, which the move must wait out.
+	Bursting bool
+
 	Round      int
 	Sent, Left fleet.Bytes
 	Rate       fleet.Rate    // lately achieved

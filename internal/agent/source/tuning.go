@@ -25,6 +25,9 @@ const (
 	superviseEvery     = 100 * time.Millisecond
 	superviseIdleEvery = time.Second
 
+	// watchBurstsEvery is how soon a move notices that a burst has begun or ended.
+	watchBurstsEvery = 50 * time.Millisecond
+
 	// A pass cannot be stopped, only slowed. One that is granted nothing still gets
 	// this share of its path, which shows that its connections work.
 	leastShareOfPath = 1.0 / 50

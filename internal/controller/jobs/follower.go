@@ -153,7 +153,7 @@ func stageOf(p *agentv1.Progress) plan.Stage {
 func progressOf(p *agentv1.Progress) attempt.Progress {
 	return attempt.Progress{
 		Stage: stageOf(p), Round: p.Round, Sent: fleet.Bytes(p.Sent), Left: fleet.Bytes(p.Left), Rate: fleet.Rate(p.Rate), Resumed: p.Resumed,
-		Prepared: p.Prepared, SentAhead: fleet.Bytes(p.SentAhead),
+		Prepared: p.Prepared, SentAhead: fleet.Bytes(p.SentAhead), Bursting: p.Bursting,
 	}
 }
 

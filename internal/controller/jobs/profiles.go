@@ -56,6 +56,7 @@ func (p *profiler) cached(vms []string) map[string]precopy.Profile {
 	profiles, now := map[string]precopy.Profile{}, time.Now()
 	for _, vm := range vms {
 		if c := p.cache[vm]; now.Before(c.expires) {
+			c.Bursts.Phase += profileLifetime - c.expires.Sub(now)
 			profiles[vm] = c.Profile
 		}
 	}

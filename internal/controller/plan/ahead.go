@@ -33,6 +33,7 @@ func (m *Move) Requeue() {
 		m.costs.last = Cost{}
 	}
 	m.Stage, m.Share, m.Sent, m.Left, m.LagRate, m.prepared, m.Evicted = Queued, Share{}, 0, 0, 0, false, false
+	m.Bursting = false
 }
 
 // TakeOver makes the move go on from where another move of the same VM has come to.

@@ -74,5 +74,5 @@ func (m *Move) costAt(rate fleet.Rate) Cost {
 // unthrottled, with few more bytes, and with a pause not much longer.
 func (m *Move) doesAsWellAt(rate fleet.Rate, best Cost) bool {
 	f := precopy.Estimate(m.unsent(), fleet.Policy{MaxSilence: m.VM.Policy.MaxSilence}, rate)
-	return f.Fits && float64(f.Cold+f.Hot) <= maxExtraBytes*float64(best.Bytes()) && f.Pause <= scale(best.Pause, maxLongerPause)
+	return f.Fits && f.WaitsOutBursts == best.WaitsOutBursts && float64(f.Cold+f.Hot) <= maxExtraBytes*float64(best.Bytes()) && f.Pause <= scale(best.Pause, maxLongerPause)
 }

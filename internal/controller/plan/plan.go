@@ -98,6 +98,9 @@ type Move struct {
 	Left    fleet.Bytes // unsent or dirty, once it has begun to copy
 	LagRate fleet.Rate  // the rate achieved, if that stays well below the share; otherwise zero
 
+	// Bursting means that the VM is in a burst of writes, and the move cannot finish meanwhile.
+	Bursting bool
+
 	// Evicted is set by Place on a move that copies ahead, when another job needs its room.
 	// The move must be aborted.
 	Evicted bool

@@ -13,7 +13,7 @@ import (
 // a wide uplink part empty. So a flow is first made sure of what it needs, and
 // then what is left goes to as few flows as can use it.
 func (s *schedule) share() {
-	var flows, ahead []*flow
+	var flows, bursting, ahead []*flow
 	for _, f := range s.flows {
 		switch {
 		case f.Stage == Paused:
@@ -21,6 +21,8 @@ func (s *schedule) share() {
 			if f.starts || f.Stage != Queued {
 				ahead = append(ahead, f)
 			}
+		case f.Bursting:
+			bursting = append(bursting, f)
 		case f.begun():
 			f.countCopy()
 			flows = append(flows, f)
@@ -45,6 +47,7 @@ func (s *schedule) share() {
 		s.shareAmong(flows[:n])
 		flows = flows[n:]
 	}
+	shareAmongBursting(bursting)
 	s.shareAhead(ahead)
 }
 
@@ -204,7 +207,7 @@ func (f *flow) topUp(more fleet.Rate) {
 // staysClean reports whether most of a cold pass at that rate would still be clean at
 // its end. If not, the flow had better wait until it can go straight through.
 func (f *flow) staysClean(rate fleet.Rate) bool {
-	return f.profile.Written(rate.Time(f.profile.NonZero)) < scale(f.profile.NonZero, maxRedirtiedFraction)
+	return f.writing().Written(rate.Time(f.profile.NonZero)) < scale(f.profile.NonZero, maxRedirtiedFraction)
 }
 
 // free is the rate that a flow could be sure of on the path. It allows for

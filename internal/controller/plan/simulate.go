@@ -67,6 +67,9 @@ type run struct {
 
 // step goes on to the next change of stage, and reports whether there was one.
 func (s *simulation) step() bool {
+	for _, r := range s.active {
+		r.Bursting = r.burstLeft(s.now) > 0
+	}
 	s.decide()
 	for _, f := range s.flows {
 		f.Share = f.next
@@ -84,6 +87,9 @@ func (s *simulation) step() bool {
 	span := fleet.Forever
 	for _, r := range s.active {
 		span = min(span, r.timeLeft())
+		if r.Bursting && r.Stage > Staged {
+			span = min(span, r.burstLeft(s.now))
+		}
 	}
 	if span == fleet.Forever {
 		return false
@@ -155,7 +161,7 @@ func (s *simulation) advance(r *run, span time.Duration) {
 		s.end(r)
 	case r.Job.Ahead && r.Stage >= Copying:
 		s.end(r)
-	case r.Stage == Copying && r.Share.Finish:
+	case r.Stage == Copying && r.Share.Finish && r.burstLeft(s.now) == 0:
 		s.enter(r.flow, Converging)
 	default:
 		s.enter(r.flow, r.Stage+1)
@@ -175,10 +181,12 @@ func (s *simulation) enter(f *flow, stage Stage) {
 		if r.began, r.bytes = s.now, f.cost.Cold-f.Sent; f.prepared {
 			r.bytes += f.staleAfter(s.now) - f.stale
 		}
+		// The pass leaves out the pages that a burst writes before their turn.
+		r.bytes -= scale(r.bytes, float64(f.dirtiedByBursts(s.now, s.now+f.rate.Time(r.bytes)/2))/float64(f.VM.Memory+1))
 	case Converging:
 		// A first pass that took longer than forecast has left more dirty.
-		decay := f.profile.Written(s.now-r.began) - f.profile.Written(f.rate.Time(f.cost.Cold))
-		r.bytes = min(f.cost.Hot, f.toSend(f.cost)) + max(decay, 0)
+		decay := f.writing().Written(s.now-r.began) - f.writing().Written(f.rate.Time(f.cost.Cold))
+		r.bytes = min(f.cost.Hot, f.toSend(f.cost)) + max(decay, 0) + f.dirtiedByBursts(r.began, s.now)
 	case Paused:
 		r.wait = settleTime + precopy.CheckRate.Time(f.VM.Memory)
 	}

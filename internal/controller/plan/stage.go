@@ -34,15 +34,19 @@ func (s *schedule) pickStarts() {
 func (s *schedule) nextOf(q *sourceQueue) (next *flow) {
 	var (
 		count     int
+		bursting  int // moves that are staged, but of no use for now
 		bytes     fleet.Bytes
 		demanding bool
 	)
 	for _, f := range q.flows {
-		if f.starts || f.Stage != Queued && !f.begun() && !f.prepared {
+		switch staged := f.starts || f.Stage != Queued && !f.begun() && !f.prepared; {
+		case staged && f.Bursting:
+			bursting++
+		case staged:
 			count, bytes, demanding = count+1, bytes+f.cost.Bytes(), demanding || f.demanding()
 		}
 	}
-	if count >= maxStaged || count >= minStaged && q.from.out.rate.Time(bytes) >= stagedWork {
+	if count+bursting >= maxStaged || count >= minStaged && q.from.out.rate.Time(bytes) >= stagedWork {
 		return nil
 	}
 

@@ -76,3 +76,17 @@ const (
 	sampledFraction = 16
 	minWindowPages  = 32
 )
+
+// Samplers. See journal/bursts.md.
+const (
+	// Each of a sampler's windows costs a system call and a flush of the TLB, 5 µs in all. A
+	// working set that is contiguous, and smaller than the gap between two windows, can be missed.
+	samplerWindows        = 16
+	minSamplerWindowPages = 16
+
+	// A history watches one page in historyFraction, which costs a VM 61 faults for each
+	// GB that it writes. A move watches one in moveFraction, which shows 48 pages in 50 ms
+	// at 1 GB/s.
+	historyFraction = 4096
+	moveFraction    = 256
+)

@@ -20,10 +20,22 @@ type Forecast struct {
 	Pause    time.Duration
 	Silence  time.Duration // the pause, and the warm-up after it
 	Slowdown float64       // imposed during the hot passes; zero unless nothing else works
+
+	// WaitsOutBursts means that the move can converge only between the VM's bursts. The
+	// other fields are then those of a move that meets no burst.
+	WaitsOutBursts bool
 }
 
 // Estimate forecasts a move of the VM at the given rate of page bytes.
 func Estimate(p Profile, policy fleet.Policy, rate fleet.Rate) Forecast {
+	if p.Bursts.Known() {
+		return estimateWithBursts(p, policy, rate)
+	}
+	return estimateSteady(p, policy, rate)
+}
+
+// estimateSteady takes the VM to go on writing as its curve says.
+func estimateSteady(p Profile, policy fleet.Policy, rate fleet.Rate) Forecast {
 	f := simulate(p, policy, rate, 0)
 	if f.Fits || policy.MaxSlowdown == 0 {
 		return f

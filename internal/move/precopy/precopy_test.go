@@ -86,7 +86,7 @@ func TestStopRule(t *testing.T) {
 		{"never past the limit", 0, []float64{30, 30, 30, 30, 30}, Again},
 		{"a burst is waited out", 0.5, []float64{200, 250, 250, 250, 100, 20, 0.5}, Pause},
 		{"then the VM is throttled", 0.5, []float64{500, 500, 500, 500}, Throttle},
-		{"unless it may not be", 0, []float64{500, 500, 500, 500}, GiveUp},
+		{"unless it may not be", 0, []float64{500, 500, 500, 500}, Wait},
 	}
 	for _, test := range tests {
 		rule := NewStopRule(policy(test.maxSlowdown), 0, time.Second)
@@ -120,7 +120,7 @@ func TestAVMWhosePauseRanLateIsThrottledBeforeItIsPausedAgain(t *testing.T) {
 func TestALongCopyIsNotGivenUpForAShortSpell(t *testing.T) {
 	const copyTime, pass = 30 * time.Second, 30 * time.Millisecond
 	rule, spent := NewStopRule(policy(0), 0, copyTime), time.Duration(0)
-	for rule.After(pass) == Again {
+	for rule.After(pass) != GiveUp {
 		spent += pass
 	}
 	if spent < copyTime/3 || spent > copyTime {

@@ -22,6 +22,9 @@ type Profile struct {
 	// evenly costs it a third of the link.
 	Curve []Point
 
+	// Bursts is what the VM's history says. Curve may be of a burst or of a quiet spell.
+	Bursts Bursts
+
 	// Changed is the share of a written page's bytes that differ afterwards, or
 	// zero if that was not seen.
 	Changed float64

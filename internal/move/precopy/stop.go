@@ -21,6 +21,7 @@ const (
 	Again Verdict = iota
 	Pause
 	Throttle // and go again
+	Wait     // without the path, until the VM is seen to be quiet; and go again
 	GiveUp
 )
 
@@ -34,6 +35,9 @@ type StopRule struct {
 	copyTime  time.Duration // what starting again would cost
 	throttled bool
 	calledOff int
+
+	burstWaits int  // how often the move may still wait at the first sign of a burst
+	waited     bool // it has been stuck once, and has waited instead of giving up
 
 	best      time.Duration // the shortest pass so far
 	sinceBest time.Duration // spent on passes that came no closer
@@ -63,15 +67,30 @@ func (r *StopRule) After(took time.Duration) Verdict {
 		return GiveUp
 	case predicted <= pauseLimit(r.policy) && (took <= shortEnough || r.atFloor(took)):
 		return Pause
+	case r.burstWaits > 0 && r.stale > 0 && r.fixed+took > pauseLimit(r.policy):
+		r.burstWaits--
+		return r.wait()
 	case !stuck:
 		return Again
 	case !r.throttled && r.policy.MaxSlowdown > 0:
 		r.Throttled()
 		return Throttle
+	case !r.waited: // this may be a burst that no history has shown
+		r.waited = true
+		return r.wait()
 	case r.sinceBest < scale(r.copyTime, stuckShareOfCopy):
 		return Again
 	}
 	return GiveUp
+}
+
+// ExpectBursts notes that the move can converge only between its VM's bursts.
+func (r *StopRule) ExpectBursts() { r.burstWaits = maxBurstWaits }
+
+// wait forgets the passes so far, since the next will have all the burst's pages to send.
+func (r *StopRule) wait() Verdict {
+	r.best, r.sinceBest, r.stale = fleet.Forever, 0, 0
+	return Wait
 }
 
 // atFloor reports whether passes have stopped shrinking, and the latest was near the

@@ -138,3 +138,57 @@ const (
 	starvedShare = 1.0 / 6
 	starvedAfter = 3 * time.Second
 )
+
+// The history. Except where bursts.md is named, these are guesses.
+const (
+	// SamplePeriod is the resolution of a history, and sets its cost (bursts.md).
+	SamplePeriod = 500 * time.Millisecond
+
+	// historyLength is how many periods are kept: half an hour.
+	historyLength = 3600
+
+	// A VM has bursts only if it writes burstContrast times as fast in them as between them,
+	// and its busiest period shows fewestBurstPages. Fewer are noise.
+	burstContrast    = 3
+	fewestBurstPages = 8
+
+	// A period is busy if it lies above busyShare of the way from a quiet one to the busiest.
+	busyShare = 0.25
+
+	// A VM that is starved of CPU looks quiet for a moment. So a quiet spell lasts at least
+	// shortestQuietPeriods, and all of them together at least leastQuietTime, and
+	// leastQuietShare of the history.
+	shortestQuietPeriods = 2
+	leastQuietTime       = 3 * time.Second
+	leastQuietShare      = 0.1
+
+	// A burst that has lasted longerBurst times as long as any before it, and longer than a
+	// quiet spell, is not expected to end.
+	longerBurst = 2
+
+	// A profile is doubted if it shows under calmerShare of what the VM wrote in each of its
+	// last steadyPeriods. That takes fewestSteadyPeriods, of fewestSteadyPages each.
+	calmerShare                        = 2.0 / 3
+	steadyPeriods, fewestSteadyPeriods = 8, 2
+	fewestSteadyPages                  = 32
+
+	// longestCurve is how far a curve that is made from a history is computed, and not extended.
+	longestCurve = 20 * time.Second
+)
+
+// Waiting out a burst. These are guesses.
+const (
+	// A VM is bursting while it dirties memory burstingOverQuiet times as fast as its move
+	// was planned for, and at more than burstingShareOfPath or than a pause could send.
+	burstingOverQuiet   = 2
+	burstingShareOfPath = 0.5
+
+	// A move waits for patienceInBursts times the usual burst, and at least leastPatience,
+	// which is all that a VM without a rhythm gets.
+	patienceInBursts = 3
+	leastPatience    = 10 * time.Second
+
+	// A VM with a rhythm is checked for a burst after any pass that is too long and makes no
+	// progress, up to maxBurstWaits times in one move.
+	maxBurstWaits = 8
+)

@@ -24,6 +24,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
@@ -34,6 +35,9 @@ type Hello struct {
 	VM       string  `json:"vm"`
 	Move     string  `json:"move"`
 	Channels int     `json:"channels,omitzero"` // in an Offer: how many will follow
+
+	// Bursts, in an Offer, is the VM's rhythm, so that its next move can go by it too.
+	Bursts precopy.Bursts `json:"bursts,omitzero"`
 }
 
 // A Purpose is a kind of connection.

@@ -71,7 +71,8 @@ func (s *State) RecordProgress(t *job.Task, a *attempt.Attempt, p attempt.Progre
 	}
 	stage, prepared := t.Stage, t.Prepared()
 	t.Advance(p, sentPages)
-	newStage = t.Stage != stage || t.Prepared() != prepared
+	newStage = t.Stage != stage || t.Prepared() != prepared || t.Bursting != p.Bursting
+	t.Bursting = p.Bursting
 	t.LagRate = a.Measure(t.Share.Rate, now)
 	t.ClearBlocked()
 

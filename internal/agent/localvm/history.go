@@ -1,0 +1,102 @@
+package localvm
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// A historian keeps the history of how a running VM writes. Only the copy's goroutine uses
+// it, so it protects no page while a move or a profile has the VM's write tracking. The
+// history leaves those times out.
+type historian struct {
+	history   precopy.History
+	sampler   *pages.Sampler
+	tracker   *memory.Tracker
+	timer     *time.Timer
+	sampledAt time.Time
+}
+
+// start begins sampling, and returns a channel that says when to call sample. The channel
+// is nil if the VM cannot be tracked: it then has no history, and its profile says why.
+func (h *historian) start(region memory.Region) <-chan time.Time {
+	tracker, err := memory.Track(region)
+	if err != nil {
+		return nil
+	}
+	h.tracker, h.sampler, h.timer = tracker, pages.NewHistorySampler(region.Size), time.NewTimer(untilNextSample())
+	h.history.Grain = h.sampler.Grain()
+	return h.timer.C
+}
+
+// untilNextSample makes all the VMs of a host share one waking of the agent.
+func untilNextSample() time.Duration {
+	return time.Until(time.Now().Truncate(precopy.SamplePeriod).Add(precopy.SamplePeriod))
+}
+
+// sample adds a period to the history, unless that was much longer or shorter than the others.
+func (h *historian) sample() {
+	written, valid, err := h.sampler.Sample(h.tracker.Harvest)
+	offBy := (time.Since(h.sampledAt) - precopy.SamplePeriod).Abs()
+	if valid && err == nil && offBy < maxSampleError {
+		h.history.Add(written)
+		h.history.Reach = h.sampler.Reach()
+	}
+	h.sampledAt = time.Now()
+	h.timer.Reset(untilNextSample())
+}
+
+// interrupt notes that something else has used the VM's write tracking.
+func (h *historian) interrupt() {
+	if h.sampler != nil {
+		h.sampler.Interrupt()
+	}
+}
+
+func (h *historian) stop() {
+	if h.tracker != nil {
+		h.timer.Stop()
+		h.tracker.Close()
+	}
+}
+
+// sample extends the copy's history.
+func (c *Copy) sample() {
+	c.historian.sample()
+	if time.Since(c.rhythmNotedAt) > max(noteRhythmEvery, c.historian.history.Length()/noteRhythmTimes) {
+		c.noteRhythm()
+	}
+}
+
+// noteRhythm leaves the VM's rhythm with the keeper, for the next agent.
+func (c *Copy) noteRhythm() {
+	c.rhythmNotedAt = time.Now()
+	label, bursts := c.State().Label, c.bursts()
+	if bursts.Phase = 0; label.Bursts == bursts {
+		return
+	}
+	label.Bursts = bursts
+	if err := c.holder.Relabel(label.bytes()); err != nil {
+		c.log.Debug("cannot leave the VM's rhythm with its keeper", "error", err)
+		return
+	}
+	c.update(func(s *State) { s.Label = label })
+}
+
+// bursts is the VM's rhythm. While the history is too short to show one, it is the rhythm
+// that an earlier agent or an earlier host had found.
+func (c *Copy) bursts() precopy.Bursts {
+	own, inherited := c.historian.history.Bursts(), c.State().Label.Bursts
+	if !own.Known() && c.historian.history.Length() < inheritedCycles*inherited.Cycle() {
+		return inherited
+	}
+	return own
+}
+
+// InheritBursts gives a staged copy the rhythm that the VM has shown on its source. It must
+// be called before the copy is started.
+func (c *Copy) InheritBursts(bursts precopy.Bursts) {
+	c.update(func(s *State) { s.Label.Bursts = bursts })
+}

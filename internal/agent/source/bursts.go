@@ -1,0 +1,85 @@
+package source
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+// This file lets a move wait out its VM's bursts. While Progress.Bursting is set, the move
+// makes no hot pass, and the controller gives its path to other moves.
+
+// watchIfBursty calls watchBursts if the move can converge only between its VM's bursts.
+func (c *copier) watchIfBursty() {
+	now, _ := c.progress.read()
+	if !now.early && precopy.Estimate(now.order.Profile, c.spec.Policy, now.order.Path*precopy.Goodput).WaitsOutBursts {
+		c.watchBursts()
+	}
+}
+
+// suspectBurst holds the move back until its VM has been seen to be quiet.
+func (c *copier) suspectBurst() {
+	c.progress.update(func(p *Progress) { p.Bursting = true })
+	c.watchBursts()
+}
+
+// watchBursts keeps Progress.Bursting true to the VM, until stopWatching. The watch protects
+// pages, so it must be stopped before each hot pass.
+func (c *copier) watchBursts() {
+	if c.endWatch != nil {
+		return
+	}
+	ctx, stop := context.WithCancel(c.ctx)
+	var watching sync.WaitGroup
+	c.endWatch = func() { stop(); watching.Wait() }
+	watching.Go(func() {
+		defer c.setBursting(false)
+		if err := c.sampleBursts(ctx); err != nil {
+			c.giveUp(err)
+		}
+	})
+}
+
+func (c *copier) stopWatching() {
+	if c.endWatch != nil {
+		c.endWatch()
+		c.endWatch = nil
+	}
+}
+
+// sampleBursts returns when ctx ends, or when a burst has outlasted the move's patience.
+// The stop rule then gives the move up.
+func (c *copier) sampleBursts(ctx context.Context) error {
+	sampler, order := pages.NewMoveSampler(c.spec.Memory), c.progress.order()
+	tick := time.NewTicker(watchBurstsEvery)
+	defer tick.Stop()
+	for sampledAt, quietAt := time.Now(), time.Now(); time.Since(quietAt) < order.Profile.Bursts.Patience(); {
+		written, valid, err := sampler.Sample(c.sender.Defer)
+		if err != nil {
+			return err
+		}
+		if valid {
+			bursting := precopy.Bursting(order.Profile, c.spec.Policy, order.Path, written, time.Since(sampledAt))
+			if c.setBursting(bursting); !bursting {
+				quietAt = time.Now()
+			}
+		}
+		sampledAt = time.Now()
+		tick.Reset(watchBurstsEvery)
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+func (c *copier) setBursting(bursting bool) {
+	if now, _ := c.progress.read(); now.Bursting != bursting {
+		c.progress.update(func(p *Progress) { p.Bursting = bursting })
+	}
+}
