@@ -20,6 +20,8 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"connectrpc.com/connect"
+
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/rehearsal"
@@ -121,7 +123,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	mux.Handle(agentv1.NewAgentServiceHandler(&api{
 		self: self.Name, vms: mover.vms, sender: mover.sender, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs,
 		registration: registration, kernel: kernel, metrics: metrics, log: node.Log,
-	}))
+	}, connect.WithCompressMinBytes(compressFrom)))
 	return node.Serve(ctx, fleet.AgentPort, relay.Serve(node.Store, daemon.Only(storeDialer.NoteCallers(mux), pki.Controller)))
 }
 

@@ -22,3 +22,7 @@ const (
 // registrationRetry is the rest after a registration has failed, and so how soon a
 // host's new settings take effect after an operator has cordoned it. It is a guess.
 const registrationRetry = time.Second
+
+// compressFrom is the smallest answer that is compressed. Compressing every status
+// took a fifth of an idle agent's CPU time.
+const compressFrom = 64 << 10

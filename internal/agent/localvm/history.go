@@ -26,26 +26,33 @@ func (h *historian) start(region memory.Region) <-chan time.Time {
 	if err != nil {
 		return nil
 	}
-	h.tracker, h.sampler, h.timer = tracker, pages.NewHistorySampler(region.Size), time.NewTimer(untilNextSample())
+	h.tracker, h.sampler, h.timer = tracker, pages.NewHistorySampler(region.Size), time.NewTimer(untilNext(precopy.SamplePeriod))
 	h.history.Grain = h.sampler.Grain()
 	return h.timer.C
 }
 
-// untilNextSample makes all the VMs of a host share one waking of the agent.
-func untilNextSample() time.Duration {
-	return time.Until(time.Now().Truncate(precopy.SamplePeriod).Add(precopy.SamplePeriod))
+// untilNext is the time to the next multiple of an interval, so that all the VMs of a host
+// share one waking of the agent.
+func untilNext(interval time.Duration) time.Duration {
+	return time.Until(time.Now().Truncate(interval).Add(interval))
 }
 
 // sample adds a period to the history, unless that was much longer or shorter than the others.
+// A steady VM is then left alone for a while.
 func (h *historian) sample() {
 	written, valid, err := h.sampler.Sample(h.tracker.Harvest)
 	offBy := (time.Since(h.sampledAt) - precopy.SamplePeriod).Abs()
+	h.sampledAt = time.Now()
+	next := untilNext(precopy.SamplePeriod)
 	if valid && err == nil && offBy < maxSampleError {
 		h.history.Add(written)
 		h.history.Reach = h.sampler.Reach()
+		if h.history.Steady() {
+			next = untilNext(steadySampleEvery)
+			h.history.Skip(int((next + maxSampleError) / precopy.SamplePeriod))
+		}
 	}
-	h.sampledAt = time.Now()
-	h.timer.Reset(untilNextSample())
+	h.timer.Reset(next)
 }
 
 // interrupt notes that something else has used the VM's write tracking.

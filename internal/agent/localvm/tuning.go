@@ -1,6 +1,10 @@
 package localvm
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
 
 // No promise about safety depends on these numbers.
 const (
@@ -41,6 +45,10 @@ const (
 	// maxSampleError is how far a period of a history may be from its proper length. One
 	// that is further off shows that the host stood still. It is a guess.
 	maxSampleError = 100 * time.Millisecond
+
+	// A steady VM is sampled for one period in every steadySampleEvery. That takes two scans
+	// instead of seven (journal/bursts.md).
+	steadySampleEvery = 7 * precopy.SamplePeriod
 
 	// A VM's rhythm is left with its keeper every noteRhythmEvery, or noteRhythmTimes in
 	// the length of its history if that is less often. Both are guesses.

@@ -21,6 +21,23 @@ func (h *History) Add(written fleet.Bytes) {
 	h.written = append(h.written[max(len(h.written)-historyLength+1, 0):], written)
 }
 
+// Steady reports whether the VM has written at one level for so long that most periods need
+// not be sampled.
+func (h *History) Steady() bool {
+	if len(h.written) < settledPeriods {
+		return false
+	}
+	latest := h.written[len(h.written)-settledPeriods:]
+	return slices.Max(latest) < settledContrast*slices.Min(latest)+fewestBurstPages*h.Grain
+}
+
+// Skip records periods that were not sampled, as being like the last that was.
+func (h *History) Skip(periods int) {
+	for range periods {
+		h.Add(h.written[len(h.written)-1])
+	}
+}
+
 // Length is the time that the history covers.
 func (h *History) Length() time.Duration { return periods(len(h.written)) }
 

@@ -147,6 +147,9 @@ const (
 	// historyLength is how many periods are kept: half an hour.
 	historyLength = 3600
 
+	// A VM is steady once its last settledPeriods differ by less than settledContrast.
+	settledPeriods, settledContrast = 40, 2
+
 	// A VM has bursts only if it writes burstContrast times as fast in them as between them,
 	// and its busiest period shows fewestBurstPages. Fewer are noise.
 	burstContrast    = 3
