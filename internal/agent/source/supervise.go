@@ -16,7 +16,11 @@ func (c *copier) limit(now Progress) {
 	if now.early {
 		least = leastRateAhead
 	}
-	c.sender.Limit(max(now.Share.Rate, least))
+	rate := max(now.Share.Rate, least)
+	c.sender.Limit(rate)
+	for _, conn := range c.conns {
+		conn.SetShare(rate / fleet.Rate(len(c.conns)))
+	}
 }
 
 // supervise runs beside the passes. It applies new shares, measures progress, and

@@ -10,8 +10,8 @@ import (
 )
 
 // A Class is a DSCP mark, as a TOS byte. Switches that honour the marks let
-// tenants pass hot pages, and those pass bulk. Without that a move still works,
-// and a queue that Tune keeps short costs them a few milliseconds.
+// tenants pass hot pages, and those pass bulk. Other switches have one queue for all,
+// which each channel's window keeps short.
 type Class int
 
 const (
@@ -24,22 +24,20 @@ const (
 // depends on it, so it ignores options that the kernel refuses: the retransmission
 // timeout needs Linux 6.15.
 func (c *Conn) Tune(class Class, rate fleet.Rate) {
-	slack, timeout := bulkSlack, bulkRetransmitTimeout
+	c.window = window{path: rate, slack: bulkSlack, target: bulkQueueTarget}
+	timeout := bulkRetransmitTimeout
 	if class == Hot {
-		slack, timeout = hotSlack, hotRetransmitTimeout
+		c.window = window{path: rate, slack: hotSlack, target: hotQueueTarget}
+		timeout = hotRetransmitTimeout
 	}
 	c.control(func(fd int) {
 		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, int(class))
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(timeout.Microseconds()))
-
-		// BBR would pace the last pages at whatever rate the move had lately, and
-		// holds a flow to four packets for 200ms every ten seconds.
-		unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
-
-		// Cubic fills whatever it is given, so this bounds the queue at a switch.
-		// The kernel doubles the figure.
-		inFlight := rate.In(roundTrip(fd) + slack)
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, int(max(inFlight, minSendBuffer)))
+		if Design == "bbr" && class == Bulk {
+			unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+		} else {
+			unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+		}
 	})
 }
 
@@ -52,12 +50,51 @@ func (c *Conn) outlastCuts() {
 	})
 }
 
-func roundTrip(fd int) time.Duration {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
+// useCubic sets a socket's congestion control, whatever the host's default is. BBR would
+// pace the last pages at whatever rate the move had lately, and holds a flow to four
+// packets for 200ms every ten seconds. It must be replaced before connecting, or the
+// socket keeps BBR's timer for pacing each packet.
+func useCubic(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(fd uintptr) {
+		unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
+	})
+}
+
+// SetShare tells a channel what part of its path it has been granted. It may be called
+// at any time.
+func (c *Conn) SetShare(rate fleet.Rate) { c.share.Store(int64(rate)) }
+
+// adjustWindow sizes the send buffer by the latest round trip, and returns that size. It
+// returns zero for a connection that has not been tuned.
+func (c *Conn) adjustWindow() fleet.Bytes {
+	if c.window.path == 0 {
 		return 0
 	}
-	return time.Duration(info.Min_rtt) * time.Microsecond
+	c.control(func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil {
+			return
+		}
+		base := knownRoundTrips.shortest(c.Peer(), roundTrip{time.Duration(info.Min_rtt) * time.Microsecond, time.Now()})
+		share := fleet.Rate(c.share.Load())
+		size := c.window.size(share, base, time.Duration(info.Rtt)*time.Microsecond)
+		switch Design {
+		case "none", "bbr", "exact":
+			size = c.window.size(0, base, base)
+		case "share":
+			size = c.window.size(share, base, base+c.window.target)
+		}
+		if size == c.sendBuffer {
+			return
+		}
+		// The kernel doubles the figure. The second option is capped by net.core.wmem_max,
+		// which is usually 208KiB, and the first needs CAP_NET_ADMIN.
+		if unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, int(size/2)) != nil {
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, int(size/2))
+		}
+		c.sendBuffer = size
+	})
+	return c.sendBuffer
 }
 
 func (c *Conn) control(f func(fd int)) {

@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -54,13 +55,19 @@ const (
 type Conn struct {
 	tls    *tls.Conn
 	socket *buffered
+
+	// Only a channel's source uses these.
+	window     window
+	share      atomic.Int64 // a fleet.Rate
+	sendBuffer fleet.Bytes
 }
 
 // Dial connects to the host and says hello.
 func Dial(ctx context.Context, id *pki.Identity, to fleet.Host, hello Hello) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", netip.AddrPortFrom(to.Addr, fleet.CopyPort).String())
+	dialer := net.Dialer{Control: useCubic}
+	socket, err := dialer.DialContext(ctx, "tcp", netip.AddrPortFrom(to.Addr, fleet.CopyPort).String())
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", to.Name, err)
 	}
@@ -107,7 +114,7 @@ func newConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true
 	b := &buffered{Conn: socket, in: bufio.NewReaderSize(socket, readBufferSize)}
-	c := &Conn{side(b, config), b}
+	c := &Conn{tls: side(b, config), socket: b}
 	c.outlastCuts()
 	return c
 }
@@ -121,9 +128,21 @@ func (c *Conn) Write(p []byte) (int, error) {
 
 // Flush sends what was written.
 func (c *Conn) Flush() error {
-	_, err := c.socket.Conn.Write(c.socket.out)
-	c.socket.out = c.socket.out[:0]
-	return err
+	out := c.socket.out
+	c.socket.out = out[:0]
+	for len(out) > 0 {
+		// The kernel overshoots a send buffer by up to one write, or 64KiB, so a small
+		// window needs small writes.
+		n := len(out)
+		if size := c.adjustWindow(); size > 0 && size < minWideWindow {
+			n = min(n, int(size/2))
+		}
+		if _, err := c.socket.Conn.Write(out[:n]); err != nil {
+			return err
+		}
+		out = out[n:]
+	}
+	return nil
 }
 
 // Close ends the connection at once, without TLS's close_notify, which could block.

@@ -35,12 +35,25 @@ const (
 
 // Channels.
 const (
-	// A channel's send buffer holds one round trip of data plus its slack. The first
+	// A channel's widest window holds two round trips of data plus its slack. The first
 	// pass needs slack for a sender that waits for a CPU: on a busy machine it ran at
 	// 1,135MB/s with hotSlack, and at 1,210 with bulkSlack. Hot pages go stale in a queue.
-	bulkSlack     = 1500 * time.Microsecond
-	hotSlack      = 500 * time.Microsecond
-	minSendBuffer = 64 * fleet.KiB
+	bulkSlack     = 3 * time.Millisecond
+	hotSlack      = time.Millisecond
+	minWideWindow = 128 * fleet.KiB
+
+	// A channel gets its whole share until the queue on its path is this long. The first
+	// pass gives way sooner than hot pages, so they have priority even in one queue.
+	// See journal/plain-switches.md.
+	bulkQueueTarget = time.Millisecond
+	hotQueueTarget  = 2 * time.Millisecond
+
+	// minWindow holds two writes of more than a jumbo frame each. The receiver would
+	// delay its acknowledgement of less.
+	minWindow = 32 * fleet.KiB
+
+	// baseRoundTripLifetime is how long a path that has become longer is taken for a queue.
+	baseRoundTripLifetime = 30 * time.Second
 
 	// Switches hold the first pass back on purpose, so it must not retransmit what is
 	// only queued. Inside a pause, a lost packet cannot wait for the usual 200ms.
