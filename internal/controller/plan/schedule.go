@@ -122,7 +122,7 @@ func queuesOf(flows []*flow) (queues []*sourceQueue) {
 // decide sets every flow's next share, and which of the queued ones start.
 func (s *schedule) decide() {
 	for _, l := range s.links {
-		l.backlog, l.given, l.limit, l.copies = 0, 0, l.rate*linkOverbooking, 0
+		l.backlog, l.given, l.limit, l.copies = 0, 0, l.rate*overbooking, 0
 	}
 	for _, l := range s.limits {
 		l.stopOverbooking() // unlike a real link, a cap does not itself hold back the excess

@@ -33,11 +33,6 @@ func (c *Conn) Tune(class Class, rate fleet.Rate) {
 	c.control(func(fd int) {
 		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, int(class))
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(timeout.Microseconds()))
-		if Design == "bbr" && class == Bulk {
-			unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-		} else {
-			unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic")
-		}
 	})
 }
 
@@ -78,12 +73,6 @@ func (c *Conn) adjustWindow() fleet.Bytes {
 		base := knownRoundTrips.shortest(c.Peer(), roundTrip{time.Duration(info.Min_rtt) * time.Microsecond, time.Now()})
 		share := fleet.Rate(c.share.Load())
 		size := c.window.size(share, base, time.Duration(info.Rtt)*time.Microsecond)
-		switch Design {
-		case "none", "bbr", "exact":
-			size = c.window.size(0, base, base)
-		case "share":
-			size = c.window.size(share, base, base+c.window.target)
-		}
 		if size == c.sendBuffer {
 			return
 		}
