@@ -51,7 +51,7 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Move {
 	m.copying, m.giveUp = context.WithCancelCause(s.ctx)
 	m.expiry = time.AfterFunc(fleet.Forever, func() { m.giveUp(errors.New("the move's deadline has passed")) })
 	m.expiry.Stop()
-	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: stream.Hello{VM: m.spec.Name, Move: order.ID, Channels: pages.Channels(m.spec.Memory), Bursts: order.Profile.Bursts}}
+	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: stream.Hello{VM: m.spec.Name, Move: order.ID, Channels: pages.Channels(m.spec.Memory, order.Path), Bursts: order.Profile.Bursts}}
 	m.progress.update(func(p *Progress) { p.Phase, p.order, p.goal = trace.Staging, order, order.Profile.NonZero })
 	m.Grant(order.Share)
 	return m

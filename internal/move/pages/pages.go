@@ -49,10 +49,16 @@ const (
 	maxBatch = 64
 )
 
-// Channels returns how many channels this machine uses to send a memory of that size.
-func Channels(size fleet.Bytes) int {
-	cores := runtime.NumCPU()
-	return max(min(cores, usualChannels), min(int(size/memoryPerChannel), cores/2, MaxChannels))
+// Channels returns how many channels this machine uses to send a memory of that size
+// over a path of that rate. A rate of zero gives the fewest that any path would get.
+func Channels(size fleet.Bytes, path fleet.Rate) int {
+	return channelsFor(size, path, runtime.NumCPU())
+}
+
+func channelsFor(size fleet.Bytes, path fleet.Rate, cores int) int {
+	toScan := int(size / memoryPerChannel)
+	toFillPath := min(int(path/ratePerChannel), int(size/leastMemoryPerChannel))
+	return max(min(cores, usualChannels), min(max(toScan, toFillPath), cores/2, MaxChannels))
 }
 
 // A Conn is one channel's connection. A write may only fill a buffer. Once a write
@@ -122,10 +128,9 @@ func hashPage(index uint32, data []byte) uint64 {
 
 // Digest reads all of a stopped VM's memory. Unlike the digest of the pages
 // that were sent, it does not depend on tracking, so it shows a missed write.
-func Digest(ctx context.Context, region memory.Region) (uint64, error) {
+func Digest(ctx context.Context, region memory.Region, threads int) (uint64, error) {
 	var whole digest
 	group, ctx := errgroup.WithContext(ctx)
-	threads := Channels(region.Size)
 	for channel := range threads {
 		group.Go(func() error {
 			for stripe := range stripes(region.Pages(), channel, threads) {

@@ -139,7 +139,7 @@ func TestEveryByteOfBothCopiesIsTheSame(t *testing.T) {
 			if n := differentPages(t, p.from.Memory(), p.to.Memory()); n > 0 {
 				t.Errorf("%d pages differ", n)
 			}
-			if frozen := must.Get(Digest(t.Context(), p.from.Memory())); frozen != landed || p.sender.Digest() != landed {
+			if frozen := must.Get(Digest(t.Context(), p.from.Memory(), usualChannels)); frozen != landed || p.sender.Digest() != landed {
 				t.Errorf("digests: frozen %x, sent %x, landed %x", frozen, p.sender.Digest(), landed)
 			}
 		})
@@ -155,7 +155,7 @@ func TestOnlyTheWholeMemoryCheckSeesALostPage(t *testing.T) {
 	if p.sender.Digest() != landed {
 		t.Error("the digests before the commit differ")
 	}
-	if must.Get(Digest(t.Context(), p.from.Memory())) == landed {
+	if must.Get(Digest(t.Context(), p.from.Memory(), usualChannels)) == landed {
 		t.Error("the whole-memory check saw nothing")
 	}
 }
@@ -269,7 +269,7 @@ func FuzzReceiver(f *testing.F) {
 		if serve(r, stream) == nil {
 			t.Error("the channel ended without an error")
 		}
-		if whole := must.Get(Digest(t.Context(), region)); whole != r.memory.digest.value() {
+		if whole := must.Get(Digest(t.Context(), region, usualChannels)); whole != r.memory.digest.value() {
 			t.Errorf("the memory has digest %x, and the receiver says %x", whole, r.memory.digest.value())
 		}
 	})

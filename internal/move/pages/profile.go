@@ -45,7 +45,7 @@ func measureProfile(region memory.Region, tracker Watcher) (precopy.Profile, err
 	if err != nil {
 		return precopy.Profile{}, err
 	}
-	profile := precopy.Profile{Memory: region.Size, NonZero: nonZero, Channels: Channels(region.Size)}
+	profile := precopy.Profile{Memory: region.Size, NonZero: nonZero, Channels: Channels(region.Size, 0)}
 
 	windows, sampled := chooseWindows(region.Pages())
 	before, err := firstPages(region, windows)

@@ -87,7 +87,7 @@ func TestSealingGivesTheMemorysTrueDigestOrFails(t *testing.T) {
 				return
 			}
 			must.Do(t, err)
-			if whole := must.Get(Digest(t.Context(), r.region)); sealed != whole {
+			if whole := must.Get(Digest(t.Context(), r.region, usualChannels)); sealed != whole {
 				t.Errorf("the memory has digest %x, and sealing gave %x", whole, sealed)
 			}
 		})
