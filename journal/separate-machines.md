@@ -132,8 +132,8 @@ different network: a VM that needs 290 Mb/s could never move. We built the other
 | Clocks known to within | 76 ms | 1.9 ms |
 
 The machines' cap is one queue with no priorities, so tenants, last pages and the lab's own calls all stood behind bulk.
-That is also a finding about Ferry: Ferry fills a link completely, and **on switches that ignore DSCP it will cost tenants
-packets**. There, give drains a bandwidth cap below the uplink's rate.
+That is also a finding about Ferry: Ferry filled a link completely, and **on switches that ignore DSCP that cost tenants
+packets**. Moves have since learned to [back off](plain-switches.md).
 
 Now each machine shapes its own piece of the uplink, and part 0 sets one ceiling for hot pages and one for bulk, 20 times
 a second, from the pieces' counters. Over spans of 5 to 9 s early in the full rack's drain, the uplink of 5,320 Mb/s

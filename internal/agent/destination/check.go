@@ -73,7 +73,8 @@ func (m *move) unloadDevices() error {
 	if err := m.vm.Keeper().UnloadDevices(); err != nil {
 		return err
 	}
-	digest, err := pages.Digest(m.ctx, m.vm.Keeper().Memory(), pages.Channels(m.vm.Keeper().Memory().Size, 0))
+	region := m.vm.Keeper().Memory()
+	digest, err := pages.Digest(m.ctx, region, pages.Channels(region.Size, 0))
 	if err == nil && digest != m.pages.Digest() {
 		err = errors.New("the hypervisor changed the VM's memory as it loaded the device state")
 	}

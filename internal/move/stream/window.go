@@ -37,7 +37,8 @@ func (w window) size(share fleet.Rate, base, latest time.Duration) fleet.Bytes {
 		return widest
 	}
 	allowed := time.Duration(float64(w.target) * float64(w.target) / float64(queued))
-	return min(max(share.In(base+allowed), minWindow), widest)
+	least := max((share * leastPartOfShare).In(latest), minWindow)
+	return min(max(share.In(base+allowed), least), widest)
 }
 
 // baseRoundTrips remembers the shortest round trip to each host. A connection that

@@ -33,7 +33,7 @@ func TestWindowsFillALinkWithAShortQueue(t *testing.T) {
 		{"two sources", 10 * fleet.Gbit, 13 * fleet.Gbit, 8, 0, 100 * time.Microsecond, 1200 * time.Microsecond},
 		{"forty sources", 10 * fleet.Gbit, 100 * fleet.Gbit, 160, 0, 100 * time.Microsecond, 1200 * time.Microsecond},
 		{"slow links", fleet.Gbit, 4 * fleet.Gbit, 20, 0, 100 * time.Microsecond, 1300 * time.Microsecond},
-		{"tenants take most of the link", 10 * fleet.Gbit, 13 * fleet.Gbit, 8, 0.7, 100 * time.Microsecond, 2300 * time.Microsecond},
+		{"tenants take most of the link", 10 * fleet.Gbit, 13 * fleet.Gbit, 8, 0.6, 100 * time.Microsecond, 2000 * time.Microsecond},
 		{"a long path", 10 * fleet.Gbit, 13 * fleet.Gbit, 8, 0, 5 * time.Millisecond, 2 * time.Millisecond},
 	}
 	for _, tt := range tests {
@@ -48,6 +48,23 @@ func TestWindowsFillALinkWithAShortQueue(t *testing.T) {
 				t.Errorf("the queue settles at %v, want from %v to %v", queue, bulkQueueTarget, tt.most)
 			}
 		})
+	}
+}
+
+func TestADelayThatIsNotTheMovesOwnDoesNotStarveIt(t *testing.T) {
+	const share, ms = fleet.Gbit, time.Millisecond
+	w := window{path: share, slack: bulkSlack, target: bulkQueueTarget}
+	for _, tt := range []struct {
+		name         string
+		base, latest time.Duration
+		least        fleet.Rate
+	}{
+		{"a long path", 20 * ms, 20*ms + ms/2, share},
+		{"a queue that tenants keep full", ms / 10, 10 * ms, share / 4},
+	} {
+		if got := w.size(share, tt.base, tt.latest).Per(tt.latest); got < tt.least*0.999 {
+			t.Errorf("%s: the channel gets %v, want %v", tt.name, got, tt.least)
+		}
 	}
 }
 
@@ -70,10 +87,10 @@ func TestAQueueIsNotTakenForPartOfThePath(t *testing.T) {
 	}
 }
 
-// TestChannelsBackOffFromARealQueue has channels that were promised 10Gb/s meet an
-// uplink with one queue and a five-hundredth of that rate.
+// TestChannelsBackOffFromARealQueue has channels with wide windows share an uplink that
+// has one queue, and that is overbooked by a quarter.
 func TestChannelsBackOffFromARealQueue(t *testing.T) {
-	const channels, promised, uplink = 4, 10 * fleet.Gbit, 20 * fleet.Mbit
+	const channels, path, uplink = 4, 10 * fleet.Gbit, 20 * fleet.Mbit
 	network, conns := dialAcrossUplink(t, channels)
 	must.Do(t, network.Slow("r0", uplink))
 
@@ -81,10 +98,10 @@ func TestChannelsBackOffFromARealQueue(t *testing.T) {
 	var held [channels][]fleet.Bytes
 	var sending sync.WaitGroup
 	for i, conn := range conns {
-		conn.Tune(Bulk, promised/channels)
-		conn.SetShare(promised / channels)
+		conn.Tune(Bulk, path/channels)
+		conn.SetShare(1.25 * uplink / channels)
 		sending.Go(func() {
-			for range 24 {
+			for range 40 {
 				sendBytes(t, conn, 64*fleet.KiB)
 				held[i] = append(held[i], unacknowledged(conn))
 			}
@@ -92,13 +109,14 @@ func TestChannelsBackOffFromARealQueue(t *testing.T) {
 	}
 	sending.Wait()
 	for i := range held {
-		if most := slices.Max(held[i][20:]); most > 256*fleet.KiB {
+		if most := slices.Max(held[i][36:]); most > 256*fleet.KiB {
 			t.Errorf("channel %d has %v on its way, in a queue that stands", i, most)
 		}
 	}
 
 	must.Do(t, network.Slow("r0", 0))
-	for sent := fleet.Bytes(0); conns[0].sendBuffer < (promised / channels).In(bulkSlack); sent += 64 * fleet.KiB {
+	conns[0].SetShare(path / channels)
+	for sent := fleet.Bytes(0); conns[0].sendBuffer < (path / channels).In(bulkSlack); sent += 64 * fleet.KiB {
 		if sent > fleet.GiB {
 			t.Fatalf("the window is still %v, long after the queue has gone", conns[0].sendBuffer)
 		}

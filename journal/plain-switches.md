@@ -1,0 +1,55 @@
+# Plain switches
+
+**Decision.** Each channel sizes its send buffer by its own round trip: wide while no queue stands on its path, and just enough
+for its share once the queue is a millisecond long. Behind switches with one queue, that took tenants' worst round trips during
+a drain to about a third, and it cost no time with or without priorities.
+
+## The problem
+
+The schedule overbooks links by a quarter, and CUBIC fills whatever buffer it is given. Each move's send buffers held about 3 ms
+of its whole path, however small its share, and at least 512 KiB. So the queue at a shared uplink grew with the number of moves.
+With priorities only the first pass waits in that queue. Without them, tenants do, and so does every message of every pause.
+
+## The designs
+
+All five are in commit COMMIT, where `FERRY_QUEUE_DESIGN` chooses one.
+
+- **None**: the buffers as they were.
+- **No overbooking**: the controller grants no more than a link's rate. This is the most that it could do with reports of delay.
+- **BBR** for the first pass.
+- **By share**: a fixed window of a round trip and a millisecond at the granted rate. That bounds the bytes in flight on a link,
+  with no measurement.
+- **By delay**: the same window when the queue is a millisecond long, wider when it is shorter, and narrower when it is longer.
+
+These are single runs on a very busy machine, at rates low enough for the links to set the pace. Each cell gives the time over
+the wire bound, the median silence, and the tenants' round trip at the median and at p99, in ms. No run lost a packet, because
+the lab's queues are deep.
+
+| | 12 sources of 1 Gb/s behind 4 Gb/s | The same, with priorities | 4 sources of 10 Gb/s behind 2 Gb/s, a third of it tenants' |
+| --- | --- | --- | --- |
+| None | 1.19; 8.2; 0.7 / 7.0 | 1.19; 5.2; 0.2 / 0.8 | 1.48; 8.4; 4.6 / 9.6 |
+| No overbooking | 1.18; 3.6; 0.1 / 4.1 | 1.15; 3.2; 0.1 / 0.8 | 1.51; 3.0; 0.2 / 5.5 |
+| BBR | 1.17; 10.2; 4.7 / 7.3 | 1.18; 3.3; 0.2 / 0.8 | 1.45; 7.3; 4.3 / 8.9 |
+| By share | 1.16; 3.7; 0.3 / 2.4 | 1.16; 3.0; 0.2 / 0.5 | 1.46; 4.4; 1.3 / 3.2 |
+| **By delay** | 1.15; 3.9; 0.6 / 2.4 | 1.18; 3.1; 0.2 / 0.5 | 1.44; 3.5; 1.1 / 2.6 |
+
+Without overbooking the queue is usually empty, but nothing bounds it when the controller's idea of a link is wrong, so the
+tail is twice as long. The two windows are about equal here. The one by delay was chosen because it keeps the deep buffer that a
+busy sender needs whenever there is no queue (1,210 MB/s against 1,135), and gives way further when tenants take more.
+
+## Wrong guesses
+
+- *The source must tell the two kinds of switch apart*, since priorities make the first pass's round trip long on purpose. It need
+  not. A window closes only while a queue stands, and a link with a queue is busy. The rule has no memory, so the window opens
+  again as soon as TCP sees a shorter round trip. No probe and no message were added.
+- *Jitter can be told from a queue by the round trip's deviation.* We took twice TCP's mean deviation off the delay. But a queue
+  that swings has a large deviation too, so the window hardly closed: p99 was 5.9 and 6.4 ms in the first column, and 8.3 and 8.9
+  in the last. Instead, a channel always keeps a quarter of its share.
+
+## What is left
+
+- A network whose round trip varies by several milliseconds with no queue, or whose queue the tenants' own TCP keeps full, slows
+  a drain, by at most four times. The lab can make neither.
+- A channel's least window is 32 KiB, so below 1 Gb/s the queue is longer than its target: at 650 Mb/s the tenants' median round
+  trip fell from 7.9 ms to 2.5.
+- A switch whose buffer holds less than the target drops packets before the window closes.
