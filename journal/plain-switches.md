@@ -12,7 +12,7 @@ With priorities only the first pass waits in that queue. Without them, tenants d
 
 ## The designs
 
-All five are in commit COMMIT, where `FERRY_QUEUE_DESIGN` chooses one.
+All five are in commit e31e117, where `FERRY_QUEUE_DESIGN` chooses one.
 
 - **None**: the buffers as they were.
 - **No overbooking**: the controller grants no more than a link's rate. This is the most that it could do with reports of delay.
