@@ -49,9 +49,25 @@ The last five are kept for the outcomes that they protect. How often a real flee
 
 ## Left as it is
 
-- A source that meets two slow destinations in a row blames itself, and tries no third until one of its moves is fast. With four of sixteen
-  destinations at 1 Gbit, the model takes 730 s, where 244 s is possible. A source could try one other host for each new move.
 - `thin-uplink` can still be admitted where it should be refused, if the machine starves its VM of CPU. The one failure in 17 above was such an admission.
   The cure is still to read how long the VM waited for a CPU.
 - With 0.5 s for each plan, four rounds of profiles make a full rack's refusal take 3.1 s on the simulated clock, and the aim is 2 s. Profiling
   while the plan is made would cure that.
+
+## Later: how many destinations a source tries
+
+A source that met two slow destinations in a row used to blame itself, and tried no third until one of its moves was fast. Two in a row is
+likelier than it sounds, because slow hosts fill last and so stay the emptiest. A source now gives up as many as eight, or as many as there
+are, before it takes the blame, and one fast move then marks them all slow. These are the model's means of five seeds: seconds, and in
+brackets the copies thrown away.
+
+| Destinations given up before the source is blamed | 1, as before | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| Four of sixteen destinations at 1 Gbit | 760 (2) | 728 (8) | 411 (17) | 243 (17) |
+| Eight of sixteen | 701 (12) | 770 (23) | 411 (53) | 366 (52) |
+| One source at 2 Gbit | 416 (1) | 424 (4) | 436 (5) | 463 (10) |
+| The uplink at a tenth for a minute | 289 (11) | 291 (23) | 291 (42) | 296 (71) |
+
+The model's other eleven cases changed by a second at most. So eight makes a slow source 11% slower, and a drain among slow destinations
+up to three times faster. We guessed that four would do for four slow hosts, and did not find out why it does not. One more try for each
+new move was only considered: a large VM whose second destination is also slow would stay there for minutes.

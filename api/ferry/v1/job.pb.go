@@ -1012,7 +1012,10 @@ type Move struct {
 	// The VM's, when the move was planned.
 	Policy *Policy `protobuf:"bytes,14,opt,name=policy,proto3" json:"policy,omitempty"`
 	// The host or rack that it must go to. Empty: any.
-	Within        string `protobuf:"bytes,15,opt,name=within,proto3" json:"within,omitempty"`
+	Within string `protobuf:"bytes,15,opt,name=within,proto3" json:"within,omitempty"`
+	// While copying: the source has released the VM, and cannot learn whether it runs on
+	// the destination. The job goes on waiting, and may yet see the move commit.
+	InDoubt       bool `protobuf:"varint,16,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,6 +1153,13 @@ func (x *Move) GetWithin() string {
 		return x.Within
 	}
 	return ""
+}
+
+func (x *Move) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 // A Forecast is what a move was expected to cost, and why.
@@ -1655,7 +1665,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04rate\x18\x05 \x01(\x01R\x04rate\x12\x12\n" +
 	"\x04done\x18\x06 \x01(\x01R\x04done\x12-\n" +
-	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\xa9\x03\n" +
+	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\xc4\x03\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1672,7 +1682,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\battempts\x18\f \x03(\v2\x11.ferry.v1.AttemptR\battempts\x124\n" +
 	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12(\n" +
 	"\x06policy\x18\x0e \x01(\v2\x10.ferry.v1.PolicyR\x06policy\x12\x16\n" +
-	"\x06within\x18\x0f \x01(\tR\x06within\"\xd8\x01\n" +
+	"\x06within\x18\x0f \x01(\tR\x06within\x12\x19\n" +
+	"\bin_doubt\x18\x10 \x01(\bR\ainDoubt\"\xd8\x01\n" +
 	"\bForecast\x12\x1d\n" +
 	"\n" +
 	"write_rate\x18\x01 \x01(\x01R\twriteRate\x12\x1b\n" +

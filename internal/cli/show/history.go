@@ -84,7 +84,7 @@ func ExplainJob(w io.Writer, job *ferryv1.Job) {
 
 // ExplainMove says where one move's time went, or why it was refused.
 func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Move) {
-	fmt.Fprintf(w, "%s: %s, from %s to %s\n  %s\n", m.State, m.Vm, cmp.Or(m.From, "its host"), cmp.Or(m.To, m.Within, "any host"), origin(job))
+	fmt.Fprintf(w, "%s: %s, from %s to %s\n  %s\n", moveState(m), m.Vm, cmp.Or(m.From, "its host"), cmp.Or(m.To, m.Within, "any host"), origin(job))
 	if p := m.Policy; p != nil {
 		fmt.Fprintf(w, "  %s has %s of memory, a max_silence of %s and a max_slowdown of %g\n", m.Vm, size(m.Memory), span(p.MaxSilence), p.GetMaxSlowdown())
 	}
@@ -117,6 +117,14 @@ func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Move) {
 	case m.Reason != m.LastAttempt().GetReason():
 		indented(w, "", m.Reason)
 	}
+}
+
+// moveState is in-doubt already while the job still waits to hear how the move ends.
+func moveState(m *ferryv1.Move) string {
+	if m.InDoubt {
+		return ferryv1.InDoubt
+	}
+	return m.State
 }
 
 func attempt(w io.Writer, a *ferryv1.Attempt, queued time.Duration) {

@@ -115,6 +115,9 @@ func slowest(job *ferryv1.Job) []string {
 		width = max(width, len(m.Vm))
 	}
 	return each(copying, func(m *ferryv1.Move) string {
+		if m.InDoubt {
+			return fmt.Sprintf("  %-*s  %s → %s  in doubt; see ferry explain %s", width, m.Vm, m.From, m.To, m.Vm)
+		}
 		return fmt.Sprintf("  %-*s  %s → %s  round %d, %s to go at %s", width, m.Vm, m.From, m.To, cmp.Or(m.Round, 1), size(m.Left), speed(m.Rate))
 	})
 }

@@ -126,3 +126,11 @@ func TestTime(t *testing.T) {
 		}
 	}
 }
+
+func TestExplainSaysThatAVMIsInDoubtWhileItsJobStillWaits(t *testing.T) {
+	var out strings.Builder
+	ExplainMove(&out, &ferryv1.Job{Order: &ferryv1.Order{Id: "j", Drain: "r0"}}, &ferryv1.Move{Vm: "db", State: ferryv1.Copying, InDoubt: true, Reason: "r0h0 has released the VM"})
+	if text := out.String(); !strings.HasPrefix(text, "in-doubt: db") || !strings.Contains(text, "r0h0 has released the VM") {
+		t.Error(text)
+	}
+}

@@ -12,6 +12,6 @@ import (
 func (r *Runner) TakeForSlow(from, to string) {
 	r.state.update(func(s *state, now time.Time) {
 		s.health.Suspect(health.Path{From: from, To: to}, fleet.Mbit, "the path is slow", now)
-		s.health.ConfirmSuspect(health.Path{From: from, To: "another"}, fleet.Gbit, now)
+		s.health.ConfirmSuspects(health.Path{From: from, To: "another"}, fleet.Gbit, now)
 	})
 }

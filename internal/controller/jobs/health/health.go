@@ -23,8 +23,9 @@ type Path struct{ From, To string }
 // A Tracker holds what recent moves have shown. It is not safe for concurrent use.
 type Tracker struct {
 	backoffs map[Path]backoff
-	suspects map[string]slowLink // by the source whose move crawled
-	slow     map[string]slowLink // by host
+	suspects map[string][]slowLink // by the source whose moves crawled to them, oldest first
+	blamed   map[string]slowLink   // the sources that have crawled wherever they tried
+	slow     map[string]slowLink   // by host
 }
 
 // A backoff keeps moves off a path for a while.
@@ -43,7 +44,7 @@ type slowLink struct {
 
 // NewTracker returns a tracker to which all hosts and paths are healthy.
 func NewTracker() *Tracker {
-	return &Tracker{backoffs: map[Path]backoff{}, suspects: map[string]slowLink{}, slow: map[string]slowLink{}}
+	return &Tracker{backoffs: map[Path]backoff{}, suspects: map[string][]slowLink{}, blamed: map[string]slowLink{}, slow: map[string]slowLink{}}
 }
 
 // BackOffPath keeps moves off a path on which one has failed, for twice as long each time.
@@ -87,41 +88,67 @@ func (t *Tracker) Insist(path Path) (notBefore time.Time) {
 }
 
 // A move that crawls does not show which of its two hosts is slow. So the destination
-// is suspected first, and the source tries another. If that move is fast, the suspect
-// is marked slow. If that move crawls too, the source is to blame.
+// is suspected first, and the source tries another, and another. If one of those moves
+// is fast, the suspects are marked slow. If none is, the source is to blame.
 
 // Suspect notes that a move crawled at that rate, and keeps its source off the path.
 func (t *Tracker) Suspect(path Path, rate fleet.Rate, reason string, now time.Time) {
-	t.suspects[path.From] = slowLink{path.To, rate, now}
+	suspects := t.suspects[path.From]
+	if n := len(suspects); n > 0 && suspects[n-1].host == path.To {
+		suspects = suspects[:n-1] // moves that crawl together count once
+	}
+	t.suspects[path.From] = append(suspects, slowLink{path.To, rate, now})
 	t.backOff(path, slowPathBackoff, reason, now)
 }
 
-// BlameSource is for a move that crawls. If its source has already crawled to another
-// destination, BlameSource clears that destination and reports true.
+// BlameSource is for a move that crawls. It reports true if the source has already
+// crawled to so many other destinations that trying one more is not worth it.
 func (t *Tracker) BlameSource(path Path, now time.Time) bool {
-	suspect, exists := t.suspects[path.From]
-	if !exists || suspect.host == path.To {
+	if link, blamed := t.blamed[path.From]; blamed {
+		t.blamed[path.From] = slowLink{path.From, link.rate, now}
+		return true
+	}
+	return t.blameAfter(maxSuspects, path, now)
+}
+
+// NoteNoAlternative is for a move that crawls, and has no other destination left to try.
+// If it has tried any, the source is blamed.
+func (t *Tracker) NoteNoAlternative(path Path, now time.Time) { t.blameAfter(1, path, now) }
+
+// blameAfter blames the source, and clears its suspects, if it has so many besides the
+// path's destination.
+func (t *Tracker) blameAfter(count int, path Path, now time.Time) bool {
+	others := slices.DeleteFunc(slices.Clone(t.suspects[path.From]), func(s slowLink) bool { return s.host == path.To })
+	if len(others) < count {
 		return false
 	}
-	delete(t.backoffs, Path{path.From, suspect.host})
-	t.suspects[path.From] = slowLink{path.From, suspect.rate, now}
+	for _, suspect := range others {
+		delete(t.backoffs, Path{path.From, suspect.host})
+	}
+	delete(t.suspects, path.From)
+	t.blamed[path.From] = slowLink{path.From, others[len(others)-1].rate, now}
 	return true
 }
 
-// ConfirmSuspect is for a move that does not crawl. If the move is much faster than
-// one that its source gave up, ConfirmSuspect marks that one's destination slow, and
-// returns it with its rate. Otherwise the host that it returns is empty.
-func (t *Tracker) ConfirmSuspect(path Path, rate fleet.Rate, now time.Time) (slowHost string, slowRate fleet.Rate) {
-	suspect, exists := t.suspects[path.From]
-	if !exists || suspect.host == path.To || rate <= confirmingSpeedup*suspect.rate {
-		return "", 0
+// ConfirmSuspects is for a move that does not crawl. It marks slow each destination that
+// the source has given up at a much lower rate, and returns those with their rates.
+func (t *Tracker) ConfirmSuspects(path Path, rate fleet.Rate, now time.Time) map[string]fleet.Rate {
+	if rate > confirmingSpeedup*t.blamed[path.From].rate {
+		delete(t.blamed, path.From)
 	}
-	delete(t.suspects, path.From)
-	if suspect.host == path.From {
-		return "", 0
+	confirmed := map[string]fleet.Rate{}
+	left := slices.DeleteFunc(t.suspects[path.From], func(suspect slowLink) bool {
+		if suspect.host == path.To || rate <= confirmingSpeedup*suspect.rate {
+			return false
+		}
+		t.MarkSlow(suspect.host, suspect.rate, now)
+		confirmed[suspect.host] = suspect.rate
+		return true
+	})
+	if t.suspects[path.From] = left; len(left) == 0 {
+		delete(t.suspects, path.From)
 	}
-	t.MarkSlow(suspect.host, suspect.rate, now)
-	return suspect.host, suspect.rate
+	return confirmed
 }
 
 // MarkSlow makes Derate show the host with a link of that rate, for a while.
@@ -178,5 +205,6 @@ func (t *Tracker) AllHealthy() bool { return len(t.backoffs)+len(t.slow) == 0 }
 // Prune forgets backoffs and suspects that are too old to be of use.
 func (t *Tracker) Prune(now time.Time) {
 	maps.DeleteFunc(t.backoffs, func(_ Path, b backoff) bool { return now.Sub(b.until) > maxPathBackoff })
-	maps.DeleteFunc(t.suspects, func(_ string, s slowLink) bool { return now.Sub(s.since) > maxPathBackoff })
+	maps.DeleteFunc(t.suspects, func(_ string, s []slowLink) bool { return now.Sub(s[len(s)-1].since) > maxPathBackoff })
+	maps.DeleteFunc(t.blamed, func(_ string, s slowLink) bool { return now.Sub(s.since) > maxPathBackoff })
 }

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -31,20 +32,27 @@ func TestBackoffDoublesUpToALimit(t *testing.T) {
 
 func TestWhoIsBlamedForACrawl(t *testing.T) {
 	rates := map[string]fleet.Rate{"crawls": 100 * fleet.Mbit, "trots": 200 * fleet.Mbit, "runs": 9 * fleet.Gbit}
+	everywhere := ""
+	for i := range maxSuspects + 1 {
+		everywhere += fmt.Sprint("host", i, ":crawls ")
+	}
 	tests := []struct{ name, moves, slow, avoided string }{ // moves from one source, as destination:speed
 		{"one crawl proves nothing", "a:crawls", "", "a"},
 		{"the next destination is fast", "a:crawls b:runs", "a", "a"},
 		{"the next is hardly faster", "a:crawls b:trots", "", "a"},
 		{"the same destination recovers", "a:crawls a:runs", "", "a"},
-		{"the source crawls everywhere", "a:crawls b:crawls", "", ""},
-		{"and then recovers", "a:crawls b:crawls c:runs", "", ""},
+		{"two are slow, and the third is fast", "a:crawls b:crawls c:runs", "a b", "a b"},
+		{"moves to one host count once", strings.Repeat("a:crawls ", maxSuspects) + "b:crawls", "", "a b"},
+		{"the source crawls everywhere", everywhere + "z:crawls", "", ""},
+		{"and then recovers", everywhere + "z:runs", "", ""},
+		{"after which it can suspect others again", everywhere + "z:runs a:crawls", "", "a"},
 	}
 	for _, test := range tests {
 		tracker := NewTracker()
 		for move := range strings.FieldsSeq(test.moves) {
 			to, speed, _ := strings.Cut(move, ":")
 			if path := (Path{"src", to}); speed != "crawls" {
-				tracker.ConfirmSuspect(path, rates[speed], start)
+				tracker.ConfirmSuspects(path, rates[speed], start)
 			} else if !tracker.BlameSource(path, start) {
 				tracker.Suspect(path, rates[speed], "slow", start)
 			}

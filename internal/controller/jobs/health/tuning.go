@@ -18,6 +18,12 @@ const (
 	// A suspect is marked slow once its source sends this many times faster to another host.
 	confirmingSpeedup = 3
 
+	// maxSuspects is how many destinations a source gives up for crawling, before the next
+	// crawl is blamed on the source. In a model of a rack with four slow destinations, the
+	// drain took 760 s at 1, 411 s at 4 and 243 s at 8; with one slow source, 416, 436 and
+	// 463 s (journal/noise-rules.md).
+	maxSuspects = 8
+
 	// slowHostExpiry is how long a host stays marked slow.
 	slowHostExpiry = 10 * time.Second
 

@@ -58,7 +58,7 @@ func (t *Task) Describe() *ferryv1.Move {
 	m.To = cmp.Or(m.To, m.LastAttempt().GetTo())
 	if a := t.Attempt; a != nil && !t.Over() {
 		m.Sent, m.Left, m.Round, m.Rate = int64(a.SentForJob()), int64(a.Progress.Left), a.Progress.Round, float64(a.Progress.Rate)
-		m.Started = timestamppb.New(a.Started)
+		m.Started, m.InDoubt = timestamppb.New(a.Started), t.InDoubt
 	}
 	return m
 }

@@ -23,6 +23,10 @@ type Task struct {
 	Reason  string
 	Attempt *attempt.Attempt // the one under way, or nil
 
+	// Behind means that another task has to move the VM first. InDoubt means that the
+	// VM's source has released it, and cannot learn whether it runs. Each has its Reason.
+	Behind, InDoubt bool
+
 	Profiled       bool              // its profile was measured, and is still believed
 	NeedsWholePath bool              // it has failed while it shared its path
 	Incompatible   map[string]string // for each host that was asked, why it cannot run the VM; empty if it can
@@ -69,6 +73,40 @@ func (t *Task) SetState(state, reason string) {
 func (t *Task) MarkChanged() {
 	t.Parent.Version++
 	t.version = t.Parent.Version
+}
+
+// SetBehind notes that the task waits for another to move the VM. Nil means that its turn has come.
+func (t *Task) SetBehind(ahead *Task) {
+	if ahead != nil || t.Behind {
+		t.Behind = ahead != nil
+		t.SetState(t.State, reasonToWaitFor(ahead))
+	}
+}
+
+func reasonToWaitFor(ahead *Task) string {
+	switch {
+	case ahead == nil:
+		return ""
+	case ahead.Parent.ID() == "" || ahead.Over():
+		return "an earlier move of the VM has not ended"
+	case ahead.Parent.Paused:
+		return fmt.Sprintf("job %s has to move the VM first, and is paused", ahead.Parent.ID())
+	case ahead.Reason != "":
+		return fmt.Sprintf("job %s has to move the VM first, and is held up: %s", ahead.Parent.ID(), ahead.Reason)
+	}
+	return fmt.Sprintf("job %s has to move the VM first", ahead.Parent.ID())
+}
+
+// SetInDoubt notes whether the VM is in doubt during the task's attempt.
+func (t *Task) SetInDoubt(inDoubt bool) {
+	if inDoubt == t.InDoubt {
+		return
+	}
+	t.InDoubt, t.Reason = inDoubt, ""
+	if inDoubt {
+		t.Reason = fmt.Sprintf("%s has released the VM, and %s has not said that it runs there; see ferry recover --help", t.From, t.To)
+	}
+	t.MarkChanged()
 }
 
 // MarkBlocked notes why the task cannot even try.

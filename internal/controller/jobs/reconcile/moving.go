@@ -77,7 +77,7 @@ func (s *State) RecordProgress(t *job.Task, a *attempt.Attempt, p attempt.Progre
 	t.ClearBlocked()
 
 	if a.AboveCrawl(t.Cost().Path) {
-		if host, rate := s.health.ConfirmSuspect(pathOf(t), p.Rate, now); host != "" {
+		for host, rate := range s.health.ConfirmSuspects(pathOf(t), p.Rate, now) {
 			s.out.add(WarnOfSlowHost{host, rate})
 			s.unplaceMovesTo(host)
 		}
@@ -117,6 +117,7 @@ func (s *State) reviewAttempts(t turn) {
 		if task.Over() {
 			continue
 		}
+		task.SetInDoubt(vm.State == ferryv1.InDoubt)
 		switch status {
 		case attempt.Unsettled:
 			s.out.finish(task, ferryv1.Committed, "") // its memory stays booked, and a drain waits for the ledger
@@ -173,6 +174,7 @@ func (s *State) restartElsewhere(task *job.Task, t turn) {
 		return
 	}
 	if !s.placer.hasAlternative(task, s.Bookings(t.view).Tasks, t) {
+		s.health.NoteNoAlternative(pathOf(task), t.now)
 		task.Attempt.RestartCrawl(t.now)
 		return
 	}
@@ -191,7 +193,7 @@ func (s *State) restartElsewhere(task *job.Task, t turn) {
 func (s *State) closeAttempt(t *job.Task, report trace.Report, now time.Time) {
 	a := t.Attempt
 	delete(s.moving, t.VM.Name)
-	t.Attempt = nil
+	t.Attempt, t.InDoubt = nil, false
 	t.Requeue()
 	s.out.add(MoveEnded{t, a, report})
 

@@ -245,6 +245,7 @@ func TestARackDrainsThroughTrouble(t *testing.T) {
 		{"a link runs at a tenth", roomy, during(time.Hour, slowLinks(1))},
 		{"two links run at a tenth", roomy, during(time.Hour, slowLinks(2))},
 		{"four links run at a tenth", roomy, during(time.Hour, slowLinks(4))},
+		{"eight links run at a tenth", roomy, during(time.Hour, slowLinks(8))},
 		{"a link runs at a tenth in a tight fleet", tight, during(time.Hour, slowLinks(1))},
 		{"a source runs at a fifth", roomy, during(time.Hour, func(r *rack, _ time.Duration) { r.linkRate["r0h0"] = 2 * fleet.Gbit })},
 		{"hosts stall for 3s", roomy, nowAndThen(roomy, 3*time.Second, stall)},

@@ -154,6 +154,17 @@ func TestStories(t *testing.T) {
 		{"a source that crawls everywhere is left to finish", drain(), []step{
 			starts, {change: crawls, want: "cancel"}, {change: aborts, want: "start to r2h0"}, {change: crawls}, {change: crawls},
 		}},
+		{"nor does it go round again once its backoffs are over", drain(), []step{
+			starts, {change: crawls, want: "cancel"}, {change: aborts, want: "start to r2h0"}, {change: crawls},
+			{change: func(s *story) { s.sends(100*fleet.Mbit, 20*time.Second) }},
+		}},
+		{"after two slow destinations, a third is tried", drain(), []step{
+			starts, {change: crawls, want: "cancel"}, {change: aborts, want: "start to r2h0"},
+			{change: func(s *story) {
+				s.hosts["r3h0"] = &plan.Host{Host: fleet.Host{Name: "r3h0", Rack: "r3", Memory: fleet.GiB, Link: 10 * fleet.Gbit}}
+			}},
+			{change: crawls, want: "cancel"}, {change: aborts, want: "start to r3h0"},
+		}},
 		{"a crawl to a named destination goes on", named(), []step{starts, {change: crawls}}},
 		{"another leader's move is taken over", named(), []step{{change: openMove("r1h0"), want: "attach to old"}, {}}},
 		{"a move that no job wants is cancelled", named(), []step{{change: openMove("r2h0"), want: "attach to old"}, {want: "cancel"}}},
@@ -204,5 +215,41 @@ func TestNoMoveIsGivenUpForWhatItsDestinationOnlySeemsToCarry(t *testing.T) {
 	plan.Place(derated, []*plan.Move{&s.task.Move})
 	if s.reviewWaitingTasks(turn{v, derated, s.now}); s.task.Over() || s.task.Cost().Time < time.Minute {
 		t.Errorf("the move is %s (%s), and forecast to take %v", s.task.State, s.task.Reason, s.task.Cost().Time)
+	}
+}
+
+func TestADrainThatWaitsBehindAnotherSaysWhy(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0"})
+	later := job.New(&ferryv1.Order{Id: "later", Drain: "r0h0"}, "bob", s.now)
+	waiting := later.Add(s.vm.Spec, s.vm.Host)
+	s.Start(later)
+
+	s.hosts["r0h0"].Silent = true
+	s.turn(0)
+	if want := "job j has to move the VM first, and is held up: r0h0 does not answer"; waiting.Describe().Reason != want {
+		t.Errorf("behind a blocked drain, the reason is %q", waiting.Reason)
+	}
+	s.hosts["r0h0"].Silent = false
+	s.job.Steer(&ferryv1.SteerJobRequest{Cancel: true}, "ann", s.now)
+	s.turn(0)
+	if s.turn(0); waiting.Over() || waiting.Reason != "" {
+		t.Errorf("once its turn has come, the move is %s (%s)", waiting.State, waiting.Reason)
+	}
+}
+
+// A VM that is in doubt may yet turn out to have moved, so its task must not end.
+func TestADrainShowsThatAVMIsInDoubtWhileItWaits(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0"})
+	s.turn(0)
+	s.sends(9*fleet.Gbit, 300*time.Millisecond)
+	s.vm.State = ferryv1.InDoubt
+	s.turn(time.Second)
+	if m := s.task.Describe(); !m.InDoubt || m.Over() || !strings.Contains(m.Reason, "r1h0") {
+		t.Errorf("in doubt, the move is shown as %v", m)
+	}
+	s.vm.State = ferryv1.Moving
+	s.turn(time.Second)
+	if m := s.task.Describe(); m.InDoubt || m.Reason != "" {
+		t.Errorf("once the destination has answered, the move is shown as %v", m)
 	}
 }

@@ -19,8 +19,10 @@ func (s *State) reviewWaitingTasks(t turn) {
 			}
 			task.Held = true // until prepare finds that it can start
 			if name := task.VM.Name; next[name] == task && s.moving[name] == nil {
+				task.SetBehind(nil)
 				s.compareWithLedger(task, t)
 			} else {
+				task.SetBehind(cmp.Or(s.moving[name], next[name]))
 				task.To = "" // another task moves the VM first, and nobody knows where to
 				task.ClearBlocked()
 			}

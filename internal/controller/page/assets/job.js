@@ -33,7 +33,7 @@ function drawJob(job, chosen) {
 function troubles(job) {
   const hindered = (job.moves ?? []).filter((m) => m.reason && m.state !== 'refused');
   const names = (moves) => (moves.length > 3 ? count(moves.length, 'VM') : moves.map((m) => m.vm).join(', '));
-  return [...grouped(hindered, (m) => `${m.state}: ${m.reason}`).map(([reason, moves]) => ({reason: `${names(moves)} ${reason}`})), ...job.plan?.blockers ?? []];
+  return [...grouped(hindered, (m) => `${m.inDoubt ? 'in-doubt' : m.state}: ${m.reason}`).map(([reason, moves]) => ({reason: `${names(moves)} ${reason}`})), ...job.plan?.blockers ?? []];
 }
 
 // The controller's clock, not the browser's: they may differ by minutes.

@@ -5,7 +5,7 @@ function drawMove(move) {
   const attempt = move.state === 'copying' ? undefined : move.attempts?.at(-1);
   const {forecast} = move;
   replace('move',
-    html('div', {class: 'heading'}, html('b', {}, move.vm), `${move.from} → ${move.to ?? 'nowhere'}`, pill(move.state)),
+    html('div', {class: 'heading'}, html('b', {}, move.vm), `${move.from} → ${move.to ?? 'nowhere'}`, pill(move.inDoubt ? 'in-doubt' : move.state)),
     move.reason && html('p', {class: 'blocker'}, move.reason),
     (move.attempts ?? []).filter((a) => a !== attempt).slice(-3).map((a) =>
       html('p', {class: 'blocker'}, `an attempt to ${a.to} was ${a.outcome}${a.pause ? ` after a pause of ${time(seconds(a.pause.total))}` : ''}`, quiet(a.reason))),
@@ -15,7 +15,7 @@ function drawMove(move) {
     table([
       ['memory', size(move.memory)],
       forecast && ['writes', speed(forecast.writeRate)],
-      move.state === 'copying' && [`round ${move.round ?? 1}`, `${size(move.left)} to go at ${speed(move.rate)}`],
+      move.state === 'copying' && !move.inDoubt && [`round ${move.round ?? 1}`, `${size(move.left)} to go at ${speed(move.rate)}`],
       attempt && ['sent', `${size(attempt.sent)} in ${time(seconds(attempt.took))}`],
       seconds(attempt?.waited) >= 0.001 && ['waited for its links', time(seconds(attempt.waited))],
       attempt && ['throttle', attempt.throttle ? percent(attempt.throttle) : 'none'],
