@@ -50,6 +50,7 @@ func TestADrainFinishesThoughACutNeverEnds(t *testing.T) {
 		"start: controller x r1",
 		"copying: destination > controller",
 		"copying: controller x store",
+		"copying: controller x reflectors",
 		"copying: controller x r0, r0 x store",
 
 		"copying: source x reflector",
@@ -61,7 +62,7 @@ func TestADrainFinishesThoughACutNeverEnds(t *testing.T) {
 	} {
 		t.Run(strings.NewReplacer(":", "", ",", " and", " x ", " from ", " > ", " one way to ").Replace(story), func(t *testing.T) {
 			when, cuts, _ := strings.Cut(story, ":")
-			newLab(t, cutRack+"steps: [{drain: r0, deadline: 90s}]\nfaults:\n"+cutsForGood(when, strings.Split(cuts, ",")...)).run()
+			newLab(t, cutRack+"steps: [{drain: r0, deadline: 90s}, {power_off: r0}]\nfaults:\n"+cutsForGood(when, strings.Split(cuts, ",")...)).run()
 		})
 	}
 }

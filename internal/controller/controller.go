@@ -38,7 +38,9 @@ type Controller struct {
 	ledger *ledger.Client
 	fleet  *inventory.Inventory // a standby keeps it too, to take over at once
 	routes Routes
-	reach  *reach.Candidate
+
+	confirmed *confirmations
+	reach     *reach.Candidate
 
 	authority *pki.Authority // signs permits
 
@@ -54,8 +56,9 @@ type term struct {
 // New returns a controller that does nothing until Run.
 func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, agents inventory.Dial, routes Routes) *Controller {
 	hosts := inventory.New(store, agents)
-	candidate := &reach.Candidate{Self: self, Ledger: store, Fleet: reachableFleet{hosts}}
-	return &Controller{self: self, ledger: store, fleet: hosts, routes: routes, reach: candidate, authority: authority}
+	confirmed := &confirmations{routes: routes, inventory: hosts}
+	candidate := &reach.Candidate{Self: self, Ledger: store, Fleet: reachableFleet{hosts, confirmed}}
+	return &Controller{self: self, ledger: store, fleet: hosts, routes: routes, confirmed: confirmed, reach: candidate, authority: authority}
 }
 
 // Agents reaches each host's agent at its port, and checks that it is that host.

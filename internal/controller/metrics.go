@@ -38,7 +38,7 @@ func (c *Controller) Metrics() prometheus.Collector {
 		}
 		c.measureFleet(emit)
 		measureJobs(emit, t.jobs.List("", 0))
-		if _, laggards := c.laggards(t.ctx, nil); t.ctx.Err() == nil {
+		if _, laggards := c.confirmed.laggards(t.ctx, nil); t.ctx.Err() == nil {
 			emit(laggingGauge, float64(len(laggards)))
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -46,7 +47,7 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 		if len(blockers) == 0 {
 			blockers = unaccounted
 		}
-		asked, laggards := c.laggards(ctx, c.movedRoutes())
+		asked, laggards := c.confirmed.laggards(ctx, c.movedRoutes())
 		blockers = append(blockers, routeBlockers(req.Target, asked, laggards)...)
 		if len(blockers) == 0 || time.Now().After(until) || ctx.Err() != nil {
 			return &ferryv1.CheckPowerOffResponse{Safe: len(blockers) == 0, Blockers: blockers}, ctx.Err()
@@ -159,18 +160,30 @@ func (c *Controller) orphaned(vm fleet.VM, home inventory.Host) bool {
 	return vm.Incarnation != c.fleet.Incarnation() && (home.Down || state == ferryv1.Lost || state == ferryv1.InDoubt)
 }
 
+// confirmations asks the reflectors which endpoints have installed routes.
+type confirmations struct {
+	routes    Routes
+	inventory *inventory.Inventory
+
+	noneLastTime atomic.Bool // no endpoint confirmed, as when no reflector can be reached
+}
+
 // laggards names the endpoints that lack one of the routes, or any other that
 // their reflectors have.
-func (c *Controller) laggards(ctx context.Context, routes []location.Route) (asked int, names []string) {
+func (c *confirmations) laggards(ctx context.Context, routes []location.Route) (asked int, names []string) {
 	var endpoints []fleet.Host
-	for _, h := range c.fleet.Hosts("") {
+	for _, h := range c.inventory.Hosts("") {
 		if !h.Down {
 			endpoints = append(endpoints, h.Host)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	waiting, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
-	return len(endpoints), c.routes.Unconfirmed(ctx, routes, endpoints)
+	names = c.routes.Unconfirmed(waiting, routes, endpoints)
+	if ctx.Err() == nil {
+		c.noneLastTime.Store(len(names) > 0 && len(names) == len(endpoints))
+	}
+	return len(endpoints), names
 }
 
 // ListLagging names the endpoints that have not confirmed the latest routes.
@@ -179,7 +192,7 @@ func (c *Controller) ListLagging(ctx context.Context, _ *ferryv1.ListLaggingRequ
 	if err != nil {
 		return nil, err
 	}
-	asked, names := c.laggards(ctx, nil)
+	asked, names := c.confirmed.laggards(ctx, nil)
 	response := &ferryv1.ListLaggingResponse{Endpoints: int32(asked)}
 	for _, name := range names {
 		reason := "has not confirmed the latest routes"

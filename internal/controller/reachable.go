@@ -10,15 +10,26 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// reachableFleet is the inventory as a reach.Fleet.
-type reachableFleet struct{ inventory *inventory.Inventory }
+// allReflectors stands among the hosts' names for the reflectors. A controller that
+// reaches none of them can drain a rack, but cannot say that it is safe to power off.
+const allReflectors = "(reflectors)"
+
+// reachableFleet is what a controller can reach, as a reach.Fleet.
+type reachableFleet struct {
+	inventory *inventory.Inventory
+	routes    *confirmations
+}
 
 func (f reachableFleet) Hosts() []string {
-	return f.agentsWhere(func(inventory.Report) bool { return true })
+	return append(f.agentsWhere(func(inventory.Report) bool { return true }), allReflectors)
 }
 
 func (f reachableFleet) Silent() []string {
-	return f.agentsWhere(func(r inventory.Report) bool { return r.Silent() && time.Since(r.Failing) > yieldAfterSilence })
+	silent := f.agentsWhere(func(r inventory.Report) bool { return r.Silent() && time.Since(r.Failing) > yieldAfterSilence })
+	if f.routes.noneLastTime.Load() {
+		silent = append(silent, allReflectors)
+	}
+	return silent
 }
 
 func (f reachableFleet) agentsWhere(matches func(inventory.Report) bool) []string {
@@ -30,11 +41,21 @@ func (f reachableFleet) Probe(ctx context.Context, hosts []string) (silent []str
 		f.inventory.Ask(ctx, some...)
 	}
 	for _, name := range hosts {
-		if h, known := f.inventory.Host(name); !known || h.Report.Silent() {
+		if !f.answers(ctx, name) {
 			silent = append(silent, name)
 		}
 	}
 	return silent
+}
+
+// answers goes by a host's latest report, and asks the reflectors afresh.
+func (f reachableFleet) answers(ctx context.Context, name string) bool {
+	if name == allReflectors {
+		asked, lagging := f.routes.laggards(ctx, nil)
+		return len(lagging) < asked
+	}
+	h, known := f.inventory.Host(name)
+	return known && !h.Report.Silent()
 }
 
 // openJobs is a term's jobs as a reach.Jobs. It goes by their orders, since a job has

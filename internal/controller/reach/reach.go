@@ -17,7 +17,8 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 )
 
-// Fleet is how one controller finds out which hosts it can reach.
+// Fleet is how one controller finds out which hosts it can reach. Anything else that
+// a leader has to reach may be listed as a host too.
 type Fleet interface {
 	// Hosts names those that should answer.
 	Hosts() []string
