@@ -73,6 +73,10 @@ func (a *Attempt) RecordProgress(p Progress, now time.Time) (sentPages, instruct
 	if sentPages {
 		a.lastSentAt = now
 	}
+	if a.Progress.Stage <= plan.Staging && p.Stage > plan.Staging {
+		// However long the move took to begin, its path is measured only from here on.
+		a.crawlingSince, a.shareRaisedAt = time.Time{}, now
+	}
 	a.Progress, a.heard, a.undelivered, a.lostWith = p, true, false, nil
 	return sentPages, instruct
 }

@@ -164,3 +164,17 @@ func TestInstructionsAreSentOnceTheSourceKnowsTheMove(t *testing.T) {
 		t.Errorf("the move should be cancelled once, for the first reason, not %q", a.CancelReason())
 	}
 }
+
+func TestTheWaitToBeStagedDoesNotCountAgainstThePath(t *testing.T) {
+	const share = 10 * fleet.Gbit
+	now := time.Unix(1e9, 0)
+	a := New(fleet.Move{}, now)
+	for _, stage := range []plan.Stage{plan.Staging, plan.Staging, plan.Copying} {
+		now = now.Add(3 * time.Second)
+		a.RecordProgress(Progress{Stage: stage, Left: fleet.GiB}, now)
+		a.Measure(share, now)
+	}
+	if a.WorthRestarting(share, now) {
+		t.Error("a move that has only just begun to copy is to be restarted")
+	}
+}

@@ -90,6 +90,9 @@ func (t *Tracker) Insist(path Path) (notBefore time.Time) {
 // A move that crawls does not show which of its two hosts is slow. So the destination
 // is suspected first, and the source tries another, and another. If one of those moves
 // is fast, the suspects are marked slow. If none is, the source is to blame.
+//
+// A move that has sent nothing at all is more likely waiting for the store, or for its
+// copy to be staged. That marks no host slow, and is tried elsewhere only once.
 
 // Suspect notes that a move crawled at that rate, and keeps its source off the path.
 func (t *Tracker) Suspect(path Path, rate fleet.Rate, reason string, now time.Time) {
@@ -107,6 +110,9 @@ func (t *Tracker) BlameSource(path Path, now time.Time) bool {
 	if link, blamed := t.blamed[path.From]; blamed {
 		t.blamed[path.From] = slowLink{path.From, link.rate, now}
 		return true
+	}
+	if suspects := t.suspects[path.From]; len(suspects) > 0 && suspects[len(suspects)-1].rate == 0 {
+		return t.blameAfter(1, path, now)
 	}
 	return t.blameAfter(maxSuspects, path, now)
 }
@@ -141,8 +147,10 @@ func (t *Tracker) ConfirmSuspects(path Path, rate fleet.Rate, now time.Time) map
 		if suspect.host == path.To || rate <= confirmingSpeedup*suspect.rate {
 			return false
 		}
-		t.MarkSlow(suspect.host, suspect.rate, now)
-		confirmed[suspect.host] = suspect.rate
+		if suspect.rate > 0 {
+			t.MarkSlow(suspect.host, suspect.rate, now)
+			confirmed[suspect.host] = suspect.rate
+		}
 		return true
 	})
 	if t.suspects[path.From] = left; len(left) == 0 {

@@ -31,7 +31,7 @@ func TestBackoffDoublesUpToALimit(t *testing.T) {
 }
 
 func TestWhoIsBlamedForACrawl(t *testing.T) {
-	rates := map[string]fleet.Rate{"crawls": 100 * fleet.Mbit, "trots": 200 * fleet.Mbit, "runs": 9 * fleet.Gbit}
+	rates := map[string]fleet.Rate{"stands": 0, "crawls": 100 * fleet.Mbit, "trots": 200 * fleet.Mbit, "runs": 9 * fleet.Gbit}
 	everywhere := ""
 	for i := range maxSuspects + 1 {
 		everywhere += fmt.Sprint("host", i, ":crawls ")
@@ -40,6 +40,8 @@ func TestWhoIsBlamedForACrawl(t *testing.T) {
 		{"one crawl proves nothing", "a:crawls", "", "a"},
 		{"the next destination is fast", "a:crawls b:runs", "a", "a"},
 		{"the next is hardly faster", "a:crawls b:trots", "", "a"},
+		{"a move that sends nothing measures no link", "a:stands b:runs", "", "a"},
+		{"and is tried elsewhere only once", "a:stands b:stands", "", ""},
 		{"the same destination recovers", "a:crawls a:runs", "", "a"},
 		{"two are slow, and the third is fast", "a:crawls b:crawls c:runs", "a b", "a b"},
 		{"moves to one host count once", strings.Repeat("a:crawls ", maxSuspects) + "b:crawls", "", "a b"},
@@ -51,7 +53,7 @@ func TestWhoIsBlamedForACrawl(t *testing.T) {
 		tracker := NewTracker()
 		for move := range strings.FieldsSeq(test.moves) {
 			to, speed, _ := strings.Cut(move, ":")
-			if path := (Path{"src", to}); speed != "crawls" {
+			if path := (Path{"src", to}); speed == "trots" || speed == "runs" {
 				tracker.ConfirmSuspects(path, rates[speed], start)
 			} else if !tracker.BlameSource(path, start) {
 				tracker.Suspect(path, rates[speed], "slow", start)

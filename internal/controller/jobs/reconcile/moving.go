@@ -185,6 +185,9 @@ func (s *State) restartElsewhere(task *job.Task, t turn) {
 		}
 	}
 	reason := fmt.Sprintf("the path to %s carries only %v", task.To, intake)
+	if task.Stage == plan.Staging {
+		reason = fmt.Sprintf("the move to %s was slow to begin; check that both hosts reach the store and each other", task.To)
+	}
 	s.health.Suspect(pathOf(task), intake, reason, t.now)
 	s.out.cancel(task.Attempt, reason)
 }
