@@ -64,7 +64,7 @@ func (c *Controller) repair(ctx context.Context, d reflector.Difference) (remedy
 	}
 	vm, _ := c.fleet.VM(d.VM)
 	if !audit.Credible(vm, d.Has.Sequence, len(d.Hosts)) {
-		return fmt.Sprintf("no other endpoint has that route, so %s may be lying; drain and reboot it, which empties its table", d.Hosts[0]), false
+		return fmt.Sprintf("no other endpoint has that route, so %s may be lying; if it may have been broken into, follow the runbook and do not drain it; if not, drain and reboot it, which empties its table", d.Hosts[0]), false
 	}
 	return outcomeOf(c.raise(ctx, d.VM, d.Has.Sequence))
 }
