@@ -59,6 +59,7 @@ type Config struct {
 // Run is the agent, until ctx ends. It leaves VMs running and packets flowing.
 func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), minThreads))
+	defer runtime.KeepAlive(make([]byte, heapBallast))
 	priority.SetLowLatency()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()

@@ -26,6 +26,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/priority"
 )
 
 // Config is what a destination needs of its host.
@@ -102,6 +103,10 @@ func (r *Receiver) serveConn(socket net.Conn) {
 		}
 	}
 	for message := range link.In {
+		if message.PauseIsNear {
+			priority.SetRealtimeBriefly()
+			continue
+		}
 		r.config.HeardFrom(pki.Peer{Role: pki.Host, Name: from}, conn.Peer())
 		if _, err := r.config.VMs.Find(hello.VM); err != nil {
 			continue // the copy that has not been adopted may have run; the source asks again
@@ -141,11 +146,10 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 	vm.InheritBursts(offer.Bursts)
 	region := vm.Keeper().Memory()
 	received := pages.NewReceiver(region, offer.Channels)
-	received.Passed = localvm.ExpectPause
 	m := r.add(vm, machine, received)
 	m.passed(trace.Event{Phase: trace.Staging})
 	// Packets that the source redirects must have somewhere to wait until the resume.
-	err = errors.Join(region.Clear(), vm.Port().Expect(fromAddr), r.config.VMs.Start(vm, m.run))
+	err = errors.Join(region.Clear(), vm.Port().Expect(fromAddr), vm.RehearseCommit(), r.config.VMs.Start(vm, m.run))
 	if err != nil {
 		m.sourceHungUp()
 	}

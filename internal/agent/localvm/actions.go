@@ -2,12 +2,10 @@ package localvm
 
 import (
 	"context"
-	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
-	"github.com/tallowmere/ferry/internal/system/priority"
 )
 
 // This file is what both sides of a move do to a copy. Only the copy's own
@@ -73,6 +71,10 @@ func (c *Copy) resume(label Label) error {
 	return nil
 }
 
+// RehearseCommit gives a staged copy the label that it already has. A keeper's first
+// request takes several times as long as its next, and so must not come in the pause.
+func (c *Copy) RehearseCommit() error { return c.holder.Relabel(c.State().Label.bytes()) }
+
 // CallOffPause resumes a copy that was paused and never released.
 func (c *Copy) CallOffPause() error { return c.Keeper().Resume(c.State().Label.bytes()) }
 
@@ -105,12 +107,4 @@ func (c *Copy) Abandon(cause error) {
 		c.log.Error("cannot destroy the copy", "error", err)
 	}
 	c.update(func(s *State) { s.Gate, s.InDoubt = "", false })
-}
-
-// ExpectPause raises the agent's priority, at either end of a move, after a pass
-// so short that the pause may come next.
-func ExpectPause(pass time.Duration) {
-	if pass < shortPass {
-		priority.SetRealtimeBriefly()
-	}
 }

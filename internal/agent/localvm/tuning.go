@@ -57,8 +57,4 @@ const (
 	// A rhythm that was found before this agent held the VM is dropped, if inheritedCycles
 	// pass without a sign of it. It is a guess.
 	inheritedCycles = 3
-
-	// shortPass is a pass so short that the pause may come next: a fifth of the
-	// default max_silence.
-	shortPass = 10 * time.Millisecond
 )

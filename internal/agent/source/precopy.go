@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -37,6 +37,7 @@ type copier struct {
 	callOffPause func() error
 	region       memory.Region
 	tracker      *memory.Tracker
+	link         *stream.Link
 	conns        []*stream.Conn
 	sender       *pages.Sender
 
@@ -51,6 +52,8 @@ type copier struct {
 	mustThrottle bool   // the VM is to be throttled during hot passes
 	stopSteering func() // nil unless the VM is being throttled now
 	endWatch     func() // nil unless the VM is being watched for bursts now
+
+	expectedPauseAt time.Time // when expectPause last acted
 }
 
 // A lastPass is what the handover needs to know of the pause.
@@ -72,10 +75,10 @@ func (m *Move) newCopier(conns []*stream.Conn) (*copier, error) {
 	c := &copier{
 		ctx: m.copying, giveUp: m.giveUp, spec: m.spec,
 		vm: m.vm.Keeper(), callOffPause: m.vm.CallOffPause,
-		region: region, tracker: tracker, conns: conns, sender: pages.NewSender(region, tracker, pageConns),
+		region: region, tracker: tracker, link: m.peer.link, conns: conns, sender: pages.NewSender(region, tracker, pageConns),
 		progress: &m.progress, profiler: &m.profiler, account: &m.account, passed: m.passed, log: m.log,
 	}
-	go c.supervise(m.peer.link, m.vm.Keeper().Gone())
+	go c.supervise(m.vm.Keeper().Gone())
 	return c, nil
 }
 
@@ -153,7 +156,11 @@ func (c *copier) converge() error {
 		if err != nil {
 			return err
 		}
-		switch c.rule.After(took) {
+		verdict := c.rule.After(took)
+		if took < shortPass || verdict == precopy.Pause {
+			c.expectPause()
+		}
+		switch verdict {
 		case precopy.Pause:
 			return c.preparePause(took)
 		case precopy.Throttle:
@@ -184,6 +191,15 @@ func (c *copier) awaitTurnToFinish() error {
 	}
 }
 
+// expectPause raises the priority of both agents for a moment.
+func (c *copier) expectPause() {
+	if time.Since(c.expectedPauseAt) > expectPauseEvery {
+		c.expectedPauseAt = time.Now()
+		c.link.Send(stream.Message{PauseIsNear: true})
+		priority.SetRealtimeBriefly()
+	}
+}
+
 // preparePause returns once the VM can be paused without waiting for its disk. The
 // VM runs meanwhile, so a wait that is long beside the last pass needs another pass.
 func (c *copier) preparePause(took time.Duration) error {
@@ -211,7 +227,6 @@ func (c *copier) round(pass func(context.Context) error) (time.Duration, error) 
 		err = c.sender.WaitAcked(1)
 	}
 	round := trace.Round{Sent: c.sender.Sent() - before, Took: time.Since(began)}
-	localvm.ExpectPause(round.Took)
 
 	c.account.Sent = c.sender.Sent()
 	c.account.Rounds = append(c.account.Rounds[:min(len(c.account.Rounds), maxRoundsReported-1)], round)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
-	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -25,7 +24,7 @@ func (c *copier) limit(now Progress) {
 
 // supervise runs beside the passes. It applies new shares, measures progress, and
 // gives the move up as soon as it cannot meet its deadline, or its VM has died.
-func (c *copier) supervise(link *stream.Link, vmGone <-chan struct{}) {
+func (c *copier) supervise(vmGone <-chan struct{}) {
 	tick := time.NewTimer(fleet.Forever)
 	defer tick.Stop()
 	var (
@@ -41,7 +40,7 @@ func (c *copier) supervise(link *stream.Link, vmGone <-chan struct{}) {
 		}
 		wasAhead = now.Share.Ahead
 		c.limit(now)
-		link.SetPatient(now.early && (now.Share.Ahead || now.Share.Rate == 0)) // with its turn, a move is in a hurry again
+		c.link.SetPatient(now.early && (now.Share.Ahead || now.Share.Rate == 0)) // with its turn, a move is in a hurry again
 		tick.Reset(time.Until(measuredAt.Add(now.NewsEvery())))
 		select {
 		case <-changed:

@@ -36,6 +36,12 @@ const (
 	// new writes call for another pass, as a share of the last pass.
 	diskWaitPerPass = 1.0 / 4
 
+	// shortPass is a pass so short that the pause may come next: a fifth of the
+	// default max_silence. The two agents are told so at most every expectPauseEvery,
+	// which is well within the time for which that raises their priority.
+	shortPass        = 10 * time.Millisecond
+	expectPauseEvery = 5 * time.Millisecond
+
 	// maxRoundsReported bounds a report: a move that waits out a burst of writes
 	// can make thousands of tiny passes.
 	maxRoundsReported = 100

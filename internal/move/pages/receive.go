@@ -16,9 +16,6 @@ import (
 
 // A Receiver fills the memory of a staged copy, which must start as all holes.
 type Receiver struct {
-	// Passed, if set before any channel is served, is told how long each pass took.
-	Passed func(took time.Duration)
-
 	memory *stagedMemory
 
 	unmapping sync.Mutex
@@ -115,7 +112,7 @@ func (r *Receiver) serve(conn Conn, channel int) error {
 	}
 	defer r.unmapLater(view)
 	b := batch{buf: make([]byte, maxBatch*page)}
-	for began := time.Now(); ; {
+	for {
 		if err := b.read(conn, view); err != nil {
 			return &PeerError{err}
 		}
@@ -140,10 +137,6 @@ func (r *Receiver) serve(conn Conn, channel int) error {
 		}
 		if err := sendAck(conn); err != nil {
 			return &PeerError{err}
-		}
-		if channel == 0 && r.Passed != nil {
-			r.Passed(time.Since(began))
-			began = time.Now()
 		}
 	}
 }

@@ -27,6 +27,9 @@ type Message struct {
 	// Patient, unless nil, tells the other host what SetPatient was told.
 	Patient *bool `json:"patient,omitzero"`
 
+	// PauseIsNear means that the source's last pass was so short that its pause may come next.
+	PauseIsNear bool `json:"pause_is_near,omitzero"`
+
 	// With Paused:
 	Passes  int           `json:"passes,omitzero"` // how many the channels have carried
 	Digest  uint64        `json:"digest,omitzero"`
@@ -147,7 +150,7 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 		case m.Patient != nil:
 			l.retime(*m.Patient)
 			continue
-		case !m.Ready && m.Word == "" && m.Reason == "":
+		case !m.Ready && !m.PauseIsNear && m.Word == "" && m.Reason == "":
 			continue
 		}
 		m.Devices = devices

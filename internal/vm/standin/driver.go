@@ -100,7 +100,10 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if err := process.RegisterMemory(ram); err != nil {
 		return nil, err
 	}
-	return &driver{Process: process, conn: conn, stolen: stolen}, nil
+	d := &driver{Process: process, conn: conn, stolen: stolen}
+	// This changes nothing. The first command is slow at both ends, and for a staged
+	// copy it would otherwise be the resume.
+	return d, d.setRunning(false)
 }
 
 // PreparePause has nothing to do: a stand-in has no disk.
