@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,6 +23,24 @@ func TestTransferredIsBeforeLettingGo(t *testing.T) {
 			s.Faults[0].Struck = at(2003)
 			s.abort(3000)
 		}},
+	})
+}
+
+func TestAnEarlierPauseIsJudgedLikeTheLast(t *testing.T) {
+	calledOff := func(s *story) {
+		last := s.Trace
+		s.Trace = nil
+		s.pass(1200, trace.Paused)
+		s.pass(1202, trace.Transferred).Digest = 41
+		s.pass(1500, trace.Checked).Digest = 41
+		s.Trace = slices.Insert(last, 1, s.Trace...)
+		s.runs("r0h0", -500, 1200, 1600, 2000)
+	}
+	judgeStories(t, []storyCase{
+		{"the source's service freezes after it may have let go", "silence excused", func(s *story) { calledOff(s); s.fault(1203, 1595, "freeze r0h0") }},
+		{"or before", "silence broken", func(s *story) { calledOff(s); s.fault(1201, 1595, "freeze r0h0") }},
+		{"or on the phase transferred", "silence broken", func(s *story) { calledOff(s); s.fault(1202, 1595, "freeze r0h0 at transferred") }},
+		{"the destination's service freezes, and never commits", "silence broken", func(s *story) { calledOff(s); s.fault(1203, 1595, "freeze r1h0") }},
 	})
 }
 
