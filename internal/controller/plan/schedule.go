@@ -123,6 +123,7 @@ func queuesOf(flows []*flow) (queues []*sourceQueue) {
 func (s *schedule) decide() {
 	for _, l := range s.links {
 		l.backlog, l.given, l.limit, l.copies = 0, 0, l.rate*overbooking, 0
+		l.promised, l.exact = 0, false
 	}
 	for _, l := range s.limits {
 		l.stopOverbooking() // unlike a real link, a cap does not itself hold back the excess

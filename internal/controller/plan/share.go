@@ -78,8 +78,9 @@ func (s *schedule) shareAmong(flows []*flow) {
 	for _, f := range flows {
 		f.topUp(f.path.free())
 		if f.critical && f.taken > 0 {
-			f.path[sourceUplink].stopOverbooking()
-			f.path[destinationUplink].stopOverbooking()
+			for _, l := range f.path[sourceUplink : destinationUplink+1] {
+				l.limit = l.rate // so that no other flow slows this one
+			}
 		}
 	}
 	// Overbooking comes last. What one link cannot really carry would otherwise
@@ -87,6 +88,7 @@ func (s *schedule) shareAmong(flows []*flow) {
 	for _, f := range flows {
 		f.topUp(f.path.spare())
 	}
+	grantShortFlows(flows)
 
 	// A later job gets what these leave, and may not overbook their links.
 	for _, f := range flows {
@@ -236,4 +238,4 @@ func (p *path) stopOverbooking() {
 	}
 }
 
-func (l *link) stopOverbooking() { l.limit = l.rate }
+func (l *link) stopOverbooking() { l.limit, l.exact = l.rate, true }

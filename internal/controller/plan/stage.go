@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -11,27 +12,37 @@ func (s *schedule) pickStarts() {
 	for _, n := range s.nodes {
 		n.sender = nil
 	}
+	staged := shortStaged{}
 	for _, f := range s.flows {
 		if f.Stage != Queued && f.Stage != Paused && !f.idle() {
 			f.to.addSender(f.from)
 		}
-	}
-	for _, q := range s.queues {
-		for !q.job.Paused && !q.from.Silent {
-			f := s.nextOf(q)
-			if f == nil {
-				break
-			}
-			f.starts = true
-			f.to.book(&f.VM, 1)
-			f.to.addSender(f.from)
+		if f.Stage != Queued && !f.begun() && !f.prepared && !f.Bursting {
+			staged.add(f)
 		}
+	}
+	// The sources take turns, and those with the most left to send go first.
+	queues := filter(s.queues, func(q *sourceQueue) bool { return !q.job.Paused && !q.from.Silent })
+	slices.SortStableFunc(queues, func(a, b *sourceQueue) int {
+		return cmp.Or(cmp.Compare(a.job.Rank, b.job.Rank), cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)))
+	})
+	for len(queues) > 0 {
+		queues = slices.DeleteFunc(queues, func(q *sourceQueue) bool {
+			f := s.nextOf(q, staged)
+			if f != nil {
+				f.starts = true
+				f.to.book(&f.VM, 1)
+				f.to.addSender(f.from)
+				staged.add(f)
+			}
+			return f == nil
+		})
 	}
 }
 
 // nextOf is the flow that the queue should stage now, or nil. That is the first in line,
 // unless a later one has fewer drawbacks.
-func (s *schedule) nextOf(q *sourceQueue) (next *flow) {
+func (s *schedule) nextOf(q *sourceQueue, waiting shortStaged) (next *flow) {
 	var (
 		count     int
 		bursting  int // moves that are staged, but of no use for now
@@ -65,7 +76,7 @@ func (s *schedule) nextOf(q *sourceQueue) (next *flow) {
 		if f.to.hasOtherSender(f.from) {
 			drawbacks++ // it may have to wait for another source
 		}
-		if (next == nil || drawbacks < least) && s.mayStart(f) {
+		if (next == nil || drawbacks < least) && s.mayStart(f) && !waiting.enoughFor(f) {
 			next, least = f, drawbacks
 		}
 	}

@@ -97,6 +97,19 @@ const (
 	maxCopyAge = 24 * time.Hour
 )
 
+// Short moves. See journal/small-vms.md.
+const (
+	// grantAhead is how far ahead a link's shares must reach. It covers the time from the end
+	// of one move until the next is at full speed, and is less than a move is given before it
+	// counts as lagging.
+	grantAhead = 150 * time.Millisecond
+
+	maxShortCopiesPerHost = 2 * maxCopiesPerHost
+
+	// No more short moves of a job are staged than would fill a link for this long.
+	maxShortStagedWork = 3 * stagedWork
+)
+
 // Choosing among destinations that would do equally well. A penalty is in units of the time
 // that the move would take with its path to itself.
 const (
@@ -120,7 +133,7 @@ const (
 // Estimates and advice.
 const (
 	// A move takes about this long besides sending. Only a job's last move adds these to its time.
-	stagingTime = 20 * time.Millisecond // to open the move, and launch an empty copy
+	stagingTime = 50 * time.Millisecond // to open the move, and launch an empty copy
 	settleTime  = 20 * time.Millisecond // from the last page until the ledger has settled the move
 
 	// In the simulator, stages that end within this time of each other end together.
