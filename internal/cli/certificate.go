@@ -88,16 +88,19 @@ Daemons renew their own certificates, four months before they expire.`,
 }
 
 func revokeCommand() *cobra.Command {
-	return asEnrollment(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "revoke ROLE NAME",
 		Short: "Revoke every certificate of a machine or a person",
 		Long: `Every daemon refuses the holder from now on, and closes its connections. A revoked
-host's VMs keep running, but cannot be moved: drain it first if you can.`,
+host's VMs keep running, but cannot be moved. Drain the host first, unless it has been
+broken into.`,
 		Example: "  ferry revoke operator dana\n  ferry revoke host r0h7",
 		Args:    cobra.ExactArgs(2),
-	}, func(ctx context.Context, e enrollment, args []string) error {
+	}
+	force := cmd.Flags().Bool("force", false, "revoke a holder of which the store has no record, such as one that ferry init made")
+	return asEnrollment(cmd, func(ctx context.Context, e enrollment, args []string) error {
 		holder := pki.Peer{Role: pki.Role(args[0]), Name: args[1]}
-		if err := e.client.Revoke(ctx, holder); err != nil {
+		if err := e.client.Revoke(ctx, holder, *force); err != nil {
 			return err
 		}
 		return e.print(map[string]any{"role": holder.Role, "name": holder.Name}, func(w io.Writer) {

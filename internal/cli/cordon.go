@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 func init() { verbs = append(verbs, cordonCommand, uncordonCommand) }
@@ -52,7 +54,19 @@ func (c *console) mark(ctx context.Context, marks *ferryv1.MarkHostsRequest, don
 		if marks.GetDown() {
 			warnOfVMsOnDownHosts(w, marked.Hosts)
 		}
+		if marks.Cordoned != nil && !*marks.Cordoned {
+			describeLargestHost(w, marked.Hosts)
+		}
 	})
+}
+
+// describeLargestHost lets an operator notice a host that has given itself more memory
+// while it was cordoned.
+func describeLargestHost(w io.Writer, hosts []*ferryv1.Host) {
+	if len(hosts) > 0 {
+		largest := slices.MaxFunc(hosts, func(a, b *ferryv1.Host) int { return cmp.Compare(a.Memory, b.Memory) })
+		fmt.Fprintf(w, "  the largest, %s, offers %v for VMs\n", largest.Name, fleet.Bytes(largest.Memory))
+	}
 }
 
 // warnOfVMsOnDownHosts speaks up because Ferry calls a host that is declared down safe

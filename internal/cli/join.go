@@ -72,6 +72,6 @@ func showJoin(w io.Writer, join install.Join) {
 	}
 	fmt.Fprintf(w, "%s as %s %s; its settings are in %s\n  next: %s\n", joined, join.Role, join.Name, join.ConfigFile(), next)
 	if join.OldAddr.IsValid() && join.Role == pki.Host {
-		fmt.Fprintf(w, "  WARNING: the routes to this host's VMs still lead to %s. After the restart, run `ferry audit` to renew them.\n", join.OldAddr)
+		fmt.Fprintf(w, "  WARNING: the routes to this host's VMs still lead to %s. Run `ferry cordon` on this host before the restart, since only a cordoned host may change its address. Afterwards run `ferry audit` to renew the routes, and `ferry uncordon`.\n", join.OldAddr)
 	}
 }

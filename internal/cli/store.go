@@ -130,6 +130,9 @@ func storeRestoreCommand() *cobra.Command {
 Each host then corrects the records of the VMs that it runs. No VM is stopped, and none
 runs twice, however old the backup is.
 
+WARNING: If the other members start first, they carry on from their own disks, and the
+backup is discarded.
+
 WARNING: Cordons, revocations and deletions made after the backup are forgotten.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, s storeConsole, args []string) error {
@@ -137,7 +140,7 @@ WARNING: Cordons, revocations and deletions made after the backup are forgotten.
 		if err != nil {
 			return badInput(err)
 		}
-		records, err := ledger.ParseBackup(file)
+		records, err := ledger.ParseBackup(file, s.id)
 		if err != nil {
 			return badInput(fmt.Errorf("read %s: %w", args[0], err))
 		}
@@ -146,6 +149,7 @@ WARNING: Cordons, revocations and deletions made after the backup are forgotten.
 		}
 		return s.print(map[string]any{"records": len(records)}, func(w io.Writer) {
 			fmt.Fprintf(w, "restored %d records; start this member, and then the others\n", len(records))
+			fmt.Fprintln(w, "  WARNING: if the others start first, they carry on from their own disks, and the backup is discarded")
 		})
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -120,4 +121,53 @@ func TestMistakesExitWithTwoAndSayWhatToDo(t *testing.T) {
 	expect(t, 2, "vm lst", "did you mean list?")
 	expect(t, 2, "vm list --config /nonexistent", "ferry join")
 	expect(t, 2, "join nonsense", "ferry token")
+}
+
+func TestRevokingAMistypedNameFails(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for _, mistake := range []string{"host r0ho", "host r0", "operator r0h0"} {
+		r.expect(2, "revoke "+mistake, "nothing was revoked", "--force")
+	}
+	r.expect(0, "revoke host r0h0", "revoked: host r0h0")
+	r.expect(0, "revoke reflector made-by-init --force", "revoked: reflector made-by-init")
+}
+
+func TestAHostThatRunsVMsDoesNotStayDeclaredDown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.setDead("r0h0", true)
+	r.expect(0, "host down r0h0")
+	r.expect(0, "host check r0h0", "r0h0 is safe to power off", "WARNING: the ledger still has VMs on r0h0")
+
+	r.setDead("r0h0", false)
+	for giveUp := time.Now().Add(time.Minute); must.Get(r.ledger.Host(t.Context(), "r0h0")).Down; time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatal("r0h0 runs db, and is still declared down")
+		}
+	}
+	r.setDead("r0h0", true)
+	r.expect(3, "host check r0h0 --wait 0", "NOT safe")
+}
+
+func TestAStrayCopyCanBeDiscardedAndTheVMItselfCannot(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.setDead("r0h0", true)
+	r.expect(0, "host down r0h0")
+	r.expect(0, "vm delete db")
+	r.expect(0, "vm create db --at r1h0")
+	r.setDead("r0h0", false)
+	r.expect(3, "host check r0 --wait 0", "ferry vm discard db r0h0")
+
+	r.expect(3, "vm discard db r1h0", "no stray")
+	r.expect(2, "vm discard bd r0h0", "no copy")
+	r.setDead("r1h0", true)
+	r.expect(3, "vm discard db r0h0", "may be the only one")
+	r.setDead("r1h0", false)
+	r.expect(0, "vm discard db r0h0", "discarded")
+	r.expect(0, "host check r0", "r0 is safe to power off")
+	r.expect(0, "vm list db", "running")
 }

@@ -24,7 +24,7 @@ func init() { verbs = append(verbs, vmCommand) }
 
 func vmCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "vm", Short: "Create, list and delete VMs, and set their migration policies"}
-	cmd.AddCommand(vmCreateCommand(), vmListCommand(), vmPolicyCommand(), vmDeleteCommand())
+	cmd.AddCommand(vmCreateCommand(), vmListCommand(), vmPolicyCommand(), vmDeleteCommand(), vmDiscardCommand())
 	return cmd
 }
 
@@ -253,4 +253,25 @@ type listedVM struct {
 func vmJSON(vm *ferryv1.VM) listedVM {
 	s := vm.Spec
 	return listedVM{s.Name, vm.Host, s.Tenant, s.Vni, s.Ip, s.Mac, vm.Sequence, vm.State, s.Group, s.Memory, apiJSON{s.Policy}}
+}
+
+func vmDiscardCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "discard VM HOST",
+		Short: "Stop a stray copy of a VM, on a host to which the ledger does not give it",
+		Long: `A stray copy is left running if you delete a VM while its host is declared down but is in
+fact running. ferry audit and ferry host check report such copies.
+
+Discard stops the copy at once, as a power cut would. It refuses to stop the VM itself, or
+a copy that may be the VM's only one.`,
+		Args: cobra.ExactArgs(2),
+	}
+	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
+		if _, err := c.DiscardCopy(ctx, &ferryv1.DiscardCopyRequest{Vm: args[0], Host: args[1]}); err != nil {
+			return err
+		}
+		return c.print(map[string]string{"discarded": args[0], "host": args[1]}, func(w io.Writer) {
+			fmt.Fprintf(w, "discarded: the stray copy of %s on %s\n", args[0], args[1])
+		})
+	})
 }

@@ -64,7 +64,7 @@ func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, age
 // Agents reaches each host's agent at its port, and checks that it is that host.
 func Agents(id *pki.Identity) inventory.Dial {
 	return func(h fleet.Host) agentv1.AgentServiceClient {
-		return agentv1.NewAgentServiceClient(daemon.Client(id, pki.Host, h.Name), daemon.URL(h.Addr, fleet.AgentPort))
+		return agentv1.NewGuardedClient(daemon.Client(id, pki.Host, h.Name), daemon.URL(h.Addr, fleet.AgentPort))
 	}
 }
 
@@ -83,6 +83,7 @@ func (c *Controller) lead(ctx context.Context) {
 	defer background.Wait()
 	defer resign()
 	background.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
+	background.Go(func() { c.retractFalseDowns(ctx) })
 
 	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority)
 	if err != nil {

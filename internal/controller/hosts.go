@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"log/slog"
 	"net/netip"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // ListHosts lists hosts by rack and name.
@@ -86,10 +88,23 @@ func (c *Controller) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsReques
 	if err := c.fleet.Sync(ctx); err != nil {
 		return nil, err
 	}
-	// A host that is back from its maintenance should count as soon as it answers.
-	c.fleet.Ask(ctx, hostNames(slices.DeleteFunc(hosts, func(h inventory.Host) bool { return !h.Report.Silent() || req.GetDown() }))...)
+	// A host that is back from its maintenance should count as soon as it answers, and
+	// one that is declared down should stop counting as soon as it does not.
+	c.fleet.Ask(ctx, hostNames(slices.DeleteFunc(hosts, func(h inventory.Host) bool { return h.Report.Silent() == req.GetDown() }))...)
 	hosts, err = c.hostsOf(req.Targets...)
 	return &ferryv1.MarkHostsResponse{Hosts: describeHosts(hosts)}, err
+}
+
+// retractFalseDowns takes back the word of an operator who has declared a host down,
+// if its agent has since answered that it holds VMs. Left standing, that word would make
+// the host safe to power off the next time that its agent stopped. It returns when ctx ends.
+func (c *Controller) retractFalseDowns(ctx context.Context) {
+	for wait.For(ctx, retractDownInterval) {
+		if names := c.fleet.DownButRunningVMs(); len(names) > 0 {
+			err := c.ledger.UpdateHosts(ctx, names, func(h *fleet.Host) { h.Down = false })
+			slog.Warn("hosts that were declared down are running VMs, and count as up again", "hosts", names, "error", err)
+		}
+	}
 }
 
 // hostsOf returns the hosts of the places, each once. The empty place is the

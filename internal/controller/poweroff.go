@@ -50,9 +50,20 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 		asked, laggards := c.confirmed.laggards(ctx, c.movedRoutes())
 		blockers = append(blockers, routeBlockers(req.Target, asked, laggards)...)
 		if len(blockers) == 0 || time.Now().After(until) || ctx.Err() != nil {
-			return &ferryv1.CheckPowerOffResponse{Safe: len(blockers) == 0, Blockers: blockers}, ctx.Err()
+			return &ferryv1.CheckPowerOffResponse{Safe: len(blockers) == 0, Blockers: blockers, Warnings: c.vmsOnDownHosts(req.Target)}, ctx.Err()
 		}
 	}
+}
+
+// vmsOnDownHosts warns of each host in a place that has VMs in the ledger, and is
+// taken to be powered off only because an operator said so.
+func (c *Controller) vmsOnDownHosts(place string) (warnings []string) {
+	for _, h := range c.fleet.Hosts(place) {
+		if h.Down && h.Report.Silent() && h.Used > 0 {
+			warnings = append(warnings, fmt.Sprintf("the ledger still has VMs on %s, which is declared down; if only its agent has stopped, they are running: ferry host up %[1]s", h.Name))
+		}
+	}
+	return warnings
 }
 
 // routeBlockers names the endpoints that lag, out of so many that were asked. If all of
@@ -135,6 +146,8 @@ func copyBlocker(target, host string, held *agentv1.Copy, vm fleet.VM, incarnati
 		return nil
 	case gate == fleet.Released:
 		return blocker("the move of %s from %s is not yet recorded in the store", "wait a few seconds, and check again")
+	case isStray(host, held, vm):
+		return blocker("a copy of %s runs on %s, but the ledger does not give the VM to that host", "run ferry audit; "+strayCure(held.Vm, host))
 	case gate == fleet.Staged:
 		return blocker("%s is being copied to %s, for a move or for a prepared drain", "ferry drain "+target)
 	}
@@ -173,7 +186,7 @@ type confirmations struct {
 func (c *confirmations) laggards(ctx context.Context, routes []location.Route) (asked int, names []string) {
 	var endpoints []fleet.Host
 	for _, h := range c.inventory.Hosts("") {
-		if !h.Down {
+		if !h.Down || h.Report.Answered() {
 			endpoints = append(endpoints, h.Host)
 		}
 	}

@@ -106,17 +106,17 @@ func (c *Controller) auditCopy(ctx context.Context, vm, hostName string) (*ferry
 			return wrong, nil
 		}
 	}
-	wrong.Remedy, wrong.Repaired = outcomeOf(c.takeFromRevokedHost(ctx, before, host))
+	wrong.Remedy, wrong.Repaired = outcomeOf(c.takeFromRevokedHost(ctx, vm, before, host))
 	return wrong, nil
 }
 
 // takeFromRevokedHost gives a record to the host that says that it runs the VM.
 // That host's word is enough only once an operator has shut the record's owner
 // out, or else any host could get any VM by lying to an audit.
-func (c *Controller) takeFromRevokedHost(ctx context.Context, entry ledger.Entry, to inventory.Host) (done string, err error) {
+func (c *Controller) takeFromRevokedHost(ctx context.Context, name string, entry ledger.Entry, to inventory.Host) (done string, err error) {
 	vm := entry.VM
 	if !entry.Exists {
-		return "", fmt.Errorf("if the VM was deleted while %s was away, drain and reboot that host; if the store has lost the record, restore a backup", to.Name)
+		return "", fmt.Errorf("%s; if the store has lost the record, restore a backup", strayCure(name, to.Name))
 	}
 	revoked, err := c.ledger.Revocations(ctx)
 	if err != nil {
@@ -126,7 +126,7 @@ func (c *Controller) takeFromRevokedHost(ctx context.Context, entry ledger.Entry
 	owner, registered := c.fleet.Host(vm.Host)
 	wasRevoked := revoked.Generation(pki.Peer{Role: pki.Host, Name: vm.Host}) > 0
 	if !wasRevoked || registered && !(owner.Down && owner.Report.Silent()) {
-		return "", fmt.Errorf("one of %s and %s is wrong or has been broken into; see \"A host has been broken into\" in the runbook", to.Name, vm.Host)
+		return "", fmt.Errorf("%s; otherwise one of %s and %s is wrong or has been broken into: see \"A host has been broken into\" in the runbook", strayCure(name, to.Name), to.Name, vm.Host)
 	}
 	if err := c.authority.VerifyPermit(vm); err != nil {
 		return "", fmt.Errorf("%w, so %s may have changed it; delete the VM and create it again", err, vm.Host)

@@ -31,4 +31,8 @@ const (
 	// announcePolicyTimeout is how long `ferry vm policy` waits for hosts to read the
 	// change. Each needs one call to the store.
 	announcePolicyTimeout = 2 * time.Second
+
+	// retractDownInterval is how often the hosts that are declared down are compared with
+	// what their agents last said. It is as often as any agent is asked.
+	retractDownInterval = time.Second
 )

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/pki"
 )
 
 // A backup is a ReadResponse with every record, in gzip, whose checksum covers it.
@@ -30,16 +31,21 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) (int, error) {
 		return 0, err
 	}
 	zip := gzip.NewWriter(w)
-	zip.Name = backupName
+	zip.Name, zip.Comment = backupName, clusterOf(c.id)
 	_, err = zip.Write(body)
 	return len(all.Records), errors.Join(err, zip.Close())
 }
 
-// ParseBackup reads what Backup wrote.
-func ParseBackup(file []byte) ([]*ledgerv1.Record, error) {
+func clusterOf(id *pki.Identity) string { return fmt.Sprintf("%x", id.Cluster()) }
+
+// ParseBackup reads what Backup wrote in the cluster to which id belongs.
+func ParseBackup(file []byte, id *pki.Identity) ([]*ledgerv1.Record, error) {
 	zip, err := gzip.NewReader(bytes.NewReader(file))
 	if err != nil || zip.Name != backupName {
 		return nil, errors.New("the file is not a backup that `ferry store backup` made")
+	}
+	if zip.Comment != "" && zip.Comment != clusterOf(id) { // older backups do not name their cluster
+		return nil, errors.New("the file is a backup of another cluster, which has another certificate authority; nothing was restored")
 	}
 	var backup ledgerv1.ReadResponse
 	body, err := io.ReadAll(io.LimitReader(zip, maxBackupBytes))

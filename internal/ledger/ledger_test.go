@@ -238,14 +238,15 @@ func TestALeaderThatYieldsIsFencedAtOnce(t *testing.T) {
 }
 
 func FuzzParseBackup(f *testing.F) {
-	client := storetest.Start(f).Client(pki.Operator, "admin")
+	store := storetest.Start(f)
+	client, id := store.Client(pki.Operator, "admin"), store.Identity(pki.Store, "store0")
 	must.Work(client.PutDocument(f.Context(), "job", []byte("drain r0")))
 	var backup bytes.Buffer
 	must.Get(client.Backup(f.Context(), &backup))
 	f.Add(backup.Bytes())
 	f.Add(backup.Bytes()[:backup.Len()-1])
 	f.Fuzz(func(t *testing.T, file []byte) {
-		if _, err := ledger.ParseBackup(file); err == nil && len(file) < backup.Len() && bytes.HasPrefix(backup.Bytes(), file) {
+		if _, err := ledger.ParseBackup(file, id); err == nil && len(file) < backup.Len() && bytes.HasPrefix(backup.Bytes(), file) {
 			t.Error("accepted a truncated backup")
 		}
 	})

@@ -90,6 +90,9 @@ type Fingerprint [sha256.Size]byte
 // Fingerprint is that of the authority's certificate.
 func (a *Authority) Fingerprint() Fingerprint { return sha256.Sum256(a.cert.Raw) }
 
+// Cluster is the fingerprint of the authority that issued the identity.
+func (id *Identity) Cluster() Fingerprint { return sha256.Sum256(id.authority.Raw) }
+
 // ReadFingerprint is that of the authority which the identity in dir trusts.
 func ReadFingerprint(dir string) (Fingerprint, error) {
 	path := filepath.Join(dir, AuthorityFile)

@@ -37,7 +37,12 @@ func TestRestoredBackupOutranksNewerDisks(t *testing.T) {
 
 	config := daemon.Config{Addr: c.addrs[2], Store: c.addrs, Data: c.path("data", 2), Certs: c.path("certs", 2)}
 	restore := func() error {
-		return store.Restore(t.Context(), must.Get(pki.Load(config.Certs)), config, must.Get(ledger.ParseBackup(backup.Bytes())))
+		id := must.Get(pki.Load(config.Certs))
+		return store.Restore(t.Context(), id, config, must.Get(ledger.ParseBackup(backup.Bytes(), id)))
+	}
+	stranger := must.Get(must.Get(pki.NewAuthority()).Identity(pki.Store, "store0"))
+	if _, err := ledger.ParseBackup(backup.Bytes(), stranger); err == nil {
+		t.Error("another cluster accepted the backup")
 	}
 	c.kill(2)
 	if restore() == nil {

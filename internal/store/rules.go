@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"unicode"
 
 	"connectrpc.com/connect"
 
@@ -155,7 +156,7 @@ func checkHost(name string, host versions[fleet.Host]) error {
 	if host.old != nil {
 		old = *host.old
 	}
-	reshaped := next.Memory > old.Memory || next.Rack != old.Rack || next.Uplink != old.Uplink
+	reshaped := next.Memory > old.Memory || next.Rack != old.Rack || next.Uplink != old.Uplink || next.Addr != old.Addr
 	switch {
 	case next.Name != name:
 		return errors.New("the record is another host's")
@@ -167,8 +168,10 @@ func checkHost(name string, host versions[fleet.Host]) error {
 		return errors.New("a host's memory and rates cannot be negative, and one that takes VMs needs a link")
 	case len(next.Rack) > maxNameBytes || len(next.Accelerator) > maxNameBytes:
 		return fmt.Errorf("a rack's name has at most %d bytes", maxNameBytes)
+	case strings.ContainsFunc(next.Rack+string(next.Accelerator), func(r rune) bool { return !unicode.IsPrint(r) }):
+		return errors.New("a rack's name cannot hold control characters")
 	case host.old != nil && reshaped && !old.Cordoned:
-		return fmt.Errorf("a host must be cordoned to get more memory, another rack or another uplink; run `ferry cordon %s`, and uncordon it once `ferry host list` shows the change", name)
+		return fmt.Errorf("a host must be cordoned to get more memory, or another rack, uplink or address; run `ferry cordon %s`, and uncordon it once `ferry host list` shows the change", name)
 	}
 	return nil
 }

@@ -40,6 +40,9 @@ const (
 	FerryServiceListVMsProcedure = "/ferry.v1.FerryService/ListVMs"
 	// FerryServiceDeleteVMsProcedure is the fully-qualified name of the FerryService's DeleteVMs RPC.
 	FerryServiceDeleteVMsProcedure = "/ferry.v1.FerryService/DeleteVMs"
+	// FerryServiceDiscardCopyProcedure is the fully-qualified name of the FerryService's DiscardCopy
+	// RPC.
+	FerryServiceDiscardCopyProcedure = "/ferry.v1.FerryService/DiscardCopy"
 	// FerryServiceSetPolicyProcedure is the fully-qualified name of the FerryService's SetPolicy RPC.
 	FerryServiceSetPolicyProcedure = "/ferry.v1.FerryService/SetPolicy"
 	// FerryServiceRecoverVMProcedure is the fully-qualified name of the FerryService's RecoverVM RPC.
@@ -85,6 +88,8 @@ type FerryServiceClient interface {
 	ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error)
 	// DeleteVMs destroys VMs for good. One that is already gone is no error.
 	DeleteVMs(context.Context, *DeleteVMsRequest) (*DeleteVMsResponse, error)
+	// DiscardCopy stops a copy of a VM that runs on a host to which the ledger does not give it.
+	DiscardCopy(context.Context, *DiscardCopyRequest) (*DiscardCopyResponse, error)
 	// SetPolicy changes what later moves may do to VMs.
 	SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error)
 	// RecoverVM resumes an in-doubt VM from its source's copy, or boots an in-doubt
@@ -158,6 +163,12 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+FerryServiceDeleteVMsProcedure,
 			connect.WithSchema(ferryServiceMethods.ByName("DeleteVMs")),
+			connect.WithClientOptions(opts...),
+		),
+		discardCopy: connect.NewClient[DiscardCopyRequest, DiscardCopyResponse](
+			httpClient,
+			baseURL+FerryServiceDiscardCopyProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("DiscardCopy")),
 			connect.WithClientOptions(opts...),
 		),
 		setPolicy: connect.NewClient[SetPolicyRequest, SetPolicyResponse](
@@ -259,6 +270,7 @@ type ferryServiceClient struct {
 	createVMs     *connect.Client[CreateVMsRequest, CreateVMsResponse]
 	listVMs       *connect.Client[ListVMsRequest, ListVMsResponse]
 	deleteVMs     *connect.Client[DeleteVMsRequest, DeleteVMsResponse]
+	discardCopy   *connect.Client[DiscardCopyRequest, DiscardCopyResponse]
 	setPolicy     *connect.Client[SetPolicyRequest, SetPolicyResponse]
 	recoverVM     *connect.Client[RecoverVMRequest, RecoverVMResponse]
 	listHosts     *connect.Client[ListHostsRequest, ListHostsResponse]
@@ -305,6 +317,15 @@ func (c *ferryServiceClient) ListVMs(ctx context.Context, req *ListVMsRequest) (
 // DeleteVMs calls ferry.v1.FerryService.DeleteVMs.
 func (c *ferryServiceClient) DeleteVMs(ctx context.Context, req *DeleteVMsRequest) (*DeleteVMsResponse, error) {
 	response, err := c.deleteVMs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DiscardCopy calls ferry.v1.FerryService.DiscardCopy.
+func (c *ferryServiceClient) DiscardCopy(ctx context.Context, req *DiscardCopyRequest) (*DiscardCopyResponse, error) {
+	response, err := c.discardCopy.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -445,6 +466,8 @@ type FerryServiceHandler interface {
 	ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error)
 	// DeleteVMs destroys VMs for good. One that is already gone is no error.
 	DeleteVMs(context.Context, *DeleteVMsRequest) (*DeleteVMsResponse, error)
+	// DiscardCopy stops a copy of a VM that runs on a host to which the ledger does not give it.
+	DiscardCopy(context.Context, *DiscardCopyRequest) (*DiscardCopyResponse, error)
 	// SetPolicy changes what later moves may do to VMs.
 	SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error)
 	// RecoverVM resumes an in-doubt VM from its source's copy, or boots an in-doubt
@@ -514,6 +537,12 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		FerryServiceDeleteVMsProcedure,
 		svc.DeleteVMs,
 		connect.WithSchema(ferryServiceMethods.ByName("DeleteVMs")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceDiscardCopyHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceDiscardCopyProcedure,
+		svc.DiscardCopy,
+		connect.WithSchema(ferryServiceMethods.ByName("DiscardCopy")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ferryServiceSetPolicyHandler := connect.NewUnaryHandlerSimple(
@@ -616,6 +645,8 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceListVMsHandler.ServeHTTP(w, r)
 		case FerryServiceDeleteVMsProcedure:
 			ferryServiceDeleteVMsHandler.ServeHTTP(w, r)
+		case FerryServiceDiscardCopyProcedure:
+			ferryServiceDiscardCopyHandler.ServeHTTP(w, r)
 		case FerryServiceSetPolicyProcedure:
 			ferryServiceSetPolicyHandler.ServeHTTP(w, r)
 		case FerryServiceRecoverVMProcedure:
@@ -667,6 +698,10 @@ func (UnimplementedFerryServiceHandler) ListVMs(context.Context, *ListVMsRequest
 
 func (UnimplementedFerryServiceHandler) DeleteVMs(context.Context, *DeleteVMsRequest) (*DeleteVMsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.DeleteVMs is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) DiscardCopy(context.Context, *DiscardCopyRequest) (*DiscardCopyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.DiscardCopy is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error) {

@@ -442,6 +442,94 @@ func (*DeleteVMsResponse) Descriptor() ([]byte, []int) {
 	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{8}
 }
 
+type DiscardCopyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardCopyRequest) Reset() {
+	*x = DiscardCopyRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardCopyRequest) ProtoMessage() {}
+
+func (x *DiscardCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardCopyRequest.ProtoReflect.Descriptor instead.
+func (*DiscardCopyRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DiscardCopyRequest) GetVm() string {
+	if x != nil {
+		return x.Vm
+	}
+	return ""
+}
+
+func (x *DiscardCopyRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+type DiscardCopyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardCopyResponse) Reset() {
+	*x = DiscardCopyResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardCopyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardCopyResponse) ProtoMessage() {}
+
+func (x *DiscardCopyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardCopyResponse.ProtoReflect.Descriptor instead.
+func (*DiscardCopyResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{10}
+}
+
 type SetPolicyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// VMs or groups.
@@ -454,7 +542,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +554,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +567,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{9}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetPolicyRequest) GetNames() []string {
@@ -505,7 +593,7 @@ type SetPolicyResponse struct {
 
 func (x *SetPolicyResponse) Reset() {
 	*x = SetPolicyResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +605,7 @@ func (x *SetPolicyResponse) String() string {
 func (*SetPolicyResponse) ProtoMessage() {}
 
 func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +618,7 @@ func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{10}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetPolicyResponse) GetVms() []*VM {
@@ -556,7 +644,7 @@ type RecoverVMRequest struct {
 
 func (x *RecoverVMRequest) Reset() {
 	*x = RecoverVMRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +656,7 @@ func (x *RecoverVMRequest) String() string {
 func (*RecoverVMRequest) ProtoMessage() {}
 
 func (x *RecoverVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +669,7 @@ func (x *RecoverVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVMRequest.ProtoReflect.Descriptor instead.
 func (*RecoverVMRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{11}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoverVMRequest) GetName() string {
@@ -624,7 +712,7 @@ type RecoverVMResponse struct {
 
 func (x *RecoverVMResponse) Reset() {
 	*x = RecoverVMResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +724,7 @@ func (x *RecoverVMResponse) String() string {
 func (*RecoverVMResponse) ProtoMessage() {}
 
 func (x *RecoverVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +737,7 @@ func (x *RecoverVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVMResponse.ProtoReflect.Descriptor instead.
 func (*RecoverVMResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{12}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecoverVMResponse) GetVm() *VM {
@@ -683,7 +771,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +783,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +796,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{13}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListHostsRequest) GetAt() string {
@@ -727,7 +815,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +827,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +840,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{14}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -774,7 +862,7 @@ type AddHostRequest struct {
 
 func (x *AddHostRequest) Reset() {
 	*x = AddHostRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +874,7 @@ func (x *AddHostRequest) String() string {
 func (*AddHostRequest) ProtoMessage() {}
 
 func (x *AddHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +887,7 @@ func (x *AddHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHostRequest.ProtoReflect.Descriptor instead.
 func (*AddHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{15}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddHostRequest) GetName() string {
@@ -832,7 +920,7 @@ type AddHostResponse struct {
 
 func (x *AddHostResponse) Reset() {
 	*x = AddHostResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +932,7 @@ func (x *AddHostResponse) String() string {
 func (*AddHostResponse) ProtoMessage() {}
 
 func (x *AddHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +945,7 @@ func (x *AddHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHostResponse.ProtoReflect.Descriptor instead.
 func (*AddHostResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{16}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddHostResponse) GetHost() *Host {
@@ -876,7 +964,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +976,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +989,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{17}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveHostRequest) GetName() string {
@@ -919,7 +1007,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1019,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1032,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{18}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{20}
 }
 
 // A mark that is left out stays as it is. To undrain is to clear both.
@@ -960,7 +1048,7 @@ type MarkHostsRequest struct {
 
 func (x *MarkHostsRequest) Reset() {
 	*x = MarkHostsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1060,7 @@ func (x *MarkHostsRequest) String() string {
 func (*MarkHostsRequest) ProtoMessage() {}
 
 func (x *MarkHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1073,7 @@ func (x *MarkHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkHostsRequest.ProtoReflect.Descriptor instead.
 func (*MarkHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{19}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MarkHostsRequest) GetTargets() []string {
@@ -1018,7 +1106,7 @@ type MarkHostsResponse struct {
 
 func (x *MarkHostsResponse) Reset() {
 	*x = MarkHostsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1118,7 @@ func (x *MarkHostsResponse) String() string {
 func (*MarkHostsResponse) ProtoMessage() {}
 
 func (x *MarkHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1131,7 @@ func (x *MarkHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkHostsResponse.ProtoReflect.Descriptor instead.
 func (*MarkHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{20}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MarkHostsResponse) GetHosts() []*Host {
@@ -1065,7 +1153,7 @@ type CheckPowerOffRequest struct {
 
 func (x *CheckPowerOffRequest) Reset() {
 	*x = CheckPowerOffRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1165,7 @@ func (x *CheckPowerOffRequest) String() string {
 func (*CheckPowerOffRequest) ProtoMessage() {}
 
 func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1178,7 @@ func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffRequest.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{21}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckPowerOffRequest) GetTarget() string {
@@ -1111,15 +1199,17 @@ type CheckPowerOffResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// No host there holds a running or unsettled copy, and every endpoint has
 	// confirmed the new routes or is declared down.
-	Safe          bool       `protobuf:"varint,1,opt,name=safe,proto3" json:"safe,omitempty"`
-	Blockers      []*Blocker `protobuf:"bytes,2,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	Safe     bool       `protobuf:"varint,1,opt,name=safe,proto3" json:"safe,omitempty"`
+	Blockers []*Blocker `protobuf:"bytes,2,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	// Where the answer rests on an operator's word: VMs on hosts that are declared down.
+	Warnings      []string `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckPowerOffResponse) Reset() {
 	*x = CheckPowerOffResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1221,7 @@ func (x *CheckPowerOffResponse) String() string {
 func (*CheckPowerOffResponse) ProtoMessage() {}
 
 func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1234,7 @@ func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffResponse.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{22}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckPowerOffResponse) GetSafe() bool {
@@ -1161,6 +1251,13 @@ func (x *CheckPowerOffResponse) GetBlockers() []*Blocker {
 	return nil
 }
 
+func (x *CheckPowerOffResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type ListLaggingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1169,7 +1266,7 @@ type ListLaggingRequest struct {
 
 func (x *ListLaggingRequest) Reset() {
 	*x = ListLaggingRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1278,7 @@ func (x *ListLaggingRequest) String() string {
 func (*ListLaggingRequest) ProtoMessage() {}
 
 func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1291,7 @@ func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingRequest.ProtoReflect.Descriptor instead.
 func (*ListLaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 type ListLaggingResponse struct {
@@ -1208,7 +1305,7 @@ type ListLaggingResponse struct {
 
 func (x *ListLaggingResponse) Reset() {
 	*x = ListLaggingResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1317,7 @@ func (x *ListLaggingResponse) String() string {
 func (*ListLaggingResponse) ProtoMessage() {}
 
 func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1330,7 @@ func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingResponse.ProtoReflect.Descriptor instead.
 func (*ListLaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListLaggingResponse) GetEndpoints() int32 {
@@ -1261,7 +1358,7 @@ type Laggard struct {
 
 func (x *Laggard) Reset() {
 	*x = Laggard{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1370,7 @@ func (x *Laggard) String() string {
 func (*Laggard) ProtoMessage() {}
 
 func (x *Laggard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1383,7 @@ func (x *Laggard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Laggard.ProtoReflect.Descriptor instead.
 func (*Laggard) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Laggard) GetName() string {
@@ -1311,7 +1408,7 @@ type AuditRoutesRequest struct {
 
 func (x *AuditRoutesRequest) Reset() {
 	*x = AuditRoutesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1420,7 @@ func (x *AuditRoutesRequest) String() string {
 func (*AuditRoutesRequest) ProtoMessage() {}
 
 func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1433,7 @@ func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesRequest.ProtoReflect.Descriptor instead.
 func (*AuditRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 type AuditRoutesResponse struct {
@@ -1353,7 +1450,7 @@ type AuditRoutesResponse struct {
 
 func (x *AuditRoutesResponse) Reset() {
 	*x = AuditRoutesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1462,7 @@ func (x *AuditRoutesResponse) String() string {
 func (*AuditRoutesResponse) ProtoMessage() {}
 
 func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1475,7 @@ func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesResponse.ProtoReflect.Descriptor instead.
 func (*AuditRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AuditRoutesResponse) GetEndpoints() int32 {
@@ -1424,7 +1521,7 @@ type WrongRecord struct {
 
 func (x *WrongRecord) Reset() {
 	*x = WrongRecord{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1533,7 @@ func (x *WrongRecord) String() string {
 func (*WrongRecord) ProtoMessage() {}
 
 func (x *WrongRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1546,7 @@ func (x *WrongRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRecord.ProtoReflect.Descriptor instead.
 func (*WrongRecord) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WrongRecord) GetVm() string {
@@ -1498,7 +1595,7 @@ type WrongRoute struct {
 
 func (x *WrongRoute) Reset() {
 	*x = WrongRoute{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1607,7 @@ func (x *WrongRoute) String() string {
 func (*WrongRoute) ProtoMessage() {}
 
 func (x *WrongRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1620,7 @@ func (x *WrongRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRoute.ProtoReflect.Descriptor instead.
 func (*WrongRoute) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WrongRoute) GetSubject() string {
@@ -1580,7 +1677,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1689,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1702,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SubmitJobRequest) GetOrder() *Order {
@@ -1633,7 +1730,7 @@ type SubmitJobResponse struct {
 
 func (x *SubmitJobResponse) Reset() {
 	*x = SubmitJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1742,7 @@ func (x *SubmitJobResponse) String() string {
 func (*SubmitJobResponse) ProtoMessage() {}
 
 func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1755,7 @@ func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobResponse.ProtoReflect.Descriptor instead.
 func (*SubmitJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SubmitJobResponse) GetJob() *Job {
@@ -1677,7 +1774,7 @@ type WatchJobRequest struct {
 
 func (x *WatchJobRequest) Reset() {
 	*x = WatchJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1786,7 @@ func (x *WatchJobRequest) String() string {
 func (*WatchJobRequest) ProtoMessage() {}
 
 func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1799,7 @@ func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchJobRequest) GetId() string {
@@ -1721,7 +1818,7 @@ type WatchJobResponse struct {
 
 func (x *WatchJobResponse) Reset() {
 	*x = WatchJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1830,7 @@ func (x *WatchJobResponse) String() string {
 func (*WatchJobResponse) ProtoMessage() {}
 
 func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1843,7 @@ func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchJobResponse) GetJob() *Job {
@@ -1773,7 +1870,7 @@ type SteerJobRequest struct {
 
 func (x *SteerJobRequest) Reset() {
 	*x = SteerJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1882,7 @@ func (x *SteerJobRequest) String() string {
 func (*SteerJobRequest) ProtoMessage() {}
 
 func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1895,7 @@ func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobRequest.ProtoReflect.Descriptor instead.
 func (*SteerJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SteerJobRequest) GetId() string {
@@ -1839,7 +1936,7 @@ type SteerJobResponse struct {
 
 func (x *SteerJobResponse) Reset() {
 	*x = SteerJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1948,7 @@ func (x *SteerJobResponse) String() string {
 func (*SteerJobResponse) ProtoMessage() {}
 
 func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1961,7 @@ func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobResponse.ProtoReflect.Descriptor instead.
 func (*SteerJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SteerJobResponse) GetJob() *Job {
@@ -1883,7 +1980,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1992,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2005,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -1927,7 +2024,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2036,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2049,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -1974,7 +2071,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2083,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2096,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListJobsRequest) GetVm() string {
@@ -2025,7 +2122,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2134,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2147,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -2084,7 +2181,11 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"(\n" +
 	"\x10DeleteVMsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\x13\n" +
-	"\x11DeleteVMsResponse\"R\n" +
+	"\x11DeleteVMsResponse\"8\n" +
+	"\x12DiscardCopyRequest\x12\x0e\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\"\x15\n" +
+	"\x13DiscardCopyResponse\"R\n" +
 	"\x10SetPolicyRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12(\n" +
 	"\x06policy\x18\x02 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\"3\n" +
@@ -2122,10 +2223,11 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\"]\n" +
 	"\x14CheckPowerOffRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12-\n" +
-	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"Z\n" +
+	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"v\n" +
 	"\x15CheckPowerOffResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12-\n" +
-	"\bblockers\x18\x02 \x03(\v2\x11.ferry.v1.BlockerR\bblockers\"\x14\n" +
+	"\bblockers\x18\x02 \x03(\v2\x11.ferry.v1.BlockerR\bblockers\x12\x1a\n" +
+	"\bwarnings\x18\x03 \x03(\tR\bwarnings\"\x14\n" +
 	"\x12ListLaggingRequest\"`\n" +
 	"\x13ListLaggingResponse\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x01(\x05R\tendpoints\x12+\n" +
@@ -2181,13 +2283,14 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xa1\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xed\n" +
 	"\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\tCreateVMs\x12\x1a.ferry.v1.CreateVMsRequest\x1a\x1b.ferry.v1.CreateVMsResponse\x12C\n" +
 	"\aListVMs\x12\x18.ferry.v1.ListVMsRequest\x1a\x19.ferry.v1.ListVMsResponse\"\x03\x90\x02\x01\x12D\n" +
-	"\tDeleteVMs\x12\x1a.ferry.v1.DeleteVMsRequest\x1a\x1b.ferry.v1.DeleteVMsResponse\x12D\n" +
+	"\tDeleteVMs\x12\x1a.ferry.v1.DeleteVMsRequest\x1a\x1b.ferry.v1.DeleteVMsResponse\x12J\n" +
+	"\vDiscardCopy\x12\x1c.ferry.v1.DiscardCopyRequest\x1a\x1d.ferry.v1.DiscardCopyResponse\x12D\n" +
 	"\tSetPolicy\x12\x1a.ferry.v1.SetPolicyRequest\x1a\x1b.ferry.v1.SetPolicyResponse\x12D\n" +
 	"\tRecoverVM\x12\x1a.ferry.v1.RecoverVMRequest\x1a\x1b.ferry.v1.RecoverVMResponse\x12I\n" +
 	"\tListHosts\x12\x1a.ferry.v1.ListHostsRequest\x1a\x1b.ferry.v1.ListHostsResponse\"\x03\x90\x02\x01\x12>\n" +
@@ -2216,7 +2319,7 @@ func file_api_ferry_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_service_proto_rawDescData
 }
 
-var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),      // 0: ferry.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),     // 1: ferry.v1.GetLeaderResponse
@@ -2227,107 +2330,111 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*ListVMsResponse)(nil),       // 6: ferry.v1.ListVMsResponse
 	(*DeleteVMsRequest)(nil),      // 7: ferry.v1.DeleteVMsRequest
 	(*DeleteVMsResponse)(nil),     // 8: ferry.v1.DeleteVMsResponse
-	(*SetPolicyRequest)(nil),      // 9: ferry.v1.SetPolicyRequest
-	(*SetPolicyResponse)(nil),     // 10: ferry.v1.SetPolicyResponse
-	(*RecoverVMRequest)(nil),      // 11: ferry.v1.RecoverVMRequest
-	(*RecoverVMResponse)(nil),     // 12: ferry.v1.RecoverVMResponse
-	(*ListHostsRequest)(nil),      // 13: ferry.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),     // 14: ferry.v1.ListHostsResponse
-	(*AddHostRequest)(nil),        // 15: ferry.v1.AddHostRequest
-	(*AddHostResponse)(nil),       // 16: ferry.v1.AddHostResponse
-	(*RemoveHostRequest)(nil),     // 17: ferry.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),    // 18: ferry.v1.RemoveHostResponse
-	(*MarkHostsRequest)(nil),      // 19: ferry.v1.MarkHostsRequest
-	(*MarkHostsResponse)(nil),     // 20: ferry.v1.MarkHostsResponse
-	(*CheckPowerOffRequest)(nil),  // 21: ferry.v1.CheckPowerOffRequest
-	(*CheckPowerOffResponse)(nil), // 22: ferry.v1.CheckPowerOffResponse
-	(*ListLaggingRequest)(nil),    // 23: ferry.v1.ListLaggingRequest
-	(*ListLaggingResponse)(nil),   // 24: ferry.v1.ListLaggingResponse
-	(*Laggard)(nil),               // 25: ferry.v1.Laggard
-	(*AuditRoutesRequest)(nil),    // 26: ferry.v1.AuditRoutesRequest
-	(*AuditRoutesResponse)(nil),   // 27: ferry.v1.AuditRoutesResponse
-	(*WrongRecord)(nil),           // 28: ferry.v1.WrongRecord
-	(*WrongRoute)(nil),            // 29: ferry.v1.WrongRoute
-	(*SubmitJobRequest)(nil),      // 30: ferry.v1.SubmitJobRequest
-	(*SubmitJobResponse)(nil),     // 31: ferry.v1.SubmitJobResponse
-	(*WatchJobRequest)(nil),       // 32: ferry.v1.WatchJobRequest
-	(*WatchJobResponse)(nil),      // 33: ferry.v1.WatchJobResponse
-	(*SteerJobRequest)(nil),       // 34: ferry.v1.SteerJobRequest
-	(*SteerJobResponse)(nil),      // 35: ferry.v1.SteerJobResponse
-	(*GetJobRequest)(nil),         // 36: ferry.v1.GetJobRequest
-	(*GetJobResponse)(nil),        // 37: ferry.v1.GetJobResponse
-	(*ListJobsRequest)(nil),       // 38: ferry.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 39: ferry.v1.ListJobsResponse
-	(*Spec)(nil),                  // 40: ferry.v1.Spec
-	(*VM)(nil),                    // 41: ferry.v1.VM
-	(*Policy)(nil),                // 42: ferry.v1.Policy
-	(*Host)(nil),                  // 43: ferry.v1.Host
-	(*durationpb.Duration)(nil),   // 44: google.protobuf.Duration
-	(*Blocker)(nil),               // 45: ferry.v1.Blocker
-	(*Order)(nil),                 // 46: ferry.v1.Order
-	(*Job)(nil),                   // 47: ferry.v1.Job
+	(*DiscardCopyRequest)(nil),    // 9: ferry.v1.DiscardCopyRequest
+	(*DiscardCopyResponse)(nil),   // 10: ferry.v1.DiscardCopyResponse
+	(*SetPolicyRequest)(nil),      // 11: ferry.v1.SetPolicyRequest
+	(*SetPolicyResponse)(nil),     // 12: ferry.v1.SetPolicyResponse
+	(*RecoverVMRequest)(nil),      // 13: ferry.v1.RecoverVMRequest
+	(*RecoverVMResponse)(nil),     // 14: ferry.v1.RecoverVMResponse
+	(*ListHostsRequest)(nil),      // 15: ferry.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),     // 16: ferry.v1.ListHostsResponse
+	(*AddHostRequest)(nil),        // 17: ferry.v1.AddHostRequest
+	(*AddHostResponse)(nil),       // 18: ferry.v1.AddHostResponse
+	(*RemoveHostRequest)(nil),     // 19: ferry.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),    // 20: ferry.v1.RemoveHostResponse
+	(*MarkHostsRequest)(nil),      // 21: ferry.v1.MarkHostsRequest
+	(*MarkHostsResponse)(nil),     // 22: ferry.v1.MarkHostsResponse
+	(*CheckPowerOffRequest)(nil),  // 23: ferry.v1.CheckPowerOffRequest
+	(*CheckPowerOffResponse)(nil), // 24: ferry.v1.CheckPowerOffResponse
+	(*ListLaggingRequest)(nil),    // 25: ferry.v1.ListLaggingRequest
+	(*ListLaggingResponse)(nil),   // 26: ferry.v1.ListLaggingResponse
+	(*Laggard)(nil),               // 27: ferry.v1.Laggard
+	(*AuditRoutesRequest)(nil),    // 28: ferry.v1.AuditRoutesRequest
+	(*AuditRoutesResponse)(nil),   // 29: ferry.v1.AuditRoutesResponse
+	(*WrongRecord)(nil),           // 30: ferry.v1.WrongRecord
+	(*WrongRoute)(nil),            // 31: ferry.v1.WrongRoute
+	(*SubmitJobRequest)(nil),      // 32: ferry.v1.SubmitJobRequest
+	(*SubmitJobResponse)(nil),     // 33: ferry.v1.SubmitJobResponse
+	(*WatchJobRequest)(nil),       // 34: ferry.v1.WatchJobRequest
+	(*WatchJobResponse)(nil),      // 35: ferry.v1.WatchJobResponse
+	(*SteerJobRequest)(nil),       // 36: ferry.v1.SteerJobRequest
+	(*SteerJobResponse)(nil),      // 37: ferry.v1.SteerJobResponse
+	(*GetJobRequest)(nil),         // 38: ferry.v1.GetJobRequest
+	(*GetJobResponse)(nil),        // 39: ferry.v1.GetJobResponse
+	(*ListJobsRequest)(nil),       // 40: ferry.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 41: ferry.v1.ListJobsResponse
+	(*Spec)(nil),                  // 42: ferry.v1.Spec
+	(*VM)(nil),                    // 43: ferry.v1.VM
+	(*Policy)(nil),                // 44: ferry.v1.Policy
+	(*Host)(nil),                  // 45: ferry.v1.Host
+	(*durationpb.Duration)(nil),   // 46: google.protobuf.Duration
+	(*Blocker)(nil),               // 47: ferry.v1.Blocker
+	(*Order)(nil),                 // 48: ferry.v1.Order
+	(*Job)(nil),                   // 49: ferry.v1.Job
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	3,  // 0: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
-	40, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
-	41, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
-	41, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
-	42, // 4: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
-	41, // 5: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
-	41, // 6: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
-	43, // 7: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
-	43, // 8: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
-	43, // 9: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
-	44, // 10: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
-	45, // 11: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
-	25, // 12: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
-	29, // 13: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
-	28, // 14: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
-	46, // 15: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	44, // 16: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
-	47, // 17: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	47, // 18: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	47, // 19: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	47, // 20: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	47, // 21: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	42, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
+	43, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
+	43, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
+	44, // 4: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
+	43, // 5: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
+	43, // 6: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
+	45, // 7: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
+	45, // 8: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
+	45, // 9: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
+	46, // 10: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
+	47, // 11: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
+	27, // 12: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
+	31, // 13: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
+	30, // 14: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
+	48, // 15: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	46, // 16: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
+	49, // 17: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	49, // 18: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	49, // 19: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	49, // 20: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	49, // 21: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
 	0,  // 22: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
 	2,  // 23: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
 	5,  // 24: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
 	7,  // 25: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	9,  // 26: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	11, // 27: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	13, // 28: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	15, // 29: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	17, // 30: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	19, // 31: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	21, // 32: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	23, // 33: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	26, // 34: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	30, // 35: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	32, // 36: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	34, // 37: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	36, // 38: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	38, // 39: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 40: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	4,  // 41: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	6,  // 42: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	8,  // 43: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	10, // 44: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	12, // 45: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	14, // 46: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	16, // 47: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	18, // 48: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	20, // 49: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	22, // 50: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	24, // 51: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	27, // 52: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	31, // 53: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	33, // 54: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	35, // 55: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	37, // 56: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	39, // 57: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	40, // [40:58] is the sub-list for method output_type
-	22, // [22:40] is the sub-list for method input_type
+	9,  // 26: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
+	11, // 27: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	13, // 28: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	15, // 29: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	17, // 30: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	19, // 31: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	21, // 32: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	23, // 33: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	25, // 34: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	28, // 35: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	32, // 36: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	34, // 37: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	36, // 38: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	38, // 39: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	40, // 40: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	1,  // 41: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	4,  // 42: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	6,  // 43: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	8,  // 44: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	10, // 45: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	12, // 46: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	14, // 47: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	16, // 48: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	18, // 49: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	20, // 50: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	22, // 51: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	24, // 52: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	26, // 53: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	29, // 54: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	33, // 55: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	35, // 56: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	37, // 57: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	39, // 58: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	41, // 59: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	41, // [41:60] is the sub-list for method output_type
+	22, // [22:41] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -2340,15 +2447,15 @@ func file_api_ferry_v1_service_proto_init() {
 	}
 	file_api_ferry_v1_fleet_proto_init()
 	file_api_ferry_v1_job_proto_init()
-	file_api_ferry_v1_service_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_ferry_v1_service_proto_msgTypes[34].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_service_proto_rawDesc), len(file_api_ferry_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

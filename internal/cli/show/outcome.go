@@ -272,6 +272,9 @@ func planLine(job *ferryv1.Job) string {
 func PowerOff(w io.Writer, target string, check *ferryv1.CheckPowerOffResponse) {
 	if check.Safe {
 		fmt.Fprintf(w, "%s is safe to power off\n", target)
+		for _, warning := range check.Warnings {
+			fmt.Fprintf(w, "  WARNING: %s\n", warning)
+		}
 		return
 	}
 	fmt.Fprintf(w, "%s is NOT safe to power off\n", target)

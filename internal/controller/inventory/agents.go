@@ -30,6 +30,9 @@ type Report struct {
 // Silent reports whether the agent failed to answer.
 func (r Report) Silent() bool { return r.Err != nil }
 
+// Answered reports whether the agent has been asked, and answered the last time.
+func (r Report) Answered() bool { return !r.Asked.IsZero() && !r.Silent() }
+
 // CopyOf is the host's copy of a VM, or nil.
 func (r Report) CopyOf(vm string) *agentv1.Copy {
 	if i := slices.IndexFunc(r.Copies, func(c *agentv1.Copy) bool { return c.Vm == vm }); i >= 0 {
@@ -150,6 +153,19 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	}
 }
 
+// DownButRunningVMs names the hosts that have said, since they were declared down,
+// that they hold copies of VMs.
+func (inv *Inventory) DownButRunningVMs() (names []string) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	for name, h := range inv.hosts {
+		if h.Down && h.report.Answered() && h.report.Asked.After(h.downSince) && len(h.report.Copies) > 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // disconnected lists the External VMs that the host's agent should have and has not.
 func (inv *Inventory) disconnected(name string) (vms []fleet.VM) {
 	inv.mu.RLock()
@@ -169,10 +185,9 @@ func (inv *Inventory) disconnected(name string) (vms []fleet.VM) {
 
 // unsure reports whether the host may run VMs that the ledger does not show.
 func (inv *Inventory) unsure(h *host) bool {
-	answered := !h.report.Asked.IsZero() && !h.report.Silent()
 	// A controller that started after the restore can tell it only by the records.
 	restored := h.outlived || len(inv.stale) > 0
-	return !h.Down && (h.forgotten || (answered || restored) && h.report.Incarnation != inv.incarnation)
+	return !h.Down && (h.forgotten || (h.report.Answered() || restored) && h.report.Incarnation != inv.incarnation)
 }
 
 // mayBeElsewhere reports whether the VM's record is from before a restore, and a

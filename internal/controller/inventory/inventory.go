@@ -58,6 +58,8 @@ type host struct {
 	// wasCordoned means that the store has lost the host's cordon.
 	wasCordoned bool
 
+	downSince time.Time // when the inventory heard that it is declared down
+
 	agent  agentv1.AgentServiceClient
 	report Report
 	asking bool
@@ -96,6 +98,9 @@ func (inv *Inventory) apply(u ledger.Update) {
 		h := inv.host(record.Name)
 		if h.Addr != record.Addr {
 			h.agent = nil
+		}
+		if record.Down && !h.Down {
+			h.downSince = time.Now()
 		}
 		h.Host, h.forgotten, h.wasCordoned = record, false, h.wasCordoned && !record.Cordoned
 	}

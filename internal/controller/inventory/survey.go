@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -45,14 +46,14 @@ func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Block
 			if h.holdsVMs() {
 				blockers = append(blockers, withoutRack(h.Name, place))
 			}
-		case hops[h.Addr.String()] && h.Report.Incarnation != inv.Incarnation():
+		case hops[h.Addr.String()] != "" && h.Report.Incarnation != inv.Incarnation():
 			blockers = append(blockers, Unheard(h.Name))
 		}
 	}
 	for _, addr := range slices.Sorted(maps.Keys(unregistered)) {
 		blockers = append(blockers, &ferryv1.Blocker{
 			Kind: ferryv1.BlockedByStranger, Subject: addr,
-			Reason: fmt.Sprintf("the store has forgotten the host at %s, which had VMs and may be in %s", addr, place),
+			Reason: fmt.Sprintf("the store has forgotten the host at %s, which had VMs according to %s and may be in %s", addr, unregistered[addr], place),
 			Cure:   fmt.Sprintf("start its agent; or if it is gone for good, ferry host add NAME --addr %s, and ferry host down NAME", addr),
 		})
 	}
@@ -90,8 +91,8 @@ func hostsToSample(hosts []Host, place string) (picked []Host) {
 	return picked
 }
 
-// nextHops gathers the addresses that the hosts' routes lead to.
-func (inv *Inventory) nextHops(ctx context.Context, hosts []Host) (hops map[string]bool, unheard []*ferryv1.Blocker) {
+// nextHops gathers the addresses that the hosts' routes lead to, each with a host that said so.
+func (inv *Inventory) nextHops(ctx context.Context, hosts []Host) (hops map[string]string, unheard []*ferryv1.Blocker) {
 	ctx, cancel := context.WithTimeout(ctx, nextHopsTimeout)
 	defer cancel()
 	answers := make([]*connect.Response[agentv1.NextHopsResponse], len(hosts))
@@ -103,14 +104,16 @@ func (inv *Inventory) nextHops(ctx context.Context, hosts []Host) (hops map[stri
 	}
 	asks.Wait()
 
-	hops = map[string]bool{}
+	hops = map[string]string{}
 	for i, answer := range answers {
 		if answer == nil {
 			unheard = append(unheard, Unheard(hosts[i].Name))
 			continue
 		}
-		for _, addr := range answer.Msg.Addrs {
-			hops[addr] = true
+		for _, text := range answer.Msg.Addrs {
+			if addr, err := netip.ParseAddr(text); err == nil && addr.Is4() {
+				hops[addr.String()] = hosts[i].Name
+			}
 		}
 	}
 	return hops, unheard

@@ -39,7 +39,8 @@ func Claim(r Record, spec fleet.Spec, label Label, host string) (fleet.VM, error
 		return vm, errors.New("the store has lost its record, and the VM is older than permits; restore a backup of the store")
 	case vm.NIC != spec.NIC:
 		return vm, fmt.Errorf("the ledger has another VM of that name, on %s", vm.Host)
-	case r.mayBeReclaimedBy(host):
+	case r.mayBeReclaimedBy(host) && (vm.Host == host || label.Move.ID == vm.Move.ID):
+		// A destination claims only for the copy that the move brought, not for a stray one.
 		return reclaimed(vm, host, r.Incarnation, max(vm.Sequence, label.Sequence)), nil
 	case vm.Host == host && vm.Move.UnderWay():
 		return aborted(vm), nil

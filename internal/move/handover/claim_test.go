@@ -7,6 +7,16 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
+func TestAStrayCopyOnADestinationCannotClaimTheRecord(t *testing.T) {
+	spec := fleet.Spec{Name: "db-0", NIC: fleet.NIC{VNI: 1}}
+	permit := fleet.Permit{Serial: 9, Sequence: 5, Host: "A", MoveID: "m", To: "B"}
+	claimedBySource := reclaimed(rebuilt(spec, permit), "A", "y", 5)
+	stray := Label{Sequence: 1, Incarnation: "x", Permit: fleet.Permit{Serial: 1, Sequence: 1, Host: "B"}}
+	if vm, err := Claim(Record{claimedBySource, true, "y"}, spec, stray, "B"); err == nil {
+		t.Errorf("a copy that was deleted before the VM was created again claimed %s@%d", vm.Host, vm.Sequence)
+	}
+}
+
 func TestClaim(t *testing.T) {
 	mine := fleet.Spec{Name: "db-0", NIC: fleet.NIC{VNI: 1}}
 	permit := fleet.Permit{Serial: 1, Sequence: 5, Host: "A", MoveID: "m", To: "B"}

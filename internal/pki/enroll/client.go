@@ -57,9 +57,9 @@ func (c Client) Invite(ctx context.Context, holder pki.Peer, lifetime time.Durat
 	return token, err
 }
 
-// Revoke ends all of a holder's certificates.
-func (c Client) Revoke(ctx context.Context, holder pki.Peer) error {
-	_, err := ask(ctx, c, enrollv1.EnrollClient.Revoke, &enrollv1.RevokeRequest{Role: string(holder.Role), Name: holder.Name})
+// Revoke ends all of a holder's certificates. Without force, the ledger must know the holder.
+func (c Client) Revoke(ctx context.Context, holder pki.Peer, force bool) error {
+	_, err := ask(ctx, c, enrollv1.EnrollClient.Revoke, &enrollv1.RevokeRequest{Role: string(holder.Role), Name: holder.Name, Force: force})
 	return err
 }
 

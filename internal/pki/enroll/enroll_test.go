@@ -98,7 +98,7 @@ func TestOnlyAnOperatorInvitesAndRevokes(t *testing.T) {
 	}
 	for name, caller := range callers {
 		_, invited := caller.Invite(t.Context(), pki.Peer{Role: pki.Operator, Name: "eve"}, time.Hour)
-		revoked := caller.Revoke(t.Context(), pki.Peer{Role: pki.Operator, Name: "admin"})
+		revoked := caller.Revoke(t.Context(), pki.Peer{Role: pki.Operator, Name: "admin"}, true)
 		if connect.CodeOf(invited) != connect.CodePermissionDenied || connect.CodeOf(revoked) != connect.CodePermissionDenied {
 			t.Errorf("%s: %v; %v", name, invited, revoked)
 		}
@@ -124,14 +124,14 @@ func TestThiefCannotRenewHisWayOut(t *testing.T) {
 	register := func(dir string) error {
 		client := ledger.Open(must.Get(pki.Load(dir)), r.store.Addrs)
 		defer client.Close()
-		return client.RegisterHost(t.Context(), fleet.Host{Name: host.Name, Addr: storetest.Loopback()})
+		return client.RegisterHost(t.Context(), fleet.Host{Name: host.Name, Addr: netip.MustParseAddr("10.0.0.1")})
 	}
 	stolen := must.Get(r.join(r.token(pki.Host, "", time.Hour), host.Name))
 	if err := NewClient(must.Get(pki.Load(stolen)), r.controllers).Renew(t.Context(), stolen); err != nil || register(stolen) != nil {
 		t.Fatalf("a renewed certificate does not work: %v", err)
 	}
 
-	if err := r.operator.Revoke(t.Context(), host); err != nil {
+	if err := r.operator.Revoke(t.Context(), host, false); err != nil {
 		t.Fatal(err)
 	}
 	for deadline := time.Now().Add(time.Minute); register(stolen) == nil; time.Sleep(10 * time.Millisecond) {

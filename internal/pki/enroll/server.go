@@ -221,11 +221,30 @@ func (s Server) Revoke(ctx context.Context, req *enrollv1.RevokeRequest) (*enrol
 	if holder == daemon.Caller(ctx) {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("revoking yourself could leave the cluster with no operator; join another operator, and revoke as that one"))
 	}
+	if !req.Force {
+		if err := s.checkKnown(ctx, holder); err != nil {
+			return nil, unavailable(err)
+		}
+	}
 	if err := s.Ledger.Revoke(ctx, holder); err != nil {
 		return nil, unavailable(err)
 	}
 	slog.Warn("revoked a certificate", "by", daemon.Caller(ctx).Name, "role", holder.Role, "name", holder.Name)
 	return new(enrollv1.RevokeResponse), nil
+}
+
+// checkKnown keeps a mistyped name from being revoked in place of the real one.
+func (s Server) checkKnown(ctx context.Context, holder pki.Peer) error {
+	if key, err := s.Ledger.Document(ctx, holderPrefix+holder.String()); err != nil || len(key) > 0 {
+		return err
+	}
+	if holder.Role == pki.Host {
+		if _, err := s.Ledger.Host(ctx, holder.Name); !errors.Is(err, ledger.ErrNoHost) {
+			return err
+		}
+	}
+	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(
+		"nothing was revoked, because no %s has joined this cluster; check the role and the name. If `ferry init` made that certificate, or the store has since lost its records, add --force", holder))
 }
 
 func denied(format string, args ...any) error {

@@ -444,9 +444,11 @@ func (x *Certificate) GetAuthority() []byte {
 }
 
 type RevokeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Role  string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Revoke even if the ledger has no record of such a holder.
+	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +495,13 @@ func (x *RevokeRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RevokeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type RevokeResponse struct {
@@ -567,10 +576,11 @@ const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\"C\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\fR\x06holder\x12\x1c\n" +
-	"\tauthority\x18\x02 \x01(\fR\tauthority\"7\n" +
+	"\tauthority\x18\x02 \x01(\fR\tauthority\"M\n" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x10\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"\x10\n" +
 	"\x0eRevokeResponse2\xa9\x02\n" +
 	"\x06Enroll\x12I\n" +
 	"\x06Invite\x12\x1e.ferry.enroll.v1.InviteRequest\x1a\x1f.ferry.enroll.v1.InviteResponse\x12C\n" +

@@ -1,0 +1,69 @@
+package controller
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/audit"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// DiscardCopy stops a stray copy: one that runs on a host to which the ledger does not
+// give the VM. That happens if an operator deletes the VM while its host is wrongly
+// declared down. It refuses unless the VM is deleted, or runs where the ledger says.
+func (c *Controller) DiscardCopy(ctx context.Context, req *ferryv1.DiscardCopyRequest) (*ferryv1.DiscardCopyResponse, error) {
+	ctx, _, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, known := c.fleet.Host(req.Host); !known {
+		return nil, errorf(connect.CodeNotFound, "no host is named %q; see `ferry host list`", req.Host)
+	}
+	before, err := c.ledger.VM(ctx, req.Vm)
+	if err != nil {
+		return nil, err
+	}
+	c.fleet.Ask(ctx, req.Host, before.VM.Host)
+	host, _ := c.fleet.Host(req.Host)
+	owner, _ := c.fleet.Host(before.VM.Host)
+	after, err := c.ledger.VM(ctx, req.Vm)
+	switch {
+	case err != nil:
+		return nil, err
+	case host.Report.Silent():
+		return nil, fromAgent("discard the copy of "+req.Vm, req.Host, host.Report.Err)
+	case !runs(host, req.Vm):
+		return nil, errorf(connect.CodeNotFound, "%s runs no copy of %q; see `ferry audit`", req.Host, req.Vm)
+	case after != before || before.VM.Move.UnderWay():
+		return nil, errorf(connect.CodeFailedPrecondition, "%s is moving; repeat this command when the move has ended or been cancelled", req.Vm)
+	case !audit.Misplaced(before.VM, req.Host):
+		return nil, errorf(connect.CodeFailedPrecondition, "the copy on %s is %s itself, and no stray; to stop it for good, run `ferry vm delete %[2]s`", req.Host, req.Vm)
+	case host.Report.Incarnation != before.Incarnation:
+		return nil, errorf(connect.CodeFailedPrecondition, "%s has not yet told the store what it runs; repeat this command in a few seconds", req.Host)
+	case before.Exists && !runs(owner, req.Vm):
+		return nil, errorf(connect.CodeFailedPrecondition, "the ledger gives %s to %s, which is not known to run it, so the copy on %s may be the only one; see `ferry audit`", req.Vm, before.VM.Host, req.Host)
+	}
+	agent, err := c.fleet.Agent(req.Host)
+	if err == nil {
+		_, err = agent.Stop(ctx, connect.NewRequest(&agentv1.StopRequest{Vm: req.Vm}))
+	}
+	if err != nil {
+		return nil, fromAgent("discard the copy of "+req.Vm, req.Host, err)
+	}
+	c.fleet.Ask(ctx, req.Host)
+	return &ferryv1.DiscardCopyResponse{}, nil
+}
+
+// strayCure is the advice for a copy that runs on a host to which the ledger does not give it.
+func strayCure(vm, host string) string {
+	return "if " + vm + " was deleted while " + host + " was declared down, stop that copy: ferry vm discard " + vm + " " + host
+}
+
+// isStray reports whether a host's running copy contradicts the VM's record, which is
+// zero if the ledger has none.
+func isStray(host string, held *agentv1.Copy, record fleet.VM) bool {
+	return fleet.Gate(held.Gate) == fleet.Running && audit.Misplaced(record, host)
+}
