@@ -16,6 +16,17 @@ func TestDrains(t *testing.T) {
 	}
 }
 
+// The moves get as many channels as fast links call for, and then meet a slow uplink that
+// has one queue.
+func TestADrainFromFastLinksThroughAPlainSwitch(t *testing.T) {
+	newLab(t, `
+fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB, host_link: 50Gbit, priorities: false}
+vms: [{group: web, count: 2, at: [r0], memory: 256MiB, dirty: {rate: 5MB/s, pattern: zipf, working_set: 0.3}}]
+traffic: [{to: web, from: [r1h1], rate: 300}]
+steps: [{drain: r0, deadline: 2m}, {power_off: r0}]
+faults: [{when: {vm: any, phase: copying}, do: slow, target: r0, rate: 2Gbit}]`).run()
+}
+
 // Each fault lands while some moves copy, some are staged and some are queued.
 func TestADrainIsCarriedThroughFaults(t *testing.T) {
 	const fleet = `

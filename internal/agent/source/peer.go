@@ -3,6 +3,8 @@ package source
 import (
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/stream"
 )
@@ -56,16 +58,18 @@ func (p *peer) awaitStaged(ctx context.Context) error {
 
 // dialPageConns opens the connections that carry pages. They close when ctx ends.
 func (p *peer) dialPageConns(ctx context.Context) ([]*stream.Conn, error) {
-	var conns []*stream.Conn
-	for range p.hello.Channels {
-		conn, err := p.host.Dial(ctx, p.to, stream.Hello{Purpose: stream.Channel, VM: p.hello.VM, Move: p.hello.Move})
-		if err != nil {
-			return nil, err
-		}
-		context.AfterFunc(ctx, func() { conn.Close() })
-		conns = append(conns, conn)
+	conns := make([]*stream.Conn, p.hello.Channels)
+	var dialing errgroup.Group
+	for i := range conns {
+		dialing.Go(func() (err error) {
+			conns[i], err = p.host.Dial(ctx, p.to, stream.Hello{Purpose: stream.Channel, VM: p.hello.VM, Move: p.hello.Move})
+			if err == nil {
+				context.AfterFunc(ctx, func() { conns[i].Close() })
+			}
+			return err
+		})
 	}
-	return conns, nil
+	return conns, dialing.Wait()
 }
 
 func (p *peer) hangUp() {

@@ -57,7 +57,7 @@ func Channels(size fleet.Bytes, path fleet.Rate) int {
 
 func channelsFor(size fleet.Bytes, path fleet.Rate, cores int) int {
 	toScan := int(size / memoryPerChannel)
-	toFillPath := min(int(path/ratePerChannel), int(size/leastMemoryPerChannel))
+	toFillPath := int(min(float64(path/ratePerChannel), float64(size/leastMemoryPerChannel)))
 	return max(min(cores, usualChannels), min(max(toScan, toFillPath), cores/2, MaxChannels))
 }
 

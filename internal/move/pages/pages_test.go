@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -273,4 +274,27 @@ func FuzzReceiver(f *testing.F) {
 			t.Errorf("the memory has digest %x, and the receiver says %x", whole, r.memory.digest.value())
 		}
 	})
+}
+
+func TestChannelsFollowMemoryPathAndCores(t *testing.T) {
+	tests := []struct {
+		name        string
+		size        fleet.Bytes
+		path        fleet.Rate
+		cores, want int
+	}{
+		{"a usual VM", 4 * fleet.GiB, 10 * fleet.Gbit, 32, 4},
+		{"a large VM", 32 * fleet.GiB, 10 * fleet.Gbit, 32, 16},
+		{"a fast path", 4 * fleet.GiB, 50 * fleet.Gbit, 32, 12},
+		{"a small VM on a fast path", 64 * fleet.MiB, 50 * fleet.Gbit, 32, 4},
+		{"a fast path from a small host", 4 * fleet.GiB, 100 * fleet.Gbit, 16, 8},
+		{"a host with two cores", 4 * fleet.GiB, 100 * fleet.Gbit, 2, 2},
+		{"more than a destination accepts", 4 * fleet.GiB, 400 * fleet.Gbit, 256, MaxChannels},
+		{"a path with no limit", 4 * fleet.GiB, fleet.Rate(math.Inf(1)), 32, 16},
+	}
+	for _, tt := range tests {
+		if got := channelsFor(tt.size, tt.path, tt.cores); got != tt.want {
+			t.Errorf("%s gets %d channels, want %d", tt.name, got, tt.want)
+		}
+	}
 }
