@@ -44,12 +44,16 @@ busy sender needs whenever there is no queue (1,210 MB/s against 1,135), and giv
   again as soon as TCP sees a shorter round trip. No probe and no message were added.
 - *Jitter can be told from a queue by the round trip's deviation.* We took twice TCP's mean deviation off the delay. But a queue
   that swings has a large deviation too, so the window hardly closed: p99 was 5.9 and 6.4 ms in the first column, and 8.3 and 8.9
-  in the last. Instead, a channel always keeps a quarter of its share.
+  in the last.
+- *A channel should always keep a quarter of its share*, in case the delay is not its own (2786ecc). But shares can be far more
+  than four times too large. When a fault slowed an uplink from 13 Gb/s to 2, tenants' median round trip was 14.1 and 15.6 ms with
+  that floor, and 3.0 and 2.3 without it, in alternating runs.
 
 ## What is left
 
 - A network whose round trip varies by several milliseconds with no queue, or whose queue the tenants' own TCP keeps full, slows
-  a drain, by at most four times. The lab can make neither.
+  a drain, because moves take any delay for a queue and give way. By the rule, 2 ms of jitter on a round trip of 1 ms halves their
+  rate. The lab can make neither case.
 - A channel's least window is 32 KiB, so below 1 Gb/s the queue is longer than its target: at 650 Mb/s the tenants' median round
   trip fell from 7.9 ms to 2.5.
 - A switch whose buffer holds less than the target drops packets before the window closes.

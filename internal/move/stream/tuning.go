@@ -48,10 +48,6 @@ const (
 	bulkQueueTarget = time.Millisecond
 	hotQueueTarget  = 2 * time.Millisecond
 
-	// A channel keeps leastPartOfShare however long the queue is, since it may be the
-	// tenants' own TCP that keeps it full, or only jitter. This is a guess.
-	leastPartOfShare = 1.0 / 4
-
 	// minWindow holds two writes of more than a jumbo frame each. The receiver would
 	// delay its acknowledgement of less.
 	minWindow = 32 * fleet.KiB

@@ -37,8 +37,7 @@ func (w window) size(share fleet.Rate, base, latest time.Duration) fleet.Bytes {
 		return widest
 	}
 	allowed := time.Duration(float64(w.target) * float64(w.target) / float64(queued))
-	least := max((share * leastPartOfShare).In(latest), minWindow)
-	return min(max(share.In(base+allowed), least), widest)
+	return min(max(share.In(base+allowed), minWindow), widest)
 }
 
 // baseRoundTrips remembers the shortest round trip to each host. A connection that

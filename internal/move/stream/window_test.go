@@ -27,19 +27,20 @@ func TestWindowsFillALinkWithAShortQueue(t *testing.T) {
 		name       string
 		path, link fleet.Rate
 		channels   int
-		tenants    float64 // the part of the link that they take, unknown to the schedule
+		missing    float64 // the part of the link that tenants or a fault take, unknown to the schedule
 		base, most time.Duration
 	}{
 		{"two sources", 10 * fleet.Gbit, 13 * fleet.Gbit, 8, 0, 100 * time.Microsecond, 1200 * time.Microsecond},
 		{"forty sources", 10 * fleet.Gbit, 100 * fleet.Gbit, 160, 0, 100 * time.Microsecond, 1200 * time.Microsecond},
 		{"slow links", fleet.Gbit, 4 * fleet.Gbit, 20, 0, 100 * time.Microsecond, 1300 * time.Microsecond},
 		{"tenants take most of the link", 10 * fleet.Gbit, 13 * fleet.Gbit, 8, 0.6, 100 * time.Microsecond, 2000 * time.Microsecond},
+		{"a link at a tenth of its rate", 10 * fleet.Gbit, 13 * fleet.Gbit, 8, 0.9, 100 * time.Microsecond, 4200 * time.Microsecond},
 		{"a long path", 10 * fleet.Gbit, 13 * fleet.Gbit, 8, 0, 5 * time.Millisecond, 2 * time.Millisecond},
 	}
 	for _, tt := range tests {
 		t.Run(tt.name, func(t *testing.T) {
 			w := window{path: tt.path / 4, slack: bulkSlack, target: bulkQueueTarget}
-			share, left := tt.link*overbooking/fleet.Rate(tt.channels), tt.link*fleet.Rate(1-tt.tenants)
+			share, left := tt.link*overbooking/fleet.Rate(tt.channels), tt.link*fleet.Rate(1-tt.missing)
 			var queue time.Duration
 			for w.size(share, tt.base, tt.base+queue).Per(tt.base+queue)*fleet.Rate(tt.channels) > left {
 				queue += 10 * time.Microsecond
@@ -48,23 +49,6 @@ func TestWindowsFillALinkWithAShortQueue(t *testing.T) {
 				t.Errorf("the queue settles at %v, want from %v to %v", queue, bulkQueueTarget, tt.most)
 			}
 		})
-	}
-}
-
-func TestADelayThatIsNotTheMovesOwnDoesNotStarveIt(t *testing.T) {
-	const share, ms = fleet.Gbit, time.Millisecond
-	w := window{path: share, slack: bulkSlack, target: bulkQueueTarget}
-	for _, tt := range []struct {
-		name         string
-		base, latest time.Duration
-		least        fleet.Rate
-	}{
-		{"a long path", 20 * ms, 20*ms + ms/2, share},
-		{"a queue that tenants keep full", ms / 10, 10 * ms, share / 4},
-	} {
-		if got := w.size(share, tt.base, tt.latest).Per(tt.latest); got < tt.least*0.999 {
-			t.Errorf("%s: the channel gets %v, want %v", tt.name, got, tt.least)
-		}
 	}
 }
 
