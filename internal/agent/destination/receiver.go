@@ -46,6 +46,8 @@ type Config struct {
 type VMs interface {
 	Stage(context.Context, fleet.Spec, handover.Label) (*localvm.Copy, error)
 	Start(c *localvm.Copy, finishMove func()) error
+
+	// Find fails if the host has a copy whose keeper has not yet answered this agent.
 	Find(vm string) (*localvm.Copy, error)
 }
 
@@ -109,7 +111,8 @@ func (r *Receiver) serveConn(socket net.Conn) {
 		}
 		r.config.HeardFrom(pki.Peer{Role: pki.Host, Name: from}, conn.Peer())
 		if _, err := r.config.VMs.Find(hello.VM); err != nil {
-			continue // the copy that has not been adopted may have run; the source asks again
+			// This agent cannot yet tell whether its copy ran, so it does not answer. The source will ask again.
+			continue
 		}
 		if m := r.find(hello.VM, hello.Move, from); m == nil || !m.deliver(message, link) {
 			link.Send(stream.Message{Word: r.answerWithoutCopy(hello)})
@@ -210,7 +213,7 @@ func (r *Receiver) find(vm, id, from string) *move {
 // answerWithoutCopy speaks of a move that has no staged copy here.
 func (r *Receiver) answerWithoutCopy(hello stream.Hello) handover.Word {
 	ran := false
-	if vm, _ := r.config.VMs.Find(hello.VM); vm != nil { // the caller has seen no error, and none comes back
+	if vm, _ := r.config.VMs.Find(hello.VM); vm != nil { // the caller has checked that any copy here is adopted
 		now := vm.State()
 		ran = now.Gate == fleet.Running && now.Label.Move.ID == hello.Move
 	}

@@ -26,8 +26,8 @@ type Move struct {
 	move fleet.Move
 	log  *slog.Logger
 
-	// copying ends when the move should be given up. That has no effect from when
-	// the last pages have been sent, unless the pause is then called off.
+	// The context copying is cancelled, by giveUp, to abort the move. That has no effect
+	// once the last pages have been sent, unless the pause is then called off.
 	copying context.Context
 	giveUp  context.CancelCauseFunc
 	expiry  *time.Timer // gives the move up at its deadline
@@ -60,11 +60,8 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Move {
 // run is a whole move, as its source sees it.
 func (m *Move) run() (trace.Outcome, error) {
 	m.passed(trace.Event{Phase: trace.Staging})
-	if err := m.vm.PingKeeper(); err != nil { // or the move would take its path, and then be unable to pause
+	if err := m.checkMovable(); err != nil {
 		return m.abort(err)
-	}
-	if m.vm.State().Label.MissedWrite {
-		return m.abort(fmt.Errorf("%s cannot be moved safely, because dirty page tracking has missed a write to it; shut it down, and create it again elsewhere", m.spec.Name))
 	}
 	opened, err := m.openInLedger()
 	if err != nil {
@@ -83,7 +80,7 @@ func (m *Move) run() (trace.Outcome, error) {
 	if err := copier.copyColdPages(); err != nil {
 		return m.abort(err)
 	}
-	if err := copier.waitForDrain(); err != nil {
+	if err := copier.waitForDrain(); err != nil { // only a move that prepares a later drain waits here
 		return m.abort(err)
 	}
 	copier.planConvergence()
@@ -110,11 +107,24 @@ func (m *Move) runAdopted(label localvm.Label) (trace.Outcome, error) {
 	return m.handOver(handover.AdoptSource(m.spec, label.Label), lastPass{})
 }
 
+// checkMovable fails if the move could never end well, before it has used any bandwidth.
+func (m *Move) checkMovable() error {
+	if err := m.vm.PingKeeper(); err != nil { // a keeper that is stuck cannot pause the VM
+		return err
+	}
+	if m.vm.State().Label.MissedWrite {
+		return fmt.Errorf("%s cannot be moved safely, because dirty page tracking has missed a write to it; shut it down, and create it again elsewhere", m.spec.Name)
+	}
+	return nil
+}
+
 // openInLedger writes the move into the ledger, waiting out an election if need be.
 //
-// It never claims the record between trying to open the move and going ahead. A
-// claim aborts an open move, and one that landed late would have the source take
-// back a VM that runs on the destination.
+// It first claims the VM's record, which makes the record say that the VM runs here
+// and is in no move. It then writes the move, and reads the record back to learn whether
+// that write landed. It must not claim again afterwards, even if the store does not answer:
+// such a claim could land late, abort the move, and so have the source take back a VM
+// that runs on the destination.
 func (m *Move) openInLedger() (handover.Record, error) {
 	claimed, err := m.retryWhileStoreUnavailable(func() (handover.Record, error) {
 		to, err := m.host.FindHost(m.copying, m.move.To)

@@ -1,4 +1,4 @@
-// Package source is the side of a move that gives the VM up.
+// Package source is the side of a move that sends the VM away.
 //
 // To follow a move, start at [Move.run] in move.go, which lists its phases.
 // Package precopy decides when to pause, and package handover decides which copy
