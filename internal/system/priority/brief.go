@@ -45,6 +45,20 @@ func endBriefRealtime() {
 		return // the timer was reset as it fired
 	}
 	brief.ends = nil
+	setThreadsLowLatency()
+
+	// The kernel clears a thread's RESET_ON_FORK before it changes its policy. A thread
+	// that is created in between could be real-time, and not yet listed above.
+	time.AfterFunc(briefRealtime, func() {
+		brief.Lock()
+		defer brief.Unlock()
+		if brief.ends == nil {
+			setThreadsLowLatency()
+		}
+	})
+}
+
+func setThreadsLowLatency() {
 	for _, id := range threads(os.Getpid()) {
 		setThreadLowLatency(id)
 	}
