@@ -35,6 +35,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Jobs are goals](controller.md) | The controller stores what was asked for, and works out the next step afresh each time. |
 | [The job runner's shape](job-runner.md) | Every decision about jobs is made in a pure package, and the runner only carries it out. |
 | [Rules for a noisy machine](noise-rules.md) | Each rule that a noisy test machine had prompted was taken out in turn, and four stayed out. |
+| [Cuts that never heal](cuts.md) | A host reaches the store through a relay, and a leader yields to a standby that reaches more hosts. |
 | [The operator's API](operator-api.md) | Every call can safely be repeated. |
 | [A careless operator](careless-operator.md) | No answer rests on a setting that can be dropped, and the runbook's cures are tests. |
 

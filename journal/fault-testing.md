@@ -89,4 +89,4 @@ A second sweep injected 57 such faults into a drain, and the drain finished unde
 deadline, and says why, if a destination is cut off from the store after a VM has begun to move there, or a source from the
 leading controller. In the first case, the source could settle the move itself, on the destination's report. But if the
 source's write landed after the destination had lost power, the only complete copy would be deleted, so the source does not
-do that.
+do that. [Both cases have since been cured](cuts.md).

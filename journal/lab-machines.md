@@ -27,3 +27,23 @@ names of the remote calls are still strings, which only `test/parts_test.go` che
 
 Which computer leads remains visible in two places: `lab.Inside` either plays or follows, and the recorder starts its own machine before
 the others.
+
+## Later: one command, and thousands of hosts
+
+A run on many machines used to end with a folder on each, which the user copied together and judged. Part 0 now fetches each folder as a
+compressed archive, over the connection that it already has, eight parts at a time. No call has a time limit, so a link that stalls only
+delays the verdict. Each part's log names its part, so a folder that is judged twice counts once, and a missing one is an error.
+
+We tried it with 19 parts on one machine, 60 agents and a drain of 60 VMs. The other parts' records were 5.0 MB, which zstd's fastest level packs into 1.2 MB. We cut part 0
+off for 3 s in the middle of the copying, and the run passed, under a second after the cut had healed.
+
+Reading the lab for what grows with the hosts found four things. These are estimates for 4,000 hosts, and not measurements:
+
+| What | Cost | Now |
+| --- | --- | --- |
+| Every link's counters were logged four times a second | 5 MB of record a second | Only both ends of an interval in which a link was busy, and of each step |
+| Each node had its own poller while it started | thousands of connections at a time from part 0 | One poller for each machine |
+| The search for leaks asked one host at a time | longer than the 20 s that it is given, and so a false leak | All at once |
+| Each machine read every VM's route in each of its hosts ten times a second | most of a core, for 1,200 VMs on 40 hosts | The sweep slows down instead. A route that is about to change is still read every millisecond |
+
+The routes that the record holds still grow with the endpoints times the moving VMs, because that product is what the judge checks.

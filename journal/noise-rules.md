@@ -68,6 +68,9 @@ brackets the copies thrown away.
 | One source at 2 Gbit | 416 (1) | 424 (4) | 436 (5) | 463 (10) |
 | The uplink at a tenth for a minute | 289 (11) | 291 (23) | 291 (42) | 296 (71) |
 
-The model's other eleven cases changed by a second at most. So eight makes a slow source 11% slower, and a drain among slow destinations
+The model's other eleven cases changed by a second at most. So eight makes a slow source about a tenth slower, and a drain among slow destinations
 up to three times faster. We guessed that four would do for four slow hosts, and did not find out why it does not. One more try for each
 new move was only considered: a large VM whose second destination is also slow would stay there for minutes.
+
+A move that has sent nothing at all is still tried elsewhere only once, and marks no host slow. That is close to a rule deleted above, which
+[a rack cut off from the store](cuts.md#what-it-costs) gave a use.
