@@ -34,6 +34,9 @@ func asEnrollment(cmd *cobra.Command, run func(ctx context.Context, e enrollment
 		if err != nil {
 			return badInput(err)
 		}
+		if now := time.Now(); now.After(id.Expiry()) {
+			return badInput(errors.New(expiryWarning(id.Peer, id.Expiry(), now)))
+		}
 		if config.Lab {
 			return badInput(errors.New("a lab makes its own certificates, and this command does not work on one; name a real cluster with --config"))
 		}
@@ -71,7 +74,8 @@ func renewCommand() *cobra.Command {
 		Use:   "renew",
 		Short: "Replace your key and certificate with new ones that last a year",
 		Long: `Renew is for operators and viewers, and works only before the certificate has expired.
-Daemons renew their own certificates, four months before they expire.`,
+Daemons renew their own certificates, four months before they expire.
+For a certificate that has expired, see "ferry token" and "ferry reissue".`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, e enrollment, _ []string) error {
 		if err := e.client.Renew(ctx, e.certs); err != nil {

@@ -37,7 +37,7 @@ func announceCluster(cmd *cobra.Command, cluster string) { printNotice(cmd, "clu
 func expiryWarning(holder pki.Peer, expiry, now time.Time) string {
 	switch date := expiry.Format(time.DateOnly); {
 	case now.After(expiry):
-		return fmt.Sprintf("WARNING: your certificate expired on %s. Ask an operator for a token from `ferry token --role %s --name %s`, and run `ferry join TOKEN`.", date, holder.Role, holder.Name)
+		return fmt.Sprintf("WARNING: your certificate expired on %s. Ask an operator for a token from `ferry token --role %s --name %s`, and run `ferry join TOKEN`. If no operator can, see `ferry reissue --help`.", date, holder.Role, holder.Name)
 	case expiry.Sub(now) < enroll.RenewWithin:
 		return fmt.Sprintf("WARNING: your certificate expires on %s. Run `ferry renew` before then, or you will be locked out.", date)
 	}

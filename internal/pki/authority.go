@@ -97,6 +97,29 @@ func (a *Authority) Issue(dir string, role Role, name string, addrs ...netip.Add
 	return request.Save(dir, cert)
 }
 
+// Reissue replaces the key and certificate in dir, which may have expired, and returns
+// the new identity. The new certificate grants just what the old one did. It is of the
+// same generation, so a holder that has been revoked stays revoked.
+func (a *Authority) Reissue(dir string) (*Identity, error) {
+	old, err := Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	oldCert := old.cert.Load().Leaf
+	if err := oldCert.CheckSignatureFrom(a.cert); err != nil {
+		return nil, fmt.Errorf("the certificate of %s in %s was not issued by this cluster's authority: %w", old.Peer, dir, err)
+	}
+	request := NewRequest()
+	cert, err := a.Sign(grantIn(oldCert), request.PublicKey())
+	if err != nil {
+		return nil, err
+	}
+	if err := request.Save(dir, cert); err != nil {
+		return nil, err
+	}
+	return Load(dir)
+}
+
 // Identity issues an identity that is kept only in memory.
 func (a *Authority) Identity(role Role, name string, addrs ...netip.Addr) (*Identity, error) {
 	request := NewRequest()

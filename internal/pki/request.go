@@ -55,12 +55,14 @@ type Grant struct {
 
 // GrantOf is what the certificate at the other end of a connection says.
 func GrantOf(state tls.ConnectionState) Grant {
-	grant := Grant{Peer: PeerOf(state)}
-	if grant.Peer == (Peer{}) {
-		return grant
+	if PeerOf(state) == (Peer{}) {
+		return Grant{}
 	}
-	cert := state.PeerCertificates[0]
-	grant.Generation = generationOf(cert)
+	return grantIn(state.PeerCertificates[0])
+}
+
+func grantIn(cert *x509.Certificate) Grant {
+	grant := Grant{Peer: holder(cert), Generation: generationOf(cert)}
 	for _, ip := range cert.IPAddresses {
 		addr, _ := netip.AddrFromSlice(ip)
 		grant.Addrs = append(grant.Addrs, addr.Unmap())

@@ -70,7 +70,7 @@ func examineDaemon(ctx context.Context, role pki.Role, config daemon.Config) []F
 	if err != nil {
 		return append(findings, finding("certificate", "", err))
 	}
-	return append(findings, certificate(id), reachStore(ctx, id, config.Store), health(ctx, role, config))
+	return append(findings, certificate(id, config.Certs), reachStore(ctx, id, config.Store), health(ctx, role, config))
 }
 
 // underlayMTU carries a tenant's 1,500 bytes inside VXLAN.
@@ -91,10 +91,13 @@ func address(role pki.Role, addr netip.Addr) Finding {
 	return finding("address", "", errors.Join(err, fmt.Errorf("no interface of this machine has the address %s; correct `addr` in the daemon's configuration", addr)))
 }
 
-func certificate(id *pki.Identity) Finding {
+func certificate(id *pki.Identity, dir string) Finding {
 	var err error
 	until := id.Expiry().Format(time.DateOnly)
-	if time.Until(id.Expiry()) < enroll.RenewWithin-renewalGrace {
+	switch left := time.Until(id.Expiry()); {
+	case left < 0 && (id.Role == pki.Controller || id.Role == pki.Store): // without which nobody can make a token
+		err = fmt.Errorf("the certificate expired on %s; run `ferry reissue %s` and restart the daemon. On a machine without a controller, see `ferry reissue --help` first", until, dir)
+	case left < enroll.RenewWithin-renewalGrace:
 		err = fmt.Errorf("the certificate is valid only until %s, and the daemon has not renewed it; see the daemon's log, or join again with a token from `ferry token --role %s --name %s`", until, id.Role, id.Name)
 	}
 	return finding("certificate", fmt.Sprintf("%s, until %s", id.Peer, until), err)

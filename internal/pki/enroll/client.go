@@ -20,8 +20,14 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// enrollTimeout lets a command follow at once on the start of the controllers.
-const enrollTimeout = 20 * time.Second
+const (
+	// enrollTimeout lets a command follow at once on the start of the controllers.
+	enrollTimeout = 20 * time.Second
+
+	// callTimeout ends a call to a controller that is waiting for the store, which it
+	// would do for ever. It is a guess.
+	callTimeout = 10 * time.Second
+)
 
 // A Client asks the controllers in turn.
 type Client struct {
@@ -40,13 +46,16 @@ func ask[Req, Resp any](ctx context.Context, c Client, method func(enrollv1.Enro
 	for deadline := time.Now().Add(enrollTimeout); len(c.controllers) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 		for _, addr := range c.controllers {
 			var resp *Resp
-			resp, err = method(enrollv1.NewEnrollClient(c.http, daemon.URL(addr, fleet.EnrollPort)), ctx, req)
-			if err == nil || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable {
+			call, cancel := context.WithTimeout(ctx, callTimeout)
+			resp, err = method(enrollv1.NewEnrollClient(c.http, daemon.URL(addr, fleet.EnrollPort)), call, req)
+			cancel()
+			code := connect.CodeOf(err)
+			if err == nil || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded {
 				return resp, err
 			}
 		}
 	}
-	return nil, fmt.Errorf("no controller answered: %w (one that `ferry init` set up must be running, and the store)", err)
+	return nil, fmt.Errorf("no controller answered: %w (the store must be running, and a controller that `ferry init` set up; run `ferry doctor` on their machines)", err)
 }
 
 // Invite makes a token for a holder or, if its name is empty, for new hosts.
