@@ -65,6 +65,13 @@ func (m *Move) staleAfter(wait time.Duration) fleet.Bytes {
 // idle reports whether the move only keeps its copy fresh, until another job takes it over.
 func (m *Move) idle() bool { return m.prepared && m.Job.Ahead }
 
+// goesLast reports whether a prepared flow should wait for the rest of its job. A VM that rewrites its
+// working set about as fast as that is sent loses nothing by waiting, while other copies grow staler. It
+// also needs its path and its host's processors to itself, and has both once the others have left.
+func (f *flow) goesLast() bool {
+	return f.prepared && !f.begun() && f.demanding() && f.cost.Hot > scale(f.cost.Cold, lastWriterFraction)
+}
+
 func copiesAhead(m *Move) bool { return m.Job.Ahead }
 func mustFinish(m *Move) bool  { return !m.Job.Ahead }
 

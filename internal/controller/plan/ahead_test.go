@@ -120,3 +120,16 @@ func TestAPreparedDrainIsForecastFromWhatIsLeft(t *testing.T) {
 		t.Errorf("with a tenth left the drain takes %v, and its wire bound is %v", now.Time, bound)
 	}
 }
+
+func TestAPreparedDrainTakesItsHeavyWritersLast(t *testing.T) {
+	w := newWorld(4, 4, 64*fleet.GiB, 13*fleet.Gbit)
+	writer := w.run(kind{"cache", 256 * fleet.MiB, 800 * fleet.MBps, 0.8, fleet.DefaultPolicy}, 1, "r0h0")[0]
+	moves := append(w.run(quiet("web", fleet.GiB), 20, "r0h0", "r0h1"), writer)
+	w.prepare(t, moves)
+	setPrepared(moves, 200*fleet.MiB)
+	w.job.Ahead = false
+	ends := Simulate(w.Fleet, moves)
+	if last := ends[len(ends)-1]; last == fleet.Forever || last < slices.Max(ends)*9/10 {
+		t.Errorf("the writer ends after %v, and the drain after %v", last, slices.Max(ends))
+	}
+}

@@ -52,7 +52,11 @@ type flow struct {
 // need is the rate that the flow must be sure of, to go on to its hot passes. If the flow has
 // sent much more than was forecast, its profile is wrong, and it gets all of its path.
 func (f *flow) need() fleet.Rate {
-	if f.WholePath || f.Stage == Converging && f.Sent > scale(f.cost.Bytes(), overrunFactor)+overrunSlack {
+	expected := scale(f.cost.Bytes(), overrunFactor) + overrunSlack
+	if f.prepared {
+		expected += scale(f.VM.Memory, preparedOverrunSlack)
+	}
+	if f.WholePath || f.Stage == Converging && f.Sent > expected {
 		return f.rate
 	}
 	return min(f.cost.need, f.rate)

@@ -38,10 +38,10 @@ func (s *schedule) share() {
 			f.reserve()
 		}
 	}
-	slices.SortStableFunc(flows, func(a, b *flow) int { return cmp.Compare(a.Job.Rank, b.Job.Rank) })
+	slices.SortStableFunc(flows, byTurn)
 	for len(flows) > 0 {
 		n := 1
-		for n < len(flows) && flows[n].Job.Rank == flows[0].Job.Rank {
+		for n < len(flows) && byTurn(flows[n], flows[0]) == 0 {
 			n++
 		}
 		s.shareAmong(flows[:n])
@@ -49,6 +49,11 @@ func (s *schedule) share() {
 	}
 	shareAmongBursting(bursting)
 	s.shareAhead(ahead)
+}
+
+// byTurn orders flows into groups, each of which gets what the earlier ones leave of the links.
+func byTurn(a, b *flow) int {
+	return cmp.Or(cmp.Compare(a.Job.Rank, b.Job.Rank), trueFirst(!a.goesLast(), !b.goesLast()))
 }
 
 // byClaim orders flows by their claim to what they need. A demanding flow comes
@@ -63,7 +68,7 @@ func byClaim(a, b *flow) int {
 	)
 }
 
-// shareAmong gives what is left of the links to the flows of one rank.
+// shareAmong gives what is left of the links to the flows of one turn.
 func (s *schedule) shareAmong(flows []*flow) {
 	for _, f := range flows {
 		// A demanding flow stops others, so it has to be ready to use what they leave.

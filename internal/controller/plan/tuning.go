@@ -90,6 +90,15 @@ const (
 	// while it stays that near.
 	refreshSlack = 0.15
 
+	// A prepared move may send this part of its memory beyond its forecast, before its profile is
+	// taken to be wrong. With overrunSlack alone, a move that had sent 17 MiB for a forecast of
+	// 11 took the uplink from a writer in mid-convergence (journal/preparation.md).
+	preparedOverrunSlack = 1.0 / 8
+
+	// A prepared move goes last if its later passes will send more than this part of its first. In
+	// prepared-slice, that part is 0.3 to 1.1 for the heavy writers and under 0.1 for the rest.
+	lastWriterFraction = 0.2
+
 	// A prepared move is forecast again when what it has left changes by this fraction.
 	staleTolerance = 0.1
 

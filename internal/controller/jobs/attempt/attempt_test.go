@@ -134,6 +134,8 @@ func TestSpeed(t *testing.T) {
 		{"stuck in setting up", Progress{Stage: plan.Staging}, 2 * time.Second, true, true},
 		{"with much to lose", Progress{Stage: plan.Copying, Rate: share / 10, Sent: fleet.GiB, Left: fleet.GiB}, 2 * time.Second, true, false},
 		{"nearly done", Progress{Stage: plan.Copying, Rate: share / 10, Sent: 10 * fleet.MiB, Left: fleet.MiB}, 2 * time.Second, true, false},
+		{"prepared, and sending small patches", Progress{Stage: plan.Copying, Rate: share / 10, Sent: 10 * fleet.MiB, Prepared: true}, 2 * time.Second, false, false},
+		{"prepared, and stalled", Progress{Stage: plan.Copying, Sent: 10 * fleet.MiB, Prepared: true}, 2 * time.Second, true, true},
 		{"later passes have gaps", Progress{Stage: plan.Converging, Rate: share / 10, Left: fleet.GiB}, 2 * time.Second, false, false},
 	}
 	for _, test := range tests {

@@ -15,16 +15,20 @@ import (
 func (a *Attempt) Measure(share fleet.Rate, now time.Time) (lagRate fleet.Rate) {
 	p := a.Progress
 	// Only the first pass always has pages to send, so only its rate says anything about the path.
-	firstPass := (p.Stage == plan.Staging || p.Stage == plan.Copying) && !p.Prepared
+	firstPass := p.Stage == plan.Staging || p.Stage == plan.Copying
 	measurable := firstPass && share > 0 && now.Sub(a.shareRaisedAt) > rampUpTime
 
-	switch crawls := measurable && p.Rate < crawlFraction*share; {
+	crawlsBelow, lagsBelow := crawlFraction*share, lagFraction*share
+	if p.Prepared {
+		crawlsBelow, lagsBelow = preparedCrawlFraction*share, preparedCrawlFraction*share
+	}
+	switch crawls := measurable && p.Rate < crawlsBelow; {
 	case crawls && !a.Crawling():
 		a.RestartCrawl(now)
-	case !crawls && (measurable || p.Stage > plan.Copying || p.Prepared || share == 0):
+	case !crawls && (measurable || p.Stage > plan.Copying || share == 0):
 		a.crawlingSince = time.Time{}
 	}
-	if measurable && p.Rate < lagFraction*share {
+	if measurable && p.Rate < lagsBelow {
 		return max(p.Rate, 1)
 	}
 	return 0
@@ -50,7 +54,7 @@ func (a *Attempt) WorthRestarting(pathRate fleet.Rate, now time.Time) bool {
 	if !a.Crawling() || a.cancelReason != "" {
 		return false
 	}
-	nearlyDone := a.Progress.Left < a.Progress.Sent/nearlyDoneRatio
+	nearlyDone := a.Progress.Left < a.Progress.Sent/nearlyDoneRatio && !a.Progress.Prepared // which it always is
 	return !nearlyDone && now.Sub(a.crawlingSince) >= max(minCrawlTime, pathRate.Time(a.Progress.Sent))
 }
 

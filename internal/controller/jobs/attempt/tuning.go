@@ -11,6 +11,10 @@ const (
 	lagFraction   = 0.6  // a move lags below this part of its share
 	crawlFraction = 0.25 // and crawls below this part
 
+	// A prepared move reads many pages for each byte that it sends, so it lags and crawls
+	// only below this part of its share.
+	preparedCrawlFraction = 0.05
+
 	// A move is not measured for rampUpTime after its share has grown by the factor notableRaise.
 	rampUpTime   = 250 * time.Millisecond
 	notableRaise = 1.25

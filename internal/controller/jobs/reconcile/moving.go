@@ -73,7 +73,11 @@ func (s *State) RecordProgress(t *job.Task, a *attempt.Attempt, p attempt.Progre
 	t.Advance(p, sentPages)
 	newStage = t.Stage != stage || t.Prepared() != prepared || t.Bursting != p.Bursting
 	t.Bursting = p.Bursting
-	t.LagRate = a.Measure(t.Share.Rate, now)
+	share := t.Share.Rate
+	if t.Prepared() && !t.Share.Finish {
+		share = 0 // a share for refreshing is only a cap, and is seldom used up
+	}
+	t.LagRate = a.Measure(share, now)
 	t.ClearBlocked()
 
 	if a.AboveCrawl(t.Cost().Path) {
