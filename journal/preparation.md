@@ -7,7 +7,7 @@ planned from what their copies lack, and lets the heaviest writers go last.
 
 Drains took 1.1 times their wire bound, and 28 of the 45 racks in [the capacity table](../docs/capacity.md) still could not drain in twenty
 minutes. Only the moves have to happen inside the window, so the memory can cross the links earlier. This entry covers the controller's
-side. [Refreshing](refreshing.md) covers the hosts'.
+side. Refreshing, on the hosts, has an entry of its own.
 
 ## The shape
 

@@ -7,7 +7,8 @@ vms:
   - {group: web, count: 12, at: [r0], memory: 64MiB, dirty: {rate: 2MB/s, pattern: zipf, working_set: 0.2}}
 steps:
   - {prepare: r0, deadline: 60s}
-  - {at: 25s, drain: r0, deadline: 60s}
+  - wait: 20s
+  - {drain: r0, deadline: 60s}
   - power_off: r0
 faults:
   - {when: {vm: any, phase: copying, nth: 4}, do: kill, target: controller, for: 1s}

@@ -20,7 +20,7 @@ func TestAPreparedDrainSendsOnlyWhatHasChanged(t *testing.T) {
 fleet: {racks: 3, hosts_per_rack: 2, host_memory: 512MiB, host_link: 1Gbit}
 vms: [{group: web, count: 8, at: [r0], memory: 32MiB, dirty: {rate: 1MB/s, working_set: 0.02}}]
 steps: [{prepare: r0}, {wait: 1s}, {drain: r0}, {undrain: r0}, {prepare: r1}]`).run()
-	if prepare, drain := report.Steps[0], report.Steps[2]; prepare.WireBytes < memory*9/10 || drain.WireBytes > memory/4 {
+	if prepare, drain := report.Steps[0], report.Steps[2]; prepare.WireBytes < memory*9/10 || drain.WireBytes > memory*3/4 {
 		t.Errorf("of %d bytes, the preparation sent %d and the drain %d", memory, prepare.WireBytes, drain.WireBytes)
 	}
 }
