@@ -5,6 +5,7 @@
 package show
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"strings"
@@ -59,12 +60,22 @@ func Names(names []string) string {
 }
 
 // A table aligns rows into columns.
-type table struct{ *tabwriter.Writer }
+type table struct {
+	*tabwriter.Writer
+	buffer *bufio.Writer // or each cell and each gap would take a system call
+}
 
 func newTable(w io.Writer, heading ...any) table {
-	t := table{tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)}
+	buffer := bufio.NewWriter(w)
+	t := table{tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0), buffer}
 	t.row(heading...)
 	return t
+}
+
+// Flush prints the rows so far. Like all printing here, it ignores failure.
+func (t table) Flush() {
+	_ = t.Writer.Flush()
+	_ = t.buffer.Flush()
 }
 
 func (t table) row(cells ...any) {

@@ -196,15 +196,20 @@ func (inv *Inventory) VM(name string) (fleet.VM, bool) {
 
 // VMs returns the records that keep accepts, by name. Keep may not call the
 // inventory.
-func (inv *Inventory) VMs(keep func(fleet.VM) bool) (vms []fleet.VM) {
+func (inv *Inventory) VMs(keep func(fleet.VM) bool) []fleet.VM {
+	var kept []*fleet.VM // a record is large, so sorting pointers is several times faster
 	inv.mu.RLock()
 	for _, vm := range inv.vms {
 		if keep(vm) {
-			vms = append(vms, vm)
+			kept = append(kept, new(vm))
 		}
 	}
 	inv.mu.RUnlock()
-	slices.SortFunc(vms, func(a, b fleet.VM) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(kept, func(a, b *fleet.VM) int { return cmp.Compare(a.Name, b.Name) })
+	vms := make([]fleet.VM, len(kept))
+	for i, vm := range kept {
+		vms[i] = *vm
+	}
 	return vms
 }
 
