@@ -6,7 +6,7 @@ import "time"
 const (
 	// BootTimeout bounds each stage of starting a lab. It is there to name what is
 	// stuck, so it is generous even for a busy machine.
-	BootTimeout = 3 * time.Minute
+	BootTimeout = 5 * time.Minute
 
 	// statusTimeout bounds an agent's answer to Status.
 	statusTimeout = 3 * time.Second

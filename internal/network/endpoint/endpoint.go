@@ -56,6 +56,9 @@ type Endpoint struct {
 	markSynced func()
 	download   chan struct{} // held by the one session that fills an empty table
 
+	startedEmpty      bool
+	firstChoiceFailed chan struct{} // woken by each failure of the link that is not a standby
+
 	mu        sync.Mutex
 	installer Installer
 	table     location.Table
@@ -75,6 +78,7 @@ func New(config Config, installer Installer) (*Endpoint, error) {
 		synced:    make(chan struct{}),
 		download:  make(chan struct{}, 1),
 	}
+	e.firstChoiceFailed = make(chan struct{}, 1)
 	e.markSynced = sync.OnceFunc(func() { close(e.synced) })
 	installed, err := installer.Routes()
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
@@ -83,6 +87,7 @@ func New(config Config, installer Installer) (*Endpoint, error) {
 	for _, r := range installed {
 		e.table.Apply(r)
 	}
+	e.startedEmpty = len(installed) == 0
 	// Neighbours count on different reflectors, so each reflector of a pair has
 	// only half of their endpoints to hurry for.
 	for i, reflector := range config.Reflectors {

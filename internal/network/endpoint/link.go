@@ -48,6 +48,9 @@ func (l *link) run(ctx context.Context) {
 			l.session.Store(s)
 			err = l.serve(s)
 		}
+		if !l.standby {
+			wait.Wake(l.firstChoiceFailed)
+		}
 		backoff := &unserved
 		if errors.Is(err, session.ErrUnreachable) {
 			unserved.Reset()
@@ -119,11 +122,18 @@ func (l *link) serve(s *session.Session) error {
 // then finds little that differs, which halves the bytes of a cold start.
 func (l *link) sendLoop(s *session.Session) {
 	synced, download := l.synced, l.download
-	if !s.Speaker.Ferry {
+	var stopDeferring <-chan struct{}
+	switch {
+	case !s.Speaker.Ferry:
 		synced, download = nil, nil // it sends its table unasked
+	case l.standby && l.startedEmpty:
+		stopDeferring, download = l.deferToFirstChoice(), nil
 	}
 	for messages := evpn.AppendEndOfRIB(l.appendUnsent(nil)); s.Send(messages) == nil; {
 		select {
+		case <-stopDeferring:
+			stopDeferring, download, messages = nil, l.download, nil
+			continue
 		case <-s.Done():
 			return
 		case <-l.wake:
@@ -133,9 +143,29 @@ func (l *link) sendLoop(s *session.Session) {
 			defer func() { <-l.download }()
 		case <-synced:
 		}
-		synced, download = nil, nil
+		synced, download, stopDeferring = nil, nil, nil
 		messages = l.catchup()
 	}
+}
+
+// deferToFirstChoice returns a channel that is closed once a standby link may download
+// the whole table: when the other link has failed again, or has had its time. Otherwise
+// the reflector that is ready first would have to send every table of a cold start.
+func (e *Endpoint) deferToFirstChoice() <-chan struct{} {
+	select {
+	case <-e.firstChoiceFailed: // that failure may be from before the reflectors started
+	default:
+	}
+	over := make(chan struct{})
+	go func() {
+		defer close(over)
+		select {
+		case <-e.firstChoiceFailed:
+		case <-e.synced:
+		case <-time.After(firstChoiceWait):
+		}
+	}()
+	return over
 }
 
 func (e *Endpoint) queueOnLinks(r location.Route) {

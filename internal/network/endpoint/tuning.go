@@ -14,6 +14,11 @@ const (
 	// failing, the time between them doubles up to lastUnservedRetry.
 	lastUnservedRetry = 5 * time.Second
 
+	// firstChoiceWait is how long an empty table waits for its first choice of reflector,
+	// if that one accepts connections and does not serve yet. Two reflectors that started
+	// together were ready 0.4s apart, and took 4s more to shake hands with 4,000 hosts.
+	firstChoiceWait = 5 * time.Second
+
 	// plainHold is BGP's usual hold time. Reflectors that are not Ferry's need it when
 	// they are busy.
 	plainHold = 180 * time.Second
