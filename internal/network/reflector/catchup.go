@@ -54,31 +54,36 @@ func (p *peer) download(buckets []int) {
 // takeTurn sends buckets until the peer stalls, and returns those that are left.
 // It gives back the caller's token.
 //
-// A peer that stalls makes way for another, but only so many do at once. If it is the
-// reflector's own link that is full, every download stalls, and more would make it worse.
+// A download that does not fill the link makes way for another: one that has stalled,
+// or whose peer installs routes more slowly than they arrive. Only so many do at once. If
+// the reflector's own link is full, every download stalls, and more would make it worse.
 func (p *peer) takeTurn(buckets []int) []int {
 	over := make(chan struct{})
 	defer close(over)
 	giveBack := sync.OnceFunc(func() { <-p.r.downloads })
 	defer giveBack()
-	stalled := time.AfterFunc(downloadStallTimeout, func() {
-		select {
-		case p.r.stalled <- struct{}{}:
-			giveBack()
-			<-over
-			<-p.r.stalled
-		case <-over:
-		}
+	makeWay := sync.OnceFunc(func() {
+		go func() {
+			select {
+			case p.r.slowDownloads <- struct{}{}:
+				giveBack()
+				<-over
+				<-p.r.slowDownloads
+			case <-over:
+			}
+		}()
 	})
-	defer stalled.Stop()
 
 	var buffer []byte
-	for len(buckets) > 0 && p.Err() == nil {
+	for before := p.WaitedForReader(); len(buckets) > 0 && p.Err() == nil; {
+		stalled := time.AfterFunc(downloadStallTimeout, makeWay)
 		buffer, buckets = p.sendBuckets(buffer[:0], buckets)
 		if !stalled.Stop() {
 			break
 		}
-		stalled.Reset(downloadStallTimeout)
+		if p.WaitedForReader()-before > slowReaderWait {
+			makeWay()
+		}
 	}
 	return buckets
 }

@@ -74,27 +74,27 @@ type Reflector struct {
 	hostList atomic.Pointer[location.HostList]
 	wanted   atomic.Uint64 // the place in the log that peers are to confirm
 
-	workers      []*sendWorker
-	downloads    chan struct{} // a token for each that is under way
-	stalled      chan struct{} // a token for each download that has stalled, and given up its turn
-	routesParked chan struct{} // wakes resolve
-	hostsChanged chan struct{} // wakes spreadHosts
-	auditing     sync.Mutex
+	workers       []*sendWorker
+	downloads     chan struct{} // a token for each that is under way
+	slowDownloads chan struct{} // a token for each more that has made way for another
+	routesParked  chan struct{} // wakes resolve
+	hostsChanged  chan struct{} // wakes spreadHosts
+	auditing      sync.Mutex
 }
 
 // New makes a reflector that knows nothing yet.
 func New(config Config) *Reflector {
 	r := &Reflector{
-		config:       config,
-		caughtUp:     make(chan struct{}),
-		registry:     newRegistry(),
-		routes:       routes{cluster: config.Addr},
-		peers:        make(map[netip.Addr]*peer),
-		workers:      newSendWorkers(),
-		downloads:    make(chan struct{}, maxDownloads),
-		stalled:      make(chan struct{}, maxStalledDownloads),
-		routesParked: make(chan struct{}, 1),
-		hostsChanged: make(chan struct{}, 1),
+		config:        config,
+		caughtUp:      make(chan struct{}),
+		registry:      newRegistry(),
+		routes:        routes{cluster: config.Addr},
+		peers:         make(map[netip.Addr]*peer),
+		workers:       newSendWorkers(),
+		downloads:     make(chan struct{}, maxDownloads),
+		slowDownloads: make(chan struct{}, maxSlowDownloads),
+		routesParked:  make(chan struct{}, 1),
+		hostsChanged:  make(chan struct{}, 1),
 	}
 	r.log.Store(newLog())
 	r.hostList.Store(noHosts)

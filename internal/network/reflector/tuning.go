@@ -55,9 +55,13 @@ const (
 	// A download that stalls for downloadStallTimeout gives its turn to another.
 	downloadStallTimeout = 200 * time.Millisecond
 
-	// maxStalledDownloads have given their turn away at once, at most. It is more than
+	// So does one that has waited for slowReaderWait in all for its peer to read. An agent
+	// installs about 6MB of routes a second, so twelve agents take only 600Mb/s.
+	slowReaderWait = 20 * time.Millisecond
+
+	// At most maxSlowDownloads have given their turn away at once. That is more than
 	// a rack, so that a rack that is cut off while it starts holds up nobody.
-	maxStalledDownloads = 48
+	maxSlowDownloads = 48
 )
 
 // Telling endpoints of the hosts.

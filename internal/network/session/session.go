@@ -289,6 +289,12 @@ func (s *Session) Delivered() bool {
 	return s.wire.delivered() && s.Err() == nil
 }
 
+// WaitedForReader is how long in all the session's bytes have waited because the peer
+// had not read earlier ones, and not because of the network.
+func (s *Session) WaitedForReader() time.Duration {
+	return time.Duration(s.wire.info().Rwnd_limited) * time.Microsecond
+}
+
 // End ends the session, if it has not ended, and returns why it did. It does not wait.
 func (s *Session) End(cause error) error {
 	s.end(cause)
