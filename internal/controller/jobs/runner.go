@@ -116,9 +116,13 @@ func (r *Runner) Run() {
 	}
 }
 
+// every calls do after each rest. The rest is longer if do is slow, as a forecast of
+// a thousand moves is, so that do takes only a small part of a core.
 func (r *Runner) every(interval time.Duration, do func()) {
-	for wait.For(r.term, interval) {
+	for rest := interval; wait.For(r.term, rest); {
+		began := time.Now()
 		do()
+		rest = max(interval, restPerWork*time.Since(began))
 	}
 }
 

@@ -34,6 +34,9 @@ const (
 	// While a preparation runs, forecasting rests for this many times as long as it took.
 	forecastRestFactor = 4
 
+	// restPerWork is how many times as long as a routine task took it then rests, at least.
+	restPerWork = 4
+
 	repeatInstructionsInterval = time.Second            // to each source
 	surveyInterval             = 500 * time.Millisecond // while a drain's hosts are unaccounted for
 	forecastInterval           = time.Second            // of each job's end
