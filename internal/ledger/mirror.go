@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -20,7 +22,7 @@ type Update struct {
 	Incarnation string
 	Revision    int64 // the store's, once these changes were made
 
-	VMs          []fleet.VM
+	VMs          []fleet.VM // in the order in which they last changed
 	DeletedVMs   []string
 	Tombstones   []Tombstone
 	Hosts        []fleet.Host
@@ -133,6 +135,7 @@ func updateOf(resp *ledgerv1.ReadResponse, reset bool) Update {
 			tombstones = append(tombstones, record)
 		}
 	}
+	slices.SortFunc(vms, func(a, b *ledgerv1.Record) int { return cmp.Compare(a.Revision, b.Revision) })
 	u.VMs, u.Hosts, u.Tombstones = decodeAll[fleet.VM](vms), decodeAll[fleet.Host](hosts), decodeAll[Tombstone](tombstones)
 	return u
 }

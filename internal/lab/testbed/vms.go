@@ -7,6 +7,8 @@ import (
 	"hash/fnv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -43,14 +45,17 @@ func (b *Testbed) createVMs(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, vm := range request.Vms {
-		entry, err := b.Ledger.VM(ctx, vm.Spec.Name)
-		if err != nil {
+	b.VMs = make([]fleet.VM, len(request.Vms))
+	var reads errgroup.Group
+	reads.SetLimit(parallelReads)
+	for i, vm := range request.Vms {
+		reads.Go(func() error {
+			entry, err := b.Ledger.VM(ctx, vm.Spec.Name)
+			b.VMs[i] = entry.VM
 			return err
-		}
-		b.VMs = append(b.VMs, entry.VM)
+		})
 	}
-	return nil
+	return reads.Wait()
 }
 
 func (b *Testbed) specOf(vm scenario.VM) fleet.Spec {

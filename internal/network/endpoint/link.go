@@ -90,7 +90,7 @@ func (l *link) dial(ctx context.Context) (*session.Session, error) {
 	if l.config.Identity == nil {
 		return session.Dial(ctx, evpn.Speaker{ID: l.config.Addr, Hold: plainHold}, netip.AddrPortFrom(l.reflector, evpn.Port), nil)
 	}
-	local := evpn.Speaker{ID: l.config.Addr, Ferry: true, Standby: l.standby}
+	local := evpn.Speaker{ID: l.config.Addr, Ferry: true, Standby: l.standby, Recompares: true}
 	return session.Dial(ctx, local, netip.AddrPortFrom(l.reflector, fleet.RoutePort), l.config.Identity.ClientTLS(pki.Reflector, ""))
 }
 
@@ -208,6 +208,8 @@ func (l *link) hear(s *session.Session, m evpn.Message) error {
 		return l.hearUpdate(s, m.Body)
 	case evpn.Hosts:
 		return l.hearHosts(m.Body)
+	case evpn.Recompare:
+		return s.Send(l.catchup())
 	case evpn.Confirm:
 		mark, err := evpn.DecodeMark(m.Body)
 		if err != nil {

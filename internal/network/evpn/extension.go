@@ -13,6 +13,9 @@ import (
 //	endpoint                      reflector
 //	Catchup(digest)           →
 //	                          ←   UPDATEs for the buckets that differ, End-of-RIB
+//	                              or, once, to an endpoint that says Recompares:
+//	                          ←   UPDATEs for the latest routes in those buckets, Recompare
+//	Catchup(digest)           →
 //
 //	                          ←   Confirm(mark)
 //	Confirmed(mark)           →   all that came before it is installed
@@ -30,7 +33,11 @@ const (
 	Holding
 	Audited
 	Hosts
+	Recompare
 )
+
+// AppendRecompare appends a Recompare.
+func AppendRecompare(b []byte) []byte { return appendHeader(b, Recompare, 0) }
 
 // AppendDigest appends a Catchup or an Audit.
 func AppendDigest(b []byte, t Type, d *location.Digest) []byte {

@@ -16,21 +16,56 @@ func (p *peer) catchUp(has *location.Digest) error {
 	if p.catchingUp {
 		return evpn.ErrOutOfTurn
 	}
-	p.catchingUp = true
 	if has == nil {
 		has = new(location.Digest)
 	}
 	p.r.mu.Lock()
 	digest := p.r.routes.table.Digest()
 	p.r.mu.Unlock()
-	go p.download(digest.Differs(has))
+	buckets := digest.Differs(has)
+	if p.Speaker.Recompares && !p.recompared && len(buckets) > fewBuckets && hasMostOf(has, buckets) {
+		p.recompared = true
+		go p.sendLatest(buckets)
+		return nil
+	}
+	p.catchingUp = true
+	go p.download(buckets)
 	return nil
 }
 
-func (p *peer) download(buckets []int) {
+// hasMostOf reports whether a table has some route in most of the buckets.
+func hasMostOf(table *location.Digest, buckets []int) bool {
+	empty := 0
+	for _, bucket := range buckets {
+		if table[bucket] == 0 {
+			empty++
+		}
+	}
+	return empty < len(buckets)/2
+}
+
+// sendLatest sends the routes that a peer which was briefly away most likely lacks, and
+// has it compare again. That is far less than their buckets, and so needs no turn.
+func (p *peer) sendLatest(buckets []int) {
+	p.waitOutLag()
+	p.r.mu.Lock()
+	updates := p.r.routes.latestIn(buckets)
+	p.r.mu.Unlock()
+
+	p.sending.Lock()
+	p.send(evpn.AppendRecompare(updates))
+	p.sending.Unlock()
+	wait.Wake(p.backlogged)
+}
+
+func (p *peer) waitOutLag() {
 	if lag := p.r.lag.Load(); lag != nil {
 		time.Sleep(lag.of(p.jitterShare))
 	}
+}
+
+func (p *peer) download(buckets []int) {
+	p.waitOutLag()
 	for len(buckets) > fewBuckets && p.Err() == nil {
 		select {
 		case p.r.downloads <- struct{}{}:

@@ -39,7 +39,7 @@ type peer struct {
 	confirmed atomic.Uint64
 	audit     atomic.Pointer[peerAudit] // that it has yet to finish answering
 
-	catchingUp bool // the receiving goroutine's
+	catchingUp, recompared bool // the receiving goroutine's
 }
 
 // serve returns when the session has ended.

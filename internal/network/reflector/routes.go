@@ -3,6 +3,7 @@ package reflector
 import (
 	"math"
 	"net/netip"
+	"slices"
 
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
@@ -13,6 +14,7 @@ import (
 type routes struct {
 	cluster netip.Addr
 	table   location.Table
+	latest  []location.Key // of the last routes to change, oldest first
 	buckets [location.Buckets]struct {
 		keys    map[location.Key]struct{}
 		updates []byte // nil until they are wanted after a change
@@ -31,8 +33,9 @@ func (t *routes) apply(facts []location.Route) []byte {
 			t.file(old, false)
 		}
 		t.file(fact, true)
-		news = append(news, fact)
+		news, t.latest = append(news, fact), append(t.latest, fact.Key)
 	}
+	t.latest = t.latest[max(len(t.latest)-maxLatestRoutes, 0):]
 	return evpn.AppendRoutes(nil, news, t.cluster)
 }
 
@@ -61,6 +64,19 @@ func (t *routes) encoded(n int) []byte {
 		bucket.updates = evpn.AppendRoutes(nil, all, t.cluster)
 	}
 	return bucket.updates
+}
+
+// latestIn returns the updates for those of the latest routes that are in the buckets,
+// which are in order.
+func (t *routes) latestIn(buckets []int) []byte {
+	var found []location.Route
+	for _, key := range t.latest {
+		r, _ := t.table.Get(key)
+		if _, wanted := slices.BinarySearch(buckets, r.Bucket()); wanted {
+			found = append(found, r)
+		}
+	}
+	return evpn.AppendRoutes(nil, found, t.cluster)
 }
 
 // An updateLog is the latest updates, as every peer is to get them. A place in

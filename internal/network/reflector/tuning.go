@@ -52,6 +52,9 @@ const (
 	// A download of fewBuckets is about one write, and need not wait for its turn.
 	fewBuckets = 10
 
+	// maxLatestRoutes is more than a rack's drain moves, and about 200kB as updates.
+	maxLatestRoutes = 2048
+
 	// A download that stalls for downloadStallTimeout gives its turn to another.
 	downloadStallTimeout = 200 * time.Millisecond
 

@@ -1,0 +1,58 @@
+package reflector
+
+import (
+	"io"
+	"net/netip"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+func TestAnEndpointThatMissedSomeMovesIsNotSentTheirWholeBuckets(t *testing.T) {
+	const tableSize, missed = 30_000, 50
+	r := newRig(t)
+	s := r.reflector(Config{})
+	route := func(vm, host int, sequence uint32) location.Route {
+		return location.At(fleet.NIC{VNI: 7, MAC: fleet.MAC{2, 0, 0, 0, byte(vm >> 8), byte(vm)}}, netip.AddrFrom4([4]byte{10, 0, byte(host >> 8), byte(host)}), sequence)
+	}
+	var has location.Table
+	var before, moves []location.Route
+	for vm := range tableSize {
+		before = append(before, route(vm, vm%location.Buckets, 1))
+		has.Apply(before[vm])
+	}
+	for vm := range missed {
+		moves = append(moves, route(vm, 500+vm, 2))
+	}
+	s.mu.Lock()
+	s.publish(before)
+	s.publish(moves)
+	want := s.routes.table.Digest()
+	s.mu.Unlock()
+
+	conn, err := r.dial(s, evpn.Speaker{ID: r.register("a"), Ferry: true, Recompares: true}, r.store.Identity(pki.Host, "a"))
+	must.Do(r, err)
+	compare := func() error { return conn.Send(evpn.AppendDigest(nil, evpn.Catchup, new(has.Digest()))) }
+	must.Do(r, compare())
+	sent := 0
+	conn.Receive(func(m evpn.Message) error {
+		if m.Type == evpn.Recompare {
+			return compare()
+		}
+		routes, whole, _ := evpn.DecodeUpdate(nil, m.Body)
+		for _, route := range routes {
+			has.Apply(route)
+		}
+		if sent += len(routes); whole {
+			return io.EOF
+		}
+		return nil
+	})
+	if wholeBuckets := 2 * missed * tableSize / location.Buckets; has.Digest() != want || sent > wholeBuckets/5 {
+		t.Errorf("the endpoint was sent %d routes, where their buckets hold %d; its table is right: %v", sent, wholeBuckets, has.Digest() == want)
+	}
+}
