@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -54,5 +55,21 @@ func TestAnEndpointThatMissedSomeMovesIsNotSentTheirWholeBuckets(t *testing.T) {
 	})
 	if wholeBuckets := 2 * missed * tableSize / location.Buckets; has.Digest() != want || sent > wholeBuckets/5 {
 		t.Errorf("the endpoint was sent %d routes, where their buckets hold %d; its table is right: %v", sent, wholeBuckets, has.Digest() == want)
+	}
+}
+
+func TestAnEmptyTableIsFilledByTheStandbyWhenItsFirstChoiceIsDown(t *testing.T) {
+	r := newRig(t)
+	up, down := r.reflector(Config{}), r.reflector(Config{})
+	down.stop()
+	vm := r.write(r.newVM("a"))
+	for _, name := range []string{"a", "b"} {
+		order := []server{up, up}
+		order[r.register(name).As4()[3]%2] = down
+		h := &host{rig: r, installed: map[location.Key]location.Route{}}
+		h.Endpoint = must.Get(endpoint.New(endpoint.Config{Addr: r.register(name), Reflectors: addrsOf(order), Identity: r.store.Identity(pki.Host, name), Log: quiet}, h))
+		h.start()
+		r.eventually(name+" has caught up", func() bool { return h.Sessions() == 1 })
+		h.awaits(r.route(vm))
 	}
 }
