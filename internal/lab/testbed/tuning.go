@@ -18,9 +18,6 @@ const (
 	// guestCheckInterval is how often the lab asks whether a booting guest has died.
 	guestCheckInterval = time.Second
 
-	// parallelReads is how many records the lab asks the store for at once.
-	parallelReads = 32
-
 	// permitsPerGoroutine take about a quarter of a second to sign.
 	permitsPerGoroutine = 8192
 

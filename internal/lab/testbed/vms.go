@@ -7,8 +7,6 @@ import (
 	"hash/fnv"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -45,17 +43,14 @@ func (b *Testbed) createVMs(ctx context.Context) error {
 			return err
 		}
 	}
-	b.VMs = make([]fleet.VM, len(request.Vms))
-	var reads errgroup.Group
-	reads.SetLimit(parallelReads)
-	for i, vm := range request.Vms {
-		reads.Go(func() error {
-			entry, err := b.Ledger.VM(ctx, vm.Spec.Name)
-			b.VMs[i] = entry.VM
+	for _, vm := range request.Vms {
+		entry, err := b.Ledger.VM(ctx, vm.Spec.Name)
+		if err != nil {
 			return err
-		})
+		}
+		b.VMs = append(b.VMs, entry.VM)
 	}
-	return reads.Wait()
+	return nil
 }
 
 func (b *Testbed) specOf(vm scenario.VM) fleet.Spec {
