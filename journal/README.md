@@ -21,6 +21,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Which heuristics earn their place](heuristics.md) | Rules were taken out one at a time, and three were deleted. |
 | [The seam for hypervisors](hypervisor-seam.md) | A keeper knows a VM only through a driver, of which one part depends on who copies the memory. |
 | [Compression and deltas](encoding.md) | Pages are compressed one at a time with S2, and only where that pays. |
+| [Keeping a prepared copy fresh](refreshing.md) | The least-written pages are resent as patches, within a budget, and both memories are compared meanwhile. |
 | [Large VMs](large-vms.md) | A large VM gets one channel for every 2 GiB. |
 | [Driving QEMU](qemu.md) | Ferry copies an unmodified QEMU's memory from outside, and relays its frames. |
 | [Disks](disks.md) | The keeper serves a guest's disk to QEMU, so that no host caches it and no pause waits for it. |

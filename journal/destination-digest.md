@@ -60,7 +60,7 @@ a broken connection, so the destination now sends its reason before it hangs up.
 
 **A page that something else overwrites after it was read back**: the stopped hypervisor, faulty RAM, or a bug that stores a
 page in the right place and in another too. Reading everything again in the pause would take about 100 ms a GiB for one
-thread. Reading it again in the background would only narrow the window. The complete way for the hypervisor is to
+thread. Reading it again in the background only narrows the window; [a prepared copy](refreshing.md#comparing-while-waiting) has the time, and does. The complete way for the hypervisor is to
 write-protect the destination's memory and scan it in the pause, as the source does. That was not built: the scan takes
 [0.2 to 0.6 ms a GiB](dirty-tracking.md), and the VM would take a fault on every page that it first wrote after resuming.
 `TestEveryByteOfALinuxGuestMatchesTwentyTimes` and the audit compare every byte, the first after QEMU has loaded its devices.

@@ -1,0 +1,107 @@
+# Keeping a prepared copy fresh
+
+**Decision.** While a prepared copy waits, its source resends the dirty pages that were written least often, within a budget that falls to
+one memory an hour, and sends only the blocks of each that have changed. Both hosts meanwhile compare their real memories with what was sent.
+
+## The problem
+
+A copy that is made hours before its drain goes stale. Resending every dirty page costs the VM's whole dirty rate for hours, and buys
+nothing for a page that is written again a moment later. Resending none leaves the whole working set for the drain.
+
+The kernel says only whether a page has been written since it was protected. To learn how often, the source must protect a page again without
+sending it. Such pages are *deferred*, and every later pass treats them as dirty. That is the one new thing on which identical memory rests.
+
+## Choosing pages
+
+`BenchmarkRefresh`, in `internal/agent`, prepares real stand-ins of 128 MiB, leaves them for 60 s, and drains them. All policies had the same
+budget. The first three are in commit 8ef283f, and the last in 9c1fa5e.
+
+- **Never** resends nothing.
+- **In order** resends dirty pages whatever their past.
+- **Longest quiet** resends those whose last write is oldest.
+- **Least written** gives each page a heat, which rises with each scan that finds the page written, and decays over about 32 scans.
+
+Each cell gives **what the drain sent**, and then what was sent in all, as multiples of the VM's memory. They are means of three seeds. The
+machine was busy, which counts of bytes hardly notice: for no cell did the drain's three figures differ by more than 0.025.
+
+| Writer (rate, share of memory) | Never | In order | Longest quiet | **Least written** |
+| --- | --- | --- | --- | --- |
+| zipf (5 MB/s, 0.5) | **0.25**, 1.25 | **0.15**, 1.44 | **0.13**, 1.43 | **0.08**, 1.37 |
+| the same, 256 bytes a write | **0.070**, 1.07 | **0.003**, 1.14 | **0.013**, 1.09 | **0.012**, 1.08 |
+| zipf (40 MB/s, 0.5) | **0.49**, 1.48 | **0.44**, 1.73 | **0.43**, 1.72 | **0.40**, 1.63 |
+| uniform (1 MB/s, 0.5) | **0.30**, 1.30 | **0.12**, 1.42 | **0.12**, 1.41 | **0.11**, 1.40 |
+| uniform (40 MB/s, 0.25) | **0.26**, 1.23 | **0.26**, 1.35 | **0.26**, 1.22 | **0.26**, 1.21 |
+| zipf (10 MB/s, 0.15), drifting every 20 s | **0.39**, 1.39 | **0.22**, 1.51 | **0.18**, 1.48 | **0.16**, 1.45 |
+| zipf (1 MB/s, 0.5), with 100 MB/s for 1 s in 20 | **0.28**, 1.28 | **0.16**, 1.46 | **0.15**, 1.45 | **0.12**, 1.41 |
+
+Least written is best or equal wherever the budget binds. For small writes it does not bind, and resending everything leaves a hundredth of
+the memory less, for about 1.7 times the refresh traffic. No policy helps a VM that keeps rewriting its whole working set. The fast zipf
+writer is the worst case: it spends 0.23 of its memory to spare the drain 0.09.
+
+The winner was tuned, on a fourth seed, and the losers were not. As first built it lost to longest quiet on the drifting writer, by 0.21 to 0.16,
+because pages that had been hot took many scans to cool. Two changes came of that run:
+
+- **A piece of 8 MiB in which nothing was written halves its heat.** We found this by mistake. A bug made "never" resend exactly those pieces, and
+  it beat every policy on the drifting writer. The stand-in's working set is contiguous, so a real guest may gain less.
+- **A whole page must be expected to last 16 scans, and a small patch 4.** With 4 for all, the zipf writer's drain sent 0.10, and with 16 it sent 0.08.
+  For small writes it was the other way round: 0.011 against 0.032.
+
+## The budget
+
+The source does not know when the drain will come. The longer a copy has waited, the longer it is likely to wait, so the budget is 0.3 of the VM's
+non-zero memory in the first minute, 1.9 in the first hour, and about 1 in each later hour. Pages that the first pass left out come on top, and the
+job's bandwidth cap applies as well. Scans slow down from one a second to one in 30 s, which also lengthens the history that 32 scans cover.
+
+LONGRUN
+
+## Sending only what changed
+
+[Deltas](encoding.md) need the old page, and a source cannot keep a second copy of 30 VMs for hours. But the destination holds the old page. Before it
+resends pages, the source asks for the hashes of their 16 blocks of 256 bytes, and then sends only the blocks that differ, as rsync does. That costs one round
+trip for 1,024 pages, 128 bytes a page in the idle direction, and no memory. The drain's catch-up pass does the same. The first two rows of the table
+differ only in the size of a write: without any refreshing, the drain sent 0.07 instead of 0.25.
+
+We considered keeping the block hashes at the source. They would take 3% of the memory, unless they were kept only for pages that had been resent
+once, and most pages that are worth resending are written only once. Hot passes and the pause use no patches, because they cannot wait for a round trip.
+
+The progress's `left` counts the dirty pages, and scales that by the patches of a sample of them. In the table's runs of the chosen policy, its last value
+was within 0.01 of the memory of what the drain then sent.
+
+## What tracking costs the VM
+
+A protected page costs one fault at its next write, which was [measured at 0.6 µs](dirty-tracking.md). After each piece of memory, a scan rests for as long as
+keeps those faults within a share of one core, counting 1 µs for each. The share is a tenth of the VM's `max_slowdown`, at least 0.2% and at most 1%.
+So a VM with a `max_slowdown` of 0 takes at most 2,000 faults a second, and any other at most 10,000. It is not zero: as in any move, the first pass and
+the catch-up pass also cost one fault for each page that is written. Counting what is left protects nothing.
+
+FAULTS
+
+Under KVM a fault also costs an exit from the guest, which we could not measure here.
+
+## What waiting costs the hosts
+
+IDLE
+
+## Comparing while waiting
+
+The source reads its memory 8 MiB at a time. A page that differs from what was sent must be written or deferred, or else tracking has missed a write. The
+destination reads the same pages, which covers [the one thing that its digest does not see](destination-digest.md#what-it-does-not-see). A host compares
+250 MB/s in all, so 30 VMs of 16 GB take half an hour, and 30 of 64 GB two hours.
+
+A difference aborts the move. We do not repair the page, because a tracker that has missed one write may miss another after the last comparison.
+
+**Aborting was not enough.** We planted a bug that loses one page of each scan. The comparison stopped six prepared moves in a row, each after 1.1 s.
+The drain then made a seventh move, which had no time to compare, and the VM resumed without one of its writes. The copy's label now records a missed write,
+and that copy is never moved again. With the same bug, the drain ends as partial, and says why.
+
+## A stall or a cut
+
+Hosts give up on each other after 1.5 s of silence, which would throw hours of copying away. While a copy waits, both ends bear 60 s, and TCP carries the
+connections through. TCP's retransmission timeout is held to 1 s, so that they work again soon after a cut has healed. Two Linux guests and a stand-in were prepared, their
+hosts were cut apart for 15 s, the source was frozen for 4 s, and the drain then finished the same three moves.
+
+A connection that is reset, or an agent that restarts, still costs the whole copy. Reconnecting would need both hosts to agree on which batches had arrived, and was not built.
+
+## One VM of 32 GiB
+
+BIGVM
