@@ -196,9 +196,10 @@ func (r *refresher) scan(limit fleet.Rate) (err error) {
 func (r *refresher) resend(limit fleet.Rate) error {
 	ctx, stop := r.progress.while(r.ctx, func(p Progress) bool { return p.Share.Ahead && p.Share.Rate > 0 })
 	defer stop()
-	before := r.sender.Sent()
-	bytes, perPage := r.budget.Next(time.Since(r.began), limit)
-	resent, err := r.sender.Resend(ctx, r.history.Choose(r.sender.Deferred(), bytes, perPage))
+	before, age := r.sender.Sent(), time.Since(r.began)
+	bytes, perPage := r.budget.Next(age, limit)
+	mustLast := refresh.MustLast(perPage, age, r.scanAt.Sub(r.scanBegan))
+	resent, err := r.sender.Resend(ctx, r.history.Choose(r.sender.Deferred(), bytes, perPage, mustLast))
 	r.account.Sent = r.sender.Sent()
 	r.budget.Spent(resent, r.account.Sent-before)
 	return err

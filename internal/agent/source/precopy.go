@@ -239,7 +239,7 @@ var errPauseRanLate = errors.New("the pause ran late")
 // pause stops the VM and sends what is left of it. If that fails or takes too
 // long, the pause is called off: the VM runs, and the move is still open.
 func (c *copier) pause() (lastPass, error) {
-	if time.Until(c.progress.order().Deadline) < precopy.Closing(c.spec.Memory, c.spec.Policy) {
+	if order := c.progress.order(); time.Until(order.Deadline) < precopy.Closing(order.Profile, c.spec.Policy) {
 		return lastPass{}, errors.New("the move's deadline came before its pause")
 	}
 	c.leaveThrottle()

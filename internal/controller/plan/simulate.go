@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
 // Simulate plays the schedule, and says how long from now each move will end.
@@ -188,7 +187,7 @@ func (s *simulation) enter(f *flow, stage Stage) {
 		decay := f.writing().Written(s.now-r.began) - f.writing().Written(f.rate.Time(f.cost.Cold))
 		r.bytes = min(f.cost.Hot, f.toSend(f.cost)) + max(decay, 0) + f.dirtiedByBursts(r.began, s.now)
 	case Paused:
-		r.wait = settleTime + precopy.CheckRate.Time(f.VM.Memory)
+		r.wait = settleTime + f.profile.CheckTime()
 	}
 }
 

@@ -8,8 +8,11 @@ import (
 
 // Closing is the time to leave before a deadline for a pause that goes badly,
 // and for reading the whole memory once more.
-func Closing(memory fleet.Bytes, policy fleet.Policy) time.Duration {
-	return policy.MaxSilence + CheckRate.Time(memory)
+func Closing(p Profile, policy fleet.Policy) time.Duration { return policy.MaxSilence + p.CheckTime() }
+
+// CheckTime is about how long the source takes to read the VM's whole memory, after the move.
+func (p Profile) CheckTime() time.Duration {
+	return (checkRatePerChannel * fleet.Rate(max(p.Channels, usualChannels))).Time(p.Memory)
 }
 
 // An Outlook says how much longer a move under way will take at the least, so
@@ -43,5 +46,5 @@ func (o *Outlook) Needs(elapsed time.Duration, sent fleet.Bytes, granted fleet.R
 	if o.starved >= starvedAfter {
 		rate = (sent - o.starvedFrom).Per(o.starved)
 	}
-	return rate.Time(o.profile.NonZero-sent) + Closing(o.profile.Memory, o.policy)
+	return rate.Time(o.profile.NonZero-sent) + Closing(o.profile, o.policy)
 }

@@ -16,9 +16,10 @@ const (
 	// 1,202 and 1,221 MB/s of 1,250 (dirty-tracking.md).
 	Goodput = 0.985
 
-	// CheckRate is about how fast a source reads a VM's whole memory, to check it
-	// after the move. One thread was measured at 6,700 MB/s (dirty-tracking.md).
-	CheckRate = 8000 * fleet.MBps
+	// checkRatePerChannel is about how fast each of a source's threads reads a VM's whole memory,
+	// to check it after the move. One alone was measured at 6,700 MB/s (dirty-tracking.md).
+	// Sixteen read 32 GiB in under a second (refreshing.md).
+	checkRatePerChannel = 2000 * fleet.MBps
 
 	// handoverCost is the part of a pause that does not depend on memory: stopping,
 	// the hosts' messages, resuming. Their medians add up to 3.3 ms (bottlenecks.md, 7).

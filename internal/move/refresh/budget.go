@@ -66,8 +66,15 @@ func RestAfterComparing(age time.Duration) time.Duration {
 	return min(max(age/2, shortestInterval), longestComparisonRest)
 }
 
+// MustLast is for how many scans a page must be expected to stay clean, to be worth its
+// bytes. The dearer the page, and the longer the copy has waited, the longer that is.
+func MustLast(perPage fleet.Bytes, age, scanEvery time.Duration) (scans int) {
+	wholePage := float64(max(wholePageLasts, age/lastingsPerAge)) / float64(scanEvery)
+	return max(int(min(wholePage, mostScansClean)*float64(perPage)/fleet.PageSize), leastScansClean)
+}
+
 // SteadyLag is for how long a page of an old copy must be expected to stay clean, to be resent.
-const SteadyLag = wholePageScans * longestInterval
+const SteadyLag = mostScansClean * longestInterval
 
 // SteadyRate is the most that is spent on refreshing an old copy of that much memory.
 func SteadyRate(memory fleet.Bytes) fleet.Rate { return memory.Per(steadyAllowanceEvery) }

@@ -20,9 +20,15 @@ const (
 	// of a drifting VM's memory dirty, where rememberedScans left 0.15.
 	rememberedQuietScans = 2
 
-	// To be worth resending, a page must be expected to stay clean for so many scans. Of
-	// 4, 8 and 16, the last was best for whole pages, and the first for small patches.
-	wholePageScans, patchScans = 16, 4
+	// To be worth resending, a page must be expected to stay clean for between so many scans.
+	// Of 4, 8 and 16 scans of a second, the last was best for whole pages, and the first for
+	// small patches.
+	leastScansClean, mostScansClean = 4, 16
+
+	// Where scans are slow, fewer will do: those within wholePageLasts, or within a part of
+	// the copy's age. Otherwise a VM of 32GiB would resend nothing for three minutes.
+	wholePageLasts = 16 * time.Second
+	lastingsPerAge = 4
 )
 
 // The budget. It allows 0.3 of the memory in the first minute, and 1.9 in the first hour.
