@@ -13,7 +13,7 @@ sending it. Such pages are *deferred*, and every later pass treats them as dirty
 
 ## Choosing pages
 
-`BenchmarkRefresh`, in `internal/agent`, prepares real stand-ins of 128 MiB, leaves them for 60 s, and drains them. All policies had the same
+`BenchmarkRefresh`, in `internal/agent`, prepares real stand-ins of 128 MiB, leaves them for 60 s, and drains them. Their `max_slowdown` is 0. All policies had the same
 budget. The first three are in commit 8ef283f, and the last in 9c1fa5e.
 
 - **Never** resends nothing.
@@ -35,7 +35,7 @@ machine was busy, which counts of bytes hardly notice: for no cell did the drain
 | zipf (1 MB/s, 0.5), with 100 MB/s for 1 s in 20 | **0.28**, 1.28 | **0.16**, 1.46 | **0.15**, 1.45 | **0.12**, 1.41 |
 
 Least written is best or equal wherever the budget binds. For small writes it does not bind, and resending everything leaves a hundredth of
-the memory less, for about 1.7 times the refresh traffic. No policy helps a VM that keeps rewriting its whole working set. The fast zipf
+the memory less, for about twice the refresh traffic. No policy helps a VM that keeps rewriting its whole working set. The fast zipf
 writer is the worst case: it spends 0.23 of its memory to spare the drain 0.09.
 
 The winner was tuned, on a fourth seed, and the losers were not. As first built it lost to longest quiet on the drifting writer, by 0.21 to 0.16,
@@ -52,7 +52,10 @@ The source does not know when the drain will come. The longer a copy has waited,
 non-zero memory in the first minute, 1.9 in the first hour, and about 1 in each later hour. Pages that the first pass left out come on top, and the
 job's bandwidth cap applies as well. Scans slow down from one a second to one in 30 s, which also lengthens the history that 32 scans cover.
 
-LONGRUN
+**After a long wait, a VM that writes fast for its size gains almost nothing.** We left the same seven VMs for 25 minutes (one run, at about 9c1fa5e). Six drains
+sent the VM's whole working set, or 0.94 of it at the least, and the one with small writes sent 0.15 of its memory instead of 0.5. They had sent 1.3 to 3.1 times their memory in all.
+That is what the budget implies: the slowest of them writes its memory's worth every two minutes, and the budget allows one an hour. The VMs of `prepared-slice` are of
+this kind, so its figure holds for a wait of a minute, and not of hours. `--at` keeps the wait short.
 
 ## Sending only what changed
 
@@ -74,13 +77,27 @@ keeps those faults within a share of one core, counting 1 µs for each. The shar
 So a VM with a `max_slowdown` of 0 takes at most 2,000 faults a second, and any other at most 10,000. It is not zero: as in any move, the first pass and
 the catch-up pass also cost one fault for each page that is written. Counting what is left protects nothing.
 
-FAULTS
+| Faults a second, with a `max_slowdown` of 0 | Writes a second | In the first minute | After 12 to 25 minutes |
+| --- | --- | --- | --- |
+| zipf, 5 MB/s | 1,220 | 470 | 190 |
+| zipf, 40 MB/s | 9,770 | 1,990 | 480 |
+| uniform, 40 MB/s | 9,770 | 2,000 | 280 |
+
+Scans are at their slowest after 16 minutes, so later hours cost the same. At 0.6 µs each, 480 faults are 0.03% of a core.
 
 Under KVM a fault also costs an exit from the guest, which we could not measure here.
 
 ## What waiting costs the hosts
 
-IDLE
+`BenchmarkIdlePreparation` measured both agents together, in minutes 10 to 20 of the wait, once each, on a busy machine. The memory was 99% holes.
+
+| Idle VMs | Cores | Go's heap |
+| --- | --- | --- |
+| 30 of 64 MiB | 0.015 | 148 MiB |
+| 1 of 64 GiB | 0.026 | 296 MiB |
+
+For the large VM the heap is mostly the two tables of page hashes, which take 0.2% of a VM's memory on each host. We did not run 30 large VMs. Their comparisons
+share one budget for the host, and those are probably most of the large VM's CPU time.
 
 ## Comparing while waiting
 
@@ -104,4 +121,20 @@ A connection that is reset, or an agent that restarts, still costs the whole cop
 
 ## One VM of 32 GiB
 
-BIGVM
+`scenarios/prepared-big-vm.yaml` prepares a VM that writes 300 MB/s (zipf, over half of its memory), waits 30 s, and drains it. These are three runs of 356f764 on a quiet
+machine. The wire bound is 27.5 s.
+
+| | Measured | The planner's estimate |
+| --- | --- | --- |
+| Preparing | 31.2, 30.8, 30.7 s | 30.8, 30.8, 30.1 s |
+| Sent by the drain | 2.1 GiB each time | 2.0 GiB, as the drain began |
+| The drain | 2.8 s each time: **0.10 times the wire bound** | 6.4, 6.3, 6.3 s |
+| Silence | 6.0, 6.4, 5.6 ms | |
+
+It sent 1.05 times its memory in all, lost no packet, and was not slowed down. The runs showed two faults, and we have not run it again since we mended them.
+
+- **The estimate was over twice too long.** The planner allowed 4.3 s for the source's final check of its whole memory, as if on four threads. This VM has sixteen, and
+  the drain's bytes leave under a second for the check. The planner now counts the threads, which takes 3.2 s off that estimate.
+- **Nothing was refreshed.** A scan of this VM comes every 8.6 s, so no page could show within three minutes that it would last 16 scans. Now 16 s will do in a young copy, or 4 scans
+  if that is longer. For a VM of 512 MiB that writes 75 MB/s, the drain then sent 0.36 and 0.37 of the memory instead of 0.40 and 0.41. The change has a price: the table's fast zipf writer
+  now sends 1.73 times its memory in all, and gains nothing by it.
