@@ -97,7 +97,7 @@ func (w *deadlineWatch) check(now Progress, spec fleet.Spec) error {
 		granted = now.Share.Rate
 	}
 	if needs, has := w.outlook.Needs(now.NewsEvery(), now.Sent, granted), time.Until(now.order.Deadline); needs > has {
-		return fmt.Errorf("the move needs at least %v more, and its deadline is in %v", needs.Round(time.Millisecond), has.Round(time.Millisecond))
+		return fmt.Errorf("the move needs at least %v more, and %s %v", needs.Round(time.Millisecond), trace.TooLate, has.Round(time.Millisecond))
 	}
 	return nil
 }

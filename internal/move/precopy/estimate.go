@@ -21,6 +21,10 @@ type Forecast struct {
 	Silence  time.Duration // the pause, and the warm-up after it
 	Slowdown float64       // imposed during the hot passes; zero unless nothing else works
 
+	// Rehearsal is the pause that the stop rule will expect. It is Pause, unless the passes
+	// stop shrinking. The rule then goes by a whole pass, which carries up to twice as much.
+	Rehearsal time.Duration
+
 	// WaitsOutBursts means that the move can converge only between the VM's bursts. The
 	// other fields are then those of a move that meets no burst.
 	WaitsOutBursts bool
@@ -100,7 +104,9 @@ func simulate(p Profile, policy fleet.Policy, rate fleet.Rate, slowdown float64)
 		f.Time += d
 		ran += scale(d, 1-slowdown)
 	}
+	var lastSent fleet.Bytes
 	for range maxRounds {
+		sentBefore := f.Hot
 		for i := range visited {
 			dirty := p.Written(ran-visited[i]) / parts
 			visited[i] = ran
@@ -116,7 +122,13 @@ func simulate(p Profile, policy fleet.Policy, rate fleet.Rate, slowdown float64)
 		last := f.Pause
 		f.Pause = p.pauseFor(left, rate)
 		f.Silence = f.Pause + p.WarmUp
-		f.Fits = f.Pause <= pauseLimit(policy) && f.Silence <= policy.MaxSilence
+		f.Rehearsal = f.Pause
+		sent := f.Hot - sentBefore
+		if lastSent > 0 && float64(sent) >= stoppedShrinking*float64(lastSent) {
+			f.Rehearsal = max(f.Pause, p.pauseFor(sent, rate))
+		}
+		lastSent = sent
+		f.Fits = f.Rehearsal <= pauseLimit(policy) && f.Silence <= policy.MaxSilence
 		if f.Fits && !worthAnotherRound(last, f.Pause) {
 			f.Hot += left
 			f.Time += f.Pause

@@ -150,3 +150,20 @@ func TestOutlookNoticesASlowLinkAndNotASharedOne(t *testing.T) {
 		t.Errorf("it needs %v on a shared link, and %v on a slow one", shared, slow)
 	}
 }
+
+// The stop rule takes a pass for the length of the pause. A VM that outruns its path leaves
+// less dirty than a pass carries, so a forecast of the pause alone would promise too much.
+func TestAForecastFitsOnlyIfTheStopRuleWouldPause(t *testing.T) {
+	const measuredPass = 1900 * time.Millisecond
+	p, path := even(256*fleet.MiB, 256*fleet.MiB, 300*fleet.MBps), 123*fleet.MBps
+	for _, maxSilence := range []time.Duration{3 * time.Second, 3400 * time.Millisecond, 5 * time.Second} {
+		policy := fleet.Policy{MaxSilence: maxSilence}
+		rule, verdict := NewStopRule(policy, 0, 0), Again
+		for verdict != Pause && verdict != GiveUp {
+			verdict = rule.After(measuredPass)
+		}
+		if f := Estimate(p, policy, path); f.Fits != (verdict == Pause) {
+			t.Errorf("with a max_silence of %v the stop rule pauses: %v, but the forecast is %+v", maxSilence, verdict == Pause, f)
+		}
+	}
+}

@@ -75,6 +75,8 @@ func (r *StopRule) After(took time.Duration) Verdict {
 	case !r.throttled && r.policy.MaxSlowdown > 0:
 		r.Throttled()
 		return Throttle
+	case predicted <= pauseLimit(r.policy): // long passes count as stuck before atFloor accepts them
+		return Pause
 	case !r.waited: // this may be a burst that no history has shown
 		r.waited = true
 		return r.wait()

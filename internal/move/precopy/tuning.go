@@ -47,6 +47,10 @@ const (
 	// one before. It is a guess.
 	worthwhileGain = 0.95
 
+	// A forecast's passes have stopped shrinking once one is stoppedShrinking of the one
+	// before. That is also where the forecast stops making passes.
+	stoppedShrinking = worthwhileGain
+
 	// writeRateSpan is the part of a profile that gives a VM's rate of writing. Shorter
 	// ones hold too few sampled writes: 30 in 16 ms, at 125 MB/s.
 	writeRateSpan = 64 * time.Millisecond

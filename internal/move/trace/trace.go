@@ -105,6 +105,13 @@ const NotIdentical = "the destination's memory is not identical to the source's"
 // is unharmed, but the cause is a bug or faulty hardware.
 func (r Report) AbortedAsNotIdentical() bool { return strings.Contains(r.Reason, NotIdentical) }
 
+// TooLate is part of the reason for a move that was aborted because it could not have
+// ended before its deadline.
+const TooLate = "its deadline is in"
+
+// AbortedAsTooLate reports whether that is why the move was aborted.
+func (r Report) AbortedAsTooLate() bool { return strings.Contains(r.Reason, TooLate) }
+
 // A Round is one pass over a VM's memory while it runs, or several.
 type Round struct {
 	Sent fleet.Bytes   `json:"sent"`

@@ -32,6 +32,7 @@ type Task struct {
 	Incompatible   map[string]string // for each host that was asked, why it cannot run the VM; empty if it can
 	NotBefore      time.Time         // no attempt starts before this
 	Failures       int               // attempts that aborted without being cancelled
+	LastFailure    string            // the reason for the latest of those that was not short of time
 	BlockedSince   time.Time         // zero unless it is unable even to try
 
 	forecast *ferryv1.Forecast

@@ -224,6 +224,12 @@ func (s *State) closeAttempt(t *job.Task, report trace.Report, now time.Time) {
 
 // retry queues a task again after an attempt that aborted, and avoids what caused that.
 func (s *State) retry(t *job.Task, a *attempt.Attempt, report trace.Report, now time.Time) {
+	// If earlier attempts used up the time, then why they failed is what the operator must mend.
+	if outOfTime := report.AbortedAsTooLate() || now.After(t.Parent.Cutoff()); outOfTime && t.LastFailure != "" {
+		report.Reason = t.LastFailure + "; then too little time was left to try again"
+	} else if !outOfTime && a.CancelReason() == "" {
+		t.LastFailure = report.Reason
+	}
 	t.SetState(ferryv1.Queued, report.Reason)
 	t.To = ""
 	t.ClearBlocked()

@@ -253,3 +253,17 @@ func TestADrainShowsThatAVMIsInDoubtWhileItWaits(t *testing.T) {
 		t.Errorf("once the destination has answered, the move is shown as %v", m)
 	}
 }
+
+func TestAMoveThatRunsOutOfTimeNamesWhatFailedBefore(t *testing.T) {
+	const cause = "the VM writes as fast as the path carries"
+	s := newStory(&ferryv1.Order{Drain: "r0"})
+	for _, reason := range []string{cause, trace.TooLate, trace.TooLate} {
+		s.SetProfile(s.task, s.task.Profile())
+		s.turn(5 * time.Second)
+		s.ends(trace.Report{Outcome: trace.Aborted, Sent: 1, Reason: reason})
+		s.turn(0)
+	}
+	if did := s.turn(time.Minute); did != "end partial" || strings.Count(s.task.Reason, cause) != 1 {
+		t.Errorf("the job did %q, with the reason %q", did, s.task.Reason)
+	}
+}
