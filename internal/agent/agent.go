@@ -135,7 +135,7 @@ func health(registration *registration, routes *endpoint.Endpoint, unadopted []l
 	case registration.incarnation() == "":
 		return errors.New("the host has not registered with the store; check --store, and that a majority of its members are up")
 	case routes.Sessions() == 0:
-		return errors.New("the host has no session with a reflector; check --reflectors, and that one of them is up")
+		return errors.New("the host has no session with a reflector; check --reflectors, and that one of them is up. They also refuse a host after `ferry host remove`, until its agent is restarted")
 	case len(unadopted) > 0:
 		return fmt.Errorf("the keeper of %s does not answer; see \"A keeper does not answer\" in the runbook", unadopted[0].Spec.Name)
 	}

@@ -29,6 +29,11 @@ that job.` + namingJobs,
 	}
 	return asOperator(cmd, vmNames|jobNames, func(ctx context.Context, c *console, args []string) error {
 		job, vm, err := c.toExplain(ctx, args)
+		if connect.CodeOf(err) == connect.CodeNotFound && len(args) == 1 {
+			if list, errList := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args}); errList == nil && len(list.Vms) == 1 {
+				return c.print(apiJSON{list.Vms[0]}, func(w io.Writer) { explainWithoutJob(w, list.Vms[0]) })
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -46,6 +51,16 @@ that job.` + namingJobs,
 		}
 		return c.print(apiJSON{job}, func(w io.Writer) { show.ExplainMove(w, job, job.Moves[0]) })
 	})
+}
+
+// explainWithoutJob says what the ledger knows of a VM that no job in the history concerns,
+// as after the store was wiped.
+func explainWithoutJob(w io.Writer, vm *ferryv1.VM) {
+	place := "on " + vm.Host
+	if vm.MovingTo != "" {
+		place = fmt.Sprintf("from %s to %s", vm.Host, vm.MovingTo)
+	}
+	fmt.Fprintf(w, "%s: %s, %s\n  no job in the history concerns %[2]s\n", vm.State, vm.Spec.Name, place)
 }
 
 // toExplain finds the job that the arguments mean, and the VM if they name one.

@@ -65,5 +65,7 @@ func showRecovery(w io.Writer, recovered *ferryv1.RecoverVMResponse) {
 		}
 	default:
 		fmt.Fprintf(w, "%s is not in doubt: it runs on %s, and nothing was changed\n", name, vm.Host)
+		return
 	}
+	fmt.Fprintf(w, "  If a drain or move of %s is still running, it will try again. To prevent that, find the job in `ferry history %[1]s`, and run `ferry cancel JOB`.\n", name)
 }

@@ -126,3 +126,41 @@ func TestRecoverBootsALostVMOnlyWhenAsked(t *testing.T) {
 	r.wantBoots("db@r0h0 db@r1h0")
 	r.wantRebooted(before)
 }
+
+func TestAVMWhoseMoveLostBothHostsIsLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, createDB)
+	r.leaveInDoubt("db")
+	before := r.record("db")
+	r.hold("r0h0", "db", nil) // the source has rebooted
+	r.expect(3, "recover db --boot --fenced", "r1h0", "ferry host down r1h0")
+
+	r.expect(0, "host down r1h0")
+	r.expect(3, "recover db --boot", "may be running on r1h0", "--fenced")
+	r.expect(0, "vm list db", "lost")
+	r.expect(3, createDB, "may be running on r1h0", "--fenced")
+	r.wantBoots("db@r0h0")
+	r.expect(0, "recover db --boot --fenced", "booted")
+	r.wantBoots("db@r0h0 db@r0h0")
+	r.wantRebooted(before)
+}
+
+func TestAVMInDoubtIsExplainedWithoutItsJob(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, createDB)
+	r.leaveInDoubt("db")
+	r.expect(3, "recover db --boot", "--fenced") // this asks the hosts, which a listing does not
+	r.expect(0, "explain db", "in-doubt: db, from r0h0 to r1h0")
+	r.expect(0, "recover db --boot --fenced", "ferry cancel")
+	r.expect(0, "explain db", "running: db, on r0h0")
+}
+
+func TestRecoverNamesAKeeperThatDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, createDB)
+	r.hold("r0h0", "db", &agentv1.Copy{Vm: "db", Gate: string(fleet.GateUnknown), Sequence: r.record("db").Sequence})
+	r.expect(3, "recover db --boot", "the keeper of db on r0h0 does not answer")
+}

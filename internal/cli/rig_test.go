@@ -42,6 +42,8 @@ type rig struct {
 	copies map[string]map[string]*agentv1.Copy // by host, and then by VM
 	dead   map[string]bool                     // hosts that do not answer
 	boots  []string                            // "vm@host", in order
+
+	wrongRoutes []reflector.Difference // what an audit finds
 }
 
 // newRig starts a cluster with the hosts r0h0, r0h1 and r1h0, of 1GiB each.
@@ -54,7 +56,7 @@ func newRig(t *testing.T) *rig {
 	}
 
 	dial := func(h fleet.Host) agentv1.AgentServiceClient { return listAgent{rig: r, host: h.Name} }
-	c := controller.New(ledger.Leader{Name: "controller", Addr: addr}, r.store.Authority, r.ledger, dial, settledRoutes{})
+	c := controller.New(ledger.Leader{Name: "controller", Addr: addr}, r.store.Authority, r.ledger, dial, settledRoutes{r})
 	enrollment := enroll.Server{Authority: r.store.Authority, Identity: id, Ledger: r.ledger, Store: r.store.Addrs, Reflectors: r.store.Addrs}
 	listener := must.Get(net.Listen("tcp", netip.AddrPortFrom(addr, fleet.ControllerPort).String()))
 	var running sync.WaitGroup
@@ -258,13 +260,15 @@ func (a listAgent) Recover(_ context.Context, req *connect.Request[agentv1.Recov
 	return connect.NewResponse(&agentv1.RecoverResponse{Sequence: vm.Sequence}), nil
 }
 
-// settledRoutes says that every endpoint has every route.
-type settledRoutes struct{}
+// settledRoutes says that every endpoint has every route, but for the rig's wrongRoutes.
+type settledRoutes struct{ rig *rig }
 
 func (settledRoutes) Unconfirmed(context.Context, []location.Route, []fleet.Host) []string {
 	return nil
 }
 
-func (settledRoutes) Audit(_ context.Context, hosts []fleet.Host) (reflector.Findings, error) {
-	return reflector.Findings{Audited: len(hosts)}, nil
+func (s settledRoutes) Audit(_ context.Context, hosts []fleet.Host) (reflector.Findings, error) {
+	s.rig.mu.Lock()
+	defer s.rig.mu.Unlock()
+	return reflector.Findings{Audited: len(hosts), Differences: s.rig.wrongRoutes}, nil
 }

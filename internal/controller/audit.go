@@ -46,17 +46,31 @@ func (c *Controller) AuditRoutes(ctx context.Context, _ *ferryv1.AuditRoutesRequ
 			Subject: cmp.Or(d.VM, cmp.Or(d.Has, d.Want).Key.String()), Endpoints: d.Hosts,
 			Ledger: describeRoute(d.Want, names), Found: describeRoute(d.Has, names),
 		}
-		wrong.Remedy, wrong.Repaired = c.repair(ctx, d)
+		if wrong.Harmless = d.Want == nil && c.runsOnlyRecordedVMs(names[d.Has.Host]); wrong.Harmless {
+			wrong.Remedy = "no VM runs behind this route, and nothing needs to be done"
+		} else {
+			wrong.Remedy, wrong.Repaired = c.repair(ctx, d)
+		}
 		response.Wrong = append(response.Wrong, wrong)
 	}
 	return response, nil
+}
+
+// runsOnlyRecordedVMs reports whether the host's agent has claimed all its VMs since the store
+// was last restored, or the host is powered off by the operator's word.
+func (c *Controller) runsOnlyRecordedVMs(name string) bool {
+	h, known := c.fleet.Host(name)
+	if !h.HasAgent() || h.Report.Silent() {
+		return known && h.Down
+	}
+	return h.Report.Incarnation == c.fleet.Incarnation()
 }
 
 func (c *Controller) repair(ctx context.Context, d reflector.Difference) (remedy string, repaired bool) {
 	switch {
 	case d.Want == nil:
 		// Erasing it would cut off a VM that a restored store has only forgotten.
-		return "if its VM runs, start its host's agent, which will claim it; if not, the route is harmless", false
+		return "if its VM runs, start its host's agent, which will claim it; if that host is powered off, declare it with `ferry host down`", false
 	case !d.Ahead():
 		return "sent again", true
 	case d.Want.Deleted():

@@ -76,7 +76,7 @@ func (c *Controller) ensureRunning(ctx context.Context, vm inventory.VM) (*ferry
 	case vm.State == ferryv1.Running, vm.State == ferryv1.Moving && !host.Report.Silent():
 		return ferryv1.VMOf(vm.VM, vm.State), nil
 	case vm.State == ferryv1.Lost:
-		if err := c.checkHostOpen(vm.VM); err != nil {
+		if err := c.checkLostMayBoot(vm, false); err != nil {
 			return nil, err
 		}
 		record, err := c.reboot(ctx, vm.VM)

@@ -91,9 +91,14 @@ func (c *Controller) askForChoice(vm inventory.VM, fenced bool) error {
 
 // notRecoverable is the refusal for a VM that is moving, or whose state is unknown.
 func (c *Controller) notRecoverable(vm inventory.VM) error {
+	to, _ := c.fleet.Host(vm.Move.To)
 	switch host, _ := c.fleet.Host(vm.Host); {
 	case host.Report.Silent():
 		return ownerSilent(vm.VM)
+	case fleet.Gate(host.Report.CopyOf(vm.Name).GetGate()) == fleet.GateUnknown:
+		return errorf(connect.CodeFailedPrecondition, "the keeper of %s on %s does not answer, and the VM may run there\n  try: see \"A keeper does not answer\" in the runbook", vm.Name, vm.Host)
+	case vm.State == ferryv1.Moving && host.Report.CopyOf(vm.Name) == nil && to.Report.Silent():
+		return errorf(connect.CodeFailedPrecondition, "%s has no copy of %s, which may be running on %s, whose agent does not answer\n  try: %s", vm.Host, vm.Name, to.Name, inventory.Revive(to.Name))
 	case vm.State == ferryv1.Moving:
 		return errorf(connect.CodeFailedPrecondition, "%s is moving from %s to %s, and is not in doubt\n  try: wait a few seconds, and check `ferry vm list %[1]s`", vm.Name, vm.Move.From, vm.Move.To)
 	}
@@ -122,7 +127,7 @@ func (c *Controller) recoverByResuming(ctx context.Context, vm fleet.VM, fenced 
 	}
 	c.fleet.Ask(ctx, vm.Host) // or a listing would still say in-doubt
 	resumed := recovered.Msg.Sequence != vm.Sequence || vm.Move.UnderWay()
-	vm.Sequence = recovered.Msg.Sequence
+	vm.Sequence, vm.Move = recovered.Msg.Sequence, fleet.Move{}
 	return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm, ferryv1.Running), Resumed: resumed}, nil
 }
 
@@ -132,7 +137,7 @@ func (c *Controller) recoverByBooting(ctx context.Context, vm inventory.VM, fenc
 	case ferryv1.InDoubt:
 		err = c.checkDestinationGone(vm, fenced)
 	case ferryv1.Lost:
-		err = c.checkHostOpen(vm.VM)
+		err = c.checkLostMayBoot(vm, fenced)
 	default:
 		err = c.notRecoverable(vm)
 	}
@@ -177,8 +182,12 @@ func (c *Controller) checkDestinationGone(vm inventory.VM, fenced bool) error {
 	return nil
 }
 
-// checkHostOpen keeps a lost VM from being booted on a host that may soon lose power.
-func (c *Controller) checkHostOpen(vm fleet.VM) error {
+// checkLostMayBoot keeps a lost VM from being booted on a host that may soon lose power,
+// or beside a copy on a destination that was declared down by mistake.
+func (c *Controller) checkLostMayBoot(vm inventory.VM, fenced bool) error {
+	if to, _ := c.fleet.Host(vm.Move.To); vm.Move.UnderWay() && to.Report.Silent() && !fenced {
+		return errorf(connect.CodeFailedPrecondition, "%s may be running on %s, which is declared down and does not answer\n  try: confirm that %[2]s is powered off, and then run ferry recover %[1]s --boot --fenced", vm.Name, to.Name)
+	}
 	if host, _ := c.fleet.Host(vm.Host); host.Cordoned || host.Down {
 		return errorf(connect.CodeFailedPrecondition, `%s is lost, and cannot be booted again because %s is cordoned or declared down
   try: ferry undrain %[2]s, and repeat this command

@@ -28,7 +28,11 @@ func HostOf(h fleet.Host) *Host {
 
 // VMOf describes vm, in the given state.
 func VMOf(vm fleet.VM, state string) *VM {
-	return &VM{Spec: SpecOf(vm.Spec), Host: vm.Host, Sequence: vm.Sequence, State: state}
+	out := &VM{Spec: SpecOf(vm.Spec), Host: vm.Host, Sequence: vm.Sequence, State: state}
+	if vm.Move.UnderWay() {
+		out.MovingTo = vm.Move.To
+	}
+	return out
 }
 
 // SpecOf describes s. What s leaves zero is left out.

@@ -175,7 +175,9 @@ type VM struct {
 	// `running`, `moving`, `in-doubt`, `lost` (its host holds no copy),
 	// `disconnected` (it is external, and its interface is missing), or
 	// `unknown` (its host has not vouched for it lately).
-	State         string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// The destination of its move, while the ledger has one open.
+	MovingTo      string `protobuf:"bytes,5,opt,name=moving_to,json=movingTo,proto3" json:"moving_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +236,13 @@ func (x *VM) GetSequence() uint32 {
 func (x *VM) GetState() string {
 	if x != nil {
 		return x.State
+	}
+	return ""
+}
+
+func (x *VM) GetMovingTo() string {
+	if x != nil {
+		return x.MovingTo
 	}
 	return ""
 }
@@ -782,12 +791,13 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	" \x01(\bR\x04down\x12 \n" +
 	"\vunreachable\x18\v \x01(\bR\vunreachable\x12\x1f\n" +
 	"\vthird_party\x18\f \x01(\bR\n" +
-	"thirdParty\"n\n" +
+	"thirdParty\"\x8b\x01\n" +
 	"\x02VM\x12\"\n" +
 	"\x04spec\x18\x01 \x01(\v2\x0e.ferry.v1.SpecR\x04spec\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\rR\bsequence\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\"\xd3\x02\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\x12\x1b\n" +
+	"\tmoving_to\x18\x05 \x01(\tR\bmovingTo\"\xd3\x02\n" +
 	"\x04Spec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +

@@ -1588,7 +1588,9 @@ type WrongRoute struct {
 	Endpoints []string `protobuf:"bytes,4,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	Repaired  bool     `protobuf:"varint,5,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	// What was done, or what is left to do.
-	Remedy        string `protobuf:"bytes,6,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	Remedy string `protobuf:"bytes,6,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// The route is of no VM, and the host to which it leads runs none for it.
+	Harmless      bool `protobuf:"varint,7,opt,name=harmless,proto3" json:"harmless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1663,6 +1665,13 @@ func (x *WrongRoute) GetRemedy() string {
 		return x.Remedy
 	}
 	return ""
+}
+
+func (x *WrongRoute) GetHarmless() bool {
+	if x != nil {
+		return x.Harmless
+	}
+	return false
 }
 
 type SubmitJobRequest struct {
@@ -2247,7 +2256,7 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x1a\n" +
 	"\brepaired\x18\x03 \x01(\bR\brepaired\x12\x16\n" +
-	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xa6\x01\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xc2\x01\n" +
 	"\n" +
 	"WrongRoute\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x16\n" +
@@ -2255,7 +2264,8 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x05found\x18\x03 \x01(\tR\x05found\x12\x1c\n" +
 	"\tendpoints\x18\x04 \x03(\tR\tendpoints\x12\x1a\n" +
 	"\brepaired\x18\x05 \x01(\bR\brepaired\x12\x16\n" +
-	"\x06remedy\x18\x06 \x01(\tR\x06remedy\"l\n" +
+	"\x06remedy\x18\x06 \x01(\tR\x06remedy\x12\x1a\n" +
+	"\bharmless\x18\a \x01(\bR\bharmless\"l\n" +
 	"\x10SubmitJobRequest\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x121\n" +
 	"\x06waited\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06waited\"4\n" +

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,7 @@ type Report struct {
 	Err     error     // if it did not answer; the rest is then from when it last did
 	Failing time.Time // since when it has been known not to
 
+	Addr                netip.Addr // at which it answered, and so proved the address to be its own
 	Copies              []*agentv1.Copy
 	Incarnation         string // under which the ledger agrees with them
 	TenantIn, TenantOut fleet.Rate
@@ -116,6 +118,7 @@ func (inv *Inventory) Ask(ctx context.Context, hosts ...string) {
 }
 
 func (inv *Inventory) ask(ctx context.Context, name string) {
+	record, _ := inv.Host(name) // before the client is made, so that a later address is never credited
 	agent, err := inv.Agent(name)
 	if err != nil {
 		return
@@ -141,7 +144,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		// An agent names no incarnation whenever it has a record to put right, as
 		// after any abort. That does not take back what it has vouched for.
 		vouched := cmp.Or(status.Incarnation, before.Incarnation)
-		h.report = Report{Asked: asked, Copies: status.Copies, Incarnation: vouched, TenantIn: fleet.Rate(status.TenantIn), TenantOut: fleet.Rate(status.TenantOut)}
+		h.report = Report{Asked: asked, Addr: record.Addr, Copies: status.Copies, Incarnation: vouched, TenantIn: fleet.Rate(status.TenantIn), TenantOut: fleet.Rate(status.TenantOut)}
 	} else if !before.Silent() {
 		h.report.Failing = time.Now()
 	}
@@ -265,7 +268,7 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.Unknown
 	case inv.lacks(h, vm) && vm.Hypervisor == fleet.External:
 		return ferryv1.Disconnected
-	case inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.lacks(inv.hosts[vm.Move.To], vm)) && !inv.mayBeElsewhere(vm):
+	case inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.destinationLacks(vm)) && !inv.mayBeElsewhere(vm):
 		return ferryv1.Lost
 	case vm.Move.UnderWay() && !inv.ahead[vm.Move.ID]:
 		return ferryv1.Moving
@@ -283,4 +286,11 @@ func (inv *Inventory) hasFreshReport(h *host, vm fleet.VM) bool {
 // lacks reports whether the host is known to hold no copy of the VM.
 func (inv *Inventory) lacks(h *host, vm fleet.VM) bool {
 	return inv.hasFreshReport(h, vm) && h.report.CopyOf(vm.Name) == nil
+}
+
+// destinationLacks reports whether the destination of the VM's open move is known to
+// hold no copy, or does not answer and is powered off by the operator's word.
+func (inv *Inventory) destinationLacks(vm fleet.VM) bool {
+	to := inv.hosts[vm.Move.To]
+	return inv.lacks(to, vm) || to != nil && to.Down && to.report.Silent()
 }

@@ -37,9 +37,15 @@ func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Block
 	inv.Ask(ctx, names...)
 
 	hops, blockers := inv.nextHops(ctx, hostsToSample(inv.Hosts(""), place))
-	unregistered := maps.Clone(hops)
+	inv.askUnproven(ctx, hops)
+	unregistered, claimants := maps.Clone(hops), map[string]string{}
 	for _, h := range inv.Hosts("") {
-		delete(unregistered, h.Addr.String())
+		// A host of the place is a blocker in its own right until it answers.
+		if addr := h.Addr.String(); inv.ownsItsAddress(h) || !h.Down && plan.In(h.Host, place) {
+			delete(unregistered, addr)
+		} else {
+			claimants[addr] = h.Name
+		}
 		switch {
 		case !mayBeInPlace(h):
 		case !plan.In(h.Host, place):
@@ -51,13 +57,60 @@ func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Block
 		}
 	}
 	for _, addr := range slices.Sorted(maps.Keys(unregistered)) {
-		blockers = append(blockers, &ferryv1.Blocker{
-			Kind: ferryv1.BlockedByStranger, Subject: addr,
-			Reason: fmt.Sprintf("the store has forgotten the host at %s, which had VMs according to %s and may be in %s", addr, unregistered[addr], place),
-			Cure:   fmt.Sprintf("start its agent; or if it is gone for good, ferry host add NAME --addr %s, and ferry host down NAME", addr),
-		})
+		blockers = append(blockers, forgottenHost(addr, unregistered[addr], claimants[addr], place))
 	}
 	return blockers
+}
+
+// ownsItsAddress reports whether a host's record explains the routes that lead to its
+// address. An agent registers any address that it likes, and proves it only by answering
+// there. One that this controller has never heard is believed if the ledger gives it VMs:
+// otherwise every dead host would hold up the drains of all other racks.
+func (inv *Inventory) ownsItsAddress(h Host) bool {
+	switch {
+	case !h.HasAgent(): // an operator has added it
+		return true
+	case h.Report.Addr.IsValid():
+		return h.Report.Addr == h.Addr
+	}
+	return h.VMs > 0 || inv.isDestination(h.Name)
+}
+
+func (inv *Inventory) isDestination(host string) bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	for name := range inv.underWay {
+		if inv.vms[name].Move.To == host {
+			return true
+		}
+	}
+	return false
+}
+
+// askUnproven gives the hosts at these addresses a chance to prove them.
+func (inv *Inventory) askUnproven(ctx context.Context, hops map[string]string) {
+	var names []string
+	for _, h := range inv.Hosts("") {
+		if hops[h.Addr.String()] != "" && !h.Report.Silent() && !inv.ownsItsAddress(h) {
+			names = append(names, h.Name)
+		}
+	}
+	inv.Ask(ctx, names...)
+}
+
+// forgottenHost is the blocker of an address to which the witness has routes. The claimant,
+// if any, is a host that has registered the address and not proved it.
+func forgottenHost(addr, witness, claimant, place string) *ferryv1.Blocker {
+	reason := fmt.Sprintf("the store has forgotten the host at %s, which had VMs according to %s and may be in %s", addr, witness, place)
+	removal := ""
+	if claimant != "" {
+		reason += fmt.Sprintf("; %s has registered that address, but has not answered there", claimant)
+		removal = "ferry host remove " + claimant + ", "
+	}
+	return &ferryv1.Blocker{
+		Kind: ferryv1.BlockedByStranger, Subject: addr, Reason: reason,
+		Cure: fmt.Sprintf("start its agent; or if it is gone for good, %sferry host add NAME --addr %s, and ferry host down NAME", removal, addr),
+	}
 }
 
 // holdsVMs reports whether the ledger or the agent puts a VM on the host. External

@@ -54,3 +54,49 @@ func TestAHostWithVMsAndNoRackMayStandInAnyRack(t *testing.T) {
 		r.wantBlockers("r1")
 	})
 }
+
+func TestAHostCannotHideAForgottenOneByRegisteringItsAddress(t *testing.T) {
+	impostor := r1h0
+	impostor.Addr = r0h0.Addr
+	routesToForgottenHost := answer{incarnation: firstIncarnation, nextHops: []string{"10.0.0.1"}}
+
+	t.Run("after it has answered at its own", func(t *testing.T) {
+		withRig(t, []fleet.Host{r0h1, r1h0}, []fleet.VM{vmOn("r1h0", "own")}, func(_ *testing.T, r *rig) {
+			r.says("r0h1", routesToForgottenHost)
+			r.silence("r1h0")
+			r.apply(ledger.Update{Hosts: []fleet.Host{impostor}})
+			r.awaitPoll()
+			r.wantBlockers("r0", "10.0.0.1")
+
+			declaredDown := impostor
+			declaredDown.Down = true
+			r.apply(ledger.Update{Hosts: []fleet.Host{declaredDown}})
+			r.wantBlockers("r0", "10.0.0.1")
+		})
+	})
+	t.Run("from the start", func(t *testing.T) {
+		withRig(t, []fleet.Host{r0h1}, nil, func(_ *testing.T, r *rig) {
+			r.says("r0h1", routesToForgottenHost)
+			r.apply(ledger.Update{Hosts: []fleet.Host{impostor}})
+			r.awaitPoll()
+			r.wantBlockers("r0", "10.0.0.1")
+
+			r.says("r1h0", answer{incarnation: firstIncarnation}) // so the address is its own after all
+			r.awaitPoll()
+			r.wantBlockers("r0")
+		})
+	})
+}
+
+func TestAHostOfAnotherRackThatHasNeverAnsweredBlocksNoSurvey(t *testing.T) {
+	moving := vmOn("r0h1", "db")
+	moving.Move = fleet.Move{ID: "open", From: "r0h1", To: "r1h0", State: fleet.Open}
+	for _, vm := range []fleet.VM{vmOn("r1h0", "db"), moving} {
+		withRig(t, []fleet.Host{r0h1}, nil, func(_ *testing.T, r *rig) {
+			r.says("r0h1", answer{incarnation: firstIncarnation, nextHops: []string{"10.0.0.3"}})
+			r.apply(ledger.Update{Hosts: []fleet.Host{r1h0}, VMs: []fleet.VM{vm}})
+			r.awaitPoll()
+			r.wantBlockers("r0")
+		})
+	}
+}
