@@ -195,11 +195,17 @@ func (a *admitter) withRoom(use func(plan.Fleet) error) error {
 
 // profile finds out how the tasks' VMs write. With useCache, a recent profile will do.
 func (a *admitter) profile(pending *admission.Admission, tasks []*job.Task, useCache bool) {
-	var wanted []string
+	maxAge := map[string]time.Duration{}
 	if useCache {
-		wanted = vmNames(tasks)
+		a.state.with(func(s *state, _ time.Time) {
+			for _, t := range tasks {
+				if maxAge[t.VM.Name] = profileLifetime; s.running.IsCopyingAhead(t.VM.Name) {
+					maxAge[t.VM.Name] = preparedProfileLifetime
+				}
+			}
+		})
 	}
-	cached := a.profiler.cached(wanted)
+	cached := a.profiler.cached(maxAge)
 	byHost := map[string][]string{}
 	for _, t := range tasks {
 		host, _ := a.fleet.Host(t.From)

@@ -25,7 +25,7 @@ type profiler struct {
 
 type cachedProfile struct {
 	precopy.Profile
-	expires time.Time
+	measured time.Time
 }
 
 func newProfiler(hosts *inventory.Inventory) *profiler {
@@ -39,24 +39,24 @@ func (p *profiler) fetch(ctx context.Context, vmsByHost map[string][]string) map
 	})
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	profiles, expires := map[string]precopy.Profile{}, time.Now().Add(profileLifetime)
+	profiles, now := map[string]precopy.Profile{}, time.Now()
 	for _, answer := range answers {
 		for vm, message := range answer.Profiles {
 			profiles[vm] = message.Precopy()
-			p.cache[vm] = cachedProfile{profiles[vm], expires}
+			p.cache[vm] = cachedProfile{profiles[vm], now}
 		}
 	}
 	return profiles
 }
 
-// cached returns the recent profiles that it has of those VMs.
-func (p *profiler) cached(vms []string) map[string]precopy.Profile {
+// cached returns the profiles that it has of those VMs, if they are younger than the age given for each.
+func (p *profiler) cached(maxAge map[string]time.Duration) map[string]precopy.Profile {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	profiles, now := map[string]precopy.Profile{}, time.Now()
-	for _, vm := range vms {
-		if c := p.cache[vm]; now.Before(c.expires) {
-			c.Bursts.Phase += profileLifetime - c.expires.Sub(now)
+	for vm, limit := range maxAge {
+		if c := p.cache[vm]; now.Sub(c.measured) < limit {
+			c.Bursts.Phase += now.Sub(c.measured)
 			profiles[vm] = c.Profile
 		}
 	}
@@ -72,7 +72,7 @@ func (p *profiler) forget(vm string) {
 func (p *profiler) prune(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	maps.DeleteFunc(p.cache, func(_ string, c cachedProfile) bool { return now.After(c.expires) })
+	maps.DeleteFunc(p.cache, func(_ string, c cachedProfile) bool { return now.Sub(c.measured) > preparedProfileLifetime })
 }
 
 func vmNames(tasks []*job.Task) []string {

@@ -92,6 +92,7 @@ func (r *Runner) Run() {
 	defer r.work.Wait()
 	r.work.Go(func() { r.records.run(r.term) })
 	r.work.Go(func() { r.every(forecastInterval, r.forecast) })
+	r.work.Go(func() { r.every(preparedProfileInterval, r.profilePrepared) })
 	r.work.Go(func() { r.every(pruneInterval, r.prune) })
 	r.state.with(func(s *state, now time.Time) {
 		for _, j := range s.known {
@@ -149,6 +150,27 @@ func (r *Runner) forecast() {
 	if len(drains) > 0 {
 		wait.For(r.term, forecastRestFactor*time.Since(asOf)) // a preparation lasts for hours
 	}
+}
+
+// profilePrepared measures the VMs that are being copied ahead, so that their drain's
+// forecast stays true, and the drain itself need not wait for profiles.
+func (r *Runner) profilePrepared() {
+	var tasks []*job.Task
+	byHost := map[string][]string{}
+	r.state.with(func(s *state, _ time.Time) {
+		tasks = s.running.CopyingAhead()
+		for _, t := range tasks {
+			byHost[t.From] = append(byHost[t.From], t.VM.Name)
+		}
+	})
+	profiles := r.profiler.fetch(r.term, byHost)
+	r.state.with(func(s *state, _ time.Time) {
+		for _, t := range tasks {
+			if p, answered := profiles[t.VM.Name]; answered {
+				s.running.SetProfile(t, p)
+			}
+		}
+	})
 }
 
 // prune forgets the oldest jobs, and what was learnt too long ago to be of use.

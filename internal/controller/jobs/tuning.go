@@ -23,6 +23,11 @@ const (
 	// refused on a cached profile.
 	profileLifetime = 10 * time.Second
 
+	// A VM that is being copied ahead is profiled every preparedProfileInterval, and its drain
+	// is admitted on that. Admitting 120 VMs on new profiles took about 0.7 s.
+	preparedProfileInterval = time.Minute
+	preparedProfileLifetime = preparedProfileInterval * 3 / 2
+
 	// hostClaimsTimeout is how long a new leader waits for the hosts to say which VMs they
 	// run, after the store has been restored or wiped.
 	hostClaimsTimeout = 3 * time.Second

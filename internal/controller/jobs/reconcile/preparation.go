@@ -172,3 +172,13 @@ func (s *State) PrepareAgain(vm string) {
 func (s *State) IsCopyingAhead(vm string) bool {
 	return s.moving[vm] != nil && s.moving[vm].Parent.Ahead
 }
+
+// CopyingAhead returns the preparations' tasks that have an open move.
+func (s *State) CopyingAhead() (tasks []*job.Task) {
+	for _, task := range s.moving {
+		if task.Parent.Ahead {
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks
+}
