@@ -31,6 +31,7 @@ type executor struct {
 	records  *records
 	profiler *profiler
 	submit   func(context.Context, *ferryv1.SubmitJobRequest, string) (*ferryv1.Job, error)
+	forecast func()
 	work     *sync.WaitGroup
 
 	followers  map[*attempt.Attempt]*follower // used only under the state's lock
@@ -60,6 +61,8 @@ func (e *executor) execute(s *state, action reconcile.Action, now time.Time) {
 		e.startOnce("profile "+a.Host, func() { e.fetchProfiles(a.Host, vms, a.Tasks) })
 	case reconcile.ForgetProfile:
 		e.profiler.forget(a.VM)
+	case reconcile.ForecastNow:
+		e.startOnce("forecast", e.forecast)
 	case reconcile.Survey:
 		e.startOnce("survey "+a.Job.ID(), func() { e.survey(a.Job) })
 	case reconcile.Cordon:

@@ -72,7 +72,7 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 	r.admitter = &admitter{term: term, fleet: hosts, state: r.state, records: r.records, profiler: r.profiler}
 	r.executor = &executor{
 		term: term, ledger: store, fleet: hosts, permits: permits, state: r.state, records: r.records, profiler: r.profiler,
-		submit: r.admitter.submit, work: &r.work, followers: map[*attempt.Attempt]*follower{},
+		submit: r.admitter.submit, forecast: r.forecast, work: &r.work, followers: map[*attempt.Attempt]*follower{},
 	}
 	r.state.execute = r.executor.execute
 
@@ -91,7 +91,7 @@ func randomID(length int) string { return strings.ToLower(rand.Text()[:length]) 
 func (r *Runner) Run() {
 	defer r.work.Wait()
 	r.work.Go(func() { r.records.run(r.term) })
-	r.work.Go(func() { r.every(forecastInterval, r.forecast) })
+	r.work.Go(func() { r.every(forecastInterval, r.forecastAndRest) })
 	r.work.Go(func() { r.every(preparedProfileInterval, r.profilePrepared) })
 	r.work.Go(func() { r.every(pruneInterval, r.prune) })
 	r.state.with(func(s *state, now time.Time) {
@@ -147,9 +147,13 @@ func (r *Runner) forecast() {
 			j.Preparation.ExpectDrain(drain, asOf)
 		}
 	})
-	if len(drains) > 0 {
-		wait.For(r.term, forecastRestFactor*time.Since(asOf)) // a preparation lasts for hours
-	}
+}
+
+// forecastAndRest keeps forecasting from taking a whole core for the hours that a preparation lasts.
+func (r *Runner) forecastAndRest() {
+	began := time.Now()
+	r.forecast()
+	wait.For(r.term, forecastRestFactor*time.Since(began))
 }
 
 // profilePrepared measures the VMs that are being copied ahead, so that their drain's

@@ -42,6 +42,9 @@ func (p *Preparation) ExpectDrain(d plan.Drain, asOf time.Time) {
 	}
 }
 
+// ForecastSinceReady reports whether Drain was forecast after every VM had its copy.
+func (p *Preparation) ForecastSinceReady() bool { return !p.drainAsOf.Before(p.Ready) }
+
 // PlanPreparation completes the plan of a preparation that has just been admitted. One that is
 // for a set time begins as late as is safe, since every hour of waiting costs refreshes.
 func (j *Job) PlanPreparation(now, oncePrepared plan.Drain) {

@@ -56,6 +56,9 @@ type (
 	// ForgetProfile drops a VM's cached profile, which its moves have proved wrong.
 	ForgetProfile struct{ VM string }
 
+	// ForecastNow asks for a Forecast, ahead of the routine one.
+	ForecastNow struct{}
+
 	// Survey searches a drain's place for VMs that the ledger does not show, and then
 	// sets the job's Surveyed and Unaccounted.
 	Survey struct{ Job *job.Job }
@@ -85,6 +88,7 @@ func (InstructSource) action() {}
 func (MoveEnded) action()      {}
 func (FetchProfiles) action()  {}
 func (ForgetProfile) action()  {}
+func (ForecastNow) action()    {}
 func (Survey) action()         {}
 func (Cordon) action()         {}
 func (TakeOverMove) action()   {}

@@ -7,7 +7,6 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
-	"github.com/tallowmere/ferry/internal/controller/plan"
 )
 
 // This file has what is particular to preparations: see job.Preparation.
@@ -47,7 +46,7 @@ func (s *State) reviewPreparations(t turn) {
 		if ending, reason := endingOf(j, s.running, i, t); ending != "" {
 			s.windUp(j, ending, reason)
 		} else {
-			s.answerIfDue(j, t)
+			s.answerIfDue(j, t.now)
 		}
 	}
 }
@@ -92,8 +91,8 @@ func (s *State) windUp(j *job.Job, outcome, reason string) {
 
 // answerIfDue counts a preparation's copies, and gives the job its outcome once every VM has one
 // or the deadline has come. An order with `at` is answered only then, which begins its drain.
-func (s *State) answerIfDue(j *job.Job, t turn) {
-	p, now := &j.Preparation, t.now
+func (s *State) answerIfDue(j *job.Job, now time.Time) {
+	p := &j.Preparation
 	var copies, awaited, leftOut int
 	for _, task := range j.Tasks {
 		// The copy may belong to a later preparation, of a part of the place.
@@ -110,13 +109,12 @@ func (s *State) answerIfDue(j *job.Job, t turn) {
 	p.Copies = copies
 	changed := awaited == 0 && p.Ready.IsZero()
 	if changed {
-		// The routine forecast may be a second old, and this one goes to the operator.
-		booked := slices.DeleteFunc(s.Bookings(t.view).Tasks, func(task *job.Task) bool { return task.Parent != j })
 		p.Ready = now
-		p.ExpectDrain(plan.DrainNow(t.derated, job.Moves(booked)), now)
+		s.out.add(ForecastNow{})
 	}
 
-	due := !p.Ready.IsZero() || now.After(j.AnswerBy())
+	// The answer says what a drain would take, so it waits for a forecast that counts every copy.
+	due := !p.Ready.IsZero() && (copies == 0 || p.ForecastSinceReady()) || now.After(j.AnswerBy())
 	if j.Order.At != nil {
 		due = !now.Before(j.Order.At.AsTime()) && !j.Paused
 	}

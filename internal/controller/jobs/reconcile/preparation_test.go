@@ -15,10 +15,12 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
-// isPrepared has the source report that the first pass is complete.
+// isPrepared has the source report that the first pass is complete, and the drain be forecast.
 func (s *story) isPrepared() {
 	p := attempt.Progress{Stage: plan.Copying, Sent: fleet.GiB, SentAhead: fleet.GiB, Left: fleet.MiB, Prepared: true}
 	s.RecordProgress(s.task, s.task.Attempt, p, s.now)
+	s.turn(0)
+	s.job.Preparation.ExpectDrain(s.Forecast(s.view()).Drains()[s.job], s.now)
 }
 
 // submit starts another job for the VM.
