@@ -56,15 +56,19 @@ func (c *copier) sampleBursts(ctx context.Context) error {
 	sampler, order := pages.NewMoveSampler(c.spec.Memory), c.progress.order()
 	tick := time.NewTicker(watchBurstsEvery)
 	defer tick.Stop()
+	quietSamples := 0
 	for sampledAt, quietAt := time.Now(), time.Now(); time.Since(quietAt) < order.Profile.Bursts.Patience(); {
 		written, valid, err := sampler.Sample(c.sender.Defer)
 		if err != nil {
 			return err
 		}
 		if valid {
-			bursting := precopy.Bursting(order.Profile, c.spec.Policy, order.Path, written, time.Since(sampledAt))
-			if c.setBursting(bursting); !bursting {
+			if precopy.Bursting(order.Profile, c.spec.Policy, order.Path, written, time.Since(sampledAt)) {
+				quietSamples = 0
+				c.setBursting(true)
+			} else if quietSamples++; quietSamples >= quietSamplesToGoOn {
 				quietAt = time.Now()
+				c.setBursting(false)
 			}
 		}
 		sampledAt = time.Now()

@@ -25,8 +25,10 @@ const (
 	superviseEvery     = 100 * time.Millisecond
 	superviseIdleEvery = time.Second
 
-	// watchBurstsEvery is how soon a move notices that a burst has begun or ended.
-	watchBurstsEvery = 50 * time.Millisecond
+	// A move samples a bursty VM every watchBurstsEvery. One sample shows that a burst has
+	// begun, and quietSamplesToGoOn that it has ended: a hot pass in a burst is all wasted.
+	watchBurstsEvery   = 50 * time.Millisecond
+	quietSamplesToGoOn = 2
 
 	// A pass cannot be stopped, only slowed. One that is granted nothing still gets
 	// this share of its path, which shows that its connections work.

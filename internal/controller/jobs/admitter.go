@@ -111,8 +111,13 @@ func (a *admitter) admit(j *job.Job) error {
 	}
 	pending := admission.New(draft)
 	a.profile(pending, draft.Tasks, true)
+	var trial *admission.Trial
 	for {
-		step, err := a.try(pending, draft, j)
+		var (
+			step admission.Step
+			err  error
+		)
+		trial, step, err = a.try(pending, trial, draft, j)
 		if err != nil {
 			return err
 		}
@@ -131,29 +136,30 @@ func (a *admitter) admit(j *job.Job) error {
 	}
 }
 
-// try plans the draft once. If the verdict is firm, try applies it to the job while the
-// room that the plan found is still free.
-func (a *admitter) try(pending *admission.Admission, draft, j *job.Job) (admission.Step, error) {
+// try plans the draft once, unless the last trial still refuses it. If the verdict is firm,
+// try applies it to the job while the room that the plan found is still free.
+func (a *admitter) try(pending *admission.Admission, trial *admission.Trial, draft, j *job.Job) (*admission.Trial, admission.Step, error) {
 	a.room.Lock()
 	defer a.room.Unlock()
 
-	var trial *admission.Trial
-	a.state.with(func(s *state, now time.Time) {
-		scope := s.running.Scope()
-		scope.Include(draft)
-		view := observe(a.fleet, scope)
-		view.ApplyCordons(append(s.running.Jobs(), draft))
-		trial = pending.NewTrial(view, s.running.Bookings(view), now)
-	})
-	trial.Plan()
+	if trial == nil || !trial.StillRefuses() {
+		a.state.with(func(s *state, now time.Time) {
+			scope := s.running.Scope()
+			scope.Include(draft)
+			view := observe(a.fleet, scope)
+			view.ApplyCordons(append(s.running.Jobs(), draft))
+			trial = pending.NewTrial(view, s.running.Bookings(view), now)
+		})
+		trial.Plan()
+	}
 	if a.term.Err() != nil {
-		return admission.Step{}, errDeposed // hosts could no longer be asked, so the verdict may be wrong
+		return nil, admission.Step{}, errDeposed // hosts could no longer be asked, so the verdict may be wrong
 	}
 	step := pending.Next(trial, time.Now())
 	if step.Kind != admission.Decide {
-		return step, nil
+		return trial, step, nil
 	}
-	return step, a.decide(pending, trial, j)
+	return trial, step, a.decide(pending, trial, j)
 }
 
 // decide applies a firm verdict. A job that is admitted starts once the ledger has recorded it.

@@ -53,6 +53,9 @@ func (m *Move) fitsAt(rate fleet.Rate) bool {
 	}
 }
 
+// TooSlowAt is the highest rate at which the move has been found to break its VM's policy.
+func (m *Move) TooSlowAt() fleet.Rate { return m.costs.fails }
+
 // costAt is the move's cost on a path of that rate. Tenants' traffic keeps changing
 // the rate a little, which is not worth a new forecast.
 func (m *Move) costAt(rate fleet.Rate) Cost {

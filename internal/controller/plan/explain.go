@@ -99,6 +99,9 @@ func (p *placer) tooHot(m *Move, hosts []*node) Blocker {
 	if policy.MaxSlowdown > 0 {
 		detail += fmt.Sprintf(" (%v at its max_slowdown of %g)", writes*fleet.Rate(1-policy.MaxSlowdown), policy.MaxSlowdown)
 	}
+	if b := m.profile.Bursts; b.Known() {
+		detail += fmt.Sprintf(", and about %v between its bursts, which leave it only %v at a time", b.QuietRate, round(b.Quiet))
+	}
 	cure := looserPolicy(m, best.rate, forecast)
 	if best == p.limit(m.Job) {
 		cure = "raise --bandwidth"

@@ -1,7 +1,7 @@
 package pages
 
 import (
-	"math/bits"
+	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -14,7 +14,7 @@ type Sampler struct {
 	grain   fleet.Bytes
 
 	primed  bool   // the windows have been protected
-	hit     uint64 // one bit for each window that the last sample found written
+	hit     []int  // the windows that the last sample found written
 	seen    []bool // for each sampled page, whether it was ever found written
 	reached int    // how many were
 	runs    []memory.Span
@@ -25,17 +25,19 @@ type Sampler struct {
 type Harvester func(span memory.Span, runs []memory.Span) ([]memory.Span, error)
 
 // NewHistorySampler returns a sampler that is cheap enough to run for all of a VM's life.
-func NewHistorySampler(size fleet.Bytes) *Sampler { return newSampler(size, historyFraction) }
+func NewHistorySampler(size fleet.Bytes) *Sampler {
+	return newSampler(size, historyWindows, historyFraction)
+}
 
 // NewMoveSampler returns a sampler that is fine enough to see a burst begin or end at once.
-func NewMoveSampler(size fleet.Bytes) *Sampler { return newSampler(size, moveFraction) }
+func NewMoveSampler(size fleet.Bytes) *Sampler { return newSampler(size, moveWindows, moveFraction) }
 
-func newSampler(size fleet.Bytes, fraction int) *Sampler {
+func newSampler(size fleet.Bytes, windows, fraction int) *Sampler {
 	pages := int(size / page)
-	stride := max(pages/samplerWindows, 1)
-	width := min(max(stride/fraction, minSamplerWindowPages), stride)
+	stride := max(pages/windows, 1)
+	width := min(max(stride/fraction, fewestSampledPages/windows), stride)
 	s := &Sampler{}
-	for first := (stride - width) / 2; first+width <= pages && len(s.windows) < samplerWindows; first += stride {
+	for first := (stride - width) / 2; first+width <= pages && len(s.windows) < windows; first += stride {
 		s.windows = append(s.windows, memory.Span{First: first, End: first + width})
 	}
 	s.seen = make([]bool, len(s.windows)*width)
@@ -47,23 +49,24 @@ func newSampler(size fleet.Bytes, fraction int) *Sampler {
 // first call, and the first after Interrupt, only protect the windows, and are not valid.
 func (s *Sampler) Sample(harvest Harvester) (written fleet.Bytes, valid bool, err error) {
 	valid, s.primed = s.primed, false
-	var hit uint64
+	var hit []int
 	for i, window := range s.windows {
 		if s.runs, err = harvest(window, s.runs[:0]); err != nil {
 			return 0, false, err
 		}
-		if !valid {
+		if !valid || len(s.runs) == 0 {
 			continue
 		}
+		hit = append(hit, i)
 		for index := range memory.PagesOf(s.runs) {
-			written, hit = written+s.grain, hit|1<<i
+			written += s.grain
 			if seen := &s.seen[i*window.Len()+index-window.First]; !*seen {
 				*seen, s.reached = true, s.reached+1
 			}
 		}
 	}
 	// A steady writer that sweeps a large memory crosses a window now and then. That is no burst.
-	if bits.OnesCount64(hit) == 1 && hit&s.hit == 0 {
+	if len(hit) == 1 && !slices.Contains(s.hit, hit[0]) {
 		written = s.grain
 	}
 	s.primed, s.hit = true, hit

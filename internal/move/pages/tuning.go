@@ -87,8 +87,10 @@ const (
 const (
 	// Each of a sampler's windows costs a system call and a flush of the TLB, 5 µs in all. A
 	// working set that is contiguous, and smaller than the gap between two windows, can be missed.
-	samplerWindows        = 16
-	minSamplerWindowPages = 16
+	historyWindows, moveWindows = 16, 128
+
+	// fewestSampledPages is what the windows of a small VM hold together.
+	fewestSampledPages = 256
 
 	// A history watches one page in historyFraction, which costs a VM 61 faults for each
 	// GB that it writes. A move watches one in moveFraction, which shows 48 pages in 50 ms

@@ -20,7 +20,7 @@ type Bursts struct {
 }
 
 // Known reports whether there is a rhythm.
-func (b Bursts) Known() bool { return min(b.For, b.Quiet, b.Cycle()) >= SamplePeriod }
+func (b Bursts) Known() bool { return min(b.For, b.Quiet, b.Cycle()) >= SamplePeriod-partlyBusy }
 
 // Cycle is the time from one burst to the next.
 func (b Bursts) Cycle() time.Duration { return b.For + b.Quiet }
@@ -98,7 +98,7 @@ func estimateWithBursts(p Profile, policy fleet.Policy, rate fleet.Rate) Forecas
 		f.Hot = quiet.Hot + fleet.Bytes(share*float64(busy.Hot-quiet.Hot))
 		f.Time = quiet.Time + scale(busy.Time-quiet.Time, share)
 		return f
-	case min(quiet.Time, (rate-min(b.QuietRate, rate/2)).Time(b.written(b.Rate, b.For))) > b.Quiet+SamplePeriod:
+	case min(quiet.Time, (rate-min(b.QuietRate, rate/2)).Time(b.written(b.Rate, b.For))) > b.Quiet+partlyBusy:
 		return busy
 	}
 	quiet.WaitsOutBursts = true

@@ -39,11 +39,28 @@ func TestAHistoryFindsARhythmOnlyWhereThereIsOne(t *testing.T) {
 	}
 	for _, test := range tests {
 		b := historyOf(test.periods).Bursts()
-		if b.For.Seconds() != test.burst && test.burst > 0 || b.Known() != (test.burst > 0) || b.Known() && b.Quiet.Seconds() != test.quiet {
+		if (b.For+partlyBusy).Seconds() != test.burst && test.burst > 0 || b.Known() != (test.burst > 0) || b.Known() && (b.Quiet-partlyBusy).Seconds() != test.quiet {
 			t.Errorf("%s: %+v", test.name, b)
 		}
 		if b.Known() && math.Abs(float64(b.Rate/(2000*fleet.MBps))-1) > 0.01 {
 			t.Errorf("%s: a burst writes %v", test.name, b.Rate)
+		}
+	}
+}
+
+// In half a second such a VM writes much of its working set even when it is quiet.
+func TestBurstsShowInASmallWorkingSet(t *testing.T) {
+	for quietShare, known := range map[float64]bool{0.4: true, 0.85: false} {
+		h := &History{Grain: fleet.MiB, Reach: 100 * fleet.MiB}
+		for period := range 48 {
+			if period%20 < 12 {
+				h.Add(h.Reach)
+			} else {
+				h.Add(fleet.Bytes(quietShare * float64(h.Reach)))
+			}
+		}
+		if b := h.Bursts(); b.Known() != known {
+			t.Errorf("if it writes %v of its working set between bursts: %+v", quietShare, b)
 		}
 	}
 }

@@ -67,7 +67,7 @@ func (h *History) Bursts() Bursts {
 	}
 	sorted := slices.Sorted(slices.Values(h.written))
 	low, high := sorted[int(leastQuietShare*float64(len(sorted)))], sorted[len(sorted)-1]
-	if high < max(burstContrast*low, fewestBurstPages*h.Grain) {
+	if high-low < fewestBurstPages*h.Grain {
 		return Bursts{}
 	}
 	limit := low + fleet.Bytes(busyShare*float64(high-low))
@@ -82,7 +82,7 @@ func (h *History) Bursts() Bursts {
 	// measured by its busier ones.
 	quiet, busy := sorted[firstBusy/2], sorted[(firstBusy+3*len(sorted))/4]
 	b.Reach, b.Rate, b.QuietRate = max(h.Reach, high), h.rate(busy), h.rate(max(quiet, h.Grain/2))
-	if b.Rate < burstContrast*b.QuietRate {
+	if min(b.Rate, h.rate(fleet.Bytes(saturatedShare*float64(b.Reach)))) < burstContrast*b.QuietRate {
 		return Bursts{}
 	}
 	return b
@@ -132,14 +132,16 @@ func rhythm(spells []spell) (b Bursts, found bool) {
 	}
 	slices.Sort(bursts)
 	slices.Sort(quiets)
-	now := spells[last]
-	b.For, b.Quiet, b.Phase = periods(bursts[len(bursts)/2]), periods(quiets[len(quiets)/2]), periods(now.periods)
+	now, usual := spells[last], bursts[len(bursts)/2]
+	if now.busy {
+		usual = max(usual, now.periods)
+	}
+	b.For, b.Quiet = periods(usual)-partlyBusy, periods(quiets[len(quiets)/2])+partlyBusy
 	if !now.busy {
-		b.Phase = b.For + min(b.Phase, b.Quiet-SamplePeriod/2)
+		b.Phase = b.For + min(periods(now.periods), b.Quiet-partlyBusy) + partlyBusy/2
 		return b, true
 	}
-	b.For = max(b.For, b.Phase)
-	b.Phase -= SamplePeriod / 2
+	b.Phase = min(periods(now.periods), b.For) - partlyBusy/2
 	return b, periods(now.periods) <= max(longerBurst*periods(slices.Max(bursts)), b.Quiet)
 }
 

@@ -156,12 +156,20 @@ const (
 	settledPeriods, settledContrast = 40, 2
 
 	// A VM has bursts only if it writes burstContrast times as fast in them as between them,
-	// and its busiest period shows fewestBurstPages. Fewer are noise.
+	// and its busiest period shows fewestBurstPages more than a quiet one. Fewer are noise.
 	burstContrast    = 3
 	fewestBurstPages = 8
 
 	// A period is busy if it lies above busyShare of the way from a quiet one to the busiest.
 	busyShare = 0.25
+
+	// partlyBusy is how much too long a burst looks, because the periods in which it begins
+	// and ends count as busy. It follows from busyShare.
+	partlyBusy = SamplePeriod / 2
+
+	// A period in which a VM writes more than saturatedShare of its reach says too little of
+	// its rate to show a contrast.
+	saturatedShare = 0.95
 
 	// A VM that is starved of CPU looks quiet for a moment. So a quiet spell lasts at least
 	// shortestQuietPeriods, and all of them together at least leastQuietTime, and

@@ -83,3 +83,28 @@ func TestWhenTheVerdictIsFirm(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalIsPlannedAgainOnlyIfAProfileHasChangedIt(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	vm := fleet.Spec{Name: "a", Memory: fleet.GiB, Policy: fleet.Policy{MaxSilence: 50 * time.Millisecond}, Hypervisor: fleet.Standin}
+	view := &job.View{Fleet: plan.Fleet{}, VMs: map[string]job.VM{"a": {VM: fleet.VM{Spec: vm, Host: "r0h0"}}}}
+	for _, name := range []string{"r0h0", "r1h0"} {
+		view.Fleet[name] = &plan.Host{Host: fleet.Host{Name: name, Rack: name[:2], Memory: fleet.GiB, Link: 10 * fleet.Gbit}}
+	}
+	draft := job.New(&ferryv1.Order{Move: []string{"a"}, Deadline: durationpb.New(time.Minute)}, "ann", start)
+	draft.Add(vm, "r0h0")
+	a := New(draft)
+	profile := func(writes fleet.Rate) {
+		curve := []precopy.Point{{Within: time.Millisecond, Written: writes.In(time.Millisecond)}}
+		a.AddProfiles(draft.Tasks, map[string]precopy.Profile{"a": {Memory: fleet.GiB, NonZero: fleet.GiB, Curve: curve}}, true)
+	}
+	profile(3000 * fleet.MBps)
+	trial := a.NewTrial(view, job.Bookings{}, start)
+	trial.Plan()
+	if profile(2500 * fleet.MBps); !trial.StillRefuses() {
+		t.Error("a VM that is still too hot was planned again")
+	}
+	if profile(500 * fleet.MBps); trial.StillRefuses() {
+		t.Error("a VM that has calmed down is still refused")
+	}
+}

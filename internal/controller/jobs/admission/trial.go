@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
 // busy is the kind of blocker for a VM that is in no state to be moved.
@@ -30,6 +31,7 @@ type Trial struct {
 	clones []*plan.Move // of booked, as they would be beside the new job
 
 	blockedBySilentHost bool
+	tooSlow             map[*plan.Move]fleet.Rate // the best path of each move that its policy blocks
 
 	drainNow, drainOncePrepared plan.Drain // if the draft is a preparation
 }
@@ -103,6 +105,12 @@ func (t *Trial) Plan() {
 		t.drainNow = plan.DrainNow(hosts, t.wanted)
 		t.drainOncePrepared = plan.DrainOncePrepared(hosts, t.wanted, t.draft.MeanCopyAge(t.Estimate))
 	}
+	t.tooSlow = map[*plan.Move]fleet.Rate{}
+	for _, b := range t.Blockers {
+		if b.Kind == plan.Policy && b.Move != nil {
+			t.tooSlow[b.Move] = b.Move.TooSlowAt()
+		}
+	}
 	t.blockedBySilentHost = t.silentHostsWouldHelp()
 	t.Blockers = append(t.unmovable, t.Blockers...)
 
@@ -116,6 +124,20 @@ func (t *Trial) Plan() {
 			}
 		}
 	}
+}
+
+// StillRefuses reports whether the trial refuses its job because of a VM that is too hot, even
+// by its latest profile. The job then need not be planned again, which is slow for a full rack.
+func (t *Trial) StillRefuses() bool {
+	if t.draft.Partial || t.blockedBySilentHost || len(t.tooSlow) == 0 {
+		return false
+	}
+	for m, rate := range t.tooSlow {
+		if precopy.Estimate(m.Profile(), m.VM.Policy, rate).Fits {
+			return false // the refusal must not name this VM
+		}
+	}
+	return true
 }
 
 // silentHostsWouldHelp reports whether a blocker would be lifted if every host answered.
