@@ -22,7 +22,7 @@ func (c *copier) watchIfBursty() {
 
 // suspectBurst holds the move back until its VM has been seen to be quiet.
 func (c *copier) suspectBurst() {
-	c.progress.update(func(p *Progress) { p.Bursting = true })
+	c.setBursting(true)
 	c.watchBursts()
 }
 
@@ -85,5 +85,6 @@ func (c *copier) sampleBursts(ctx context.Context) error {
 func (c *copier) setBursting(bursting bool) {
 	if now, _ := c.progress.read(); now.Bursting != bursting {
 		c.progress.update(func(p *Progress) { p.Bursting = bursting })
+		c.log.Info("a burst of writes has begun or ended", "bursting", bursting, "round", now.Round)
 	}
 }

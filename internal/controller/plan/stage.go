@@ -57,13 +57,15 @@ func (s *schedule) nextOf(q *sourceQueue, waiting shortStaged) (next *flow) {
 			count, bytes, demanding = count+1, bytes+f.cost.Bytes(), demanding || f.demanding()
 		}
 	}
-	if count+bursting >= maxStaged || count >= minStaged && q.from.out.rate.Time(bytes) >= stagedWork {
+	// A line of short moves alone may be longer, and is bounded by the links that it waits for.
+	onlyShort := count+bursting >= maxStaged || count >= minStaged && q.from.out.rate.Time(bytes) >= stagedWork
+	if onlyShort && (count+bursting >= maxShortStaged || q.from.out.rate.Time(bytes) >= maxShortStagedWork) {
 		return nil
 	}
 
 	least := 0
 	for _, f := range q.flows {
-		if f.Stage != Queued || f.starts {
+		if f.Stage != Queued || f.starts || onlyShort && !f.short() {
 			continue
 		}
 		drawbacks := 0 // each outweighs all the later ones together

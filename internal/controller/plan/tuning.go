@@ -115,8 +115,10 @@ const (
 
 	maxShortCopiesPerHost = 2 * maxCopiesPerHost
 
-	// No more short moves of a job are staged than would fill a link for this long.
+	// No more short moves of a job are staged than would fill a link for maxShortStagedWork,
+	// nor more than maxShortStaged on one source. Staging took 50 to 300 ms on a busy machine.
 	maxShortStagedWork = 3 * stagedWork
+	maxShortStaged     = 12
 )
 
 // Choosing among destinations that would do equally well. A penalty is in units of the time
