@@ -18,6 +18,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [The destination's digest](destination-digest.md) | The destination hashes each page where it has stored it, and aborts the move at the first difference. |
 | [The stop rule](stop-rule.md) | The duration of the latest passes decides when to pause, and when to throttle. |
 | [One throttle for every VM](one-throttle.md) | A VM is stalled past its policy's share only on evidence that holds for any pattern of writes. |
+| [VMs that write in bursts](bursts.md) | A cheap history finds a VM's rhythm, and its move waits for a quiet spell without holding the link. |
 | [Which heuristics earn their place](heuristics.md) | Rules were taken out one at a time, and three were deleted. |
 | [The seam for hypervisors](hypervisor-seam.md) | A keeper knows a VM only through a driver, of which one part depends on who copies the memory. |
 | [Compression and deltas](encoding.md) | Pages are compressed one at a time with S2, and only where that pays. |

@@ -30,7 +30,6 @@ func (c *copier) waitForDrain() error {
 		return nil
 	}
 	c.unthrottle()
-	c.stopWatching()
 	if err := c.sender.WaitAcked(0); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 // watchIfBursty calls watchBursts if the move can converge only between its VM's bursts.
 func (c *copier) watchIfBursty() {
+	c.stopWatching()
 	now, _ := c.progress.read()
 	if !now.early && precopy.Estimate(now.order.Profile, c.spec.Policy, now.order.Path*precopy.Goodput).WaitsOutBursts {
 		c.watchBursts()
@@ -50,8 +51,9 @@ func (c *copier) stopWatching() {
 	}
 }
 
-// sampleBursts returns when ctx ends, or when a burst has outlasted the move's patience.
-// The stop rule then gives the move up.
+// sampleBursts returns when ctx ends, or when a burst has outlasted the move's patience,
+// after which the stop rule gives the move up. It also returns once the VM is quiet, if the
+// move has gone back to copying ahead: that may last for hours.
 func (c *copier) sampleBursts(ctx context.Context) error {
 	sampler, order := pages.NewMoveSampler(c.spec.Memory), c.progress.order()
 	tick := time.NewTicker(watchBurstsEvery)
@@ -69,6 +71,9 @@ func (c *copier) sampleBursts(ctx context.Context) error {
 			} else if quietSamples++; quietSamples >= quietSamplesToGoOn {
 				quietAt = time.Now()
 				c.setBursting(false)
+				if now, _ := c.progress.read(); now.early {
+					return nil
+				}
 			}
 		}
 		sampledAt = time.Now()
