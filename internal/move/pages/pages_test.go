@@ -285,7 +285,7 @@ func TestChannelsFollowMemoryPathAndCores(t *testing.T) {
 	}{
 		{"a usual VM", 4 * fleet.GiB, 10 * fleet.Gbit, 32, 4},
 		{"a large VM", 32 * fleet.GiB, 10 * fleet.Gbit, 32, 16},
-		{"a fast path", 4 * fleet.GiB, 50 * fleet.Gbit, 32, 12},
+		{"a fast path", 4 * fleet.GiB, 50 * fleet.Gbit, 32, 8},
 		{"a small VM on a fast path", 64 * fleet.MiB, 50 * fleet.Gbit, 32, 4},
 		{"a fast path from a small host", 4 * fleet.GiB, 100 * fleet.Gbit, 16, 8},
 		{"a host with two cores", 4 * fleet.GiB, 100 * fleet.Gbit, 2, 2},

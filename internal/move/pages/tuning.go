@@ -19,10 +19,10 @@ const (
 	// the scan for written pages. One thread scans this much in about a millisecond.
 	memoryPerChannel = 2 * fleet.GiB
 
-	// A fast path gets a channel for each ratePerChannel, which is what one core of the
-	// destination can decrypt and store with some to spare (journal/fast-links.md). A VM
+	// A fast path gets a channel for each ratePerChannel, which is about what one core of
+	// the destination was measured to decrypt and store (journal/fast-links.md). A VM
 	// with less than leastMemoryPerChannel for each would be sent before they had opened.
-	ratePerChannel        = 4 * fleet.Gbit
+	ratePerChannel        = 6 * fleet.Gbit
 	leastMemoryPerChannel = 32 * fleet.MiB
 
 	// Each stripe costs a system call in the pause. Scanning 1GiB took 0.22ms in one

@@ -23,6 +23,9 @@ func (r Region) Map() (view View, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("map the VM's memory: %w", err)
 	}
+	// Otherwise unmapping marks each page as lately used, under a lock that every
+	// allocation needs too.
+	unix.Madvise(view, unix.MADV_SEQUENTIAL)
 	return view, nil
 }
 
