@@ -24,6 +24,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Compression and deltas](encoding.md) | Pages are compressed one at a time with S2, and only where that pays. |
 | [Keeping a prepared copy fresh](refreshing.md) | The least-written pages are resent as patches, within a budget, and both memories are compared meanwhile. |
 | [Large VMs](large-vms.md) | A large VM gets one channel for every 2 GiB. |
+| [Fast links](fast-links.md) | A fast path gets one channel for every 6 Gb/s. At 50 Gb/s, cores and the kernel's locks are the limit. |
 | [Driving QEMU](qemu.md) | Ferry copies an unmodified QEMU's memory from outside, and relays its frames. |
 | [Disks](disks.md) | The keeper serves a guest's disk to QEMU, so that no host caches it and no pause waits for it. |
 | [How the agent is divided](agent-structure.md) | Each side of a move has its own package, and both are tested together without root. |

@@ -37,6 +37,22 @@ Without overbooking the queue is usually empty, but nothing bounds it when the c
 tail is twice as long. The two windows are about equal here. The one by delay was chosen because it keeps the deep buffer that a
 busy sender needs whenever there is no queue (1,210 MB/s against 1,135), and gives way further when tenants take more.
 
+## At full rate
+
+These ran on a 32-vCPU EPYC VM with no other work, before and after the change (2c216a3, a87369c). The drain is 17 VMs and 5.6 GiB from
+four hosts of 10 Gb/s behind 13 Gb/s, twice each. Times are in ms.
+
+| | Times the wire bound | Silence, p50 | Silence, worst | Tenants' round trip, p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| One queue, before | 1.20, 1.21 | 6.1, 6.2 | 13.6, 11.9 | 2.0, 2.2 | 5.3, 6.2 |
+| after | 1.21, 1.20 | 4.2, 3.8 | 18.4, 7.0 | 0.4, 0.4 | 1.5, 1.5 |
+| Priorities, before | 1.21, 1.21 | 3.8, 3.9 | 5.3, 6.2 | 0.2, 0.2 | 0.7, 0.7 |
+| after | 1.19, 1.21 | 4.0, 3.9 | 6.0, 4.7 | 0.2, 0.2 | 0.7, 0.9 |
+
+[plain-switches](../scenarios/plain-switches.yaml) itself ran once each, and **has not yet been seen to meet its limits**. It took 2.42 times its bound
+before and 1.45 after, with a silence p99 of 25 and 21 ms, and lost no packet. Neither run proves much: the machine's own host was overloaded, and
+its vCPUs waited for 345 s and 110 s. In that state `rack-slice`, which is the same drain with priorities, took 1.3 to 1.6 times its bound before this change.
+
 ## Wrong guesses
 
 - *The source must tell the two kinds of switch apart*, since priorities make the first pass's round trip long on purpose. It need
