@@ -2,7 +2,7 @@
 
 **Decision.** Each channel sizes its send buffer by its own round trip: wide while no queue stands on its path, and just enough
 for its share once the queue is a millisecond long. Behind switches with one queue, that took tenants' worst round trips during
-a drain to about a third, and it cost no time with or without priorities.
+a drain to about a third, and on a quiet machine it cost no time, with or without priorities.
 
 ## The problem
 
@@ -52,6 +52,10 @@ four hosts of 10 Gb/s behind 13 Gb/s, twice each. Times are in ms.
 [plain-switches](../scenarios/plain-switches.yaml) itself ran once each, and **has not yet been seen to meet its limits**. It took 2.42 times its bound
 before and 1.45 after, with a silence p99 of 25 and 21 ms, and lost no packet. Neither run proves much: the machine's own host was overloaded, and
 its vCPUs waited for 345 s and 110 s. In that state `rack-slice`, which is the same drain with priorities, took 1.3 to 1.6 times its bound before this change.
+
+A machine that is short of cores lengthens round trips too, so we also ran a drain of 3.5 GiB with priorities at a load of 110 to 180 on 32
+vCPUs, ten times with the rule and ten without, alternately. The medians were 1.31 and 1.29 times the bound, and the ranges 1.27 to 2.17
+and 1.27 to 1.53. A cost of a few percent on such a machine is not ruled out.
 
 ## Wrong guesses
 
