@@ -43,7 +43,7 @@ func keep() {
 
 	priority.SetRealtime()
 	k.serve()
-	priority.ResetThread()
+	priority.ResetProcess(os.Getpid()) // any of its threads may be the last, which unmaps all its memory
 
 	how := k.driver.Wait()
 	if k.destroyed {
