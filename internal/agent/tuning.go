@@ -10,8 +10,8 @@ const (
 	minThreads = 16
 
 	// heapBallast is allocated and never touched, so that the garbage collector lets the
-	// heap grow by that much more between its runs. Each run stops every goroutine, for
-	// up to 18ms on a busy machine, and an agent that copied ran it about once a second.
+	// heap grow by that much more between its runs. Each run stops every goroutine, on a
+	// busy machine for tens of milliseconds at worst (journal/slowest-moves.md).
 	heapBallast = 64 << 20
 
 	// countersEvery is how often the forwarder's counts are read.

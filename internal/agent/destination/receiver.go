@@ -106,7 +106,7 @@ func (r *Receiver) serveConn(socket net.Conn) {
 	}
 	for message := range link.In {
 		if message.PauseIsNear {
-			priority.SetRealtimeBriefly()
+			go priority.SetRealtimeBriefly() // which can take milliseconds, and Paused may be next
 			continue
 		}
 		r.config.HeardFrom(pki.Peer{Role: pki.Host, Name: from}, conn.Peer())
