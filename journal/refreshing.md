@@ -57,6 +57,16 @@ sent the VM's whole working set, or 0.94 of it at the least, and the one with sm
 That is what the budget implies: the slowest of them writes its memory's worth every two minutes, and the budget allows one an hour. The VMs of `prepared-slice` are of
 this kind, so its figure holds for a wait of a minute, and not of hours. `--at` keeps the wait short.
 
+A VM of real size writes far less for its size. So we also left three slow writers of 128 MiB for 12 minutes, once each. The cells are as above.
+
+| Writer (rate, share of memory) | In proportion, a VM of 16 GiB writes | Never | Least written |
+| --- | --- | --- | --- |
+| zipf (40 kB/s, 0.5) | 5 MB/s | **0.057**, 1.06 | **0.003**, 1.11 |
+| zipf (250 kB/s, 0.5) | 32 MB/s | **0.19**, 1.19 | **0.023**, 1.41 |
+| uniform (40 kB/s, 0.5) | 5 MB/s | **0.18**, 1.18 | **0.000**, 1.21 |
+
+No copy has really waited for hours. The longest wait was 25 minutes, and a unit test plays twelve hours of the budget.
+
 ## Sending only what changed
 
 [Deltas](encoding.md) need the old page, and a source cannot keep a second copy of 30 VMs for hours. But the destination holds the old page. Before it
