@@ -101,12 +101,16 @@ func (r *Runner) Run() {
 	})
 
 	for ticks := time.Tick(tick); r.term.Err() == nil; {
+		var rest time.Duration
 		r.state.with(func(s *state, now time.Time) {
 			view := observe(r.fleet, s.running.Scope())
 			if placed := s.running.Reconcile(view, now); placed {
 				s.running.PacePlacement(time.Since(now))
+			} else if len(view.Fleet) >= largeFleet {
+				rest = min(time.Since(now), tick)
 			}
 		}) // which ends by executing the actions that Reconcile asked for
+		time.Sleep(rest)
 
 		select {
 		case <-r.state.changed:

@@ -39,6 +39,10 @@ const (
 	// Forecasting rests for this many times as long as it took: 1.3 s for 1,200 prepared VMs.
 	forecastRestFactor = 4
 
+	// With largeFleet hosts or more, a turn of the loop takes milliseconds, and something
+	// has always changed meanwhile. The loop then rests for as long as each turn took.
+	largeFleet = 1000
+
 	// restPerWork is how many times as long as a routine task took it then rests, at least.
 	restPerWork = 4
 

@@ -32,9 +32,10 @@ func (s *schedule) share() {
 	}
 	// Converging passes are not interrupted for any job: they are nearly done, and
 	// waiting would undo them.
-	slices.SortStableFunc(flows, byClaim)
-	for _, f := range flows {
-		if f.Stage == Converging && (!f.demanding() || f.path.free() >= f.need()) {
+	converging := filter(flows, func(f *flow) bool { return f.Stage == Converging })
+	slices.SortStableFunc(converging, byClaim)
+	for _, f := range converging {
+		if !f.demanding() || f.path.free() >= f.need() {
 			f.reserve()
 		}
 	}
@@ -44,6 +45,7 @@ func (s *schedule) share() {
 		for n < len(flows) && byTurn(flows[n], flows[0]) == 0 {
 			n++
 		}
+		slices.SortStableFunc(flows[:n], byClaim)
 		s.shareAmong(flows[:n])
 		flows = flows[n:]
 	}
