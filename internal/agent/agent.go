@@ -19,6 +19,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 
 	"connectrpc.com/connect"
 
@@ -116,6 +117,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	go registration.keep(ctx, store, self, node.Log, mover.storeChanged)
 	go mover.receiver.Serve(listener)
 	go routes.Run(ctx)
+	go releaseMemoryAfter(ctx, routes.Synced())
 	go metrics.follow(ctx, kernel)
 	node.Check(func() error { return health(registration, routes, mover.vms.Unadopted()) })
 	node.Check(storeDialer.Check)
@@ -126,6 +128,16 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 		registration: registration, kernel: kernel, metrics: metrics, log: node.Log,
 	}, connect.WithCompressMinBytes(compressFrom)))
 	return node.Serve(ctx, fleet.AgentPort, relay.Serve(node.Store, daemon.Only(storeDialer.NoteCallers(mux), pki.Controller)))
+}
+
+// releaseMemoryAfter gives back the garbage of filling the table. An idle agent would keep
+// it for good, since that is less than the collector lets the heap grow by.
+func releaseMemoryAfter(ctx context.Context, synced <-chan struct{}) {
+	select {
+	case <-synced:
+		debug.FreeOSMemory()
+	case <-ctx.Done():
+	}
 }
 
 func health(registration *registration, routes *endpoint.Endpoint, unadopted []localvm.Unadopted) error {

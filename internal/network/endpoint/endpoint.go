@@ -160,6 +160,9 @@ func (e *Endpoint) Len() int {
 	return e.table.Len()
 }
 
+// Synced is closed once some reflector has sent the whole table.
+func (e *Endpoint) Synced() <-chan struct{} { return e.synced }
+
 // Sessions counts the reflectors that the endpoint is up to date with now.
 func (e *Endpoint) Sessions() (n int) {
 	for _, l := range e.links {
