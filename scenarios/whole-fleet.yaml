@@ -1,5 +1,5 @@
 # 4,000 real agents start at once. Then, while 1,200 VMs move, the store, the reflectors, the controllers and 1,000 agents restart in turn.
-# For 118 machines of about 1 Gb/s, with --judge safety: see journal/whole-fleet.md. The VMs start in twenty racks, because one machine
+# For 118 machines, with --judge safety: see journal/whole-fleet.md. The VMs start in twenty racks, because one machine
 # holds a rack, and can answer the probes of only about 60 moving VMs. The 200 extra endpoints have the other routes. Wire bound 161 s.
 name: whole-fleet
 fleet: {racks: 100, hosts_per_rack: 40, host_memory: 192MiB, host_link: 1Gbit, rack_uplink: 300Mbit, endpoints: 4200, routes: 120000}
