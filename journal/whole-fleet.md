@@ -52,7 +52,14 @@ still catching up is not ended by a stall of half a second. At most 60 tables ar
 own cores. The 1,200 VMs are in twenty racks, which twenty jobs drain at once, so **one job of 1,200 VMs was not tried among 4,000 agents**. The other 118,800 records have real
 permits, and belong to 200 simulated hosts. Every run is listed, and [the results](../docs/results.md#the-whole-fleet-on-separate-machines) sum them up.
 
-RUNTABLE
+| Run | What was new | Lab's start to all healthy | Copying again after: store, controllers | Drains; wire bound 161 s | Convergence: median, worst |
+| --- | --- | --- | --- | --- | --- |
+| 1 | The design above | **not within 180 s** | | | |
+| 2 | Guess 1 below | 141 s | 16 s, 6 s | 219 to 244 s | 222 ms, **72 s** |
+| 3 | Guesses 2 and 3 | 41 s | 16 s, 6 s | 227 to 269 s | 236 ms, **13.7 s** |
+| 4 | Run 3, with [120,000 claims](#what-is-still-wrong-a-store-that-restarts-under-120000-real-vms) | 50 s | 22 s, 4 s | 217 to 247 s | **16.6 s, 209 s** |
+
+Times after a fault count from when the power came back. Copying never stopped when the reflectors restarted, and ran at about half speed for 4 s after 1,000 agents had.
 
 In every run the store kept its leader except while it had no power. In the cold starts no session ended while it was catching up, and the store's leader spent under 18 s of
 CPU time until all hosts had registered, including the writing of 118,800 records.
