@@ -135,6 +135,7 @@ func (l *Link) write(c *Conn) {
 }
 
 func (l *Link) read(c *Conn, in chan<- Message) error {
+	var latest Message // of those that were put into in
 	for {
 		l.expectHeartbeat(c)
 		var m Message
@@ -152,8 +153,12 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 			continue
 		case !m.Ready && !m.PauseIsNear && m.Word == "" && m.Reason == "":
 			continue
+		case m.Word != "" && m.Word == latest.Word && m.Pause == latest.Pause && len(in) > 0:
+			// The same word is still waiting to be read. Repeats could fill the queue, and
+			// then nothing here would notice that the other host has gone.
+			continue
 		}
-		m.Devices = devices
+		latest, m.Devices = m, devices
 		select {
 		case in <- m:
 		case <-l.broken.Done():

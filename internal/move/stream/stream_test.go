@@ -97,6 +97,34 @@ func TestAPatientLinkOutlastsALongSilenceAtBothEnds(t *testing.T) {
 	})
 }
 
+// A source reads its link only during a handover. The answers to everything that it
+// repeated in a late one arrive afterwards.
+func TestALinkNoticesSilenceAfterRepeatedWordsThatNobodyReads(t *testing.T) {
+	onOwnClock(t, func(t *testing.T) {
+		near, far, err := call(t, pki.Host, "r1h0")
+		must.Do(t, errors.Join(err, far.err))
+		link := NewLink(t.Context(), func(context.Context) (*Conn, error) { return far.conn, nil })
+		go io.Copy(io.Discard, near)
+		defer near.Close()
+		said := []Message{{Word: handover.Declined, Pause: 1}, {Word: handover.Ready, Pause: 1}, {Word: handover.Ready, Pause: 2}}
+		go func() {
+			for _, message := range said {
+				for range 2 * maxQueued {
+					near.send(message, nil)
+				}
+			}
+		}()
+		if time.Sleep(2 * heartbeatTimeout); link.Broken().Err() == nil {
+			t.Fatal("the link has not noticed the silence")
+		}
+		for _, want := range said {
+			if got := <-link.In; got.Word != want.Word || got.Pause != want.Pause {
+				t.Errorf("heard %+v, and want %+v", got, want)
+			}
+		}
+	})
+}
+
 func FuzzFrame(f *testing.F) {
 	var frame bytes.Buffer
 	writeFrame(&frame, Message{Word: handover.Released, Digest: 7}, []byte("devices"))
