@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -42,5 +45,41 @@ func TestAFailureToSaveDevicesIsNotTakenForALatePause(t *testing.T) {
 		if !errors.Is(err, test.failure) || errors.Is(err, errPauseRanLate) != test.late || !resumed {
 			t.Errorf("after %q the pause gave %q, and resumed is %v", test.failure, err, resumed)
 		}
+	}
+}
+
+// A throttledVM passes on each share of time that it is told to stall for.
+type throttledVM struct {
+	pausableVM
+	stalls chan float64
+}
+
+func (vm throttledVM) Throttle(share float64, _ time.Duration) error {
+	select {
+	case vm.stalls <- share:
+	default:
+	}
+	return nil
+}
+
+// The pass that is under way goes on at the rate for copying ahead, and may take hours.
+func TestAVMIsNotThrottledOnceItsMoveGoesBackToCopyingAhead(t *testing.T) {
+	tracker := must.Get(memory.Track(memory.Region{Pid: os.Getpid()}))
+	defer tracker.Close()
+	m, vm := new(Move), throttledVM{stalls: make(chan float64, 1)}
+	c := &copier{
+		ctx: t.Context(), spec: fleet.Spec{Policy: fleet.Policy{MaxSlowdown: 0.5}}, forecast: precopy.Forecast{Slowdown: 0.2},
+		vm: vm, tracker: tracker, sender: pages.NewSender(memory.Region{}, nil, nil), progress: &m.progress, account: new(trace.Report),
+	}
+	c.throttle()
+	defer c.unthrottle()
+	if <-vm.stalls == 0 {
+		t.Fatal("the VM is not throttled")
+	}
+	m.Grant(Share{Rate: fleet.MBps, Ahead: true})
+	<-vm.stalls // these two orders may have been decided before the grant
+	<-vm.stalls
+	if share := <-vm.stalls; share != 0 {
+		t.Errorf("the VM is stalled for %v of its time", share)
 	}
 }

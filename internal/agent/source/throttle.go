@@ -21,6 +21,9 @@ func (c *copier) throttle() {
 			now, _ := c.progress.read()
 			dirtied, err := c.tracker.Dirtied()
 			share := governor.Steer(precopy.Sample{At: time.Since(c.account.Started), Dirtied: dirtied, Sent: c.sender.Sent(), Passes: now.Round})
+			if now.early {
+				share = 0 // the drain has been called off, and the rest of this pass may take hours
+			}
 			if err != nil || c.vm.Throttle(share, throttleLease) != nil {
 				return
 			}
