@@ -69,6 +69,11 @@ saw 26. They now also give the longest pause that was called off.
 
 A soak of 1,072 moves under 138 faults found no violation.
 
+Reading the code afterwards found two faults, both from a move outliving its pause. Each was first shown by a test. A move ignored a cancellation
+that came during its handover, which had been right while a handover always ended the move. The controller cancels only once, so a cancelled move went on to its
+next pause and moved the VM. And the answers to a source's repeated words could fill its link's queue, which it reads only in a handover. The link then stopped
+noticing that the destination had gone. A move now remembers its cancellation, and a link drops a word that is still waiting in its queue.
+
 ## The exploration
 
 | Bounds | States |

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -74,6 +75,31 @@ func TestAMoveWhoseHandoverIsAlwaysLateIsGivenUp(t *testing.T) {
 		if e.Phase == trace.Transferred {
 			r.awaitSourceRunning()
 		}
+	})
+	if report, owner := r.report(r.send()), r.awaitRest(); report.Outcome != trace.Aborted || owner != "A" {
+		t.Errorf("the VM runs on %q, and the move reports %+v", owner, report)
+	}
+}
+
+// The controller cancels a move only once.
+func TestAMoveThatIsCancelledInALatePauseIsNotPausedAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.ledger.edit(func() { r.ledger.entry.VM.Policy.MaxSilence = 400 * time.Millisecond })
+	var first sync.Once
+	r.atEachPhase(func(e trace.Event) {
+		if e.Phase != trace.Transferred {
+			return
+		}
+		first.Do(func() {
+			move := r.latestMove()
+			r.awaitSourceGate(func(gate fleet.Gate) bool {
+				now, _ := move.Progress()
+				return now.Phase == trace.Paused || gate == fleet.Running
+			})
+			move.Cancel(errors.New("cancelled"))
+			r.awaitSourceRunning()
+		})
 	})
 	if report, owner := r.report(r.send()), r.awaitRest(); report.Outcome != trace.Aborted || owner != "A" {
 		t.Errorf("the VM runs on %q, and the move reports %+v", owner, report)

@@ -35,6 +35,7 @@ func (m *Move) handOver(machine handover.Source, last lastPass) (trace.Outcome, 
 		err = errSuperseded
 	}
 	m.redirected = h.redirectedAt
+	m.giveUpIfCancelled()
 	switch {
 	case m.ctx.Err() != nil:
 		return trace.InDoubt, m.ctx.Err() // the next agent carries the move on
@@ -42,9 +43,9 @@ func (m *Move) handOver(machine handover.Source, last lastPass) (trace.Outcome, 
 		check.cancel()
 		m.vm.Abandon(err)
 		return trace.Lost, err
-	case h.machine.Stage() == handover.SourceCopying:
+	case h.machine.Stage() == handover.SourceCopying && m.copying.Err() == nil:
 		return "", errPauseRanLate
-	case h.machine.Stage() == handover.SourceCalledOff:
+	case h.machine.Stage() == handover.SourceCopying, h.machine.Stage() == handover.SourceCalledOff:
 		return m.abort(context.Cause(m.copying))
 	case h.machine.Stage() == handover.SourceAborted:
 		return m.abort(takenBack{m.move.To, h.answer.Reason})

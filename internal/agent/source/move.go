@@ -252,10 +252,16 @@ func (m *Move) report(outcome trace.Outcome, reason error) {
 
 func (m *Move) passed(e trace.Event) { m.vm.Passed(m.move, e) }
 
-// Cancel aborts the move, unless its last pages have been sent.
+// Cancel aborts the move. A pause whose last pages have been sent is left to run its
+// course, and the move is aborted only if that pause is called off.
 func (m *Move) Cancel(reason error) {
-	if now, _ := m.progress.read(); now.Phase != trace.Paused {
-		m.giveUp(reason)
+	m.progress.update(func(p *Progress) { p.cancelled = reason })
+	m.giveUpIfCancelled()
+}
+
+func (m *Move) giveUpIfCancelled() {
+	if now, _ := m.progress.read(); now.cancelled != nil && now.Phase != trace.Paused {
+		m.giveUp(now.cancelled)
 	}
 }
 

@@ -49,6 +49,8 @@ type Progress struct {
 	order Order       // with the latest deadline, path and profile
 	early bool        // the move has been told to copy ahead, and its turn has not come since
 	goal  fleet.Bytes // what Sent will be when no cold page is left; zero after the cold passes
+
+	cancelled error // the reason that Cancel was given, if it has been called
 }
 
 // NewsEvery is how often the progress is measured.
