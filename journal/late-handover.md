@@ -53,13 +53,13 @@ A check that is called off before it reaches the devices skips them, so a destin
 
 ## Results
 
-One run each, on a busy machine.
+These runs were on a busy machine. The figure from before is from an earlier run.
 
 | | before | after |
 | --- | --- | --- |
-| `late-handover`: times the wire bound | 2.11 | 1.17 |
-| requests lost; worst silence | | 0 of 58,858; 26 ms |
-| a Linux guest with a disk, late in six ways: bytes on the wire, over its non-zero memory of 96 MiB | | 1.13 to 1.15 |
+| `late-handover`: times the wire bound | 2.11 | 1.22, 1.24, 1.17, 1.18, 1.16 |
+| requests lost; worst silence | | none in any run; 27 ms |
+| a Linux guest with a disk, late in six ways: bytes on the wire, over its non-zero memory of 96 MiB, in one run | | 1.13 to 1.15 |
 
 The wait after a late pause now doubles each time, so that the five pauses of a move span 0.75 s and not 0.2. A move whose copy took over
 5 s used to spend a round trip of every pause waiting for its last pages to land, only so that lateness would show before `paused`. That rule is gone.

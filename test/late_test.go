@@ -9,7 +9,8 @@ import (
 )
 
 // lateFaults each outlast the pause of a VM whose max_silence is 500 ms, and end before
-// the hosts take each other for dead.
+// the hosts take each other for dead. A cut must end before TCP's second retransmission,
+// at 600 ms, since the third may come too late for that.
 var lateFaults = []string{
 	"phase: paused}, do: freeze, target: destination",
 	"phase: transferred}, do: freeze, target: destination",
@@ -33,7 +34,7 @@ func TestALateHandoverIsNotCopiedAgain(t *testing.T) {
 			var steps, faults strings.Builder
 			for i, fault := range lateFaults {
 				fmt.Fprintf(&steps, "  - {move: db-%d, to: r1h0, deadline: 60s}\n", i)
-				fmt.Fprintf(&faults, "  - {when: {vm: db-%d, %s, for: 400ms}\n", i, fault)
+				fmt.Fprintf(&faults, "  - {when: {vm: db-%d, %s, for: 350ms}\n", i, fault)
 			}
 			report := newLab(t, fmt.Sprintf(`
 fleet: {racks: 3, hosts_per_rack: 1, host_memory: 2GiB, host_link: 2Gbit}
