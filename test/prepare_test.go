@@ -14,13 +14,14 @@ func TestPreparedDrains(t *testing.T) {
 }
 
 // The lab cancels the second preparation when the steps have ended, and finds whatever that leaks.
+// The policy is lax, because a move that has five late pauses loses its copy.
 func TestAPreparedDrainSendsOnlyWhatHasChanged(t *testing.T) {
 	const memory = 8 * 32 << 20
 	report := newLab(t, `
 fleet: {racks: 3, hosts_per_rack: 2, host_memory: 512MiB, host_link: 1Gbit}
-vms: [{group: web, count: 8, at: [r0], memory: 32MiB, dirty: {rate: 1MB/s, working_set: 0.02}}]
+vms: [{group: web, count: 8, at: [r0], memory: 32MiB, dirty: {rate: 1MB/s, working_set: 0.02}, policy: {max_silence: 5s}}]
 steps: [{prepare: r0}, {wait: 1s}, {drain: r0}, {undrain: r0}, {prepare: r1}]`).run()
-	if prepare, drain := report.Steps[0], report.Steps[2]; prepare.WireBytes < memory*9/10 || drain.WireBytes > memory*3/4 {
+	if prepare, drain := report.Steps[0], report.Steps[2]; prepare.WireBytes < memory*9/10 || drain.WireBytes > memory/4 {
 		t.Errorf("of %d bytes, the preparation sent %d and the drain %d", memory, prepare.WireBytes, drain.WireBytes)
 	}
 }
