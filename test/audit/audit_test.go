@@ -23,7 +23,9 @@ var (
 )
 
 // An episode is "ORDER: FAULT, FAULT, ...". It starts and ends with the fleet at
-// rest. The order is one move, three at once, or a drain.
+// rest. The order is one move, three at once, or a drain. The word
+// "prepared" before it has the rack prepared first, and allows two more orders: cancel
+// and delete. The word "tightened" has the first VM's max_silence lowered just before.
 var written = []string{
 	"moves:",
 	"drain:",
@@ -39,22 +41,39 @@ var written = []string{
 	"move: advertised wipe destination 300ms",
 	"move: resumed kill source 1500ms, +700ms delete source 0s",
 	"drain: 0s kill source 7s, 0s wipe store&controller&reflector 300ms",
+	"prepared drain:",
+	"prepared drain: 0s kill destination 300ms, 0s kill controller 300ms, paused hold source 600ms",
+	"prepared cancel: 1s freeze destination 1s",
+	"prepared delete:",
+	"move: paused hold source 600ms, +transferred hold destination 600ms",
+	"move: transferred part destination 700ms, +committed crash source 300ms",
+	"tightened move: paused outwait source 0s",
+	"prepared tightened move: paused outwait source 0s",
+	"drain: 0s sever r0&r1 lasting",
+	"prepared cancel: 0s wipe store&controller 300ms",
 }
 
 var (
 	places = []string{"r0h0", "r0h1", "r1h0", "r1h1"} // rack r2 has the client, and no room for VMs
-	harms  = []string{"kill", "freeze", "cut", "mute", "part", "crash", "wipe", "rewind"}
+	harms  = []string{"kill", "freeze", "cut", "mute", "part", "sever", "crash", "wipe", "rewind"}
 	others = []string{"store0", "store1", "store2", "store0&store1", "store", "store", "controller0", "controller1", "controller", "reflector0", "reflector", "store&controller"}
 )
 
-// draw makes up an episode with up to four faults, which mostly overlap.
+// draw makes up an episode with up to four faults, which mostly overlap. It may add a
+// late pause before them, and a lasting cut from the store.
 func draw(r *rand.Rand) string {
 	pick := func(from ...string) string { return from[r.IntN(len(from))] }
+	order := pick("move", "moves", "drain", "prepared drain", "prepared drain", pick("prepared move", "prepared cancel", "prepared delete"))
 	var faults []string
+	if r.IntN(3) == 0 { // so that the other faults may land on a second pause
+		faults = append(faults, pick("paused", "transferred")+" "+pick("hold source", "freeze source", "freeze destination", "part destination")+" "+pick("300ms", "600ms"))
+	}
 	for i := range 1 + r.IntN(4) {
 		when, harm, target := pick(phases...), pick(harms...), pick(others...)
 		if r.IntN(3) == 0 {
 			when = fmt.Sprint(strings.Repeat("+", min(i, 1)), r.IntN(500), "ms")
+		} else if i == 0 && len(faults) > 0 {
+			when = "+" + when
 		}
 		if r.IntN(2) == 0 {
 			harm = pick(harm, harm, "kill", pick("freeze-all", "freeze-keeper", "kill-keeper", "recover", "list"))
@@ -62,7 +81,10 @@ func draw(r *rand.Rand) string {
 		}
 		faults = append(faults, fmt.Sprintf("%s %s %s %s", when, harm, target, pick("10ms", "200ms", "600ms", "1500ms", "3s")))
 	}
-	return pick("move", "moves", "drain") + ": " + strings.Join(faults, ", ")
+	if r.IntN(5) == 0 && !strings.HasSuffix(order, "cancel") && !strings.HasSuffix(order, "delete") {
+		faults = append(faults, pick("0s", pick(phases...))+" sever "+pick("source", "destination", "source&destination")+" lasting")
+	}
+	return order + ": " + strings.Join(faults, ", ")
 }
 
 type audit struct {
@@ -73,11 +95,14 @@ type audit struct {
 	client *client
 	storm  atomic.Pointer[storm]
 
-	everyVM []*vm
-	created int
-	faults  atomic.Int32
-	states  map[string]int // how many moves ended in each
-	calms   []calm
+	everyVM      []*vm
+	created      int
+	preparations int
+	faults       atomic.Int32
+	states       map[string]int // how many moves ended in each
+	calms        []calm
+
+	tookOver, pausedAgain int // how many moves committed with a prepared copy, and after a late pause
 }
 
 // A calm is an episode whose faults excuse no loss.
@@ -111,6 +136,9 @@ func TestAudit(t *testing.T) {
 	if a.watch.compared == 0 {
 		t.Error("no two memories were ever compared")
 	}
+	if *only == "" && (a.tookOver == 0 || a.pausedAgain == 0) {
+		t.Errorf("%d moves committed with a prepared copy and %d after a late pause, and the written episodes call for both", a.tookOver, a.pausedAgain)
+	}
 }
 
 // begin restarts the agents so that they report to the audit, and boots its VMs.
@@ -136,8 +164,11 @@ func begin(t *testing.T) *audit {
 		n.start()
 	}
 	for _, host := range slices.Concat(places, places[:2]) {
-		a.create(host, "500ms")
+		a.create(host, "2MB/s")
 	}
+	// These two leave most pages alone for seconds, so that their prepared copies are refreshed.
+	a.create("r0h0", "200kB/s")
+	a.create("r1h0", "200kB/s")
 	a.rest()
 	return a
 }
@@ -151,7 +182,7 @@ func (a *audit) names() (names []string) {
 func (a *audit) orders(kind string) (orders [][]string, first move) {
 	names := a.names()
 	a.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
-	for i, name := range names[:map[string]int{"move": 1, "moves": 3, "drain": 1}[kind]] {
+	for i, name := range names[:cmp.Or(map[string]int{"moves": 3}[kind], 1)] {
 		m := move{VM: name}
 		a.watch.look(func() { m.From = a.watch.vms[name].owner.host.name })
 		m.To = places[(slices.Index(places, m.From)+1+a.random.IntN(len(places)-1))%len(places)]
@@ -160,15 +191,27 @@ func (a *audit) orders(kind string) (orders [][]string, first move) {
 			first = m
 		}
 	}
-	if kind == "drain" {
-		orders = [][]string{{"drain", first.From[:len("r0")]}}
+	switch kind {
+	case "drain":
+		orders = [][]string{{"drain", first.rack()}}
+	case "cancel", "delete":
+		orders = nil
 	}
 	return orders, first
 }
 
 func (a *audit) play(episode string) {
-	kind, faults, _ := strings.Cut(episode, ":")
+	order, faults, _ := strings.Cut(episode, ":")
+	words := strings.Fields(order)
+	kind, tightened := words[len(words)-1], slices.Contains(words, "tightened")
 	orders, first := a.orders(kind)
+	if tightened { // the VM moves back, from a host that has known only a lax policy
+		a.setMaxSilence(first.VM, laxSilence)
+		a.order("move", first.VM, "--to", first.To)
+		a.rest()
+		first.From, first.To = first.To, first.From
+		orders = [][]string{{"move", first.VM, "--to", first.To}}
+	}
 	before := map[string]string{}
 	a.watch.look(func() {
 		for name, v := range a.watch.vms {
@@ -176,10 +219,24 @@ func (a *audit) play(episode string) {
 		}
 	})
 	span := calm{from: time.Now(), moved: map[string]bool{}}
+	var prepared *preparation
+	if words[0] == "prepared" {
+		prepared = a.prepare(&first)
+		if kind == "move" {
+			orders = [][]string{{"move", first.VM, "--to", first.To}}
+		}
+	}
+	if tightened {
+		a.setMaxSilence(first.VM, maxSilence)
+	}
 	storm := a.newStorm(parseFaults(faults), first)
 	a.storm.Store(storm)
+	if prepared != nil {
+		prepared.wait(kind, first)
+	}
 	deadline := "7s" // which some faults outlast
-	if excusesNothing(faults) {
+	mustMove := excusesNothing(faults) || onlyDelays(kind, faults)
+	if mustMove {
 		deadline = hangTimeout.String()
 	}
 	answers := make([]answer, len(orders))
@@ -190,20 +247,24 @@ func (a *audit) play(episode string) {
 	asking.Wait()
 	storm.end()
 	span.to = time.Now()
+	if prepared != nil {
+		prepared.end(kind, first, len(answers) > 0 && answers[0].Outcome == "drained")
+	}
 	a.rest()
+	a.await(a.nothingLeftOver)
 	for _, rack := range []string{"r0", "r1"} { // a rewound store may bring back either's cordon
 		a.await(func() error { return ferry(nil, "undrain", rack) })
 	}
 
 	a.watch.look(func() {
 		for _, said := range answers {
-			a.checkAtRest(said, before, excusesNothing(faults), span.moved)
+			a.checkAtRest(said, before, mustMove, span.moved)
 		}
 		for _, v := range a.watch.vms {
 			v.struck, v.mayBeLost, v.owner = false, false, v.copies[0]
 		}
 	})
-	if excusesNothing(faults) {
+	if excusesNothing(faults) && kind != "delete" {
 		a.calms = append(a.calms, span)
 	}
 }
@@ -224,9 +285,32 @@ func excusesNothing(faults string) bool {
 	return true
 }
 
+// onlyDelays reports whether the faults may cost the order time, but no move: they are
+// pauses that run late, or one lasting cut from the store during a drain.
+func onlyDelays(kind, faults string) bool {
+	lines := strings.Split(faults, ",")
+	if kind == "drain" && len(lines) == 1 && strings.Contains(faults, " sever r") && strings.HasSuffix(faults, "lasting") {
+		return true
+	}
+	return !slices.ContainsFunc(lines, func(line string) bool {
+		return !strings.Contains(line, " hold ") && !strings.Contains(line, " outwait ")
+	})
+}
+
 func (a *audit) checkAtRest(said answer, before map[string]string, mustMove bool, moved map[string]bool) {
+	if mustMove && said.Outcome != "drained" && said.Outcome != "committed" {
+		a.t.Errorf("the job ended as %q, with no fault to excuse that", said.Outcome)
+	}
 	for _, m := range said.Moves {
 		a.states[m.State]++
+		if n := len(m.Attempts); n > 0 && m.State == "committed" {
+			if m.Attempts[n-1].Ahead.Sent > 0 {
+				a.tookOver++
+			}
+			if m.Attempts[n-1].Pauses > 1 {
+				a.pausedAgain++
+			}
+		}
 		moved[m.VM] = true
 		v := a.watch.vms[m.VM]
 		if v != nil && (m.State == "aborted" || m.State == "refused") && !v.runsIn(cmp.Or(m.From, before[m.VM])) {
@@ -260,7 +344,7 @@ func (a *audit) judgeClient() {
 		}
 	}
 	a.watch.look(func() {
-		a.t.Logf("seed %d: %d faults; moves %v; %d memories compared; %d VMs died with their hosts, %d were recovered; %d requests; %d of %d lost where nothing excuses it",
-			*seed, a.faults.Load(), a.states, a.watch.compared, len(a.everyVM)-len(a.watch.vms), recovered, sent, calmLost, calmSent)
+		a.t.Logf("seed %d: %d faults; moves %v, of which %d were prepared and %d paused again; %d waiting copies were refreshed; %d memories compared; %d VMs died with their hosts, %d were recovered; %d requests; %d of %d lost where nothing excuses it",
+			*seed, a.faults.Load(), a.states, a.tookOver, a.pausedAgain, a.watch.refreshed, a.watch.compared, len(a.everyVM)-len(a.watch.vms), recovered, sent, calmLost, calmSent)
 	})
 }

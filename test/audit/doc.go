@@ -7,5 +7,5 @@
 // processes and memory, and what the hosts' kernels forward by. It asserts no
 // milliseconds. For a longer run, with faults drawn from a seed:
 //
-//	go test ./test/audit -v -timeout 1h -args -seed 7 -drawn 300
+//	go test ./test/audit -v -timeout 1h -args -seed 7 -drawn 300 -write-for 6s
 package audit

@@ -16,12 +16,17 @@ import (
 var phases = []string{"copying", "paused", "transferred", "committed", "resumed", "advertised"}
 
 // A fault is written "WHEN HARM TARGET LASTS". When is a phase, or a time from
-// the orders, or "+TIME" from the fault before it.
+// the orders, or "+TIME" from the fault before it, or "+PHASE" for the next such phase
+// after a fault that waited for a phase itself. A prepared episode counts time from when
+// it is prepared. A fault that is "lasting" ends only after the orders have.
 type fault struct {
 	when, harm, target string
 	lasts              time.Duration
+	lasting            bool
 	then               *fault
 }
+
+func (f *fault) waitsForPhase() bool { return slices.Contains(phases, f.when) }
 
 func parseFaults(text string) (faults []*fault) {
 	var last *fault
@@ -30,9 +35,12 @@ func parseFaults(text string) (faults []*fault) {
 		if len(words) == 0 {
 			continue
 		}
-		f := &fault{when: words[0], harm: words[1], target: words[2], lasts: get(time.ParseDuration(words[3]))}
+		f := &fault{when: words[0], harm: words[1], target: words[2], lasting: words[3] == "lasting"}
+		if !f.lasting {
+			f.lasts = get(time.ParseDuration(words[3]))
+		}
 		if f.when[0] == '+' {
-			last.then = f
+			f.when, last.then = f.when[1:], f
 		} else {
 			faults = append(faults, f)
 		}
@@ -44,18 +52,21 @@ func parseFaults(text string) (faults []*fault) {
 // A move says whom a fault calls the source and the destination.
 type move struct{ VM, From, To string }
 
+func (m move) rack() string { return m.From[:len("r0")] }
+
 // A storm is the faults of one episode.
 type storm struct {
 	*audit
 	mu      sync.Mutex
 	waiting []*fault // for their phases
 	blowing sync.WaitGroup
+	over    chan struct{} // closed when the orders have ended
 }
 
 func (a *audit) newStorm(faults []*fault, m move) *storm {
-	s := &storm{audit: a}
+	s := &storm{audit: a, over: make(chan struct{})}
 	for _, f := range faults {
-		if slices.Contains(phases, f.when) {
+		if f.waitsForPhase() {
 			s.waiting = append(s.waiting, f)
 		} else {
 			s.later(f, m)
@@ -75,12 +86,15 @@ func (s *storm) later(f *fault, m move) {
 func (s *storm) passed(phase string, m move) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.waiting = slices.DeleteFunc(s.waiting, func(f *fault) bool {
-		if f.when == phase {
-			s.strike(f, m)
+	var waiting []*fault
+	for _, f := range s.waiting {
+		if f.when != phase {
+			waiting = append(waiting, f)
+		} else if s.strike(f, m); f.then != nil && f.then.waitsForPhase() {
+			waiting = append(waiting, f.then)
 		}
-		return f.when == phase
-	})
+	}
+	s.waiting = waiting
 }
 
 // end returns when every fault has been undone.
@@ -88,6 +102,7 @@ func (s *storm) end() {
 	s.mu.Lock()
 	s.waiting = nil
 	s.mu.Unlock()
+	close(s.over)
 	s.blowing.Wait()
 }
 
@@ -97,14 +112,20 @@ func (s *storm) strike(f *fault, m move) {
 	s.faults.Add(1)
 	for name := range strings.SplitSeq(target, "&") {
 		for _, n := range s.all(name) {
+			if f.harm == "hold" { // the move, at its phase
+				time.Sleep(f.lasts)
+				continue
+			}
 			undo := s.harm(f.harm, n, m)
 			s.blowing.Go(func() {
-				time.Sleep(f.lasts)
+				if time.Sleep(f.lasts); f.lasting {
+					<-s.over
+				}
 				undo()
 			})
 		}
 	}
-	if f.then != nil {
+	if f.then != nil && !f.then.waitsForPhase() {
 		s.later(f.then, m)
 	}
 }
@@ -117,6 +138,24 @@ func (s *storm) harm(harm string, n *node, m move) (undo func()) {
 		return s.drop(n, nil)
 	case "part": // the source from it
 		return s.cut(n, s.nodes[m.From])
+	case "sever": // it from the whole store
+		var heals []func()
+		for _, member := range s.all("store") {
+			heals = append(heals, s.cut(n, member))
+		}
+		return func() {
+			for _, heal := range heals {
+				heal()
+			}
+		}
+	case "outwait": // the pause, which the VM's policy must end
+		for began := time.Now(); !s.client.heardSince(m.VM, began); time.Sleep(askEvery) {
+			if time.Since(began) > hangTimeout {
+				s.t.Errorf("policy: %s has been paused for %v, and its max_silence is %s", m.VM, hangTimeout, maxSilence)
+				break
+			}
+		}
+		return func() {}
 	case "recover": // an impatient operator
 		return func() { s.recover(m.VM) }
 	case "delete":
@@ -221,6 +260,9 @@ func (a *audit) hold(phase string, m move) {
 	a.watch.look(func() {
 		v = a.watch.vms[m.VM]
 		v.handing = slices.Index(phases, phase) >= slices.Index(phases, "committed")
+		if phase == "paused" {
+			a.watch.pauses++
+		}
 		if phase == "committed" {
 			a.watch.committed(v, m.From, m.To)
 		}

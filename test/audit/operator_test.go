@@ -16,6 +16,10 @@ import (
 // hangTimeout is how long anything may take. It only turns a hang into a failure.
 const hangTimeout = time.Minute
 
+// Every VM has maxSilence, except just before its policy is tightened. A pause under
+// laxSilence would outlast hangTimeout.
+const maxSilence, laxSilence = "500ms", "10m"
+
 // ferry runs a command, and decodes into result whatever it prints.
 func ferry(result any, args ...string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*hangTimeout)
@@ -45,16 +49,20 @@ func (a *audit) await(check func() error) {
 }
 
 // create boots a VM at an address that no other has had.
-func (a *audit) create(host, maxSilence string) {
+func (a *audit) create(host, dirtyRate string) {
 	a.created++
-	v := &vm{name: fmt.Sprint("vm", a.created), ip: netip.AddrFrom4([4]byte{100, 64, byte(100 + a.created>>8), byte(a.created)})}
+	v := &vm{name: fmt.Sprint("vm", a.created), dirtyRate: dirtyRate, ip: netip.AddrFrom4([4]byte{100, 64, byte(100 + a.created>>8), byte(a.created)})}
 	a.watch.look(func() { a.watch.vms[v.name] = v })
 	a.await(func() error {
 		ferry(nil, "undrain", host[:len("r0")])
-		return ferry(nil, "vm", "create", v.name, "--at", host, "--ip", v.ip.String(), "--memory", fmt.Sprint(vmMemory>>20, "MiB"), "--dirty-rate", "2MB/s", "--max-silence", maxSilence)
+		return ferry(nil, "vm", "create", v.name, "--at", host, "--ip", v.ip.String(), "--memory", fmt.Sprint(vmMemory>>20, "MiB"), "--dirty-rate", dirtyRate, "--max-silence", maxSilence)
 	})
 	a.client.follow(v.name, v.ip)
 	a.everyVM = append(a.everyVM, v)
+}
+
+func (a *audit) setMaxSilence(name, limit string) {
+	a.await(func() error { return ferry(nil, "vm", "policy", name, "--max-silence", limit) })
 }
 
 // recover asks for an in-doubt VM, and vouches for nothing. So it is always safe.
@@ -65,8 +73,16 @@ func (a *audit) recover(name string, flags ...string) error {
 
 // An answer is what a move or a drain says when it has ended.
 type answer struct {
-	Outcome  string
-	Moves    []struct{ VM, From, To, State, Reason string }
+	Outcome string
+	Moves   []struct {
+		VM, From, To, State, Reason string
+		Attempts                    []struct {
+			Pauses int
+			Ahead  struct {
+				Sent int `json:",string"`
+			}
+		}
+	}
 	PowerOff struct{ Safe bool } `json:"power_off"`
 }
 
@@ -172,7 +188,7 @@ func (a *audit) tend(said listed, since time.Time) (err error) {
 		if said.State == "absent" || ferry(nil, "vm", "delete", v.name) == nil {
 			a.client.follow(v.name, netip.Addr{})
 			a.watch.look(func() { delete(a.watch.vms, v.name) })
-			a.create(v.owner.host.name, "500ms")
+			a.create(v.owner.host.name, v.dirtyRate)
 		}
 	}
 	return err

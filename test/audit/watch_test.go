@@ -20,10 +20,11 @@ const vmMemory = 4 << 20
 
 // A vm is what the audit has seen of one.
 type vm struct {
-	name   string
-	ip     netip.Addr
-	copies []*replica // those alive, oldest first
-	owner  *replica   // the last to be committed, or to answer
+	name      string
+	ip        netip.Addr
+	dirtyRate string
+	copies    []*replica // those alive, oldest first
+	owner     *replica   // the last to be committed, or to answer
 
 	handing    bool // its move is held between the commit and the settling
 	struck     bool // the audit has killed a copy since the fleet was last at rest
@@ -75,11 +76,13 @@ type watch struct {
 	t     *testing.T
 	hosts []*node
 
-	mu       sync.Mutex
-	vms      map[string]*vm
-	tables   map[*node]*table
-	issued   map[grant]netip.Addr
-	compared int // memories
+	mu        sync.Mutex
+	vms       map[string]*vm
+	tables    map[*node]*table
+	issued    map[grant]netip.Addr
+	compared  int // memories
+	refreshed int // prepared copies whose bytes changed while they waited
+	pauses    int
 }
 
 type table struct {
