@@ -58,6 +58,7 @@ permits, and belong to 200 simulated hosts. Every run is listed, and [the result
 | 2 | Guess 1 below | 141 s | 16 s, 6 s | 219 to 244 s | 222 ms, **72 s** |
 | 3 | Guesses 2 and 3 | 41 s | 16 s, 6 s | 227 to 269 s | 236 ms, **13.7 s** |
 | 4 | Run 3, with [120,000 claims](#what-is-still-wrong-a-store-that-restarts-under-120000-real-vms) | 50 s | 22 s, 4 s | 217 to 247 s | **16.6 s, 209 s** |
+| 5 | A cheaper schedule, and the rest of that day's work | 47 s | 16 s, 8 s | 231 to 281 s | 213 ms, **23 s** |
 
 Times after a fault count from when the power came back. Copying never stopped when the reflectors restarted, and ran at about half speed for 4 s after 1,000 agents had.
 
@@ -77,9 +78,16 @@ CPU time until all hosts had registered, including the writing of 118,800 record
 6. The judge once saw a host drop a route. The lab's lookup had come just as that route was replaced, and its next reading showed the new one. We infer a race in the kernel's hash map, in which
    a lookup can miss both entries. The lab now looks twice. A packet could be lost in the same way.
 
-**Why every run's verdict is *fail*.** Clients lost 0.03 to 0.04% of their requests, outside any pause. The losses that the judge lists fall in the drains' first seconds, when
+**Why every run's verdict is *fail*.** Clients lost 0.03 to 0.08% of their requests. The first losses that the judge lists fall in the drains' first seconds, when
 each source machine answers 60,000 probes a second. In runs 2 and 3 those machines' tunnels dropped 41,000 packets, and clients lost 28,000 requests. Each reflector's tunnel
-dropped over 750,000 packets, and a burst of 1,200 routes costs a reflector a fifth to three quarters of its established sessions, which come back within seconds.
+dropped over 750,000 packets, and a burst of 1,200 routes costs a reflector from a fifth to nearly all of its established sessions, which come back within seconds.
+
+**The lead changed hands without a cut.** In run 5 the leading controller yielded three times within a minute, and the drains carried on each time. We did not keep the
+logs. Our guess is that overloaded source machines missed the one second that a leader gives a silent host to answer again (`controller/reach`).
+
+**An idle agent** took 0.3% of a core. It had 50 MiB resident at first, and 66 MiB once the garbage collector had a ballast, so it now gives memory back after filling its table, and has 45 MiB.
+On one of the two machines that we looked at in run 5, the largest agent had 103 MiB from its start. We infer that Go had cleared its ballast, which the agent now gives back too. The largest agent
+on that machine had 222 MiB during the drain, and 180 MiB just after it. We did not watch how soon that falls.
 
 ## What is still wrong: a store that restarts under 120,000 real VMs
 

@@ -22,6 +22,7 @@ import (
 	"runtime/debug"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
@@ -60,7 +61,7 @@ type Config struct {
 // Run is the agent, until ctx ends. It leaves VMs running and packets flowing.
 func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), minThreads))
-	defer runtime.KeepAlive(make([]byte, heapBallast))
+	defer runtime.KeepAlive(newBallast())
 	priority.SetLowLatency()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -128,6 +129,14 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 		registration: registration, kernel: kernel, metrics: metrics, log: node.Log,
 	}, connect.WithCompressMinBytes(compressFrom)))
 	return node.Serve(ctx, fleet.AgentPort, relay.Serve(node.Store, daemon.Only(storeDialer.NoteCallers(mux), pki.Controller)))
+}
+
+// newBallast returns heapBallast bytes that take no memory. Go clears an allocation that
+// overlaps memory which it has used before, and that would make all of it resident.
+func newBallast() []byte {
+	ballast := make([]byte, heapBallast)
+	_ = unix.Madvise(ballast, unix.MADV_DONTNEED) // a failure costs only memory
+	return ballast
 }
 
 // releaseMemoryAfter gives back the garbage of filling the table. An idle agent would keep
