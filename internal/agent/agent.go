@@ -119,6 +119,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	go mover.receiver.Serve(listener)
 	go routes.Run(ctx)
 	go releaseMemoryAfter(ctx, routes.Synced())
+	go releaseMemoryWhenIdle(ctx, mover.vms)
 	go metrics.follow(ctx, kernel)
 	node.Check(func() error { return health(registration, routes, mover.vms.Unadopted()) })
 	node.Check(storeDialer.Check)

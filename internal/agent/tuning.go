@@ -14,6 +14,10 @@ const (
 	// busy machine for tens of milliseconds at worst (journal/slowest-moves.md).
 	heapBallast = 64 << 20
 
+	// releaseMemoryEvery is how often an agent with no move under way returns its garbage
+	// to the kernel. Without that, one that had moved 30 VMs held 170 to 210 MiB.
+	releaseMemoryEvery = 20 * time.Second
+
 	// countersEvery is how often the forwarder's counts are read.
 	countersEvery = 500 * time.Millisecond
 
