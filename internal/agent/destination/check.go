@@ -46,7 +46,7 @@ func (m *move) checkLastPages(ctx context.Context, paused stream.Message) error 
 		}
 	}
 	if ctx.Err() == nil {
-		m.passed(trace.Event{Phase: trace.Transferred, Digest: digest})
+		m.reached(trace.Event{Phase: trace.Transferred, Digest: digest})
 		m.inbox.Post(handover.Checked{})
 	}
 	return nil

@@ -37,7 +37,7 @@ type move struct {
 	settled  chan struct{} // closed when the ledger gives the VM to this host
 
 	link         *stream.Link          // on which the source last spoke
-	paused       stream.Message        // the source's account of its last pass
+	paused       stream.Message        // what the source said of its last pass
 	stopChecking func()                // calls off the check of that pass, and waits for its end
 	firstError   atomic.Pointer[error] // the reason to give if the copy is discarded
 }
@@ -149,7 +149,7 @@ func (m *move) do(action handover.Action) error {
 	case handover.Tell:
 		m.tell(action.Word)
 		if action.Word == handover.Resumed {
-			m.passed(trace.Event{Phase: trace.Resumed})
+			m.reached(trace.Event{Phase: trace.Resumed})
 		}
 		return nil
 	}
@@ -158,9 +158,9 @@ func (m *move) do(action handover.Action) error {
 	}
 	switch action.(type) {
 	case handover.Commit:
-		m.passed(trace.Event{Phase: trace.Committed})
+		m.reached(trace.Event{Phase: trace.Committed})
 	case handover.Advertise:
-		m.passed(trace.Event{Phase: trace.Advertised})
+		m.reached(trace.Event{Phase: trace.Advertised})
 	case handover.Destroy:
 		m.noteDiscarded(m.move.ID)
 		go m.log.Info("the staged copy is discarded", "reason", m.reason()) // the source is waiting to be told
@@ -178,7 +178,7 @@ func (m *move) tell(word handover.Word) {
 	}
 }
 
-func (m *move) passed(e trace.Event) { m.vm.Passed(m.move, e) }
+func (m *move) reached(e trace.Event) { m.vm.Reached(m.move, e) }
 
 // fail has the copy discarded, unless it has been committed. The move's own goroutine
 // must not call it.

@@ -150,7 +150,7 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 	region := vm.Keeper().Memory()
 	received := pages.NewReceiver(region, offer.Channels)
 	m := r.add(vm, machine, received)
-	m.passed(trace.Event{Phase: trace.Staging})
+	m.reached(trace.Event{Phase: trace.Staging})
 	// Packets that the source redirects must have somewhere to wait until the resume.
 	err = errors.Join(region.Clear(), vm.Port().Expect(fromAddr), vm.RehearseCommit(), r.config.VMs.Start(vm, m.run))
 	if err != nil {
@@ -170,7 +170,7 @@ func (r *Receiver) Adopt(vm *localvm.Copy) (finishMove func()) {
 func (r *Receiver) NoteSettled(vm *localvm.Copy, settled fleet.Move) {
 	if m := r.find(vm.Spec().Name, settled.ID, settled.From); m != nil {
 		m.tell(handover.Settled)
-		m.passed(trace.Event{Phase: trace.Settled})
+		m.reached(trace.Event{Phase: trace.Settled})
 		close(m.settled)
 		r.forget(m)
 	}

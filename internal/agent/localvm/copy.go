@@ -161,8 +161,8 @@ func (c *Copy) SetLeaving(move fleet.Move) { c.update(func(s *State) { s.Leaving
 // SetInDoubt notes whether only an operator can say where the VM is.
 func (c *Copy) SetInDoubt(inDoubt bool) { c.update(func(s *State) { s.InDoubt = inDoubt }) }
 
-// Passed announces that the copy has reached a phase of a move.
-func (c *Copy) Passed(move fleet.Move, e trace.Event) {
+// Reached announces that the copy has reached a phase of a move.
+func (c *Copy) Reached(move fleet.Move, e trace.Event) {
 	e.At, e.Host, e.VM, e.Move = time.Now(), c.host.Self.Name, c.spec.Name, move
 	e.Sequence = max(e.Sequence, c.State().Label.Sequence)
 	c.host.Observe(e)

@@ -85,7 +85,7 @@ func (c *copier) keepFresh() error {
 		case <-c.ctx.Done():
 		}
 		if now.Waiting {
-			c.account.Waited += time.Since(began)
+			c.stats.Waited += time.Since(began)
 		}
 	}
 }
@@ -100,7 +100,7 @@ type refresher struct {
 	spec     fleet.Spec
 	sender   *pages.Sender
 	progress *progress
-	account  *trace.Report
+	stats    *trace.Report
 
 	began   time.Time
 	history *refresh.History
@@ -124,7 +124,7 @@ func (c *copier) newRefresher() (*refresher, error) {
 	}
 	now := time.Now()
 	return &refresher{
-		ctx: c.ctx, spec: c.spec, sender: c.sender, progress: c.progress, account: c.account,
+		ctx: c.ctx, spec: c.spec, sender: c.sender, progress: c.progress, stats: c.stats,
 		began: now, history: refresh.NewHistory(c.region.Pages()), budget: refresh.NewBudget(nonZero, c.sender.Sent()),
 		scanAt: now, scanBegan: now, compareAt: now.Add(refresh.RestAfterComparing(0)),
 	}, nil
@@ -199,8 +199,8 @@ func (r *refresher) resend(limit fleet.Rate) error {
 	bytes, perPage := r.budget.Next(age, limit)
 	mustLast := refresh.MustLast(perPage, age, r.scanAt.Sub(r.scanBegan))
 	resent, err := r.sender.Resend(ctx, r.history.Choose(r.sender.Deferred(), bytes, perPage, mustLast))
-	r.account.Sent = r.sender.Sent()
-	r.budget.Spent(resent, r.account.Sent-before)
+	r.stats.Sent = r.sender.Sent()
+	r.budget.Spent(resent, r.stats.Sent-before)
 	return err
 }
 

@@ -24,7 +24,7 @@ type memoryCheck struct {
 
 func (m *Move) newMemoryCheck() memoryCheck {
 	ctx, cancel := context.WithCancel(m.ctx)
-	sent := m.account.Digest
+	sent := m.stats.Digest
 	return memoryCheck{sync.OnceValues(func() (uint64, error) { return m.checkMemory(ctx, sent) }), ctx, cancel}
 }
 
@@ -44,7 +44,7 @@ func (m *Move) checkMemory(ctx context.Context, sent uint64) (uint64, error) {
 		return 0, fmt.Errorf("the memory of %s could not be checked: %w", m.spec.Name, err)
 	}
 	checked := trace.Event{Phase: trace.Checked, Digest: frozen, Mismatch: frozen != sent}
-	m.passed(checked)
+	m.reached(checked)
 	if checked.Mismatch {
 		err = fmt.Errorf("the memory that %s resumed with is not what %s held: a write was missed", m.move.To, m.move.From)
 		m.log.Error("the whole-memory check failed", "error", err)

@@ -41,7 +41,7 @@ func (h *sourceHandover) updateDoubt() {
 // reportDoubt is the one report that comes before its move has ended, since the
 // controller cannot wait for ever.
 func (m *Move) reportDoubt(check memoryCheck) {
-	m.account.Frozen, _ = check.result() // the other copy may have run
+	m.stats.Frozen, _ = check.result() // the other copy may have run
 	m.report(trace.InDoubt, destinationError{fmt.Errorf(
 		"%s may have resumed %s, and does not say; the copy on %s is paused and whole; see ferry recover", m.move.To, m.spec.Name, m.move.From)})
 }

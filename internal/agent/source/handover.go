@@ -25,7 +25,7 @@ func (m *Move) handOver(machine handover.Source, last lastPass) (trace.Outcome, 
 	h := &sourceHandover{
 		ctx: m.ctx, givenUp: m.copying, machine: machine, spec: m.spec, last: last, deadline: m.progress.order().Deadline,
 		vm: m.vm, peer: m.peer, learnRoute: m.host.LearnRoute, check: check, requests: m.requests,
-		progress: &m.progress, account: &m.account, passed: m.passed, log: m.log,
+		progress: &m.progress, stats: &m.stats, reached: m.reached, log: m.log,
 		inbox: localvm.NewInbox(), heardAt: time.Now(),
 		reportDoubt: func() { m.reportDoubt(check) },
 	}
@@ -51,7 +51,7 @@ func (m *Move) handOver(machine handover.Source, last lastPass) (trace.Outcome, 
 		return m.abort(takenBack{m.move.To, h.answer.Reason})
 	}
 	// The VM has moved even if the check fails, which is then the move's reason.
-	m.account.Frozen, err = check.result()
+	m.stats.Frozen, err = check.result()
 	return trace.Moved, err
 }
 
@@ -93,8 +93,8 @@ type sourceHandover struct {
 	requests   <-chan operatorRequest
 
 	progress    *progress
-	account     *trace.Report
-	passed      func(trace.Event)
+	stats       *trace.Report
+	reached     func(trace.Event)
 	reportDoubt func()
 	log         *slog.Logger
 
@@ -155,7 +155,7 @@ func (h *sourceHandover) run() error {
 
 func (h *sourceHandover) hear(message stream.Message) error {
 	h.heardAt, h.answer = time.Now(), message
-	switch pause := &h.account.Pause; {
+	switch pause := &h.stats.Pause; {
 	case message.Word == handover.Committed && !h.last.pausedAt.IsZero():
 		pause.Commit = time.Since(h.last.pausedAt) - pause.Stop - pause.Pages
 	case message.Word == handover.Resumed:
@@ -165,8 +165,8 @@ func (h *sourceHandover) hear(message stream.Message) error {
 }
 
 func (h *sourceHandover) notePauseEnded() {
-	if h.account.Pause.Total == 0 && !h.last.pausedAt.IsZero() {
-		h.account.Pause.Total = time.Since(h.last.pausedAt)
+	if h.stats.Pause.Total == 0 && !h.last.pausedAt.IsZero() {
+		h.stats.Pause.Total = time.Since(h.last.pausedAt)
 	}
 }
 
@@ -200,15 +200,15 @@ func (h *sourceHandover) do(actions []handover.Action) (err error) {
 func (h *sourceHandover) resume(action handover.Resume) error {
 	h.check.cancel()
 	err := h.vm.Apply(h.ctx, action, h.inbox)
-	h.account.Sequence = 0 // the source's own, after all
+	h.stats.Sequence = 0 // the source's own, after all
 	h.notePauseEnded()
 	if h.machine.Stage() == handover.SourceCalledOff && !h.last.pausedAt.IsZero() {
-		pause := &h.account.Pause
+		pause := &h.stats.Pause
 		if !h.hasLetGo { // so the watchdog did not wait for this agent
 			pause.Total = min(pause.Total, pause.Stop+precopy.Watchdog(h.spec.Policy))
 		}
 		pause.Commit = max(pause.Total-pause.Stop-pause.Pages, 0)
-		h.account.NoteCalledOff(pause.Total)
+		h.stats.NoteCalledOff(pause.Total)
 		h.progress.enter(trace.Converging)
 		h.log.Warn("the pause is called off, because its handover ran late", "after", pause.Total)
 	}
@@ -227,7 +227,7 @@ func (h *sourceHandover) letGo(label handover.Label) error {
 	h.hasLetGo = true
 	go h.check.runSoon()
 	err = h.step(handover.LetGoResult{InTime: true})
-	h.passed(trace.Event{Phase: trace.Released})
+	h.reached(trace.Event{Phase: trace.Released})
 	return err
 }
 
@@ -245,7 +245,7 @@ func (h *sourceHandover) tell(word handover.Word) {
 // redirect only logs its failures: the VM's other copy runs either way, and the
 // reflectors will bring the same route.
 func (h *sourceHandover) redirect(to handover.Redirect) {
-	h.redirectedAt, h.account.Sequence = time.Now(), to.Sequence
+	h.redirectedAt, h.stats.Sequence = time.Now(), to.Sequence
 	host, err := h.peer.resolve(h.ctx, to.Host)
 	if err == nil {
 		err = h.learnRoute(location.At(h.spec.NIC, host.Addr, to.Sequence))

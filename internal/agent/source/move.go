@@ -36,7 +36,7 @@ type Move struct {
 	progress   progress
 	profiler   profiler
 	requests   chan operatorRequest
-	account    trace.Report // filled in as the move goes
+	stats      trace.Report // filled in as the move goes
 	redirected time.Time    // when the VM's packets began to follow it
 	reported   sync.Once
 }
@@ -46,7 +46,7 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Move {
 		ctx: s.ctx, host: s.config, vm: vm, spec: vm.Spec(), log: vm.Log().With("move", order.ID),
 		move:     fleet.Move{ID: order.ID, From: s.config.Self, To: order.To},
 		requests: make(chan operatorRequest),
-		account:  trace.Report{Started: time.Now()},
+		stats:    trace.Report{Started: time.Now()},
 	}
 	m.copying, m.giveUp = context.WithCancelCause(s.ctx)
 	m.expiry = time.AfterFunc(fleet.Forever, func() { m.giveUp(errors.New("the move's deadline has passed")) })
@@ -59,7 +59,7 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Move {
 
 // run is a whole move, as its source sees it.
 func (m *Move) run() (trace.Outcome, error) {
-	m.passed(trace.Event{Phase: trace.Staging})
+	m.reached(trace.Event{Phase: trace.Staging})
 	if err := m.checkMovable(); err != nil {
 		return m.abort(err)
 	}
@@ -91,7 +91,7 @@ func (m *Move) run() (trace.Outcome, error) {
 		}
 		// Past the release inside handOver, the VM may resume here only on proof that
 		// the other copy will never run from this pause.
-		outcome, err := m.handOver(handover.NewSource(opened, m.account.Pauses), last)
+		outcome, err := m.handOver(handover.NewSource(opened, m.stats.Pauses), last)
 		if !errors.Is(err, errPauseRanLate) {
 			return outcome, err
 		}
@@ -101,7 +101,7 @@ func (m *Move) run() (trace.Outcome, error) {
 
 // runAdopted is the rest of a move whose copy an earlier agent had released.
 func (m *Move) runAdopted(label localvm.Label) (trace.Outcome, error) {
-	m.account.Digest = label.Digest
+	m.stats.Digest = label.Digest
 	m.giveUp(fmt.Errorf("the agent of %s restarted", m.move.From)) // so no other pause can follow
 	m.peer.call(m.ctx, stream.Ask)
 	return m.handOver(handover.AdoptSource(m.spec, label.Label), lastPass{})
@@ -155,7 +155,7 @@ func (m *Move) retryWhileStoreUnavailable(call func() (handover.Record, error)) 
 			return record, err
 		}
 		time.Sleep(localvm.StoreRetryInterval)
-		if time.Since(m.account.Started) > openTimeout {
+		if time.Since(m.stats.Started) > openTimeout {
 			return record, err
 		}
 	}
@@ -232,7 +232,7 @@ func (m *Move) finish(outcome trace.Outcome, reason error) {
 func (m *Move) report(outcome trace.Outcome, reason error) {
 	m.reported.Do(func() {
 		m.giveUp(errors.New("the move has ended"))
-		report := m.account
+		report := m.stats
 		report.Outcome, report.Took = outcome, time.Since(report.Started)
 		now, _ := m.progress.read()
 		if report.Ahead, report.Comparisons = now.Ahead, now.Comparisons; now.Share.Ahead {
@@ -244,13 +244,13 @@ func (m *Move) report(outcome trace.Outcome, reason error) {
 			report.DestinationFailed = errors.As(reason, new(destinationError))
 		}
 		m.log.Info("move ended", "to", m.move.To, "outcome", outcome, "reason", report.Reason, "took", report.Took, "pause", report.Pause.Total)
-		m.passed(trace.Event{Phase: trace.Ended, Sequence: report.Sequence, Report: &report})
+		m.reached(trace.Event{Phase: trace.Ended, Sequence: report.Sequence, Report: &report})
 		m.progress.update(func(p *Progress) { p.Phase, p.Waiting, p.Report = trace.Ended, false, &report })
 		m.expiry.Stop()
 	})
 }
 
-func (m *Move) passed(e trace.Event) { m.vm.Passed(m.move, e) }
+func (m *Move) reached(e trace.Event) { m.vm.Reached(m.move, e) }
 
 // Cancel aborts the move. A pause whose last pages have been sent is left to run its
 // course, and the move is aborted only if that pause is called off.

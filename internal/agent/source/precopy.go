@@ -43,8 +43,8 @@ type copier struct {
 
 	progress *progress
 	profiler *profiler
-	account  *trace.Report
-	passed   func(trace.Event)
+	stats    *trace.Report
+	reached  func(trace.Event)
 	log      *slog.Logger
 
 	rule         *precopy.StopRule
@@ -76,7 +76,7 @@ func (m *Move) newCopier(conns []*stream.Conn) (*copier, error) {
 		ctx: m.copying, giveUp: m.giveUp, spec: m.spec,
 		vm: m.vm.Keeper(), callOffPause: m.vm.CallOffPause,
 		region: region, tracker: tracker, link: m.peer.link, conns: conns, sender: pages.NewSender(region, tracker, pageConns),
-		progress: &m.progress, profiler: &m.profiler, account: &m.account, passed: m.passed, log: m.log,
+		progress: &m.progress, profiler: &m.profiler, stats: &m.stats, reached: m.reached, log: m.log,
 	}
 	go c.supervise(m.vm.Keeper().Gone())
 	return c, nil
@@ -100,7 +100,7 @@ func (c *copier) copyColdPages() error {
 	}
 	c.tune(stream.Bulk)
 	_, err := c.round(func(ctx context.Context) error {
-		return c.sender.Cold(ctx, func() { c.passed(trace.Event{Phase: trace.Copying}) })
+		return c.sender.Cold(ctx, func() { c.reached(trace.Event{Phase: trace.Copying}) })
 	})
 	if err != nil {
 		return err
@@ -125,7 +125,7 @@ func (c *copier) planConvergence() {
 // convergeAndPause sends hot pages until few are left, and then pauses the VM and
 // sends the rest. Without an error the VM is paused; with one it runs.
 func (c *copier) convergeAndPause() (lastPass, error) {
-	c.passed(trace.Event{Phase: trace.Converging})
+	c.reached(trace.Event{Phase: trace.Converging})
 	defer c.unthrottle()
 	for {
 		if err := c.converge(); err != nil {
@@ -228,8 +228,8 @@ func (c *copier) round(pass func(context.Context) error) (time.Duration, error) 
 	}
 	round := trace.Round{Sent: c.sender.Sent() - before, Took: time.Since(began)}
 
-	c.account.Sent = c.sender.Sent()
-	c.account.Rounds = append(c.account.Rounds[:min(len(c.account.Rounds), maxRoundsReported-1)], round)
+	c.stats.Sent = c.sender.Sent()
+	c.stats.Rounds = append(c.stats.Rounds[:min(len(c.stats.Rounds), maxRoundsReported-1)], round)
 	c.progress.update(func(p *Progress) { p.Round, p.Left, p.goal = p.Round+1, p.order.Profile.Written(round.Took), 0 })
 	return round.Took, err
 }
@@ -243,13 +243,13 @@ func (c *copier) pause() (lastPass, error) {
 		return lastPass{}, errors.New("the move's deadline came before its pause")
 	}
 	c.leaveThrottle()
-	c.account.Pauses++
+	c.stats.Pauses++
 	began, before, watchdog := time.Now(), c.sender.Sent(), precopy.Watchdog(c.spec.Policy)
 	if err := c.vm.Pause(watchdog); err != nil {
 		return lastPass{}, err
 	}
-	c.account.Pause = trace.Pause{Stop: time.Since(began)}
-	c.passed(trace.Event{Phase: trace.Paused})
+	c.stats.Pause = trace.Pause{Stop: time.Since(began)}
+	c.reached(trace.Event{Phase: trace.Paused})
 
 	devices, err := c.sendLastPages()
 	took := time.Since(began)
@@ -258,17 +258,17 @@ func (c *copier) pause() (lastPass, error) {
 	}
 	if err != nil {
 		resumed := c.callOffPause()
-		c.account.Pause.Pages = min(time.Since(began)-c.account.Pause.Stop, watchdog)
-		c.account.NoteCalledOff(c.account.Pause.Stop + c.account.Pause.Pages)
+		c.stats.Pause.Pages = min(time.Since(began)-c.stats.Pause.Stop, watchdog)
+		c.stats.NoteCalledOff(c.stats.Pause.Stop + c.stats.Pause.Pages)
 		c.log.Warn("the pause is called off", "after", took, "error", errors.Join(err, resumed))
 		return lastPass{}, err
 	}
-	c.account.Sent, c.account.Digest = c.sender.Sent(), c.sender.Digest()
-	c.account.Pause.Sent = c.account.Sent - before
-	c.account.Pause.Pages = time.Since(began) - c.account.Pause.Stop
+	c.stats.Sent, c.stats.Digest = c.sender.Sent(), c.sender.Digest()
+	c.stats.Pause.Sent = c.stats.Sent - before
+	c.stats.Pause.Pages = time.Since(began) - c.stats.Pause.Stop
 
 	within := precopy.Overdue(c.spec.Policy) - time.Since(began)
-	return lastPass{began, stream.Message{Passes: c.sender.Passes(), Digest: c.account.Digest, Within: within, Devices: devices}}, nil
+	return lastPass{began, stream.Message{Passes: c.sender.Passes(), Digest: c.stats.Digest, Within: within, Devices: devices}}, nil
 }
 
 // sendLastPages sends a paused VM's last pages, and saves its device state meanwhile.
@@ -299,7 +299,7 @@ func (c *copier) tune(class stream.Class) {
 // phase, and enters that phase. The VM is not throttled while it waits.
 func (c *copier) awaitShare(phase trace.Phase, enough func(Progress) bool) error {
 	began := time.Now()
-	defer func() { c.account.Waited += time.Since(began) }()
+	defer func() { c.stats.Waited += time.Since(began) }()
 	if now, _ := c.progress.read(); !enough(now) {
 		c.unthrottle()
 		c.progress.update(func(p *Progress) { p.Phase, p.Waiting = phase, true })

@@ -71,7 +71,7 @@ func (c *copier) supervise(vmGone <-chan struct{}) {
 }
 
 func (c *copier) noteAhead(p *Progress) {
-	p.Ahead = trace.Round{Sent: c.sender.Sent(), Took: time.Since(c.account.Started)}
+	p.Ahead = trace.Round{Sent: c.sender.Sent(), Took: time.Since(c.stats.Started)}
 }
 
 // A deadlineWatch notices when a move can no longer end in time.

@@ -20,14 +20,14 @@ func (c *copier) throttle() {
 		for {
 			now, _ := c.progress.read()
 			dirtied, err := c.tracker.Dirtied()
-			share := governor.Steer(precopy.Sample{At: time.Since(c.account.Started), Dirtied: dirtied, Sent: c.sender.Sent(), Passes: now.Round})
+			share := governor.Steer(precopy.Sample{At: time.Since(c.stats.Started), Dirtied: dirtied, Sent: c.sender.Sent(), Passes: now.Round})
 			if now.early {
 				share = 0 // the drain has been called off, and the rest of this pass may take hours
 			}
 			if err != nil || c.vm.Throttle(share, throttleLease) != nil {
 				return
 			}
-			c.account.Throttle = max(c.account.Throttle, share)
+			c.stats.Throttle = max(c.stats.Throttle, share)
 			select {
 			case <-tick.C:
 			case <-ctx.Done():
