@@ -288,3 +288,57 @@ together. The runbook's steps brought them all back, and the host's VM then move
 
 The audit also read the tests that the fixes had changed. All were as strict or stricter, with two exceptions. The installation test's timeout
 went from 6 to 8 minutes. One row of `TestWhichProfileIsPlannedBy` went with a rule that was deliberately removed.
+
+## After preparations, numbered pauses and relays
+
+An independent reader extended `test/audit` to what had been added since the last audit.
+
+| Promise | Evidence |
+| --- | --- |
+| A prepared copy is identical at the commit | The rack is prepared, its VMs write for 2.5 s under faults, and then it is drained. The bytes are compared as for any move. Two more VMs write slowly, so that most of their pages are deferred or left alone |
+| A preparation pauses and moves nothing | No agent reports a pause before a move is ordered, and without faults no request is lost. `prepared` means that `/proc` shows a second copy of every VM in another rack |
+| Nothing is left over | After a drain, a cancellation or a deletion, each VM has one copy and one keeper, no job holds room, and each host's memory in use is that of its VMs |
+| A late pause costs no move | A move is held at `paused` or `transferred` past its limit, and must commit. Other faults can land on the next pause |
+| A drain finishes through a lasting cut | Both racks are cut off from the whole store until the drain has answered `drained` |
+| A move obeys the latest policy | A VM arrives with a `max_silence` of 10 minutes, which is then lowered to 500 ms. Its next move is held at `paused` until the client hears it again |
+
+We planted two bugs to show that these can fail. When the catch-up pass forgot the deferred pages, all three memories of the first prepared drain
+differed. When the source kept the policy that its VM had arrived with, the move failed. That took two planted lines, because either of two
+would have brought the new policy.
+
+Each of these was run once, side by side on a busy machine. None found a defect in Ferry, and none lost a request that no fault excuses.
+
+| `go test ./test/audit -v -args` | At | Faults | Moves committed | Prepared | Paused again | Memories compared |
+| --- | --- | --- | --- | --- | --- | --- |
+| `-seed 9444 -drawn 50` | 2076d1d | 155 | 174 | 48 | 37 | 187 |
+| `-seed 31402 -drawn 0 -write-for 9s`, with 18 written episodes of faults on a preparation | 6d38cbe | 20 | 79 | 63 | 34 | 80 |
+| `-seed 21862 -drawn 50 -write-for 6s -only moves:` | 30e97d0 | 127 | 152 | 35 | 41 | 166 |
+| `-seed 32471 -drawn 50` | 2bce275 | 171 | 262 | 120 | 122 | 276 |
+
+| `ferry lab soak --labs 2 --faults 500` | At | From seed | Minutes | Faults | Moves committed | Rounds failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--moves 4000` | bf37b17 | 626743055 | 10 | 536 | 3,779 of 4,163 | 0 of 30 |
+| `--moves 4400` | 30e97d0 | 1468243436 | 9 | 572 | 4,147 of 4,572 | 0 of 32 |
+
+With no flags the audit now takes 101 s, and 137 s on two cores. Its written episodes took about 60 s before.
+
+Three things are worth knowing about these runs.
+
+- **Few waiting copies are refreshed in 2.5 s.** One long run moved 53 prepared copies and saw none change while it waited, so most patches were the drain's.
+  `-write-for` lengthens the wait. No run waited for hours.
+- **The audit causes late pauses itself.** It holds each move at every phase, one move at a time, and on a busy machine that took about 30 ms a phase.
+- **Earlier runs failed for reasons outside Ferry.** The machine's disk filled up, which ended one audit and several rounds of a soak; the store's logs that were read said so.
+  The labs were then moved to memory. Three audits failed on two mistakes in the new checks: they counted the client's own port as a VM that has memory, and did not recognise
+  the error for a job that a wiped store has forgotten.
+
+| Test that was changed | As strict? |
+| --- | --- |
+| A prepared drain may send three quarters of the memory, where it might send a quarter (75eed54) | **It was not**: five of eight copies could be lost unseen. The drain sends 0.02. The quarter is back, and the VMs have a lax policy so that late pauses cannot cost a copy. It passed 4 runs of 4 on two busy cores |
+| `prepared-two-racks` expects any outcome of its preparations (75eed54) | **No**: a refused preparation would pass, unless speed is judged. Left, since the scenario format cannot ask for `prepared` or `taken-over` |
+| The handover's exploration (eddd8fe) | Stricter in its planted bugs, and **narrower** in two ways. Only the bounds with a retry let a destination decline a pause, and none of those has two faults or a liar. And nothing is explored after all messages are lost. Each gap was explored once, and hid nothing: 6,559,188 states with two faults, 1,015,311 with a liar, and all six bounds without that shortcut |
+| The late handover's faults last 350 ms, where they lasted 400 (2ab9eaa) | The same assertions, on a milder fault. TCP's third retransmission comes at about 1.4 s, so a cut of over 0.6 s may cost the copy, where a stall of up to 1.5 s does not |
+| A destination that is cut off from the store (d135175) | Stricter: the drain must end `drained`, and the leak check has lost an excuse. Its 60 s only bound a hang. The test no longer shows what a job answers if its move can never settle |
+| Who is blamed for a crawl (797507c) | Yes. The rule changed from two destinations to nine, and the old rows follow it |
+| A run on several machines (e19cbbe); what a host may say of itself (1441dc6); lasting cuts, which now end in a power-off | Stricter |
+| A thief's certificate registers at one address (1441dc6) | Yes, and it has to: a new address is now refused, which would have passed for the revocation |
+| The agent's rig; the table of admitted addresses, which moved to the reflector and the endpoint (16333ee) | Yes. No assertion or row was lost |
