@@ -7,7 +7,7 @@ planned from what their copies lack, and lets the heaviest writers go last.
 
 Drains took 1.1 times their wire bound, and 28 of the 45 racks in [the capacity table](../docs/capacity.md) still could not drain in twenty
 minutes. Only the moves have to happen inside the window, so the memory can cross the links earlier. This entry covers the controller's
-side. Refreshing, on the hosts, has an entry of its own.
+side. [Refreshing](refreshing.md) covers the hosts.
 
 ## The shape
 
@@ -70,6 +70,28 @@ I considered throttling them sooner, and did not try it, since the VMs were alre
 
 One more cause showed in the same traces. A small move sent 17 MiB for a forecast of 11, so its profile was taken to be wrong, and it took the
 uplink from a writer in mid-convergence. Forecasts for prepared moves are too small for that test, which now allows an eighth of the VM's memory.
+
+## Where prepared-slice stands
+
+These are three runs of the whole scenario at 2ab9eaa, on a 32-core machine that ran nothing else. Its host was busy during the first.
+
+| Preparation | Drain | Over the wire bound | Sent in all, over the memory | Packets lost | Silence at p99 (the control's) | Worst slowdown of a heavy writer |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40.6 s | 7.5 s | 0.270 | 1.21 | 0 | 19.0 ms (10.3) | 0.48 |
+| 36.1 s | 7.7 s | 0.279 | 1.21 | 0 | 16.1 ms (3.9) | 0.44 |
+| 34.1 s | 7.4 s | 0.268 | 1.20 | 0 | 15.3 ms (5.0) | 0.51 |
+
+The drain meets the bar of 0.3, and misses the goal of 0.15. Its estimate was 4.2 s. **All three runs fail the scenario**, because the heavy writers may
+lose only 0.3 of their speed. In the third run, two VMs that may lose 0.2 lost 0.26 and 0.35.
+
+The heavy writers now lose that speed in the drain's first seconds, while they wait for their turn, and several lose it in the same second. That points to a
+shortage of processors, and not to the throttle: sixteen hosts share one machine, on which 116 moves finish within about three seconds and each has its whole
+memory checked. This cause is inferred, and was not measured. A smaller copy of the scenario, most of whose memory is zero, kept every policy.
+
+On that copy, letting fewer prepared moves run at once took 4.9 s instead of 4.6, with a silence of 9.8 ms at p99 instead of 15.5, in one run each. That says
+nothing about the slowdown, so the change was not kept. The next thing to try is a lower priority, or a bound on the rate, for the check after the handover.
+
+These figures hold for a short wait only. [After 25 minutes](refreshing.md), VMs like these have their whole working sets dirty.
 
 ## The forecast before any copy exists
 
