@@ -60,6 +60,9 @@ A VM whose bursts a throttle can tame, within its policy, does not wait. Waiting
 
 ## Results
 
+On a quiet machine, long-bursts was drained in three runs of three, with no VM slowed and no packet lost. It took 4.4, 6.7 and 4.2 s, against estimates of
+4.5, 7.8 and 4.8 s. Other fleets, on the busy machine:
+
 | Fleet | Drain | Estimate | Sent, over its memory |
 | --- | --- | --- | --- |
 | 1 GiB VMs whose copies span several bursts, beside sequential writers and quiet VMs | 29.1 s | 23.9 s | 1.3 |
