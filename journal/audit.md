@@ -342,3 +342,12 @@ Three things are worth knowing about these runs.
 | A run on several machines (e19cbbe); what a host may say of itself (1441dc6); lasting cuts, which now end in a power-off | Stricter |
 | A thief's certificate registers at one address (1441dc6) | Yes, and it has to: a new address is now refused, which would have passed for the revocation |
 | The agent's rig; the table of admitted addresses, which moved to the reflector and the endpoint (16333ee) | Yes. No assertion or row was lost |
+
+## The twelve findings, replayed independently
+
+An independent checker replayed the attacks and mistakes of the audit as a hostile host and a careless operator, at beb0da3. Nine of the twelve
+findings were closed. Two were open as the documents admit: a restore is discarded if the other members start first, and a hostile host
+with VMs of its own can hide a forgotten host after a wipe.
+
+The replay also found one new defect. After a wipe, `ferry vm discard` waited for the stray copy's host to agree with the ledger, which a
+host with a stray copy never does. The command now has that host claim the record, and goes ahead if the ledger refuses the claim.

@@ -182,6 +182,9 @@ func (a listAgent) held() (copies []*agentv1.Copy, err error) {
 func (a listAgent) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
 	copies, err := a.held()
 	incarnation, errStore := a.rig.ledger.Incarnation(a.rig.Context()) // with no deadline, so that a slow store silences no host
+	if a.isContradicted() {
+		incarnation = ""
+	}
 	return connect.NewResponse(&agentv1.StatusResponse{Incarnation: incarnation, Copies: copies}), errors.Join(err, errStore)
 }
 
@@ -194,8 +197,17 @@ func (a listAgent) Admit(context.Context, *connect.Request[agentv1.AdmitRequest]
 }
 
 func (a listAgent) Reassert(context.Context, *connect.Request[agentv1.ReassertRequest]) (*connect.Response[agentv1.ReassertResponse], error) {
+	if a.isContradicted() {
+		return nil, connect.NewWireError(connect.CodeFailedPrecondition, errors.New("the ledger gives the VM to another host"))
+	}
 	return connect.NewResponse(&agentv1.ReassertResponse{}), nil
 }
+
+// isContradicted reports whether the host acts as one does that holds a stray copy after a
+// restore: its claims are refused, and it never says that the ledger agrees with it.
+func (a listAgent) isContradicted() bool { return a.host == contradictedHost }
+
+const contradictedHost = "returned"
 
 func (a listAgent) Profile(_ context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {
 	profiles := map[string]*agentv1.Profile{}

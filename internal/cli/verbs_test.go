@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -170,4 +171,13 @@ func TestAStrayCopyCanBeDiscardedAndTheVMItselfCannot(t *testing.T) {
 	r.expect(0, "vm discard db r0h0", "discarded")
 	r.expect(0, "host check r0", "r0 is safe to power off")
 	r.expect(0, "vm list db", "running")
+}
+
+func TestAStrayCopyCanBeDiscardedAfterARestore(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r1h0")
+	r.register(fleet.Host{Name: contradictedHost, Rack: "r2", Addr: netip.MustParseAddr("10.0.0.9"), Memory: fleet.GiB, Link: 10 * fleet.Gbit})
+	r.hold(contradictedHost, "db", runningCopy(r.record("db")))
+	r.expect(0, "vm discard db "+contradictedHost, "discarded")
 }

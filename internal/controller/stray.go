@@ -41,7 +41,7 @@ func (c *Controller) DiscardCopy(ctx context.Context, req *ferryv1.DiscardCopyRe
 		return nil, errorf(connect.CodeFailedPrecondition, "%s is moving; repeat this command when the move has ended or been cancelled", req.Vm)
 	case !audit.Misplaced(before.VM, req.Host):
 		return nil, errorf(connect.CodeFailedPrecondition, "the copy on %s is %s itself, and no stray; to stop it for good, run `ferry vm delete %[2]s`", req.Host, req.Vm)
-	case host.Report.Incarnation != before.Incarnation:
+	case host.Report.Incarnation != before.Incarnation && !c.claimIsRefused(ctx, req.Vm, req.Host):
 		return nil, errorf(connect.CodeFailedPrecondition, "%s has not yet told the store what it runs; repeat this command in a few seconds", req.Host)
 	case before.Exists && !runs(owner, req.Vm):
 		return nil, errorf(connect.CodeFailedPrecondition, "the ledger gives %s to %s, which is not known to run it, so the copy on %s may be the only one; see `ferry audit`", req.Vm, before.VM.Host, req.Host)
@@ -55,6 +55,14 @@ func (c *Controller) DiscardCopy(ctx context.Context, req *ferryv1.DiscardCopyRe
 	}
 	c.fleet.Ask(ctx, req.Host)
 	return &ferryv1.DiscardCopyResponse{}, nil
+}
+
+// claimIsRefused has a host claim its copy's record, and reports whether the ledger
+// contradicts that copy. After a restore, a host that holds a stray copy never comes to
+// agree with the ledger, so that cannot be waited for.
+func (c *Controller) claimIsRefused(ctx context.Context, vm, host string) bool {
+	err := c.reassert(ctx, vm, host)
+	return connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeFailedPrecondition
 }
 
 // strayCure is the advice for a copy that runs on a host to which the ledger does not give it.
