@@ -189,7 +189,7 @@ func (t *Tracker) SlowSince(host string) (since time.Time, slow bool) {
 }
 
 // SlowHosts names the hosts that are marked slow.
-func (t *Tracker) SlowHosts() []string { return slices.Collect(maps.Keys(t.slow)) }
+func (t *Tracker) SlowHosts() []string { return slices.Sorted(maps.Keys(t.slow)) }
 
 // Derate returns the fleet with the link rates that its slow hosts seem to have.
 func (t *Tracker) Derate(f plan.Fleet) plan.Fleet {
