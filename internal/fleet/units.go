@@ -54,7 +54,7 @@ func ParseRate(s string) (Rate, error) {
 }
 
 func parseQuantity(s string, units map[string]float64) (float64, bool) {
-	for name, unit := range units {
+	for name, unit := range units { // any order
 		if number, ok := strings.CutSuffix(s, name); ok {
 			n, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
 			return n * unit, err == nil && n >= 0 && n*unit < math.MaxInt64

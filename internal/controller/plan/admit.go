@@ -160,7 +160,7 @@ func size(moves []*Move) (bytes fleet.Bytes) {
 func wireBound(f Fleet, moves []*Move) (bound time.Duration) {
 	n := newNetwork(f)
 	open := map[string]bool{} // racks with a host that takes VMs
-	for _, h := range f {
+	for _, h := range f {     // any order
 		open[h.Rack] = open[h.Rack] || h.Open() && !(h.DrainPrepared && copiesAhead(moves[0]))
 	}
 	for _, m := range moves {

@@ -145,7 +145,7 @@ type network struct {
 func newNetwork(f Fleet) *network {
 	n := &network{fleet: f, nodes: map[string]*node{}, racks: map[string]*rack{}, limits: map[*Job]*link{}}
 	n.none = n.link("", "", 0, 0)
-	for _, h := range f {
+	for _, h := range fleet.InOrder(f) {
 		r := n.racks[h.Rack]
 		if r == nil {
 			r = &rack{}

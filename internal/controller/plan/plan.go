@@ -53,7 +53,7 @@ func (f Fleet) MayGoTo(m *Move, host string) bool {
 
 // Closed reports whether the operator has closed every host of the place.
 func (f Fleet) Closed(place string) bool {
-	for _, h := range f {
+	for _, h := range f { // any order
 		if In(h.Host, place) && !h.Cordoned && !h.Down {
 			return false
 		}

@@ -129,7 +129,7 @@ func (s *schedule) decide() {
 		l.backlog, l.given, l.limit, l.copies = 0, 0, l.rate*overbooking, 0
 		l.promised, l.exact = 0, false
 	}
-	for _, l := range s.limits {
+	for _, l := range s.limits { // any order
 		l.stopOverbooking() // unlike a real link, a cap does not itself hold back the excess
 	}
 	for _, f := range s.flows {

@@ -35,7 +35,7 @@ type simulation struct {
 
 func newSimulation(hosts Fleet, moves []*Move) *simulation {
 	sim := &simulation{schedule: newSchedule(hosts, moves), runs: map[*flow]*run{}, ends: map[*Move]time.Duration{}}
-	for _, n := range sim.nodes {
+	for _, n := range sim.nodes { // any order
 		// Hosts that are silent now are expected back.
 		n.Host = new(*n.Host)
 		n.Silent = false

@@ -9,7 +9,7 @@ import (
 
 // pickStarts picks the queued flows to start.
 func (s *schedule) pickStarts() {
-	for _, n := range s.nodes {
+	for _, n := range s.nodes { // any order
 		n.sender = nil
 	}
 	staged := shortStaged{}

@@ -132,7 +132,7 @@ func (t *Trial) StillRefuses() bool {
 	if t.draft.Partial || t.blockedBySilentHost || len(t.tooSlow) == 0 {
 		return false
 	}
-	for m, rate := range t.tooSlow {
+	for m, rate := range t.tooSlow { // any order
 		if precopy.Estimate(m.Profile(), m.VM.Policy, rate).Fits {
 			return false // the refusal must not name this VM
 		}

@@ -70,7 +70,7 @@ func (t *Tracker) BackoffReason(path Path, now time.Time) string {
 // Avoided returns the destinations that a source should keep away from now, and why.
 func (t *Tracker) Avoided(from string, now time.Time) map[string]string {
 	avoided := map[string]string{}
-	for path, b := range t.backoffs {
+	for path, b := range t.backoffs { // any order
 		if path.From == from && now.Before(b.until) {
 			avoided[path.To] = b.reason
 		}
@@ -173,7 +173,7 @@ func (t *Tracker) ClearSlow(host string) bool {
 
 // ExpireSlow clears the hosts that were marked slow long enough ago, and names them.
 func (t *Tracker) ExpireSlow(now time.Time) (cleared []string) {
-	for host, link := range t.slow {
+	for host, link := range fleet.InOrder(t.slow) {
 		if now.Sub(link.since) > slowHostExpiry {
 			delete(t.slow, host)
 			cleared = append(cleared, host)
@@ -197,7 +197,7 @@ func (t *Tracker) Derate(f plan.Fleet) plan.Fleet {
 		return f
 	}
 	derated := maps.Clone(f)
-	for name, link := range t.slow {
+	for name, link := range t.slow { // any order
 		if f[name] != nil {
 			h := *f[name]
 			h.Link, h.In, h.Out = min(h.Link, link.rate), 0, 0

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // AddVMsToDrain gives a drain or a preparation a task for each VM that is in its place now, however
@@ -15,7 +16,7 @@ func (j *Job) AddVMsToDrain(v *View) {
 		return
 	}
 	var found []string
-	for name, vm := range v.VMs {
+	for name, vm := range v.VMs { // any order
 		if vm.State == ferryv1.Lost || !v.In(vm.Host, j.Order.Drain) {
 			continue
 		}
@@ -48,7 +49,7 @@ func (j *Job) FindHoldup(booked []*Task, v *View) *ferryv1.Blocker {
 	if len(j.Unaccounted) > 0 {
 		return j.Unaccounted[0]
 	}
-	for host, blocker := range v.Unsure {
+	for host, blocker := range fleet.InOrder(v.Unsure) {
 		if inside(host) {
 			return blocker
 		}

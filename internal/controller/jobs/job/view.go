@@ -20,7 +20,7 @@ type Scope struct {
 
 // Include widens the scope to what the job concerns.
 func (s *Scope) Include(j *Job) {
-	s.VMs = slices.AppendSeq(s.VMs, maps.Keys(j.ByVM))
+	s.VMs = slices.AppendSeq(s.VMs, maps.Keys(j.ByVM)) // any order: a scope is a set
 	if j.HasPlace() {
 		s.Places = append(s.Places, j.Order.Drain)
 	}
@@ -70,18 +70,19 @@ func (v *View) ApplyCordons(jobs []*Job) {
 			preparing = append(preparing, j.Order.Drain)
 		}
 	}
-	for name, h := range v.Fleet {
+	for name, h := range v.Fleet { // any order
 		h.DrainPrepared = inAny(h, preparing)
 		if !h.Cordoned && inAny(h, draining) {
 			h.Cordoned, v.PendingCordons = true, append(v.PendingCordons, name)
 		}
 	}
+	slices.Sort(v.PendingCordons)
 	for _, j := range jobs {
 		drainedNext, dryReturn := j.Order.GetThen(), j.Order.GetDryRun() && j.Order.GetReturnTo() != ""
 		if len(drainedNext) == 0 && !dryReturn {
 			continue
 		}
-		for _, h := range v.Fleet {
+		for _, h := range v.Fleet { // any order
 			if inAny(h, drainedNext) {
 				h.Cordoned = true
 			} else if dryReturn && plan.In(h.Host, j.Order.ReturnTo) {
@@ -99,7 +100,7 @@ func inAny(h *plan.Host, places []string) bool {
 // expected back had answered. It reports whether there are any such hosts.
 func (v *View) AssumeAnswering(expectedBack func(host string) bool) (assumed plan.Fleet, differs bool) {
 	assumed = maps.Clone(v.Fleet)
-	for name, h := range v.Fleet {
+	for name, h := range v.Fleet { // any order
 		if h.Silent && expectedBack(name) {
 			assumed[name], differs = new(*h), true
 			assumed[name].Silent = false

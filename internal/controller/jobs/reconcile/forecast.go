@@ -47,7 +47,7 @@ func (f Forecast) Drains() map[*job.Job]plan.Drain {
 		}
 	}
 	drains := map[*job.Job]plan.Drain{}
-	for j := range moves {
+	for j := range moves { // any order
 		drains[j] = plan.DrainNow(f.hosts, moves[j])
 	}
 	return drains

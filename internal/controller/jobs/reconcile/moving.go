@@ -32,7 +32,7 @@ func (s *State) startAttempt(t *job.Task, grant plan.Grant, now time.Time) {
 // is cancelled.
 func (s *State) attachToOpenMoves(t turn) {
 	next := s.nextTasks()
-	for name, vm := range t.view.VMs {
+	for name, vm := range fleet.InOrder(t.view.VMs) {
 		if !vm.Move.UnderWay() || s.moving[name] != nil {
 			continue
 		}
@@ -81,7 +81,7 @@ func (s *State) RecordProgress(t *job.Task, a *attempt.Attempt, p attempt.Progre
 	t.ClearBlocked()
 
 	if a.AboveCrawl(t.Cost().Path) {
-		for host, rate := range s.health.ConfirmSuspects(pathOf(t), p.Rate, now) {
+		for host, rate := range fleet.InOrder(s.health.ConfirmSuspects(pathOf(t), p.Rate, now)) {
 			s.out.add(WarnOfSlowHost{host, rate})
 			s.unplaceMovesTo(host)
 		}
@@ -103,7 +103,7 @@ func pathOf(t *job.Task) health.Path { return health.Path{From: t.From, To: t.To
 // and gives up the tasks that cannot wait for theirs any longer.
 func (s *State) reviewAttempts(t turn) {
 	next := s.nextTasks()
-	for name, task := range s.moving {
+	for name, task := range fleet.InOrder(s.moving) {
 		a, vm := task.Attempt, t.view.VMs[name]
 		evidence := attempt.Evidence{Record: vm.VM, Destination: t.view.Destinations[name], Cutoff: task.Parent.Cutoff(), Due: task.Parent.GiveUpAt()}
 		status := a.Review(evidence, t.now)
@@ -183,7 +183,7 @@ func (s *State) restartElsewhere(task *job.Task, t turn) {
 		return
 	}
 	var intake fleet.Rate // of the destination, from all the moves that crawl to it
-	for _, other := range s.moving {
+	for _, other := range fleet.InOrder(s.moving) {
 		if a := other.Attempt; a.Crawling() && a.To == task.To {
 			intake += a.CrawlRate(t.now)
 		}

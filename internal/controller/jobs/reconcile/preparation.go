@@ -7,6 +7,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // This file has what is particular to preparations: see job.Preparation.
@@ -16,7 +17,7 @@ import (
 func (s *State) takeOverCopies(t turn) {
 	next := s.nextTasks()
 	var changed []*job.Job
-	for name, earlier := range s.moving {
+	for name, earlier := range fleet.InOrder(s.moving) {
 		task := next[name]
 		if task == nil || !task.CanTakeOver(earlier, t.view) {
 			continue
@@ -173,7 +174,7 @@ func (s *State) IsCopyingAhead(vm string) bool {
 
 // CopyingAhead returns the preparations' tasks that have an open move.
 func (s *State) CopyingAhead() (tasks []*job.Task) {
-	for _, task := range s.moving {
+	for _, task := range fleet.InOrder(s.moving) {
 		if task.Parent.Ahead {
 			tasks = append(tasks, task)
 		}

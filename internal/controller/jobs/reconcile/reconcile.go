@@ -19,6 +19,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // Reconcile is one turn of the runner's loop. The view must be of Scope. Reconcile
@@ -63,7 +64,7 @@ func (s *State) clearSlowHosts(now time.Time) {
 		return
 	}
 	cleared := s.health.ExpireSlow(now)
-	for _, t := range s.nextTasks() {
+	for _, t := range fleet.InOrder(s.nextTasks()) {
 		for _, host := range []string{t.From, t.Within} {
 			if s.health.ClearSlow(host) {
 				cleared = append(cleared, host)
@@ -102,7 +103,7 @@ func (s *State) fetchMissingProfiles(booked []*job.Task, t turn) {
 			lacking[task.From] = append(lacking[task.From], task)
 		}
 	}
-	for host, tasks := range lacking {
+	for host, tasks := range fleet.InOrder(lacking) {
 		s.out.add(FetchProfiles{host, tasks})
 	}
 }

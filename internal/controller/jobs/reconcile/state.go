@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
@@ -51,8 +52,8 @@ func (s *State) TakeActions() []Action {
 
 // Scope is the part of the fleet that the running jobs and moves concern.
 func (s *State) Scope() job.Scope {
-	scope := job.Scope{VMs: slices.Collect(maps.Keys(s.moving)), Destinations: map[string]string{}}
-	for vm, t := range s.moving {
+	scope := job.Scope{VMs: slices.Sorted(maps.Keys(s.moving)), Destinations: map[string]string{}}
+	for vm, t := range s.moving { // any order
 		scope.Destinations[vm] = t.Attempt.To
 	}
 	for _, j := range s.running {
@@ -72,7 +73,7 @@ func (s *State) Bookings(v *job.View) job.Bookings {
 			}
 		}
 	}
-	for _, t := range s.moving {
+	for _, t := range fleet.InOrder(s.moving) {
 		if !slices.Contains(s.running, t.Parent) && needsRoom(t, v) {
 			b.Tasks = append(b.Tasks, t)
 		}
