@@ -9,7 +9,7 @@ follow, and nobody knew whether a real fleet needs it.
 **How they were measured.** Each rule was switched off alone, and the result put to the unit tests and to whichever of these could show it:
 
 - **Labs**, with and without the rule at the same time, on a machine that was busy with other work. They show outcomes, counts and seconds.
-- **A model of a rack** (`go test ./internal/controller/jobs/reconcile -run Rack -v -seeds 10`). The real decisions drain 64 VMs of 4 to 28 GiB
+- **A model of a rack** (`go test ./internal/controller/jobs/job -run Rack -v -seeds 10`). The real decisions drain 64 VMs of 4 to 28 GiB
   from eight hosts over a 27 Gbit uplink, which takes 235 s without trouble. Hosts and links are modelled, and VMs write nothing, so it
   says nothing about pauses. Its figures are means of ten seeds.
 

@@ -17,11 +17,9 @@ const module = "github.com/tallowmere/ferry/"
 // pure lists the packages that decide. They touch no socket, disk or clock, so
 // that a test can put any story to them.
 var pure = []string{
-	"internal/controller/jobs/admission",
 	"internal/controller/jobs/attempt",
 	"internal/controller/jobs/health",
 	"internal/controller/jobs/job",
-	"internal/controller/jobs/reconcile",
 	"internal/controller/plan",
 	"internal/fleet",
 	"internal/move/handover",

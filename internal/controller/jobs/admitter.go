@@ -17,14 +17,13 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
-	"github.com/tallowmere/ferry/internal/controller/jobs/admission"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// An admitter turns orders into running jobs. It finds out what package admission needs to know.
+// An admitter turns orders into running jobs. It finds out what package job needs to know.
 type admitter struct {
 	term     context.Context
 	fleet    *inventory.Inventory
@@ -109,12 +108,12 @@ func (a *admitter) admit(j *job.Job) error {
 	if err := a.addTasks(draft); err != nil {
 		return err
 	}
-	pending := admission.New(draft)
+	pending := job.NewAdmission(draft)
 	a.profile(pending, draft.Tasks, true)
-	var trial *admission.Trial
+	var trial *job.Trial
 	for {
 		var (
-			step admission.Step
+			step job.Step
 			err  error
 		)
 		trial, step, err = a.try(pending, trial, draft, j)
@@ -122,15 +121,15 @@ func (a *admitter) admit(j *job.Job) error {
 			return err
 		}
 		switch step.Kind {
-		case admission.Decide:
+		case job.Decide:
 			return nil
-		case admission.ProfileAgain:
+		case job.ProfileAgain:
 			next := time.Now().Add(tick) // a host may answer at once, or fail at once
 			a.profile(pending, step.Tasks, false)
 			wait.For(a.term, time.Until(next))
-		case admission.CheckHosts:
+		case job.CheckHosts:
 			a.checkHosts(pending, step.Tasks)
-		case admission.WaitForHosts:
+		case job.WaitForHosts:
 			wait.For(a.term, tick)
 		}
 	}
@@ -138,7 +137,7 @@ func (a *admitter) admit(j *job.Job) error {
 
 // try plans the draft once, unless the last trial still refuses it. If the verdict is firm,
 // try applies it to the job while the room that the plan found is still free.
-func (a *admitter) try(pending *admission.Admission, trial *admission.Trial, draft, j *job.Job) (*admission.Trial, admission.Step, error) {
+func (a *admitter) try(pending *job.Admission, trial *job.Trial, draft, j *job.Job) (*job.Trial, job.Step, error) {
 	a.room.Lock()
 	defer a.room.Unlock()
 
@@ -153,17 +152,17 @@ func (a *admitter) try(pending *admission.Admission, trial *admission.Trial, dra
 		trial.Plan()
 	}
 	if a.term.Err() != nil {
-		return nil, admission.Step{}, errDeposed // hosts could no longer be asked, so the verdict may be wrong
+		return nil, job.Step{}, errDeposed // hosts could no longer be asked, so the verdict may be wrong
 	}
 	step := pending.Next(trial, time.Now())
-	if step.Kind != admission.Decide {
+	if step.Kind != job.Decide {
 		return trial, step, nil
 	}
 	return trial, step, a.decide(pending, trial, j)
 }
 
 // decide applies a firm verdict. A job that is admitted starts once the ledger has recorded it.
-func (a *admitter) decide(pending *admission.Admission, trial *admission.Trial, j *job.Job) error {
+func (a *admitter) decide(pending *job.Admission, trial *job.Trial, j *job.Job) error {
 	var (
 		durable  <-chan struct{}
 		admitted bool
@@ -200,7 +199,7 @@ func (a *admitter) withRoom(use func(plan.Fleet) error) error {
 }
 
 // profile finds out how the tasks' VMs write. With useCache, a recent profile will do.
-func (a *admitter) profile(pending *admission.Admission, tasks []*job.Task, useCache bool) {
+func (a *admitter) profile(pending *job.Admission, tasks []*job.Task, useCache bool) {
 	maxAge := map[string]time.Duration{}
 	if useCache {
 		a.state.with(func(s *state, _ time.Time) {
@@ -225,7 +224,7 @@ func (a *admitter) profile(pending *admission.Admission, tasks []*job.Task, useC
 }
 
 // checkHosts asks the tasks' destinations whether they can run the VMs.
-func (a *admitter) checkHosts(pending *admission.Admission, tasks []*job.Task) {
+func (a *admitter) checkHosts(pending *job.Admission, tasks []*job.Task) {
 	byHost := map[string][]string{}
 	for _, t := range tasks {
 		byHost[t.To] = append(byHost[t.To], t.VM.Name)

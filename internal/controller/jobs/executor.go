@@ -13,14 +13,13 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
-	"github.com/tallowmere/ferry/internal/controller/jobs/reconcile"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// An executor carries out the actions that package reconcile asks for. It is called under
+// An executor carries out the actions that package job asks for. It is called under
 // the state's lock, so it does all slow work in goroutines.
 type executor struct {
 	term     context.Context
@@ -38,46 +37,46 @@ type executor struct {
 	inProgress sync.Map                       // the names that were given to startOnce
 }
 
-func (e *executor) execute(s *state, action reconcile.Action, now time.Time) {
+func (e *executor) execute(s *state, action job.Action, now time.Time) {
 	switch a := action.(type) {
-	case reconcile.StartMove:
+	case job.StartMove:
 		record, _ := e.fleet.VM(a.Task.VM.Name) // if it has just been deleted, the source refuses
 		e.follow(a.Task, a.Attempt, startRequest(a, e.permits.PermitToMove(record, a.Attempt.Move)))
-	case reconcile.AttachToMove:
+	case job.AttachToMove:
 		slog.Info("attaching to a move", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID())
 		e.follow(a.Task, a.Attempt, attachRequest(a.Task.VM.Name, a.Attempt.ID))
-	case reconcile.TakeOverMove:
+	case job.TakeOverMove:
 		e.followers[a.Attempt].task = a.Task
 		e.fleet.SetCopyingAhead(a.Attempt.ID, a.Task.Parent.Ahead)
-	case reconcile.InstructSource:
+	case job.InstructSource:
 		wait.Wake(e.followers[a.Attempt].instruct)
-	case reconcile.MoveEnded:
+	case job.MoveEnded:
 		e.followers[a.Attempt].stop()
 		delete(e.followers, a.Attempt)
 		e.fleet.SetCopyingAhead(a.Attempt.ID, false)
 		slog.Info("a move has ended", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID(), "outcome", a.Report.Outcome, "reason", a.Report.Reason)
-	case reconcile.FetchProfiles:
+	case job.FetchProfiles:
 		vms := vmNames(a.Tasks)
 		e.startOnce("profile "+a.Host, func() { e.fetchProfiles(a.Host, vms, a.Tasks) })
-	case reconcile.ForgetProfile:
+	case job.ForgetProfile:
 		e.profiler.forget(a.VM)
-	case reconcile.ForecastNow:
+	case job.ForecastNow:
 		e.startOnce("forecast", e.forecast)
-	case reconcile.Survey:
+	case job.Survey:
 		e.startOnce("survey "+a.Job.ID(), func() { e.survey(a.Job) })
-	case reconcile.Cordon:
+	case job.Cordon:
 		e.startOnce("cordon", func() { e.cordon(a.Hosts) })
-	case reconcile.SaveTask:
+	case job.SaveTask:
 		e.records.saveTask(a.Task)
-	case reconcile.SaveJob:
+	case job.SaveJob:
 		e.records.saveJob(a.Job, now)
 		e.startNextDrain(s, a.Job, now)
-	case reconcile.JobEnded:
+	case job.JobEnded:
 		e.records.saveJob(a.Job, now)
 		close(s.known[a.Job.ID()].ended)
 		e.startNextDrain(s, a.Job, now)
 		slog.Info("a job has ended", "job", a.Job.ID(), "outcome", a.Job.Outcome, "took", now.Sub(a.Job.Started))
-	case reconcile.WarnOfSlowHost:
+	case job.WarnOfSlowHost:
 		slog.Warn("a host receives slowly, and moves will avoid it for a while", "host", a.Host, "rate", a.Rate.String())
 	default:
 		panic(fmt.Sprintf("the job runner cannot execute %T", action))

@@ -14,7 +14,6 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
-	"github.com/tallowmere/ferry/internal/controller/jobs/reconcile"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -22,7 +21,7 @@ import (
 )
 
 // startRequest is the one request that makes a source begin a move.
-func startRequest(a reconcile.StartMove, permit fleet.Permit) *agentv1.SendRequest {
+func startRequest(a job.StartMove, permit fleet.Permit) *agentv1.SendRequest {
 	return &agentv1.SendRequest{
 		Vm: a.Task.VM.Name, Move: a.Attempt.ID, To: a.Attempt.To, Permit: agentv1.PermitOf(permit), DeadlineNs: int64(a.TimeLeft),
 		PathRate: float64(a.PathRate), Share: shareMessage(a.Task.Share, a.Task.Parent.Ahead), Profile: agentv1.ProfileOf(a.Task.Profile()),
@@ -38,7 +37,7 @@ func shareMessage(s plan.Share, ahead bool) *agentv1.Share {
 	return &agentv1.Share{Rate: float64(s.Rate), Finish: s.Finish, Ahead: ahead}
 }
 
-func grantRequest(vm, move string, in reconcile.Instructions) *agentv1.GrantRequest {
+func grantRequest(vm, move string, in job.Instructions) *agentv1.GrantRequest {
 	request := &agentv1.GrantRequest{
 		Vm: vm, Move: move, Share: shareMessage(in.Share, in.Ahead),
 		DeadlineNs: int64(max(time.Until(in.Cutoff), 1)), PathRate: float64(in.PathRate),
@@ -72,7 +71,7 @@ func (f *follower) receiveReports(ctx context.Context, request *agentv1.SendRequ
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			err = attempt.ErrUnknownMove
 		}
-		f.state.update(func(*state, time.Time) { reconcile.ReleaseLinks(f.task, f.attempt) })
+		f.state.update(func(*state, time.Time) { job.ReleaseLinks(f.task, f.attempt) })
 
 		// The outcome is judged against the ledger, so the inventory must show all that the source wrote.
 		for f.fleet.Sync(ctx) != nil {
@@ -169,17 +168,17 @@ func (f *follower) sendInstructions(ctx context.Context) {
 			return
 		}
 		var (
-			latest reconcile.Instructions
+			latest job.Instructions
 			ended  bool
 		)
-		f.state.with(func(*state, time.Time) { latest, ended = reconcile.InstructionsFor(f.task, f.attempt) })
+		f.state.with(func(*state, time.Time) { latest, ended = job.InstructionsFor(f.task, f.attempt) })
 		if !ended && f.send(ctx, latest) != nil && wait.For(ctx, tick) {
 			wait.Wake(f.instruct)
 		}
 	}
 }
 
-func (f *follower) send(ctx context.Context, in reconcile.Instructions) error {
+func (f *follower) send(ctx context.Context, in job.Instructions) error {
 	agent, err := f.fleet.Agent(f.attempt.From)
 	if err != nil {
 		return err

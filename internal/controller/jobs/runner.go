@@ -3,11 +3,9 @@
 // The package is a shell: it reads the clock, holds the locks, and talks to the ledger and
 // the agents. Every decision is made in one of the pure packages below it:
 //
-//	job        a job, its tasks, and the view of the fleet that decisions go by
-//	admission  may a new job start?
-//	reconcile  what should be done next for the running jobs?
-//	attempt    is this one move slow, stuck or over?
-//	health     which paths have failed, and which hosts are slow?
+//	job      may a new job start, and what should be done next for those that run?
+//	attempt  is this one move slow, stuck or over?
+//	health   which paths have failed, and which hosts are slow?
 //
 // A job is in the ledger before anything is done for it, so the next leader can carry it on.
 // To follow one, read admitter.go, then Run below, executor.go and follower.go.
@@ -27,7 +25,6 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
-	"github.com/tallowmere/ferry/internal/controller/jobs/reconcile"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -59,7 +56,7 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 		return nil, err
 	}
 	tracker := health.NewTracker()
-	initial := state{running: reconcile.NewState(tracker, func() string { return randomID(16) }), health: tracker, known: catalog{}}
+	initial := state{running: job.NewState(tracker, func() string { return randomID(16) }), health: tracker, known: catalog{}}
 	for _, record := range saved {
 		j := job.Restore(record)
 		close(initial.known.add(j).admitted)
@@ -134,7 +131,7 @@ func (r *Runner) every(interval time.Duration, do func()) {
 // forecast brings each job's expected end up to date. It simulates without holding the lock.
 func (r *Runner) forecast() {
 	var (
-		forecast reconcile.Forecast
+		forecast job.Forecast
 		asOf     time.Time
 	)
 	r.state.with(func(s *state, now time.Time) {

@@ -13,21 +13,20 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
-	"github.com/tallowmere/ferry/internal/controller/jobs/reconcile"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A state is all that the runner's goroutines share, with every job, task and attempt in it.
 type state struct {
-	running *reconcile.State
+	running *job.State
 	health  *health.Tracker
 	known   catalog
 }
 
 // A guardedState is a state that can be reached only under its lock.
 type guardedState struct {
-	execute func(*state, reconcile.Action, time.Time) // must not block
-	changed chan struct{}                             // wakes the runner's loop
+	execute func(*state, job.Action, time.Time) // must not block
+	changed chan struct{}                       // wakes the runner's loop
 
 	mu    sync.Mutex
 	state state

@@ -4,7 +4,7 @@
 // An attempt is one move in the ledger. The source's agent reports on it, but the
 // ledger has the last word on how it ended. The package does no I/O and reads no
 // clock. Talking to the source is left to package jobs, and trying again to
-// package reconcile.
+// package job.
 package attempt
 
 import (

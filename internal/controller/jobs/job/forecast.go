@@ -1,10 +1,9 @@
-package reconcile
+package job
 
 import (
 	"maps"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -13,14 +12,14 @@ import (
 type Forecast struct {
 	hosts plan.Fleet
 	moves []*plan.Move
-	jobs  []*job.Job // of each move
+	jobs  []*Job // of each move
 }
 
 // Forecast copies what Simulate needs. The view must be of Scope.
-func (s *State) Forecast(v *job.View) Forecast {
+func (s *State) Forecast(v *View) Forecast {
 	v.ApplyCordons(s.running)
 	booked := s.Bookings(v).Tasks
-	f := Forecast{hosts: s.health.Derate(v.Fleet), moves: plan.Clone(job.Moves(booked))}
+	f := Forecast{hosts: s.health.Derate(v.Fleet), moves: plan.Clone(Moves(booked))}
 	for _, t := range booked {
 		f.jobs = append(f.jobs, t.Parent)
 	}
@@ -28,8 +27,8 @@ func (s *State) Forecast(v *job.View) Forecast {
 }
 
 // Simulate says how long each job has left. It leaves out jobs of which no move can end.
-func (f Forecast) Simulate() map[*job.Job]time.Duration {
-	left := map[*job.Job]time.Duration{}
+func (f Forecast) Simulate() map[*Job]time.Duration {
+	left := map[*Job]time.Duration{}
 	for i, end := range plan.Simulate(f.hosts, f.moves) {
 		if end < fleet.Forever {
 			left[f.jobs[i]] = max(left[f.jobs[i]], end)
@@ -39,14 +38,14 @@ func (f Forecast) Simulate() map[*job.Job]time.Duration {
 }
 
 // Drains says, for each preparation, what its drain would take if it began now.
-func (f Forecast) Drains() map[*job.Job]plan.Drain {
-	moves := map[*job.Job][]*plan.Move{}
+func (f Forecast) Drains() map[*Job]plan.Drain {
+	moves := map[*Job][]*plan.Move{}
 	for i, m := range f.moves {
 		if m.Job.Ahead {
 			moves[f.jobs[i]] = append(moves[f.jobs[i]], m)
 		}
 	}
-	drains := map[*job.Job]plan.Drain{}
+	drains := map[*Job]plan.Drain{}
 	for j := range moves { // any order
 		drains[j] = plan.DrainNow(f.hosts, moves[j])
 	}
@@ -55,7 +54,7 @@ func (f Forecast) Drains() map[*job.Job]plan.Drain {
 
 // Room returns the view's fleet as it will be once every booked move has arrived and none
 // has left. The view must be of Scope, and is changed.
-func (s *State) Room(v *job.View) plan.Fleet {
+func (s *State) Room(v *View) plan.Fleet {
 	v.ApplyCordons(s.running)
 	for _, t := range s.Bookings(v).Tasks {
 		if h := v.Fleet[t.To]; h != nil {

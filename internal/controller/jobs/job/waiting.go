@@ -1,11 +1,10 @@
-package reconcile
+package job
 
 import (
 	"cmp"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 )
 
 // reviewWaitingTasks looks at each task that has no attempt. The task may be done, have to
@@ -33,7 +32,7 @@ func (s *State) reviewWaitingTasks(t turn) {
 }
 
 // compareWithLedger decides what is left to do for a task whose turn has come.
-func (s *State) compareWithLedger(task *job.Task, t turn) {
+func (s *State) compareWithLedger(task *Task, t turn) {
 	vm, exists := t.view.VMs[task.VM.Name]
 	here := t.view.Fleet[vm.Host]
 	switch {
@@ -52,7 +51,7 @@ func (s *State) compareWithLedger(task *job.Task, t turn) {
 }
 
 // prepare brings a task up to date with its VM, and lets it start if it can.
-func (s *State) prepare(task *job.Task, vm job.VM, t turn) {
+func (s *State) prepare(task *Task, vm VM, t turn) {
 	destinationGone := task.To != "" && t.view.Fleet[task.To] == nil
 	newlyUnplaced := task.To == "" && !task.Blocked()
 	if task.From != vm.Host || destinationGone || newlyUnplaced {
@@ -80,7 +79,7 @@ func (s *State) prepare(task *job.Task, vm job.VM, t turn) {
 // failIfStuck marks a task as blocked, and ends it in that state once it has been blocked
 // for too long. A drain waits until its deadline for a host to come back, but not for a VM
 // that is lost or in doubt, nor for a source that the operator has declared down.
-func (s *State) failIfStuck(task *job.Task, state, reason string, t turn) {
+func (s *State) failIfStuck(task *Task, state, reason string, t turn) {
 	task.MarkBlocked(reason, t.now)
 	if from := t.view.Fleet[task.From]; task.Parent.HasPlace() && state == ferryv1.Aborted && from != nil && !from.Down {
 		return
@@ -95,7 +94,7 @@ func (s *State) failIfStuck(task *job.Task, state, reason string, t turn) {
 }
 
 // failIfTooLate gives up a task whose move could no longer end before its job's deadline.
-func (s *State) failIfTooLate(task *job.Task, now time.Time) {
+func (s *State) failIfTooLate(task *Task, now time.Time) {
 	needs := task.Cost().Time
 	if _, slow := s.health.SlowSince(task.To); task.Held || task.To == "" || slow {
 		needs = 0 // its forecast may still change
@@ -115,7 +114,7 @@ func (s *State) failIfTooLate(task *job.Task, now time.Time) {
 
 // stopIfCancelled ends the tasks of a cancelled job. A task that has an attempt ends with
 // that attempt, since the VM may be past the point of no return.
-func (s *State) stopIfCancelled(j *job.Job) {
+func (s *State) stopIfCancelled(j *Job) {
 	cancellation := j.Cancellation()
 	if cancellation == nil || j.Ahead {
 		return

@@ -1,10 +1,9 @@
-package reconcile
+package job
 
 import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -19,7 +18,7 @@ type (
 	// StartMove asks the source to begin the task's attempt. The caller then passes
 	// on what the source says: see State.RecordProgress.
 	StartMove struct {
-		Task     *job.Task
+		Task     *Task
 		Attempt  *attempt.Attempt
 		PathRate fleet.Rate // with no other move on the path
 		TimeLeft time.Duration
@@ -27,13 +26,13 @@ type (
 
 	// AttachToMove is like StartMove, for a move that another leader began.
 	AttachToMove struct {
-		Task    *job.Task
+		Task    *Task
 		Attempt *attempt.Attempt
 	}
 
 	// TakeOverMove means that an attempt, which a preparation began, now belongs to the task.
 	TakeOverMove struct {
-		Task    *job.Task
+		Task    *Task
 		Attempt *attempt.Attempt
 	}
 
@@ -42,7 +41,7 @@ type (
 
 	// MoveEnded means that the attempt's source need not be followed any more.
 	MoveEnded struct {
-		Task    *job.Task
+		Task    *Task
 		Attempt *attempt.Attempt
 		Report  trace.Report
 	}
@@ -50,7 +49,7 @@ type (
 	// FetchProfiles asks a host how the tasks' VMs write: see State.SetProfile.
 	FetchProfiles struct {
 		Host  string
-		Tasks []*job.Task
+		Tasks []*Task
 	}
 
 	// ForgetProfile drops a VM's cached profile, which its moves have proved wrong.
@@ -61,19 +60,19 @@ type (
 
 	// Survey searches a drain's place for VMs that the ledger does not show, and then
 	// sets the job's Surveyed and Unaccounted.
-	Survey struct{ Job *job.Job }
+	Survey struct{ Job *Job }
 
 	// Cordon writes to the ledger that the hosts take no VMs.
 	Cordon struct{ Hosts []string }
 
 	// SaveTask writes the task to the ledger.
-	SaveTask struct{ Task *job.Task }
+	SaveTask struct{ Task *Task }
 
 	// SaveJob writes the job to the ledger, and submits the drain that it has scheduled if that is due.
-	SaveJob struct{ Job *job.Job }
+	SaveJob struct{ Job *Job }
 
 	// JobEnded writes the job to the ledger, and tells its watchers.
-	JobEnded struct{ Job *job.Job }
+	JobEnded struct{ Job *Job }
 
 	// WarnOfSlowHost tells the operator that a host has been marked slow.
 	WarnOfSlowHost struct {
@@ -110,7 +109,7 @@ type Instructions struct {
 }
 
 // InstructionsFor returns the instructions for an attempt of the task, unless that has ended.
-func InstructionsFor(t *job.Task, a *attempt.Attempt) (_ Instructions, ended bool) {
+func InstructionsFor(t *Task, a *attempt.Attempt) (_ Instructions, ended bool) {
 	in := Instructions{Share: t.Share, CancelReason: a.CancelReason(), Ahead: t.Parent.Ahead, Cutoff: t.Parent.Cutoff(), PathRate: t.Cost().Path}
 	if t.Prepared() && !t.Share.Finish {
 		in.Ahead = true // a move that has been taken over stays as it was until its turn comes
@@ -134,7 +133,7 @@ func (o *outbox) cancel(a *attempt.Attempt, reason string) {
 }
 
 // finish gives the task its final state.
-func (o *outbox) finish(t *job.Task, state, reason string) {
+func (o *outbox) finish(t *Task, state, reason string) {
 	t.SetState(state, reason)
 	o.add(SaveTask{t})
 }

@@ -1,7 +1,6 @@
-package admission
+package job
 
 import (
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
@@ -10,7 +9,7 @@ import (
 //
 // Each task is planned by the calmest profile that its VM has shown, since the others may
 // be of a burst.
-func (a *Admission) AddProfiles(tasks []*job.Task, profiles map[string]precopy.Profile, fresh bool) {
+func (a *Admission) AddProfiles(tasks []*Task, profiles map[string]precopy.Profile, fresh bool) {
 	if fresh && len(profiles) > 0 {
 		a.profileRounds++
 	}

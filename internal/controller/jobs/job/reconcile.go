@@ -1,4 +1,15 @@
-// Package reconcile decides what to do next for the jobs that are running.
+package job
+
+import (
+	"slices"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// This file decides what to do next for the jobs that are running.
 //
 // A job is a goal, not a script: "these VMs are off that rack". Each call of Reconcile
 // compares every goal with the ledger, and asks package plan what to do about the
@@ -7,24 +18,10 @@
 //
 // A VM counts as moved when the ledger says that its move has settled. If the ledger
 // does not hear of it for long, a move takes the hosts' word, but a drain never does.
-//
-// The package does no I/O, reads no clock and takes no lock. It returns actions, which
-// package jobs carries out.
-package reconcile
-
-import (
-	"slices"
-	"time"
-
-	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
-	"github.com/tallowmere/ferry/internal/controller/plan"
-	"github.com/tallowmere/ferry/internal/fleet"
-)
 
 // Reconcile is one turn of the runner's loop. The view must be of Scope. Reconcile
 // reports whether it placed tasks, in which case the caller should call PacePlacement.
-func (s *State) Reconcile(v *job.View, now time.Time) (placed bool) {
+func (s *State) Reconcile(v *View, now time.Time) (placed bool) {
 	v.ApplyCordons(s.running)
 	s.clearSlowHosts(now)
 	t := turn{view: v, derated: s.health.Derate(v.Fleet), now: now}
@@ -44,13 +41,13 @@ func (s *State) Reconcile(v *job.View, now time.Time) (placed bool) {
 	s.shareLinks(booked, t)
 	s.recordCordons(v)
 
-	s.running = slices.DeleteFunc(s.running, func(j *job.Job) bool { return s.endIfDone(j, booked, t) })
+	s.running = slices.DeleteFunc(s.running, func(j *Job) bool { return s.endIfDone(j, booked, t) })
 	return placed
 }
 
 // A turn is what all the steps of one call of Reconcile go by.
 type turn struct {
-	view *job.View
+	view *View
 	// derated is the view's fleet with the link rates that slow hosts seem to have. It
 	// serves to choose destinations and to share links, never to give anything up.
 	derated plan.Fleet
@@ -89,8 +86,8 @@ func (s *State) updateJobs(t turn) {
 
 // fetchMissingProfiles asks for the profiles that tasks lack. Until it has one, a queued
 // task is held, and a move that is under way gets its whole path.
-func (s *State) fetchMissingProfiles(booked []*job.Task, t turn) {
-	lacking := map[string][]*job.Task{}
+func (s *State) fetchMissingProfiles(booked []*Task, t turn) {
+	lacking := map[string][]*Task{}
 	for _, task := range booked {
 		task.WholePath = task.NeedsWholePath || !task.Profiled && task.Attempt != nil
 		if task.Profiled || task.Over() || task.Stage == plan.Paused {
@@ -109,9 +106,9 @@ func (s *State) fetchMissingProfiles(booked []*job.Task, t turn) {
 }
 
 // shareLinks starts moves and changes their shares of the links, as the schedule says.
-func (s *State) shareLinks(booked []*job.Task, t turn) {
-	byMove := job.ByMove(booked)
-	for _, grant := range plan.Schedule(t.derated, job.Moves(booked)) {
+func (s *State) shareLinks(booked []*Task, t turn) {
+	byMove := ByMove(booked)
+	for _, grant := range plan.Schedule(t.derated, Moves(booked)) {
 		task := byMove[grant.Move]
 		if task.Attempt == nil {
 			s.startAttempt(task, grant, t.now)
@@ -126,7 +123,7 @@ func (s *State) shareLinks(booked []*job.Task, t turn) {
 
 // recordCordons has the ledger say that drained hosts take no VMs, and puts back the
 // cordons that a restored store has lost.
-func (s *State) recordCordons(v *job.View) {
+func (s *State) recordCordons(v *View) {
 	hosts := slices.DeleteFunc(slices.Concat(v.PendingCordons, v.LostCordons), func(h string) bool { return v.Unsure[h] != nil })
 	if len(hosts) > 0 {
 		s.out.add(Cordon{hosts})
@@ -134,9 +131,9 @@ func (s *State) recordCordons(v *job.View) {
 }
 
 // endIfDone ends the job if nothing is left to do for it, and reports whether it did.
-func (s *State) endIfDone(j *job.Job, booked []*job.Task, t turn) bool {
+func (s *State) endIfDone(j *Job, booked []*Task, t turn) bool {
 	j.Holdup = nil
-	if slices.ContainsFunc(j.Tasks, func(task *job.Task) bool { return !task.Over() }) {
+	if slices.ContainsFunc(j.Tasks, func(task *Task) bool { return !task.Over() }) {
 		return false
 	}
 	outcome := j.Result()

@@ -1,4 +1,4 @@
-package reconcile
+package job
 
 import (
 	"cmp"
@@ -6,17 +6,16 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// This file has what is particular to preparations: see job.Preparation.
+// This file has what is particular to preparations: see Preparation.
 
 // takeOverCopies passes each attempt of a preparation to the job that now has the best claim on
 // its VM. An attempt that such a job cannot use is cancelled by reviewAttempts.
 func (s *State) takeOverCopies(t turn) {
 	next := s.nextTasks()
-	var changed []*job.Job
+	var changed []*Job
 	for name, earlier := range fleet.InOrder(s.moving) {
 		task := next[name]
 		if task == nil || !task.CanTakeOver(earlier, t.view) {
@@ -26,7 +25,7 @@ func (s *State) takeOverCopies(t turn) {
 		s.moving[name] = task
 		s.out.add(TakeOverMove{task, task.Attempt})
 		s.out.add(InstructSource{task.Attempt})
-		for _, j := range []*job.Job{earlier.Parent, task.Parent} {
+		for _, j := range []*Job{earlier.Parent, task.Parent} {
 			if !slices.Contains(changed, j) {
 				changed = append(changed, j)
 			}
@@ -54,7 +53,7 @@ func (s *State) reviewPreparations(t turn) {
 
 // endingOf says how the i-th running job, a preparation, is to end. The outcome is empty if the
 // job goes on.
-func endingOf(j *job.Job, running []*job.Job, i int, t turn) (outcome, reason string) {
+func endingOf(j *Job, running []*Job, i int, t turn) (outcome, reason string) {
 	if cancellation := j.Cancellation(); cancellation != nil {
 		return ferryv1.Cancelled, ferryv1.Cancelled + " by " + cancellation.User
 	}
@@ -72,7 +71,7 @@ func endingOf(j *job.Job, running []*job.Job, i int, t turn) (outcome, reason st
 }
 
 // windUp ends a preparation's tasks, and frees the copies that no other job has taken over.
-func (s *State) windUp(j *job.Job, outcome, reason string) {
+func (s *State) windUp(j *Job, outcome, reason string) {
 	j.Preparation.Ending = outcome
 	for _, task := range j.Tasks {
 		switch {
@@ -92,7 +91,7 @@ func (s *State) windUp(j *job.Job, outcome, reason string) {
 
 // answerIfDue counts a preparation's copies, and gives the job its outcome once every VM has one
 // or the deadline has come. An order with `at` is answered only then, which begins its drain.
-func (s *State) answerIfDue(j *job.Job, now time.Time) {
+func (s *State) answerIfDue(j *Job, now time.Time) {
 	p := &j.Preparation
 	var copies, awaited, leftOut int
 	for _, task := range j.Tasks {
@@ -135,7 +134,7 @@ func (s *State) answerIfDue(j *job.Job, now time.Time) {
 
 // lostCopyReason says why a prepared copy is taken to be lost, and is empty if it is not. A source
 // that has nothing to send is slow to notice that its destination has lost power.
-func lostCopyReason(task *job.Task, t turn) string {
+func lostCopyReason(task *Task, t turn) string {
 	patience := min(max(task.Cost().Path.Time(task.VM.Memory), minIdleCopyPatience), maxIdleCopyPatience)
 	if !task.Parent.Ahead {
 		patience = neededCopyPatience
@@ -147,7 +146,7 @@ func lostCopyReason(task *job.Task, t turn) string {
 }
 
 // mustNotCopyAhead reports whether the task is a preparation's, and has to wait.
-func (s *State) mustNotCopyAhead(task *job.Task, now time.Time) bool {
+func (s *State) mustNotCopyAhead(task *Task, now time.Time) bool {
 	p := task.Parent.Preparation
 	return task.Parent.Ahead && (now.Before(p.Begins) || p.Ending != "" || s.unprepared[task.VM.Name] > 0)
 }
@@ -173,7 +172,7 @@ func (s *State) IsCopyingAhead(vm string) bool {
 }
 
 // CopyingAhead returns the preparations' tasks that have an open move.
-func (s *State) CopyingAhead() (tasks []*job.Task) {
+func (s *State) CopyingAhead() (tasks []*Task) {
 	for _, task := range fleet.InOrder(s.moving) {
 		if task.Parent.Ahead {
 			tasks = append(tasks, task)

@@ -1,4 +1,4 @@
-package reconcile
+package job
 
 import (
 	"testing"
@@ -9,7 +9,6 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -24,9 +23,9 @@ func (s *story) isPrepared() {
 }
 
 // submit starts another job for the VM.
-func (s *story) submit(order *ferryv1.Order) *job.Task {
+func (s *story) submit(order *ferryv1.Order) *Task {
 	order.Id = "later"
-	j := job.New(order, "bob", s.now)
+	j := New(order, "bob", s.now)
 	j.Surveyed = true
 	s.hosts["r0h0"].Cordoned = j.IsDrain()
 	s.Start(j)
@@ -99,7 +98,7 @@ func TestAPreparedCopyIsFreed(t *testing.T) {
 
 func TestANewLeaderKeepsAPreparedMoveFromFinishing(t *testing.T) {
 	s := newPreparedStory(t)
-	s.job = job.Restore(s.job.Describe(s.now))
+	s.job = Restore(s.job.Describe(s.now))
 	s.State, s.task = NewState(s.health, s.newMoveID), s.job.ByVM["a"]
 	s.Start(s.job)
 	s.expect(t, time.Second, "attach to move1, profile", ferryv1.Partial)

@@ -1,4 +1,4 @@
-package admission
+package job
 
 import (
 	"fmt"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -20,14 +19,14 @@ const busy plan.Kind = "busy"
 type Trial struct {
 	plan.Verdict // set by Plan
 
-	draft *job.Job
-	view  *job.View
+	draft *Job
+	view  *View
 	at    time.Time
 
 	wanted    []*plan.Move   // the draft's moves that need a destination now
 	unmovable []plan.Blocker // for those that no plan could help
 
-	booked []*job.Task  // of the running jobs
+	booked []*Task      // of the running jobs
 	clones []*plan.Move // of booked, as they would be beside the new job
 
 	blockedBySilentHost bool
@@ -37,7 +36,7 @@ type Trial struct {
 }
 
 // NewTrial copies from the running jobs all that Plan needs, and changes none of them.
-func (a *Admission) NewTrial(v *job.View, running job.Bookings, now time.Time) *Trial {
+func (a *Admission) NewTrial(v *View, running Bookings, now time.Time) *Trial {
 	t := &Trial{draft: a.draft, view: v, at: now}
 	a.draft.Deadline = a.draft.AnswerBy().Sub(now)
 
@@ -58,13 +57,13 @@ func (a *Admission) NewTrial(v *job.View, running job.Bookings, now time.Time) *
 			}
 		}
 	}
-	t.booked = slices.DeleteFunc(slices.Clone(running.Tasks), func(other *job.Task) bool { return takenOver[other.VM.Name] })
-	t.clones = job.CloneWithoutBackoffs(t.booked)
+	t.booked = slices.DeleteFunc(slices.Clone(running.Tasks), func(other *Task) bool { return takenOver[other.VM.Name] })
+	t.clones = CloneWithoutBackoffs(t.booked)
 	return t
 }
 
 // findUnmovable returns the blocker of a VM that no plan could move.
-func findUnmovable(t *job.Task, vmState string) (b plan.Blocker, found bool) {
+func findUnmovable(t *Task, vmState string) (b plan.Blocker, found bool) {
 	b, name := plan.Blocker{Kind: busy, Move: &t.Move}, t.VM.Name
 	switch {
 	case t.VM.Hypervisor == fleet.External:
@@ -79,7 +78,7 @@ func findUnmovable(t *job.Task, vmState string) (b plan.Blocker, found bool) {
 
 // waitsItsTurn reports whether another job will move the task's VM first, so that the
 // task cannot be planned yet.
-func waitsItsTurn(t *job.Task, v *job.View, running job.Bookings) bool {
+func waitsItsTurn(t *Task, v *View, running Bookings) bool {
 	ahead, moving := running.Next[t.VM.Name], running.Moving[t.VM.Name]
 	queuedBehind := ahead != nil && !t.Parent.Overtakes(ahead.Parent)
 	leftToFinish := moving != nil && !moving.Parent.Ahead && (moving.Stage == plan.Paused || t.Parent.IsDrain() && moving.Sent > 0)

@@ -1,4 +1,4 @@
-package reconcile
+package job
 
 import (
 	"maps"
@@ -7,7 +7,6 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -15,8 +14,8 @@ import (
 
 // A State is the running jobs and the moves that are under way.
 type State struct {
-	running []*job.Job           // oldest first
-	moving  map[string]*job.Task // by VM: the tasks that have an attempt
+	running []*Job           // oldest first
+	moving  map[string]*Task // by VM: the tasks that have an attempt
 
 	unprepared map[string]int // by VM: how many callers of Unprepare are not done yet
 
@@ -28,12 +27,12 @@ type State struct {
 
 // NewState returns a state without jobs. newMoveID must never repeat itself.
 func NewState(hosts *health.Tracker, newMoveID func() string) *State {
-	return &State{moving: map[string]*job.Task{}, unprepared: map[string]int{}, health: hosts, placer: placer{health: hosts}, newMoveID: newMoveID}
+	return &State{moving: map[string]*Task{}, unprepared: map[string]int{}, health: hosts, placer: placer{health: hosts}, newMoveID: newMoveID}
 }
 
 // Start adds a job that has been admitted, and is recorded in the ledger.
-func (s *State) Start(j *job.Job) {
-	if slices.ContainsFunc(s.running, func(earlier *job.Job) bool { return earlier.Ahead }) {
+func (s *State) Start(j *Job) {
+	if slices.ContainsFunc(s.running, func(earlier *Job) bool { return earlier.Ahead }) {
 		s.PlaceAgain() // the job may need the room that a preparation holds
 	}
 	s.running = append(s.running, j)
@@ -41,7 +40,7 @@ func (s *State) Start(j *job.Job) {
 }
 
 // Jobs returns the jobs that have not ended, oldest first.
-func (s *State) Jobs() []*job.Job { return slices.Clip(s.running) }
+func (s *State) Jobs() []*Job { return slices.Clip(s.running) }
 
 // TakeActions returns what has to be done since it was last called, in order.
 func (s *State) TakeActions() []Action {
@@ -51,8 +50,8 @@ func (s *State) TakeActions() []Action {
 }
 
 // Scope is the part of the fleet that the running jobs and moves concern.
-func (s *State) Scope() job.Scope {
-	scope := job.Scope{VMs: slices.Sorted(maps.Keys(s.moving)), Destinations: map[string]string{}}
+func (s *State) Scope() Scope {
+	scope := Scope{VMs: slices.Sorted(maps.Keys(s.moving)), Destinations: map[string]string{}}
 	for vm, t := range s.moving { // any order
 		scope.Destinations[vm] = t.Attempt.To
 	}
@@ -63,8 +62,8 @@ func (s *State) Scope() job.Scope {
 }
 
 // Bookings works out what the running jobs have claimed.
-func (s *State) Bookings(v *job.View) job.Bookings {
-	b := job.Bookings{Next: s.nextTasks(), Moving: s.moving}
+func (s *State) Bookings(v *View) Bookings {
+	b := Bookings{Next: s.nextTasks(), Moving: s.moving}
 	for _, j := range s.running {
 		for _, t := range j.Tasks {
 			startsNext := b.Next[t.VM.Name] == t && s.moving[t.VM.Name] == nil
@@ -82,7 +81,7 @@ func (s *State) Bookings(v *job.View) job.Bookings {
 }
 
 // needsRoom reports whether memory has to be set aside for the task's VM at a destination.
-func needsRoom(t *job.Task, v *job.View) bool {
+func needsRoom(t *Task, v *View) bool {
 	vm, exists := v.VMs[t.VM.Name]
 	if !exists || vm.State == ferryv1.Lost || t.Attempt != nil && t.Attempt.Orphaned() {
 		return false
@@ -94,8 +93,8 @@ func needsRoom(t *job.Task, v *job.View) bool {
 }
 
 // nextTasks picks, for each VM, the one task that may move it next.
-func (s *State) nextTasks() map[string]*job.Task {
-	next := map[string]*job.Task{}
+func (s *State) nextTasks() map[string]*Task {
+	next := map[string]*Task{}
 	for _, j := range s.running {
 		for _, t := range j.Tasks {
 			if ahead := next[t.VM.Name]; !t.Over() && (ahead == nil || j.Overtakes(ahead.Parent)) {
@@ -107,7 +106,7 @@ func (s *State) nextTasks() map[string]*job.Task {
 }
 
 // SetProfile takes in the answer to FetchProfiles.
-func (s *State) SetProfile(t *job.Task, p precopy.Profile) {
+func (s *State) SetProfile(t *Task, p precopy.Profile) {
 	t.SetProfile(p)
 	t.Profiled = true
 	s.PlaceAgain()
@@ -133,7 +132,7 @@ func (s *State) unplaceMovesTo(hosts ...string) {
 	}
 }
 
-func unplace(tasks []*job.Task, host string) {
+func unplace(tasks []*Task, host string) {
 	for _, t := range tasks {
 		if t.To == host && t.Stage == plan.Queued && !t.Over() {
 			t.To = ""

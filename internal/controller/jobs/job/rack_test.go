@@ -1,4 +1,4 @@
-package reconcile
+package job
 
 import (
 	"flag"
@@ -12,7 +12,6 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -27,10 +26,10 @@ var seeds = flag.Uint64("seeds", 1, "how often to play each trouble in TestARack
 // hosts cost or save (journal/noise-rules.md).
 type rack struct {
 	*State
-	job     *job.Job
+	job     *Job
 	elapsed time.Duration
 	hosts   plan.Fleet
-	vms     map[string]job.VM
+	vms     map[string]VM
 	moves   map[string]*modelMove // by VM
 	random  *rand.Rand
 
@@ -45,7 +44,7 @@ type rack struct {
 }
 
 type modelMove struct {
-	task       *job.Task
+	task       *Task
 	attempt    *attempt.Attempt
 	sent       fleet.Bytes
 	rate       fleet.Rate
@@ -65,8 +64,8 @@ func newRack(destinations int, seed uint64) *rack {
 	count := 0
 	r := &rack{
 		State: NewState(health.NewTracker(), func() string { count++; return fmt.Sprint(count) }),
-		job:   job.New(&ferryv1.Order{Id: "j", Drain: "r0"}, "ann", time.Unix(1e9, 0)),
-		hosts: plan.Fleet{}, vms: map[string]job.VM{}, moves: map[string]*modelMove{},
+		job:   New(&ferryv1.Order{Id: "j", Drain: "r0"}, "ann", time.Unix(1e9, 0)),
+		hosts: plan.Fleet{}, vms: map[string]VM{}, moves: map[string]*modelMove{},
 		random: rand.New(rand.NewPCG(seed, 0)), silentSince: map[string]time.Time{},
 	}
 	var perSource fleet.Bytes
@@ -78,7 +77,7 @@ func newRack(destinations int, seed uint64) *rack {
 		r.hosts[name] = &plan.Host{Host: fleet.Host{Name: name, Rack: "r0", Memory: perSource, Link: 10 * fleet.Gbit, Uplink: rackUplink, Cordoned: true}, Used: perSource}
 		for k, gib := range rackVMs {
 			spec := fleet.Spec{Name: fmt.Sprint(name, "-", k), Memory: gib * fleet.GiB, Policy: fleet.DefaultPolicy}
-			r.vms[spec.Name] = job.VM{VM: fleet.VM{Spec: spec, Host: name}, State: ferryv1.Running}
+			r.vms[spec.Name] = VM{VM: fleet.VM{Spec: spec, Host: name}, State: ferryv1.Running}
 			r.SetProfile(r.job.Add(spec, name), precopy.Profile{Memory: spec.Memory, NonZero: spec.Memory})
 		}
 	}
@@ -111,8 +110,8 @@ func (r *rack) drain(trouble func(*rack)) {
 	}
 }
 
-func (r *rack) view(now time.Time) *job.View {
-	v := &job.View{Fleet: plan.Fleet{}, VMs: r.vms, SilentSince: r.silentSince}
+func (r *rack) view(now time.Time) *View {
+	v := &View{Fleet: plan.Fleet{}, VMs: r.vms, SilentSince: r.silentSince}
 	for name, h := range r.hosts {
 		v.Fleet[name] = new(*h)
 		if !r.unheard[name] && !r.dead[name] {

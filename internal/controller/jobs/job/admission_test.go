@@ -1,4 +1,4 @@
-package admission
+package job
 
 import (
 	"cmp"
@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -51,14 +50,14 @@ func TestWhenTheVerdictIsFirm(t *testing.T) {
 		start := time.Unix(1e9, 0)
 		order := &ferryv1.Order{Move: []string{"a"}, Deadline: durationpb.New(cmp.Or(test.deadline, time.Minute))}
 		vm := fleet.Spec{Name: "a", Memory: fleet.GiB, Policy: fleet.DefaultPolicy, Hypervisor: cmp.Or(test.hypervisor, fleet.Standin)}
-		view := &job.View{Fleet: plan.Fleet{}, VMs: map[string]job.VM{"a": {VM: fleet.VM{Spec: vm, Host: "r0h0"}, State: test.vmState}}}
+		view := &View{Fleet: plan.Fleet{}, VMs: map[string]VM{"a": {VM: fleet.VM{Spec: vm, Host: "r0h0"}, State: test.vmState}}}
 		for _, name := range []string{"r0h0", "r1h0"} {
 			view.Fleet[name] = &plan.Host{Host: fleet.Host{Name: name, Rack: name[:2], Memory: fleet.GiB, Link: 10 * fleet.Gbit}}
 		}
 		view.Fleet["r1h0"].Silent = test.silent
 
-		draft := job.New(order, "ann", start)
-		task, a := draft.Add(vm, "r0h0"), New(draft)
+		draft := New(order, "ann", start)
+		task, a := draft.Add(vm, "r0h0"), NewAdmission(draft)
 		profile := precopy.Profile{Memory: fleet.GiB, NonZero: fleet.GiB}
 		if test.hot {
 			profile.Curve = []precopy.Point{{Within: time.Millisecond, Written: fleet.GiB}}
@@ -72,9 +71,9 @@ func TestWhenTheVerdictIsFirm(t *testing.T) {
 		}
 
 		now := start.Add(test.elapsed)
-		trial := a.NewTrial(view, job.Bookings{}, now)
+		trial := a.NewTrial(view, Bookings{}, now)
 		trial.Plan()
-		j, step := job.New(order, "ann", start), a.Next(trial, now)
+		j, step := New(order, "ann", start), a.Next(trial, now)
 		if step.Kind == Decide {
 			a.Apply(j, trial, now)
 		}
@@ -87,19 +86,19 @@ func TestWhenTheVerdictIsFirm(t *testing.T) {
 func TestARefusalIsPlannedAgainOnlyIfAProfileHasChangedIt(t *testing.T) {
 	start := time.Unix(1e9, 0)
 	vm := fleet.Spec{Name: "a", Memory: fleet.GiB, Policy: fleet.Policy{MaxSilence: 50 * time.Millisecond}, Hypervisor: fleet.Standin}
-	view := &job.View{Fleet: plan.Fleet{}, VMs: map[string]job.VM{"a": {VM: fleet.VM{Spec: vm, Host: "r0h0"}}}}
+	view := &View{Fleet: plan.Fleet{}, VMs: map[string]VM{"a": {VM: fleet.VM{Spec: vm, Host: "r0h0"}}}}
 	for _, name := range []string{"r0h0", "r1h0"} {
 		view.Fleet[name] = &plan.Host{Host: fleet.Host{Name: name, Rack: name[:2], Memory: fleet.GiB, Link: 10 * fleet.Gbit}}
 	}
-	draft := job.New(&ferryv1.Order{Move: []string{"a"}, Deadline: durationpb.New(time.Minute)}, "ann", start)
+	draft := New(&ferryv1.Order{Move: []string{"a"}, Deadline: durationpb.New(time.Minute)}, "ann", start)
 	draft.Add(vm, "r0h0")
-	a := New(draft)
+	a := NewAdmission(draft)
 	profile := func(writes fleet.Rate) {
 		curve := []precopy.Point{{Within: time.Millisecond, Written: writes.In(time.Millisecond)}}
 		a.AddProfiles(draft.Tasks, map[string]precopy.Profile{"a": {Memory: fleet.GiB, NonZero: fleet.GiB, Curve: curve}}, true)
 	}
 	profile(3000 * fleet.MBps)
-	trial := a.NewTrial(view, job.Bookings{}, start)
+	trial := a.NewTrial(view, Bookings{}, start)
 	trial.Plan()
 	if profile(2500 * fleet.MBps); !trial.StillRefuses() {
 		t.Error("a VM that is still too hot was planned again")

@@ -1,14 +1,4 @@
-// Package admission decides whether a new job may start.
-//
-// It plans the job beside those that are running, and says what has to be found out
-// before the verdict is firm: no job is refused because of an old profile, a short
-// burst of writing, or a host that is only restarting. The package does no I/O and
-// reads no clock. Package jobs asks the hosts, and repeats these steps:
-//
-//	trial := a.NewTrial(view, bookings, now)
-//	trial.Plan()
-//	step := a.Next(trial, now) // until that is Decide
-package admission
+package job
 
 import (
 	"cmp"
@@ -18,28 +8,38 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
+// This file decides whether a new job may start.
+//
+// It plans the job beside those that are running, and says what has to be found out
+// before the verdict is firm: no job is refused because of an old profile, a short
+// burst of writing, or a host that is only restarting.
+// Package jobs asks the hosts, and repeats these steps:
+//
+//	trial := a.NewTrial(view, bookings, now)
+//	trial.Plan()
+//	step := a.Next(trial, now) // until that is Decide
+
 // An Admission is what has been found out about one new job so far.
 type Admission struct {
 	// draft is a private copy of the job, so that no watcher sees a plan half made.
-	draft *job.Job
+	draft *Job
 
 	profileRounds int // how often the hosts have given new profiles
 }
 
-// New begins the admission of a draft, which has a task for each of its VMs.
-func New(draft *job.Job) *Admission {
+// NewAdmission begins the admission of a draft, which has a task for each of its VMs.
+func NewAdmission(draft *Job) *Admission {
 	return &Admission{draft: draft}
 }
 
 // A Step is what the caller has to do next.
 type Step struct {
 	Kind  StepKind
-	Tasks []*job.Task // those to ask about
+	Tasks []*Task // those to ask about
 }
 
 // A StepKind is one of the things that the caller may have to do.
@@ -77,7 +77,7 @@ func (a *Admission) Next(t *Trial, now time.Time) Step {
 }
 
 // blockedByWriting returns the tasks for which a calmer profile could lift a blocker.
-func (a *Admission) blockedByWriting(t *Trial, left time.Duration) (tasks []*job.Task) {
+func (a *Admission) blockedByWriting(t *Trial, left time.Duration) (tasks []*Task) {
 	lateFromWriting := t.WireBound < left && float64(t.Estimate) > writingOverhead*float64(t.WireBound)
 	for _, b := range t.Blockers {
 		switch {
@@ -92,7 +92,7 @@ func (a *Admission) blockedByWriting(t *Trial, left time.Duration) (tasks []*job
 
 // withUncheckedHosts returns the tasks of QEMU guests whose destination has not been
 // asked whether it can run them. Any host can run a stand-in.
-func (a *Admission) withUncheckedHosts() (tasks []*job.Task) {
+func (a *Admission) withUncheckedHosts() (tasks []*Task) {
 	for _, t := range a.draft.Tasks {
 		if _, asked := t.Incompatible[t.To]; t.VM.Hypervisor == fleet.QEMU && t.To != "" && !asked {
 			tasks = append(tasks, t)
@@ -103,7 +103,7 @@ func (a *Admission) withUncheckedHosts() (tasks []*job.Task) {
 
 // SetCompatibility notes why a task's destination cannot run its VM. The obstacle is
 // empty if the destination can, or has not said: it is asked again when the move begins.
-func (a *Admission) SetCompatibility(t *job.Task, obstacle string) {
+func (a *Admission) SetCompatibility(t *Task, obstacle string) {
 	if t.Incompatible == nil {
 		t.Incompatible = map[string]string{}
 	}
@@ -112,7 +112,7 @@ func (a *Admission) SetCompatibility(t *job.Task, obstacle string) {
 
 // Apply gives the job its draft's tasks and the trial's plan. It ends the job if that
 // is refused or is a dry run. Otherwise the job is ready to run.
-func (a *Admission) Apply(j *job.Job, t *Trial, now time.Time) {
+func (a *Admission) Apply(j *Job, t *Trial, now time.Time) {
 	j.TakeTasks(a.draft)
 	j.Expected = t.at.Add(t.Estimate)
 	j.Plan = &ferryv1.Plan{

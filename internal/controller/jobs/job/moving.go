@@ -1,4 +1,4 @@
-package reconcile
+package job
 
 import (
 	"cmp"
@@ -8,7 +8,6 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -20,7 +19,7 @@ import (
 // for days, and a VM with an open move can be neither deleted nor given another policy.
 const jobPaused = "the job was paused before the move began"
 
-func (s *State) startAttempt(t *job.Task, grant plan.Grant, now time.Time) {
+func (s *State) startAttempt(t *Task, grant plan.Grant, now time.Time) {
 	t.Share = grant.Share
 	t.RecordForecast()
 	s.addAttempt(t, fleet.Move{ID: s.newMoveID(), From: t.From, To: t.To}, now)
@@ -38,7 +37,7 @@ func (s *State) attachToOpenMoves(t turn) {
 		}
 		task, to := next[name], t.view.Fleet[vm.Move.To]
 		if task == nil || to == nil || !task.SatisfiedBy(to.Host) {
-			task = job.New(nil, "", t.now).Add(vm.Spec, vm.Move.From)
+			task = New(nil, "", t.now).Add(vm.Spec, vm.Move.From)
 			task.SetState(ferryv1.Aborted, "no job asks for this move")
 		}
 		task.VM = vm.Spec
@@ -50,7 +49,7 @@ func (s *State) attachToOpenMoves(t turn) {
 	}
 }
 
-func (s *State) addAttempt(t *job.Task, move fleet.Move, now time.Time) {
+func (s *State) addAttempt(t *Task, move fleet.Move, now time.Time) {
 	t.Attempt, t.From, t.To, t.Stage = attempt.New(move, now), move.From, move.To, plan.Staging
 	t.Origin = cmp.Or(t.Origin, move.From)
 	s.moving[t.VM.Name] = t
@@ -58,7 +57,7 @@ func (s *State) addAttempt(t *job.Task, move fleet.Move, now time.Time) {
 
 // RecordProgress takes in a source's report on an attempt of the task. It reports whether
 // the move has reached another stage, in which case the links should be shared anew.
-func (s *State) RecordProgress(t *job.Task, a *attempt.Attempt, p attempt.Progress, now time.Time) (newStage bool) {
+func (s *State) RecordProgress(t *Task, a *attempt.Attempt, p attempt.Progress, now time.Time) (newStage bool) {
 	if t.Attempt != a {
 		return false
 	}
@@ -91,13 +90,13 @@ func (s *State) RecordProgress(t *job.Task, a *attempt.Attempt, p attempt.Progre
 
 // ReleaseLinks is for an attempt whose source has stopped reporting. Whatever has become
 // of the move, the links are not kept idle for it.
-func ReleaseLinks(t *job.Task, a *attempt.Attempt) {
+func ReleaseLinks(t *Task, a *attempt.Attempt) {
 	if t.Attempt == a {
 		t.Stage = plan.Paused
 	}
 }
 
-func pathOf(t *job.Task) health.Path { return health.Path{From: t.From, To: t.To} }
+func pathOf(t *Task) health.Path { return health.Path{From: t.From, To: t.To} }
 
 // reviewAttempts closes the attempts that have ended, cancels those that should not go on,
 // and gives up the tasks that cannot wait for theirs any longer.
@@ -137,7 +136,7 @@ func (s *State) reviewAttempts(t turn) {
 
 // cancelReason says why the task's attempt should be cancelled. It is empty if the attempt
 // should go on. next is the task that has the best claim on the VM.
-func cancelReason(task, next *job.Task, hosts *health.Tracker, t turn) string {
+func cancelReason(task, next *Task, hosts *health.Tracker, t turn) string {
 	a := task.Attempt
 	to := t.view.Fleet[a.To]
 	notBegun := task.Share.Rate == 0 && task.Sent == 0 && !task.Prepared()
@@ -173,7 +172,7 @@ func cancelReason(task, next *job.Task, hosts *health.Tracker, t turn) string {
 }
 
 // restartElsewhere cancels a move that crawls, if another destination might be faster.
-func (s *State) restartElsewhere(task *job.Task, t turn) {
+func (s *State) restartElsewhere(task *Task, t turn) {
 	if s.health.BlameSource(pathOf(task), t.now) {
 		return
 	}
@@ -197,7 +196,7 @@ func (s *State) restartElsewhere(task *job.Task, t turn) {
 }
 
 // closeAttempt ends the task's attempt, which frees the memory that was booked for it.
-func (s *State) closeAttempt(t *job.Task, report trace.Report, now time.Time) {
+func (s *State) closeAttempt(t *Task, report trace.Report, now time.Time) {
 	a := t.Attempt
 	delete(s.moving, t.VM.Name)
 	t.Attempt, t.InDoubt = nil, false
@@ -223,7 +222,7 @@ func (s *State) closeAttempt(t *job.Task, report trace.Report, now time.Time) {
 }
 
 // retry queues a task again after an attempt that aborted, and avoids what caused that.
-func (s *State) retry(t *job.Task, a *attempt.Attempt, report trace.Report, now time.Time) {
+func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time.Time) {
 	// If earlier attempts used up the time, then why they failed is what the operator must mend.
 	if outOfTime := report.AbortedAsTooLate() || now.After(t.Parent.Cutoff()); outOfTime && t.LastFailure != "" {
 		report.Reason = t.LastFailure + "; then too little time was left to try again"

@@ -1,4 +1,4 @@
-package reconcile
+package job
 
 import (
 	"cmp"
@@ -14,7 +14,6 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -25,9 +24,9 @@ type story struct {
 	*State
 	now   time.Time
 	hosts map[string]*plan.Host
-	vm    job.VM
-	job   *job.Job
-	task  *job.Task
+	vm    VM
+	job   *Job
+	task  *Task
 }
 
 func newStory(order *ferryv1.Order) *story {
@@ -37,11 +36,11 @@ func newStory(order *ferryv1.Order) *story {
 	for _, name := range []string{"r0h0", "r1h0", "r2h0"} {
 		s.hosts[name] = &plan.Host{Host: fleet.Host{Name: name, Rack: name[:2], Memory: fleet.GiB, Link: 10 * fleet.Gbit}}
 	}
-	s.vm = job.VM{VM: fleet.VM{Spec: fleet.Spec{Name: "a", Memory: fleet.GiB, Policy: fleet.DefaultPolicy}, Host: "r0h0"}, State: ferryv1.Running}
+	s.vm = VM{VM: fleet.VM{Spec: fleet.Spec{Name: "a", Memory: fleet.GiB, Policy: fleet.DefaultPolicy}, Host: "r0h0"}, State: ferryv1.Running}
 	s.hosts["r0h0"].Cordoned = order.Drain != "" && !order.Prepare
 
 	order.Id, order.Deadline = "j", durationpb.New(time.Minute)
-	s.job = job.New(order, "ann", s.now)
+	s.job = New(order, "ann", s.now)
 	s.job.Surveyed = true
 	s.task = s.job.Add(s.vm.Spec, s.vm.Host)
 	s.task.AssumeIdle()
@@ -50,8 +49,8 @@ func newStory(order *ferryv1.Order) *story {
 	return s
 }
 
-func (s *story) view() *job.View {
-	v := &job.View{Fleet: plan.Fleet{}, VMs: map[string]job.VM{"a": s.vm}, SilentSince: map[string]time.Time{}}
+func (s *story) view() *View {
+	v := &View{Fleet: plan.Fleet{}, VMs: map[string]VM{"a": s.vm}, SilentSince: map[string]time.Time{}}
 	for name, h := range s.hosts {
 		if v.Fleet[name] = new(*h); h.Silent {
 			v.SilentSince[name] = s.job.Started
@@ -220,7 +219,7 @@ func TestNoMoveIsGivenUpForWhatItsDestinationOnlySeemsToCarry(t *testing.T) {
 
 func TestADrainThatWaitsBehindAnotherSaysWhy(t *testing.T) {
 	s := newStory(&ferryv1.Order{Drain: "r0"})
-	later := job.New(&ferryv1.Order{Id: "later", Drain: "r0h0"}, "bob", s.now)
+	later := New(&ferryv1.Order{Id: "later", Drain: "r0h0"}, "bob", s.now)
 	waiting := later.Add(s.vm.Spec, s.vm.Host)
 	s.Start(later)
 

@@ -1,10 +1,9 @@
-package admission
+package job
 
 import (
 	"testing"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
@@ -21,8 +20,8 @@ func TestWhichProfileIsPlannedBy(t *testing.T) {
 		{"a mild burst has ended", []fleet.Bytes{12, 5, 6}, 5},
 	}
 	for _, test := range tests {
-		draft := job.New(nil, "ann", time.Time{})
-		task, a := draft.Add(fleet.Spec{Name: "a"}, "r0h0"), New(draft)
+		draft := New(nil, "ann", time.Time{})
+		task, a := draft.Add(fleet.Spec{Name: "a"}, "r0h0"), NewAdmission(draft)
 		for _, written := range test.seen {
 			p := precopy.Profile{Memory: fleet.GiB, Curve: []precopy.Point{{Within: 256 * time.Millisecond, Written: written * fleet.MiB}}}
 			a.AddProfiles(draft.Tasks, map[string]precopy.Profile{"a": p}, true)

@@ -1,4 +1,4 @@
-package reconcile
+package job
 
 import (
 	"maps"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 )
 
@@ -19,7 +18,7 @@ type placer struct {
 
 // place finds destinations for the tasks that lack a good one. Now and then it checks the
 // others too, since free memory and link rates change. It reports whether it did either.
-func (p *placer) place(booked []*job.Task, t turn) bool {
+func (p *placer) place(booked []*Task, t turn) bool {
 	urgent := false
 	for _, task := range booked {
 		if task.Attempt != nil {
@@ -34,7 +33,7 @@ func (p *placer) place(booked []*job.Task, t turn) bool {
 	if len(booked) == 0 || !urgent && t.now.Before(p.dueAt) {
 		return false
 	}
-	byMove := job.ByMove(booked)
+	byMove := ByMove(booked)
 	for _, b := range p.placePreferringHealthy(booked, t) {
 		task := byMove[b.Move]
 		task.MarkBlocked(b.Reason, t.now)
@@ -48,7 +47,7 @@ func (p *placer) place(booked []*job.Task, t turn) bool {
 
 // barred returns the hosts that a task may not go to now, and why. A host that its order
 // names is never barred for having failed, since there is no other.
-func (p *placer) barred(task *job.Task, now time.Time) map[string]string {
+func (p *placer) barred(task *Task, now time.Time) map[string]string {
 	avoided := p.health.Avoided(task.From, now)
 	delete(avoided, task.Within)
 	barred := map[string]string{}
@@ -60,8 +59,8 @@ func (p *placer) barred(task *job.Task, now time.Time) map[string]string {
 // placePreferringHealthy avoids silent hosts, slow hosts and failed paths, unless that
 // leaves a VM with nowhere to go. Such trouble often passes, while a plan made around it
 // could fill the other hosts in such a way that the last VMs never fit.
-func (p *placer) placePreferringHealthy(booked []*job.Task, t turn) []plan.Blocker {
-	moves, fallback := job.Moves(booked), job.CloneWithoutBackoffs(booked)
+func (p *placer) placePreferringHealthy(booked []*Task, t turn) []plan.Blocker {
+	moves, fallback := Moves(booked), CloneWithoutBackoffs(booked)
 	p.usesUnhealthy = false
 	blockers := plan.Place(t.derated, moves)
 	if len(blockers) == 0 {
@@ -87,7 +86,7 @@ func (p *placer) placePreferringHealthy(booked []*job.Task, t turn) []plan.Block
 
 // useUnhealthy gives the tasks the destinations of their clones, and lifts the marks and
 // backoffs that stand in the way.
-func (p *placer) useUnhealthy(booked []*job.Task, clones []*plan.Move, t turn) {
+func (p *placer) useUnhealthy(booked []*Task, clones []*plan.Move, t turn) {
 	p.usesUnhealthy = true
 	for _, m := range clones {
 		if m.Stage == plan.Queued && p.health.ClearSlow(m.To) {
@@ -108,12 +107,12 @@ func (p *placer) useUnhealthy(booked []*job.Task, clones []*plan.Move, t turn) {
 
 // hasAlternative reports whether another host would take the task's VM, without some other
 // VM having to go to its present destination in exchange.
-func (p *placer) hasAlternative(task *job.Task, booked []*job.Task, t turn) bool {
+func (p *placer) hasAlternative(task *Task, booked []*Task, t turn) bool {
 	i := slices.Index(booked, task)
 	if i < 0 {
 		return false
 	}
-	moves := plan.Clone(job.Moves(booked))
+	moves := plan.Clone(Moves(booked))
 	moves[i].Stage, moves[i].Sent, moves[i].Barred = plan.Queued, 0, p.barred(task, t.now)
 	moves[i].Barred[task.To] = "the host is slow"
 	plan.Place(t.derated, moves)
