@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/linux"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
@@ -92,7 +93,8 @@ func copyAndPause(t *testing.T, source, destination *keeper.Copy) (rate fleet.Ra
 	must.Do(t, err)
 	defer tracker.Close()
 	must.Do(t, destination.Memory().Clear())
-	receiver := pages.NewReceiver(destination.Memory(), pages.MaxChannels)
+	keys := keyed.NewKeys()
+	receiver := pages.NewReceiver(destination.Memory(), keys, pages.MaxChannels)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must.Do(t, err)
 	defer listener.Close()
@@ -107,7 +109,7 @@ func copyAndPause(t *testing.T, source, destination *keeper.Copy) (rate fleet.Ra
 		go receiver.Serve(unbuffered{far})
 		channels = append(channels, unbuffered{near})
 	}
-	sender := pages.NewSender(source.Memory(), tracker, channels)
+	sender := pages.NewSender(source.Memory(), tracker, keys, channels)
 	defer sender.Close()
 
 	must.Do(t, sender.Cold(t.Context(), func() {}))

@@ -73,8 +73,7 @@ func (m *move) unloadDevices() error {
 	if err := m.vm.Keeper().UnloadDevices(); err != nil {
 		return err
 	}
-	region := m.vm.Keeper().Memory()
-	digest, err := pages.Digest(m.ctx, region, pages.Channels(region.Size, 0))
+	digest, err := m.pages.Reread(m.ctx, m.vm.Keeper().Memory())
 	if err == nil && digest != m.pages.Digest() {
 		err = errors.New("the hypervisor changed the VM's memory as it loaded the device state")
 	}

@@ -135,6 +135,8 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 		return nil, fmt.Errorf("the ledger has no open move of %s from %s to %s", offer.VM, from, self)
 	case spec.Hypervisor == fleet.External || offer.Channels < 1 || offer.Channels > pages.MaxChannels:
 		return nil, fmt.Errorf("%s cannot take a %s VM over %d channels", self, spec.Hypervisor, offer.Channels)
+	case !offer.Keys.Valid():
+		return nil, fmt.Errorf("%s offered %s without the keys to hash its memory with", from, offer.VM)
 	}
 
 	if err := r.config.Identity.VerifyPermit(opened.VM); err != nil {
@@ -148,7 +150,7 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 	}
 	vm.InheritBursts(offer.Bursts)
 	region := vm.Keeper().Memory()
-	received := pages.NewReceiver(region, offer.Channels)
+	received := pages.NewReceiver(region, offer.Keys, offer.Channels)
 	m := r.add(vm, machine, received)
 	m.reached(trace.Event{Phase: trace.Staging})
 	// Packets that the source redirects must have somewhere to wait until the resume.

@@ -6,6 +6,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 )
 
 // This file is what both sides of a move do to a copy. Only the copy's own
@@ -80,9 +81,10 @@ func (c *Copy) CallOffPause() error { return c.Keeper().Resume(c.State().Label.b
 
 // Release lets go of a paused copy whose pages were sent with that digest. The
 // error is keeper.ErrNotPaused if the keeper's watchdog has resumed it first.
-func (c *Copy) Release(next handover.Label, digest uint64) error {
+func (c *Copy) Release(next handover.Label, digest uint64, key keyed.Key) error {
 	label := c.withLabel(next)
 	label.Digest = digest
+	label.DigestKey = key
 	if err := c.Keeper().Release(label.bytes()); err != nil {
 		return err
 	}

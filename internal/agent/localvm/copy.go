@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -70,7 +71,8 @@ type State struct {
 // A Label is all that the next agent will know of a copy.
 type Label struct {
 	handover.Label
-	Digest uint64 `json:"digest,omitzero"` // of a released copy's pages, as they were sent
+	Digest    uint64    `json:"digest,omitzero"` // of a released copy's pages, as they were sent
+	DigestKey keyed.Key `json:"digest_key,omitzero"`
 
 	// Policy is the ledger's, when the copy last read its record. It is zero until
 	// then, and the policy that the copy was launched with holds.

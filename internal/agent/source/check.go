@@ -36,7 +36,7 @@ func (c memoryCheck) runSoon() {
 }
 
 func (m *Move) checkMemory(ctx context.Context, sent uint64) (uint64, error) {
-	frozen, err := pages.Digest(ctx, m.vm.Keeper().Memory(), m.peer.hello.Channels)
+	frozen, err := pages.Digest(ctx, m.vm.Keeper().Memory(), m.peer.hello.Keys.Check, m.peer.hello.Channels)
 	if err != nil {
 		if ctx.Err() == nil {
 			m.log.Error("cannot make the whole-memory check", "error", err)

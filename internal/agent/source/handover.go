@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -70,7 +71,7 @@ func (t takenBack) Error() string {
 
 // A releasableVM is what a handover needs of the source's copy.
 type releasableVM interface {
-	Release(label handover.Label, digest uint64) error
+	Release(label handover.Label, digest uint64, key keyed.Key) error
 	Apply(context.Context, handover.Action, localvm.Inbox) error
 	Port() localvm.Port
 	SetInDoubt(bool)
@@ -217,7 +218,7 @@ func (h *sourceHandover) resume(action handover.Resume) error {
 
 // letGo is the point of no return, unless the keeper's watchdog has come first.
 func (h *sourceHandover) letGo(label handover.Label) error {
-	err := h.vm.Release(label, h.last.paused.Digest)
+	err := h.vm.Release(label, h.last.paused.Digest, h.peer.hello.Keys.Check)
 	if errors.Is(err, keeper.ErrNotPaused) {
 		return h.step(handover.LetGoResult{InTime: false})
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -51,7 +52,7 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Move {
 	m.copying, m.giveUp = context.WithCancelCause(s.ctx)
 	m.expiry = time.AfterFunc(fleet.Forever, func() { m.giveUp(errors.New("the move's deadline has passed")) })
 	m.expiry.Stop()
-	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: stream.Hello{VM: m.spec.Name, Move: order.ID, Channels: pages.Channels(m.spec.Memory, order.Path), Bursts: order.Profile.Bursts}}
+	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: stream.Hello{VM: m.spec.Name, Move: order.ID, Keys: keyed.NewKeys(), Channels: pages.Channels(m.spec.Memory, order.Path), Bursts: order.Profile.Bursts}}
 	m.progress.update(func(p *Progress) { p.Phase, p.order, p.goal = trace.Staging, order, order.Profile.NonZero })
 	m.Grant(order.Share)
 	return m
@@ -102,6 +103,7 @@ func (m *Move) run() (trace.Outcome, error) {
 // runAdopted is the rest of a move whose copy an earlier agent had released.
 func (m *Move) runAdopted(label localvm.Label) (trace.Outcome, error) {
 	m.stats.Digest = label.Digest
+	m.peer.hello.Keys = keyed.Keys{Check: label.DigestKey}
 	m.giveUp(fmt.Errorf("the agent of %s restarted", m.move.From)) // so no other pause can follow
 	m.peer.call(m.ctx, stream.Ask)
 	return m.handOver(handover.AdoptSource(m.spec, label.Label), lastPass{})

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/stream"
 )
 
@@ -21,6 +22,9 @@ type peer struct {
 func (p *peer) call(ctx context.Context, purpose stream.Purpose) *stream.Link {
 	hello := p.hello
 	hello.Purpose = purpose
+	if purpose != stream.Offer {
+		hello.Keys = keyed.Keys{}
+	}
 	p.link = stream.NewLink(ctx, func(ctx context.Context) (*stream.Conn, error) {
 		to, err := p.resolve(ctx, p.to.Name)
 		if err != nil {

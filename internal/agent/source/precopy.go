@@ -75,7 +75,7 @@ func (m *Move) newCopier(conns []*stream.Conn) (*copier, error) {
 	c := &copier{
 		ctx: m.copying, giveUp: m.giveUp, spec: m.spec,
 		vm: m.vm.Keeper(), callOffPause: m.vm.CallOffPause,
-		region: region, tracker: tracker, link: m.peer.link, conns: conns, sender: pages.NewSender(region, tracker, pageConns),
+		region: region, tracker: tracker, link: m.peer.link, conns: conns, sender: pages.NewSender(region, tracker, m.peer.hello.Keys, pageConns),
 		progress: &m.progress, profiler: &m.profiler, stats: &m.stats, reached: m.reached, log: m.log,
 	}
 	go c.supervise(m.vm.Keeper().Gone())

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -39,7 +40,7 @@ func TestAFailureToSaveDevicesIsNotTakenForALatePause(t *testing.T) {
 		c := &copier{
 			ctx: t.Context(), spec: fleet.Spec{Name: "db-0", Policy: policy}, progress: &progress{now: Progress{order: Order{Deadline: time.Now().Add(2 * time.Hour)}}},
 			vm: unsavableVM{failure: test.failure}, callOffPause: func() error { resumed = true; return nil },
-			sender: pages.NewSender(memory.Region{}, nil, nil), stats: new(trace.Report), reached: func(trace.Event) {}, log: slog.New(slog.DiscardHandler),
+			sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), stats: new(trace.Report), reached: func(trace.Event) {}, log: slog.New(slog.DiscardHandler),
 		}
 		_, err := c.pause()
 		if !errors.Is(err, test.failure) || errors.Is(err, errPauseRanLate) != test.late || !resumed {
@@ -69,7 +70,7 @@ func TestAVMIsNotThrottledOnceItsMoveGoesBackToCopyingAhead(t *testing.T) {
 	m, vm := new(Move), throttledVM{stalls: make(chan float64, 1)}
 	c := &copier{
 		ctx: t.Context(), spec: fleet.Spec{Policy: fleet.Policy{MaxSlowdown: 0.5}}, forecast: precopy.Forecast{Slowdown: 0.2},
-		vm: vm, tracker: tracker, sender: pages.NewSender(memory.Region{}, nil, nil), progress: &m.progress, stats: new(trace.Report),
+		vm: vm, tracker: tracker, sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), progress: &m.progress, stats: new(trace.Report),
 	}
 	c.throttle()
 	defer c.unthrottle()

@@ -84,7 +84,7 @@ func (f *feed) Read(p []byte) (int, error) {
 }
 
 func newFeeder(region memory.Region) *feeder {
-	f := &feeder{receiver: NewReceiver(region, usualChannels), pages: region.Pages()}
+	f := &feeder{receiver: NewReceiver(region, testKeys, usualChannels), pages: region.Pages()}
 	for range usualChannels {
 		conn := &feed{next: make(chan io.Reader), current: bytes.NewReader(nil)}
 		f.feeds = append(f.feeds, conn)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -23,7 +24,7 @@ func (s *Sender) Compare(span memory.Span) error {
 	}
 	var sent uint64
 	var changed []int
-	err := hashPages(s.region, span, func(index int, hash uint64) {
+	err := hashPages(s.keys.Check.Hasher(), s.region, span, func(index int, hash uint64) {
 		if sent += s.digest.hashes[index]; hash != s.digest.hashes[index] {
 			changed = append(changed, index)
 		}
@@ -71,7 +72,7 @@ func (s *Sender) checkTracked(span memory.Span, changed []int) error {
 var readBuffers = sync.Pool{New: func() any { return new([maxBatch * page]byte) }}
 
 // hashPages reads a span, and passes on the hash of each page. Holes stay holes.
-func hashPages(region memory.Region, span memory.Span, each func(index int, hash uint64)) error {
+func hashPages(check *keyed.Hasher, region memory.Region, span memory.Span, each func(index int, hash uint64)) error {
 	buf := readBuffers.Get().(*[maxBatch * page]byte)
 	defer readBuffers.Put(buf)
 	for piece := range span.Pieces(maxBatch) {
@@ -79,7 +80,7 @@ func hashPages(region memory.Region, span memory.Span, each func(index int, hash
 			return err
 		}
 		for i := range piece.Len() {
-			each(piece.First+i, hashPage(uint32(piece.First+i), buf[i*page:][:page]))
+			each(piece.First+i, hashPage(check, uint32(piece.First+i), buf[i*page:][:page]))
 		}
 	}
 	return nil

@@ -66,8 +66,9 @@ func TestOnlyTheChangedBlocksOfAPageTravel(t *testing.T) {
 	old := bytes.Repeat([]byte("ferry"), page)[:page]
 	changed := bytes.Clone(old)
 	changed[0], changed[3*blockSize-1], changed[page-1] = 0, 0, 0
-	p := patcher{held: appendBlockHashes(nil, old)}
-	how, patch := p.patchIfSmaller(changed, raw, changed)
+	p := patcher{blocks: testKeys.Patch.Hasher()}
+	p.held = appendBlockHashes(nil, p.blocks, 7, old)
+	how, patch := p.patchIfSmaller(7, changed, raw, changed)
 	if how != patched || len(patch) != maskSize+3*blockSize {
 		t.Fatalf("the page travels in encoding %d, as %d bytes", how, len(patch))
 	}
@@ -77,7 +78,7 @@ func TestOnlyTheChangedBlocksOfAPageTravel(t *testing.T) {
 	if err := applyPatch(old, patch); err != nil || !bytes.Equal(old, changed) {
 		t.Errorf("the patch gives another page, or %v", err)
 	}
-	if how, _ := p.patchIfSmaller(zeros[:], raw, zeros[:]); how != raw {
+	if how, _ := p.patchIfSmaller(7, zeros[:], raw, zeros[:]); how != raw {
 		t.Error("a page that has changed throughout is patched")
 	}
 }

@@ -30,10 +30,10 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -92,8 +92,8 @@ func stripes(pages, channel, channels int) iter.Seq[memory.Span] {
 }
 
 // A digest sums a hash of every page of a memory, and follows pages as they are
-// replaced, so that the pause pays only for its own. It guards against mistakes;
-// TLS guards against enemies.
+// replaced, so that the pause pays only for its own. Package keyed says why a tenant
+// cannot make two memories have the same sum.
 type digest struct {
 	hashes []uint64 // by page; zero for a page of zeros
 	sum    atomic.Uint64
@@ -117,26 +117,25 @@ func (d *digest) value() uint64 { return max(d.sum.Load(), 1) }
 var zeros [page]byte
 
 // hashPage depends on where the page is, so that swapped pages show.
-func hashPage(index uint32, data []byte) uint64 {
+func hashPage(check *keyed.Hasher, index uint32, data []byte) uint64 {
 	if bytes.Equal(data, zeros[:]) {
 		return 0
 	}
-	h := xxh3.Hash(data) + uint64(index)
-	h = (h ^ h>>32) * 0x9e3779b97f4a7c15
-	return max(h^h>>29, 1)
+	return max(check.Hash(uint64(index), data), 1)
 }
 
 // Digest reads all of a stopped VM's memory. Unlike the digest of the pages
 // that were sent, it does not depend on tracking, so it shows a missed write.
-func Digest(ctx context.Context, region memory.Region, threads int) (uint64, error) {
+func Digest(ctx context.Context, region memory.Region, key keyed.Key, threads int) (uint64, error) {
 	var whole digest
 	group, ctx := errgroup.WithContext(ctx)
 	for channel := range threads {
 		group.Go(func() error {
+			check := key.Hasher()
 			for stripe := range stripes(region.Pages(), channel, threads) {
 				for piece := range stripe.Pieces(maxBatch) {
 					var sum uint64
-					if err := cmp.Or(ctx.Err(), hashPages(region, piece, func(_ int, hash uint64) { sum += hash })); err != nil {
+					if err := cmp.Or(ctx.Err(), hashPages(check, region, piece, func(_ int, hash uint64) { sum += hash })); err != nil {
 						return err
 					}
 					whole.sum.Add(sum)

@@ -16,11 +16,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
+
+var testKeys = keyed.NewKeys()
 
 func standin(size fleet.Bytes, workload fleet.Workload) fleet.Spec {
 	nic := fleet.NIC{MAC: fleet.MAC{2}, IP: netip.MustParseAddr("100.64.0.1")}
@@ -79,7 +82,7 @@ func join(t *testing.T, spec fleet.Spec) *pair {
 	p := &pair{from: launch(t, spec, false), to: launch(t, spec, true)}
 	p.tracker = must.Get(memory.Track(p.from.Memory()))
 	t.Cleanup(p.tracker.Close)
-	p.receiver = NewReceiver(p.to.Memory(), usualChannels)
+	p.receiver = NewReceiver(p.to.Memory(), testKeys, usualChannels)
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	var channels []Conn
@@ -92,7 +95,7 @@ func join(t *testing.T, spec fleet.Spec) *pair {
 		}()
 		channels = append(channels, plain{near})
 	}
-	p.sender = NewSender(p.from.Memory(), p.tracker, channels)
+	p.sender = NewSender(p.from.Memory(), p.tracker, testKeys, channels)
 	return p
 }
 
@@ -140,7 +143,7 @@ func TestEveryByteOfBothCopiesIsTheSame(t *testing.T) {
 			if n := differentPages(t, p.from.Memory(), p.to.Memory()); n > 0 {
 				t.Errorf("%d pages differ", n)
 			}
-			if frozen := must.Get(Digest(t.Context(), p.from.Memory(), usualChannels)); frozen != landed || p.sender.Digest() != landed {
+			if frozen := must.Get(Digest(t.Context(), p.from.Memory(), testKeys.Check, usualChannels)); frozen != landed || p.sender.Digest() != landed {
 				t.Errorf("digests: frozen %x, sent %x, landed %x", frozen, p.sender.Digest(), landed)
 			}
 		})
@@ -156,7 +159,7 @@ func TestOnlyTheWholeMemoryCheckSeesALostPage(t *testing.T) {
 	if p.sender.Digest() != landed {
 		t.Error("the digests before the commit differ")
 	}
-	if must.Get(Digest(t.Context(), p.from.Memory(), usualChannels)) == landed {
+	if must.Get(Digest(t.Context(), p.from.Memory(), testKeys.Check, usualChannels)) == landed {
 		t.Error("the whole-memory check saw nothing")
 	}
 }
@@ -237,7 +240,7 @@ func serve(r *Receiver, stream []byte) error {
 
 func TestASealedCopyTakesNoMorePages(t *testing.T) {
 	region := launch(t, standin(4*fleet.MiB, fleet.Workload{}), true).Memory()
-	r := NewReceiver(region, 1)
+	r := NewReceiver(region, testKeys, 1)
 	near, far := net.Pipe()
 	served := make(chan error)
 	go func() { served <- r.Serve(plain{far}) }()
@@ -266,11 +269,11 @@ func FuzzReceiver(f *testing.F) {
 	region := launch(f, standin(4*fleet.MiB, fleet.Workload{}), true).Memory()
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		must.Do(t, region.Clear())
-		r := NewReceiver(region, 1)
+		r := NewReceiver(region, testKeys, 1)
 		if serve(r, stream) == nil {
 			t.Error("the channel ended without an error")
 		}
-		if whole := must.Get(Digest(t.Context(), region, usualChannels)); whole != r.memory.digest.value() {
+		if whole := must.Get(Digest(t.Context(), region, testKeys.Check, usualChannels)); whole != r.memory.digest.value() {
 			t.Errorf("the memory has digest %x, and the receiver says %x", whole, r.memory.digest.value())
 		}
 	})

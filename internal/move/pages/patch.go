@@ -6,9 +6,8 @@ import (
 	"errors"
 	"math/bits"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -16,7 +15,8 @@ import (
 // mask that says which they are. The source learns that from the hashes of the
 // destination's blocks, as rsync does, and so keeps no old version of the page.
 //
-// A block whose change the hashes hid would make the two digests differ.
+// A block whose change the hashes hid would make the two digests differ, because they have
+// another key.
 const (
 	blocksPerPage = 16
 	blockSize     = page / blocksPerPage
@@ -26,17 +26,21 @@ const (
 	blockHashesSize = blocksPerPage * 8
 )
 
-func appendBlockHashes(hashes, data []byte) []byte {
-	for at := 0; at < page; at += blockSize {
-		hashes = binary.BigEndian.AppendUint64(hashes, xxh3.Hash(data[at:][:blockSize]))
+func hashBlock(patch *keyed.Hasher, index uint32, data []byte, block int) uint64 {
+	return patch.Hash(uint64(index)*blocksPerPage+uint64(block), data[block*blockSize:][:blockSize])
+}
+
+func appendBlockHashes(hashes []byte, patch *keyed.Hasher, index uint32, data []byte) []byte {
+	for block := range blocksPerPage {
+		hashes = binary.BigEndian.AppendUint64(hashes, hashBlock(patch, index, data, block))
 	}
 	return hashes
 }
 
 // changedBlocks compares a page with the hashes of another version's blocks.
-func changedBlocks(data, held []byte) (mask uint16) {
+func changedBlocks(patch *keyed.Hasher, index uint32, data, held []byte) (mask uint16) {
 	for i := range blocksPerPage {
-		if xxh3.Hash(data[i*blockSize:][:blockSize]) != binary.BigEndian.Uint64(held[i*8:]) {
+		if hashBlock(patch, index, data, i) != binary.BigEndian.Uint64(held[i*8:]) {
 			mask |= 1 << i
 		}
 	}
@@ -67,18 +71,19 @@ func applyPatch(data, patch []byte) error {
 
 // A patcher is the part of a channel that makes patches.
 type patcher struct {
-	held  []byte // the block hashes of the destination's version of the page that is being added, if known
-	patch [page]byte
-	saved int // bytes that patches have spared the batch
+	blocks *keyed.Hasher
+	held   []byte // the block hashes of the destination's version of the page that is being added, if known
+	patch  [page]byte
+	saved  int // bytes that patches have spared the batch
 }
 
 // patchIfSmaller returns the page as a patch, or else as it was encoded. A patch is valid
 // until the next call.
-func (p *patcher) patchIfSmaller(data []byte, how encoding, encoded []byte) (encoding, []byte) {
+func (p *patcher) patchIfSmaller(index uint32, data []byte, how encoding, encoded []byte) (encoding, []byte) {
 	if p.held == nil {
 		return how, encoded
 	}
-	mask := changedBlocks(data, p.held)
+	mask := changedBlocks(p.blocks, index, data, p.held)
 	if patchSize(mask) >= len(encoded) {
 		return how, encoded
 	}
@@ -119,7 +124,7 @@ func (c *channelSender) sizeAsPatches(pages []uint32) (size fleet.Bytes, err err
 		if err := c.region.Read(int(index), data); err != nil {
 			return 0, err
 		}
-		size += fleet.Bytes(min(patchSize(changedBlocks(data, held[i])), page))
+		size += fleet.Bytes(min(patchSize(changedBlocks(c.blocks, index, data, held[i])), page))
 	}
 	return size, nil
 }

@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"context"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -28,8 +30,8 @@ type Receiver struct {
 }
 
 // NewReceiver returns a receiver for so many channels.
-func NewReceiver(region memory.Region, channels int) *Receiver {
-	r := &Receiver{memory: newStagedMemory(region), channels: channels}
+func NewReceiver(region memory.Region, keys keyed.Keys, channels int) *Receiver {
+	r := &Receiver{memory: newStagedMemory(region, keys), channels: channels}
 	r.changed = sync.NewCond(&r.mu)
 	return r
 }
@@ -78,6 +80,11 @@ func (r *Receiver) Unseal(region memory.Region) { r.memory.unseal(region) }
 // Digest is the digest of the pages that have been stored.
 func (r *Receiver) Digest() uint64 { return r.memory.digest.value() }
 
+// Reread is the digest of the whole memory as it is now.
+func (r *Receiver) Reread(ctx context.Context, region memory.Region) (uint64, error) {
+	return Digest(ctx, region, r.memory.keys.Check, Channels(region.Size, 0))
+}
+
 func (r *Receiver) await(passes int) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -112,6 +119,7 @@ func (r *Receiver) serve(conn Conn, channel int) error {
 	}
 	defer r.unmapLater(view)
 	b := batch{buf: make([]byte, maxBatch*page)}
+	check := r.memory.keys.Check.Hasher()
 	for {
 		if err := b.read(conn, view); err != nil {
 			return &PeerError{err}
@@ -123,7 +131,7 @@ func (r *Receiver) serve(conn Conn, channel int) error {
 			continue
 		}
 		if len(b.index) > 0 {
-			if err := r.memory.store(&b, view); err != nil {
+			if err := r.memory.store(&b, view, check); err != nil {
 				return err
 			}
 			continue

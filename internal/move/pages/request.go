@@ -121,16 +121,17 @@ func (m *stagedMemory) hash(kind request, numbers []uint32, view memory.View) (h
 		switch {
 		case kind == blockHashesRequest:
 			hashes = make([]byte, 0, len(numbers)*blockHashesSize)
+			patch := m.keys.Patch.Hasher()
 			for _, index := range numbers {
 				if int(index) == m.region.Pages() {
 					return fmt.Errorf("the source asked for page %d, which is outside the memory", index)
 				}
-				hashes = appendBlockHashes(hashes, view.Page(int(index)))
+				hashes = appendBlockHashes(hashes, patch, index, view.Page(int(index)))
 			}
 			return nil
 		case kind == sumRequest && len(numbers) == 2 && numbers[1]-numbers[0] <= maxSummed:
 			var sum uint64
-			err := hashPages(m.region, memory.Span{First: int(numbers[0]), End: int(numbers[1])}, func(_ int, hash uint64) { sum += hash })
+			err := hashPages(m.keys.Check.Hasher(), m.region, memory.Span{First: int(numbers[0]), End: int(numbers[1])}, func(_ int, hash uint64) { sum += hash })
 			hashes = binary.BigEndian.AppendUint64(nil, sum)
 			return err
 		}

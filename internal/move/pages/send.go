@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -17,6 +18,7 @@ import (
 type Sender struct {
 	region   memory.Region
 	tracker  *memory.Tracker
+	keys     keyed.Keys
 	channels []*channelSender
 	digest   *digest
 	deferred *deferredPages
@@ -28,10 +30,13 @@ type Sender struct {
 }
 
 // NewSender returns a sender that is not yet limited to any rate.
-func NewSender(region memory.Region, tracker *memory.Tracker, conns []Conn) *Sender {
-	s := &Sender{region: region, tracker: tracker, digest: newDigest(region.Pages()), deferred: newDeferredPages(region.Pages())}
+func NewSender(region memory.Region, tracker *memory.Tracker, keys keyed.Keys, conns []Conn) *Sender {
+	s := &Sender{region: region, tracker: tracker, keys: keys, digest: newDigest(region.Pages()), deferred: newDeferredPages(region.Pages())}
 	for i, conn := range conns {
-		s.channels = append(s.channels, &channelSender{Sender: s, number: i, conn: conn, data: make([]byte, 0, maxBatch*page)})
+		s.channels = append(s.channels, &channelSender{
+			Sender: s, number: i, conn: conn, check: keys.Check.Hasher(), patcher: patcher{blocks: keys.Patch.Hasher()},
+			data: make([]byte, 0, maxBatch*page),
+		})
 	}
 	return s
 }
@@ -150,6 +155,7 @@ type channelSender struct {
 	*Sender
 	number int
 	conn   Conn
+	check  *keyed.Hasher
 	wait   func(bytes int) error // for this pass's pace
 	runs   []memory.Span         // scratch
 
@@ -208,12 +214,12 @@ func (c *channelSender) add(run memory.Span) error {
 
 // addPage leaves out a page of zeros that the destination has as zeros too.
 func (c *channelSender) addPage(index uint32, data []byte) {
-	hash := hashPage(index, data)
+	hash := hashPage(c.check, index, data)
 	if hash == 0 && c.digest.hashes[index] == 0 {
 		return
 	}
 	encoding, encoded := c.encode(index, data)
-	encoding, data = c.patchIfSmaller(data, encoding, encoded)
+	encoding, data = c.patchIfSmaller(index, data, encoding, encoded)
 	c.data = append(c.data, data...) // copies nothing if every page so far was kept raw
 	c.entries = binary.BigEndian.AppendUint32(c.entries, index)
 	c.entries = binary.BigEndian.AppendUint16(c.entries, uint16(encoding))

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -32,6 +33,7 @@ var ErrNotIdentical = errors.New(trace.NotIdentical)
 // back. journal/destination-digest.md says what noticing that would cost.
 type stagedMemory struct {
 	region memory.Region
+	keys   keyed.Keys
 
 	// Channels hold mu for reading while they store, each to pages of its own. Whatever
 	// looks at the whole memory holds it for writing.
@@ -46,14 +48,14 @@ type stagedMemory struct {
 	failure atomic.Pointer[error]
 }
 
-func newStagedMemory(region memory.Region) *stagedMemory {
-	return &stagedMemory{region: region, digest: newDigest(region.Pages()), isHole: allHoles(region.Pages())}
+func newStagedMemory(region memory.Region, keys keyed.Keys) *stagedMemory {
+	return &stagedMemory{region: region, keys: keys, digest: newDigest(region.Pages()), isHole: allHoles(region.Pages())}
 }
 
 func allHoles(pages int) []bool { return slices.Repeat([]bool{true}, pages) }
 
 // store writes a batch into the memory, reads it back, and updates the digest.
-func (m *stagedMemory) store(b *batch, view memory.View) error {
+func (m *stagedMemory) store(b *batch, view memory.View, check *keyed.Hasher) error {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	if m.sealed {
@@ -63,7 +65,7 @@ func (m *stagedMemory) store(b *batch, view memory.View) error {
 		if err := m.write(b, view); err != nil {
 			return err
 		}
-		return m.readBack(b, view)
+		return m.readBack(b, view, check)
 	})
 }
 
@@ -90,14 +92,14 @@ func (m *stagedMemory) write(b *batch, view memory.View) error {
 	return nil
 }
 
-func (m *stagedMemory) readBack(b *batch, view memory.View) error {
+func (m *stagedMemory) readBack(b *batch, view memory.View, check *keyed.Hasher) error {
 	var hashes [maxBatch]uint64
 	for i, index := range b.index {
 		held := view.Page(int(index))
 		if !bytes.Equal(held, b.page(i)) {
 			return fmt.Errorf("%w: page %d does not hold what was stored in it", ErrNotIdentical, index)
 		}
-		hashes[i] = hashPage(index, held)
+		hashes[i] = hashPage(check, index, held)
 	}
 	m.digest.set(b.index, hashes[:len(b.index)])
 	return nil
@@ -148,6 +150,7 @@ func (m *stagedMemory) compareHoles() error {
 		clear(isHole[span.First:span.End])
 	}
 	held := make([]byte, page)
+	check := m.keys.Check.Hasher()
 	for index := range isHole {
 		if isHole[index] == m.isHole[index] {
 			continue
@@ -155,7 +158,7 @@ func (m *stagedMemory) compareHoles() error {
 		if err := m.region.Read(index, held); err != nil {
 			return err
 		}
-		if hashPage(uint32(index), held) != m.digest.hashes[index] {
+		if hashPage(check, uint32(index), held) != m.digest.hashes[index] {
 			return fmt.Errorf("%w: page %d was changed by something other than the move", ErrNotIdentical, index)
 		}
 	}

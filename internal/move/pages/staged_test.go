@@ -3,8 +3,6 @@ package pages
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"os"
 	"strings"
 	"testing"
 
@@ -27,20 +25,18 @@ type stagedRig struct {
 
 func newStagedRig(t *testing.T) *stagedRig {
 	region := launch(t, standin(4*fleet.MiB, fleet.Workload{}), true).Memory()
-	r := &stagedRig{t, region, must.Get(region.Map()), newStagedMemory(region)}
+	r := &stagedRig{t, region, must.Get(region.Map()), newStagedMemory(region, testKeys)}
 	t.Cleanup(r.view.Close)
 	return r
 }
 
 // store leaves a failure for seal to report.
 func (r *stagedRig) store(index uint32, contents byte) {
-	_ = r.memory.store(&batch{index: []uint32{index}, buf: pageOf(contents)}, r.view)
+	_ = r.memory.store(&batch{index: []uint32{index}, buf: pageOf(contents)}, r.view, testKeys.Check.Hasher())
 }
 
 func (r *stagedRig) writeAsHypervisor(index int, contents byte) {
-	process := must.Get(os.OpenFile(fmt.Sprintf("/proc/%d/mem", r.region.Pid), os.O_WRONLY, 0))
-	defer process.Close()
-	must.Get(process.WriteAt(pageOf(contents), int64(r.region.Base)+int64(index)*page))
+	writeAsGuest(r, r.region, index, pageOf(contents))
 }
 
 func (r *stagedRig) punchHole(index int64) {
@@ -59,7 +55,7 @@ func TestSealingGivesTheMemorysTrueDigestOrFails(t *testing.T) {
 		{"a page is resent unchanged", func(r *stagedRig) { r.store(5, 1); r.store(5, 1) }, true},
 		{"a page is resent as zeros", func(r *stagedRig) { r.store(5, 1); r.store(5, 0) }, true},
 		{"a page is resent as zeros, and then again", func(r *stagedRig) { r.store(5, 1); r.store(5, 0); r.store(5, 2) }, true},
-		{"a hole is read, which allocates it", func(r *stagedRig) { hashPage(5, r.view.Page(5)); r.store(9, 1) }, true},
+		{"a hole is read, which allocates it", func(r *stagedRig) { hashPage(testKeys.Check.Hasher(), 5, r.view.Page(5)); r.store(9, 1) }, true},
 		{"a page of zeros is allocated, and then sent", func(r *stagedRig) { r.writeAsHypervisor(5, 0); r.store(5, 1) }, true},
 		{"a stray page is replaced by the source's", func(r *stagedRig) { r.writeAsHypervisor(5, 7); r.store(5, 1) }, true},
 
@@ -87,7 +83,7 @@ func TestSealingGivesTheMemorysTrueDigestOrFails(t *testing.T) {
 				return
 			}
 			must.Do(t, err)
-			if whole := must.Get(Digest(t.Context(), r.region, usualChannels)); sealed != whole {
+			if whole := must.Get(Digest(t.Context(), r.region, testKeys.Check, usualChannels)); sealed != whole {
 				t.Errorf("the memory has digest %x, and sealing gave %x", whole, sealed)
 			}
 		})
@@ -98,8 +94,8 @@ func TestADestroyedCopyIsNotReportedAsDamaged(t *testing.T) {
 	vm := launch(t, standin(4*fleet.MiB, fleet.Workload{}), true)
 	view := must.Get(vm.Memory().Map())
 	defer view.Close()
-	staged := newStagedMemory(vm.Memory())
-	must.Do(t, staged.store(&batch{index: []uint32{5}, buf: pageOf(1)}, view))
+	staged := newStagedMemory(vm.Memory(), testKeys)
+	must.Do(t, staged.store(&batch{index: []uint32{5}, buf: pageOf(1)}, view, testKeys.Check.Hasher()))
 	must.Do(t, vm.Destroy())
 	<-vm.Gone()
 	if _, err := staged.seal(); err == nil || errors.Is(err, ErrNotIdentical) {

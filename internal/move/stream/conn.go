@@ -25,6 +25,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/pki"
 )
@@ -36,6 +37,9 @@ type Hello struct {
 	VM       string  `json:"vm"`
 	Move     string  `json:"move"`
 	Channels int     `json:"channels,omitzero"` // in an Offer: how many will follow
+
+	// Keys, in an Offer, are what both hosts hash the VM's memory with.
+	Keys keyed.Keys `json:"keys,omitzero"`
 
 	// Bursts, in an Offer, is the VM's rhythm, so that its next move can go by it too.
 	Bursts precopy.Bursts `json:"bursts,omitzero"`
