@@ -4,22 +4,28 @@
 // chooses those bytes and can read this code, so each hash is a pseudorandom function of a
 // place and its contents, under a key that only the move's two hosts know:
 //
-//	hash(place, data) = the first 64 bits of AES(k2, GMAC(k1, nonce = place, data))
+//	hash(place, data) = the first 64 bits of AES-CBC-MAC(k2, place, length, NH(k1, data))
 //
-// GMAC gives two different pages the same tag with a probability of about 2^-120 (McGrew and
-// Viega, 2004), but only while nobody sees a tag. Tags are linear in the data: two of them
-// give the key away, and changes to two pages could cancel in a sum. AES therefore hides each
-// tag, as in GCM-SIV. A hash, or a sum of hashes, then shows nothing about the keys and may be
-// published, and two different memories have the same sum with a probability of about 2^-64.
+// This is the construction of UMAC (Black, Halevi, Krawczyk, Krovetz and Rogaway, 1999). NH
+// gives two different pages the same value with a probability of 2^-128, but only while nobody
+// sees a value: values would give the key away, and changes to two pages could cancel in a sum.
+// CBC-MAC, which is a pseudorandom function on messages of one length (Bellare, Kilian and
+// Rogaway, 1994), hides them. A hash, or a sum of hashes, then shows nothing about the keys and
+// may be published, and two different memories have the same sum with a probability of about 2^-64.
 package keyed
 
 import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/rand"
+	"crypto/subtle"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+
+	"lukechampine.com/adiantum/nh"
+
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // Keys are the secrets of one move. Its source makes them, and tells only its destination.
@@ -40,7 +46,7 @@ func NewKeys() (keys Keys) {
 // Valid reports whether both keys have been set.
 func (k Keys) Valid() bool { return k.Patch != Key{} && k.Check != Key{} }
 
-// A Key is GMAC's key, and then AES's.
+// A Key is two keys of AES. The first makes NH's long key, and the second is CBC-MAC's.
 type Key [2 * aesKeySize]byte
 
 const aesKeySize = 16
@@ -62,20 +68,22 @@ func (k *Key) UnmarshalText(text []byte) error {
 
 // A Hasher hashes with one key. It is not safe for concurrent use.
 type Hasher struct {
-	gmac cipher.AEAD
-	hide cipher.Block
+	nhKey [fleet.PageSize + nhKeyExtra]byte
+	mac   cipher.Block
 
-	nonce [12]byte
-	tag   [aes.BlockSize]byte
+	value [2 * aes.BlockSize]byte // of NH
+	state [aes.BlockSize]byte     // of CBC-MAC
 }
 
-// Hasher takes about a microsecond.
+// nhKeyExtra is how much longer NH's key is than its message: each of its four passes
+// shifts the key by 16 bytes.
+const nhKeyExtra = 48
+
+// Hasher takes a few microseconds.
 func (k Key) Hasher() *Hasher {
-	gmac, err := cipher.NewGCM(newAES(k[:aesKeySize]))
-	if err != nil {
-		panic(err) // AES has the block size that GCM needs
-	}
-	return &Hasher{gmac: gmac, hide: newAES(k[aesKeySize:])}
+	h := &Hasher{mac: newAES(k[aesKeySize:])}
+	cipher.NewCTR(newAES(k[:aesKeySize]), make([]byte, aes.BlockSize)).XORKeyStream(h.nhKey[:], h.nhKey[:])
+	return h
 }
 
 func newAES(key []byte) cipher.Block {
@@ -86,10 +94,17 @@ func newAES(key []byte) cipher.Block {
 	return block
 }
 
-// Hash depends on the place too, so the same data has unrelated hashes in two places.
+// Hash takes a multiple of 16 bytes, up to a page. The same data has unrelated hashes in
+// two places.
 func (h *Hasher) Hash(place uint64, data []byte) uint64 {
-	binary.BigEndian.PutUint64(h.nonce[:], place)
-	tag := h.gmac.Seal(h.tag[:0], h.nonce[:], nil, data)
-	h.hide.Encrypt(tag, tag)
-	return binary.BigEndian.Uint64(tag)
+	nh.Sum(&h.value, data, h.nhKey[:])
+	state := h.state[:]
+	binary.BigEndian.PutUint64(state, place)
+	binary.BigEndian.PutUint64(state[8:], uint64(len(data)))
+	h.mac.Encrypt(state, state)
+	for at := 0; at < len(h.value); at += aes.BlockSize {
+		subtle.XORBytes(state, state, h.value[at:][:aes.BlockSize])
+		h.mac.Encrypt(state, state)
+	}
+	return binary.BigEndian.Uint64(state)
 }

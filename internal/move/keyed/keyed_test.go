@@ -1,6 +1,8 @@
 package keyed
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -9,7 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
-// With bare GMAC tags, a change to the data would change the hash in the same way
+// Under a bare universal hash, a change to the data would change the hash in the same way
 // in every place, and whatever else the data held.
 func TestHashesAreNotLinear(t *testing.T) {
 	hasher := NewKeys().Check.Hasher()
@@ -21,7 +23,7 @@ func TestHashesAreNotLinear(t *testing.T) {
 			before := hasher.Hash(place, data)
 			data[7] ^= 1
 			after := hasher.Hash(place, data)
-			for _, value := range []uint64{before, after, before ^ after} {
+			for _, value := range []uint64{before, after, before ^ after, before - after} {
 				if seen[value] {
 					t.Fatalf("%x comes up twice", value)
 				}
@@ -31,11 +33,32 @@ func TestHashesAreNotLinear(t *testing.T) {
 	}
 }
 
+// The proof is about NH as it is defined, and the library has it in assembly.
+func TestTheLibraryComputesNH(t *testing.T) {
+	for _, size := range []int{256, 4096} {
+		hasher, data := NewKeys().Check.Hasher(), make([]byte, size)
+		rand.Read(data)
+		hasher.Hash(0, data)
+		for pass := range 4 {
+			word := func(at int) uint64 {
+				return uint64(binary.LittleEndian.Uint32(data[at:]) + binary.LittleEndian.Uint32(hasher.nhKey[16*pass+at:]))
+			}
+			var want uint64
+			for at := 0; at < size; at += 16 {
+				want += word(at)*word(at+8) + word(at+4)*word(at+12)
+			}
+			if got := binary.LittleEndian.Uint64(hasher.value[8*pass:]); got != want {
+				t.Errorf("pass %d over %d bytes gives %x, want %x", pass, size, got, want)
+			}
+		}
+	}
+}
+
 func TestEveryKeyIsItsOwn(t *testing.T) {
 	first, second := NewKeys(), NewKeys()
 	hashes := map[uint64]bool{}
 	for _, key := range []Key{first.Patch, first.Check, second.Patch, second.Check} {
-		hashes[key.Hasher().Hash(0, []byte("a page"))] = true
+		hashes[key.Hasher().Hash(0, make([]byte, 4096))] = true
 	}
 	if len(hashes) != 4 || (Keys{Check: first.Check}).Valid() {
 		t.Errorf("four keys give %d hashes, or a missing key is valid", len(hashes))
