@@ -22,6 +22,7 @@ var pure = []string{
 	"internal/controller/jobs/job",
 	"internal/controller/plan",
 	"internal/fleet",
+	"internal/move/control",
 	"internal/move/handover",
 	"internal/move/precopy",
 	"internal/move/refresh",

@@ -13,12 +13,13 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
-var ahead = source.Share{Rate: path, Ahead: true}
+var ahead = grantOf(control.Prepare, path)
 
 // sleeper is a VM that writes only the few pages that keep it alive.
 func sleeper() fleet.Spec {
@@ -28,17 +29,7 @@ func sleeper() fleet.Spec {
 }
 
 // prepare returns a move whose copy is prepared. It tries again as moveUntilCommitted does.
-func (r *rig) prepare() *source.Move {
-	move := r.sendWith(ahead)
-	r.await("the copy to be prepared", func() bool {
-		now, _ := move.Progress()
-		if now.Report != nil {
-			move = r.sendWith(ahead)
-		}
-		return now.Prepared && now.Report == nil
-	})
-	return move
-}
+func (r *rig) prepare() *source.Move { return r.reach(control.Prepared, ahead) }
 
 func (r *rig) awaitProgress(move *source.Move, what string, done func(source.Progress) bool) (now source.Progress) {
 	r.t.Helper()
@@ -83,9 +74,10 @@ func TestAPreparedMoveWaitsAndThenSendsOnlyWhatHasChanged(t *testing.T) {
 		t.Errorf("the move has passed %v", r.passed())
 	}
 
-	move.Grant(source.Share{}) // the drain has begun, and other VMs go first
-	now := r.awaitProgress(move, "the move to wait", func(now source.Progress) bool { return now.Waiting })
-	if now.Phase != trace.Copying || now.Left == 0 || now.Left > vm.Memory/8 {
+	move.Grant(grantOf(control.Copy, 0)) // the drain has begun, and other VMs go first
+	before, _ := move.Progress()
+	now := r.awaitProgress(move, "another comparison", func(now source.Progress) bool { return now.Comparisons > before.Comparisons })
+	if now.Stage != control.Prepared || now.Left == 0 || now.Left > vm.Memory/8 {
 		t.Errorf("the progress is %+v", now)
 	}
 	if report := r.drain(move); report != nil {
@@ -105,7 +97,9 @@ func TestAVMStaysOnItsSourceWhateverFailsWhileItIsPrepared(t *testing.T) {
 	stays := map[string]func(*rig){
 		"the destination loses power": func(r *rig) { r.b.killAgent(); r.b.killVMs(); r.b.startAgent() },
 		"the staged copy dies":        func(r *rig) { must.Do(r.t, r.b.copy().Keeper().Destroy()) },
-		"the preparation expires":     func(r *rig) { r.latestMove().Amend(time.Now(), 0, precopy.Profile{}) },
+		"the preparation expires": func(r *rig) {
+			r.latestMove().Grant(control.Grant{Mode: control.Prepare, Deadline: time.Now()})
+		},
 		"the VM's record is checked": func(r *rig) {
 			must.Get(r.api().Reassert(r.t.Context(), connect.NewRequest(&agentv1.ReassertRequest{Vm: vmName})))
 		},
@@ -221,8 +215,11 @@ func TestAMoveCopiesAheadWithinItsRateWhateverItsForecast(t *testing.T) {
 	t.Parallel()
 	const rate = 100_000
 	r := newRigWith(t, sleeper())
-	began, move := time.Now(), r.sendWith(source.Share{Rate: rate, Finish: true, Ahead: true})
-	move.Amend(time.Time{}, 0, precopy.Profile{Memory: 1 << 50, NonZero: 1 << 50}) // that would take days
+	began := time.Now()
+	grant := grantOf(control.Prepare, rate)
+	move := r.sendWith(grant)
+	grant.Profile = precopy.Profile{Memory: 1 << 50, NonZero: 1 << 50} // that would take days
+	move.Grant(grant)
 	r.await("two batches", func() bool {
 		now, _ := move.Progress()
 		return now.Sent >= 512*fleet.KiB || now.Report != nil
@@ -241,10 +238,10 @@ func TestAMoveGoesBackToCopyingAheadWhenItsDrainIsCalledOff(t *testing.T) {
 	r := newRig(t)
 	for {
 		move := r.prepare()
-		move.Grant(source.Share{Rate: path})
+		move.Grant(grantOf(control.Copy, path))
 		r.await("the move to catch up", func() bool {
 			now, _ := move.Progress()
-			return now.Phase == trace.Converging && now.Waiting || now.Report != nil
+			return now.Stage == control.Copied || now.Report != nil
 		})
 		before, _ := move.Progress()
 		move.Grant(ahead)
@@ -256,7 +253,7 @@ func TestAMoveGoesBackToCopyingAheadWhenItsDrainIsCalledOff(t *testing.T) {
 		if now.Report != nil && now.Report.DestinationFailed && !now.Report.AbortedAsNotIdentical() {
 			continue // as in moveUntilCommitted
 		}
-		if now.Phase != trace.Copying || now.Waiting {
+		if now.Stage != control.Prepared {
 			t.Fatalf("the progress is %+v", now)
 		}
 		r.drain(move)

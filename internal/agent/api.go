@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"net/netip"
 	"sync"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
@@ -24,6 +26,7 @@ import (
 // api answers the controller. agent.proto says what each call means.
 type api struct {
 	self         string
+	clock        agentv1.Clock
 	vms          *localvm.Host
 	sender       *source.Sender
 	records      localvm.Records
@@ -176,7 +179,7 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 }
 
 func (a *api) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest], out *connect.ServerStream[agentv1.Progress]) error {
-	move, err := a.findOrSend(req.Msg)
+	move, err := a.findOrSend(req.Msg, a.grantOf(req.Msg.Grant, req.Header()))
 	if err != nil {
 		return err
 	}
@@ -185,11 +188,12 @@ func (a *api) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest
 	var shown source.Progress
 	for due := true; ; {
 		now, changed := move.Progress()
-		if due || now.Phase != shown.Phase || now.Waiting != shown.Waiting || now.Prepared != shown.Prepared || now.Bursting != shown.Bursting {
+		if due || now.Stage != shown.Stage || now.Bursting != shown.Bursting {
 			if err := out.Send(describeProgress(now)); err != nil || now.Report != nil {
 				return err
 			}
-			due, shown = false, now
+			due = false
+			shown = now
 			tick.Reset(now.NewsEvery())
 		}
 		select {
@@ -202,7 +206,7 @@ func (a *api) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest
 	}
 }
 
-func (a *api) findOrSend(req *agentv1.SendRequest) (*source.Move, error) {
+func (a *api) findOrSend(req *agentv1.SendRequest, grant control.Grant) (*source.Move, error) {
 	if move := a.sender.Find(req.Move); move != nil {
 		return move, nil
 	}
@@ -218,19 +222,20 @@ func (a *api) findOrSend(req *agentv1.SendRequest) (*source.Move, error) {
 	case vm == nil || vm.Keeper() == nil:
 		return nil, a.notHere("movable VM " + req.Vm)
 	}
-	return a.sender.Send(vm, source.Order{
-		ID: req.Move, To: req.To, Permit: req.Permit.Fleet(), Deadline: time.Now().Add(time.Duration(req.DeadlineNs)),
-		Path: fleet.Rate(req.PathRate), Profile: req.Profile.Precopy(), Share: shareOf(req.Share),
-	}), nil
+	return a.sender.Send(vm, source.Order{ID: req.Move, To: req.To, Permit: req.Permit.Fleet(), Grant: grant}), nil
 }
 
-func shareOf(share *agentv1.Share) source.Share {
-	return source.Share{Rate: fleet.Rate(share.GetRate()), Finish: share.GetFinish(), Ahead: share.GetAhead()}
+// grantOf puts a grant's times on this host's monotonic clock.
+func (a *api) grantOf(grant *agentv1.Grant, request http.Header) control.Grant {
+	received := time.Now()
+	return grant.Control(a.clock.SentAfter(request, received), received)
 }
 
 func describeProgress(now source.Progress) *agentv1.Progress {
-	p := &agentv1.Progress{Phase: string(now.Phase), Waiting: now.Waiting, Sent: int64(now.Sent), Left: int64(now.Left), Round: int32(now.Round), Rate: float64(now.Rate), Resumed: now.Resumed}
-	p.Prepared, p.SentAhead, p.Bursting = now.Prepared, int64(now.Ahead.Sent), now.Bursting
+	p := &agentv1.Progress{
+		Stage: agentv1.StageOf(now.Stage), Bursting: now.Bursting, Round: int32(now.Round),
+		Sent: int64(now.Sent), SentAhead: int64(now.Ahead.Sent), Left: int64(now.Left), Rate: float64(now.Rate),
+	}
 	if now.Report != nil {
 		p.Sent, p.Left = int64(now.Report.Sent), 0
 		p.Report, _ = json.Marshal(now.Report) // of plain fields, so it cannot fail
@@ -243,12 +248,7 @@ func (a *api) Grant(_ context.Context, req *connect.Request[agentv1.GrantRequest
 	if move == nil {
 		return nil, a.notHere("move " + req.Msg.Move)
 	}
-	var deadline time.Time
-	if req.Msg.DeadlineNs != 0 {
-		deadline = time.Now().Add(time.Duration(req.Msg.DeadlineNs))
-	}
-	move.Amend(deadline, fleet.Rate(req.Msg.PathRate), req.Msg.Profile.Precopy())
-	move.Grant(shareOf(req.Msg.Share))
+	move.Grant(a.grantOf(req.Msg.Grant, req.Header()))
 	return reply(&agentv1.GrantResponse{}, nil)
 }
 

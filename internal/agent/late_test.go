@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -95,7 +96,7 @@ func TestAMoveThatIsCancelledInALatePauseIsNotPausedAgain(t *testing.T) {
 			move := r.latestMove()
 			r.awaitSourceGate(func(gate fleet.Gate) bool {
 				now, _ := move.Progress()
-				return now.Phase == trace.Paused || gate == fleet.Running
+				return now.Stage == control.Paused || gate == fleet.Running
 			})
 			move.Cancel(errors.New("cancelled"))
 			r.awaitSourceRunning()

@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/location"
@@ -71,15 +72,21 @@ func (r *rig) send() *source.Move { return r.sendWith(wholePath) }
 
 const path = 10 * fleet.Gbit
 
-var wholePath = source.Share{Rate: path, Finish: true}
+var wholePath = grantOf(control.Finish, path)
 
-func (r *rig) sendWith(share source.Share) *source.Move {
+// grantOf is a grant whose deadline outlasts any test.
+func grantOf(mode control.Mode, rate fleet.Rate) control.Grant {
+	return control.Grant{Mode: mode, Rate: rate, Deadline: time.Now().Add(24 * time.Hour)}
+}
+
+func (r *rig) sendWith(grant control.Grant) *source.Move {
+	grant.Path = path
+	grant.Profile = precopy.Profile{Memory: r.vm.Memory, NonZero: r.vm.Memory}
 	sender, id := r.a.mover(), rand.Text()
 	r.latestID.Store(id)
 	return sender.sender.Send(must.Get(sender.vms.Find(vmName)), source.Order{
-		ID: id, To: "B", Deadline: time.Now().Add(24 * time.Hour), Path: path, Share: share,
-		Profile: precopy.Profile{Memory: r.vm.Memory, NonZero: r.vm.Memory},
-		Permit:  r.authority.PermitToMove(r.ledger.read().VM, fleet.Move{ID: id, From: "A", To: "B"}),
+		ID: id, To: "B", Grant: grant,
+		Permit: r.authority.PermitToMove(r.ledger.read().VM, fleet.Move{ID: id, From: "A", To: "B"}),
 	})
 }
 

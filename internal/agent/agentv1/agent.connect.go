@@ -75,7 +75,7 @@ type AgentServiceClient interface {
 	// Send starts a move, or attaches to the one with that id, and follows it to
 	// its end. The move goes on if the caller leaves.
 	Send(context.Context, *connect.Request[SendRequest]) (*connect.ServerStreamForClient[Progress], error)
-	// Grant changes what a move may take of its path.
+	// Grant replaces what a move is allowed.
 	Grant(context.Context, *connect.Request[GrantRequest]) (*connect.Response[GrantResponse], error)
 	// Cancel aborts a move, unless the source has already let go.
 	Cancel(context.Context, *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error)
@@ -252,7 +252,7 @@ type AgentServiceHandler interface {
 	// Send starts a move, or attaches to the one with that id, and follows it to
 	// its end. The move goes on if the caller leaves.
 	Send(context.Context, *connect.Request[SendRequest], *connect.ServerStream[Progress]) error
-	// Grant changes what a move may take of its path.
+	// Grant replaces what a move is allowed.
 	Grant(context.Context, *connect.Request[GrantRequest]) (*connect.Response[GrantResponse], error)
 	// Cancel aborts a move, unless the source has already let go.
 	Cancel(context.Context, *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error)

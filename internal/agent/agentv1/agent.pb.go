@@ -24,6 +24,136 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A Mode is a control.Mode: how far a move may go.
+type Mode int32
+
+const (
+	Mode_MODE_UNSPECIFIED Mode = 0
+	Mode_MODE_COPY        Mode = 1
+	Mode_MODE_PREPARE     Mode = 2
+	Mode_MODE_FINISH      Mode = 3
+)
+
+// Enum value maps for Mode.
+var (
+	Mode_name = map[int32]string{
+		0: "MODE_UNSPECIFIED",
+		1: "MODE_COPY",
+		2: "MODE_PREPARE",
+		3: "MODE_FINISH",
+	}
+	Mode_value = map[string]int32{
+		"MODE_UNSPECIFIED": 0,
+		"MODE_COPY":        1,
+		"MODE_PREPARE":     2,
+		"MODE_FINISH":      3,
+	}
+)
+
+func (x Mode) Enum() *Mode {
+	p := new(Mode)
+	*p = x
+	return p
+}
+
+func (x Mode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Mode) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_agent_agentv1_agent_proto_enumTypes[0].Descriptor()
+}
+
+func (Mode) Type() protoreflect.EnumType {
+	return &file_internal_agent_agentv1_agent_proto_enumTypes[0]
+}
+
+func (x Mode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Mode.Descriptor instead.
+func (Mode) EnumDescriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{0}
+}
+
+// A Stage is a control.Stage: how far a move has come.
+type Stage int32
+
+const (
+	Stage_STAGE_UNSPECIFIED Stage = 0
+	Stage_STAGE_STAGING     Stage = 1
+	Stage_STAGE_STAGED      Stage = 2
+	Stage_STAGE_COPYING     Stage = 3
+	Stage_STAGE_PREPARED    Stage = 4
+	Stage_STAGE_CATCHING_UP Stage = 5
+	Stage_STAGE_COPIED      Stage = 6
+	Stage_STAGE_CONVERGING  Stage = 7
+	Stage_STAGE_READY       Stage = 8
+	Stage_STAGE_PAUSED      Stage = 9
+	Stage_STAGE_RESUMED     Stage = 10
+	Stage_STAGE_ENDED       Stage = 11
+)
+
+// Enum value maps for Stage.
+var (
+	Stage_name = map[int32]string{
+		0:  "STAGE_UNSPECIFIED",
+		1:  "STAGE_STAGING",
+		2:  "STAGE_STAGED",
+		3:  "STAGE_COPYING",
+		4:  "STAGE_PREPARED",
+		5:  "STAGE_CATCHING_UP",
+		6:  "STAGE_COPIED",
+		7:  "STAGE_CONVERGING",
+		8:  "STAGE_READY",
+		9:  "STAGE_PAUSED",
+		10: "STAGE_RESUMED",
+		11: "STAGE_ENDED",
+	}
+	Stage_value = map[string]int32{
+		"STAGE_UNSPECIFIED": 0,
+		"STAGE_STAGING":     1,
+		"STAGE_STAGED":      2,
+		"STAGE_COPYING":     3,
+		"STAGE_PREPARED":    4,
+		"STAGE_CATCHING_UP": 5,
+		"STAGE_COPIED":      6,
+		"STAGE_CONVERGING":  7,
+		"STAGE_READY":       8,
+		"STAGE_PAUSED":      9,
+		"STAGE_RESUMED":     10,
+		"STAGE_ENDED":       11,
+	}
+)
+
+func (x Stage) Enum() *Stage {
+	p := new(Stage)
+	*p = x
+	return p
+}
+
+func (x Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_agent_agentv1_agent_proto_enumTypes[1].Descriptor()
+}
+
+func (Stage) Type() protoreflect.EnumType {
+	return &file_internal_agent_agentv1_agent_proto_enumTypes[1]
+}
+
+func (x Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Stage.Descriptor instead.
+func (Stage) EnumDescriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{1}
+}
+
 type StartRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
@@ -896,15 +1026,10 @@ type SendRequest struct {
 	Move  string                 `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
 	// Empty only to attach. NotFound then means that the move is unknown here.
 	To string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	// From now. The move is aborted as soon as its forecast passes it.
-	DeadlineNs int64 `protobuf:"varint,4,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
-	// What the path carries with no other move on it, in bytes a second.
-	PathRate float64 `protobuf:"fixed64,5,opt,name=path_rate,json=pathRate,proto3" json:"path_rate,omitempty"`
-	Share    *Share  `protobuf:"bytes,6,opt,name=share,proto3" json:"share,omitempty"`
-	// The profile that the move was planned with.
-	Profile *Profile `protobuf:"bytes,7,opt,name=profile,proto3" json:"profile,omitempty"`
 	// The store opens the move only with this.
-	Permit        *Permit `protobuf:"bytes,8,opt,name=permit,proto3" json:"permit,omitempty"`
+	Permit *Permit `protobuf:"bytes,8,opt,name=permit,proto3" json:"permit,omitempty"`
+	// The move's first. It is ignored if the move has begun.
+	Grant         *Grant `protobuf:"bytes,9,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,37 +1085,16 @@ func (x *SendRequest) GetTo() string {
 	return ""
 }
 
-func (x *SendRequest) GetDeadlineNs() int64 {
-	if x != nil {
-		return x.DeadlineNs
-	}
-	return 0
-}
-
-func (x *SendRequest) GetPathRate() float64 {
-	if x != nil {
-		return x.PathRate
-	}
-	return 0
-}
-
-func (x *SendRequest) GetShare() *Share {
-	if x != nil {
-		return x.Share
-	}
-	return nil
-}
-
-func (x *SendRequest) GetProfile() *Profile {
-	if x != nil {
-		return x.Profile
-	}
-	return nil
-}
-
 func (x *SendRequest) GetPermit() *Permit {
 	if x != nil {
 		return x.Permit
+	}
+	return nil
+}
+
+func (x *SendRequest) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
 	}
 	return nil
 }
@@ -1080,36 +1184,41 @@ func (x *Permit) GetSignature() string {
 	return ""
 }
 
-// A Share is what a move may take of its path.
-type Share struct {
+// A Grant is a control.Grant: all that the controller allows a move.
+type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	Mode  Mode                   `protobuf:"varint,1,opt,name=mode,proto3,enum=ferry.agent.v1.Mode" json:"mode,omitempty"`
 	// A cap in bytes a second. At zero the move is set up, and then waits.
-	Rate float64 `protobuf:"fixed64,1,opt,name=rate,proto3" json:"rate,omitempty"`
-	// Without this the move sends its cold pages, and then waits. With it, the
-	// move may go on to its hot pages and its pause, and may throttle the VM.
-	Finish bool `protobuf:"varint,2,opt,name=finish,proto3" json:"finish,omitempty"`
-	// With this the move copies ahead of a drain. It sends its cold pages and then
-	// keeps the copy fresh, all within the rate, and never pauses or throttles the VM.
-	// Only the deadline itself ends it, and no forecast. It overrides finish.
-	Ahead         bool `protobuf:"varint,3,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Rate float64 `protobuf:"fixed64,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	// Times count from when the grant was sent. The source aborts the move at its deadline, or
+	// sooner if it cannot end by then, and begins no pause that could outlast it.
+	DeadlineNs int64 `protobuf:"varint,3,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
+	// If present, a pause may begin only within it.
+	Turn *Window `protobuf:"bytes,4,opt,name=turn,proto3" json:"turn,omitempty"`
+	// If present, it takes the place of the VM's own policy for this move alone.
+	Policy *Policy `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
+	// What the path carries with no other move on it, in bytes a second. Zero changes nothing.
+	PathRate float64 `protobuf:"fixed64,6,opt,name=path_rate,json=pathRate,proto3" json:"path_rate,omitempty"`
+	// The profile that the move was planned with. Its absence changes nothing.
+	Profile       *Profile `protobuf:"bytes,7,opt,name=profile,proto3" json:"profile,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Share) Reset() {
-	*x = Share{}
+func (x *Grant) Reset() {
+	*x = Grant{}
 	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Share) String() string {
+func (x *Grant) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Share) ProtoMessage() {}
+func (*Grant) ProtoMessage() {}
 
-func (x *Share) ProtoReflect() protoreflect.Message {
+func (x *Grant) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1121,40 +1230,169 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Share.ProtoReflect.Descriptor instead.
-func (*Share) Descriptor() ([]byte, []int) {
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
 	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *Share) GetRate() float64 {
+func (x *Grant) GetMode() Mode {
+	if x != nil {
+		return x.Mode
+	}
+	return Mode_MODE_UNSPECIFIED
+}
+
+func (x *Grant) GetRate() float64 {
 	if x != nil {
 		return x.Rate
 	}
 	return 0
 }
 
-func (x *Share) GetFinish() bool {
+func (x *Grant) GetDeadlineNs() int64 {
 	if x != nil {
-		return x.Finish
+		return x.DeadlineNs
 	}
-	return false
+	return 0
 }
 
-func (x *Share) GetAhead() bool {
+func (x *Grant) GetTurn() *Window {
 	if x != nil {
-		return x.Ahead
+		return x.Turn
 	}
-	return false
+	return nil
 }
 
-// Progress comes at every change of phase, and otherwise ten times a second.
+func (x *Grant) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *Grant) GetPathRate() float64 {
+	if x != nil {
+		return x.PathRate
+	}
+	return 0
+}
+
+func (x *Grant) GetProfile() *Profile {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
+}
+
+type Window struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OpensNs       int64                  `protobuf:"varint,1,opt,name=opens_ns,json=opensNs,proto3" json:"opens_ns,omitempty"`
+	ClosesNs      int64                  `protobuf:"varint,2,opt,name=closes_ns,json=closesNs,proto3" json:"closes_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Window) Reset() {
+	*x = Window{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Window) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Window) ProtoMessage() {}
+
+func (x *Window) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Window.ProtoReflect.Descriptor instead.
+func (*Window) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Window) GetOpensNs() int64 {
+	if x != nil {
+		return x.OpensNs
+	}
+	return 0
+}
+
+func (x *Window) GetClosesNs() int64 {
+	if x != nil {
+		return x.ClosesNs
+	}
+	return 0
+}
+
+// A Policy is the part of a fleet.Policy that a source enforces.
+type Policy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MaxSilenceNs  int64                  `protobuf:"varint,1,opt,name=max_silence_ns,json=maxSilenceNs,proto3" json:"max_silence_ns,omitempty"`
+	MaxSlowdown   float64                `protobuf:"fixed64,2,opt,name=max_slowdown,json=maxSlowdown,proto3" json:"max_slowdown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Policy) Reset() {
+	*x = Policy{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Policy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Policy) ProtoMessage() {}
+
+func (x *Policy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Policy.ProtoReflect.Descriptor instead.
+func (*Policy) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Policy) GetMaxSilenceNs() int64 {
+	if x != nil {
+		return x.MaxSilenceNs
+	}
+	return 0
+}
+
+func (x *Policy) GetMaxSlowdown() float64 {
+	if x != nil {
+		return x.MaxSlowdown
+	}
+	return 0
+}
+
+// Progress comes at every change of stage, and otherwise ten times a second.
 type Progress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A trace.Phase: `staging`, `copying`, `converging`, `paused` or `ended`. It
-	// becomes `paused` only when the last page is sent, and the path is free.
-	Phase string `protobuf:"bytes,20,opt,name=phase,proto3" json:"phase,omitempty"`
-	// The move sends nothing, and waits for a share with which that phase can go on.
-	Waiting bool `protobuf:"varint,21,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Stage Stage                  `protobuf:"varint,10,opt,name=stage,proto3,enum=ferry.agent.v1.Stage" json:"stage,omitempty"`
 	// The VM is in a burst of writes, and the move cannot finish until that has ended.
 	Bursting bool  `protobuf:"varint,22,opt,name=bursting,proto3" json:"bursting,omitempty"`
 	Sent     int64 `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
@@ -1165,12 +1403,6 @@ type Progress struct {
 	Rate float64 `protobuf:"fixed64,5,opt,name=rate,proto3" json:"rate,omitempty"`
 	// At the end: a trace.Report, as JSON.
 	Report []byte `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
-	// The destination has said that the VM runs there. The move ends only once it
-	// has told the ledger too.
-	Resumed bool `protobuf:"varint,7,opt,name=resumed,proto3" json:"resumed,omitempty"`
-	// The move is copying ahead, or was, and its first pass is complete. The stage
-	// stays STAGE_COLD for as long as it keeps the copy fresh.
-	Prepared bool `protobuf:"varint,8,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	// The part of sent that was sent while copying ahead.
 	SentAhead     int64 `protobuf:"varint,9,opt,name=sent_ahead,json=sentAhead,proto3" json:"sent_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1179,7 +1411,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1423,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,21 +1436,14 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{19}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *Progress) GetPhase() string {
+func (x *Progress) GetStage() Stage {
 	if x != nil {
-		return x.Phase
+		return x.Stage
 	}
-	return ""
-}
-
-func (x *Progress) GetWaiting() bool {
-	if x != nil {
-		return x.Waiting
-	}
-	return false
+	return Stage_STAGE_UNSPECIFIED
 }
 
 func (x *Progress) GetBursting() bool {
@@ -1263,20 +1488,6 @@ func (x *Progress) GetReport() []byte {
 	return nil
 }
 
-func (x *Progress) GetResumed() bool {
-	if x != nil {
-		return x.Resumed
-	}
-	return false
-}
-
-func (x *Progress) GetPrepared() bool {
-	if x != nil {
-		return x.Prepared
-	}
-	return false
-}
-
 func (x *Progress) GetSentAhead() int64 {
 	if x != nil {
 		return x.SentAhead
@@ -1285,22 +1496,17 @@ func (x *Progress) GetSentAhead() int64 {
 }
 
 type GrantRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	Move  string                 `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
-	Share *Share                 `protobuf:"bytes,3,opt,name=share,proto3" json:"share,omitempty"`
-	// The rest replace those of the SendRequest, unless they are zero. A drain gives
-	// them when it takes over a move that has been copying ahead.
-	DeadlineNs    int64    `protobuf:"varint,4,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
-	Profile       *Profile `protobuf:"bytes,5,opt,name=profile,proto3" json:"profile,omitempty"`
-	PathRate      float64  `protobuf:"fixed64,6,opt,name=path_rate,json=pathRate,proto3" json:"path_rate,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	Move          string                 `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
+	Grant         *Grant                 `protobuf:"bytes,7,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1518,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1531,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -1342,32 +1548,11 @@ func (x *GrantRequest) GetMove() string {
 	return ""
 }
 
-func (x *GrantRequest) GetShare() *Share {
+func (x *GrantRequest) GetGrant() *Grant {
 	if x != nil {
-		return x.Share
+		return x.Grant
 	}
 	return nil
-}
-
-func (x *GrantRequest) GetDeadlineNs() int64 {
-	if x != nil {
-		return x.DeadlineNs
-	}
-	return 0
-}
-
-func (x *GrantRequest) GetProfile() *Profile {
-	if x != nil {
-		return x.Profile
-	}
-	return nil
-}
-
-func (x *GrantRequest) GetPathRate() float64 {
-	if x != nil {
-		return x.PathRate
-	}
-	return 0
 }
 
 type GrantResponse struct {
@@ -1378,7 +1563,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1575,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1588,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 type CancelRequest struct {
@@ -1417,7 +1602,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1614,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1627,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -1474,7 +1659,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1671,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1684,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 type RecoverRequest struct {
@@ -1513,7 +1698,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1710,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1723,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -1564,7 +1749,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1761,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1774,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -1608,7 +1793,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1805,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1818,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -1652,7 +1837,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1849,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1862,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -1755,49 +1940,50 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\tobstacles\x18\x01 \x03(\v2,.ferry.agent.v1.AdmitResponse.ObstaclesEntryR\tobstacles\x1a<\n" +
 	"\x0eObstaclesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8f\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa4\x01\n" +
 	"\vSendRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\x12\x1f\n" +
-	"\vdeadline_ns\x18\x04 \x01(\x03R\n" +
-	"deadlineNs\x12\x1b\n" +
-	"\tpath_rate\x18\x05 \x01(\x01R\bpathRate\x12+\n" +
-	"\x05share\x18\x06 \x01(\v2\x15.ferry.agent.v1.ShareR\x05share\x121\n" +
-	"\aprofile\x18\a \x01(\v2\x17.ferry.agent.v1.ProfileR\aprofile\x12.\n" +
-	"\x06permit\x18\b \x01(\v2\x16.ferry.agent.v1.PermitR\x06permit\"\x92\x01\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12.\n" +
+	"\x06permit\x18\b \x01(\v2\x16.ferry.agent.v1.PermitR\x06permit\x12+\n" +
+	"\x05grant\x18\t \x01(\v2\x15.ferry.agent.v1.GrantR\x05grantJ\x04\b\x04\x10\b\"\x92\x01\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x03R\x06serial\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
 	"\x04move\x18\x04 \x01(\tR\x04move\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\tR\x02to\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\tR\tsignature\"I\n" +
-	"\x05Share\x12\x12\n" +
-	"\x04rate\x18\x01 \x01(\x01R\x04rate\x12\x16\n" +
-	"\x06finish\x18\x02 \x01(\bR\x06finish\x12\x14\n" +
-	"\x05ahead\x18\x03 \x01(\bR\x05ahead\"\x9b\x02\n" +
-	"\bProgress\x12\x14\n" +
-	"\x05phase\x18\x14 \x01(\tR\x05phase\x12\x18\n" +
-	"\awaiting\x18\x15 \x01(\bR\awaiting\x12\x1a\n" +
+	"\tsignature\x18\x06 \x01(\tR\tsignature\"\x92\x02\n" +
+	"\x05Grant\x12(\n" +
+	"\x04mode\x18\x01 \x01(\x0e2\x14.ferry.agent.v1.ModeR\x04mode\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12\x1f\n" +
+	"\vdeadline_ns\x18\x03 \x01(\x03R\n" +
+	"deadlineNs\x12*\n" +
+	"\x04turn\x18\x04 \x01(\v2\x16.ferry.agent.v1.WindowR\x04turn\x12.\n" +
+	"\x06policy\x18\x05 \x01(\v2\x16.ferry.agent.v1.PolicyR\x06policy\x12\x1b\n" +
+	"\tpath_rate\x18\x06 \x01(\x01R\bpathRate\x121\n" +
+	"\aprofile\x18\a \x01(\v2\x17.ferry.agent.v1.ProfileR\aprofile\"@\n" +
+	"\x06Window\x12\x19\n" +
+	"\bopens_ns\x18\x01 \x01(\x03R\aopensNs\x12\x1b\n" +
+	"\tcloses_ns\x18\x02 \x01(\x03R\bclosesNs\"Q\n" +
+	"\x06Policy\x12$\n" +
+	"\x0emax_silence_ns\x18\x01 \x01(\x03R\fmaxSilenceNs\x12!\n" +
+	"\fmax_slowdown\x18\x02 \x01(\x01R\vmaxSlowdown\"\xfa\x01\n" +
+	"\bProgress\x12+\n" +
+	"\x05stage\x18\n" +
+	" \x01(\x0e2\x15.ferry.agent.v1.StageR\x05stage\x12\x1a\n" +
 	"\bbursting\x18\x16 \x01(\bR\bbursting\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04left\x18\x03 \x01(\x03R\x04left\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x05R\x05round\x12\x12\n" +
 	"\x04rate\x18\x05 \x01(\x01R\x04rate\x12\x16\n" +
-	"\x06report\x18\x06 \x01(\fR\x06report\x12\x18\n" +
-	"\aresumed\x18\a \x01(\bR\aresumed\x12\x1a\n" +
-	"\bprepared\x18\b \x01(\bR\bprepared\x12\x1d\n" +
+	"\x06report\x18\x06 \x01(\fR\x06report\x12\x1d\n" +
 	"\n" +
-	"sent_ahead\x18\t \x01(\x03R\tsentAheadJ\x04\b\x01\x10\x02\"\xd0\x01\n" +
+	"sent_ahead\x18\t \x01(\x03R\tsentAheadJ\x04\b\x01\x10\x02J\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16\"e\n" +
 	"\fGrantRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12+\n" +
-	"\x05share\x18\x03 \x01(\v2\x15.ferry.agent.v1.ShareR\x05share\x12\x1f\n" +
-	"\vdeadline_ns\x18\x04 \x01(\x03R\n" +
-	"deadlineNs\x121\n" +
-	"\aprofile\x18\x05 \x01(\v2\x17.ferry.agent.v1.ProfileR\aprofile\x12\x1b\n" +
-	"\tpath_rate\x18\x06 \x01(\x01R\bpathRate\"\x0f\n" +
+	"\x05grant\x18\a \x01(\v2\x15.ferry.agent.v1.GrantR\x05grantJ\x04\b\x03\x10\a\"\x0f\n" +
 	"\rGrantResponse\"K\n" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
@@ -1812,7 +1998,26 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x0fReassertRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\".\n" +
 	"\x10ReassertResponse\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\rR\bsequence2\xac\x06\n" +
+	"\bsequence\x18\x01 \x01(\rR\bsequence*N\n" +
+	"\x04Mode\x12\x14\n" +
+	"\x10MODE_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\tMODE_COPY\x10\x01\x12\x10\n" +
+	"\fMODE_PREPARE\x10\x02\x12\x0f\n" +
+	"\vMODE_FINISH\x10\x03*\xf0\x01\n" +
+	"\x05Stage\x12\x15\n" +
+	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rSTAGE_STAGING\x10\x01\x12\x10\n" +
+	"\fSTAGE_STAGED\x10\x02\x12\x11\n" +
+	"\rSTAGE_COPYING\x10\x03\x12\x12\n" +
+	"\x0eSTAGE_PREPARED\x10\x04\x12\x15\n" +
+	"\x11STAGE_CATCHING_UP\x10\x05\x12\x10\n" +
+	"\fSTAGE_COPIED\x10\x06\x12\x14\n" +
+	"\x10STAGE_CONVERGING\x10\a\x12\x0f\n" +
+	"\vSTAGE_READY\x10\b\x12\x10\n" +
+	"\fSTAGE_PAUSED\x10\t\x12\x11\n" +
+	"\rSTAGE_RESUMED\x10\n" +
+	"\x12\x0f\n" +
+	"\vSTAGE_ENDED\x10\v2\xac\x06\n" +
 	"\fAgentService\x12D\n" +
 	"\x05Start\x12\x1c.ferry.agent.v1.StartRequest\x1a\x1d.ferry.agent.v1.StartResponse\x12A\n" +
 	"\x04Stop\x12\x1b.ferry.agent.v1.StopRequest\x1a\x1c.ferry.agent.v1.StopResponse\x12G\n" +
@@ -1838,80 +2043,88 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 	return file_internal_agent_agentv1_agent_proto_rawDescData
 }
 
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
-	(*StartRequest)(nil),     // 0: ferry.agent.v1.StartRequest
-	(*StartResponse)(nil),    // 1: ferry.agent.v1.StartResponse
-	(*StopRequest)(nil),      // 2: ferry.agent.v1.StopRequest
-	(*StopResponse)(nil),     // 3: ferry.agent.v1.StopResponse
-	(*StatusRequest)(nil),    // 4: ferry.agent.v1.StatusRequest
-	(*StatusResponse)(nil),   // 5: ferry.agent.v1.StatusResponse
-	(*Copy)(nil),             // 6: ferry.agent.v1.Copy
-	(*NextHopsRequest)(nil),  // 7: ferry.agent.v1.NextHopsRequest
-	(*NextHopsResponse)(nil), // 8: ferry.agent.v1.NextHopsResponse
-	(*ProfileRequest)(nil),   // 9: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),  // 10: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),          // 11: ferry.agent.v1.Profile
-	(*Bursts)(nil),           // 12: ferry.agent.v1.Bursts
-	(*Written)(nil),          // 13: ferry.agent.v1.Written
-	(*AdmitRequest)(nil),     // 14: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),    // 15: ferry.agent.v1.AdmitResponse
-	(*SendRequest)(nil),      // 16: ferry.agent.v1.SendRequest
-	(*Permit)(nil),           // 17: ferry.agent.v1.Permit
-	(*Share)(nil),            // 18: ferry.agent.v1.Share
-	(*Progress)(nil),         // 19: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),     // 20: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),    // 21: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),    // 22: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),   // 23: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),   // 24: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),  // 25: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),  // 26: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil), // 27: ferry.agent.v1.ReassertResponse
-	nil,                      // 28: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                      // 29: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                      // 30: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(Mode)(0),                // 0: ferry.agent.v1.Mode
+	(Stage)(0),               // 1: ferry.agent.v1.Stage
+	(*StartRequest)(nil),     // 2: ferry.agent.v1.StartRequest
+	(*StartResponse)(nil),    // 3: ferry.agent.v1.StartResponse
+	(*StopRequest)(nil),      // 4: ferry.agent.v1.StopRequest
+	(*StopResponse)(nil),     // 5: ferry.agent.v1.StopResponse
+	(*StatusRequest)(nil),    // 6: ferry.agent.v1.StatusRequest
+	(*StatusResponse)(nil),   // 7: ferry.agent.v1.StatusResponse
+	(*Copy)(nil),             // 8: ferry.agent.v1.Copy
+	(*NextHopsRequest)(nil),  // 9: ferry.agent.v1.NextHopsRequest
+	(*NextHopsResponse)(nil), // 10: ferry.agent.v1.NextHopsResponse
+	(*ProfileRequest)(nil),   // 11: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),  // 12: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),          // 13: ferry.agent.v1.Profile
+	(*Bursts)(nil),           // 14: ferry.agent.v1.Bursts
+	(*Written)(nil),          // 15: ferry.agent.v1.Written
+	(*AdmitRequest)(nil),     // 16: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),    // 17: ferry.agent.v1.AdmitResponse
+	(*SendRequest)(nil),      // 18: ferry.agent.v1.SendRequest
+	(*Permit)(nil),           // 19: ferry.agent.v1.Permit
+	(*Grant)(nil),            // 20: ferry.agent.v1.Grant
+	(*Window)(nil),           // 21: ferry.agent.v1.Window
+	(*Policy)(nil),           // 22: ferry.agent.v1.Policy
+	(*Progress)(nil),         // 23: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),     // 24: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),    // 25: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),    // 26: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),   // 27: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),   // 28: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),  // 29: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),  // 30: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil), // 31: ferry.agent.v1.ReassertResponse
+	nil,                      // 32: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                      // 33: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                      // 34: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
-	6,  // 0: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	28, // 1: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	29, // 2: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	13, // 3: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	12, // 4: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	30, // 5: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	18, // 6: ferry.agent.v1.SendRequest.share:type_name -> ferry.agent.v1.Share
-	11, // 7: ferry.agent.v1.SendRequest.profile:type_name -> ferry.agent.v1.Profile
-	17, // 8: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	18, // 9: ferry.agent.v1.GrantRequest.share:type_name -> ferry.agent.v1.Share
-	11, // 10: ferry.agent.v1.GrantRequest.profile:type_name -> ferry.agent.v1.Profile
-	11, // 11: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	0,  // 12: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	2,  // 13: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	4,  // 14: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	7,  // 15: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	9,  // 16: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	14, // 17: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	16, // 18: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	20, // 19: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	22, // 20: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	24, // 21: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	26, // 22: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	1,  // 23: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	3,  // 24: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	5,  // 25: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	8,  // 26: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	10, // 27: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	15, // 28: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	19, // 29: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	21, // 30: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	23, // 31: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	25, // 32: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	27, // 33: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	23, // [23:34] is the sub-list for method output_type
-	12, // [12:23] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 0: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
+	32, // 1: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	33, // 2: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	15, // 3: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	14, // 4: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	34, // 5: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	19, // 6: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	20, // 7: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	0,  // 8: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
+	21, // 9: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	22, // 10: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	13, // 11: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	1,  // 12: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
+	20, // 13: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	13, // 14: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	2,  // 15: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	4,  // 16: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	6,  // 17: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	9,  // 18: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	11, // 19: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	16, // 20: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	18, // 21: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	24, // 22: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	26, // 23: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	28, // 24: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	30, // 25: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	3,  // 26: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	5,  // 27: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	7,  // 28: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	10, // 29: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	12, // 30: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	17, // 31: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	23, // 32: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	25, // 33: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	27, // 34: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	29, // 35: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	31, // 36: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	26, // [26:37] is the sub-list for method output_type
+	15, // [15:26] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
@@ -1924,13 +2137,14 @@ func file_internal_agent_agentv1_agent_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   31,
+			NumEnums:      2,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_internal_agent_agentv1_agent_proto_goTypes,
 		DependencyIndexes: file_internal_agent_agentv1_agent_proto_depIdxs,
+		EnumInfos:         file_internal_agent_agentv1_agent_proto_enumTypes,
 		MessageInfos:      file_internal_agent_agentv1_agent_proto_msgTypes,
 	}.Build()
 	File_internal_agent_agentv1_agent_proto = out.File

@@ -28,7 +28,7 @@ const (
 // NewGuardedClient returns a client that refuses answers too large to be honest, and
 // passes every text in the others through Printable.
 func NewGuardedClient(client *http.Client, url string) AgentServiceClient {
-	return NewAgentServiceClient(client, url, connect.WithReadMaxBytes(maxAnswerBytes), connect.WithInterceptors(guard{}))
+	return NewAgentServiceClient(client, url, connect.WithReadMaxBytes(maxAnswerBytes), connect.WithInterceptors(guard{}, &clockReader{}))
 }
 
 // Printable makes a host's text fit to be shown on an operator's terminal: it is

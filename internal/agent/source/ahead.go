@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/refresh"
@@ -26,7 +27,7 @@ import (
 // then sends the cold pages that have changed. It does nothing for a move that has not
 // been told to copy ahead.
 func (c *copier) waitForDrain() error {
-	if now, _ := c.progress.read(); !now.early {
+	if now, _ := c.progress.read(); !now.aheadOfItsTurn() {
 		return nil
 	}
 	c.unthrottle()
@@ -46,7 +47,7 @@ func (c *copier) waitForDrain() error {
 }
 
 // keepFresh does each of a refresher's chores when it is due, until the move has a
-// share that is not for copying ahead.
+// rate that is not for copying ahead.
 func (c *copier) keepFresh() error {
 	r, err := c.newRefresher()
 	if err != nil {
@@ -55,26 +56,23 @@ func (c *copier) keepFresh() error {
 	if err := r.measureLeft(); err != nil {
 		return err
 	}
-	c.progress.update(func(p *Progress) { p.Phase, p.Prepared = trace.Copying, true })
+	c.progress.enter(control.Prepared)
 	c.log.Info("the copy is prepared", "sent", c.sender.Sent())
 
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		now, changed := c.progress.read()
-		switch waiting := !now.Share.Ahead; {
-		case c.ctx.Err() != nil:
+		if c.ctx.Err() != nil {
 			return context.Cause(c.ctx)
-		case waiting && now.Share.Rate > 0:
-			c.progress.update(func(p *Progress) { p.Waiting, p.early = false, p.Share.Ahead })
-			c.limit(now)
+		}
+		if !now.preparing() && now.Grant.Rate > 0 {
+			c.progress.enter(control.CatchingUp)
+			c.applyGrant()
 			return nil
-		case waiting != now.Waiting:
-			c.progress.update(func(p *Progress) { p.Waiting = waiting })
-			continue
 		}
 		began := time.Now()
-		due, chore := r.next(now.Share)
+		due, chore := r.next(now.Grant)
 		timer.Reset(time.Until(due))
 		select {
 		case <-timer.C:
@@ -84,7 +82,7 @@ func (c *copier) keepFresh() error {
 		case <-changed:
 		case <-c.ctx.Done():
 		}
-		if now.Waiting {
+		if !now.preparing() {
 			c.stats.Waited += time.Since(began)
 		}
 	}
@@ -130,14 +128,14 @@ func (c *copier) newRefresher() (*refresher, error) {
 	}, nil
 }
 
-// next returns the chore that is due first. Only a share for copying ahead pays for resending.
-func (r *refresher) next(share Share) (due time.Time, chore func() error) {
+// next returns the chore that is due first. Only a grant for copying ahead pays for resending.
+func (r *refresher) next(grant control.Grant) (due time.Time, chore func() error) {
 	due, chore = r.measureAt, r.measureLeft
 	if r.compareAt.Before(due) {
 		due, chore = r.compareAt, r.compare
 	}
-	if r.scanAt.Before(due) && share.Ahead && share.Rate > 0 {
-		due, chore = r.scanAt, func() error { return r.scan(share.Rate) }
+	if r.scanAt.Before(due) && grant.Mode == control.Prepare && grant.Rate > 0 {
+		due, chore = r.scanAt, func() error { return r.scan(grant.Rate) }
 	}
 	return due, chore
 }
@@ -193,7 +191,7 @@ func (r *refresher) scan(limit fleet.Rate) (err error) {
 
 // resend stops early if a drain takes the move over.
 func (r *refresher) resend(limit fleet.Rate) error {
-	ctx, stop := r.progress.while(r.ctx, func(p Progress) bool { return p.Share.Ahead && p.Share.Rate > 0 })
+	ctx, stop := r.progress.while(r.ctx, func(p Progress) bool { return p.preparing() && p.Grant.Rate > 0 })
 	defer stop()
 	before, age := r.sender.Sent(), time.Since(r.began)
 	bytes, perPage := r.budget.Next(age, limit)
@@ -255,7 +253,7 @@ func (s *Sender) Profile(ctx context.Context, vm *localvm.Copy) error {
 // copy would otherwise wait for hours.
 func (s *Sender) GiveWay(vm *localvm.Copy, reason string) {
 	if m := s.Find(vm.State().Leaving.ID); m != nil {
-		if now, _ := m.Progress(); now.Share.Ahead {
+		if now, _ := m.Progress(); now.preparing() {
 			m.Cancel(errors.New(reason))
 		}
 	}

@@ -16,7 +16,7 @@ import (
 func (c *copier) watchIfBursty() {
 	c.stopWatching()
 	now, _ := c.progress.read()
-	if !now.early && precopy.Estimate(now.order.Profile, c.spec.Policy, now.order.Path*precopy.Goodput).WaitsOutBursts {
+	if !now.aheadOfItsTurn() && precopy.Estimate(now.Grant.Profile, c.policy(), now.Grant.Path*precopy.Goodput).WaitsOutBursts {
 		c.watchBursts()
 	}
 }
@@ -55,23 +55,24 @@ func (c *copier) stopWatching() {
 // after which the stop rule gives the move up. It also returns once the VM is quiet, if the
 // move has gone back to copying ahead: that may last for hours.
 func (c *copier) sampleBursts(ctx context.Context) error {
-	sampler, order := pages.NewMoveSampler(c.spec.Memory), c.progress.order()
+	sampler := pages.NewMoveSampler(c.spec.Memory)
+	grant := c.progress.grant()
 	tick := time.NewTicker(watchBurstsEvery)
 	defer tick.Stop()
 	quietSamples := 0
-	for sampledAt, quietAt := time.Now(), time.Now(); time.Since(quietAt) < order.Profile.Bursts.Patience(); {
+	for sampledAt, quietAt := time.Now(), time.Now(); time.Since(quietAt) < grant.Profile.Bursts.Patience(); {
 		written, valid, err := sampler.Sample(c.sender.Defer)
 		if err != nil {
 			return err
 		}
 		if valid {
-			if precopy.Bursting(order.Profile, c.spec.Policy, order.Path, written, time.Since(sampledAt)) {
+			if precopy.Bursting(grant.Profile, c.policy(), grant.Path, written, time.Since(sampledAt)) {
 				quietSamples = 0
 				c.setBursting(true)
 			} else if quietSamples++; quietSamples >= quietSamplesToGoOn {
 				quietAt = time.Now()
 				c.setBursting(false)
-				if now, _ := c.progress.read(); now.early {
+				if now, _ := c.progress.read(); now.preparing() {
 					return nil
 				}
 			}

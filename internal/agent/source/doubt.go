@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
@@ -19,7 +20,13 @@ import (
 func (h *sourceHandover) updateDoubt() {
 	inDoubt := h.machine.Stage() == handover.SourceReleased && (h.machine.Vanished() || time.Since(h.heardAt) > doubtAfter)
 	h.vm.SetInDoubt(inDoubt)
-	h.progress.update(func(p *Progress) { p.Resumed = h.answer.Word == handover.Resumed && !inDoubt })
+	if h.machine.Stage() == handover.SourceReleased {
+		stage := control.Paused
+		if h.answer.Word == handover.Resumed && !inDoubt {
+			stage = control.Resumed
+		}
+		h.progress.enter(stage)
+	}
 	if !inDoubt {
 		h.inDoubtSince = time.Time{}
 		return

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -24,7 +25,7 @@ import (
 func (m *Move) handOver(machine handover.Source, last lastPass) (trace.Outcome, error) {
 	check := m.newMemoryCheck()
 	h := &sourceHandover{
-		ctx: m.ctx, givenUp: m.copying, machine: machine, spec: m.spec, last: last, deadline: m.progress.order().Deadline,
+		ctx: m.ctx, givenUp: m.copying, machine: machine, spec: m.spec, last: last, deadline: m.progress.grant().Deadline,
 		vm: m.vm, peer: m.peer, learnRoute: m.host.LearnRoute, check: check, requests: m.requests,
 		progress: &m.progress, stats: &m.stats, reached: m.reached, log: m.log,
 		inbox: localvm.NewInbox(), heardAt: time.Now(),
@@ -115,9 +116,9 @@ func (h *sourceHandover) run() error {
 		go h.check.runSoon()
 	}
 	err := h.step(handover.Sent{})
-	h.progress.enter(trace.Paused)
+	h.progress.enter(control.Paused)
 
-	overdue := time.NewTimer(time.Until(h.last.pausedAt.Add(precopy.Overdue(h.spec.Policy))))
+	overdue := time.NewTimer(time.Until(h.last.pausedAt.Add(precopy.Overdue(h.last.policy))))
 	defer overdue.Stop()
 	var brokenLink *stream.Link
 	for retry := firstRetry; err == nil && h.machine.Stage() <= handover.SourceCalledOff; {
@@ -206,11 +207,11 @@ func (h *sourceHandover) resume(action handover.Resume) error {
 	if h.machine.Stage() == handover.SourceCalledOff && !h.last.pausedAt.IsZero() {
 		pause := &h.stats.Pause
 		if !h.hasLetGo { // so the watchdog did not wait for this agent
-			pause.Total = min(pause.Total, pause.Stop+precopy.Watchdog(h.spec.Policy))
+			pause.Total = min(pause.Total, pause.Stop+precopy.Watchdog(h.last.policy))
 		}
 		pause.Commit = max(pause.Total-pause.Stop-pause.Pages, 0)
 		h.stats.NoteCalledOff(pause.Total)
-		h.progress.enter(trace.Converging)
+		h.progress.enter(control.Converging)
 		h.log.Warn("the pause is called off, because its handover ran late", "after", pause.Total)
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pages"
@@ -20,12 +21,14 @@ import (
 // A Move is one attempt to send a VM to another host. The goroutine of the VM's
 // copy runs it; its exported methods are for any goroutine.
 type Move struct {
-	ctx  context.Context // ends when the agent stops
-	host Config
-	vm   *localvm.Copy
-	spec fleet.Spec
-	move fleet.Move
-	log  *slog.Logger
+	ctx     context.Context // ends when the agent stops
+	host    Config
+	vm      *localvm.Copy
+	spec    fleet.Spec
+	move    fleet.Move
+	permit  fleet.Permit
+	started time.Time
+	log     *slog.Logger
 
 	// The context copying is cancelled, by giveUp, to abort the move. That has no effect
 	// once the last pages have been sent, unless the pause is then called off.
@@ -46,15 +49,18 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Move {
 	m := &Move{
 		ctx: s.ctx, host: s.config, vm: vm, spec: vm.Spec(), log: vm.Log().With("move", order.ID),
 		move:     fleet.Move{ID: order.ID, From: s.config.Self, To: order.To},
+		permit:   order.Permit,
+		started:  time.Now(),
 		requests: make(chan operatorRequest),
-		stats:    trace.Report{Started: time.Now()},
 	}
+	m.stats.Started = m.started
 	m.copying, m.giveUp = context.WithCancelCause(s.ctx)
 	m.expiry = time.AfterFunc(fleet.Forever, func() { m.giveUp(errors.New("the move's deadline has passed")) })
 	m.expiry.Stop()
-	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: stream.Hello{VM: m.spec.Name, Move: order.ID, Keys: keyed.NewKeys(), Channels: pages.Channels(m.spec.Memory, order.Path), Bursts: order.Profile.Bursts}}
-	m.progress.update(func(p *Progress) { p.Phase, p.order, p.goal = trace.Staging, order, order.Profile.NonZero })
-	m.Grant(order.Share)
+	grant := order.Grant
+	hello := stream.Hello{VM: m.spec.Name, Move: order.ID, Keys: keyed.NewKeys(), Channels: pages.Channels(m.spec.Memory, grant.Path), Bursts: grant.Profile.Bursts}
+	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: hello}
+	m.progress.now = Progress{Grant: grant, goal: grant.Profile.NonZero}
 	return m
 }
 
@@ -84,7 +90,6 @@ func (m *Move) run() (trace.Outcome, error) {
 	if err := copier.waitForDrain(); err != nil { // only a move that prepares a later drain waits here
 		return m.abort(err)
 	}
-	copier.planConvergence()
 	for {
 		last, err := copier.convergeAndPause()
 		if err != nil {
@@ -106,7 +111,7 @@ func (m *Move) runAdopted(label localvm.Label) (trace.Outcome, error) {
 	m.peer.hello.Keys = keyed.Keys{Check: label.DigestKey}
 	m.giveUp(fmt.Errorf("the agent of %s restarted", m.move.From)) // so no other pause can follow
 	m.peer.call(m.ctx, stream.Ask)
-	return m.handOver(handover.AdoptSource(m.spec, label.Label), lastPass{})
+	return m.handOver(handover.AdoptSource(m.spec, label.Label), lastPass{policy: m.spec.Policy})
 }
 
 // checkMovable fails if the move could never end well, before it has used any bandwidth.
@@ -142,7 +147,7 @@ func (m *Move) openInLedger() (handover.Record, error) {
 	if claimed.VM.Move.ID == m.move.ID {
 		return claimed, errors.New("the move had already ended")
 	}
-	m.vm.OpenMove(claimed, m.progress.order().Permit)
+	m.vm.OpenMove(claimed, m.permit)
 	opened, err := m.retryWhileStoreUnavailable(func() (handover.Record, error) { return m.vm.ReadRecord(m.copying) })
 	if err == nil && !m.vm.State().Label.Opened(opened, m.move.ID) {
 		err = fmt.Errorf("the record of %s changed while its move was being opened", m.spec.Name)
@@ -237,7 +242,9 @@ func (m *Move) report(outcome trace.Outcome, reason error) {
 		report := m.stats
 		report.Outcome, report.Took = outcome, time.Since(report.Started)
 		now, _ := m.progress.read()
-		if report.Ahead, report.Comparisons = now.Ahead, now.Comparisons; now.Share.Ahead {
+		report.Ahead = now.Ahead
+		report.Comparisons = now.Comparisons
+		if now.preparing() {
 			report.Ahead = trace.Round{Sent: report.Sent, Took: report.Took}
 		}
 		report.Sequence = max(report.Sequence, m.vm.State().Label.Sequence)
@@ -247,7 +254,10 @@ func (m *Move) report(outcome trace.Outcome, reason error) {
 		}
 		m.log.Info("move ended", "to", m.move.To, "outcome", outcome, "reason", report.Reason, "took", report.Took, "pause", report.Pause.Total)
 		m.reached(trace.Event{Phase: trace.Ended, Sequence: report.Sequence, Report: &report})
-		m.progress.update(func(p *Progress) { p.Phase, p.Waiting, p.Report = trace.Ended, false, &report })
+		m.progress.update(func(p *Progress) {
+			p.Stage = control.Ended
+			p.Report = &report
+		})
 		m.expiry.Stop()
 	})
 }
@@ -262,7 +272,7 @@ func (m *Move) Cancel(reason error) {
 }
 
 func (m *Move) giveUpIfCancelled() {
-	if now, _ := m.progress.read(); now.cancelled != nil && now.Phase != trace.Paused {
+	if now, _ := m.progress.read(); now.cancelled != nil && now.Stage < control.Paused {
 		m.giveUp(now.cancelled)
 	}
 }

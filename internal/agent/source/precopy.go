@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
@@ -47,6 +48,9 @@ type copier struct {
 	reached  func(trace.Event)
 	log      *slog.Logger
 
+	applying sync.Mutex // so that an older grant cannot overtake a newer one
+
+	planned      fleet.Policy // that the rule and the forecast were made for
 	rule         *precopy.StopRule
 	forecast     precopy.Forecast
 	mustThrottle bool   // the VM is to be throttled during hot passes
@@ -59,6 +63,7 @@ type copier struct {
 // A lastPass is what the handover needs to know of the pause.
 type lastPass struct {
 	pausedAt time.Time      // zero in a move that was adopted
+	policy   fleet.Policy   // that the pause must keep to
 	paused   stream.Message // tells the destination what it should now hold
 }
 
@@ -91,13 +96,14 @@ func (c *copier) close() {
 
 // copyColdPages is the first pass, which leaves out the pages that the VM is writing.
 func (c *copier) copyColdPages() error {
-	if now, _ := c.progress.read(); now.early {
+	if now, _ := c.progress.read(); now.aheadOfItsTurn() {
 		c.profiler.lend(c.sender.Profile)
 	}
 	c.watchIfBursty()
-	if err := c.awaitShare(trace.Copying, func(p Progress) bool { return p.Share.Rate > 0 }); err != nil {
+	if err := c.awaitGrant(control.Staged, func(p Progress) bool { return p.Grant.Rate > 0 }); err != nil {
 		return err
 	}
+	c.progress.enter(control.Copying)
 	c.tune(stream.Bulk)
 	_, err := c.round(func(ctx context.Context) error {
 		return c.sender.Cold(ctx, func() { c.reached(trace.Event{Phase: trace.Copying}) })
@@ -108,18 +114,23 @@ func (c *copier) copyColdPages() error {
 	return c.sender.WaitAcked(0) // or hot pages would overtake these
 }
 
+// policy is the one that the move must obey now.
+func (c *copier) policy() fleet.Policy { return c.progress.grant().PolicyFor(c.spec.Policy) }
+
 // planConvergence decides how the hot pages are to be sent.
 func (c *copier) planConvergence() {
-	order := c.progress.order()
-	c.rule = precopy.NewStopRule(c.spec.Policy, keeper.Costs(c.spec).Devices, order.Path.Time(c.spec.Memory))
-	c.forecast = precopy.Estimate(order.Profile, c.spec.Policy, order.Path*precopy.Goodput)
-	if c.mustThrottle = c.forecast.Slowdown > 0; c.mustThrottle {
+	grant := c.progress.grant()
+	c.planned = grant.PolicyFor(c.spec.Policy)
+	c.rule = precopy.NewStopRule(c.planned, keeper.Costs(c.spec).Devices, grant.Path.Time(c.spec.Memory))
+	c.forecast = precopy.Estimate(grant.Profile, c.planned, grant.Path*precopy.Goodput)
+	c.mustThrottle = c.forecast.Slowdown > 0
+	if c.mustThrottle {
 		c.rule.Throttled()
 	}
 	if c.forecast.WaitsOutBursts {
 		c.rule.ExpectBursts()
 	}
-	c.sender.UseDeltas(c.forecast.DeltaCache(order.Profile))
+	c.sender.UseDeltas(c.forecast.DeltaCache(grant.Profile))
 }
 
 // convergeAndPause sends hot pages until few are left, and then pauses the VM and
@@ -130,6 +141,9 @@ func (c *copier) convergeAndPause() (lastPass, error) {
 	for {
 		if err := c.converge(); err != nil {
 			return lastPass{}, err
+		}
+		if !c.mayPause() {
+			continue // the grant changed while the VM's disk was awaited
 		}
 		last, err := c.pause()
 		if !errors.Is(err, errPauseRanLate) {
@@ -145,10 +159,14 @@ func (c *copier) restAfterLatePause() { wait.For(c.ctx, c.rule.CalledOff()) }
 func (c *copier) converge() error {
 	c.tune(stream.Hot)
 	for {
-		if err := c.awaitTurnToFinish(); err != nil {
+		if err := c.awaitLeaveToFinish(); err != nil {
 			return err
 		}
 		c.stopWatching()
+		if c.rule == nil || c.policy() != c.planned {
+			c.unthrottle()
+			c.planConvergence()
+		}
 		if c.mustThrottle && c.stopSteering == nil {
 			c.throttle()
 		}
@@ -157,12 +175,15 @@ func (c *copier) converge() error {
 			return err
 		}
 		verdict := c.rule.After(took)
-		if took < shortPass || verdict == precopy.Pause {
+		if c.mayPause() && (took < shortPass || verdict == precopy.Pause) {
 			c.expectPause()
 		}
 		switch verdict {
 		case precopy.Pause:
-			return c.preparePause(took)
+			if c.mayPause() {
+				return c.preparePause(took)
+			}
+			c.restUntilTurn()
 		case precopy.Throttle:
 			c.mustThrottle = true
 		case precopy.Wait:
@@ -173,15 +194,18 @@ func (c *copier) converge() error {
 	}
 }
 
-// awaitTurnToFinish waits until the move may send hot pages. A move whose drain is
+// awaitLeaveToFinish waits until the move may send hot pages. A move whose drain is
 // called off goes back to keeping its copy fresh meanwhile.
-func (c *copier) awaitTurnToFinish() error {
-	mayGoOn := func(p Progress) bool { return p.Share.Finish && p.Share.Rate > 0 && !p.Bursting || p.Share.Ahead }
+func (c *copier) awaitLeaveToFinish() error {
+	mayGoOn := func(p Progress) bool { return p.Grant.MayFinish() && !p.Bursting || p.preparing() }
 	for {
-		if err := c.awaitShare(trace.Converging, mayGoOn); err != nil {
+		if err := c.awaitGrant(control.Copied, mayGoOn); err != nil {
 			return err
 		}
-		if now, _ := c.progress.read(); !now.early {
+		if now, _ := c.progress.read(); !now.preparing() {
+			if now.Stage != control.Ready {
+				c.progress.enter(control.Converging)
+			}
 			return nil
 		}
 		if err := c.waitForDrain(); err != nil {
@@ -189,6 +213,25 @@ func (c *copier) awaitTurnToFinish() error {
 		}
 		c.tune(stream.Hot)
 	}
+}
+
+// mayPause reports whether the latest grant allows the pause that the passes have been made for.
+func (c *copier) mayPause() bool {
+	grant := c.progress.grant()
+	return grant.MayFinish() && grant.HasTurn(time.Now()) && grant.PolicyFor(c.spec.Policy) == c.planned
+}
+
+// restUntilTurn follows a pass after which the VM could have been paused. It returns when the
+// move's turn has come, or it is time for another pass.
+func (c *copier) restUntilTurn() {
+	c.progress.enter(control.Ready)
+	rest := c.rule.HeldBack()
+	if turn := c.progress.grant().Turn; turn != nil && turn.Opens.After(time.Now()) {
+		rest = min(rest, time.Until(turn.Opens))
+	}
+	ctx, stop := c.progress.while(c.ctx, func(p Progress) bool { return p.Grant.MayFinish() && !p.Grant.HasTurn(time.Now()) })
+	defer stop()
+	wait.For(ctx, rest)
 }
 
 // expectPause raises the priority of both agents for a moment.
@@ -203,7 +246,7 @@ func (c *copier) expectPause() {
 // preparePause returns once the VM can be paused without waiting for its disk. The
 // VM runs meanwhile, so a wait that is long beside the last pass needs another pass.
 func (c *copier) preparePause(took time.Duration) error {
-	lease := c.spec.Policy.MaxSilence // longer than any pass that a pause can follow
+	lease := c.planned.MaxSilence // longer than any pass that a pause can follow
 	for passEnded := time.Now(); ; {
 		ready, err := c.vm.PreparePause(lease)
 		if ready || err != nil {
@@ -230,7 +273,7 @@ func (c *copier) round(pass func(context.Context) error) (time.Duration, error) 
 
 	c.stats.Sent = c.sender.Sent()
 	c.stats.Rounds = append(c.stats.Rounds[:min(len(c.stats.Rounds), maxRoundsReported-1)], round)
-	c.progress.update(func(p *Progress) { p.Round, p.Left, p.goal = p.Round+1, p.order.Profile.Written(round.Took), 0 })
+	c.progress.update(func(p *Progress) { p.Round, p.Left, p.goal = p.Round+1, p.Grant.Profile.Written(round.Took), 0 })
 	return round.Took, err
 }
 
@@ -239,12 +282,12 @@ var errPauseRanLate = errors.New("the pause ran late")
 // pause stops the VM and sends what is left of it. If that fails or takes too
 // long, the pause is called off: the VM runs, and the move is still open.
 func (c *copier) pause() (lastPass, error) {
-	if order := c.progress.order(); time.Until(order.Deadline) < precopy.Closing(order.Profile, c.spec.Policy) {
+	if grant := c.progress.grant(); time.Until(grant.Deadline) < precopy.Closing(grant.Profile, c.planned) {
 		return lastPass{}, errors.New("the move's deadline came before its pause")
 	}
 	c.leaveThrottle()
 	c.stats.Pauses++
-	began, before, watchdog := time.Now(), c.sender.Sent(), precopy.Watchdog(c.spec.Policy)
+	began, before, watchdog := time.Now(), c.sender.Sent(), precopy.Watchdog(c.planned)
 	if err := c.vm.Pause(watchdog); err != nil {
 		return lastPass{}, err
 	}
@@ -267,8 +310,8 @@ func (c *copier) pause() (lastPass, error) {
 	c.stats.Pause.Sent = c.stats.Sent - before
 	c.stats.Pause.Pages = time.Since(began) - c.stats.Pause.Stop
 
-	within := precopy.Overdue(c.spec.Policy) - time.Since(began)
-	return lastPass{began, stream.Message{Passes: c.sender.Passes(), Digest: c.stats.Digest, Within: within, Devices: devices}}, nil
+	within := precopy.Overdue(c.planned) - time.Since(began)
+	return lastPass{began, c.planned, stream.Message{Passes: c.sender.Passes(), Digest: c.stats.Digest, Within: within, Devices: devices}}, nil
 }
 
 // sendLastPages sends a paused VM's last pages, and saves its device state meanwhile.
@@ -291,18 +334,18 @@ func (c *copier) sendLastPages() (devices []byte, err error) {
 
 func (c *copier) tune(class stream.Class) {
 	for _, conn := range c.conns {
-		conn.Tune(class, c.progress.order().Path/fleet.Rate(len(c.conns)))
+		conn.Tune(class, c.progress.grant().Path/fleet.Rate(len(c.conns)))
 	}
 }
 
-// awaitShare waits until the controller has granted enough of the path for a
-// phase, and enters that phase. The VM is not throttled while it waits.
-func (c *copier) awaitShare(phase trace.Phase, enough func(Progress) bool) error {
+// awaitGrant waits until the move is allowed enough to go on. If it must wait, it does so at
+// the given stage, and the VM is not throttled meanwhile.
+func (c *copier) awaitGrant(waiting control.Stage, enough func(Progress) bool) error {
 	began := time.Now()
 	defer func() { c.stats.Waited += time.Since(began) }()
 	if now, _ := c.progress.read(); !enough(now) {
 		c.unthrottle()
-		c.progress.update(func(p *Progress) { p.Phase, p.Waiting = phase, true })
+		c.progress.enter(waiting)
 	}
 	for {
 		now, changed := c.progress.read()
@@ -310,8 +353,7 @@ func (c *copier) awaitShare(phase trace.Phase, enough func(Progress) bool) error
 			return context.Cause(c.ctx)
 		}
 		if enough(now) {
-			c.limit(now)
-			c.progress.enter(phase)
+			c.applyGrant()
 			return nil
 		}
 		select {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -38,7 +39,7 @@ func TestAFailureToSaveDevicesIsNotTakenForALatePause(t *testing.T) {
 	for _, test := range tests {
 		resumed, policy := false, fleet.Policy{MaxSilence: time.Hour}
 		c := &copier{
-			ctx: t.Context(), spec: fleet.Spec{Name: "db-0", Policy: policy}, progress: &progress{now: Progress{order: Order{Deadline: time.Now().Add(2 * time.Hour)}}},
+			ctx: t.Context(), spec: fleet.Spec{Name: "db-0", Policy: policy}, planned: policy, progress: &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(2 * time.Hour)}}},
 			vm: unsavableVM{failure: test.failure}, callOffPause: func() error { resumed = true; return nil },
 			sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), stats: new(trace.Report), reached: func(trace.Event) {}, log: slog.New(slog.DiscardHandler),
 		}
@@ -69,15 +70,16 @@ func TestAVMIsNotThrottledOnceItsMoveGoesBackToCopyingAhead(t *testing.T) {
 	defer tracker.Close()
 	m, vm := new(Move), throttledVM{stalls: make(chan float64, 1)}
 	c := &copier{
-		ctx: t.Context(), spec: fleet.Spec{Policy: fleet.Policy{MaxSlowdown: 0.5}}, forecast: precopy.Forecast{Slowdown: 0.2},
+		ctx: t.Context(), planned: fleet.Policy{MaxSlowdown: 0.5}, forecast: precopy.Forecast{Slowdown: 0.2},
 		vm: vm, tracker: tracker, sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), progress: &m.progress, stats: new(trace.Report),
 	}
+	m.progress.now.Grant = control.Grant{Mode: control.Finish, Rate: fleet.MBps}
 	c.throttle()
 	defer c.unthrottle()
 	if <-vm.stalls == 0 {
 		t.Fatal("the VM is not throttled")
 	}
-	m.Grant(Share{Rate: fleet.MBps, Ahead: true})
+	m.progress.update(func(p *Progress) { p.Grant.Mode = control.Prepare })
 	<-vm.stalls // these two orders may have been decided before the grant
 	<-vm.stalls
 	if share := <-vm.stalls; share != 0 {

@@ -7,31 +7,15 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// A Share is what the controller lets a move take of its path.
-type Share struct {
-	Rate fleet.Rate // at zero the move is set up, and then waits
-
-	// Finish lets the move go on from its cold pages to its hot ones and its pause.
-	Finish bool
-
-	// Ahead has the move copy ahead of a drain, and then keep the copy fresh. It
-	// overrides Finish.
-	Ahead bool
-}
-
-// Progress is how far a move has come.
+// Progress is how far a move has come, and what it is allowed.
 type Progress struct {
-	// Phase is Staging, Copying, Converging, Paused or Ended. It becomes Paused
-	// only once the last pages are sent, and the move needs its path no more. If
-	// the handover then runs late, it becomes Converging again.
-	Phase   trace.Phase
-	Waiting bool // for a larger Share
-	Share   Share
+	Stage control.Stage
+	Grant control.Grant // the latest
 
 	// Bursting means that the VM is in a burst of writes, which the move must wait out.
 	Bursting bool
@@ -39,23 +23,27 @@ type Progress struct {
 	Round      int
 	Sent, Left fleet.Bytes
 	Rate       fleet.Rate    // lately achieved
-	Resumed    bool          // the destination has said that the VM runs there
 	Report     *trace.Report // once the move has ended
 
-	Prepared    bool        // the move has copied ahead, and its first pass is complete
 	Ahead       trace.Round // what it had sent and taken when it last copied ahead
 	Comparisons int         // of both hosts' whole memories, while it waited
 
-	order Order       // with the latest deadline, path and profile
-	early bool        // the move has been told to copy ahead, and its turn has not come since
-	goal  fleet.Bytes // what Sent will be when no cold page is left; zero after the cold passes
+	goal      fleet.Bytes // what Sent will be when no cold page is left; zero after the cold passes
+	cancelled error       // the reason that Cancel was given, if it has been called
+}
 
-	cancelled error // the reason that Cancel was given, if it has been called
+// preparing reports whether the move is told to copy ahead.
+func (p Progress) preparing() bool { return p.Grant.Mode == control.Prepare }
+
+// aheadOfItsTurn reports whether the move has been told to copy ahead, and has not begun
+// to catch up since. It may stay so for hours.
+func (p Progress) aheadOfItsTurn() bool {
+	return p.preparing() || p.Ahead.Took > 0 && p.Stage <= control.Prepared
 }
 
 // NewsEvery is how often the progress is measured.
 func (p Progress) NewsEvery() time.Duration {
-	if p.early && (p.Prepared || p.Waiting) {
+	if p.aheadOfItsTurn() && !p.Stage.Sending() {
 		return superviseIdleEvery
 	}
 	return superviseEvery
@@ -64,29 +52,27 @@ func (p Progress) NewsEvery() time.Duration {
 // Progress returns the move's progress, and a channel that is closed when it changes.
 func (m *Move) Progress() (Progress, <-chan struct{}) { return m.progress.read() }
 
-// Grant changes the move's share of its path.
-func (m *Move) Grant(share Share) {
-	share.Finish = share.Finish && !share.Ahead
-	m.progress.update(func(p *Progress) { p.Share, p.early = share, p.early || share.Ahead })
-}
-
-// Amend replaces parts of the move's order, as a drain does when it takes over a move
-// that has copied ahead. It leaves each part that is given as zero.
-func (m *Move) Amend(deadline time.Time, path fleet.Rate, profile precopy.Profile) {
+// Grant replaces what the move is allowed. The source keeps to its times by itself, whatever
+// becomes of the controller.
+func (m *Move) Grant(grant control.Grant) {
 	m.progress.update(func(p *Progress) {
-		if !deadline.IsZero() && p.Report == nil {
-			p.order.Deadline = deadline
-			m.expiry.Reset(time.Until(deadline))
+		if p.Stage == control.Ended {
+			return
 		}
-		p.order.Path = cmp.Or(path, p.order.Path)
-		if profile.Memory > 0 {
-			p.order.Profile = profile
+		if p.preparing() {
+			p.Ahead.Took = time.Since(m.started)
 		}
+		grant.Path = cmp.Or(grant.Path, p.Grant.Path)
+		if grant.Profile.Memory == 0 {
+			grant.Profile = p.Grant.Profile
+		}
+		p.Grant = grant
+		m.expiry.Reset(time.Until(grant.Deadline))
 	})
 }
 
 // progress is where a move and the controller meet: the move shows how far it has
-// come, and the controller sets its share.
+// come, and the controller sets its grant.
 type progress struct {
 	mu      sync.Mutex
 	now     Progress
@@ -99,9 +85,9 @@ func (p *progress) read() (Progress, <-chan struct{}) {
 	return p.now, p.changed.Next()
 }
 
-func (p *progress) order() Order {
+func (p *progress) grant() control.Grant {
 	now, _ := p.read()
-	return now.order
+	return now.Grant
 }
 
 // while returns a context that ends when the progress no longer meets a condition.
@@ -126,6 +112,10 @@ func (p *progress) update(edit func(*Progress)) {
 	p.changed.Tell()
 }
 
-func (p *progress) enter(phase trace.Phase) {
-	p.update(func(now *Progress) { now.Phase, now.Waiting = phase, false })
+func (p *progress) enter(stage control.Stage) {
+	p.update(func(now *Progress) {
+		if now.Stage != control.Ended { // a move in doubt goes on after its report
+			now.Stage = stage
+		}
+	})
 }

@@ -11,12 +11,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/recent"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/location"
@@ -35,13 +34,10 @@ type Config struct {
 
 // An Order is what the controller asks of a move.
 type Order struct {
-	ID       string
-	To       string
-	Permit   fleet.Permit // for this move; the store does not open it otherwise
-	Deadline time.Time
-	Path     fleet.Rate      // what the path carries with no other move on it
-	Profile  precopy.Profile // that the move was planned with
-	Share    Share           // until the controller grants another
+	ID     string
+	To     string
+	Permit fleet.Permit  // for this move; the store does not open it otherwise
+	Grant  control.Grant // until the controller gives another
 }
 
 // A Sender is the moves from one host. It is safe for concurrent use.
@@ -65,7 +61,7 @@ func (s *Sender) Send(vm *localvm.Copy, order Order) *Move {
 		m.giveUp(errors.New("the move was asked for twice"))
 		return known
 	}
-	m.expiry.Reset(time.Until(order.Deadline))
+	m.Grant(order.Grant) // which sets the timer for its deadline
 	s.GiveWay(vm, "another move of the VM has been asked for")
 	go func() {
 		err := vm.Do(m.copying, func() error {

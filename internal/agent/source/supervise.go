@@ -6,23 +6,28 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
-func (c *copier) limit(now Progress) {
-	least := now.order.Path * leastShareOfPath
-	if now.early {
+// applyGrant holds the move to the rate that it has now.
+func (c *copier) applyGrant() {
+	c.applying.Lock()
+	defer c.applying.Unlock()
+	now, _ := c.progress.read()
+	least := now.Grant.Path * leastShareOfPath
+	if now.aheadOfItsTurn() {
 		least = leastRateAhead
 	}
-	rate := max(now.Share.Rate, least)
+	rate := max(now.Grant.Rate, least)
 	c.sender.Limit(rate)
 	for _, conn := range c.conns {
 		conn.SetShare(rate / fleet.Rate(len(c.conns)))
 	}
 }
 
-// supervise runs beside the passes. It applies new shares, measures progress, and
+// supervise runs beside the passes. It applies new grants, measures progress, and
 // gives the move up as soon as it cannot meet its deadline, or its VM has died.
 func (c *copier) supervise(vmGone <-chan struct{}) {
 	tick := time.NewTimer(fleet.Forever)
@@ -35,12 +40,12 @@ func (c *copier) supervise(vmGone <-chan struct{}) {
 	)
 	for {
 		now, changed := c.progress.read()
-		if wasAhead && !now.Share.Ahead {
+		if wasAhead && !now.preparing() {
 			c.progress.update(c.noteAhead)
 		}
-		wasAhead = now.Share.Ahead
-		c.limit(now)
-		c.link.SetPatient(now.early && (now.Share.Ahead || now.Share.Rate == 0)) // with its turn, a move is in a hurry again
+		wasAhead = now.preparing()
+		c.applyGrant()
+		c.link.SetPatient(now.preparing() || now.aheadOfItsTurn() && now.Grant.Rate == 0) // with its turn, a move is in a hurry again
 		tick.Reset(time.Until(measuredAt.Add(now.NewsEvery())))
 		select {
 		case <-changed:
@@ -58,13 +63,13 @@ func (c *copier) supervise(vmGone <-chan struct{}) {
 			if p.goal > 0 {
 				p.Left = max(p.goal-sent, 0)
 			}
-			if p.Share.Ahead {
+			if p.preparing() {
 				c.noteAhead(p)
 			}
 			now = *p
 		})
 		measuredAt, measured = time.Now(), sent
-		if err := deadline.check(now, c.spec); err != nil {
+		if err := deadline.check(now, c.policy()); err != nil {
 			c.giveUp(err)
 		}
 	}
@@ -82,21 +87,21 @@ type deadlineWatch struct {
 
 // check takes each new measurement of the progress. A move that copies ahead has no end
 // to meet: its deadline is when it expires.
-func (w *deadlineWatch) check(now Progress, spec fleet.Spec) error {
-	if now.Share.Ahead || now.Phase == trace.Paused {
+func (w *deadlineWatch) check(now Progress, policy fleet.Policy) error {
+	if now.preparing() || now.Stage >= control.Paused {
 		w.outlook = nil
 		return nil
 	}
 	if w.outlook == nil || now.goal > 0 && now.goal != w.goal {
-		toSend := now.order.Profile
+		toSend := now.Grant.Profile
 		toSend.NonZero = now.goal
-		w.outlook, w.goal = precopy.NewOutlook(toSend, spec.Policy, now.order.Path), now.goal
+		w.outlook, w.goal = precopy.NewOutlook(toSend, policy, now.Grant.Path), now.goal
 	}
 	var granted fleet.Rate
-	if sending := now.Phase == trace.Copying || now.Phase == trace.Converging; sending && !now.Waiting {
-		granted = now.Share.Rate
+	if now.Stage.Sending() {
+		granted = now.Grant.Rate
 	}
-	if needs, has := w.outlook.Needs(now.NewsEvery(), now.Sent, granted), time.Until(now.order.Deadline); needs > has {
+	if needs, has := w.outlook.Needs(now.NewsEvery(), now.Sent, granted), time.Until(now.Grant.Deadline); needs > has {
 		return fmt.Errorf("the move needs at least %v more, and %s %v", needs.Round(time.Millisecond), trace.TooLate, has.Round(time.Millisecond))
 	}
 	return nil

@@ -14,15 +14,15 @@ func (c *copier) throttle() {
 	var steering sync.WaitGroup
 	c.stopSteering = func() { stop(); steering.Wait() }
 	steering.Go(func() {
-		governor := precopy.NewGovernor(c.progress.order().Profile, c.spec.Policy, c.forecast.Slowdown)
+		governor := precopy.NewGovernor(c.progress.grant().Profile, c.planned, c.forecast.Slowdown)
 		tick := time.NewTicker(steerEvery)
 		defer tick.Stop()
 		for {
 			now, _ := c.progress.read()
 			dirtied, err := c.tracker.Dirtied()
 			share := governor.Steer(precopy.Sample{At: time.Since(c.stats.Started), Dirtied: dirtied, Sent: c.sender.Sent(), Passes: now.Round})
-			if now.early {
-				share = 0 // the drain has been called off, and the rest of this pass may take hours
+			if !now.Grant.MayFinish() {
+				share = 0 // the move may no longer finish, and the rest of this pass may take hours
 			}
 			if err != nil || c.vm.Throttle(share, throttleLease) != nil {
 				return

@@ -345,14 +345,14 @@ func (a actor) Send(ctx context.Context, req *connect.Request[agentv1.SendReques
 	if move == nil {
 		return connect.NewError(connect.CodeNotFound, fmt.Errorf("no move %s", req.Msg.Move))
 	}
-	if req.Msg.Share.GetFinish() {
+	if req.Msg.Grant.GetMode() == agentv1.Mode_MODE_FINISH {
 		move.grant()
 	}
-	for !a.isDead(a.host) && out.Send(&agentv1.Progress{Phase: string(trace.Copying), Waiting: true}) == nil {
+	for !a.isDead(a.host) && out.Send(&agentv1.Progress{Stage: agentv1.Stage_STAGE_STAGED}) == nil {
 		select {
 		case <-move.ended:
 			report, _ := json.Marshal(move.report)
-			return out.Send(&agentv1.Progress{Phase: string(trace.Ended), Report: report})
+			return out.Send(&agentv1.Progress{Stage: agentv1.Stage_STAGE_ENDED, Report: report})
 		case <-time.After(100 * time.Millisecond):
 		case <-ctx.Done():
 			return ctx.Err()
@@ -368,7 +368,7 @@ func (a actor) Grant(_ context.Context, req *connect.Request[agentv1.GrantReques
 	if move == nil {
 		return nil, errNoMove
 	}
-	if req.Msg.Share.GetFinish() {
+	if req.Msg.Grant.GetMode() == agentv1.Mode_MODE_FINISH {
 		move.grant()
 	}
 	return connect.NewResponse(&agentv1.GrantResponse{}), nil

@@ -16,16 +16,19 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // startRequest is the one request that makes a source begin a move.
 func startRequest(a job.StartMove, permit fleet.Permit) *agentv1.SendRequest {
-	return &agentv1.SendRequest{
-		Vm: a.Task.VM.Name, Move: a.Attempt.ID, To: a.Attempt.To, Permit: agentv1.PermitOf(permit), DeadlineNs: int64(a.TimeLeft),
-		PathRate: float64(a.PathRate), Share: shareMessage(a.Task.Share, a.Task.Parent.Ahead), Profile: agentv1.ProfileOf(a.Task.Profile()),
+	now := time.Now()
+	grant := control.Grant{
+		Mode: modeOf(a.Task.Share, a.Task.Parent.Ahead), Rate: a.Task.Share.Rate, Deadline: now.Add(a.TimeLeft),
+		Path: a.PathRate, Profile: a.Task.Profile(),
 	}
+	return &agentv1.SendRequest{Vm: a.Task.VM.Name, Move: a.Attempt.ID, To: a.Attempt.To, Permit: agentv1.PermitOf(permit), Grant: agentv1.GrantOf(grant, now)}
 }
 
 // attachRequest asks a source to report on a move that it has begun. It can start nothing.
@@ -33,19 +36,22 @@ func attachRequest(vm, move string) *agentv1.SendRequest {
 	return &agentv1.SendRequest{Vm: vm, Move: move}
 }
 
-func shareMessage(s plan.Share, ahead bool) *agentv1.Share {
-	return &agentv1.Share{Rate: float64(s.Rate), Finish: s.Finish, Ahead: ahead}
+func modeOf(s plan.Share, ahead bool) control.Mode {
+	switch {
+	case ahead:
+		return control.Prepare
+	case s.Finish:
+		return control.Finish
+	}
+	return control.Copy
 }
 
 func grantRequest(vm, move string, in job.Instructions) *agentv1.GrantRequest {
-	request := &agentv1.GrantRequest{
-		Vm: vm, Move: move, Share: shareMessage(in.Share, in.Ahead),
-		DeadlineNs: int64(max(time.Until(in.Cutoff), 1)), PathRate: float64(in.PathRate),
+	grant := control.Grant{
+		Mode: modeOf(in.Share, in.Ahead), Rate: in.Share.Rate, Deadline: in.Cutoff,
+		Path: in.PathRate, Profile: in.Profile,
 	}
-	if in.Profile.Memory > 0 {
-		request.Profile = agentv1.ProfileOf(in.Profile)
-	}
-	return request
+	return &agentv1.GrantRequest{Vm: vm, Move: move, Grant: agentv1.GrantOf(grant, time.Now())}
 }
 
 // A follower stays in touch with the source of one attempt. One goroutine receives the
@@ -107,10 +113,11 @@ func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*t
 	attaching := request.To == ""
 	for first := true; stream.Receive(); first = false {
 		message := stream.Msg()
-		if timeout.Reset(sourceTimeout); message.Prepared {
+		timeout.Reset(sourceTimeout)
+		if message.Stage.Control() == control.Prepared {
 			timeout.Reset(preparedSourceTimeout)
 		}
-		if trace.Phase(message.Phase) == trace.Ended {
+		if message.Stage.Control() == control.Ended {
 			report := &trace.Report{}
 			if err := json.Unmarshal(message.Report, report); err != nil {
 				return nil, fmt.Errorf("read the source's report: %w", err)
@@ -134,26 +141,19 @@ func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*t
 	return nil, cmp.Or(err, errors.New("the source closed the connection without a report"))
 }
 
-func stageOf(p *agentv1.Progress) plan.Stage {
-	switch phase := trace.Phase(p.Phase); {
-	case phase == trace.Copying && p.Waiting:
-		return plan.Staged
-	case phase == trace.Copying:
-		return plan.Copying
-	case phase == trace.Converging && p.Waiting:
-		return plan.Copied
-	case phase == trace.Converging:
-		return plan.Converging
-	case phase == trace.Paused:
-		return plan.Paused
-	}
-	return plan.Staging
+// plannedStages is each of a source's stages as the planner sees it.
+var plannedStages = map[control.Stage]plan.Stage{
+	control.Staged: plan.Staged, control.Copying: plan.Copying, control.Prepared: plan.Copying, control.CatchingUp: plan.Copying,
+	control.Copied: plan.Copied, control.Converging: plan.Converging, control.Ready: plan.Converging,
+	control.Paused: plan.Paused, control.Resumed: plan.Paused,
 }
 
 func progressOf(p *agentv1.Progress) attempt.Progress {
+	stage := p.Stage.Control()
 	return attempt.Progress{
-		Stage: stageOf(p), Round: p.Round, Sent: fleet.Bytes(p.Sent), Left: fleet.Bytes(p.Left), Rate: fleet.Rate(p.Rate), Resumed: p.Resumed,
-		Prepared: p.Prepared, SentAhead: fleet.Bytes(p.SentAhead), Bursting: p.Bursting,
+		Stage: cmp.Or(plannedStages[stage], plan.Staging), Round: p.Round, Sent: fleet.Bytes(p.Sent), Left: fleet.Bytes(p.Left), Rate: fleet.Rate(p.Rate),
+		Resumed: stage == control.Resumed, Prepared: stage == control.Prepared || stage == control.CatchingUp,
+		SentAhead: fleet.Bytes(p.SentAhead), Bursting: p.Bursting,
 	}
 }
 

@@ -39,6 +39,8 @@ type StopRule struct {
 	burstWaits int  // how often the move may still wait at the first sign of a burst
 	waited     bool // it has been stuck once, and has waited instead of giving up
 
+	rest time.Duration // between passes, while the move waits for its turn to pause
+
 	best      time.Duration // the shortest pass so far
 	sinceBest time.Duration // spent on passes that came no closer
 	stale     int           // how many of them
@@ -57,6 +59,9 @@ func (r *StopRule) After(took time.Duration) Verdict {
 	} else {
 		r.sinceBest += took
 		r.stale++
+	}
+	if took > max(shortEnough, 2*r.best) {
+		r.rest /= 4
 	}
 
 	// Each pause that was called off has shown the rehearsals to be too hopeful.
@@ -99,12 +104,16 @@ func (r *StopRule) wait() Verdict {
 // best. A slow pass leaves more pages dirty, so it is the worst moment to pause. The
 // longer a good one takes to come, the less choosy the rule is.
 func (r *StopRule) atFloor(took time.Duration) bool {
-	needed := floorPasses
-	if r.best > highFloor {
-		needed = highFloorPasses
-	}
+	needed := r.passesToFloor()
 	tolerance := tolerancePerPass * float64(r.stale-needed+floorPasses)
 	return r.stale >= needed && took <= scale(r.best, 1+tolerance)
+}
+
+func (r *StopRule) passesToFloor() int {
+	if r.best > highFloor {
+		return highFloorPasses
+	}
+	return floorPasses
 }
 
 // Throttled notes that the VM is throttled from now on.
@@ -119,6 +128,16 @@ func (r *StopRule) CalledOff() (rest time.Duration) {
 	r.calledOff++
 	r.best, r.sinceBest, r.stale = fleet.Forever, 0, 0
 	return min(rest, longestRest)
+}
+
+// HeldBack notes that the VM was not paused after all, because it was not the move's turn. It
+// returns how long to rest before the next pass. Each rest is twice the last, until that shows in
+// the passes. Waiting makes the rule neither less choosy nor any closer to giving up.
+func (r *StopRule) HeldBack() time.Duration {
+	r.sinceBest = 0
+	r.stale = min(r.stale, r.passesToFloor())
+	r.rest = min(max(2*r.rest, time.Millisecond), longestRestForTurn)
+	return r.rest
 }
 
 // Reason says why the rule gave up.

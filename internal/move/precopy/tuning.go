@@ -98,6 +98,10 @@ const (
 	marginPerLatePause = 0.5
 	maxLatePauses      = 5
 
+	// longestRestForTurn bounds the wait between the passes of a move that is ready to pause.
+	// It is a guess.
+	longestRestForTurn = 100 * time.Millisecond
+
 	// longestRest bounds the wait after a pause that ran late. It is a guess.
 	longestRest = time.Second
 

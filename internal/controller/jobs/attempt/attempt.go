@@ -77,6 +77,7 @@ func (a *Attempt) RecordProgress(p Progress, now time.Time) (sentPages, instruct
 		// However long the move took to begin, its path is measured only from here on.
 		a.crawlingSince, a.shareRaisedAt = time.Time{}, now
 	}
+	p.Prepared = p.Prepared || a.Progress.Prepared // the later stages do not show it
 	a.Progress, a.heard, a.undelivered, a.lostWith = p, true, false, nil
 	return sentPages, instruct
 }

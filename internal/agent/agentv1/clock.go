@@ -1,0 +1,124 @@
+package agentv1
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+// A grant's times travel as durations, so the two machines' clocks need not agree, and may jump.
+// But a request can be held up for minutes, by a partition or a frozen process, and its deadline
+// must not come that much later. So an agent stamps each answer with its monotonic clock, and
+// the controller stamps each request with the least that this clock can read by then.
+const clockHeader = "Ferry-Clock"
+
+// maxDrift is how much slower one monotonic clock may run than another. NTP slews each by at
+// most half of this.
+const maxDrift = 1.0 / 1000
+
+// A stamp is a reading of one agent's clock. That of another run of the agent means nothing.
+type stamp struct {
+	run    string
+	uptime time.Duration
+}
+
+func (s stamp) writeTo(header http.Header) {
+	header.Set(clockHeader, fmt.Sprintf("%s %d", s.run, s.uptime))
+}
+
+func readStamp(header http.Header) (s stamp, found bool) {
+	_, err := fmt.Sscanf(header.Get(clockHeader), "%64s %d", &s.run, &s.uptime)
+	return s, err == nil
+}
+
+// A Clock is an agent's side of that exchange.
+type Clock struct {
+	run     string
+	started time.Time
+}
+
+// NewClock returns the clock for one run of an agent.
+func NewClock() Clock { return Clock{rand.Text(), time.Now()} }
+
+// StampAnswers is the option with which the agent's handler must be made.
+func (c Clock) StampAnswers() connect.HandlerOption {
+	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			response, err := next(ctx, request)
+			if err == nil {
+				stamp{c.run, time.Since(c.started)}.writeTo(response.Header())
+			}
+			return response, err
+		}
+	}))
+}
+
+// SentAfter returns the earliest instant at which a request can have been sent. A caller that
+// has had no answer from this run of the agent cannot say, but has only just connected.
+func (c Clock) SentAfter(request http.Header, received time.Time) time.Time {
+	sent, found := readStamp(request)
+	if !found || sent.run != c.run || sent.uptime > received.Sub(c.started) {
+		return received
+	}
+	return c.started.Add(sent.uptime)
+}
+
+// A clockReader is the controller's side, for one agent.
+type clockReader struct {
+	mu      sync.Mutex
+	best    stamp // from the answer that came quickest
+	heardAt time.Time
+}
+
+// atLeast needs the lock.
+func (r *clockReader) atLeast(now time.Time) stamp {
+	passed := float64(now.Sub(r.heardAt)) * (1 - maxDrift)
+	return stamp{r.best.run, r.best.uptime + time.Duration(passed)}
+}
+
+func (r *clockReader) hear(answer http.Header) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	heard, found := readStamp(answer)
+	if found && (heard.run != r.best.run || heard.uptime > r.atLeast(now).uptime) {
+		r.best = heard
+		r.heardAt = now
+	}
+}
+
+func (r *clockReader) stamp(request http.Header) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.best.run != "" {
+		r.atLeast(time.Now()).writeTo(request)
+	}
+}
+
+func (r *clockReader) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		r.stamp(request.Header())
+		response, err := next(ctx, request)
+		if err == nil {
+			r.hear(response.Header())
+		}
+		return response, err
+	}
+}
+
+func (r *clockReader) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return func(ctx context.Context, spec connect.Spec) connect.StreamingClientConn {
+		conn := next(ctx, spec)
+		r.stamp(conn.RequestHeader())
+		return conn
+	}
+}
+
+func (r *clockReader) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return next
+}
