@@ -16,6 +16,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [The gate](gate.md) | A separate process for each copy of a VM decides whether that copy may run. |
 | [How VMs outlive their agent](outliving-the-agent.md) | Each keeper has a systemd scope, and one that is stuck holds up only its own VM. |
 | [Dirty page tracking](dirty-tracking.md) | Asynchronous userfaultfd write-protection finds the written pages, under any hypervisor. |
+| [Huge pages](huge-pages.md) | Memory is registered for tracking only where it is being watched, and guests get huge pages if a self-test passes. |
 | [The destination's digest](destination-digest.md) | The destination hashes each page where it has stored it, and aborts the move at the first difference. |
 | [Keyed hashes](keyed-hashes.md) | Memory is hashed as in UMAC, with secret keys for each move, so that no tenant can make hashes collide. |
 | [The stop rule](stop-rule.md) | The duration of the latest passes decides when to pause, and when to throttle. |

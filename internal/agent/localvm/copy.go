@@ -178,9 +178,13 @@ func (c *Copy) Reached(move fleet.Move, e trace.Event) {
 // take turns at those, by way of routineTurn.
 func (c *Copy) serve(ctx context.Context, afterMove bool, routineTurn chan struct{}) {
 	var retry, sampleDue <-chan time.Time
+	var restorer *restorer
 	if kept := c.Keeper(); kept != nil && c.State().Gate == fleet.Running {
 		sampleDue = c.historian.start(kept.Memory())
 		defer c.historian.stop()
+		if c.historian.tracker != nil {
+			restorer = newRestorer(kept.Memory())
+		}
 	}
 	backoff := wait.Backoff{First: StoreRetryInterval, Last: lastClaimRetry}
 	claim := func(ctx context.Context) {
@@ -211,9 +215,14 @@ func (c *Copy) serve(ctx context.Context, afterMove bool, routineTurn chan struc
 			claimed := c.State().Claimed
 			task()
 			c.historian.interrupt()
+			restorer.startOver()
 			afterMove = afterMove || claimed && !c.State().Claimed
 		case <-sampleDue:
 			c.sample()
+		case <-restorer.due():
+			if err := restorer.step(c.historian.tracker); err != nil {
+				c.log.Warn("the VM's memory stays registered for tracking", "error", err)
+			}
 		case <-c.recheck:
 			c.update(func(s *State) { s.Claimed = false })
 			retry = nil

@@ -3,6 +3,7 @@ package localvm
 import (
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
@@ -57,4 +58,20 @@ const (
 	// A rhythm that was found before this agent held the VM is dropped, if inheritedCycles
 	// pass without a sign of it. It is a guess.
 	inheritedCycles = 3
+)
+
+// Restoring a VM's memory after tracking. See journal/huge-pages.md.
+const (
+	// restoreAfter lets a VM that has arrived catch up first, and spares one that has been
+	// profiled the work if its move follows at once. It is a guess.
+	restoreAfter = 3 * time.Second
+
+	// A piece takes up to 8 ms to copy to huge pages, so a sweep takes under a third of a
+	// core, and about 2 s for each GiB.
+	restorePiecePages = int(16 * fleet.MiB / fleet.PageSize)
+	restorePieceEvery = 20 * time.Millisecond
+
+	// collapseAgainAfter is the time between sweeps that only look for blocks which the
+	// guest has filled since. It is a guess.
+	collapseAgainAfter = 5 * time.Minute
 )

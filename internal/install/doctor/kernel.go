@@ -18,9 +18,18 @@ func Kernel() []Finding {
 	}
 	return []Finding{
 		finding("write tracking", "the kernel finds a VM's dirty pages", memory.Supported()),
+		hugePages(),
 		finding("TAP devices", "/dev/net/tun opens", openTun()),
 		finding("forwarding", "VXLAN works, and the eBPF programs load", tryForwarder()),
 	}
+}
+
+// hugePages never fails: without them, guests are only slower.
+func hugePages() Finding {
+	if err := memory.TestHugePages(); err != nil {
+		return finding("huge pages", "guests get none, because "+err.Error(), nil)
+	}
+	return finding("huge pages", "guests get them, because the kernel tracks writes to them exactly", nil)
 }
 
 // Fit is Kernel as one error, or nil.

@@ -96,7 +96,7 @@ type Lifetime interface {
 // memory from outside, and the hypervisor saves and loads the rest. It is the only
 // part of a Driver that depends on who copies the memory.
 type Transfer interface {
-	// Memory returns the guest's memory, registered for tracking.
+	// Memory returns the guest's memory, which can be tracked.
 	Memory() memory.Region
 
 	// SaveDevices returns all that a paused guest has besides its memory, in a

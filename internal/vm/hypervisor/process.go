@@ -57,15 +57,19 @@ func NewMemory(size fleet.Bytes) (memory.Region, error) {
 	return memory.Region{File: os.NewFile(uintptr(fd), MemoryName), Size: size}, nil
 }
 
-// RegisterMemory makes the guest's writes trackable. The driver has filled in where
-// the process maps the region, and the userfaultfd that the process opened.
-func (p *Process) RegisterMemory(region memory.Region) error {
+// AttachMemory makes the guest's writes trackable, and a staged copy's memory ready to be
+// filled. The driver has filled in where the process maps the region, and the userfaultfd
+// that the process opened.
+func (p *Process) AttachMemory(region memory.Region, staged bool) error {
 	region.Pid = p.Pid
 	p.memory = region
-	return memory.Register(region)
+	if err := memory.EnableTracking(region.Faults); err != nil || !staged {
+		return err
+	}
+	return region.PrepareToFill()
 }
 
-// Memory returns the region that was registered.
+// Memory returns the region that was attached.
 func (p *Process) Memory() memory.Region { return p.memory }
 
 // Stall stops the whole process. Anybody's SIGCONT undoes that, so it is no pause.

@@ -62,7 +62,7 @@ type Copy struct {
 // Spec is what the copy was launched with.
 func (c *Copy) Spec() fleet.Spec { return c.spec }
 
-// Memory is the VM's memory, registered for tracking. It is valid until Close or
+// Memory is the VM's memory, which can be tracked. It is valid until Close or
 // UnloadDevices.
 func (c *Copy) Memory() memory.Region { return *c.memory.Load() }
 

@@ -89,7 +89,7 @@ func (k *keeper) acceptAgent() {
 	k.dropAgent()
 	k.agent = agent
 	memory := k.driver.Memory()
-	hello := greeting{Spec: k.machine.Spec, Pid: memory.Pid, Base: memory.Base}
+	hello := greeting{Spec: k.machine.Spec, Pid: memory.Pid, Base: memory.Base, HugePages: memory.HugePages}
 	if agent.Send(hello, memory.File, memory.Faults, k.machine.TAP, k.self) != nil {
 		k.dropAgent()
 	}

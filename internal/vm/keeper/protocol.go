@@ -27,10 +27,11 @@ type order struct {
 }
 
 type greeting struct {
-	Spec  fleet.Spec
-	Pid   int
-	Base  uintptr
-	Error string // why the launch failed; no files come with it
+	Spec      fleet.Spec
+	Pid       int
+	Base      uintptr
+	HugePages bool
+	Error     string // why the launch failed; no files come with it
 }
 
 type op string

@@ -24,6 +24,10 @@ type Region struct {
 	Pid    int
 	Base   uintptr
 	Size   fleet.Bytes
+
+	// HugePages means that the hypervisor may map the memory by huge pages, because
+	// [TestHugePages] has passed.
+	HugePages bool
 }
 
 // Pages is the size of the region in pages.
@@ -34,17 +38,28 @@ func (r Region) Whole() Span { return Span{End: r.Pages()} }
 
 func (r Region) address(page int) uint64 { return uint64(r.Base) + uint64(page)*fleet.PageSize }
 
+// addresses is the kernel's struct uffdio_range.
+type addresses struct{ start, length uint64 }
+
+func (r Region) addresses(s Span) addresses {
+	return addresses{r.address(s.First), uint64(s.Len()) * fleet.PageSize}
+}
+
 // From linux/userfaultfd.h.
 const (
-	uffdAPI            = 0xAA
-	uffdUserModeOnly   = 1
-	uffdFeatureWPShmem = 1 << 12
-	uffdFeatureWPAsync = 1 << 15
-	uffdRegisterModeWP = 1 << 1
-	ioctlUffdAPI       = 0xc018aa3f
-	ioctlUffdRegister  = 0xc020aa00
-	ioctlUffdCopy      = 0xc028aa03
-	ioctlUffdContinue  = 0xc020aa07
+	uffdAPI               = 0xAA
+	uffdUserModeOnly      = 1
+	uffdFeatureWPShmem    = 1 << 12
+	uffdFeatureWPAsync    = 1 << 15
+	uffdRegisterModeWP    = 1 << 1
+	uffdProtect           = 1
+	uffdUnprotect         = 0
+	ioctlUffdUnregister   = 0x8010aa01
+	ioctlUffdWriteProtect = 0xc018aa06
+	ioctlUffdAPI          = 0xc018aa3f
+	ioctlUffdRegister     = 0xc020aa00
+	ioctlUffdCopy         = 0xc028aa03
+	ioctlUffdContinue     = 0xc020aa07
 )
 
 // FaultsFlags are the flags to open Region.Faults with. They need no privilege,
@@ -60,16 +75,17 @@ func OpenFaults() (*os.File, error) {
 	return os.NewFile(fd, "userfaultfd"), nil
 }
 
-// Register prepares the region for tracking, once. It lasts for as long as
-// some process keeps Faults open, and costs the VM nothing until pages are
-// protected.
-func Register(r Region) error {
-	if err := negotiate(r.Faults); err != nil {
-		return err
-	}
-	register := struct{ start, length, mode, ioctls uint64 }{uint64(r.Base), uint64(r.Size), uffdRegisterModeWP, 0}
-	if _, err := ioctl(r.Faults, ioctlUffdRegister, unsafe.Pointer(&register)); err != nil {
-		return fmt.Errorf("register %v at %#x of process %d for tracking: %w (the range must be one shared mapping of the memfd)", r.Size, r.Base, r.Pid, err)
+// PrepareToFill must be called for a region before Fill or MapAllocated. It registers the
+// whole region, until [Tracker.Restore].
+func (r Region) PrepareToFill() error { return r.register(r.Whole()) }
+
+func (r Region) register(s Span) error {
+	arg := struct {
+		addresses
+		mode, ioctls uint64
+	}{addresses: r.addresses(s), mode: uffdRegisterModeWP}
+	if _, err := ioctl(r.Faults, ioctlUffdRegister, unsafe.Pointer(&arg)); err != nil {
+		return fmt.Errorf("register pages %d to %d of process %d for tracking: %w (the process must be running, and map its memory shared)", s.First, s.End, r.Pid, err)
 	}
 	return nil
 }
@@ -85,10 +101,12 @@ func Supported() error {
 		return err
 	}
 	defer faults.Close()
-	return negotiate(faults)
+	return EnableTracking(faults)
 }
 
-func negotiate(faults *os.File) error {
+// EnableTracking readies a hypervisor's userfaultfd, once. That costs the VM nothing: no
+// memory is registered until a Tracker watches it.
+func EnableTracking(faults *os.File) error {
 	api := struct{ api, features, ioctls uint64 }{uffdAPI, uffdFeatureWPShmem | uffdFeatureWPAsync, 0}
 	if _, err := ioctl(faults, ioctlUffdAPI, unsafe.Pointer(&api)); err != nil {
 		return fmt.Errorf("enable asynchronous write tracking: %w (Ferry needs Linux 6.7 or later)", err)

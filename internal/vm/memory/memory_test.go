@@ -37,7 +37,8 @@ func newUnregisteredGuest(t *testing.T, pages int) guest {
 
 func newGuest(t *testing.T, pages int) guest {
 	g := newUnregisteredGuest(t, pages)
-	must.Do(t, Register(g.Region))
+	must.Do(t, EnableTracking(g.Faults))
+	must.Do(t, g.PrepareToFill())
 	return g
 }
 

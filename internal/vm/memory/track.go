@@ -6,6 +6,8 @@ import (
 	"iter"
 	"os"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -38,19 +40,24 @@ func PagesOf(spans []Span) iter.Seq[int] {
 	}
 }
 
-// A Tracker finds the pages of a region that were written since they were last
-// protected. A page that never was counts as written.
+// A Tracker finds the pages of a region that were written since it last protected
+// them. A page that it never has counts as written.
 //
 // Protection belongs to the VM's page tables and not to the Tracker, so a VM
 // must have only one user of it at a time: protecting a page erases the news
 // that it was written. Its methods may be called concurrently.
+//
+// A Tracker registers only the blocks that it is asked about (blocks.go).
 type Tracker struct {
 	region  Region
 	pagemap *os.File
 	stat    *os.File
+
+	watched  []atomic.Bool // for each block, whether this tracker has begun tracking in it
+	changing sync.Mutex    // held while tracking is begun or ended
 }
 
-// Track returns a tracker for a registered region.
+// Track returns a tracker, which costs the VM nothing until it is used.
 func Track(r Region) (*Tracker, error) {
 	pagemap, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", r.Pid))
 	if err != nil {
@@ -61,10 +68,10 @@ func Track(r Region) (*Tracker, error) {
 		pagemap.Close()
 		return nil, fmt.Errorf("track the VM's writes: %w", err)
 	}
-	return &Tracker{r, pagemap, stat}, nil
+	return &Tracker{region: r, pagemap: pagemap, stat: stat, watched: make([]atomic.Bool, blocksFor(r.Pages()))}, nil
 }
 
-// Close leaves pages protected: each costs the VM one more fault at most.
+// Close leaves pages protected, until another tracker's Restore.
 func (t *Tracker) Close() {
 	t.pagemap.Close()
 	t.stat.Close()
@@ -89,6 +96,9 @@ type scanned struct{ start, end, _ uint64 } // the last is its categories
 
 // Protect marks the span clean.
 func (t *Tracker) Protect(s Span) error {
+	if err := t.watch(s, true); err != nil {
+		return err
+	}
 	_, err := t.scan(s, scanProtect, nil)
 	return err
 }
@@ -102,6 +112,9 @@ func (t *Tracker) Written(s Span, runs []Span) ([]Span, error) { return t.scan(s
 func (t *Tracker) Harvest(s Span, runs []Span) ([]Span, error) { return t.scan(s, scanProtect, runs) }
 
 func (t *Tracker) scan(s Span, flags uint64, runs []Span) ([]Span, error) {
+	if err := t.watch(s, false); err != nil {
+		return runs, err
+	}
 	var found [runsPerScan]scanned
 	page := func(address uint64) int { return int((address - uint64(t.region.Base)) / fleet.PageSize) }
 	for start, end := t.region.address(s.First), t.region.address(s.End); start < end; {

@@ -64,7 +64,8 @@ func TestOnlyHarvestMakesPagesCleanAndOnlyInItsSpan(t *testing.T) {
 	must.Do(t, g.Fill(0, pagesOf(1, 2, 3, 4, 5, 6, 7, 8)))
 	want("never protected", must.Get(tracker.Written(g.all(), nil)), g.all())
 	want("harvested", must.Get(tracker.Harvest(Span{2, 5}, nil)), Span{2, 5})
-	want("afterwards", must.Get(track(t, g.Region).Written(g.all(), nil)), Span{0, 2}, Span{5, 8})
+	want("afterwards", must.Get(tracker.Written(g.all(), nil)), Span{0, 2}, Span{5, 8})
+	want("to another tracker", must.Get(track(t, g.Region).Written(g.all(), nil)), g.all())
 }
 
 func TestMoreRunsThanOneScanReturnsAreAllFound(t *testing.T) {

@@ -2,10 +2,16 @@ package memory
 
 import "github.com/tallowmere/ferry/internal/fleet"
 
-// Only speed depends on these numbers. Both are guesses.
+// Only speed depends on these numbers. All are guesses.
 const (
 	// runsPerScan is how many runs of written pages one system call can return.
 	runsPerScan = 256
+
+	// A block becomes a huge page once fewestPagesToCollapse of its pages are in use.
+	fewestPagesToCollapse = blockPages / 2
+
+	// collapseTries is how often the self-test asks for a huge page, while the kernel says to try again.
+	collapseTries = 10
 
 	// unmapPiece is how much of a View is unmapped at a time.
 	unmapPiece = 8 * fleet.MiB

@@ -47,11 +47,26 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if err != nil {
 		return nil, err
 	}
+	if ram.HugePages, err = allowHugePagesIfProved(); err != nil {
+		return nil, err
+	}
 	if err := d.start(ram); err != nil {
 		return nil, fmt.Errorf("start QEMU: %w: %s", err, tail(d.stderr))
 	}
 	go d.relay.run()
 	return d, nil
+}
+
+// allowHugePagesIfProved tests whether the kernel tracks writes to huge pages. If it does not, no
+// child of this process gets any, although QEMU asks for them.
+func allowHugePagesIfProved() (allowed bool, err error) {
+	if memory.TestHugePages() == nil {
+		return true, nil
+	}
+	if err := unix.Prctl(unix.PR_SET_THP_DISABLE, 1, 0, 0, 0); err != nil {
+		return false, fmt.Errorf("keep QEMU off huge pages, in which this kernel may miss writes: %w", err)
+	}
+	return false, nil
 }
 
 // UnloadDevices starts another QEMU on the same memory, because one process takes an
@@ -111,7 +126,7 @@ func (d *driver) start(ram memory.Region) error {
 	if ram.Base, err = findMemory(string(maps)); err != nil {
 		return err
 	}
-	return d.RegisterMemory(ram)
+	return d.AttachMemory(ram, m.Staged)
 }
 
 // spawn leaves QEMU traced and stopped at its first instruction.
@@ -122,7 +137,7 @@ func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, er
 		duplicate, _ := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0) // QEMU will complain
 		return c.Pass(os.NewFile(uintptr(duplicate), "lent"))
 	}
-	c.Add("-object", fmt.Sprintf("memory-backend-file,id=ram,share=on,size=%d,mem-path=/proc/self/fd/%d", m.Spec.Memory, lend(int(ram.Fd()))))
+	c.Add("-object", fmt.Sprintf("memory-backend-file,id=ram,share=on,size=%d,align=%d,mem-path=/proc/self/fd/%d", m.Spec.Memory, memory.HugePageSize, lend(int(ram.Fd()))))
 	c.Add("-netdev", fmt.Sprintf("socket,id=net,fd=%d", lend(d.relay.theirs)))
 	if m.Staged {
 		c.Add("-incoming", "defer")

@@ -97,7 +97,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 		return nil, fmt.Errorf("boot the stand-in: %s", answer.Error)
 	}
 	ram.Faults, ram.Base = files[0], answer.Base
-	if err := process.RegisterMemory(ram); err != nil {
+	if err := process.AttachMemory(ram, m.Staged); err != nil {
 		return nil, err
 	}
 	d := &driver{Process: process, conn: conn, stolen: stolen}

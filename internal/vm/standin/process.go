@@ -53,7 +53,7 @@ func powerOn(keeper *ipc.Conn) (*machine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %v of memory: %w", spec.Memory, err)
 	}
-	unix.Madvise(ram, unix.MADV_NOHUGEPAGE) // or dirt would be reported 2 MiB at a time
+	unix.Madvise(ram, unix.MADV_NOHUGEPAGE) // its zero pages are to stay holes
 	m := &machine{guest: guest.New(ram, spec.Name, spec.Workload), nic: spec.NIC}
 	own, err := unix.Dup(ipc.Descriptor(tap))
 	if err != nil {

@@ -1,0 +1,140 @@
+package memory
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// TestHugePages returns nil only if this kernel has just been seen to track writes to huge
+// pages exactly. Kernels differ in that, and a version number does not tell: fixes are
+// backported. It takes a few milliseconds.
+func TestHugePages() error {
+	for _, story := range hugePageStories {
+		if err := story.try(); err != nil {
+			return fmt.Errorf("tracking on huge pages is not proved: when %s, %w", story.what, err)
+		}
+	}
+	return nil
+}
+
+// A story is something that happens to a block which begins as one huge page, and
+// the pages that must count as written afterwards.
+type story struct {
+	what    string
+	happen  func(ram View, tracker *Tracker) error
+	written []Span
+}
+
+var wholeBlock = Span{End: blockPages}
+
+var hugePageStories = []story{
+	{"part of a written huge page is harvested", func(ram View, tracker *Tracker) error {
+		ram.Page(400)[0]++
+		_, err := tracker.Harvest(Span{End: 100}, nil)
+		return err
+	}, []Span{{100, blockPages}}},
+
+	{"a protected huge page is read, written in two places, and harvested in one", func(ram View, tracker *Tracker) error {
+		if err := tracker.Protect(wholeBlock); err != nil {
+			return err
+		}
+		ram.Page(7)[0] += ram.Page(8)[0] + 1
+		ram.Page(400)[0]++
+		_, err := tracker.Harvest(Span{End: 100}, nil)
+		return err
+	}, []Span{{400, 401}}},
+
+	{"a huge page is written, and the kernel then unmaps it and tries to collapse it", func(ram View, tracker *Tracker) error {
+		if err := tracker.Protect(wholeBlock); err != nil {
+			return err
+		}
+		ram.Page(400)[0]++
+		err := unix.Madvise(ram, unix.MADV_DONTNEED)
+		_ = unix.Madvise(ram, unix.MADV_COLLAPSE) // the kernel should decline
+		return err
+	}, []Span{{400, 401}}},
+}
+
+func (s story) try() error {
+	region, ram, free, err := newHugePages(1)
+	if err != nil {
+		return err
+	}
+	defer free()
+	tracker, err := Track(region)
+	if err != nil {
+		return err
+	}
+	defer tracker.Close()
+	if err := s.happen(ram, tracker); err != nil {
+		return err
+	}
+	written, err := tracker.Written(wholeBlock, nil)
+	if err == nil && !slices.Equal(written, s.written) {
+		err = fmt.Errorf("the kernel reports the pages %v as written, and not %v", written, s.written)
+	}
+	return err
+}
+
+// newHugePages returns a region of this process that is mapped by huge pages, and a
+// function that frees it.
+func newHugePages(count int) (r Region, ram View, free func(), err error) {
+	r = Region{Pid: os.Getpid(), Size: fleet.Bytes(count) * HugePageSize, HugePages: true}
+	room, err := unix.Mmap(-1, 0, int(r.Size+HugePageSize), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return r, nil, nil, os.NewSyscallError("mmap", err)
+	}
+	toAlignment := -uintptr(unsafe.Pointer(&room[0])) % uintptr(HugePageSize)
+	ram = room[toAlignment:][:r.Size]
+	r.Base = uintptr(unsafe.Pointer(&ram[0]))
+	free = func() {
+		unix.Munmap(room)
+		r.File.Close()
+		r.Faults.Close()
+	}
+	if r.File, err = mapNewHugePages(ram); err == nil {
+		r.Faults, err = OpenFaults()
+	}
+	if err == nil {
+		err = EnableTracking(r.Faults)
+	}
+	if err != nil {
+		free()
+	}
+	return r, ram, free, err
+}
+
+// mapNewHugePages replaces an aligned mapping by that of a new memfd. MADV_COLLAPSE gives that huge
+// pages whatever the kernel's setting for shared memory is, except "deny", and fails unless it has mapped them.
+func mapNewHugePages(ram View) (*os.File, error) {
+	fd, err := unix.MemfdCreate("self-test", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	file := os.NewFile(uintptr(fd), "self-test")
+	if err := file.Truncate(int64(len(ram))); err != nil {
+		return file, err
+	}
+	if _, err := unix.MmapPtr(fd, 0, unsafe.Pointer(&ram[0]), uintptr(len(ram)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
+		return file, os.NewSyscallError("mmap", err)
+	}
+	for block := range slices.Chunk(ram, int(HugePageSize)) {
+		block[0] = 1 // a block of nothing but holes is not collapsed
+	}
+	for range collapseTries {
+		if err = unix.Madvise(ram, unix.MADV_COLLAPSE); !errors.Is(err, unix.EAGAIN) {
+			break
+		}
+	}
+	if err != nil {
+		return file, fmt.Errorf("the kernel gives shared memory no huge page: %w", err)
+	}
+	return file, nil
+}
