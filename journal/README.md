@@ -37,7 +37,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | Entry | Decision |
 | --- | --- |
 | [The schedule](schedule.md) | Moves share links according to the bandwidth that each needs to converge. |
-| [Hundreds of small VMs](small-vms.md) | Short moves are granted ahead, so that no link waits for the controller. |
+| [Hundreds of small VMs](small-vms.md) | Rules that helped only VMs smaller than any real one were deleted. |
 | [Plain switches](plain-switches.md) | A channel's window closes as the queue on its path grows, so switches need no priorities. |
 | [Preparing a drain](preparation.md) | A preparation is a job whose moves may not finish, and its drain takes the heaviest writers last. |
 | [Jobs are goals](controller.md) | The controller stores what was asked for, and works out the next step afresh each time. |

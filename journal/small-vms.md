@@ -1,7 +1,7 @@
 # Hundreds of small VMs
 
-**Decision.** A move with under 150 ms to send is granted its whole path until 150 ms of work is in flight on each link, and such moves are staged
-by what their links can use. That keeps the links full while the hosts have CPU time to spare, but one machine still makes only 40 to 60 moves a second.
+**Decision.** The schedule has no rule for small VMs. It had one for a while, which granted a move with under 150 ms to send its whole path
+ahead of time. That rule [was deleted](#deleted-at-real-sizes), because no real VM is so small.
 
 **The problem.** [many-small](../scenarios/many-small.yaml) took 1.29 times its wire bound, and 240 VMs of 64 MiB out of forty hosts took over twice theirs.
 
@@ -18,9 +18,9 @@ decides much. The EPYC ran nothing else, and the runs alternated. One round in w
 | --- | --- | --- |
 | many-small, Xeon | 1.29, 1.26 | 1.13 (-7%), 1.11 (-6%), 1.29 (-19%), and 1.51 at a load of 130 |
 | many-small, EPYC | not run | 1.45, 1.43 (-27%) |
-| [small-out-of-forty](../scenarios/small-out-of-forty.yaml), Xeon | 2.10 | 1.14 (-7%), 1.35, 1.39 (-22%) |
+| small-out-of-forty (240 VMs of 64 MiB on forty hosts), Xeon | 2.10 | 1.14 (-7%), 1.35, 1.39 (-22%) |
 | small-out-of-forty, EPYC | 2.25, and 3.78 on a somewhat overloaded host | 1.48, 1.45 (-26%) |
-| [small-into-one](../scenarios/small-into-one.yaml), Xeon | 1.31 | 1.09 (-1%) |
+| small-into-one (the same, into one host), Xeon | 1.31 | 1.09 (-1%) |
 | 300 VMs of 16 MiB, EPYC | not run | 3.9, 4.1 (-70%) |
 
 The aims of 1.15, and of an estimate within 15%, are thus met in the Xeon's calmer moments and missed on the EPYC. More moves in flight cost some silence: many-small's median
@@ -38,6 +38,21 @@ does not allow for it. It has not been measured on separate machines.
 | The store and the controller are the only daemons at ordinary priority | Giving them the agents' priority | 2.6, and settling fell to 80 ms. Dropped: alternating runs of many-small gave 1.13 and 1.39 with it, and 1.13 and 1.11 without. |
 
 Reusing TAPs would take both their creation and their deletion out of a drain. It has only been considered.
+
+## Deleted at real sizes
+
+Three rules were switched off in the planner's simulator, on racks of 1,200 VMs of 4 to 64 GiB. The table gives the drain's time in seconds, for two draws of each rack.
+The rules were the short moves above, the *drawbacks* by which a source chose the next move to stage, and a preference for the neediest move that had begun.
+
+| Uplink, and open racks | All three rules | No short moves | No drawbacks | No preference | None of them |
+| --- | --- | --- | --- | --- | --- |
+| 100 Gb/s, 3 | 1745.5, 1682.0 | 1745.5, 1682.0 | 1745.8, 1683.0 | 1746.9, 1684.0 | 1746.5, 1684.6 |
+| 200 Gb/s, 3 | 872.9, 841.5 | 872.9, 841.5 | 872.8, 841.8 | 874.1, 842.6 | 874.2, 843.1 |
+| 400 Gb/s, 1 | 586.6, 593.9 | 586.6, 593.9 | 586.6, 593.9 | 588.6, 594.3 | 588.6, 594.3 |
+| 100 Gb/s, 3, prepared 30 s earlier | 67.0, 64.6 | 68.0, 65.5 | 67.0, 64.6 | 67.2, 64.8 | 68.2, 65.9 |
+
+Together they gained at most 0.5% in an ordinary drain, and 1.3 s in a prepared one. All three were deleted, with the two scenarios that measured only them.
+many-small no longer has a limit on its time. Its cores were the limit: one move of 16 MiB costs a lab 328 ms of CPU, a third of it in the probes and stand-ins.
 
 ## Wrong guesses
 

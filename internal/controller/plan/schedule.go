@@ -127,10 +127,9 @@ func queuesOf(flows []*flow) (queues []*sourceQueue) {
 func (s *schedule) decide() {
 	for _, l := range s.links {
 		l.backlog, l.given, l.limit, l.copies = 0, 0, l.rate*overbooking, 0
-		l.promised, l.exact = 0, false
 	}
 	for _, l := range s.limits { // any order
-		l.stopOverbooking() // unlike a real link, a cap does not itself hold back the excess
+		l.limit = l.rate // unlike a real link, a cap does not itself hold back the excess
 	}
 	for _, f := range s.flows {
 		f.starts, f.next, f.taken = false, Share{}, 0

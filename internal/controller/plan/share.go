@@ -95,7 +95,6 @@ func (s *schedule) shareAmong(flows []*flow) {
 	for _, f := range flows {
 		f.topUp(f.path.spare())
 	}
-	grantShortFlows(flows)
 
 	// A later job gets what these leave, and may not overbook their links.
 	for _, f := range flows {
@@ -136,18 +135,8 @@ func byUrgency(a, b *flow) int {
 		trueFirst(a.critical, b.critical),
 		trueFirst(a.begun(), b.begun()),
 		trueFirst(a.Stage == Staged, b.Stage == Staged),
-		cmp.Compare(b.needOnceBegun(), a.needOnceBegun()),
 		cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)),
 	)
-}
-
-// needOnceBegun is zero until the flow has begun. The more it needs, the more it gains from a
-// higher rate.
-func (f *flow) needOnceBegun() fleet.Rate {
-	if !f.begun() {
-		return 0
-	}
-	return f.need()
 }
 
 // reserve makes the flow sure of what it needs.
@@ -241,8 +230,6 @@ func (p *path) spare() fleet.Rate {
 // stopOverbooking gives out no more of the path's links than they really carry.
 func (p *path) stopOverbooking() {
 	for _, l := range p {
-		l.stopOverbooking()
+		l.limit = l.rate
 	}
 }
-
-func (l *link) stopOverbooking() { l.limit, l.exact = l.rate, true }

@@ -9,18 +9,6 @@ import (
 
 // pickStarts picks the queued flows to start.
 func (s *schedule) pickStarts() {
-	for _, n := range s.nodes { // any order
-		n.sender = nil
-	}
-	staged := shortStaged{}
-	for _, f := range s.flows {
-		if f.Stage != Queued && f.Stage != Paused && !f.idle() {
-			f.to.addSender(f.from)
-		}
-		if f.Stage != Queued && !f.begun() && !f.prepared && !f.Bursting {
-			staged.add(f)
-		}
-	}
 	// The sources take turns, and those with the most left to send go first.
 	queues := filter(s.queues, func(q *sourceQueue) bool { return !q.job.Paused && !q.from.Silent })
 	slices.SortStableFunc(queues, func(a, b *sourceQueue) int {
@@ -28,61 +16,48 @@ func (s *schedule) pickStarts() {
 	})
 	for len(queues) > 0 {
 		queues = slices.DeleteFunc(queues, func(q *sourceQueue) bool {
-			f := s.nextOf(q, staged)
+			f := s.nextOf(q)
 			if f != nil {
 				f.starts = true
 				f.to.book(&f.VM, 1)
-				f.to.addSender(f.from)
-				staged.add(f)
 			}
 			return f == nil
 		})
 	}
 }
 
-// nextOf is the flow that the queue should stage now, or nil. That is the first in line,
-// unless a later one has fewer drawbacks.
-func (s *schedule) nextOf(q *sourceQueue, waiting shortStaged) (next *flow) {
+// nextOf is the flow that the queue should stage now, or nil.
+func (s *schedule) nextOf(q *sourceQueue) *flow {
+	if q.hasEnoughStaged() {
+		return nil
+	}
+	for _, f := range q.flows {
+		if f.Stage == Queued && !f.starts && s.mayStart(f) {
+			return f
+		}
+	}
+	return nil
+}
+
+// hasEnoughStaged reports whether the source has enough moves set up and waiting.
+func (q *sourceQueue) hasEnoughStaged() bool {
 	var (
-		count     int
-		bursting  int // moves that are staged, but of no use for now
-		bytes     fleet.Bytes
-		demanding bool
+		usable   int
+		bursting int // staged, but of no use for now
+		bytes    fleet.Bytes
 	)
 	for _, f := range q.flows {
-		switch staged := f.starts || f.Stage != Queued && !f.begun() && !f.prepared; {
+		staged := f.starts || f.Stage != Queued && !f.begun() && !f.prepared
+		switch {
 		case staged && f.Bursting:
 			bursting++
 		case staged:
-			count, bytes, demanding = count+1, bytes+f.cost.Bytes(), demanding || f.demanding()
+			usable++
+			bytes += f.cost.Bytes()
 		}
 	}
-	// A line of short moves alone may be longer, and is bounded by the links that it waits for.
-	onlyShort := count+bursting >= maxStaged || count >= minStaged && q.from.out.rate.Time(bytes) >= stagedWork
-	if onlyShort && (count+bursting >= maxShortStaged || q.from.out.rate.Time(bytes) >= maxShortStagedWork) {
-		return nil
-	}
-
-	least := 0
-	for _, f := range q.flows {
-		if f.Stage != Queued || f.starts || onlyShort && !f.short() {
-			continue
-		}
-		drawbacks := 0 // each outweighs all the later ones together
-		if f.WholePath {
-			drawbacks += 4 // it may well fail again, and must not keep the others waiting
-		}
-		if demanding && f.demanding() {
-			drawbacks += 2 // two demanding flows cannot run side by side
-		}
-		if f.to.hasOtherSender(f.from) {
-			drawbacks++ // it may have to wait for another source
-		}
-		if (next == nil || drawbacks < least) && s.mayStart(f) && !waiting.enoughFor(f) {
-			next, least = f, drawbacks
-		}
-	}
-	return next
+	fillsLink := usable >= minStaged && q.from.out.rate.Time(bytes) >= stagedWork
+	return fillsLink || usable+bursting >= maxStaged
 }
 
 // mayStart reports whether a queued move's destination is ready for it. It may
