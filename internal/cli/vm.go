@@ -199,6 +199,11 @@ func policyFlags(flags *pflag.FlagSet) *ferryv1.Policy {
 		p.Spread = &spread
 		return err
 	})
+	flags.BoolFunc("spread-racks", "never move the VM to a rack that has another VM of its group; --spread-racks=false turns this off", func(text string) error {
+		spread, err := strconv.ParseBool(text)
+		p.SpreadRacks = &spread
+		return err
+	})
 	return p
 }
 

@@ -32,6 +32,7 @@ func (s *site) place(vm fleet.Spec, at string) (string, error) {
 		}
 		return free(a) > free(b)
 	}
+	avoided := s.placesToAvoid(vm)
 	var best *plan.Host
 	there, open := 0, 0
 	for i := range s.hosts {
@@ -44,7 +45,7 @@ func (s *site) place(vm fleet.Spec, at string) (string, error) {
 			continue
 		}
 		open++
-		if vm.Policy.Spread && h.Groups[vm.Group] > 0 && h.Name != at {
+		if (avoided[h.Name] || avoided[h.Rack]) && h.Name != at {
 			continue
 		}
 		if best == nil || better(h, best) {
@@ -58,7 +59,7 @@ func (s *site) place(vm fleet.Spec, at string) (string, error) {
 	case open == 0:
 		return "", errorf(connect.CodeFailedPrecondition, "no host in %s can take VMs: none has joined, or each is cordoned, down or unreachable; see `ferry host list`", where)
 	case best == nil:
-		return "", errorf(connect.CodeResourceExhausted, "%s has the spread policy, and every available host in %s already has a VM of the group %s; name more hosts with --at, or leave out --spread", vm.Name, where, vm.Group)
+		return "", errorf(connect.CodeResourceExhausted, "%s has the spread policy, and every available host in %s is too near a VM of the group %s; name more hosts or racks with --at, or leave out --spread and --spread-racks", vm.Name, where, vm.Group)
 	case free(best) < vm.Memory:
 		return "", errorf(connect.CodeResourceExhausted, "%s needs %v, and the most that is free in %s is %v, on %s, after what moves and prepared drains have reserved; free some memory, or name other hosts with --at",
 			vm.Name, vm.Memory, where, max(free(best), 0), best.Name)
@@ -71,4 +72,19 @@ func (s *site) place(vm fleet.Spec, at string) (string, error) {
 		best.Groups = groups
 	}
 	return best.Name, nil
+}
+
+// placesToAvoid is the hosts, or the racks, from which the VM's policy keeps it.
+func (s *site) placesToAvoid(vm fleet.Spec) map[string]bool {
+	avoided := map[string]bool{}
+	for _, h := range s.hosts {
+		switch {
+		case !vm.MustSpread() || h.Groups[vm.Group] == 0:
+		case vm.Policy.SpreadRacks:
+			avoided[h.Rack] = true
+		default:
+			avoided[h.Name] = true
+		}
+	}
+	return avoided
 }

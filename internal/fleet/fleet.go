@@ -124,9 +124,14 @@ const (
 // A Policy bounds what a move may do to a VM.
 type Policy struct {
 	MaxSilence  time.Duration `json:"max_silence"`
-	MaxSlowdown float64       `json:"max_slowdown"`    // share of write speed; 0 forbids throttling
-	Spread      bool          `json:"spread,omitzero"` // no move may join two VMs of the group on a host
+	MaxSlowdown float64       `json:"max_slowdown"`          // share of write speed; 0 forbids throttling
+	Spread      bool          `json:"spread,omitzero"`       // no move may join two VMs of the group on a host
+	SpreadRacks bool          `json:"spread_racks,omitzero"` // nor in a rack; this implies Spread
 }
+
+// MustSpread reports whether the VM has to be kept apart from the others of its group. No
+// two such VMs are paused at once, either.
+func (s Spec) MustSpread() bool { return s.Group != "" && (s.Policy.Spread || s.Policy.SpreadRacks) }
 
 // DefaultPolicy is the policy of a VM that states none.
 var DefaultPolicy = Policy{MaxSilence: 50 * time.Millisecond, MaxSlowdown: 0.9}

@@ -70,7 +70,7 @@ func PolicyOf(p fleet.Policy) *Policy {
 	if p == (fleet.Policy{}) {
 		return nil
 	}
-	return &Policy{MaxSilence: span(p.MaxSilence), MaxSlowdown: &p.MaxSlowdown, Spread: &p.Spread}
+	return &Policy{MaxSilence: span(p.MaxSilence), MaxSlowdown: &p.MaxSlowdown, Spread: &p.Spread, SpreadRacks: &p.SpreadRacks}
 }
 
 // Names end up in the ledger's keys and in the paths of sockets.
@@ -193,6 +193,9 @@ func (p *Policy) Apply(base fleet.Policy) (fleet.Policy, error) {
 	}
 	if p.Spread != nil {
 		base.Spread = *p.Spread
+	}
+	if p.SpreadRacks != nil {
+		base.SpreadRacks = *p.SpreadRacks
 	}
 	if base.MaxSilence <= 0 {
 		return base, fmt.Errorf("max_silence is %v; no move is that quiet, so give it a time such as 50ms", base.MaxSilence)

@@ -17,7 +17,7 @@ var specs = []fleet.Spec{
 	{
 		Name: "db-0", Group: "db", Tenant: "acme", Memory: fleet.GiB, Hypervisor: fleet.Standin,
 		NIC:    fleet.NIC{VNI: 7, MAC: fleet.MAC{2, 0, 0, 0, 0, 1}, IP: netip.MustParseAddr("100.64.0.1")},
-		Policy: fleet.Policy{MaxSilence: 20 * time.Millisecond, MaxSlowdown: 0, Spread: true},
+		Policy: fleet.Policy{MaxSilence: 20 * time.Millisecond, MaxSlowdown: 0, Spread: true, SpreadRacks: true},
 		Workload: fleet.Workload{Seed: 3, Fill: fleet.Fill{Zero: 0.2, Text: 0.3}, Dirty: fleet.Dirty{
 			Rate: 900 * fleet.MBps, Pattern: fleet.Zipf, WorkingSet: 0.25, BytesPerPage: 64, Drift: time.Second,
 			Burst: fleet.Burst{Rate: 1500 * fleet.MBps, Every: 4 * time.Second, For: time.Millisecond},

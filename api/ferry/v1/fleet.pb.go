@@ -421,8 +421,10 @@ type Policy struct {
 	MaxSilence *durationpb.Duration   `protobuf:"bytes,1,opt,name=max_silence,json=maxSilence,proto3" json:"max_silence,omitempty"`
 	// The share of its write speed that it may lose. Zero forbids throttling.
 	MaxSlowdown *float64 `protobuf:"fixed64,2,opt,name=max_slowdown,json=maxSlowdown,proto3,oneof" json:"max_slowdown,omitempty"`
-	// No move may put two VMs of its group on one host.
-	Spread        *bool `protobuf:"varint,3,opt,name=spread,proto3,oneof" json:"spread,omitempty"`
+	// No move may put two VMs of its group on one host, or pause two at once.
+	Spread *bool `protobuf:"varint,3,opt,name=spread,proto3,oneof" json:"spread,omitempty"`
+	// No move may put two VMs of its group in one rack. This implies spread.
+	SpreadRacks   *bool `protobuf:"varint,4,opt,name=spread_racks,json=spreadRacks,proto3,oneof" json:"spread_racks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +476,13 @@ func (x *Policy) GetMaxSlowdown() float64 {
 func (x *Policy) GetSpread() bool {
 	if x != nil && x.Spread != nil {
 		return *x.Spread
+	}
+	return false
+}
+
+func (x *Policy) GetSpreadRacks() bool {
+	if x != nil && x.SpreadRacks != nil {
+		return *x.SpreadRacks
 	}
 	return false
 }
@@ -812,14 +821,16 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	" \x01(\v2\x0e.ferry.v1.QemuH\x00R\x04qemu\x120\n" +
 	"\bexternal\x18\v \x01(\v2\x12.ferry.v1.ExternalH\x00R\bexternalB\f\n" +
 	"\n" +
-	"hypervisor\"\xa5\x01\n" +
+	"hypervisor\"\xde\x01\n" +
 	"\x06Policy\x12:\n" +
 	"\vmax_silence\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"maxSilence\x12&\n" +
 	"\fmax_slowdown\x18\x02 \x01(\x01H\x00R\vmaxSlowdown\x88\x01\x01\x12\x1b\n" +
-	"\x06spread\x18\x03 \x01(\bH\x01R\x06spread\x88\x01\x01B\x0f\n" +
+	"\x06spread\x18\x03 \x01(\bH\x01R\x06spread\x88\x01\x01\x12&\n" +
+	"\fspread_racks\x18\x04 \x01(\bH\x02R\vspreadRacks\x88\x01\x01B\x0f\n" +
 	"\r_max_slowdownB\t\n" +
-	"\a_spread\"\x9b\x03\n" +
+	"\a_spreadB\x0f\n" +
+	"\r_spread_racks\"\x9b\x03\n" +
 	"\aStandin\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x1b\n" +
 	"\tfill_zero\x18\x02 \x01(\x01R\bfillZero\x12\x1b\n" +

@@ -86,7 +86,7 @@ func (r *room) obstacle(spec fleet.Spec, moving bool) (temporary bool, err error
 }
 
 func keptApart(comes, other fleet.Spec) bool {
-	return comes.Policy.Spread && comes.Group != "" && other.Group == comes.Group
+	return comes.MustSpread() && other.Group == comes.Group
 }
 
 func (r *room) add(spec fleet.Spec) *reservation {

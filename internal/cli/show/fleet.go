@@ -20,10 +20,10 @@ func VMs(w io.Writer, vms []*ferryv1.VM) {
 
 // Policies lists VMs' policies in a table.
 func Policies(w io.Writer, vms []*ferryv1.VM) {
-	t := newTable(w, "NAME", "GROUP", "MAX_SILENCE", "MAX_SLOWDOWN", "SPREAD")
+	t := newTable(w, "NAME", "GROUP", "MAX_SILENCE", "MAX_SLOWDOWN", "SPREAD", "SPREAD_RACKS")
 	for _, vm := range vms {
 		p := vm.Spec.Policy
-		t.row(vm.Spec.Name, cmp.Or(vm.Spec.Group, "-"), span(p.GetMaxSilence()), p.GetMaxSlowdown(), p.GetSpread())
+		t.row(vm.Spec.Name, cmp.Or(vm.Spec.Group, "-"), span(p.GetMaxSilence()), p.GetMaxSlowdown(), p.GetSpread(), p.GetSpreadRacks())
 	}
 	t.Flush()
 }

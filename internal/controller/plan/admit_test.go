@@ -213,13 +213,51 @@ func TestAFitIsNotTakenForADeadEnd(t *testing.T) {
 	}
 }
 
+var replica = kind{"replica", gib / 2, fleet.MBps, 0.5, fleet.Policy{MaxSilence: 50 * time.Millisecond, SpreadRacks: true}}
+
+func TestReplicasStayInSeparateRacks(t *testing.T) {
+	tests := []struct {
+		name    string
+		at      []string // the first VMs move
+		moving  int
+		within  string
+		wantsTo string // their racks, or the kind of blocker
+	}{
+		{"a drain passes over the racks of the other replicas", []string{"r0h0", "r1h0", "r2h1"}, 1, "", "r3"},
+		{"two that shared a rack are parted", []string{"r0h0", "r0h1", "r2h0"}, 2, "", "r1 r3"},
+		{"a VM may move within its own rack", []string{"r0h0", "r1h0"}, 1, "r0", "r0"},
+		{"but not if another is there", []string{"r0h0", "r0h0"}, 1, "r0", "spread"},
+		{"a named host is refused", []string{"r0h0", "r1h0"}, 1, "r1h1", "spread"},
+	}
+	for _, test := range tests {
+		w := newWorld(4, 2, 4*gib, 0)
+		moves := w.run(replica, len(test.at), test.at...)[:test.moving]
+		if test.within == "" {
+			w.drain(moves)
+		} else {
+			w.move(moves, test.within)
+		}
+		var got []string
+		for _, b := range Admit(w.Fleet, nil, w.moves).Blockers {
+			got = append(got, string(b.Kind))
+		}
+		for _, m := range placed(w.moves) {
+			got = append(got, w.Fleet[m.To].Rack)
+		}
+		slices.Sort(got)
+		if strings.Join(got, " ") != test.wantsTo {
+			t.Errorf("%s: got %v, want %s", test.name, got, test.wantsTo)
+		}
+	}
+}
+
 // Whatever is asked, what is placed gets to its end, and on the way no host is
 // overfilled, no spread group is joined, and no link is promised twice.
 func TestEveryPlanCanBeCarriedOut(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(3, 2, 3*gib, rapid.SampledFrom([]fleet.Rate{0, 4 * fleet.Gbit, 13 * fleet.Gbit}).Draw(t, "uplink"))
 		hosts := slices.Concat(hostsOf("r0", 2), hostsOf("r1", 2), hostsOf("r2", 2))
-		kinds := []kind{quiet("web", gib/2), quiet("big", 2*gib), {"db", gib, 100 * fleet.MBps, 0.5, spread}, writer}
+		kinds := []kind{quiet("web", gib/2), quiet("big", 2*gib), {"db", gib, 100 * fleet.MBps, 0.5, spread}, replica, writer}
 		jobs := []*Job{{Deadline: time.Hour}, {Deadline: time.Hour, Rank: 1}}
 		for range rapid.IntRange(1, 20).Draw(t, "VMs") {
 			k, at := rapid.SampledFrom(kinds).Draw(t, "kind"), w.Fleet[rapid.SampledFrom(hosts).Draw(t, "at")]
@@ -233,8 +271,11 @@ func TestEveryPlanCanBeCarriedOut(t *testing.T) {
 		for sim.step() {
 			sure := map[*link]fleet.Rate{}
 			for _, r := range sim.active {
-				if r.to.free < 0 || mustSpread(&r.VM) && r.to.Groups["db"]+r.to.joined["db"] > 1 {
+				if r.to.free < 0 || r.VM.MustSpread() && r.to.Groups[r.VM.Group]+r.to.joined[r.VM.Group] > 1 {
 					t.Fatalf("%s has gone to %s, which cannot have it", r.VM.Name, r.To)
+				}
+				if others := r.to.rack.count(replica.group) - 1; r.VM.Policy.SpreadRacks && others > 0 && (r.from.rack != r.to.rack || others > 1) {
+					t.Fatalf("%s has gone to %s, in the rack of another replica", r.VM.Name, r.To)
 				}
 				for _, l := range r.path {
 					if r.Share.Finish && r.demanding() && r.Stage != Paused {

@@ -109,7 +109,7 @@ func evictCopies(f Fleet, moves []*Move, blockers []Blocker) []Blocker {
 	for _, m := range ahead {
 		switch to := p.node(m.To); {
 		case m.Evicted:
-		case to.canBook(&m.VM):
+		case to.canBook(m):
 			to.book(&m.VM, 1)
 		case m.Stage == Queued:
 			m.To = ""

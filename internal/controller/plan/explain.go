@@ -26,11 +26,21 @@ func (p *placer) explain(m *Move, left []*Move) Blocker {
 	if len(fast) == 0 {
 		return p.tooHot(m, able)
 	}
-	if apart := filter(fast, func(n *node) bool { return !mustSpread(&m.VM) || !n.holds(m.VM.Group) }); len(apart) > 0 {
+	if apart := filter(fast, func(n *node) bool { return n.keepsApart(m) }); len(apart) > 0 {
 		return noRoom(m, apart, left)
 	}
+	return cannotSpread(m, len(fast))
+}
+
+// cannotSpread explains a VM whose group is already wherever it could go.
+func cannotSpread(m *Move, hosts int) Blocker {
+	if m.VM.Policy.SpreadRacks {
+		return Blocker{Spread, m, fmt.Sprintf("%s may not share a rack with another VM of %s", m.VM.Name, m.VM.Group),
+			fmt.Sprintf("each of the %d hosts that could take %s is in a rack that already has a VM of that group, or is about to", hosts, m.VM.Name),
+			fmt.Sprintf("undrain another rack, or run `ferry vm policy %s --spread-racks=false`", m.VM.Group)}
+	}
 	return Blocker{Spread, m, fmt.Sprintf("%s may not share a host with another VM of %s", m.VM.Name, m.VM.Group),
-		fmt.Sprintf("each of the %d hosts that could take %s already runs a VM of that group, or is about to", len(fast), m.VM.Name),
+		fmt.Sprintf("each of the %d hosts that could take %s already runs a VM of that group, or is about to", hosts, m.VM.Name),
 		"undrain more hosts, or turn off spread for " + m.VM.Group}
 }
 

@@ -91,20 +91,36 @@ type node struct {
 // holds reports whether a VM of the group is on the host, or is booked to be.
 func (n *node) holds(group string) bool { return n.Groups[group]+n.joined[group] > 0 }
 
-// canBook reports whether the VM can be booked on the host now.
-func (n *node) canBook(vm *fleet.Spec) bool {
-	return n.free >= vm.Memory && !(mustSpread(vm) && n.holds(vm.Group))
+// keepsApart reports whether the move's VM would be as far from the rest of its group, on
+// this host, as its policy asks.
+func (n *node) keepsApart(m *Move) bool {
+	switch {
+	case !m.VM.MustSpread():
+		return true
+	case !m.VM.Policy.SpreadRacks:
+		return !n.holds(m.VM.Group)
+	}
+	others := n.rack.count(m.VM.Group)
+	if n.rack.hosts[m.From] != nil {
+		others-- // the VM itself
+	}
+	return others <= 0
 }
+
+// canBook reports whether the move can be booked on the host now.
+func (n *node) canBook(m *Move) bool { return n.free >= m.VM.Memory && n.keepsApart(m) }
 
 // book adds the VM to the host's bookings, or with a count of -1 takes it away.
 func (n *node) book(vm *fleet.Spec, count int) {
 	n.free -= fleet.Bytes(count) * vm.Memory
-	if mustSpread(vm) {
-		if n.joined == nil {
-			n.joined = map[string]int{}
-		}
-		n.joined[vm.Group] += count
+	if !vm.MustSpread() {
+		return
 	}
+	if n.joined == nil {
+		n.joined = map[string]int{}
+	}
+	n.joined[vm.Group] += count
+	n.rack.groups[vm.Group] = n.rack.count(vm.Group) + count
 }
 
 // addSender notes that a source sends to the host.
@@ -118,11 +134,23 @@ func (n *node) addSender(from *node) {
 // hasOtherSender reports whether any other source sends to the host.
 func (n *node) hasOtherSender(from *node) bool { return n.sender != nil && n.sender != from }
 
-func mustSpread(vm *fleet.Spec) bool { return vm.Policy.Spread && vm.Group != "" }
-
 type rack struct {
 	in, out *link
 	tenants traffic
+	hosts   Fleet
+	groups  map[string]int // for the groups that count has been asked about
+}
+
+// count is how many VMs of the group are in the rack, or are booked to be.
+func (r *rack) count(group string) int {
+	if _, counted := r.groups[group]; !counted {
+		total := 0
+		for _, h := range r.hosts { // any order
+			total += h.Groups[group]
+		}
+		r.groups[group] = total
+	}
+	return r.groups[group]
 }
 
 type traffic struct{ in, out fleet.Rate }
@@ -145,9 +173,10 @@ func newNetwork(f Fleet) *network {
 	for _, h := range fleet.InOrder(f) {
 		r := n.racks[h.Rack]
 		if r == nil {
-			r = &rack{}
+			r = &rack{hosts: Fleet{}, groups: map[string]int{}}
 			n.racks[h.Rack] = r
 		}
+		r.hosts[h.Name] = h
 		r.tenants = traffic{r.tenants.in + h.In, r.tenants.out + h.Out}
 		n.tenants = traffic{n.tenants.in + h.In, n.tenants.out + h.Out}
 	}

@@ -126,7 +126,7 @@ func (p *placer) keepPlaced(moves []*Move, alsoQueued bool) (open []*Move) {
 
 // stillGood reports whether the move could be booked on the host now.
 func (p *placer) stillGood(m *Move, to *node) bool {
-	return p.allows(m, to) && to.canBook(&m.VM) && p.fastEnough(m, to)
+	return p.allows(m, to) && to.canBook(m) && p.fastEnough(m, to)
 }
 
 // allows reports whether the host is one that the move could go to, if it had
@@ -214,7 +214,8 @@ func (p *placer) placeInWaves(moves []*Move) []*Move {
 func hardestFirst(a, b *Move) int {
 	return cmp.Or(
 		trueFirst(a.Within != "", b.Within != ""),
-		trueFirst(mustSpread(&a.VM), mustSpread(&b.VM)),
+		trueFirst(a.VM.Policy.SpreadRacks, b.VM.Policy.SpreadRacks),
+		trueFirst(a.VM.MustSpread(), b.VM.MustSpread()),
 		cmp.Compare(b.VM.Memory, a.VM.Memory),
 	)
 }
@@ -294,7 +295,7 @@ func (p *placer) bestHost(m *Move, sources int) (best *node) {
 		least       float64
 	)
 	for _, to := range hosts {
-		if !to.canBook(&m.VM) || !p.allows(m, to) {
+		if !to.canBook(m) || !p.allows(m, to) {
 			continue
 		}
 		path := p.path(from, to, limit)

@@ -5,9 +5,9 @@
 // must be refused. The controller obeys the same Schedule that the simulator plays, so an
 // estimate describes what will really be done.
 //
-// No plan overfills a host, puts two VMs of a spread group on one host, or sends a VM over a
-// path that is too slow for its policy. The package does no I/O and reads no clock. Whether a
-// move is safe to finish is for the agents to decide.
+// No plan overfills a host, puts two VMs of a spread group on one host or in one rack, or
+// sends a VM over a path that is too slow for its policy. The package does no I/O and reads no
+// clock. Whether a move is safe to finish is for the agents to decide.
 package plan
 
 import (

@@ -59,7 +59,7 @@ func (s *packingSearch) search(i int, needed fleet.Bytes) bool {
 	m := s.moves[i]
 	usable, now := s.usableMemory(i)
 	// Hosts with equal free memory are interchangeable only to moves that go anywhere.
-	interchangeable := !mustSpread(&m.VM) && len(m.Barred) == 0 && s.fleet[m.From].Cordoned
+	interchangeable := !m.VM.MustSpread() && len(m.Barred) == 0 && s.fleet[m.From].Cordoned
 	if usable < needed || interchangeable && s.failed[now] {
 		return false
 	}

@@ -147,11 +147,19 @@ func TestSteps(t *testing.T) {
 }
 
 func TestSpread(t *testing.T) {
-	s := newStory(t)
-	s.VMs[0].Policy.Spread = true
-	s.Witnesses[0].Host, s.VMs[1].Host, s.VMs[1].Group, s.VMs[1].Memory = "r1h0", "r1h0", "db", 0
-	if r := s.judge(Options{}); r.failed[Placement] != 1 {
-		t.Errorf("two VMs of a spread group were joined unnoticed\n%s", r.Table())
+	tests := []struct {
+		otherAt  string // db-0 moves to r1h0
+		racks    bool
+		failures int
+	}{{"r1h0", false, 1}, {"r1h1", false, 0}, {"r1h1", true, 1}, {"r2h0", true, 0}}
+	for _, test := range tests {
+		s := newStory(t)
+		s.VMs[0].Policy.Spread = !test.racks
+		s.VMs[0].Policy.SpreadRacks = test.racks
+		s.Witnesses[0].Host, s.VMs[1].Host, s.VMs[1].Group, s.VMs[1].Memory = test.otherAt, test.otherAt, "db", 0
+		if r := s.judge(Options{}); r.failed[Placement] != test.failures {
+			t.Errorf("%+v: the placement was misjudged\n%s", test, r.Table())
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -17,13 +18,23 @@ func (c *checker) checkPlacement() {
 		if taken, room := c.memoryTaken(m.To, m.from), c.Scenario.Fleet.HostMemory; taken > room {
 			c.fail(Placement, "the move of %s brought the memory of the VMs there to %s, and host_memory is %s", m, taken, room)
 		}
-		if m.resumed == never || !m.vm.Policy.Spread {
+		if m.resumed != never && m.vm.MustSpread() {
+			c.checkSpread(m)
+		}
+	}
+}
+
+// checkSpread asks that a move have left its VM apart from the others of its group.
+func (c *checker) checkSpread(m *move) {
+	for _, other := range c.vms {
+		if other == m.vm || other.Group != m.vm.Group || !other.runningAt(m.resumed) {
 			continue
 		}
-		for _, other := range c.vms {
-			if other != m.vm && other.Group == m.vm.Group && other.hostAt(m.resumed) == m.To && other.runningAt(m.resumed) {
-				c.fail(Placement, "the move of %s put the VM on the same host as %s, and their group has spread: true", m, other.Name)
-			}
+		switch host := other.hostAt(m.resumed); {
+		case host == m.To:
+			c.fail(Placement, "the move of %s put the VM on the same host as %s, and their group is to be spread", m, other.Name)
+		case m.vm.Policy.SpreadRacks && scenario.RackOf(host) == scenario.RackOf(m.To):
+			c.fail(Placement, "the move of %s put the VM in the same rack as %s, and their group has spread: rack", m, other.Name)
 		}
 	}
 }

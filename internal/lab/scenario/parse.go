@@ -111,9 +111,22 @@ func readGroup(g *Group) reader {
 			"policy": mapping(keys{
 				"max_silence":  period(&g.Policy.MaxSilence),
 				"max_slowdown": share(&g.Policy.MaxSlowdown),
-				"spread":       flag(&g.Policy.Spread),
+				"spread":       readSpread(&g.Policy),
 			}),
 		}, "group", "at", "memory")("a group of VMs", n)
+	}
+}
+
+func readSpread(p *fleet.Policy) reader {
+	return func(key string, n *yaml.Node) error {
+		if resolve(n).Value == "rack" {
+			p.SpreadRacks = true
+			return nil
+		}
+		if flag(&p.Spread)(key, n) != nil {
+			return errorAt(n.Line, "%s must be true, false or rack", key)
+		}
+		return nil
 	}
 }
 
