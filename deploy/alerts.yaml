@@ -99,6 +99,14 @@ groups:
           summary: "job {{ $labels.id }} is forecast to miss its deadline"
           runbook: docs/runbook.md#a-drain-is-slow-or-partial
 
+      - alert: FerryWebhookIsBehind
+        expr: ferry_controller_webhook_backlog > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "a webhook has yet to accept {{ $value }} events"
+          runbook: docs/events.md#a-webhook-is-behind
+
       - alert: FerryPausesAreLong
         expr: histogram_quantile(0.99, sum by (le) (rate(ferry_agent_pause_seconds_bucket[15m]))) > 0.032
         for: 2m

@@ -45,6 +45,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Rules for a noisy machine](noise-rules.md) | Each rule that a noisy test machine had prompted was taken out in turn, and four stayed out. |
 | [Cuts that never heal](cuts.md) | A host reaches the store through a relay, and a leader yields to a standby that reaches more hosts. |
 | [The operator's API](operator-api.md) | Every call can safely be repeated. |
+| [Events](events.md) | One interceptor records every command, and a draft in the ledger lets the next leader finish the record. |
 | [A careless operator](careless-operator.md) | No answer rests on a setting that can be dropped, and the runbook's cures are tests. |
 
 ## The network

@@ -99,15 +99,21 @@ func (l *lab) startPaused(places ...string) {
 // signal signals the process of one of this lab's daemons.
 func (l *lab) signal(node string, signal syscall.Signal) {
 	l.t.Helper()
+	syscall.Kill(l.pid(node), signal)
+}
+
+// pid finds the process of one of this lab's daemons.
+func (l *lab) pid(node string) int {
+	l.t.Helper()
 	commands, _ := filepath.Glob("/proc/[0-9]*/cmdline")
 	for _, path := range commands {
 		if command, _ := os.ReadFile(path); bytes.Contains(command, []byte(filepath.Join(l.dir, "nodes", node, "certs"))) {
 			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(path)))
-			syscall.Kill(pid, signal)
-			return
+			return pid
 		}
 	}
 	l.t.Fatal(node, "is not running")
+	return 0
 }
 
 func TestAPausedDrainOutlivesItsTerminalAndItsController(t *testing.T) {

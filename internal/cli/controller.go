@@ -1,14 +1,18 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/controller"
+	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -27,6 +31,8 @@ func controllerCommand() *cobra.Command {
 		Short: "Run a controller, which plans drains and serves the API",
 	}
 	cmd.Flags().Var(&reflectors, "reflectors", "the addresses of all the route reflectors")
+	webhookURLs := cmd.Flags().StringArray("webhook", nil, "a `URL` to which every event is posted; may be repeated")
+	secretFile := cmd.Flags().String("webhook-secret", "", "a `file` with the secret that signs what is posted to the webhooks")
 
 	return asDaemon(cmd, pki.Controller, func(ctx context.Context, node *daemon.Node) error {
 		if len(reflectors) == 0 {
@@ -36,10 +42,15 @@ func controllerCommand() *cobra.Command {
 		if err != nil {
 			return badInput(fmt.Errorf("%w (a controller signs with it; copy %s from another controller)", err, pki.AuthorityKeyFile))
 		}
+		webhooks, err := loadWebhooks(*webhookURLs, *secretFile)
+		if err != nil {
+			return badInput(err)
+		}
 		store := ledger.Open(node.Identity, node.Store)
 		defer store.Close()
 		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, authority, store,
 			controller.Agents(node.Identity), reflector.NewClient(node.Identity, reflectors))
+		c.Webhooks = webhooks
 		node.Check(c.Ready)
 		node.Metrics.MustRegister(c.Metrics())
 
@@ -47,7 +58,32 @@ func controllerCommand() *cobra.Command {
 		g.Go(func() error { c.Run(ctx); return nil })
 		g.Go(func() error { return node.Serve(ctx, fleet.ControllerPort, relay.Serve(node.Store, c.Handler())) })
 		server := enroll.Server{Authority: authority, Identity: node.Identity, Ledger: store, Store: node.Store, Reflectors: reflectors}
+		server.Record = func(ctx context.Context, author, kind, subject string) error {
+			return events.Post(ctx, store, author, kind, subject)
+		}
 		g.Go(func() error { return server.Serve(ctx, node) })
 		return g.Wait()
 	})
+}
+
+func loadWebhooks(urls []string, secretFile string) (webhooks []*events.Webhook, err error) {
+	var secret []byte
+	if secretFile != "" {
+		secret, err = os.ReadFile(secretFile)
+		if err != nil {
+			return nil, fmt.Errorf("read the webhooks' secret: %w", err)
+		}
+		secret = bytes.TrimSpace(secret)
+		if len(secret) == 0 {
+			return nil, fmt.Errorf("the webhooks' secret, %s, is empty; write a long random text to it", secretFile)
+		}
+	}
+	for _, url := range slices.Compact(slices.Sorted(slices.Values(urls))) {
+		webhook, err := events.NewWebhook(url, secret)
+		if err != nil {
+			return nil, err
+		}
+		webhooks = append(webhooks, webhook)
+	}
+	return webhooks, nil
 }

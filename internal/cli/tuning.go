@@ -4,6 +4,9 @@ import "time"
 
 // Tuning: no outcome depends on these.
 const (
+	// followEventsWait is how long each call of `ferry events --follow` waits for an event.
+	followEventsWait = 30 * time.Second
+
 	// leaderTimeout is how long a command waits for a controller to lead. It is a
 	// guess that covers an election in the store followed by one among the controllers.
 	leaderTimeout = 15 * time.Second

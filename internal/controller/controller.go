@@ -22,6 +22,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/page"
@@ -34,6 +35,9 @@ import (
 
 // A Controller is one of the cluster's controllers, leading or standing by.
 type Controller struct {
+	// Webhooks get every event. Set them before Run.
+	Webhooks []*events.Webhook
+
 	self   ledger.Leader
 	ledger *ledger.Client
 	fleet  *inventory.Inventory // a standby keeps it too, to take over at once
@@ -49,8 +53,9 @@ type Controller struct {
 
 // A term is one spell of leading.
 type term struct {
-	ctx  context.Context // ends with it, and fences writes to the ledger
-	jobs *jobs.Runner
+	ctx    context.Context // ends with it, and fences writes to the ledger
+	jobs   *jobs.Runner
+	events *events.Log
 }
 
 // New returns a controller that does nothing until Run.
@@ -85,7 +90,14 @@ func (c *Controller) lead(ctx context.Context) {
 	background.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
 	background.Go(func() { c.keepRetractingFalseDowns(ctx) })
 
-	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority)
+	eventLog, err := events.Open(ctx, c.ledger, c.self.Name)
+	if err != nil {
+		slog.Warn("this controller was elected, but could not read the events", "error", err)
+		return
+	}
+	background.Go(func() { eventLog.Run(c.fleet.VM, c.Webhooks) })
+
+	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority, eventLog)
 	if err != nil {
 		slog.Warn("this controller was elected, but could not take over", "error", err)
 		return
@@ -96,7 +108,7 @@ func (c *Controller) lead(ctx context.Context) {
 	})
 	slog.Info("leading")
 	defer slog.Info("no longer leading")
-	c.term.Store(&term{ctx, runner})
+	c.term.Store(&term{ctx, runner, eventLog})
 	defer c.term.Store(nil)
 	runner.Run()
 }
@@ -112,7 +124,7 @@ func (c *Controller) Ready() error {
 // Handler serves the API, and the web page that reads it.
 func (c *Controller) Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(ferryv1.NewFerryServiceHandler(c, connect.WithInterceptors(connect.UnaryInterceptorFunc(c.guard))))
+	mux.Handle(ferryv1.NewFerryServiceHandler(c, connect.WithInterceptors(connect.UnaryInterceptorFunc(c.guard), connect.UnaryInterceptorFunc(c.recordEvent))))
 	mux.Handle("GET /{$}", page.Handler())
 	// A browser shows its certificate whichever site has made it call.
 	return daemon.Only(http.NewCrossOriginProtection().Handler(mux), pki.Viewer, pki.Operator)

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -102,6 +103,9 @@ func (c *Controller) retractFalseDowns(ctx context.Context) {
 	if names := c.fleet.DownButRunningVMs(); len(names) > 0 {
 		err := c.ledger.UpdateHosts(ctx, names, func(h *fleet.Host) { h.Down = false })
 		slog.Warn("hosts that were declared down are running VMs, and count as up again", "hosts", names, "error", err)
+		if t, notLeading := c.leading(); err == nil && notLeading == nil {
+			t.events.Add(&ferryv1.Event{Author: events.Ferry, Kind: "host.up", Subjects: names, Outcome: events.Done, Reason: "a host that was declared down says that it runs VMs"})
+		}
 	}
 }
 

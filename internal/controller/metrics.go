@@ -21,6 +21,7 @@ var (
 	doneGauge    = gauge("job_done_ratio", "How far each job under way has come, from 0 to 1.", "id")
 	slackGauge   = gauge("job_slack_seconds", "How long before its deadline each job under way is forecast to end.", "id")
 	pausedGauge  = gauge("job_paused", "1 for each job that an operator has paused, and 0 for the others under way.", "id")
+	backlogGauge = gauge("webhook_backlog", "Events that the slowest webhook has yet to accept.")
 	endedGauge   = gauge("last_job_end_time_seconds", "When a job last ended with each outcome.", "outcome")
 )
 
@@ -38,6 +39,7 @@ func (c *Controller) Metrics() prometheus.Collector {
 		}
 		c.measureFleet(emit)
 		measureJobs(emit, t.jobs.List("", 0))
+		emit(backlogGauge, float64(t.events.Backlog(c.Webhooks)))
 		if _, laggards := c.confirmed.laggards(t.ctx, nil); t.ctx.Err() == nil {
 			emit(laggingGauge, float64(len(laggards)))
 		}

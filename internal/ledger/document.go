@@ -42,6 +42,36 @@ func (c *Client) PutDocument(ctx context.Context, key string, value []byte) erro
 	return c.set(ctx, ledgerv1.DocumentPrefix+key, value)
 }
 
+// ReadDocuments reads up to 500 documents at one instant. An absent one is nil.
+func (c *Client) ReadDocuments(ctx context.Context, keys []string) ([][]byte, error) {
+	full := make([]string, len(keys))
+	for i, key := range keys {
+		full[i] = ledgerv1.DocumentPrefix + key
+	}
+	found, err := c.read(ctx, hedgeFor(len(keys)), full...)
+	if err != nil {
+		return nil, fmt.Errorf("read %d documents: %w", len(keys), err)
+	}
+	values := make([][]byte, len(keys))
+	for i, record := range found.Records {
+		values[i] = record.Value
+	}
+	return values, nil
+}
+
+// PutDocuments is PutDocument for up to 500 documents, which change all or none.
+func (c *Client) PutDocuments(ctx context.Context, documents []Document) error {
+	keys := make([]string, len(documents))
+	for i, document := range documents {
+		keys[i] = ledgerv1.DocumentPrefix + document.Key
+	}
+	err := c.update(ctx, keys, func(i int, _ []byte) ([]byte, error) { return documents[i].Value, nil })
+	if err != nil {
+		return fmt.Errorf("write %d documents: %w", len(keys), err)
+	}
+	return nil
+}
+
 // UpdateDocument replaces a document by what edit makes of it, atomically. Edit
 // may be called again, even with its own result. Nil stands for no document.
 func (c *Client) UpdateDocument(ctx context.Context, key string, edit func(old []byte) ([]byte, error)) error {

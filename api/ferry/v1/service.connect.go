@@ -34,6 +34,8 @@ const (
 const (
 	// FerryServiceGetLeaderProcedure is the fully-qualified name of the FerryService's GetLeader RPC.
 	FerryServiceGetLeaderProcedure = "/ferry.v1.FerryService/GetLeader"
+	// FerryServiceListEventsProcedure is the fully-qualified name of the FerryService's ListEvents RPC.
+	FerryServiceListEventsProcedure = "/ferry.v1.FerryService/ListEvents"
 	// FerryServiceCreateVMsProcedure is the fully-qualified name of the FerryService's CreateVMs RPC.
 	FerryServiceCreateVMsProcedure = "/ferry.v1.FerryService/CreateVMs"
 	// FerryServiceListVMsProcedure is the fully-qualified name of the FerryService's ListVMs RPC.
@@ -80,6 +82,8 @@ const (
 type FerryServiceClient interface {
 	// GetLeader says whether this controller leads. It answers at once.
 	GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error)
+	// ListEvents lists who changed what and when, and each move's notice and outcome.
+	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
 	// CreateVMs boots VMs and returns when they run. A VM that already exists
 	// with the same spec is left as it is, or booted again if it is lost. One with
 	// another spec is `already_exists`.
@@ -143,6 +147,13 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+FerryServiceGetLeaderProcedure,
 			connect.WithSchema(ferryServiceMethods.ByName("GetLeader")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listEvents: connect.NewClient[ListEventsRequest, ListEventsResponse](
+			httpClient,
+			baseURL+FerryServiceListEventsProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("ListEvents")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -267,6 +278,7 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 // ferryServiceClient implements FerryServiceClient.
 type ferryServiceClient struct {
 	getLeader     *connect.Client[GetLeaderRequest, GetLeaderResponse]
+	listEvents    *connect.Client[ListEventsRequest, ListEventsResponse]
 	createVMs     *connect.Client[CreateVMsRequest, CreateVMsResponse]
 	listVMs       *connect.Client[ListVMsRequest, ListVMsResponse]
 	deleteVMs     *connect.Client[DeleteVMsRequest, DeleteVMsResponse]
@@ -290,6 +302,15 @@ type ferryServiceClient struct {
 // GetLeader calls ferry.v1.FerryService.GetLeader.
 func (c *ferryServiceClient) GetLeader(ctx context.Context, req *GetLeaderRequest) (*GetLeaderResponse, error) {
 	response, err := c.getLeader.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListEvents calls ferry.v1.FerryService.ListEvents.
+func (c *ferryServiceClient) ListEvents(ctx context.Context, req *ListEventsRequest) (*ListEventsResponse, error) {
+	response, err := c.listEvents.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -458,6 +479,8 @@ func (c *ferryServiceClient) ListJobs(ctx context.Context, req *ListJobsRequest)
 type FerryServiceHandler interface {
 	// GetLeader says whether this controller leads. It answers at once.
 	GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error)
+	// ListEvents lists who changed what and when, and each move's notice and outcome.
+	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
 	// CreateVMs boots VMs and returns when they run. A VM that already exists
 	// with the same spec is left as it is, or booted again if it is lost. One with
 	// another spec is `already_exists`.
@@ -517,6 +540,13 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		FerryServiceGetLeaderProcedure,
 		svc.GetLeader,
 		connect.WithSchema(ferryServiceMethods.ByName("GetLeader")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceListEventsHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceListEventsProcedure,
+		svc.ListEvents,
+		connect.WithSchema(ferryServiceMethods.ByName("ListEvents")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -639,6 +669,8 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		switch r.URL.Path {
 		case FerryServiceGetLeaderProcedure:
 			ferryServiceGetLeaderHandler.ServeHTTP(w, r)
+		case FerryServiceListEventsProcedure:
+			ferryServiceListEventsHandler.ServeHTTP(w, r)
 		case FerryServiceCreateVMsProcedure:
 			ferryServiceCreateVMsHandler.ServeHTTP(w, r)
 		case FerryServiceListVMsProcedure:
@@ -686,6 +718,10 @@ type UnimplementedFerryServiceHandler struct{}
 
 func (UnimplementedFerryServiceHandler) GetLeader(context.Context, *GetLeaderRequest) (*GetLeaderResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.GetLeader is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListEvents is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) CreateVMs(context.Context, *CreateVMsRequest) (*CreateVMsResponse, error) {

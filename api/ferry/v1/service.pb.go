@@ -2170,7 +2170,7 @@ var File_api_ferry_v1_service_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/ferry/v1/service.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x16api/ferry/v1/job.proto\x1a\x1egoogle/protobuf/duration.proto\"\x12\n" +
+	"\x1aapi/ferry/v1/service.proto\x12\bferry.v1\x1a\x18api/ferry/v1/event.proto\x1a\x18api/ferry/v1/fleet.proto\x1a\x16api/ferry/v1/job.proto\x1a\x1egoogle/protobuf/duration.proto\"\x12\n" +
 	"\x10GetLeaderRequest\"A\n" +
 	"\x11GetLeaderResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2293,10 +2293,11 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xed\n" +
-	"\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xbb\v\n" +
 	"\fFerryService\x12I\n" +
-	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12D\n" +
+	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12L\n" +
+	"\n" +
+	"ListEvents\x12\x1b.ferry.v1.ListEventsRequest\x1a\x1c.ferry.v1.ListEventsResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\tCreateVMs\x12\x1a.ferry.v1.CreateVMsRequest\x1a\x1b.ferry.v1.CreateVMsResponse\x12C\n" +
 	"\aListVMs\x12\x18.ferry.v1.ListVMsRequest\x1a\x19.ferry.v1.ListVMsResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\tDeleteVMs\x12\x1a.ferry.v1.DeleteVMsRequest\x1a\x1b.ferry.v1.DeleteVMsResponse\x12J\n" +
@@ -2381,6 +2382,8 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*Blocker)(nil),               // 47: ferry.v1.Blocker
 	(*Order)(nil),                 // 48: ferry.v1.Order
 	(*Job)(nil),                   // 49: ferry.v1.Job
+	(*ListEventsRequest)(nil),     // 50: ferry.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),    // 51: ferry.v1.ListEventsResponse
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	3,  // 0: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
@@ -2406,45 +2409,47 @@ var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	49, // 20: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
 	49, // 21: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
 	0,  // 22: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	2,  // 23: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	5,  // 24: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	7,  // 25: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	9,  // 26: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
-	11, // 27: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	13, // 28: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	15, // 29: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	17, // 30: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	19, // 31: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	21, // 32: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	23, // 33: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	25, // 34: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	28, // 35: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	32, // 36: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	34, // 37: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	36, // 38: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	38, // 39: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	40, // 40: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 41: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	4,  // 42: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	6,  // 43: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	8,  // 44: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	10, // 45: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
-	12, // 46: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	14, // 47: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	16, // 48: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	18, // 49: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	20, // 50: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	22, // 51: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	24, // 52: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	26, // 53: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	29, // 54: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	33, // 55: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	35, // 56: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	37, // 57: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	39, // 58: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	41, // 59: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	41, // [41:60] is the sub-list for method output_type
-	22, // [22:41] is the sub-list for method input_type
+	50, // 23: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
+	2,  // 24: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	5,  // 25: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	7,  // 26: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	9,  // 27: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
+	11, // 28: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	13, // 29: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	15, // 30: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	17, // 31: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	19, // 32: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	21, // 33: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	23, // 34: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	25, // 35: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	28, // 36: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	32, // 37: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	34, // 38: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	36, // 39: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	38, // 40: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	40, // 41: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	1,  // 42: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	51, // 43: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
+	4,  // 44: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	6,  // 45: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	8,  // 46: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	10, // 47: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	12, // 48: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	14, // 49: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	16, // 50: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	18, // 51: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	20, // 52: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	22, // 53: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	24, // 54: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	26, // 55: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	29, // 56: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	33, // 57: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	35, // 58: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	37, // 59: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	39, // 60: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	41, // 61: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	42, // [42:62] is the sub-list for method output_type
+	22, // [22:42] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -2455,6 +2460,7 @@ func file_api_ferry_v1_service_proto_init() {
 	if File_api_ferry_v1_service_proto != nil {
 		return
 	}
+	file_api_ferry_v1_event_proto_init()
 	file_api_ferry_v1_fleet_proto_init()
 	file_api_ferry_v1_job_proto_init()
 	file_api_ferry_v1_service_proto_msgTypes[21].OneofWrappers = []any{}

@@ -10,6 +10,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
@@ -26,6 +27,7 @@ type executor struct {
 	ledger   *ledger.Client
 	fleet    *inventory.Inventory
 	permits  *pki.Authority
+	events   *events.Log
 	state    *guardedState
 	records  *records
 	profiler *profiler
@@ -53,6 +55,7 @@ func (e *executor) execute(s *state, action job.Action, now time.Time) {
 	case job.MoveEnded:
 		e.followers[a.Attempt].stop()
 		delete(e.followers, a.Attempt)
+		e.events.End(a.Task.VM.Name, a.Attempt.ID, a.Report)
 		e.fleet.SetCopyingAhead(a.Attempt.ID, false)
 		slog.Info("a move has ended", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID(), "outcome", a.Report.Outcome, "reason", a.Report.Reason)
 	case job.FetchProfiles:
@@ -86,7 +89,7 @@ func (e *executor) execute(s *state, action job.Action, now time.Time) {
 // follow sends the request to the attempt's source, and stays in touch until the move has ended.
 func (e *executor) follow(t *job.Task, a *attempt.Attempt, request *agentv1.SendRequest) {
 	ctx, stop := context.WithCancel(e.term)
-	f := &follower{fleet: e.fleet, state: e.state, task: t, attempt: a, vm: request.Vm, instruct: make(chan struct{}, 1), stop: stop}
+	f := &follower{fleet: e.fleet, events: e.events, state: e.state, task: t, attempt: a, vm: request.Vm, instruct: make(chan struct{}, 1), stop: stop}
 	e.followers[a] = f
 	e.fleet.SetCopyingAhead(a.ID, t.Parent.Ahead)
 	e.work.Go(func() { f.receiveReports(ctx, request) })

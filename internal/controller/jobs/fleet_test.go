@@ -21,6 +21,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -162,9 +163,12 @@ func (s *stage) elect() {
 		s.depose()
 	}
 	term, end := context.WithCancel(s.t.Context())
-	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority)
+	eventLog, err := events.Open(term, s.ledger, "controller0")
+	s.must(err)
+	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority, eventLog)
 	s.must(err)
 	var running sync.WaitGroup
+	running.Go(func() { eventLog.Run(s.fleet.VM, nil) })
 	running.Go(runner.Run)
 	s.Runner, s.depose = runner, func() { end(); running.Wait() }
 	s.t.Cleanup(s.depose)

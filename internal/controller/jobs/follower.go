@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
@@ -57,9 +58,10 @@ func grantRequest(vm, move string, in job.Instructions) *agentv1.GrantRequest {
 // A follower stays in touch with the source of one attempt. One goroutine receives the
 // source's reports, and another sends it instructions.
 type follower struct {
-	fleet *inventory.Inventory
-	state *guardedState
-	vm    string
+	fleet  *inventory.Inventory
+	events *events.Log
+	state  *guardedState
+	vm     string
 
 	// Apart from attempt.Move, which never changes, these need the state's lock.
 	task    *job.Task
@@ -72,6 +74,9 @@ type follower struct {
 // receiveReports listens to the source until that has said how the move ended. Whenever
 // contact is lost, it attaches to the move again.
 func (f *follower) receiveReports(ctx context.Context, request *agentv1.SendRequest) {
+	if f.announce(ctx) != nil {
+		return
+	}
 	for {
 		report, err := f.listen(ctx, request)
 		if connect.CodeOf(err) == connect.CodeNotFound {
@@ -85,6 +90,9 @@ func (f *follower) receiveReports(ctx context.Context, request *agentv1.SendRequ
 				return
 			}
 		}
+		if report != nil && report.Outcome == trace.InDoubt {
+			f.events.NoteDoubt(f.vm, f.attempt.ID, *report)
+		}
 		f.state.update(func(*state, time.Time) { f.attempt.RecordEnd(report, err) })
 		if report != nil || !wait.For(ctx, tick) {
 			return
@@ -92,6 +100,16 @@ func (f *follower) receiveReports(ctx context.Context, request *agentv1.SendRequ
 		// A source that has restarted must not start the move again under the same id.
 		request = attachRequest(f.vm, f.attempt.ID)
 	}
+}
+
+// announce returns once the ledger has the notice of what the move's present job may do to the VM.
+func (f *follower) announce(ctx context.Context) error {
+	var move events.Move
+	f.state.with(func(*state, time.Time) {
+		j := f.task.Parent
+		move = events.Move{Move: f.attempt.Move, VM: f.task.VM, Author: j.User, Job: j.ID(), Ahead: j.Ahead}
+	})
+	return f.events.Announce(ctx, move)
 }
 
 // listen makes one call of Send, and returns the source's final report or why none came.
@@ -180,6 +198,9 @@ func (f *follower) sendInstructions(ctx context.Context) {
 
 func (f *follower) send(ctx context.Context, in job.Instructions) error {
 	agent, err := f.fleet.Agent(f.attempt.From)
+	if err == nil && in.CancelReason == "" {
+		err = f.announce(ctx) // a drain may have taken the move over from a preparation
+	}
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
@@ -46,7 +47,7 @@ type Runner struct {
 
 // Resume takes over the jobs that the ledger holds. The term must be one of
 // ledger.Client.Lead.
-func Resume(term context.Context, store *ledger.Client, hosts *inventory.Inventory, permits *pki.Authority) (*Runner, error) {
+func Resume(term context.Context, store *ledger.Client, hosts *inventory.Inventory, permits *pki.Authority, eventLog *events.Log) (*Runner, error) {
 	r := &Runner{term: term, fleet: hosts, records: newRecords(store), profiler: newProfiler(hosts)}
 	saved, err := r.records.load(term)
 	if err == nil {
@@ -68,7 +69,7 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 	r.state = &guardedState{state: initial, changed: make(chan struct{}, 1)}
 	r.admitter = &admitter{term: term, fleet: hosts, state: r.state, records: r.records, profiler: r.profiler}
 	r.executor = &executor{
-		term: term, ledger: store, fleet: hosts, permits: permits, state: r.state, records: r.records, profiler: r.profiler,
+		term: term, ledger: store, fleet: hosts, permits: permits, events: eventLog, state: r.state, records: r.records, profiler: r.profiler,
 		submit: r.admitter.submit, forecast: r.forecast, work: &r.work, followers: map[*attempt.Attempt]*follower{},
 	}
 	r.state.execute = r.executor.execute

@@ -33,7 +33,7 @@ func newRig(t *testing.T) rig {
 	store := storetest.Start(t)
 	r := rig{T: t, store: store, controllers: []netip.Addr{storetest.Loopback()}}
 	id := store.Identity(pki.Controller, "c0")
-	server := Server{store.Authority, id, ledger.Open(id, store.Addrs), store.Addrs, store.Addrs}
+	server := Server{Authority: store.Authority, Identity: id, Ledger: ledger.Open(id, store.Addrs), Store: store.Addrs, Reflectors: store.Addrs}
 	t.Cleanup(server.Ledger.Close)
 	go server.Serve(t.Context(), &daemon.Node{Config: daemon.Config{Addr: r.controllers[0]}, Identity: id})
 	r.operator = NewClient(store.Identity(pki.Operator, "admin"), r.controllers)

@@ -48,6 +48,9 @@ type Server struct {
 	Identity          *pki.Identity
 	Ledger            *ledger.Client
 	Store, Reflectors []netip.Addr
+
+	// Record, unless it is nil, is told who has made a token or revoked a certificate, and for whom.
+	Record func(ctx context.Context, author, kind, subject string) error
 }
 
 type invitation struct {
@@ -95,6 +98,9 @@ func (s Server) Invite(ctx context.Context, req *enrollv1.InviteRequest) (*enrol
 		return nil, unavailable(err)
 	}
 	slog.Info("made a token", "by", daemon.Caller(ctx).Name, "role", role, "name", req.Name, "lifetime", lifetime.String())
+	if err := s.record(ctx, "certificate.token", pki.Peer{Role: role, Name: req.Name}); err != nil {
+		return nil, unavailable(err)
+	}
 	fingerprint := s.Authority.Fingerprint()
 	return &enrollv1.InviteResponse{Secret: secret, AuthorityFingerprint: fingerprint[:]}, nil
 }
@@ -230,7 +236,17 @@ func (s Server) Revoke(ctx context.Context, req *enrollv1.RevokeRequest) (*enrol
 		return nil, unavailable(err)
 	}
 	slog.Warn("revoked a certificate", "by", daemon.Caller(ctx).Name, "role", holder.Role, "name", holder.Name)
+	if err := s.record(ctx, "certificate.revoke", holder); err != nil {
+		return nil, unavailable(err)
+	}
 	return new(enrollv1.RevokeResponse), nil
+}
+
+func (s Server) record(ctx context.Context, kind string, holder pki.Peer) error {
+	if s.Record == nil {
+		return nil
+	}
+	return s.Record(ctx, daemon.Caller(ctx).Name, kind, holder.String())
 }
 
 // checkKnown keeps a mistyped name from being revoked in place of the real one.

@@ -1,0 +1,45 @@
+package controller
+
+import (
+	"context"
+	"path"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/events"
+	"github.com/tallowmere/ferry/internal/daemon"
+)
+
+// ListEvents lists who changed what and when, and each move's notice and outcome.
+func (c *Controller) ListEvents(ctx context.Context, req *ferryv1.ListEventsRequest) (*ferryv1.ListEventsResponse, error) {
+	t, err := c.leading()
+	if err != nil {
+		return nil, err
+	}
+	return t.events.List(ctx, req)
+}
+
+// recordEvent gives an event to every call that is not declared to only read, so that a
+// new call cannot forget to.
+func (c *Controller) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
+		if onlyReads(request) {
+			return next(ctx, request)
+		}
+		t, err := c.leading()
+		if err != nil {
+			return nil, err
+		}
+		command := events.Command{Author: daemon.Caller(ctx).Name, Method: path.Base(request.Spec().Procedure), Request: request.Any().(proto.Message)}
+		err = t.events.Record(ctx, command, func() (any, error) {
+			response, err = next(ctx, request)
+			if err != nil {
+				return nil, err
+			}
+			return response.Any(), nil
+		})
+		return response, err
+	}
+}

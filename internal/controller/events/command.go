@@ -1,0 +1,150 @@
+package events
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+)
+
+const commandDraft = "command/"
+
+// The outcomes of a command, besides Unknown and ferryv1.Refused.
+const (
+	Done   = "done"
+	Failed = "failed"
+)
+
+// A Command is a call of the API that may change something.
+type Command struct {
+	Author  string
+	Method  string
+	Request proto.Message
+}
+
+// Record carries out a command by calling do, and appends its event. It does not call do
+// unless the ledger has a draft of that event.
+func (l *Log) Record(ctx context.Context, c Command, do func() (response any, err error)) error {
+	drafts := c.drafts()
+	id := rand.Text()
+	key := func(i int) string { return fmt.Sprintf("%s%s/%d", commandDraft, id, i) }
+	l.mu.Lock()
+	for i, draft := range drafts {
+		l.setDraft(key(i), draft)
+	}
+	l.mu.Unlock()
+
+	var response any
+	err := l.flush(ctx)
+	if err == nil {
+		response, err = do()
+	}
+
+	outcome, reason := outcomeOf(response, err)
+	l.mu.Lock()
+	for i, draft := range drafts {
+		draft.Outcome = outcome
+		draft.Reason = clip(reason)
+		l.add(draft)
+		l.setDraft(key(i), nil)
+	}
+	l.mu.Unlock()
+	_ = l.flush(ctx) // if the term ends first, the next leader finds the draft
+	return err
+}
+
+// A refusal is a response that can say that nothing was changed.
+type refusal interface {
+	Refusal() (reason string, refused bool)
+}
+
+func outcomeOf(response any, err error) (outcome, reason string) {
+	if err == nil {
+		if r, canRefuse := response.(refusal); canRefuse {
+			if reason, refused := r.Refusal(); refused {
+				return ferryv1.Refused, reason
+			}
+		}
+		return Done, ""
+	}
+	reason = err.Error()
+	if api := new(connect.Error); errors.As(err, &api) {
+		reason = api.Message()
+	}
+	reason, _, _ = strings.Cut(reason, "\n") // the rest is advice for the caller
+	switch connect.CodeOf(err) {
+	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeAlreadyExists, connect.CodeFailedPrecondition, connect.CodeResourceExhausted:
+		return ferryv1.Refused, reason
+	}
+	return Failed, reason
+}
+
+// drafts describes any request by its fields, so that a new call needs no code here. A
+// request that names very many subjects takes several events.
+func (c Command) drafts() (drafts []*ferryv1.Event) {
+	whole := &ferryv1.Event{Details: map[string]string{}}
+	describe(whole, c.Request.ProtoReflect())
+	groups := slices.Collect(slices.Chunk(whole.Subjects, maxSubjects))
+	if len(groups) == 0 {
+		groups = append(groups, nil)
+	}
+	for _, subjects := range groups {
+		drafts = append(drafts, &ferryv1.Event{Time: timestamppb.Now(), Author: c.Author, Kind: c.kind(), Subjects: subjects, Details: whole.Details})
+	}
+	return drafts
+}
+
+// describe puts the fields that are set in a message into an event.
+func describe(event *ferryv1.Event, message protoreflect.Message) {
+	fields := message.Descriptor().Fields()
+	for i := range fields.Len() {
+		field := fields.Get(i)
+		switch {
+		case !message.Has(field) || field.IsMap():
+		case field.IsList():
+			list := message.Get(field).List()
+			for j := range list.Len() {
+				describeValue(event, field, list.Get(j))
+			}
+		default:
+			describeValue(event, field, message.Get(field))
+		}
+	}
+}
+
+func describeValue(event *ferryv1.Event, field protoreflect.FieldDescriptor, value protoreflect.Value) {
+	name := string(field.Name())
+	text := value.String()
+	if field.Message() != nil {
+		switch inner := value.Message().Interface().(type) {
+		case *durationpb.Duration:
+			text = inner.AsDuration().String()
+		case *timestamppb.Timestamp:
+			text = inner.AsTime().Format(time.RFC3339)
+		default:
+			describe(event, value.Message())
+			return
+		}
+	}
+	earlier, repeated := event.Details[name]
+	switch {
+	case slices.Contains(subjectFields, name):
+		event.Subjects = append(event.Subjects, clip(text))
+	case slices.Contains(ignoredFields, name):
+	case !repeated:
+		event.Details[name] = clip(text)
+	case !slices.Contains(strings.Split(earlier, ","), text):
+		event.Details[name] = clip(earlier + "," + text)
+	}
+}

@@ -1,0 +1,172 @@
+package events
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+const moveDraft = "move/"
+
+// The kinds of a move's events. Every move has one or both of the first two, and then its outcome.
+const (
+	MovePrepare = "move.prepare"
+	MoveNotice  = "move.notice"
+	MoveOutcome = "move.outcome"
+)
+
+// A Move is one attempt to move a VM.
+type Move struct {
+	fleet.Move
+	VM          fleet.Spec
+	Author, Job string
+
+	// Ahead means that the move only copies ahead, and will not pause its VM without another notice.
+	Ahead bool
+}
+
+// An owed is a move that has had its notice, and not yet its last outcome.
+type owed struct {
+	notice  *ferryv1.Event
+	written <-chan struct{}
+
+	// unwatchedSince is when the log inherited the move from an earlier leader. It is
+	// zero once a job follows the move.
+	unwatchedSince time.Time
+}
+
+func (o *owed) id() string { return o.notice.Details["move"] }
+
+// Announce appends a move's notice unless it has had that notice, and returns when the
+// ledger has it. It must be called before the source is told to go on, and End after that.
+func (l *Log) Announce(ctx context.Context, m Move) error {
+	notice := &ferryv1.Event{
+		Author: m.Author, Kind: MoveNotice, Subjects: []string{m.VM.Name},
+		Details: map[string]string{
+			"move": m.ID, "job": m.Job, "from": m.From, "to": m.To,
+			"tenant": m.VM.Tenant, "max_silence": m.VM.Policy.MaxSilence.String(),
+		},
+	}
+	if m.Ahead {
+		notice.Kind = MovePrepare
+	}
+	written, err := l.announce(ctx, notice)
+	if err != nil {
+		return err
+	}
+	return l.await(ctx, written)
+}
+
+func (l *Log) announce(ctx context.Context, notice *ferryv1.Event) (<-chan struct{}, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if ctx.Err() != nil {
+		return nil, ctx.Err() // the move may have had its outcome already
+	}
+	vm := notice.Subjects[0]
+	switch earlier := l.moves[vm]; {
+	case earlier == nil:
+	case earlier.id() != notice.Details["move"]:
+		l.finish(earlier, outcomeByHost(earlier.notice, notice.Details["from"]))
+	case earlier.notice.Kind == notice.Kind:
+		earlier.unwatchedSince = time.Time{}
+		return earlier.written, nil
+	}
+	l.add(notice)
+	l.setDraft(moveDraft+vm, notice)
+	l.moves[vm] = &owed{notice: notice, written: l.newest.written}
+	return l.newest.written, nil
+}
+
+// End appends the outcome of a move that the ledger has closed. It does not wait for the ledger.
+func (l *Log) End(vm, move string, report trace.Report) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if o := l.moves[vm]; o != nil && o.id() == move {
+		l.finish(o, report)
+	}
+}
+
+// NoteDoubt appends the outcome of a move that is in doubt. Another follows when the doubt has ended.
+func (l *Log) NoteDoubt(vm, move string, report trace.Report) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if o := l.moves[vm]; o != nil && o.id() == move {
+		l.add(outcomeEvent(o.notice, report))
+	}
+}
+
+func (l *Log) finish(o *owed, report trace.Report) {
+	vm := o.notice.Subjects[0]
+	l.add(outcomeEvent(o.notice, report))
+	l.setDraft(moveDraft+vm, nil)
+	delete(l.moves, vm)
+}
+
+func outcomeEvent(notice *ferryv1.Event, report trace.Report) *ferryv1.Event {
+	details := maps.Clone(notice.Details)
+	delete(details, "max_silence")
+	if report.Pause.Total > 0 {
+		details["pause"] = report.Pause.Total.Round(time.Microsecond).String()
+	}
+	return &ferryv1.Event{
+		Author: notice.Author, Kind: MoveOutcome, Subjects: notice.Subjects, Details: details,
+		Outcome: clip(string(report.Outcome)), Reason: clip(report.Reason),
+	}
+}
+
+// outcomeByHost is how a move has ended, given which host has had the VM since.
+func outcomeByHost(notice *ferryv1.Event, host string) trace.Report {
+	if host == notice.Details["to"] {
+		return trace.Report{Outcome: trace.Moved}
+	}
+	return trace.Report{Outcome: trace.Aborted, Reason: "the move ended while no controller followed it"}
+}
+
+func (l *Log) inheritMove(notice *ferryv1.Event, restored bool) {
+	written := make(chan struct{})
+	close(written)
+	o := &owed{notice: notice, written: written, unwatchedSince: time.Now()}
+	l.moves[notice.Subjects[0]] = o
+	if restored {
+		l.finish(o, trace.Report{Outcome: Unknown, Reason: "the store was restored; see `ferry vm list` for where the VM runs"})
+	}
+}
+
+// watchMoves appends the outcome of each move that ends while no job follows it, as one
+// does between two leaders. It returns when the term ends.
+func (l *Log) watchMoves(recordOf func(vm string) (fleet.VM, bool)) {
+	for wait.For(l.term, watchMovesInterval) {
+		for vm, o := range l.unwatched() {
+			record, _ := recordOf(vm)
+			l.finishIfEnded(vm, o, record)
+		}
+	}
+}
+
+func (l *Log) unwatched() map[string]*owed {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	moves := maps.Clone(l.moves)
+	maps.DeleteFunc(moves, func(_ string, o *owed) bool { return o.unwatchedSince.IsZero() })
+	return moves
+}
+
+func (l *Log) finishIfEnded(vm string, o *owed, record fleet.VM) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.moves[vm] != o || o.unwatchedSince.IsZero() {
+		return
+	}
+	opened := record.Move.ID == o.id()
+	closed := opened && !record.Move.UnderWay()
+	neverOpened := !opened && time.Since(o.unwatchedSince) > moveOpeningTimeout
+	if closed || neverOpened {
+		l.finish(o, outcomeByHost(o.notice, record.Host))
+	}
+}
