@@ -57,6 +57,12 @@ faults:
 		judge.IdenticalMemory, "a write was missed",
 	},
 	{
+		"a page sent wrong and hashed as sent",
+		plant{"move/pages/send.go", "hash := hashPage(", "if index == 1000 { data[9]++ }; hash := hashPage("},
+		oneMove,
+		judge.IdenticalMemory, "the lab compared both memories",
+	},
+	{
 		"a lower sequence accepted",
 		plant{"network/location/route.go", "return r.Sequence > old.Sequence", "return true"},
 		`steps:

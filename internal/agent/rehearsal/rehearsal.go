@@ -64,6 +64,10 @@ func (h *Hooks) Observe(e trace.Event) {
 		return
 	}
 	e.Held = slices.Contains(h.config.Hold, e.Phase)
+	if e.Held && e.Phase == trace.Checked {
+		h.tellApart(e)
+		return
+	}
 	q := queued{e, make(chan struct{})}
 	select {
 	case h.queue <- q:
@@ -75,6 +79,15 @@ func (h *Hooks) Observe(e trace.Event) {
 		case <-q.told:
 		case <-h.ctx.Done():
 		}
+	}
+}
+
+// tellApart uses a connection of its own, so that other moves' events do not wait while the
+// observer compares two memories.
+func (h *Hooks) tellApart(e trace.Event) {
+	if conn, err := net.Dial("unix", h.config.Observer); err == nil {
+		defer conn.Close()
+		_ = tell(conn, e) // an observer that has gone holds nothing
 	}
 }
 

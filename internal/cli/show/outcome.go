@@ -119,17 +119,30 @@ func costs(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "  the median VM was silent for %s, and the worst, %s, for %s\n", Time(pause(paused[(len(paused)-1)/2])), longest.Vm, Time(pause(longest)))
 	}
 
-	var throttled []string
-	for _, m := range paused {
-		if slices.ContainsFunc(m.Attempts, func(a *ferryv1.Attempt) bool { return a.Throttle > 0 }) {
-			throttled = append(throttled, m.Vm)
-		}
-	}
-	if len(throttled) > 0 {
-		fmt.Fprintf(w, "  throttled during the copy, within policy: %s\n", Names(throttled))
-	}
+	throttling(w, paused)
 	fmt.Fprintf(w, "  sent %s; the estimate was %s, and the wire bound %s\n",
 		size(job.Progress.GetSent()), span(job.Plan.GetEstimate()), span(job.Plan.GetWireBound()))
+}
+
+// throttling names the VMs that were stalled. A stall costs a VM at most its share of the
+// time, so only a share up to max_slowdown is known to have been within the policy.
+func throttling(w io.Writer, moves []*ferryv1.Move) {
+	var within []string
+	for _, m := range moves {
+		stalled := 0.0
+		for _, a := range m.Attempts {
+			stalled = max(stalled, a.Throttle)
+		}
+		switch allowed := m.Policy.GetMaxSlowdown(); {
+		case stalled > allowed:
+			fmt.Fprintf(w, "  %s was stalled for up to %s of its time, and its max_slowdown is %g; it kept its policy only if it caught up between stalls\n", m.Vm, share(stalled), allowed)
+		case stalled > 0:
+			within = append(within, m.Vm)
+		}
+	}
+	if len(within) > 0 {
+		fmt.Fprintf(w, "  throttled during the copy, within policy: %s\n", Names(within))
+	}
 }
 
 // longestPause looks at every attempt: clients also notice a pause that is called off.

@@ -27,6 +27,7 @@ func Judge(run *record.Run, options Options) *Report {
 
 	c.checkOneCopy()
 	c.checkDigests()
+	c.checkComparisons()
 	c.checkEveryCopyWasMoved()
 	c.checkCounters()
 	c.checkNeverLost()

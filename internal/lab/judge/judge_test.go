@@ -26,6 +26,9 @@ func TestSafety(t *testing.T) {
 			s.runs("r0h0", -500, 2000, 3001, finish+300)
 		}},
 		{"no witness on the destination", "one_copy unchecked, never_lost unchecked, loss broken, silence broken", func(s *story) { s.runs("r1h0") }},
+		{"the lab finds both memories the same", "", func(s *story) { s.compared(2090, 0) }},
+		{"the digests agree, and the bytes do not", "identical_memory broken", func(s *story) { s.compared(2090, 1) }},
+		{"the lab has compared only an earlier pause", "identical_memory unchecked", func(s *story) { s.compared(1500, 1) }},
 		{"a dirty page is missed", "identical_memory broken", func(s *story) { s.Trace[5].Digest = 43 }},
 		{"a page is damaged on the way", "identical_memory broken", func(s *story) { s.report().Digest = 43 }},
 		{"the whole-memory check is left out", "identical_memory unchecked", func(s *story) { s.omit(trace.Checked) }},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -33,6 +34,29 @@ func (c *checker) checkDigests() {
 			c.fail(IdenticalMemory, "in the move of %s, the source's whole memory hashes to %016x and what landed to %016x: a write was missed", m, m.frozen, m.landed)
 		case m.frozen == 0:
 			c.acceptCommitDigest(m)
+		}
+	}
+}
+
+// checkComparisons goes by the bytes that the lab has compared itself, in a run that is
+// small enough. Only a fault can take a copy away before that.
+func (c *checker) checkComparisons() {
+	for _, m := range c.moves {
+		if !c.ComparesMemory || m.resumed == never || m.vm.Hypervisor == fleet.QEMU {
+			continue
+		}
+		compared := false
+		for _, comparison := range c.Comparisons {
+			if comparison.Move != m.ID || comparison.At.UnixNano() < m.phases[trace.Paused] {
+				continue // that of an earlier pause may have seen the source run again
+			}
+			compared = true
+			if comparison.Different > 0 {
+				c.fail(IdenticalMemory, "the lab compared both memories in the move of %s, and %d pages differ, such as page %d", m, comparison.Different, comparison.Last)
+			}
+		}
+		if !compared && len(c.Scenario.Faults) == 0 {
+			c.cannotCheck(IdenticalMemory, "the lab could not compare both memories in the move of %s", m)
 		}
 	}
 }

@@ -22,12 +22,35 @@ func (c *checker) heldDuring(prepare record.Step) span {
 	return held
 }
 
-// beganAhead reports whether a preparation may have begun the move.
+// beganAhead reports whether a preparation may have begun the move. A preparation goes on
+// opening moves until its place is drained: a drain that fails hands the copies back.
 func (c *checker) beganAhead(m *move) bool {
 	return slices.ContainsFunc(c.Steps, func(s record.Step) bool {
 		planned := c.Scenario.Steps[s.Index]
-		return planned.Verb == scenario.Prepare && s.Outcome != scenario.Refused && inside(m.From, planned.Subject) && c.heldDuring(s).holds(m.from)
+		began := s.Start.UnixNano()
+		return planned.Verb == scenario.Prepare && s.Outcome != scenario.Refused && inside(m.From, planned.Subject) &&
+			began <= m.from && !c.drainedDuring(m.From, span{began, m.from})
 	})
+}
+
+// drainedDuring reports whether a drain emptied the host within a span.
+func (c *checker) drainedDuring(host string, during span) bool {
+	return slices.ContainsFunc(c.Steps, func(s record.Step) bool {
+		return s.Outcome == scenario.Drained && inside(host, c.Scenario.Steps[s.Index].Subject) && during.holds(s.End.UnixNano())
+	})
+}
+
+// owns reports whether a move is a step's work. A move that was begun ahead is the work of its
+// preparation, and of the step in which it paused. A step that was refused changed nothing, so
+// it owns only a move that neither a preparation nor another step accounts for.
+func (c *checker) owns(s step, m *move) bool {
+	switch {
+	case !m.copied() || s.hasPlace() && !inside(m.From, s.Subject):
+		return false
+	case s.answer.Outcome == scenario.Refused && len(s.answer.Results) == 0:
+		return s.holds(m.from) && !c.beganAhead(m) && !c.anotherStepMayMove(m.vm, s)
+	}
+	return s.holds(m.from) || s.Verb != scenario.Prepare && c.beganAhead(m) && s.holds(m.phases[trace.Paused])
 }
 
 // checkPreparation asks that a preparation have copied what it says, and have done nothing else.

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/record"
@@ -20,9 +21,26 @@ func (s *story) prepared(drainAt int) {
 	}
 }
 
+func (s *story) addDrain(from, to int, outcome scenario.Outcome) {
+	s.Steps = append(s.Steps, record.Step{Index: len(s.Scenario.Steps), Start: at(from), End: at(to), Outcome: outcome})
+	s.Scenario.Steps = append(s.Scenario.Steps, scenario.Step{Verb: scenario.Drain, Subject: "r0", Deadline: time.Minute, Expect: []scenario.Outcome{outcome}})
+}
+
 func TestPreparations(t *testing.T) {
 	judgeStories(t, []storyCase{
 		{"a drain finishes the move", "", func(s *story) { s.prepared(1950) }},
+		{"a refused drain is not charged with a move that the preparation opens after another drain has failed", "", func(s *story) {
+			s.prepared(1950)
+			s.Steps[0].Start, s.Steps[0].End, s.Steps[0].Outcome = at(100), at(200), scenario.Partial
+			s.Scenario.Steps[0].Expect = []scenario.Outcome{scenario.Partial}
+			s.addDrain(300, 400, scenario.Partial)
+			s.addDrain(900, 1100, scenario.Refused)
+		}},
+		{"nor with one that another drain pauses meanwhile", "", func(s *story) {
+			s.prepared(1950)
+			s.addDrain(1200, 2050, scenario.Refused)
+			s.Scenario.Steps[2].Deadline = 700 * time.Millisecond
+		}},
 		{"the preparation pauses the VM itself", "expect broken", func(s *story) { s.prepared(2050) }},
 		{"the preparation answers before it has begun a copy", "expect broken", func(s *story) {
 			s.prepared(1950)

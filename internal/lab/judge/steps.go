@@ -16,7 +16,7 @@ type step struct {
 	answer record.Step
 
 	vms   []*vm   // that it asks to move, and are not there already
-	moves []*move // of those VMs, begun during it, or begun ahead of it and paused during it
+	moves []*move // of those VMs, that it owns
 }
 
 func (c *checker) checkSteps() {
@@ -54,8 +54,7 @@ func (c *checker) gatherStep(planned scenario.Step, answer record.Step) step {
 		}
 		s.vms = append(s.vms, v)
 		for _, m := range v.moves {
-			takenOver := s.Verb != scenario.Prepare && c.beganAhead(m) && s.holds(m.phases[trace.Paused])
-			if m.copied() && (s.holds(m.from) || takenOver) && (!s.hasPlace() || inside(m.From, s.Subject)) {
+			if c.owns(s, m) {
 				s.moves = append(s.moves, m)
 			}
 		}
@@ -101,8 +100,8 @@ func (c *checker) checkAnswer(s step) {
 			}
 		}
 	case s.hasPlace() && s.answer.Outcome == scenario.Refused:
-		if i := slices.IndexFunc(s.moves, func(m *move) bool { return !c.anotherStepMayMove(m.vm, s) && !c.beganAhead(m) }); i >= 0 {
-			c.fail(Expect, "%s was said to be refused, and the move of %s had begun", s.Step, s.moves[i])
+		if len(s.moves) > 0 {
+			c.fail(Expect, "%s was said to be refused, and the move of %s had begun", s.Step, s.moves[0])
 		}
 	case s.Verb == scenario.Bounce && s.succeeded() && s.bounces() < s.Moves:
 		c.fail(Expect, "%s was said to be committed, after %d of its %d moves", s.Step, s.bounces(), s.Moves)

@@ -324,3 +324,9 @@ func judgeStories(t *testing.T, cases []storyCase) {
 		})
 	}
 }
+
+// compared has the lab compare both memories of the story's move.
+func (s *story) compared(ms, different int) {
+	s.ComparesMemory = true
+	s.Comparisons = append(s.Comparisons, record.Comparison{At: at(ms), Move: s.Trace[0].Move.ID, Different: different})
+}

@@ -10,9 +10,10 @@ import (
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/record"
-	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
+	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
 // CommandLine is how an operator would start the node's daemon, followed by the
@@ -37,7 +38,7 @@ func (l *Layout) CommandLine(n Node) []string {
 		}
 		if l.Record != "" {
 			args = append(args, "--witness", n.WitnessDir(), "--observer", ObserverSocket)
-			if held := heldPhases(l.Scenario); len(held) > 0 {
+			if held := l.heldPhases(); len(held) > 0 {
 				args = append(args, "--hold", strings.Join(held, ","))
 			}
 		}
@@ -47,14 +48,30 @@ func (l *Layout) CommandLine(n Node) []string {
 
 // heldPhases are those at which agents wait for the lab. A wait in the pause
 // adds to the silence, so there is none unless a fault might land there.
-func heldPhases(s *scenario.Scenario) []string {
+func (l *Layout) heldPhases() []string {
 	var phases []string
-	for _, f := range s.Faults {
+	if l.ComparesMemory() {
+		phases = append(phases, string(trace.Checked))
+	}
+	for _, f := range l.Scenario.Faults {
 		if phase := string(f.When.Phase); phase != "" && !slices.Contains(phases, phase) {
 			phases = append(phases, phase)
 		}
 	}
 	return phases
+}
+
+// ComparesMemory reports whether the run is small enough for the lab to compare both
+// memories of every move itself.
+func (l *Layout) ComparesMemory() bool {
+	var total fleet.Bytes
+	for _, g := range l.Scenario.Groups {
+		if g.Memory > witness.MaxArrival {
+			return false
+		}
+		total += g.Memory * fleet.Bytes(g.Count)
+	}
+	return total <= mostComparedMemory && len(l.Peers) <= 1
 }
 
 // OperatorConfig is how a client reaches the lab's controllers.

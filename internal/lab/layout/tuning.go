@@ -1,5 +1,7 @@
 package layout
 
+import "github.com/tallowmere/ferry/internal/fleet"
+
 // What one machine is given when there are others to share the work.
 const (
 	// vmsPerProbeHost comes to 13,000 probes a second, and 1,000 more for each move.
@@ -8,3 +10,7 @@ const (
 	// simHostsPerMachine comes to 2 GiB of tables, at 120,000 routes.
 	simHostsPerMachine = 512
 )
+
+// mostComparedMemory bounds the VMs of a run whose memories the lab compares. That takes
+// about half a second of a core for each GiB that is moved.
+const mostComparedMemory = 512 * fleet.MiB

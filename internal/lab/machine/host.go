@@ -51,13 +51,16 @@ func (n *node) Status(ctx context.Context) (*agentv1.StatusResponse, error) {
 	return answer.Msg, nil
 }
 
-func (n *node) CountTAPs() (taps int, err error) {
+func (n *node) ReadResources() (held Resources, err error) {
+	if held.Memories, err = n.guestMemories(); err != nil {
+		return held, err
+	}
 	err = n.inNamespace(func() error {
 		links, err := netlink.LinkList()
-		taps = len(slices.DeleteFunc(links, func(link netlink.Link) bool { return link.Type() != "tuntap" }))
+		held.TAPs = len(slices.DeleteFunc(links, func(link netlink.Link) bool { return link.Type() != "tuntap" }))
 		return err
 	})
-	return taps, err
+	return held, err
 }
 
 // openTable opens the routes in the host's kernel.

@@ -97,7 +97,8 @@ type Host interface {
 	// cut is in the way.
 	Status(ctx context.Context) (*agentv1.StatusResponse, error)
 
-	CountTAPs() (int, error)
+	// ReadResources looks at the host's kernel, and does not ask its agent.
+	ReadResources() (Resources, error)
 
 	// Plug makes a port: a namespace for a tenant's program, with an interface on
 	// the host. To Ferry a port is an external VM.
@@ -109,6 +110,12 @@ type Host interface {
 
 	// AskVM reads a VM's counter from a port, once. That changes nothing.
 	AskVM(port string, vm netip.Addr) error
+}
+
+// Resources are what the copies of VMs take of a host.
+type Resources struct {
+	TAPs     int
+	Memories []fleet.Bytes // what each guest's memory holds, unless it is empty
 }
 
 // A State says whether a node has power, and whether its daemon can run.

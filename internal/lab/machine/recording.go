@@ -69,6 +69,9 @@ func (m *Local) readEvents(conn net.Conn, listener Listener) {
 			return // the agent has died, perhaps in mid-line
 		}
 		listener.AtPhase(e)
+		if e.Held && e.Phase == trace.Checked {
+			m.compareMemories(e)
+		}
 		if e.Held {
 			_, _ = conn.Write([]byte{1}) // a fault may just have killed the agent
 		}

@@ -17,3 +17,6 @@ const (
 	// logTailLines is how much of a daemon's log follows an error.
 	logTailLines = 5
 )
+
+// comparedAtOnce is how much of each memory is read at a time, which fits a core's cache.
+const comparedAtOnce = 128 << 10

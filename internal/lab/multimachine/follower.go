@@ -275,9 +275,9 @@ func (f *follower) Status(q Request, answer **agentv1.StatusResponse) error {
 	})
 }
 
-func (f *follower) CountTAPs(q Request, taps *int) error {
+func (f *follower) ReadResources(q Request, held *machine.Resources) error {
 	return f.onNode(q, func(n machine.Node) (err error) {
-		*taps, err = n.CountTAPs()
+		*held, err = n.ReadResources()
 		return err
 	})
 }

@@ -210,9 +210,9 @@ func (n remoteNode) Status(context.Context) (*agentv1.StatusResponse, error) {
 	return answer, n.call("Status", Request{}, answer)
 }
 
-func (n remoteNode) CountTAPs() (taps int, err error) {
-	err = n.call("CountTAPs", Request{}, &taps)
-	return taps, err
+func (n remoteNode) ReadResources() (held machine.Resources, err error) {
+	err = n.call("ReadResources", Request{}, &held)
+	return held, err
 }
 
 func (n remoteNode) StartClient(port string, config traffic.Config) error {

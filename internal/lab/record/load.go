@@ -30,6 +30,8 @@ type Run struct {
 	Leaks     []string
 	Blackouts []Blackout
 
+	Comparisons []Comparison
+
 	Clients   []History
 	Installs  []Install
 	Witnesses []Witness
@@ -155,6 +157,9 @@ func (r *Run) add(e Entry, clock timeline) {
 	case e.Status != nil:
 		clock.correct(&e.Status.At)
 		r.Statuses = append(r.Statuses, *e.Status)
+	case e.Comparison != nil:
+		clock.correct(&e.Comparison.At)
+		r.Comparisons = append(r.Comparisons, *e.Comparison)
 	case e.Blackout != nil:
 		clock.correct(&e.Blackout.At)
 		r.Blackouts = append(r.Blackouts, *e.Blackout)

@@ -33,7 +33,8 @@ type Entry struct {
 	Links  []Link       `json:"links,omitzero"`
 	Status *Status      `json:"status,omitzero"`
 
-	Blackout *Blackout `json:"blackout,omitzero"`
+	Blackout   *Blackout   `json:"blackout,omitzero"`
+	Comparison *Comparison `json:"comparison,omitzero"`
 
 	// Leaks are what the fleet still held of its moves, long after they ended.
 	Leaks []string `json:"leaks,omitzero"`
@@ -55,6 +56,9 @@ type Setup struct {
 
 	// Followers is how many other machines played the run. They are parts 1 and up.
 	Followers int `json:"followers,omitzero"`
+
+	// ComparesMemory means that the lab tries to log a Comparison for each move of a stand-in.
+	ComparesMemory bool `json:"compares_memory,omitzero"`
 
 	// VMs are the scenario's, and the control.
 	VMs     []fleet.VM `json:"vms"`
@@ -123,6 +127,15 @@ type Blackout struct {
 	Node   string    `json:"node"`
 	At     time.Time `json:"at"`              // by then all its processes were killed
 	Killed []string  `json:"killed,omitzero"` // the witness files of the copies that had lived until then
+}
+
+// A Comparison is the lab's own, of a source's paused memory with what the move's
+// destination arrived with.
+type Comparison struct {
+	At        time.Time `json:"at"` // when the source reached the phase Checked
+	Move      string    `json:"move"`
+	Different int       `json:"different"`     // how many pages are
+	Last      int       `json:"last,omitzero"` // the number of the last of those
 }
 
 // A Change is a VM's record as the ledger came to have it. The last one of

@@ -52,6 +52,7 @@ func (r *Recorder) Begin(ctx context.Context, atPhase func(trace.Event)) (setup 
 	setup = record.Setup{
 		Scenario: bed.Scenario, Reflectors: layout.Names(bed.Reflectors), Stores: layout.Names(bed.Stores),
 		Hosts: slices.Clone(bed.SimHosts), VMs: bed.VMs, Control: layout.ControlVM, Followers: len(bed.Machines) - 1,
+		ComparesMemory: bed.ComparesMemory(),
 	}
 	for _, n := range bed.Hosts {
 		setup.Hosts = append(setup.Hosts, bed.HostRecord(n))

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/layout"
+	"github.com/tallowmere/ferry/internal/lab/machine"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/testbed"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -39,8 +40,8 @@ type snapshot struct {
 // hostContents is what is on one host.
 type hostContents struct {
 	copies []*agentv1.Copy
-	taps   int
 	ports  []string
+	machine.Resources
 }
 
 // awaitCleanup waits for the last moves to be cleared away and for the clients of
@@ -122,12 +123,11 @@ func readContents(ctx context.Context, host *testbed.Node) (contents hostContent
 			contents.copies = append(contents.copies, c)
 		}
 	}
-	contents.taps, err = host.CountTAPs()
+	contents.Resources, err = host.ReadResources()
 	return contents, err
 }
 
-// leaks lists what should have gone by now. A keeper holds its copy's memory
-// and its TAP, so a TAP too many is also memory that its agent has forgotten.
+// leaks lists what should have gone by now.
 func (s snapshot) leaks() (leaks []string) {
 	// The source of a prepared copy keeps it until a controller tells it otherwise.
 	keptPrepared := func(move fleet.Move) bool {
@@ -136,8 +136,11 @@ func (s snapshot) leaks() (leaks []string) {
 	alive, inDoubt := map[string]bool{}, map[string]bool{}
 	for _, host := range slices.Sorted(maps.Keys(s.hosts)) {
 		held := s.hosts[host]
-		if held.taps != len(held.copies) {
-			leaks = append(leaks, fmt.Sprintf("%s has %d TAPs for %d copies", host, held.taps, len(held.copies)))
+		if held.TAPs != len(held.copies) {
+			leaks = append(leaks, fmt.Sprintf("%s has %d TAPs for %d copies", host, held.TAPs, len(held.copies)))
+		}
+		if len(held.Memories) > len(held.copies) {
+			leaks = append(leaks, fmt.Sprintf("%s has not freed a guest's memory: it holds %v for %d copies", host, held.Memories, len(held.copies)))
 		}
 		for _, c := range held.copies {
 			alive[c.Vm], inDoubt[c.Vm] = true, inDoubt[c.Vm] || c.InDoubt

@@ -77,7 +77,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	cmd := hypervisor.Self(processName, m.Spec.Name)
+	cmd := hypervisor.Self(ProcessName, m.Spec.Name)
 	cmd.Stdin, cmd.Env = theirs, RuntimeSettings
 	process, err := hypervisor.Spawn(cmd)
 	theirs.Close()

@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ type machine struct {
 	tap     atomic.Int64 // a descriptor, or -1
 	witness *witness.Writer
 	stolen  *atomic.Int64 // the steal page
+
+	arrivalFile *os.File // of the guest's Arrival, if it has one
 
 	answering atomic.Bool // held for the frame, and for the guest's registers
 	frames    atomic.Uint64
@@ -96,6 +99,7 @@ func (m *machine) pause() {
 func (m *machine) resume() {
 	m.resumed = time.Now()
 	m.witness.Resumed(m.resumed)
+	m.guest.BeforeResume()
 	m.offset = *m.guest.SavedClock()
 	m.offset.Stalled -= time.Duration(m.stolen.Load())
 	m.open.Store(true)

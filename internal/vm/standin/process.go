@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -16,11 +17,12 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
-const processName = "ferry-standin"
+// ProcessName is the first word of a stand-in's command line. The second is its VM's name.
+const ProcessName = "ferry-standin"
 
 // Any program that can start a stand-in can be one: see hypervisor.Self.
 func init() {
-	if os.Args[0] != processName {
+	if os.Args[0] != ProcessName {
 		return
 	}
 	keeper := ipc.New(os.Stdin)
@@ -66,6 +68,11 @@ func powerOn(keeper *ipc.Conn) (*machine, error) {
 	if m.witness, err = witness.Create(b.Machine.Witness, spec.Name); err != nil {
 		return nil, err
 	}
+	if m.witness != nil && spec.Memory <= witness.MaxArrival {
+		if err := m.exposeMemory(memfd, spec.Memory); err != nil {
+			return nil, err
+		}
+	}
 	faults, err := memory.OpenFaults()
 	if err != nil {
 		return nil, err
@@ -82,6 +89,15 @@ func powerOn(keeper *ipc.Conn) (*machine, error) {
 	}
 	m.startWriters()
 	return m, keeper.Send(booted{Base: uintptr(unsafe.Pointer(&ram[0]))}, faults)
+}
+
+// exposeMemory keeps open the files from which a lab learns what the copy arrived with.
+func (m *machine) exposeMemory(memfd *os.File, size fleet.Bytes) (err error) {
+	if _, err := unix.Dup(int(memfd.Fd())); err != nil {
+		return err
+	}
+	m.guest.Arrival, m.arrivalFile, err = witness.NewArrival(size)
+	return err
 }
 
 // become gives up root for good.

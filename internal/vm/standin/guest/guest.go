@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
+	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
 // A Clock is a reading of the guest's own time.
@@ -43,6 +44,9 @@ type Guest struct {
 	seed     uint64
 	workload fleet.Workload
 	schedule schedule
+
+	// Arrival, unless nil, is told before each write.
+	Arrival *witness.Arrival
 }
 
 // Check says what is wrong with running a workload in that much memory.
@@ -82,6 +86,11 @@ func New(memory []byte, name string, w fleet.Workload) *Guest {
 		workload: w,
 		schedule: newSchedule(w.Dirty, seed),
 	}
+}
+
+// BeforeResume must be called before the guest runs, and writes to its first page.
+func (g *Guest) BeforeResume() {
+	g.Arrival.BeforeWrite(0, unsafe.Slice((*byte)(unsafe.Pointer(g.state)), fleet.PageSize))
 }
 
 // SavedClock is where a hypervisor keeps the guest's time during a pause.

@@ -58,7 +58,9 @@ func (w *Writer) Turn(now Clock, open *atomic.Bool) time.Duration {
 	window := w.window(w.guest.schedule.jumps(now.Ran))
 	made := 0
 	for ; float64(made+1) <= w.owed && made < pagesPerTurn && open.Load(); made++ {
-		w.write(w.guest.page(w.pick(window)))
+		picked := w.pick(window)
+		w.guest.Arrival.BeforeWrite(1+picked, w.guest.page(picked))
+		w.write(w.guest.page(picked))
 	}
 	w.done.Add(uint64(made))
 	if w.owed -= float64(made); w.owed >= 1 {
