@@ -26,8 +26,8 @@ type move struct {
 	pages   *pages.Receiver // nil if the copy was adopted
 	log     *slog.Logger
 
-	// devicesLoaded belongs to the goroutines of check.go, which run one after another.
-	devicesLoaded bool
+	// checker belongs to the goroutines of check.go, which run one after another.
+	checker checker
 
 	noteDiscarded func(id string)
 
@@ -52,7 +52,8 @@ func newMove(ctx context.Context, vm *localvm.Copy, machine handover.Destination
 	named := machine.Label().Move
 	return &move{
 		ctx: ctx, move: named, machine: machine, vm: vm, pages: received, log: vm.Log().With("move", named.ID), noteDiscarded: noteDiscarded,
-		inbox: localvm.NewInbox(), messages: make(chan message), overdue: time.NewTimer(fleet.Forever), settled: make(chan struct{}),
+		checker: checker{pages: received, vm: vm.Keeper()},
+		inbox:   localvm.NewInbox(), messages: make(chan message), overdue: time.NewTimer(fleet.Forever), settled: make(chan struct{}),
 	}
 }
 
@@ -79,7 +80,7 @@ func (m *move) run() {
 // The goroutines of the source's connections store the pages meanwhile.
 func (m *move) receivePages() error { return m.handleEventsWhile(handover.DestinationCopying) }
 
-// verifyMemory lasts until checkLastPages has found the copy whole.
+// verifyMemory lasts until the checker has found the copy whole.
 func (m *move) verifyMemory() error { return m.handleEventsWhile(handover.DestinationPaused) }
 
 // commitOnRelease waits until the source has let go. The destination then commits,

@@ -64,8 +64,8 @@ func (vm throttledVM) Throttle(share float64, _ time.Duration) error {
 	return nil
 }
 
-// The pass that is under way goes on at the rate for copying ahead, and may take hours.
-func TestAVMIsNotThrottledOnceItsMoveGoesBackToCopyingAhead(t *testing.T) {
+// Once a move goes back to copying ahead, the pass that is under way may take hours.
+func TestAVMIsThrottledWithinItsPolicyAndOnlyWhileItsMoveMayFinish(t *testing.T) {
 	tracker := must.Get(memory.Track(memory.Region{Pid: os.Getpid()}))
 	defer tracker.Close()
 	m, vm := new(Move), throttledVM{stalls: make(chan float64, 1)}
@@ -76,8 +76,10 @@ func TestAVMIsNotThrottledOnceItsMoveGoesBackToCopyingAhead(t *testing.T) {
 	m.progress.now.Grant = control.Grant{Mode: control.Finish, Rate: fleet.MBps}
 	c.throttle()
 	defer c.unthrottle()
-	if <-vm.stalls == 0 {
-		t.Fatal("the VM is not throttled")
+	for range 20 { // this VM cannot be shown to catch up between its stalls
+		if share := <-vm.stalls; share < 0.19 || share > c.planned.MaxSlowdown {
+			t.Fatalf("the VM is stalled for %v of its time", share)
+		}
 	}
 	m.progress.update(func(p *Progress) { p.Grant.Mode = control.Prepare })
 	<-vm.stalls // these two orders may have been decided before the grant

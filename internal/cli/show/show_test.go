@@ -34,7 +34,7 @@ func TestOutcome(t *testing.T) {
 			order {move: "db-0"} outcome: "committed" started {} ended {seconds: 2}
 			plan {estimate {seconds: 3} wire_bound {seconds: 1}} progress {sent: 1073741824}
 			moves {vm: "db-0" from: "r0h0" to: "r1h0" state: "committed" attempts {outcome: "aborted"}
-				attempts {throttle: 0.3 pause {total {nanos: 6000000} pages {nanos: 1500000} commit {nanos: 2000000}}}}`, `
+				policy {max_slowdown: 0.5} attempts {throttle: 0.3 pause {total {nanos: 6000000} pages {nanos: 1500000} commit {nanos: 2000000}}}}`, `
 committed: db-0 moved from r0h0 to r1h0 in 2s
   db-0 was silent for 6ms (stop 0s, last pages 1.5ms, commit 2ms, resume 2.5ms)
   throttled during the copy, within policy: db-0

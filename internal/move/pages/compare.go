@@ -73,6 +73,11 @@ var readBuffers = sync.Pool{New: func() any { return new([maxBatch * page]byte) 
 
 // hashPages reads a span, and passes on the hash of each page. Holes stay holes.
 func hashPages(check *keyed.Hasher, region memory.Region, span memory.Span, each func(index int, hash uint64)) error {
+	return readPages(region, span, func(index int, data []byte) { each(index, hashPage(check, uint32(index), data)) })
+}
+
+// readPages passes on a copy of each page of a span, which is valid during the call.
+func readPages(region memory.Region, span memory.Span, each func(index int, data []byte)) error {
 	buf := readBuffers.Get().(*[maxBatch * page]byte)
 	defer readBuffers.Put(buf)
 	for piece := range span.Pieces(maxBatch) {
@@ -80,7 +85,7 @@ func hashPages(check *keyed.Hasher, region memory.Region, span memory.Span, each
 			return err
 		}
 		for i := range piece.Len() {
-			each(piece.First+i, hashPage(check, uint32(piece.First+i), buf[i*page:][:page]))
+			each(piece.First+i, buf[i*page:][:page])
 		}
 	}
 	return nil

@@ -80,9 +80,15 @@ type pair struct {
 
 func join(t *testing.T, spec fleet.Spec) *pair {
 	p := &pair{from: launch(t, spec, false), to: launch(t, spec, true)}
+	p.connect(t, NewReceiver(p.to.Memory(), testKeys, usualChannels), testKeys)
+	return p
+}
+
+// connect begins an attempt.
+func (p *pair) connect(t *testing.T, receiver *Receiver, keys keyed.Keys) {
 	p.tracker = must.Get(memory.Track(p.from.Memory()))
 	t.Cleanup(p.tracker.Close)
-	p.receiver = NewReceiver(p.to.Memory(), testKeys, usualChannels)
+	p.receiver = receiver
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	var channels []Conn
@@ -90,13 +96,12 @@ func join(t *testing.T, spec fleet.Spec) *pair {
 		near, far := must.Get(net.Dial("tcp", listener.Addr().String())), must.Get(listener.Accept())
 		t.Cleanup(func() { near.Close(); far.Close() })
 		go func() {
-			p.receiver.Serve(plain{far})
+			receiver.Serve(plain{far})
 			far.Close()
 		}()
 		channels = append(channels, plain{near})
 	}
-	p.sender = NewSender(p.from.Memory(), p.tracker, testKeys, channels)
-	return p
+	p.sender = NewSender(p.from.Memory(), p.tracker, keys, channels)
 }
 
 // move copies the VM, and leaves both copies stopped. It calls paused before the

@@ -23,6 +23,7 @@ type request uint32
 const (
 	blockHashesRequest request = 1<<31 + iota // of the pages with those numbers
 	sumRequest                                // of the hashes of the pages from one number up to a second
+	pageHashesRequest                         // of each page from one number up to a second: see rejoin.go
 
 	// maxAsked is the most numbers in a request. The pages behind them make 4MiB, which
 	// takes far longer to send than the round trip of asking.
@@ -129,6 +130,9 @@ func (m *stagedMemory) hash(kind request, numbers []uint32, view memory.View) (h
 				hashes = appendBlockHashes(hashes, patch, index, view.Page(int(index)))
 			}
 			return nil
+		case kind == pageHashesRequest && len(numbers) == 2 && numbers[1]-numbers[0] <= maxAsked:
+			hashes, err = m.adopt(memory.Span{First: int(numbers[0]), End: int(numbers[1])})
+			return err
 		case kind == sumRequest && len(numbers) == 2 && numbers[1]-numbers[0] <= maxSummed:
 			var sum uint64
 			err := hashPages(m.keys.Check.Hasher(), m.region, memory.Span{First: int(numbers[0]), End: int(numbers[1])}, func(_ int, hash uint64) { sum += hash })

@@ -41,6 +41,7 @@ type stagedMemory struct {
 	digest    *digest
 	isHole    []bool       // by page
 	allocated atomic.Int64 // what region.Allocated should return
+	unread    atomic.Int64 // pages that an earlier attempt left, and that the digest does not cover yet
 	sealed    bool         // the memory may belong to a running VM, so nothing may change it
 
 	// failure is the first failure to store or to check. It ends every channel, and
@@ -121,6 +122,9 @@ func (m *stagedMemory) seal() (uint64, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.sealed = true
+	if m.unread.Load() != 0 {
+		return 0, errors.New("the source has not compared the pages that an earlier attempt left")
+	}
 	if err := m.unlessFailed(m.compareHoles); err != nil {
 		return 0, err
 	}

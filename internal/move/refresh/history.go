@@ -15,7 +15,7 @@ import (
 const PiecePages = 2048
 
 // A History remembers how often each page of a VM has been written lately, as the
-// page's heat. It takes two bytes a page, and nothing for a piece that has long been quiet.
+// page's heat. It takes two bytes a page, and nothing for a piece that has never been written.
 type History struct {
 	pieces  []*[PiecePages]uint16
 	scans   int    // that have covered the whole memory

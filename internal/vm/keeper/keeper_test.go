@@ -184,6 +184,23 @@ func TestAThrottleCostsWritesUntilItEnds(t *testing.T) {
 	r.wantStallsToEnd()
 }
 
+// A machine that stands still in mid-stall can spoil one measurement, so the test waits for a
+// good one. A keeper that stalled its VM for three times the share would never give it.
+func TestAThrottleTakesNoMoreThanItsShare(t *testing.T) {
+	const share = 0.25
+	r := start(t, small, false)
+	must.Do(t, r.Throttle(share, time.Hour))
+	r.eventually("the stalls keep to their share", func() bool {
+		began, before := time.Now(), r.add(0).Stalled
+		var stalled time.Duration
+		r.eventually("stalls add up", func() bool {
+			stalled = r.add(0).Stalled - before
+			return stalled > 100*time.Millisecond
+		})
+		return stalled.Seconds() < 1.2*share*time.Since(began).Seconds()
+	})
+}
+
 func TestAPauseThatFailsLeavesTheVMRunning(t *testing.T) {
 	r := start(t, small, false)
 	must.Do(t, unix.Kill(r.Memory().Pid, unix.SIGSTOP))
