@@ -83,3 +83,17 @@ About 220 single faults, judged with the milliseconds, were read by hand, to tel
 - The hashes come from the agents. The clients' counter is the independent check, and it covers only one page.
 - Close probing begins at `copying`, once the first stripe of pages is sent. Until then a VM is probed every 10 ms.
 - A route that a host holds for under 100 ms, outside a handover, can be missed. The other endpoints record every one.
+
+## Comparing the bytes itself
+
+For identical memory the judge had only Ferry's own digests, so a bug that both hosts shared would pass. The obvious cure is to hold each move at `transferred` and
+compare both memories there. We rejected it unbuilt: 16 MiB takes milliseconds to read, and that would be added to the very silence that the lab measures.
+
+Instead the stand-in notes each page's hash just before it first writes that page on a new host. What a copy arrived with can then be told at any later time. The
+lab holds the *source* at `checked`, after the VM has resumed, and reads both memories through `/proc`. No pause grows, and a move ends some milliseconds later. It does so on
+one machine, when no VM has over 64 MiB and all have 512 MiB at most. A real guest keeps no such notes, and is left to [the audit](audit.md).
+
+At the end of a run the lab also finds every guest's memory file that any process on a host has open or mapped. More full ones than copies is a leak.
+
+A refused drain was once charged with a move that a preparation had opened. The judge had taken a preparation to end when *any* later drain began, though a drain that fails
+hands the copies back. One function, `owns`, now says which step a move belongs to.
