@@ -39,15 +39,21 @@ func (m *Local) compareMemories(checked trace.Event) {
 }
 
 func compareStandins(source, destination int) (comparison record.Comparison, err error) {
-	paused, pausedErr := openMemfd(source, hypervisor.MemoryName)
-	defer paused.Close()
-	running, runningErr := openMemfd(destination, hypervisor.MemoryName)
-	defer running.Close()
-	noted, notedErr := openMemfd(destination, witness.ArrivalName)
-	defer noted.Close()
-	if err := cmp.Or(pausedErr, runningErr, notedErr); err != nil {
+	paused, err := openMemfd(source, hypervisor.MemoryName)
+	if err != nil {
 		return comparison, err
 	}
+	defer paused.Close()
+	running, err := openMemfd(destination, hypervisor.MemoryName)
+	if err != nil {
+		return comparison, err
+	}
+	defer running.Close()
+	noted, err := openMemfd(destination, witness.ArrivalName)
+	if err != nil {
+		return comparison, err
+	}
+	defer noted.Close()
 	info, err := paused.Stat()
 	if err != nil {
 		return comparison, err
