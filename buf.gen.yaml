@@ -1,5 +1,8 @@
 # The plugins come from go.mod, so they match the libraries that Ferry links.
 version: v2
+inputs:
+  - directory: .
+    exclude_paths: [tools/proto/buf]
 plugins:
   - local: [go, tool, protoc-gen-go]
     out: .

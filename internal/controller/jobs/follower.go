@@ -140,7 +140,6 @@ func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*t
 			if err := json.Unmarshal(message.Report, report); err != nil {
 				return nil, fmt.Errorf("read the source's report: %w", err)
 			}
-			report.Reason, report.Outcome = agentv1.Printable(report.Reason), trace.Outcome(agentv1.Printable(string(report.Outcome)))
 			return report, nil
 		}
 		f.state.with(func(s *state, now time.Time) {

@@ -7,6 +7,7 @@
 package ledgerv1
 
 import (
+	_ "buf.build/gen/go/bufbuild/protovalidate/protocolbuffers/go/buf/validate"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -544,32 +545,35 @@ var File_internal_ledger_ledgerv1_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_ledgerv1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ledger/ledgerv1/ledger.proto\x12\x0fferry.ledger.v1\"L\n" +
-	"\x06Record\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"!\n" +
-	"\vReadRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\tR\x04keys\"\x7f\n" +
+	"%internal/ledger/ledgerv1/ledger.proto\x12\x0fferry.ledger.v1\x1a\x1bbuf/validate/validate.proto\"u\n" +
+	"\x06Record\x12\x1a\n" +
+	"\x03key\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x04R\x03key\x12 \n" +
+	"\x05value\x18\x02 \x01(\fB\n" +
+	"\xbaH\az\x05\x18\x80\x80\x80\x02R\x05value\x12-\n" +
+	"\brevision\x18\x03 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\x80\x80\x80\x80\x80\x80@(\x00R\brevision\"3\n" +
+	"\vReadRequest\x12$\n" +
+	"\x04keys\x18\x01 \x03(\tB\x10\xbaH\r\x92\x01\n" +
+	"\x10\x80\x04\"\x05r\x03(\x80\x04R\x04keys\"\x7f\n" +
 	"\fReadResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x121\n" +
-	"\arecords\x18\x03 \x03(\v2\x17.ferry.ledger.v1.RecordR\arecords\"X\n" +
+	"\arecords\x18\x03 \x03(\v2\x17.ferry.ledger.v1.RecordR\arecords\"d\n" +
 	"\x06Change\x12)\n" +
-	"\x03old\x18\x01 \x01(\v2\x17.ferry.ledger.v1.RecordR\x03old\x12\x19\n" +
-	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x88\x01\x01B\b\n" +
-	"\x06_value\"c\n" +
-	"\fWriteRequest\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x121\n" +
-	"\achanges\x18\x02 \x03(\v2\x17.ferry.ledger.v1.ChangeR\achanges\"D\n" +
+	"\x03old\x18\x01 \x01(\v2\x17.ferry.ledger.v1.RecordR\x03old\x12%\n" +
+	"\x05value\x18\x02 \x01(\fB\n" +
+	"\xbaH\az\x05\x18\x80\x80\x80\x02H\x00R\x05value\x88\x01\x01B\b\n" +
+	"\x06_value\"y\n" +
+	"\fWriteRequest\x12)\n" +
+	"\vincarnation\x18\x01 \x01(\tB\a\xbaH\x04r\x02(@R\vincarnation\x12>\n" +
+	"\achanges\x18\x02 \x03(\v2\x17.ferry.ledger.v1.ChangeB\v\xbaH\b\x92\x01\x05\b\x01\x10\x80\x04R\achanges\"D\n" +
 	"\rWriteResponse\x123\n" +
-	"\x05found\x18\x01 \x01(\v2\x1d.ferry.ledger.v1.ReadResponseR\x05found\")\n" +
-	"\vListRequest\x12\x1a\n" +
-	"\bprefixes\x18\x01 \x03(\tR\bprefixes\"h\n" +
-	"\fWatchRequest\x12\x1a\n" +
-	"\bprefixes\x18\x01 \x03(\tR\bprefixes\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\tR\vincarnation\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"\x0f\n" +
+	"\x05found\x18\x01 \x01(\v2\x1d.ferry.ledger.v1.ReadResponseR\x05found\":\n" +
+	"\vListRequest\x12+\n" +
+	"\bprefixes\x18\x01 \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x10\"\x05r\x03(\x80\x04R\bprefixes\"\x95\x01\n" +
+	"\fWatchRequest\x12+\n" +
+	"\bprefixes\x18\x01 \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x10\"\x05r\x03(\x80\x04R\bprefixes\x12)\n" +
+	"\vincarnation\x18\x02 \x01(\tB\a\xbaH\x04r\x02(@R\vincarnation\x12-\n" +
+	"\brevision\x18\x03 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\x80\x80\x80\x80\x80\x80@(\x00R\brevision\"\x0f\n" +
 	"\rStatusRequest\"d\n" +
 	"\x0eStatusResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\bR\x06leader\x12 \n" +

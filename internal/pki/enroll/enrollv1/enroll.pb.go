@@ -7,6 +7,7 @@
 package enrollv1
 
 import (
+	_ "buf.build/gen/go/bufbuild/protovalidate/protocolbuffers/go/buf/validate"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
@@ -544,20 +545,20 @@ var File_internal_pki_enroll_enrollv1_enroll_proto protoreflect.FileDescriptor
 
 const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"\n" +
-	")internal/pki/enroll/enrollv1/enroll.proto\x12\x0fferry.enroll.v1\x1a\x1egoogle/protobuf/duration.proto\"n\n" +
-	"\rInviteRequest\x12\x12\n" +
-	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x125\n" +
+	")internal/pki/enroll/enrollv1/enroll.proto\x12\x0fferry.enroll.v1\x1a\x1bbuf/validate/validate.proto\x1a\x1egoogle/protobuf/duration.proto\"\x82\x01\n" +
+	"\rInviteRequest\x12\x1c\n" +
+	"\x04role\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04role\x12\x1c\n" +
+	"\x04name\x18\x02 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x125\n" +
 	"\blifetime\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\blifetime\"]\n" +
 	"\x0eInviteResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\tR\x06secret\x123\n" +
-	"\x15authority_fingerprint\x18\x02 \x01(\fR\x14authorityFingerprint\"l\n" +
-	"\vJoinRequest\x12\x16\n" +
-	"\x06secret\x18\x01 \x01(\tR\x06secret\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
+	"\x15authority_fingerprint\x18\x02 \x01(\fR\x14authorityFingerprint\"\x94\x01\n" +
+	"\vJoinRequest\x12 \n" +
+	"\x06secret\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x06secret\x12\x1c\n" +
+	"\x04name\x18\x02 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12'\n" +
 	"\n" +
-	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x12\n" +
-	"\x04addr\x18\x04 \x01(\tR\x04addr\"\xdc\x01\n" +
+	"public_key\x18\x03 \x01(\fB\b\xbaH\x05z\x03\x18\x80 R\tpublicKey\x12\x1c\n" +
+	"\x04addr\x18\x04 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04addr\"\xdc\x01\n" +
 	"\fJoinResponse\x12>\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1c.ferry.enroll.v1.CertificateR\vcertificate\x12\x14\n" +
 	"\x05store\x18\x02 \x03(\tR\x05store\x12\x1e\n" +
@@ -570,16 +571,16 @@ const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"\x04rack\x18\x01 \x01(\tR\x04rack\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04link\x18\x03 \x01(\x01R\x04link\x12\x16\n" +
-	"\x06uplink\x18\x04 \x01(\x01R\x06uplink\"-\n" +
-	"\fRenewRequest\x12\x1d\n" +
+	"\x06uplink\x18\x04 \x01(\x01R\x06uplink\"7\n" +
+	"\fRenewRequest\x12'\n" +
 	"\n" +
-	"public_key\x18\x01 \x01(\fR\tpublicKey\"C\n" +
+	"public_key\x18\x01 \x01(\fB\b\xbaH\x05z\x03\x18\x80 R\tpublicKey\"C\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\fR\x06holder\x12\x1c\n" +
-	"\tauthority\x18\x02 \x01(\fR\tauthority\"M\n" +
-	"\rRevokeRequest\x12\x12\n" +
-	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\tauthority\x18\x02 \x01(\fR\tauthority\"a\n" +
+	"\rRevokeRequest\x12\x1c\n" +
+	"\x04role\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04role\x12\x1c\n" +
+	"\x04name\x18\x02 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"\x10\n" +
 	"\x0eRevokeResponse2\xa9\x02\n" +
 	"\x06Enroll\x12I\n" +
