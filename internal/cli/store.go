@@ -125,13 +125,13 @@ func storeRestoreCommand() *cobra.Command {
 
   1. Stop every member of the store.
   2. Run this command on one member.
-  3. Start that member, and then the others.
+  3. Start every member, in any order.
 
 Each host then corrects the records of the VMs that it runs. No VM is stopped, and none
 runs twice, however old the backup is.
 
-WARNING: If the other members start first, they carry on from their own disks, and the
-backup is discarded.
+If the other members start first, they serve their own records until the restored member
+starts. If that takes more than an hour, it waits for you to restore again.
 
 WARNING: Cordons, revocations and deletions made after the backup are forgotten.`,
 		Args: cobra.ExactArgs(1),
@@ -148,8 +148,7 @@ WARNING: Cordons, revocations and deletions made after the backup are forgotten.
 			return err
 		}
 		return s.print(map[string]any{"records": len(records)}, func(w io.Writer) {
-			fmt.Fprintf(w, "restored %d records; start this member, and then the others\n", len(records))
-			fmt.Fprintln(w, "  WARNING: if the others start first, they carry on from their own disks, and the backup is discarded")
+			fmt.Fprintf(w, "restored %d records; start every member\n", len(records))
 		})
 	})
 }

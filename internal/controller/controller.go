@@ -125,10 +125,10 @@ func (c *Controller) Ready() error {
 // Handler serves the API, and the web page that reads it.
 func (c *Controller) Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(ferryv1.NewFerryServiceHandler(c, connect.WithInterceptors(connect.UnaryInterceptorFunc(c.guard), connect.UnaryInterceptorFunc(c.recordEvent))))
+	mux.Handle(ferryv1.NewFerryServiceHandler(c, boundary.Requests(maxRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(c.guard), connect.UnaryInterceptorFunc(c.recordEvent))))
 	mux.Handle("GET /{$}", page.Handler())
 	// A browser shows its certificate whichever site has made it call.
-	return daemon.Only(http.NewCrossOriginProtection().Handler(mux), pki.Viewer, pki.Operator)
+	return daemon.Only(apiQuota.Limit(http.NewCrossOriginProtection().Handler(mux)), pki.Viewer, pki.Operator)
 }
 
 // GetLeader says whether this controller leads.

@@ -1,6 +1,16 @@
 package controller
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/boundary"
+)
+
+// apiQuota bounds each operator and viewer. It is a guess, and allows a watch on each VM of a rack.
+var apiQuota = boundary.Quota{AtOnce: 2048, PerSecond: 1000, Burst: 5000}
+
+// maxRequestBytes holds the creation of tens of thousands of VMs in one call.
+const maxRequestBytes = 16 << 20
 
 // Tuning: no answer depends on these, only how soon it comes.
 const (

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -128,4 +129,24 @@ func FuzzParseShared(f *testing.F) {
 			t.Error("accepted a file that names no store")
 		}
 	})
+}
+
+func TestAHostCannotHoldConnectionsWithoutEnd(t *testing.T) {
+	authority := must.Get(pki.NewAuthority())
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	go Serve(t.Context(), listener, must.Get(authority.Identity(pki.Store, "s0")), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	}))
+	host := must.Get(authority.Identity(pki.Host, "r0h0"))
+	var streams []io.ReadCloser
+	for range 100 {
+		stream := must.Get(Client(host, pki.Store, "").Get("https://" + listener.Addr().String())).Body
+		defer stream.Close()
+		streams = append(streams, stream)
+	}
+	timeout := time.AfterFunc(time.Minute, func() { streams[0].Close() })
+	if _, _ = io.ReadAll(streams[0]); !timeout.Stop() {
+		t.Error("the oldest of 100 connections is still open")
+	}
 }

@@ -39,6 +39,11 @@ const (
 
 	// maxStreams lets one connection carry a call for each VM of a rack (1,200).
 	maxStreams = 4096
+
+	// These two bound the memory that one host can make a server hold. An agent needs
+	// one connection to each server, but some may be left over from before a cut.
+	maxHeaderBytes     = 32 << 10
+	maxHostConnections = 32
 )
 
 type callerKey struct{}
@@ -80,10 +85,15 @@ func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler
 // ServeTLS is Serve with its own terms for a handshake.
 func ServeTLS(ctx context.Context, listener net.Listener, id *pki.Identity, config *tls.Config, handler http.Handler) error {
 	config.VerifyConnection = nil // admit turns a revoked caller away, and can tell it why
+	evict, limit := evictRevoked(id), limitConnections()
 	server := &http.Server{
-		Handler:           admit(id, handler),
-		TLSConfig:         config,
-		ConnState:         evictRevoked(id),
+		Handler:   admit(id, handler),
+		TLSConfig: config,
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			evict(conn, state)
+			limit(conn, state)
+		},
+		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: handshakeTimeout,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: 2 * pingAfter, PingTimeout: pingTimeout},
@@ -115,6 +125,37 @@ func evictRevoked(id *pki.Identity) func(net.Conn, http.ConnState) {
 		case ok && state == http.StateClosed:
 			stop.(context.CancelFunc)()
 			watched.Delete(conn)
+		}
+	}
+}
+
+// limitConnections closes a host's oldest connection when it has too many.
+func limitConnections() func(net.Conn, http.ConnState) {
+	var (
+		mu     sync.Mutex
+		hostOf = map[net.Conn]string{}
+		open   = map[string][]net.Conn{} // by host, oldest first
+	)
+	return func(conn net.Conn, state http.ConnState) {
+		mu.Lock()
+		defer mu.Unlock()
+		host, known := hostOf[conn]
+		switch {
+		case !known && state == http.StateActive:
+			caller := pki.GrantOf(conn.(*tls.Conn).ConnectionState())
+			if caller.Role != pki.Host {
+				return
+			}
+			hostOf[conn] = caller.Name
+			conns := append(open[caller.Name], conn)
+			if len(conns) > maxHostConnections {
+				conns[0].(*tls.Conn).NetConn().Close()
+				conns = conns[1:]
+			}
+			open[caller.Name] = conns
+		case known && state == http.StateClosed:
+			delete(hostOf, conn)
+			open[host] = slices.DeleteFunc(open[host], func(other net.Conn) bool { return other == conn })
 		}
 	}
 }

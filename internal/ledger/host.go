@@ -26,6 +26,15 @@ func (c *Client) Host(ctx context.Context, name string) (fleet.Host, error) {
 	return decode[fleet.Host](name, found.Records[0].Value)
 }
 
+// Hosts reads every host's record.
+func (c *Client) Hosts(ctx context.Context) ([]fleet.Host, error) {
+	all, err := c.list(ctx, ledgerv1.HostPrefix)
+	if err != nil {
+		return nil, fmt.Errorf("list the hosts: %w", err)
+	}
+	return decodeAll[fleet.Host](all.Records), nil
+}
+
 // RegisterHost records hosts as they describe themselves, and keeps what the
 // operator has set on them. A host that names no rack has not left the one it was in.
 func (c *Client) RegisterHost(ctx context.Context, hosts ...fleet.Host) error {

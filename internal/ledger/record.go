@@ -4,8 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 )
@@ -25,6 +30,9 @@ func (c *Client) write(ctx context.Context, hedge time.Duration, incarnation str
 	if term != nil {
 		req.Changes = append(req.Changes, &ledgerv1.Change{Old: term})
 	}
+	if err := checkSize(req); err != nil {
+		return nil, err
+	}
 	resp, err := ask(ctx, c, hedge, ledgerv1.LedgerClient.Write, req)
 	if found = resp.GetFound(); found == nil {
 		return nil, err
@@ -40,6 +48,26 @@ func (c *Client) write(ctx context.Context, hedge time.Duration, incarnation str
 		return nil, nil // our own request got there first, through another member
 	}
 	return found, nil
+}
+
+// MaxDocumentBytes is the largest document that can be replaced again: a write holds both
+// the old value and the new.
+const MaxDocumentBytes = ledgerv1.MaxWriteBytes/2 - 64<<10
+
+var errTooLarge = errors.New("the write is too large for the store")
+
+func checkSize(req *ledgerv1.WriteRequest) error {
+	tooLarge := func(change *ledgerv1.Change) bool { return len(change.Value) > MaxDocumentBytes }
+	if size := proto.Size(req); size > ledgerv1.MaxWriteBytes || slices.ContainsFunc(req.Changes, tooLarge) {
+		return fmt.Errorf("%w, at %d bytes", errTooLarge, size)
+	}
+	return nil
+}
+
+// Hopeless reports whether a write has failed for what it holds. It has had no effect,
+// and repeating it will not help.
+func Hopeless(err error) bool {
+	return errors.Is(err, errTooLarge) || Denied(err) || connect.CodeOf(err) == connect.CodeInvalidArgument && connect.IsWireError(err)
 }
 
 func made(changes []*ledgerv1.Change, found []*ledgerv1.Record) bool {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
@@ -16,7 +17,7 @@ import (
 
 // Restore replaces a stopped member's disk by one that holds the records, and
 // outranks the others' disks. The store then begins again from it, in the same
-// way as after any restart of all its members.
+// way as after any restart of all its members, in whatever order they start.
 func Restore(ctx context.Context, id *pki.Identity, config daemon.Config, records []*ledgerv1.Record) error {
 	answers := AskAll(ctx, daemon.Client(id, pki.Store, ""), config.Store)
 	if i := slices.IndexFunc(answers, func(a Answer) bool { return a.Err == nil }); i >= 0 {
@@ -35,5 +36,17 @@ func Restore(ctx context.Context, id *pki.Identity, config daemon.Config, record
 		return err
 	}
 	r.Stop()
-	return disk.Keep(r)
+	return disk.KeepRestored(r)
+}
+
+// restoreLapse is how long a restored disk overrules members that have started without it.
+// A member that failed to boot after a restore must not undo weeks of work when it is repaired.
+const restoreLapse = time.Hour
+
+// noteLapsedRestore goes by the restored disk's epoch, which is this machine's clock. It needs the lock.
+func (m *member) noteLapsedRestore() {
+	if m.self.Stage == roster.Waiting && m.self.Disk.Restored && time.Since(time.UnixMilli(m.self.Disk.Epoch)) > restoreLapse {
+		m.self.Disk.Restored = false
+		m.self.LapsedRestore = true
+	}
 }

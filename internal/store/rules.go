@@ -23,6 +23,12 @@ import (
 // fill the store, or every other host's copy of the list of hosts.
 const maxNameBytes = 64
 
+// No host has more than these, and the sum over a fleet of such hosts does not overflow.
+const (
+	maxHostMemory = 256 * fleet.TiB
+	maxLinkRate   = 100_000 * fleet.Gbit
+)
+
 // A newRoute is a VM that a write adds to the ledger.
 type newRoute struct {
 	vm fleet.VM
@@ -156,7 +162,7 @@ func checkHost(name string, host versions[fleet.Host]) error {
 	if host.old != nil {
 		old = *host.old
 	}
-	reshaped := next.Memory > old.Memory || next.Rack != old.Rack || next.Uplink != old.Uplink || next.Addr != old.Addr
+	reshaped := next.Memory > old.Memory || next.Link > old.Link || next.Rack != old.Rack || next.Uplink != old.Uplink || next.Addr != old.Addr
 	switch {
 	case next.Name != name:
 		return errors.New("the record is another host's")
@@ -166,14 +172,44 @@ func checkHost(name string, host versions[fleet.Host]) error {
 		return fmt.Errorf("a host needs an IPv4 unicast address, not %v", next.Addr)
 	case next.Memory < 0 || next.Link < 0 || next.Uplink < 0 || next.Memory > 0 && next.Link == 0:
 		return errors.New("a host's memory and rates cannot be negative, and one that takes VMs needs a link")
+	case next.Memory > maxHostMemory || max(next.Link, next.Uplink) > maxLinkRate:
+		return fmt.Errorf("a host has at most %v of memory, and links of at most %s", maxHostMemory, maxLinkRate.Bits())
+	case next.Rack == next.Name:
+		return errors.New("a rack cannot have a host's name; give the rack another")
 	case len(next.Rack) > maxNameBytes || len(next.Accelerator) > maxNameBytes:
 		return fmt.Errorf("a rack's name has at most %d bytes", maxNameBytes)
 	case strings.ContainsFunc(next.Rack+string(next.Accelerator), func(r rune) bool { return !unicode.IsPrint(r) }):
 		return errors.New("a rack's name cannot hold control characters")
 	case host.old != nil && reshaped && !old.Cordoned:
-		return fmt.Errorf("a host must be cordoned to get more memory, or another rack, uplink or address; run `ferry cordon %s`, and uncordon it once `ferry host list` shows the change", name)
+		return fmt.Errorf("a host must be cordoned to get more memory or a faster link, or another rack, uplink or address; run `ferry cordon %s`, and uncordon it once `ferry host list` shows the change", name)
 	}
 	return nil
+}
+
+// checkAgainstRecords makes the checks of a host's change that need a read. It returns an
+// error, or the record that stands in the change's way, or neither.
+func checkAgainstRecords(ctx context.Context, read func(context.Context, []string) (*ledgerv1.ReadResponse, error), change *ledgerv1.Change) (*ledgerv1.ReadResponse, error) {
+	// A write enters Raft's log even if its condition fails, and every member keeps the log
+	// in memory. So a condition that is unusually large must first be seen to hold.
+	if old := change.Old; len(old.Value) > maxUncheckedBytes {
+		found, err := read(ctx, []string{old.Key})
+		if err != nil || !bytes.Equal(found.Records[0].Value, old.Value) {
+			return found, err
+		}
+	}
+
+	// In a rack with another host's name, a host would receive the VMs that are sent to that
+	// one. If the other host registers later, package inventory finds the clash.
+	e, err := parseEdit(change)
+	old, next := e.host.old, e.host.next
+	if err != nil || next == nil || old != nil && old.Rack == next.Rack {
+		return nil, err
+	}
+	found, err := read(ctx, []string{ledgerv1.HostPrefix + next.Rack})
+	if err == nil && len(found.Records[0].Value) > 0 {
+		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s cannot be in the rack %s, because a host has that name; give the rack another", next.Name, next.Rack))
+	}
+	return nil, err
 }
 
 // aboveTombstones checks that each added VM is above the tombstone of its route,

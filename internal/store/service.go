@@ -9,8 +9,10 @@ import (
 	"connectrpc.com/connect"
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 
+	"github.com/tallowmere/ferry/internal/boundary"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/replica"
 	"github.com/tallowmere/ferry/internal/store/roster"
 )
@@ -19,9 +21,6 @@ import (
 type service struct{ *member }
 
 func (s service) Read(ctx context.Context, req *connect.Request[ledgerv1.ReadRequest]) (*connect.Response[ledgerv1.ReadResponse], error) {
-	if n := len(req.Msg.Keys); n > ledgerv1.MaxChanges {
-		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%d keys are too many for one read", n))
-	}
 	found, err := s.attempt(ctx, func(ctx context.Context, r *replica.Replica) (*ledgerv1.ReadResponse, error) {
 		return r.Read(ctx, req.Msg.Keys)
 	})
@@ -30,17 +29,20 @@ func (s service) Read(ctx context.Context, req *connect.Request[ledgerv1.ReadReq
 
 func (s service) Write(ctx context.Context, req *connect.Request[ledgerv1.WriteRequest]) (*connect.Response[ledgerv1.WriteResponse], error) {
 	began, changes := time.Now(), req.Msg.Changes
-	added, err := checkWrite(s.Identity, daemon.Caller(ctx), req.Msg)
-	if connect.CodeOf(err) == connect.CodePermissionDenied {
-		s.metrics.denied.Inc()
-		s.Log.Warn("denied a write", "error", err)
-	}
+	caller := daemon.Caller(ctx)
+	added, err := checkWrite(s.Identity, caller, req.Msg)
 	if err != nil {
+		s.noteRefusal(caller, err)
 		return nil, err
 	}
 	found, err := s.attempt(ctx, func(ctx context.Context, r *replica.Replica) (*ledgerv1.ReadResponse, error) {
 		if req.Msg.Incarnation != r.Cluster.Incarnation {
 			return r.Read(ctx, replica.Keys(changes))
+		}
+		if caller.Role == pki.Host {
+			if found, err := checkAgainstRecords(ctx, r.Read, changes[0]); found != nil || err != nil {
+				return found, err
+			}
 		}
 		guards, err := aboveTombstones(ctx, r, added)
 		if err != nil {
@@ -52,10 +54,21 @@ func (s service) Write(ctx context.Context, req *connect.Request[ledgerv1.WriteR
 		}
 		return found, err
 	})
+	s.noteRefusal(caller, err)
 	if err == nil {
 		s.metrics.writes.Observe(time.Since(began).Seconds())
 	}
 	return connect.NewResponse(&ledgerv1.WriteResponse{Found: found}), err
+}
+
+func (s service) noteRefusal(caller pki.Peer, err error) {
+	switch connect.CodeOf(err) {
+	case connect.CodePermissionDenied:
+		s.metrics.denied.Inc()
+		boundary.LogRefusal(caller, ledgerv1.LedgerWriteProcedure, err)
+	case connect.CodeInvalidArgument:
+		boundary.LogRefusal(caller, ledgerv1.LedgerWriteProcedure, err)
+	}
 }
 
 // serving returns the replica, if it may answer for the store.

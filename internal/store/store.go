@@ -18,7 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -91,9 +90,8 @@ func Run(ctx context.Context, node *daemon.Node) error {
 	secure.GetConfigForClient = admission.paceHandshake
 
 	mux := http.NewServeMux()
-	path, ledger := ledgerv1.NewLedgerHandler(service{m}, connect.WithInterceptors(connect.UnaryInterceptorFunc(admission.limit)),
-		connect.WithReadMaxBytes(replica.MaxWriteBytes), connect.WithCompression("gzip", nil, nil))
-	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+	ledger := newHandler(service{m}, admission)
+	mux.HandleFunc("/"+ledgerv1.LedgerName+"/", func(w http.ResponseWriter, r *http.Request) {
 		m.metrics.calls.Inc()
 		ledger.ServeHTTP(w, r)
 	})
@@ -117,6 +115,7 @@ func (m *member) keepPlace(ctx context.Context) error {
 	var waited time.Duration // with a step that it is reluctant to take
 	for looked := time.Now(); ctx.Err() == nil; {
 		m.reserveRoom()
+		m.update(m.noteLapsedRestore)
 		if err := m.mature(ctx); err != nil {
 			return err
 		}
@@ -208,6 +207,7 @@ func (m *member) wait() {
 	m.update(func() {
 		m.replica = nil
 		m.self = roster.Report{Addr: m.Addr, Members: m.members, Ticket: rand.Text(), Stage: roster.Waiting, Disk: position}
+		m.noteLapsedRestore()
 	})
 }
 

@@ -1,6 +1,28 @@
 package store
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/boundary"
+)
+
+// How much a member does for one caller. See journal/boundary.md.
+var (
+	// hostQuota leaves three quarters of the routine queue to the other hosts. Its rate is
+	// a guess at twice what 60 moves a second ask of one host.
+	hostQuota = boundary.Quota{AtOnce: 16, PerSecond: 500, Burst: 2000}
+
+	// viewerQuota is a guess at what a few commands ask, each with a stream of its own.
+	viewerQuota = boundary.Quota{AtOnce: 16, PerSecond: 20, Burst: 200}
+)
+
+const (
+	// maxUntrustedRequestBytes holds two versions of a VM's record, with a very long command line.
+	maxUntrustedRequestBytes = 256 << 10
+
+	// maxUncheckedBytes is about twice the usual record of a VM. See checkAgainstRecords.
+	maxUncheckedBytes = 2 << 10
+)
 
 // How much a member does for hosts at once. No promise about safety depends on these
 // numbers. See journal/whole-fleet.md.

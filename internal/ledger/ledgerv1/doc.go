@@ -26,6 +26,9 @@ const RoutineHeader = "Ferry-Routine"
 // MaxChanges is the most that one Write may change, or one Read may ask for.
 const MaxChanges = 512
 
+// MaxWriteBytes bounds one Write: a full batch of large VM records.
+const MaxWriteBytes = 4 << 20
+
 // TombstoneKey is the key of the tombstone of a route.
 func TombstoneKey(nic fleet.NIC) string {
 	return fmt.Sprintf("%s%d/%s", TombstonePrefix, nic.VNI, nic.MAC)

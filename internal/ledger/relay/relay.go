@@ -27,7 +27,7 @@ const pathPrefix = "/relay/"
 // to nowhere else. It leaves all other requests to rest.
 func Serve(members []netip.Addr, rest http.Handler) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+pathPrefix+"{member}", daemon.Only(&server{members, make(chan struct{}, maxRelayed)}, pki.Host))
+	mux.Handle("POST "+pathPrefix+"{member}", daemon.Only(hostQuota.Limit(&server{members, make(chan struct{}, maxRelayed)}), pki.Host))
 	mux.Handle("/", rest)
 	return mux
 }

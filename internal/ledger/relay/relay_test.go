@@ -120,3 +120,20 @@ func TestARelayServesOnlyHostsAndLeadsOnlyToTheStore(t *testing.T) {
 		}
 	}
 }
+
+func TestOneHostCannotTakeAllOfARelay(t *testing.T) {
+	store := storetest.Start(t)
+	relay, member := startRelay(t, store), netip.AddrPortFrom(store.Addrs[0], fleet.StorePort).String()
+	greedy := NewDialer(store.Identity(pki.Host, "greedy"), slog.Default())
+	for open := 0; ; open++ {
+		conn, err := greedy.dialThrough(relay, member)
+		if err != nil {
+			break
+		}
+		defer conn.Close()
+		if open > 20 {
+			t.Fatalf("one host holds %d connections", open)
+		}
+	}
+	must.Get(NewDialer(store.Identity(pki.Host, "other"), slog.Default()).dialThrough(relay, member)).Close()
+}

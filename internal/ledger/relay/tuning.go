@@ -1,6 +1,14 @@
 package relay
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/boundary"
+)
+
+// hostQuota keeps one host from taking all of maxRelayed. An agent has a connection to each
+// of up to five members, and some may be left over from before a cut.
+var hostQuota = boundary.Quota{AtOnce: 16, PerSecond: 100, Burst: 500}
 
 // No promise depends on these numbers, and all are guesses.
 const (

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tallowmere/ferry/internal/boundary"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector/reflectorv1"
@@ -17,10 +18,16 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
+// maxRequestBytes holds the routes of four fleets of 120,000 VMs.
+const maxRequestBytes = 16 << 20
+
+// apiQuota is a guess, at many times what a controller asks while it drains 20 racks.
+var apiQuota = boundary.Quota{AtOnce: 4096, PerSecond: 2000, Burst: 10_000}
+
 // Handler serves the API that Client calls.
 func (r *Reflector) Handler() http.Handler {
-	_, handler := reflectorv1.NewReflectorServiceHandler(api{r})
-	return daemon.Only(handler, pki.Controller, pki.Operator)
+	_, handler := reflectorv1.NewReflectorServiceHandler(api{r}, boundary.Requests(maxRequestBytes))
+	return daemon.Only(apiQuota.Limit(handler), pki.Controller, pki.Operator)
 }
 
 type api struct{ *Reflector }

@@ -55,7 +55,7 @@ func TestJoining(t *testing.T) {
 	hosts, dana := r.token(pki.Host, "", time.Hour), r.token(pki.Viewer, "dana", time.Hour)
 	guessed, boastful := hosts, hosts
 	guessed.Secret, boastful.Role = "guess", pki.Operator
-	if err := r.store.Client(pki.Host, "old").RegisterHost(t.Context(), fleet.Host{Name: "old", Addr: storetest.Loopback()}); err != nil {
+	if err := r.store.Client(pki.Host, "old").RegisterHost(t.Context(), fleet.Host{Name: "old", Rack: "r0", Addr: storetest.Loopback()}); err != nil {
 		t.Fatal(err)
 	}
 	tests := []struct {
@@ -68,6 +68,7 @@ func TestJoining(t *testing.T) {
 		{"but none can take the first one's name", hosts, "r0h0", "has joined before"},
 		{"or that of a host that has only registered", hosts, "old", "has joined before"},
 		{"unless the operator says so", r.token(pki.Host, "r0h0", time.Hour), "r0h0", "host r0h0"},
+		{"a host cannot have a rack's name", hosts, "r0", "is the name of a rack"},
 		{"a name is not a path", hosts, "../x", "will not do"},
 		{"the role is the controller's to say", boastful, "eve", "host eve"},
 		{"a guessed secret", guessed, "r0h2", "was never made"},

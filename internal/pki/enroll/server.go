@@ -20,10 +20,12 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/tallowmere/ferry/internal/boundary"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -64,14 +66,19 @@ func invitationKey(secret string) string {
 	return fmt.Sprintf("%s%x", invitationPrefix, sha256.Sum256([]byte(secret)))
 }
 
+// renewalQuota keeps a certificate's holder from making a controller sign without end.
+var renewalQuota = boundary.Quota{AtOnce: 4, PerSecond: 1, Burst: 100}
+
 // Serve answers on the node's EnrollPort until ctx ends.
 func (s Server) Serve(ctx context.Context, node *daemon.Node) error {
 	listener, err := node.Listen(fleet.EnrollPort)
 	if err != nil {
 		return err
 	}
+	_, handler := enrollv1.NewEnrollHandler(s, boundary.Requests(maxRequestBytes))
 	mux := http.NewServeMux()
-	mux.Handle(enrollv1.NewEnrollHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
+	mux.Handle("/", handler)
+	mux.Handle(enrollv1.EnrollRenewProcedure, renewalQuota.Limit(handler))
 	return daemon.ServeTLS(ctx, listener, s.Identity, s.Identity.WelcomeTLS(s.Authority), mux)
 }
 
@@ -181,6 +188,9 @@ func (s Server) redeem(ctx context.Context, req *enrollv1.JoinRequest) (holder p
 	if err := holder.Check(); err != nil {
 		return holder, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	if err := s.checkNotARack(ctx, holder); err != nil {
+		return holder, err
+	}
 	return holder, s.Ledger.UpdateDocument(ctx, holderPrefix+holder.String(), func(key []byte) ([]byte, error) {
 		if named || bytes.Equal(key, req.PublicKey) {
 			return req.PublicKey, nil
@@ -195,6 +205,18 @@ func (s Server) redeem(ctx context.Context, req *enrollv1.JoinRequest) (holder p
 		}
 		return req.PublicKey, nil
 	})
+}
+
+// checkNotARack refuses a host that has a rack's name, since a command takes either.
+func (s Server) checkNotARack(ctx context.Context, holder pki.Peer) error {
+	if holder.Role != pki.Host {
+		return nil
+	}
+	hosts, err := s.Ledger.Hosts(ctx)
+	if slices.ContainsFunc(hosts, func(h fleet.Host) bool { return h.Rack == holder.Name }) {
+		return denied("%s is the name of a rack; give the host another, or see which hosts `ferry host list` shows in that rack", holder.Name)
+	}
+	return err
 }
 
 // Renew implements enrollv1. A revoked caller gains nothing even before this

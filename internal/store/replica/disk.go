@@ -39,8 +39,9 @@ type Disk struct {
 }
 
 type kept struct {
-	Replica string `json:"replica"`
-	Epoch   int64  `json:"epoch"`
+	Replica  string `json:"replica"`
+	Epoch    int64  `json:"epoch"`
+	Restored bool   `json:"restored,omitzero"` // see roster.Position
 }
 
 func (d Disk) kept() (k kept, err error) {
@@ -63,7 +64,16 @@ func (d Disk) kept() (k kept, err error) {
 // Keep makes r the replica that the disk keeps. Until then a crash leaves the
 // one before, so a member that is catching up never holds less than it did.
 func (d Disk) Keep(r *Replica) error {
-	note, _ := json.Marshal(kept{filepath.Base(r.Cfg.DataDir), r.Cluster.Epoch})
+	return d.keep(kept{Replica: filepath.Base(r.Cfg.DataDir), Epoch: r.Cluster.Epoch})
+}
+
+// KeepRestored is Keep for a replica that was made from a backup.
+func (d Disk) KeepRestored(r *Replica) error {
+	return d.keep(kept{Replica: filepath.Base(r.Cfg.DataDir), Epoch: r.Cluster.Epoch, Restored: true})
+}
+
+func (d Disk) keep(k kept) error {
+	note, _ := json.Marshal(k)
 	if err := durable.WriteFile(filepath.Join(d.Dir, keptFile), note); err != nil {
 		return fmt.Errorf("note which replica to keep: %w", err)
 	}

@@ -38,9 +38,6 @@ const (
 	// election costs little, since pre-vote keeps a lone slow member from one.
 	heartbeat       = 30 * time.Millisecond
 	electionTimeout = 300 * time.Millisecond
-
-	// MaxWriteBytes bounds one write: a full batch of large VM records.
-	MaxWriteBytes = 4 << 20
 )
 
 // A Replica is a running etcd.
@@ -110,7 +107,7 @@ func tuned() *embed.Config {
 	config.TickMs, config.ElectionMs = uint(heartbeat.Milliseconds()), uint(electionTimeout.Milliseconds())
 	config.StrictReconfigCheck = false // roster has its own, which need not wait 5 s
 	config.MaxLearners = 4
-	config.MaxRequestBytes = 2 * MaxWriteBytes
+	config.MaxRequestBytes = 2 * ledgerv1.MaxWriteBytes
 	config.QuotaBackendBytes = int64(8 * fleet.GiB)
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "1h"
 
@@ -227,7 +224,7 @@ func (r *Replica) load(ctx context.Context, records []*ledgerv1.Record) error {
 	txn, size := new(pb.TxnRequest), 0
 	for i, record := range records {
 		txn.Success = append(txn.Success, putOp(record.Key, record.Value))
-		if size += len(record.Key) + len(record.Value); size < MaxWriteBytes/4 && i < len(records)-1 {
+		if size += len(record.Key) + len(record.Value); size < ledgerv1.MaxWriteBytes/4 && i < len(records)-1 {
 			continue
 		}
 		if _, err := r.Txn(ctx, txn); err != nil {

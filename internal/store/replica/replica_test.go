@@ -152,7 +152,7 @@ func TestAScanSeesOneRevisionAcrossItsPages(t *testing.T) {
 }
 
 func TestFoundingLoadsMoreThanFitsInOneWrite(t *testing.T) {
-	large := strings.Repeat("x", replica.MaxWriteBytes/6)
+	large := strings.Repeat("x", ledgerv1.MaxWriteBytes/6)
 	r := soleMember(t).found(1, "a="+large, "b="+large, "c="+large)
 	for _, record := range r.read("a", "b", "c") {
 		if string(record.Value) != large {

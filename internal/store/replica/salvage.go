@@ -37,9 +37,9 @@ func (d Disk) Position() (roster.Position, error) {
 		return roster.Position{}, err
 	}
 	if n := len(log.entries); n > 0 {
-		return roster.Position{Epoch: k.Epoch, Term: log.entries[n-1].GetTerm(), Index: log.entries[n-1].GetIndex()}, nil
+		return roster.Position{Restored: k.Restored, Epoch: k.Epoch, Term: log.entries[n-1].GetTerm(), Index: log.entries[n-1].GetIndex()}, nil
 	}
-	return roster.Position{Epoch: k.Epoch, Term: log.snapshot.GetTerm(), Index: log.snapshot.GetIndex()}, nil
+	return roster.Position{Restored: k.Restored, Epoch: k.Epoch, Term: log.snapshot.GetTerm(), Index: log.snapshot.GetIndex()}, nil
 }
 
 // Records reads all that the kept replica holds, by applying its log to a copy

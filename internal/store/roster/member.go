@@ -56,6 +56,12 @@ func whileWaiting(self Report, others []Report) Step {
 		leader, ok = find(others, func(r Report) bool { return r.Stage == Founding && keeps(r.Cluster, self.Disk) })
 	}
 	if ok {
+		if self.LapsedRestore {
+			return Step{Action: Stay, Why: "this member holds a backup that was restored long ago, and the store has gone on without it; stop every member and restore again, or empty this member's data directory"}
+		}
+		if restored, found := unusedRestore(leader.Cluster, append(slices.Clone(others), self)); found {
+			return Step{Action: Stay, Why: fmt.Sprintf("waiting for the store to begin again from the backup at %s", restored.Addr)}
+		}
 		if _, seated := SeatOf(leader.Seats, self); seated {
 			return Step{Action: Join, Why: fmt.Sprintf("%s has a seat for it", leader.Addr), Leader: leader}
 		}
@@ -81,8 +87,16 @@ func keeps(c Cluster, disk Position) bool {
 	return disk.Epoch == c.Epoch || c.Origin.Compare(disk) >= 0
 }
 
+// unusedRestore finds a member with a restored backup that the cluster did not begin from.
+func unusedRestore(c Cluster, members []Report) (Report, bool) {
+	return find(members, func(r Report) bool { return r.Stage == Waiting && r.Disk.Restored && r.Disk.Compare(c.Origin) > 0 })
+}
+
 func whileSeated(self Report, others []Report) Step {
 	n := len(self.Members)
+	if restored, found := unusedRestore(self.Cluster, others); found {
+		return Step{Action: Leave, Why: fmt.Sprintf("an operator has restored a backup at %s", restored.Addr)}
+	}
 	if self.Served && !Quorate(self.Seats, n) {
 		// Two leaders each retired a seat at once. Were this cluster to grow
 		// again, it could serve after a newer one had.

@@ -45,6 +45,10 @@ type Report struct {
 	Stage   Stage        `json:"stage"`
 	Disk    Position     `json:"disk,omitzero"` // as it was when it last waited
 
+	// LapsedRestore means that the disk was Restored so long ago that the operator may have
+	// given that up. It no longer outranks other disks, but is not discarded for them.
+	LapsedRestore bool `json:"lapsed_restore,omitzero"`
+
 	Trouble string `json:"trouble,omitzero"` // why it is not serving, for people
 
 	Cluster   Cluster `json:"cluster,omitzero"`
@@ -68,10 +72,20 @@ type Position struct {
 	Epoch int64  `json:"epoch"` // zero for an empty disk
 	Term  uint64 `json:"term"`
 	Index uint64 `json:"index"`
+
+	// Restored means that the disk holds a backup, which an operator has lately restored
+	// and no cluster has served yet. It outranks every other disk.
+	Restored bool `json:"restored,omitzero"`
 }
 
 // Compare is positive if p is the better disk.
 func (p Position) Compare(q Position) int {
+	switch {
+	case p.Restored && !q.Restored:
+		return 1
+	case q.Restored && !p.Restored:
+		return -1
+	}
 	return cmp.Or(cmp.Compare(p.Epoch, q.Epoch), cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
 }
 

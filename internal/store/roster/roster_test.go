@@ -22,6 +22,7 @@ func addrs(n int) (all []netip.Addr) {
 //
 //   - out of reach
 //     w7    waiting, with a disk at index 7 (w0: empty)
+//     r7    the same, just restored from a backup; o7 was restored long ago
 //     f7    founding, from a disk at index 7
 //     v, V  voting in a cluster of all the members; V leads, and the rest know it
 //     l     learning in that cluster
@@ -43,6 +44,10 @@ func reports(story string) (self Report, others []Report) {
 			continue
 		case 'w':
 			r.Stage = Waiting
+		case 'r':
+			r.Stage, r.Disk.Restored = Waiting, true
+		case 'o':
+			r.Stage, r.LapsedRestore = Waiting, true
 		case 'f':
 			r.Stage, r.Cluster, r.Seats = Founding, Cluster{word, 2, r.Disk}, []Seat{{r.Addr, r.Ticket, true}}
 			r.Leads, r.HasLeader = true, true
@@ -78,6 +83,10 @@ func TestNext(t *testing.T) {
 		{"and to a cluster that serves", "f9 V v", "leave"},
 		{"of two founders the better stays", "f9 f7 w0", "stay"},
 		{"and the worse leaves", "f7 f9 w0", "leave"},
+		{"a restored disk is the best", "r1 w9 w9", "found"},
+		{"a cluster that began without it gives way", "V v r1", "leave"},
+		{"and so does a founder", "f9 w9 r1", "leave"},
+		{"but not to a restore of long ago", "V v o1", "stay"},
 	}
 	for _, test := range tests {
 		step := Next(reports(test.story))
@@ -236,5 +245,15 @@ func (w *world) happen(i, event int) {
 		w.round(i, w.heard[i])
 	default:
 		w.round(i, w.poll(i))
+	}
+}
+
+func TestARestoredMemberDoesNotGiveUpItsBackup(t *testing.T) {
+	for story, want := range map[string]Action{"w1 V v": Join, "r1 V v": Stay, "o1 V v": Stay} {
+		self, others := reports(story)
+		others[0].Seats[0].Ticket = self.Ticket
+		if step := Next(self, others); step.Action != want {
+			t.Errorf("%s: got %s, because %s", story, step.Action, step.Why)
+		}
 	}
 }

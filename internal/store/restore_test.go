@@ -1,0 +1,46 @@
+package store_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/store"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+func TestARestoreHoldsIfTheOtherMembersStartFirst(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	incarnation := must.Get(c.ledger.Incarnation(t.Context()))
+	must.Work(c.ledger.Create(t.Context(), filler(0, incarnation)))
+	var backup bytes.Buffer
+	must.Get(c.ledger.Backup(t.Context(), &backup))
+	must.Work(c.ledger.Create(t.Context(), filler(1, incarnation)))
+	for i := range 3 {
+		c.kill(i)
+	}
+	config := daemon.Config{Addr: c.addrs[2], Store: c.addrs, Data: c.path("data", 2), Certs: c.path("certs", 2)}
+	id := must.Get(pki.Load(config.Certs))
+	must.Work(store.Restore(t.Context(), id, config, must.Get(ledger.ParseBackup(backup.Bytes(), id))))
+
+	c.start(0)
+	c.start(1)
+	c.settle()
+	c.start(2)
+	c.settle()
+	if !must.Get(c.ledger.VM(t.Context(), "filler-0")).Exists || must.Get(c.ledger.VM(t.Context(), "filler-1")).Exists {
+		t.Fatal("the store does not hold the backup")
+	}
+
+	// The restore takes effect once.
+	must.Work(c.ledger.Create(t.Context(), filler(2, must.Get(c.ledger.Incarnation(t.Context())))))
+	c.kill(2)
+	c.start(2)
+	c.settle()
+	if !must.Get(c.ledger.VM(t.Context(), "filler-2")).Exists {
+		t.Error("restarting the member restored the backup again")
+	}
+}
