@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -258,5 +259,18 @@ func TestAMoveGoesBackToCopyingAheadWhenItsDrainIsCalledOff(t *testing.T) {
 		}
 		r.drain(move)
 		return
+	}
+}
+
+func TestAnAgentDoesNotForgetAMoveThatIsUnderWay(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	move := r.prepare()
+	mover := r.a.mover()
+	for i := range 3000 {
+		mover.sender.NoteAborted(r.a.copy(), fleet.Move{ID: fmt.Sprint("of another VM ", i)})
+	}
+	if r.latestMove() != move {
+		t.Error("the agent has forgotten the move")
 	}
 }

@@ -179,7 +179,7 @@ func (r *Receiver) NoteSettled(vm *localvm.Copy, settled fleet.Move) {
 }
 
 func (r *Receiver) add(vm *localvm.Copy, machine handover.Destination, received *pages.Receiver) *move {
-	m := newMove(r.ctx, vm, machine, received, func(id string) { r.discarded.Keep(id, true) })
+	m := newMove(r.ctx, vm, machine, received, r.noteDiscarded)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.moves[vm.Spec().Name] = m
@@ -192,6 +192,11 @@ func (r *Receiver) add(vm *localvm.Copy, machine handover.Destination, received 
 		}
 	}()
 	return m
+}
+
+func (r *Receiver) noteDiscarded(id string) {
+	r.discarded.Begin(id, true)
+	r.discarded.End(id)
 }
 
 func (r *Receiver) forget(m *move) {

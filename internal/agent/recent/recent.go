@@ -1,6 +1,7 @@
-// Package recent remembers something about each of a host's latest moves.
+// Package recent remembers something about each of a host's moves: all that are under
+// way, and the latest that have ended.
 //
-// It forgets the oldest, so its callers must be able to fall back on the ledger.
+// Its callers must be able to fall back on the ledger for a move that ended long ago.
 package recent
 
 import "sync"
@@ -8,16 +9,17 @@ import "sync"
 // remembered is many drains' worth of a host's 30 VMs.
 const remembered = 1024
 
-// Moves maps the ids of the latest moves to values. The zero Moves is empty, and
-// is safe for concurrent use.
+// Moves maps the ids of moves to values. The zero Moves is empty, and is safe for
+// concurrent use.
 type Moves[T any] struct {
 	mu    sync.Mutex
 	byID  map[string]T
-	order []string
+	ended []string // the oldest first
 }
 
-// Keep remembers v unless the move is known, and returns what is remembered.
-func (m *Moves[T]) Keep(id string, v T) T {
+// Begin remembers v unless the move is known, and returns what is remembered. The move
+// cannot be forgotten before End.
+func (m *Moves[T]) Begin(id string, v T) T {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if known, ok := m.byID[id]; ok {
@@ -26,12 +28,19 @@ func (m *Moves[T]) Keep(id string, v T) T {
 	if m.byID == nil {
 		m.byID = map[string]T{}
 	}
-	if len(m.order) == remembered {
-		delete(m.byID, m.order[0])
-		m.order = m.order[1:]
-	}
-	m.byID[id], m.order = v, append(m.order, id)
+	m.byID[id] = v
 	return v
+}
+
+// End lets a move be forgotten, once many others have ended after it.
+func (m *Moves[T]) End(id string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.ended = append(m.ended, id)
+	if len(m.ended) > remembered {
+		delete(m.byID, m.ended[0])
+		m.ended = m.ended[1:]
+	}
 }
 
 // Find returns what is remembered of a move, or the zero T.

@@ -5,12 +5,16 @@ import (
 	"testing"
 )
 
-func TestOnlyTheLatestMovesAreRemembered(t *testing.T) {
+func TestOnlyMovesThatEndedLongAgoAreForgotten(t *testing.T) {
 	var moves Moves[int]
+	moves.Begin("under way", -1)
 	for i := range remembered + 1 {
-		moves.Keep(strconv.Itoa(i), i+1)
+		moves.Begin(strconv.Itoa(i), i+1)
+		moves.End(strconv.Itoa(i))
 	}
-	if first, second := moves.Find("0"), moves.Keep("1", 99); first != 0 || second != 2 {
-		t.Errorf("the first move is remembered as %d, and the second as %d", first, second)
+	for id, want := range map[string]int{"under way": -1, "0": 0, "1": 2} {
+		if got := moves.Find(id); got != want {
+			t.Errorf("move %q is remembered as %d, want %d", id, got, want)
+		}
 	}
 }

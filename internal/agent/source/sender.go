@@ -50,20 +50,21 @@ type Sender struct {
 // NewSender returns a sender whose moves go on until ctx ends.
 func NewSender(ctx context.Context, config Config) *Sender { return &Sender{ctx: ctx, config: config} }
 
-// Find returns one of the host's latest moves, or nil.
+// Find returns a move that is under way or has lately ended, or nil.
 func (s *Sender) Find(id string) *Move { return s.moves.Find(id) }
 
 // Send queues a move, which begins when the copy is in no other. If a move of that
 // id has been asked for before, Send returns that one.
 func (s *Sender) Send(vm *localvm.Copy, order Order) *Move {
 	m := s.newMove(vm, order)
-	if known := s.moves.Keep(order.ID, m); known != m {
+	if known := s.moves.Begin(order.ID, m); known != m {
 		m.giveUp(errors.New("the move was asked for twice"))
 		return known
 	}
 	m.Grant(order.Grant) // which sets the timer for its deadline
 	s.GiveWay(vm, "another move of the VM has been asked for")
 	go func() {
+		defer s.moves.End(order.ID)
 		err := vm.Do(m.copying, func() error {
 			vm.SetLeaving(m.move)
 			m.finish(m.run())
@@ -80,9 +81,12 @@ func (s *Sender) Send(vm *localvm.Copy, order Order) *Move {
 // copy's goroutine must call the function that it returns.
 func (s *Sender) Adopt(vm *localvm.Copy) (finishMove func()) {
 	label := vm.State().Label
-	m := s.moves.Keep(label.Move.ID, s.newMove(vm, Order{ID: label.Move.ID, To: label.Move.To}))
+	m := s.moves.Begin(label.Move.ID, s.newMove(vm, Order{ID: label.Move.ID, To: label.Move.To}))
 	vm.SetLeaving(m.move)
-	return func() { m.finish(m.runAdopted(label)) }
+	return func() {
+		defer s.moves.End(label.Move.ID)
+		m.finish(m.runAdopted(label))
+	}
 }
 
 // NoteAborted reports a move from this host that the ledger shows as aborted,
@@ -90,7 +94,8 @@ func (s *Sender) Adopt(vm *localvm.Copy) (finishMove func()) {
 // still be waiting to hear how it ended.
 func (s *Sender) NoteAborted(vm *localvm.Copy, move fleet.Move) {
 	if s.Find(move.ID) == nil {
-		m := s.moves.Keep(move.ID, s.newMove(vm, Order{ID: move.ID, To: move.To}))
+		m := s.moves.Begin(move.ID, s.newMove(vm, Order{ID: move.ID, To: move.To}))
 		m.report(trace.Aborted, fmt.Errorf("the agent of %s restarted", s.config.Self))
+		s.moves.End(move.ID)
 	}
 }
