@@ -36,7 +36,7 @@ outside a move. **A connection that is reset, or silent for 1.5 s during a drain
 - **The ledger carries `declined` too.** A source that has let go must get its VM back when the link is cut, and used to get it through the
   destination's abort in the ledger. Keeping that abort was the first idea, and would have needed no change to the store. But a destination
   cannot tell a cut link from a slow source, so every slow source would still have lost its copy. The record of an open move now holds the number
-  of the declined pause, which only the destination may raise. The write is repeated until it lands; the abort was tried once.
+  of the declined pause, which only the destination may raise. The write is repeated until it lands, as the abort now is too ([every pause ends](every-pause-ends.md)).
 - **The source sends no page until the destination says `ready`**, because a copy that has been checked takes none.
 
 ## QEMU loads device state once

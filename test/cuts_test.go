@@ -67,6 +67,18 @@ func TestADrainFinishesThoughACutNeverEnds(t *testing.T) {
 	}
 }
 
+// The destination gives its copy up while the store is away, and only the ledger can tell the source.
+func TestAPauseEndsOnceTheStoreIsBackThoughACutNeverEnds(t *testing.T) {
+	newLab(t, `
+fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB, host_link: 200Mbit}
+vms: [{group: web, count: 1, at: r0, memory: 32MiB, dirty: {rate: 1MB/s}, policy: {max_silence: 20s}}]
+traffic: [{to: web, from: r0, rate: 200}]
+steps: [{drain: r0, deadline: 120s}]
+faults:
+  - {when: {vm: any, phase: paused}, do: kill, target: store, for: 5s}
+  - {when: {vm: any, phase: transferred}, do: cut, target: source, from: destination}`).run()
+}
+
 func TestNoLeaderYieldsWhenNoControllerReachesTheRack(t *testing.T) {
 	l := newLab(t, cutRack+`
 steps: [{wait: 3s}, {drain: r0, deadline: 12s, expect: [partial, refused]}]

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"math"
 	"strings"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // Each way of being late lasts until the VM runs on its source again.
@@ -126,5 +128,36 @@ func (r *rig) awaitSourceGate(wanted func(fleet.Gate) bool) {
 		if gate, _, err := source.Keeper().State(); err != nil || wanted(gate) {
 			return
 		}
+	}
+}
+
+// The destination's first words to the ledger are lost, and it can say nothing to the source.
+func TestAPauseEndsOnceTheStoreIsBackThoughTheLinkIsNot(t *testing.T) {
+	for name, strike := range map[string]func(*rig){
+		"the staged copy dies": func(r *rig) { must.Do(r.t, r.b.copy().Keeper().Destroy()) },
+		"the destination's agent restarts": func(r *rig) {
+			r.b.killAgent()
+			r.b.startAgent()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			r.moveAndStrike(trace.Transferred, func(r *rig) {
+				r.ledger.edit(func() { r.ledger.failures = math.MaxInt })
+				r.b.inbound.Lock()
+			})
+			defer r.b.inbound.Unlock()
+			r.awaitSourceGate(func(gate fleet.Gate) bool { return gate != fleet.Paused })
+			r.b.outbound.Lock()
+			defer r.b.outbound.Unlock()
+			strike(r)
+
+			time.Sleep(500 * time.Millisecond) // the outage, whose length changes nothing
+			r.ledger.edit(func() { r.ledger.failures = 0 })
+			if owner := r.awaitRest(); owner != "A" {
+				t.Errorf("the VM runs on %q after %v", owner, r.passed())
+			}
+		})
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/system/peerclock"
 )
 
 // A grant's times travel as durations, so the two machines' clocks need not agree, and may jump.
@@ -16,10 +18,6 @@ import (
 // must not come that much later. So an agent stamps each answer with its monotonic clock, and
 // the controller stamps each request with the least that this clock can read by then.
 const clockHeader = "Ferry-Clock"
-
-// maxDrift is how much slower one monotonic clock may run than another. NTP slews each by at
-// most half of this.
-const maxDrift = 1.0 / 1000
 
 // A stamp is a reading of one agent's clock. That of another run of the agent means nothing.
 type stamp struct {
@@ -73,33 +71,30 @@ func StampRequests() connect.ClientOption { return connect.WithInterceptors(&clo
 
 // A clockReader is the controller's side, for one agent.
 type clockReader struct {
-	mu      sync.Mutex
-	best    stamp // from the answer that came quickest
-	heardAt time.Time
-}
-
-// atLeast needs the lock.
-func (r *clockReader) atLeast(now time.Time) stamp {
-	passed := float64(now.Sub(r.heardAt)) * (1 - maxDrift)
-	return stamp{r.best.run, r.best.uptime + time.Duration(passed)}
+	mu       sync.Mutex
+	run      string
+	estimate peerclock.Estimate
 }
 
 func (r *clockReader) hear(answer http.Header) {
+	heard, found := readStamp(answer)
+	if !found {
+		return
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := time.Now()
-	heard, found := readStamp(answer)
-	if found && (heard.run != r.best.run || heard.uptime > r.atLeast(now).uptime) {
-		r.best = heard
-		r.heardAt = now
+	if heard.run != r.run {
+		r.run = heard.run
+		r.estimate = peerclock.Estimate{}
 	}
+	r.estimate.Hear(heard.uptime, time.Now())
 }
 
 func (r *clockReader) stamp(request http.Header) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.best.run != "" {
-		r.atLeast(time.Now()).writeTo(request)
+	if r.run != "" {
+		stamp{r.run, r.estimate.AtLeast(time.Now())}.writeTo(request)
 	}
 }
 

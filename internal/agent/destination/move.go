@@ -31,10 +31,11 @@ type move struct {
 
 	noteDiscarded func(id string)
 
-	inbox    localvm.Inbox
-	messages chan message
-	overdue  *time.Timer
-	settled  chan struct{} // closed when the ledger gives the VM to this host
+	inbox      localvm.Inbox
+	messages   chan message
+	overdue    *time.Timer
+	keeperGone <-chan struct{} // nil once it has been noticed
+	settled    chan struct{}   // closed when the ledger gives the VM to this host
 
 	link         *stream.Link          // on which the source last spoke
 	paused       stream.Message        // what the source said of its last pass
@@ -52,8 +53,9 @@ func newMove(ctx context.Context, vm *localvm.Copy, machine handover.Destination
 	named := machine.Label().Move
 	return &move{
 		ctx: ctx, move: named, machine: machine, vm: vm, pages: received, log: vm.Log().With("move", named.ID), noteDiscarded: noteDiscarded,
-		checker: checker{pages: received, vm: vm.Keeper()},
-		inbox:   localvm.NewInbox(), messages: make(chan message), overdue: time.NewTimer(fleet.Forever), settled: make(chan struct{}),
+		inbox: localvm.NewInbox(), messages: make(chan message), overdue: time.NewTimer(fleet.Forever), settled: make(chan struct{}),
+		checker:    checker{pages: received, vm: vm.Keeper()},
+		keeperGone: vm.Keeper().Gone(),
 	}
 }
 
@@ -65,7 +67,7 @@ func (m *move) run() {
 	defer close(m.inbox.Closed)
 	defer m.overdue.Stop()
 	for m.machine.Stage() < handover.DestinationResumed {
-		for _, phase := range []func() error{m.receivePages, m.verifyMemory, m.commitOnRelease, m.reopenAfterLatePause, m.decideAfterRestart} {
+		for _, phase := range []func() error{m.receivePages, m.verifyMemory, m.commitOnRelease, m.reopenAfterLatePause, m.decideAfterRestart, m.recordAbort} {
 			if err := phase(); err != nil {
 				if m.ctx.Err() == nil { // else the next agent carries the move on
 					m.vm.Abandon(err)
@@ -95,8 +97,18 @@ func (m *move) reopenAfterLatePause() error {
 // decideAfterRestart is the only phase of a copy that an earlier agent staged: it
 // is resumed if it was committed, and otherwise destroyed.
 func (m *move) decideAfterRestart() error {
-	m.overdue.Reset(0)
+	if m.machine.Stage() == handover.DestinationAdopted {
+		m.overdue.Reset(0)
+	}
 	return m.handleEventsWhile(handover.DestinationAdopted)
+}
+
+// recordAbort lasts until the ledger shows that a copy which will never run has ended its move.
+func (m *move) recordAbort() error {
+	if m.machine.Stage() == handover.DestinationDiscarding {
+		m.overdue.Reset(overdueInterval)
+	}
+	return m.handleEventsWhile(handover.DestinationDiscarding)
 }
 
 // handleEventsWhile returns when the state machine has left a stage. An error
@@ -129,7 +141,8 @@ func (m *move) nextEvent() (handover.Event, error) {
 	case <-m.overdue.C:
 		m.overdue.Reset(overdueInterval)
 		return handover.Overdue{}, nil
-	case <-m.vm.Keeper().Gone():
+	case <-m.keeperGone:
+		m.keeperGone = nil
 		m.noteError(fmt.Errorf("the staged copy died: %s", m.vm.Keeper().CauseOfDeath()))
 		return handover.Failed{}, nil
 	case <-m.ctx.Done():
@@ -140,7 +153,7 @@ func (m *move) nextEvent() (handover.Event, error) {
 func (m *move) do(action handover.Action) error {
 	switch action := action.(type) {
 	case handover.Check:
-		m.overdue.Reset(m.paused.Within)
+		m.overdue.Reset(time.Until(m.paused.Due))
 		m.stopChecking = m.startChecking(m.paused)
 		return nil
 	case handover.Reopen:
@@ -171,7 +184,7 @@ func (m *move) do(action handover.Action) error {
 
 func (m *move) tell(word handover.Word) {
 	answer := stream.Message{Word: word, Pause: m.machine.Pause()}
-	if word == handover.Destroyed {
+	if word == handover.Discarded {
 		answer.Reason = m.reason()
 	}
 	if m.link != nil {

@@ -9,6 +9,6 @@ const (
 	acceptRetryInterval = 100 * time.Millisecond
 
 	// overdueInterval is how often an adopted copy asks the ledger what to do, and
-	// how often the ledger is told of a declined pause until it has taken note.
+	// how often the ledger is told of a declined pause or an abort until it has taken note.
 	overdueInterval = 100 * time.Millisecond
 )

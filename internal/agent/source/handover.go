@@ -136,6 +136,11 @@ func (h *sourceHandover) run() error {
 		case message, ok := <-messages:
 			if ok {
 				err = h.hear(message)
+				if message.Word == handover.Resumed && retry < lastRetry {
+					// No VM waits for the answer now, and a slow store needs no more reads.
+					retry = lastRetry
+					overdue.Reset(retry)
+				}
 			} else if brokenLink = h.peer.link; retry == firstRetry {
 				overdue.Reset(0)
 			}

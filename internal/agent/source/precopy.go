@@ -310,8 +310,8 @@ func (c *copier) pause() (lastPass, error) {
 	c.stats.Pause.Sent = c.stats.Sent - before
 	c.stats.Pause.Pages = time.Since(began) - c.stats.Pause.Stop
 
-	within := precopy.Overdue(c.planned) - time.Since(began)
-	return lastPass{began, c.planned, stream.Message{Passes: c.sender.Passes(), Digest: c.stats.Digest, Within: within, Devices: devices}}, nil
+	due := began.Add(precopy.Overdue(c.planned))
+	return lastPass{began, c.planned, stream.Message{Passes: c.sender.Passes(), Digest: c.stats.Digest, Due: due, Devices: devices}}, nil
 }
 
 // sendLastPages sends a paused VM's last pages, and saves its device state meanwhile.

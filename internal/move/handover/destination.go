@@ -27,6 +27,7 @@ const (
 	DestinationTransferred                  // it has said Transferred, so the source may have let go
 	DestinationReopening                    // the pause came to nothing, and the copy is being readied for more pages
 	DestinationAdopted                      // the agent has restarted
+	DestinationDiscarding                   // the copy will never run, and the ledger is being told so
 	DestinationResumed                      // the VM runs here
 	DestinationAborted
 )
@@ -57,6 +58,8 @@ func (d *Destination) Step(e Event) []Action {
 	switch {
 	case d.stage == DestinationResumed || d.stage == DestinationAborted:
 		return nil
+	case d.stage == DestinationDiscarding:
+		return d.discarding(e)
 	case e == Failed{}:
 		return d.discard()
 	case d.stage == DestinationAdopted:
@@ -67,7 +70,8 @@ func (d *Destination) Step(e Event) []Action {
 		return d.heard(e)
 	case Checked:
 		if d.stage == DestinationPaused {
-			d.stage, d.unanswered = DestinationTransferred, true
+			d.stage = DestinationTransferred
+			d.unanswered = true
 			return []Action{Tell{Transferred}}
 		}
 	case Reopened:
@@ -167,26 +171,55 @@ func (d *Destination) arrive() []Action {
 	return []Action{Commit{committed}, Tell{Committed}, Resume{running}, Tell{Resumed}, Advertise{running.Sequence}}
 }
 
-// discard destroys the copy before it says so, since the source resumes on the
-// word. A source that may have let go is told through the ledger too.
+// discard gives the copy up for good. The source resumes on the word, so a committed copy,
+// which the next agent would resume, must be destroyed first. Any other never runs.
 func (d *Destination) discard() []Action {
-	actions := []Action{Destroy{}, Tell{Destroyed}}
-	if d.unanswered && d.label.stateIn(d.record) == fleet.Open {
-		actions = append(actions, Swap{d.record, aborted(d.record.VM)})
+	if d.label.Committed || !d.unanswered {
+		d.stage = DestinationAborted
+		return []Action{Destroy{}, Tell{Discarded}}
+	}
+	d.stage = DestinationDiscarding
+	return append([]Action{Tell{Discarded}}, d.recordAborted()...)
+}
+
+// discarding lasts until the ledger shows that the move has ended, because a source that has let
+// go may have no other way to learn of it. The copy stays until then: its label is what tells the
+// next agent that this is still to be done.
+func (d *Destination) discarding(e Event) []Action {
+	switch e := e.(type) {
+	case Heard:
+		return []Action{Tell{Discarded}}
+	case Overdue:
+		return d.recordAborted()
+	case Saw:
+		if e.Record != d.record { // or a store that denies the swap would be asked without a rest
+			d.record = e.Record
+			return d.recordAborted()
+		}
+	}
+	return nil
+}
+
+func (d *Destination) recordAborted() []Action {
+	switch {
+	case d.record == Record{}: // the copy was adopted
+		return []Action{Read{}}
+	case d.label.stateIn(d.record) == fleet.Open:
+		return []Action{Swap{d.record, aborted(d.record.VM)}}
 	}
 	d.stage = DestinationAborted
-	return actions
+	return []Action{Destroy{}}
 }
 
 // Answer is what a host says about a move for which it has no staged copy.
-// ran is whether it holds a copy which that move brought, and destroyed whether
+// ran is whether it holds a copy which that move brought, and discarded whether
 // it remembers discarding one.
-func Answer(ran, destroyed bool) Word {
+func Answer(ran, discarded bool) Word {
 	switch {
 	case ran:
 		return Resumed
-	case destroyed:
-		return Destroyed
+	case discarded:
+		return Discarded
 	}
 	return Unknown
 }

@@ -93,6 +93,17 @@ func TestTheExplorationCanFail(t *testing.T) {
 			}
 			return s.Step(e)
 		}}},
+		{"tell the ledger of an abort only once", "while the link is cut", 0, bug{destination: func(d *Destination, e Event) []Action {
+			decided := d.Step(e)
+			if d.stage == DestinationDiscarding {
+				d.stage = DestinationAborted
+				return append(decided, Destroy{})
+			}
+			return decided
+		}}},
+		{"tell only the ledger of a declined pause", "while the store is away", 0, bug{destination: func(d *Destination, e Event) []Action {
+			return slices.DeleteFunc(d.Step(e), func(a Action) bool { return a == Tell{Declined} })
+		}}},
 		{"commit on the release of an earlier pause", "two copies run", 0, bug{destination: func(d *Destination, e Event) []Action {
 			return d.Step(asIfOfPause(d.Pause(), Released, e))
 		}}},
@@ -138,7 +149,7 @@ func explore(b bounds, bug bug) (states int, problem string) {
 	clear(transitions)
 	worlds, origins := []world{newWorld()}, []origin{{}}
 	seen := map[world]int32{worlds[0]: 0}
-	calmFrom := [][]int32{nil} // for each state, those that reach it with no fault or new move
+	into := [][]edge{nil} // for each state, the steps that reach it with no fault or new move
 	history := func(n int32) (steps []string) {
 		for ; n != 0; n = origins[n].from {
 			steps = append(steps, describe(origins[n].who, origins[n].step))
@@ -152,37 +163,26 @@ func explore(b bounds, bug bug) (states int, problem string) {
 			return len(worlds), fmt.Sprintf("%s after:\n%s", broken.value(), strings.Join(history(n), "\n"))
 		}
 		s := stepper{from: worlds[n], bounds: b, bug: bug}
-		s.yield = func(next world, calm bool, who int, step any) {
+		s.yield = func(next world, needs need, who int, step any) {
 			m, known := seen[next]
 			if !known {
 				m = int32(len(worlds))
-				seen[next], worlds, calmFrom = m, append(worlds, next), append(calmFrom, nil)
+				seen[next] = m
+				worlds = append(worlds, next)
+				into = append(into, nil)
 				origins = append(origins, origin{n, who, step})
 			}
-			if calm && m != n {
-				calmFrom[m] = append(calmFrom[m], n)
+			if needs != disturbance && m != n {
+				into[m] = append(into[m], edge{n, needs})
 			}
 		}
 		s.all()
 	}
 
-	// Once faults stop, every move can end: walk back from the states at rest.
-	ends := make([]bool, len(worlds))
-	var found []int32
-	for n := range worlds {
-		if ends[n] = worlds[n].atRest(); ends[n] {
-			found = append(found, int32(n))
+	for _, goal := range goals {
+		if stuck := goal.unreachableFrom(worlds, into); stuck >= 0 {
+			return len(worlds), fmt.Sprintf("%s after:\n%s", goal.failure, strings.Join(history(int32(stuck)), "\n"))
 		}
-	}
-	for i := 0; i < len(found); i++ {
-		for _, n := range calmFrom[found[i]] {
-			if !ends[n] {
-				ends[n], found = true, append(found, n)
-			}
-		}
-	}
-	if stuck := slices.Index(ends, false); stuck >= 0 {
-		return len(worlds), fmt.Sprintf("the move can never end after:\n%s", strings.Join(history(int32(stuck)), "\n"))
 	}
 	return len(worlds), ""
 }
@@ -206,32 +206,32 @@ type stepper struct {
 	from   world
 	bounds bounds
 	bug    bug
-	yield  func(next world, calm bool, who int, step any)
+	yield  func(next world, needs need, who int, step any)
 }
 
 const store = 2
 
-func (s *stepper) step(calm bool, who int, name any, change func(w *world)) {
+func (s *stepper) step(needs need, who int, name any, change func(w *world)) {
 	next := s.from
 	change(&next)
 	if next.tidy(s.bounds.retries > next.retries); next != s.from {
-		s.yield(next, calm, who, name)
+		s.yield(next, needs, who, name)
 	}
 }
 
 func (s *stepper) all() {
 	for _, swap := range s.from.swaps {
 		if swap != 0 {
-			s.step(true, store, "a swap lands", func(w *world) { w.write(swap.value().New) })
+			s.step(theStore, store, "a swap lands", func(w *world) { w.write(swap.value().New) })
 		}
 	}
 	for i, h := range s.from.hosts {
 		if h.gate == fleet.Paused {
-			s.step(true, i, "the watchdog resumes", func(w *world) { w.hosts[i].gate = ""; w.run(i) })
+			s.step(0, i, "the watchdog resumes", func(w *world) { w.hosts[i].gate = ""; w.run(i) })
 		}
 		switch {
 		case h.todo[0] != 0:
-			s.step(true, i, h.todo[0].value(), func(w *world) { w.act(i) })
+			s.step(0, i, h.todo[0].value(), func(w *world) { w.act(i) })
 		case h.role == idle && h.gate == fleet.Running:
 			s.owner(i)
 		case h.role == copying:
@@ -244,9 +244,14 @@ func (s *stepper) all() {
 	s.formerOwner()
 	// A loss matters only to whether the move can end, and is worst after all else that
 	// the bounds allow. So it uses them up.
-	s.step(false, store, "all that is in flight is lost", func(w *world) {
+	s.step(disturbance, store, "all that is in flight is lost", func(w *world) {
 		w.moves, w.faults, w.retries, w.backup = s.bounds.moves, s.bounds.faults, s.bounds.retries, 0
-		w.said, w.swaps, w.hosts[0].answer, w.hosts[1].answer = [maxMoves + 1]wordSet{}, [4]interned[Swap]{}, 0, 0
+		w.said = [maxMoves + 1]wordSet{}
+		w.swaps = [4]interned[Swap]{}
+		for i := range w.hosts {
+			w.hosts[i].answer = 0
+			w.hosts[i].asked = w.hosts[i].asked && w.hosts[i].role == copying
+		}
 	})
 	if s.from.faults < s.bounds.faults {
 		s.faults()
@@ -259,7 +264,7 @@ func (s *stepper) formerOwner() {
 	r := s.from.ledger.value()
 	lie := reclaimed(rebuilt(spec, formerPermit), formerPermit.Host, r.Incarnation, max(r.VM.Sequence, MaxDrift))
 	if s.bounds.liar && CheckWrite(formerPermit.Host, r, lie) == nil {
-		s.step(false, store, "A FORMER OWNER CLAIMS THE VM", func(w *world) {
+		s.step(disturbance, store, "A FORMER OWNER CLAIMS THE VM", func(w *world) {
 			w.ledger, w.swaps = intern(Record{lie, true, r.Incarnation}), [4]interned[Swap]{}
 		})
 	}
@@ -271,11 +276,11 @@ func (s *stepper) owner(i int) {
 	opening := Swap{r, Open(r, permitFor(r.VM, s.from.moves+1, hostNames[1-i]))}
 	switch {
 	case err != nil:
-		s.step(true, i, "claims", func(w *world) { w.fail("%s runs, but %v", hostNames[i], err) })
+		s.step(0, i, "claims", func(w *world) { w.fail("%s runs, but %v", hostNames[i], err) })
 	case want != r.VM:
-		s.step(true, i, "claims", func(w *world) { w.submit(i, Swap{r, want}) })
+		s.step(0, i, "claims", func(w *world) { w.submit(i, Swap{r, want}) })
 	default:
-		s.step(true, i, "agrees with the ledger", func(w *world) {
+		s.step(0, i, "agrees with the ledger", func(w *world) {
 			w.hosts[i].label = intern(label.Agree(r))
 			w.advertise(i, r.VM.Sequence)
 			if r.VM.Move.State == fleet.Settled {
@@ -283,13 +288,13 @@ func (s *stepper) owner(i int) {
 			}
 		})
 		if s.from.moves < s.bounds.moves && label == label.Agree(r) {
-			s.step(false, i, "opens a move", func(w *world) {
+			s.step(disturbance, i, "opens a move", func(w *world) {
 				w.moves++
 				w.write(opening.New)
 				h := &w.hosts[i]
 				h.role, h.move, h.opened = copying, w.moves, w.ledger
 			})
-			s.step(false, i, "tries to open a move, and gives up", func(w *world) {
+			s.step(disturbance, i, "tries to open a move, and gives up", func(w *world) {
 				w.moves++
 				w.submit(i, opening)
 			})
@@ -301,14 +306,14 @@ func (s *stepper) copier(i int) {
 	h, other := s.from.hosts[i], s.from.hosts[1-i]
 	opened := h.opened.value()
 	if r := s.from.ledger.value(); other.gate == "" && other.role == idle && !h.asked && Names(r, opened.VM.Move) {
-		s.step(true, 1-i, "stages a copy", func(w *world) {
+		s.step(0, 1-i, "stages a copy", func(w *world) {
 			d := NewDestination(r)
 			w.hosts[i].asked = true // it offers only once
 			w.hosts[1-i] = host{gate: fleet.Staged, label: intern(d.Label()), role: arriving, move: h.move, destination: intern(d), discarded: other.discarded}
 		})
 	}
 	if h.asked && h.gate == fleet.Running && (h.pause == 0 || s.from.retries < s.bounds.retries) {
-		s.step(true, i, "pauses, and sends the last pages", func(w *world) {
+		s.step(0, i, "pauses, and sends the last pages", func(w *world) {
 			h, other := &w.hosts[i], &w.hosts[1-i]
 			if h.pause++; h.pause > 1 {
 				w.retries++
@@ -326,7 +331,7 @@ func (s *stepper) copier(i int) {
 // giveUp ends a move whose VM runs on its source.
 func (s *stepper) giveUp(i int) {
 	h := s.from.hosts[i]
-	s.step(true, i, "gives up", func(w *world) {
+	s.step(0, i, "gives up", func(w *world) {
 		w.hosts[i] = host{gate: h.gate, label: h.label, fresh: h.fresh, discarded: h.discarded}
 	})
 }
@@ -334,10 +339,10 @@ func (s *stepper) giveUp(i int) {
 func (s *stepper) handover(i int) {
 	h := s.from.hosts[i]
 	feed := func(e Event, also func(h *host)) {
-		s.step(true, i, e, func(w *world) { also(&w.hosts[i]); w.feed(i, e, s.bug) })
+		s.step(neededFor(e), i, e, func(w *world) { also(&w.hosts[i]); w.feed(i, e, s.bug) })
 	}
 	nothing := func(*host) {}
-	receiving := h.role == arriving && h.destination.value().Stage() != DestinationAdopted
+	receiving := h.role == arriving && h.destination.value().Stage() < DestinationAdopted
 	if receiving {
 		feed(Failed{}, nothing)
 	}
@@ -358,12 +363,12 @@ func (s *stepper) handover(i int) {
 	}
 	if h.asked {
 		feed(sawInterned(s.from.ledger), nothing)
-		s.step(true, store, "an answer is delayed", func(w *world) { w.hosts[i].answer = w.ledger })
+		s.step(theStore, store, "an answer is delayed", func(w *world) { w.hosts[i].answer = w.ledger })
 	}
 	if h.answer != 0 {
 		feed(sawInterned(h.answer), func(h *host) { h.answer = 0 })
 	}
-	if h.role == releasing && s.from.blind {
+	if h.role == releasing && s.from.blind() {
 		s.operator(i)
 	}
 }
@@ -373,7 +378,7 @@ func (s *stepper) operator(i int) {
 	source := s.from.hosts[i].source.value()
 	fenced := s.from.hosts[1-i].gate == ""
 	if actions, err := source.Recover(fenced); err == nil {
-		s.step(true, i, "an operator recovers it", func(w *world) { w.hosts[i].queue(actions) })
+		s.step(anOperator, i, "an operator recovers it", func(w *world) { w.hosts[i].queue(actions) })
 	}
 }
 
@@ -383,13 +388,13 @@ func (s *stepper) answers(i int) {
 	if other.role == releasing && !h.in(other.move) && len(s.from.said[other.move].heardBy(arriving)) > 0 {
 		ran := h.gate == fleet.Running && moveNumber(h.label.value().Move.ID) == other.move
 		word := Answer(ran, h.discarded&(1<<other.move) != 0)
-		s.step(true, i, Tell{word}, func(w *world) { w.say(other.move, 0, word) })
+		s.step(theLink, i, Tell{word}, func(w *world) { w.say(other.move, 0, word) })
 	}
 }
 
 func (s *stepper) faults() {
 	fault := func(who int, name string, change func(w *world)) {
-		s.step(false, who, name, func(w *world) {
+		s.step(disturbance, who, name, func(w *world) {
 			change(w)
 			if w.faults++; w.faults == s.bounds.faults {
 				w.backup = 0
@@ -404,7 +409,8 @@ func (s *stepper) faults() {
 			runs := other.gate == fleet.Running || other.gate == fleet.Paused
 			committed := other.label.value().Committed
 			w.lost = w.lost || h.gate != "" && h.gate != fleet.Staged && !runs && !unsettled && !committed || h.gate != "" && other.gate == ""
-			w.hosts[i], w.blind = host{}, true
+			w.hosts[i] = host{}
+			w.lostPower = true
 		})
 	}
 
@@ -417,7 +423,7 @@ func (s *stepper) faults() {
 		return
 	}
 	if s.from.backup == 0 {
-		s.step(false, store, "is backed up", func(w *world) { w.backup = w.ledger })
+		s.step(disturbance, store, "is backed up", func(w *world) { w.backup = w.ledger })
 	} else {
 		fault(store, "RESTORED", func(w *world) { restore(w, w.backup.value()) })
 	}

@@ -92,7 +92,7 @@ const (
 	Committed   Word = "committed"   // I have committed, and am about to
 	Resumed     Word = "resumed"     // my copy has run
 	Settled     Word = "settled"     // and the ledger knows
-	Destroyed   Word = "destroyed"   // my copy never ran, and is gone
+	Discarded   Word = "discarded"   // my copy has not run in this move, and never will
 	Unknown     Word = "unknown"     // I hold no copy, and cannot say whether one ran
 )
 

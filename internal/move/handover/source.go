@@ -12,7 +12,7 @@ import (
 //
 // Until it lets go it may resume the VM whenever it likes. After that it does so
 // only on proof that the other copy will never run from this pause: the destination
-// says Declined or Destroyed, or the ledger says declined or aborted. Silence proves
+// says Declined or Discarded, or the ledger says declined or aborted. Silence proves
 // nothing, however long.
 type Source struct {
 	spec   fleet.Spec
@@ -83,7 +83,7 @@ func (s *Source) holding(e Event) []Action {
 		switch e.Word {
 		case Transferred:
 			return []Action{LetGo{s.label}}
-		case Destroyed, Unknown:
+		case Discarded, Unknown:
 			return s.takeBack()
 		}
 	case LetGoResult:
@@ -121,7 +121,7 @@ func (s *Source) heard(w Word) []Action {
 		return append(s.redirect(), Destroy{})
 	case Declined:
 		return s.callOff()
-	case Destroyed:
+	case Discarded:
 		return s.takeBack()
 	case Unknown:
 		s.vanished = true
@@ -163,7 +163,7 @@ func (s *Source) awaitingReady(e Event) []Action {
 	switch heard, _ := e.(Heard); {
 	case heard.Word == Ready:
 		s.stage = SourceCopying
-	case heard.Word == Destroyed, heard.Word == Unknown:
+	case heard.Word == Discarded, heard.Word == Unknown:
 		s.stage = SourceAborted
 	case e == Overdue{}:
 		return []Action{Tell{CalledOff}}

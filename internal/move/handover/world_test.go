@@ -32,7 +32,8 @@ type world struct {
 	advertised   uint32
 	advertisedBy uint8
 	settled      uint32 // the highest sequence that the ledger has ever settled
-	blind        bool   // a fault has destroyed knowledge, so an operator may be needed
+	lostPower    bool   // some host has
+	forgot       bool   // an agent has restarted after it had discarded a copy
 	lost         bool   // a power loss took the VM's only copy, as it may
 	broken       interned[string]
 }
@@ -96,7 +97,7 @@ var (
 	spec             = fleet.Spec{Name: "db-0", NIC: fleet.NIC{VNI: 1}}
 	hostNames        = [2]string{"A", "B"}
 	sourceWords      = []Word{Paused, Released, CalledOff}
-	destinationWords = []Word{Transferred, Declined, Ready, Committed, Resumed, Settled, Destroyed, Unknown}
+	destinationWords = []Word{Transferred, Declined, Ready, Committed, Resumed, Settled, Discarded, Unknown}
 	words            = slices.Concat(sourceWords, destinationWords)
 )
 
@@ -296,7 +297,7 @@ func (w *world) write(vm fleet.VM) {
 // restart is a new agent adopting what is on host i.
 func (w *world) restart(i int) {
 	h := &w.hosts[i]
-	w.blind = w.blind || h.discarded != 0
+	w.forgot = w.forgot || h.discarded != 0
 	*h = host{gate: h.gate, label: h.label, fresh: h.fresh}
 	label := h.label.value()
 	switch h.gate {
@@ -321,6 +322,10 @@ func (w *world) tidy(mayRetry bool) {
 		}
 		if h.todo[0] != 0 {
 			continue
+		}
+		if h.destination.value().Stage() == DestinationDiscarding { // which ignores how these end
+			h.checking = false
+			h.reopening = false
 		}
 		left := host{gate: h.gate, label: h.label, fresh: h.fresh, discarded: h.discarded}
 		switch source := h.source.value().Stage(); {

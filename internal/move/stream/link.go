@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/peerclock"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -22,7 +23,7 @@ type Message struct {
 	Ready  bool          `json:"ready,omitzero"` // the copy is staged
 	Word   handover.Word `json:"word,omitzero"`
 	Pause  int           `json:"pause,omitzero"`  // the number of the pause at which the sender of Word stood
-	Reason string        `json:"reason,omitzero"` // for a refusal, or for Destroyed
+	Reason string        `json:"reason,omitzero"` // for a refusal, or for Discarded
 
 	// Patient, unless nil, tells the other host what SetPatient was told.
 	Patient *bool `json:"patient,omitzero"`
@@ -31,10 +32,18 @@ type Message struct {
 	PauseIsNear bool `json:"pause_is_near,omitzero"`
 
 	// With Paused:
-	Passes  int           `json:"passes,omitzero"` // how many the channels have carried
-	Digest  uint64        `json:"digest,omitzero"`
-	Within  time.Duration `json:"within,omitzero"` // how long to wait for Release
-	Devices []byte        `json:"-"`
+	Passes  int       `json:"passes,omitzero"` // how many the channels have carried
+	Digest  uint64    `json:"digest,omitzero"`
+	Due     time.Time `json:"-"` // when to stop waiting for Released, by the clock of whoever holds the message
+	Devices []byte    `json:"-"`
+}
+
+// A frame is a message as it travels. Its times are by its sender's clock, from when that made
+// the link. So a message that is read late gives its reader no more time than any other.
+type frame struct {
+	Message
+	SentAt time.Duration `json:"sent_at"`
+	DueAt  time.Duration `json:"due_at,omitzero"`
 }
 
 // A Link carries messages both ways, and notices when the other host is gone.
@@ -42,6 +51,7 @@ type Link struct {
 	// In delivers what is heard, and is closed after the link has broken.
 	In <-chan Message
 
+	made   time.Time
 	out    chan Message
 	broken context.Context
 	fail   context.CancelCauseFunc
@@ -54,7 +64,7 @@ type Link struct {
 // NewLink returns at once, with a link over whatever connect returns.
 func NewLink(ctx context.Context, connect func(context.Context) (*Conn, error)) *Link {
 	in := make(chan Message, maxQueued)
-	l := &Link{In: in, out: make(chan Message, maxQueued), retimed: make(chan struct{}, 1)}
+	l := &Link{In: in, made: time.Now(), out: make(chan Message, maxQueued), retimed: make(chan struct{}, 1)}
 	l.broken, l.fail = context.WithCancelCause(ctx)
 	go func() {
 		defer close(in)
@@ -117,8 +127,9 @@ func (l *Link) Close() { l.fail(errors.New("this host closed the link")) }
 func (l *Link) write(c *Conn) {
 	beat := time.NewTicker(heartbeatInterval)
 	defer beat.Stop()
-	for {
-		var m Message
+	var m Message                                // a heartbeat comes first, so that the other host soon knows this one's clock
+	for c.send(l.frameOf(m), m.Devices) == nil { // read sees a failure too, after whatever the peer said last
+		m = Message{}
 		select {
 		case m = <-l.out:
 		case <-beat.C:
@@ -128,18 +139,23 @@ func (l *Link) write(c *Conn) {
 		case <-l.broken.Done():
 			return
 		}
-		if c.send(m, m.Devices) != nil {
-			return // read sees it too, after whatever the peer said last
-		}
 	}
+}
+
+func (l *Link) frameOf(m Message) frame {
+	f := frame{Message: m, SentAt: time.Since(l.made)}
+	if !m.Due.IsZero() {
+		f.DueAt = m.Due.Sub(l.made)
+	}
+	return f
 }
 
 func (l *Link) read(c *Conn, in chan<- Message) error {
 	var latest Message // of those that were put into in
+	var peer peerclock.Estimate
 	for {
 		l.expectHeartbeat(c)
-		var m Message
-		devices, err := readFrame(c, &m)
+		m, err := readMessage(c, &peer)
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			timeout, _ := l.expectHeartbeat(c)
@@ -158,7 +174,7 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 			// then nothing here would notice that the other host has gone.
 			continue
 		}
-		latest, m.Devices = m, devices
+		latest = m
 		select {
 		case in <- m:
 		case <-l.broken.Done():
@@ -167,7 +183,22 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 	}
 }
 
-// A frame is two 32-bit lengths, that much JSON, and that many raw bytes.
+func readMessage(c *Conn, peer *peerclock.Estimate) (Message, error) {
+	var f frame
+	devices, err := readFrame(c, &f)
+	if err != nil {
+		return Message{}, err
+	}
+	now := time.Now()
+	peer.Hear(f.SentAt, now)
+	if f.DueAt != 0 {
+		f.Due = peer.When(f.DueAt, now)
+	}
+	f.Devices = devices
+	return f.Message, nil
+}
+
+// On the wire, a frame is two 32-bit lengths, that much JSON, and that many raw bytes.
 const (
 	maxJSON = 16 << 10
 	maxRaw  = 64 << 20 // QEMU's device state is a few hundred kB

@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -125,14 +126,46 @@ func TestALinkNoticesSilenceAfterRepeatedWordsThatNobodyReads(t *testing.T) {
 	})
 }
 
+// A destination that was frozen must not keep a VM paused for that much longer.
+func TestAMessageThatIsReadLateIsDueNoLater(t *testing.T) {
+	onOwnClock(t, func(t *testing.T) {
+		near, far, err := call(t, pki.Host, "r1h0")
+		must.Do(t, errors.Join(err, far.err))
+		source := NewLink(t.Context(), func(context.Context) (*Conn, error) { return near, nil })
+		time.Sleep(7 * time.Millisecond) // so that the two clocks differ
+		frozen := &freezable{Reader: far.conn.socket.Conn}
+		far.conn.socket.in.Reset(frozen)
+		destination := NewLink(t.Context(), func(context.Context) (*Conn, error) { return far.conn, nil })
+		time.Sleep(heartbeatInterval)
+
+		frozen.lag.Store(int64(20 * time.Millisecond))
+		due := time.Now().Add(30 * time.Millisecond)
+		source.Send(Message{Word: handover.Paused, Due: due})
+		if got := <-destination.In; got.Due.Sub(due).Abs() > time.Millisecond {
+			t.Errorf("the message is due %v later than its sender meant", got.Due.Sub(due))
+		}
+		frozen.lag.Store(0)
+	})
+}
+
+type freezable struct {
+	io.Reader
+	lag atomic.Int64
+}
+
+func (f *freezable) Read(p []byte) (int, error) {
+	defer func() { time.Sleep(time.Duration(f.lag.Load())) }()
+	return f.Reader.Read(p)
+}
+
 func FuzzFrame(f *testing.F) {
-	var frame bytes.Buffer
-	writeFrame(&frame, Message{Word: handover.Released, Digest: 7}, []byte("devices"))
-	f.Add(frame.Bytes())
+	var seed bytes.Buffer
+	writeFrame(&seed, Message{Word: handover.Released, Digest: 7}, []byte("devices"))
+	f.Add(seed.Bytes())
 	f.Add([]byte{255, 255, 255, 255, 0, 0, 0, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		readFrame(bytes.NewReader(data), new(Hello))
-		if raw, err := readFrame(bytes.NewReader(data), new(Message)); err == nil && len(raw) > len(data) {
+		if raw, err := readFrame(bytes.NewReader(data), new(frame)); err == nil && len(raw) > len(data) {
 			t.Errorf("%d bytes came out of %d", len(raw), len(data))
 		}
 	})
