@@ -91,6 +91,22 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value }} of its two sessions"
           runbook: docs/runbook.md#an-endpoint-lags
 
+      - alert: FerryMaintenanceAtRisk
+        expr: ferry_controller_maintenance_at_risk == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "as things stand, the schedule of {{ $labels.place }} ({{ $labels.name }}) will not be carried out"
+          runbook: docs/runbook.md#a-schedule-is-at-risk
+
+      - alert: FerryMaintenanceIsPartial
+        expr: ferry_controller_maintenance_info{stage="partial"} == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.place }} is closed, but is not safe to power off, and no job is draining it"
+          runbook: docs/runbook.md#a-drain-is-slow-or-partial
+
       - alert: FerryJobWillBeLate
         expr: ferry_controller_job_slack_seconds < 0 and ferry_controller_job_paused == 0
         for: 1m

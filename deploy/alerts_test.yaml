@@ -32,8 +32,10 @@ tests:
       - {series: 'ferry_agent_reflector_sessions', values: 1x20}
       - {series: 'ferry_controller_job_slack_seconds{id="a"}', values: -5x20}
       - {series: 'ferry_controller_job_paused{id="a"}', values: 0x20}
+      - {series: 'ferry_controller_maintenance_at_risk{name="a",place="r0"}', values: 1x20}
+      - {series: 'ferry_controller_maintenance_info{name="b",place="r1",stage="partial"}', values: 1x20}
       - {series: 'ferry_agent_pause_seconds_bucket{le="0.032"}', values: 0+50x20}
       - {series: 'ferry_agent_pause_seconds_bucket{le="0.064"}', values: 0+60x20}
       - {series: 'ferry_agent_pause_seconds_bucket{le="+Inf"}', values: 0+60x20}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 12}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 14}]}

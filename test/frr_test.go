@@ -149,6 +149,7 @@ func TestFRRFollowsAVM(t *testing.T) {
 		kernelFollows(to)
 		sequences = append(sequences, l.vm("db-0").Sequence)
 	}
+	l.ferry("cordon", "r1")
 	l.ferry("host", "check", "r1") // which FRR too must confirm
 	last := replies.await(300)
 	for request := 1; request <= last-100; request++ {

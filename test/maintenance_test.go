@@ -93,7 +93,7 @@ func (l *lab) startPaused(places ...string) {
 	if !strings.Contains(cluster, "the lab in "+l.dir) || !strings.Contains(plan, "bandwidth cap at 40Mbit (job slow)") {
 		l.t.Fatalf("the drain began with %q", cluster+plan)
 	}
-	l.expect(0, "pause", "paused: drain "+places[0])
+	l.expect(0, "pause", "paused: drain "+places[0], "its window still ends")
 }
 
 // signal signals the process of one of this lab's daemons.
@@ -127,17 +127,17 @@ func TestAPausedDrainOutlivesItsTerminalAndItsController(t *testing.T) {
 
 	leader, _ := l.scrapeLeader()
 	l.signal(leader, syscall.SIGSTOP)
-	after := l.awaitJob("slow", func(j listedJob) bool { return j.Due.After(before.Due) })
-	if !after.Paused || after.Progress.Moved == 8 {
+	after := l.awaitJob("slow", func(listedJob) bool { return true }) // only another leader can answer
+	if !after.Paused || after.Progress.Moved == 10 || !after.Due.Equal(before.Due) {
 		t.Fatalf("the job was %+v, and under the next leader is %+v", before, after)
 	}
 
 	l.expect(0, "resume r0", "resumed")
-	l.awaitJob("slow-then1", func(j listedJob) bool { return j.Outcome != "" }) // with nobody attached
-	l.expect(0, "attach slow", "r0 is safe to power off", "2 VMs moved", "r1 is safe to power off")
+	l.awaitJob("slow", func(j listedJob) bool { return j.Outcome != "" }) // with nobody attached
+	l.expect(0, "attach slow", "r0 is safe to power off", "10 VMs moved", "r1 is safe to power off")
 	l.expect(0, "explain slow", "paused by operator0", "uncapped by operator0", "resumed by operator0")
 	l.expect(0, "explain web-0", "committed: web-0, from r0h0 to r2", "round 1", "was identical")
-	l.expect(0, "drain r0 r1 --id slow", "8 VMs moved") // asking again is harmless
+	l.expect(0, "drain r0 r1 --id slow", "10 VMs moved") // asking again is harmless
 	l.expect(2, "drain r2 --id slow", "already exists with a different order")
 
 	l.expect(0, "undrain r0 --return", "8 VMs moved")
@@ -154,7 +154,7 @@ func TestACancelledDrainCanBeFinishedAndUndone(t *testing.T) {
 	l.startPaused("r0", "r1")
 	l.ferry("resume")
 	l.awaitJob("slow", func(j listedJob) bool { return j.Progress.Moved > 0 })
-	l.expect(0, "cancel", "partial", "cancelled by operator0", "not drained: r1")
+	l.expect(0, "cancel", "partial", "cancelled by operator0", "r1 stays cordoned")
 	l.expect(1, "attach slow", "r0 stays cordoned")
 	l.expect(3, "host check r0 --wait 0", "NOT safe", "runs on r0h")
 
@@ -162,6 +162,7 @@ func TestACancelledDrainCanBeFinishedAndUndone(t *testing.T) {
 	l.expect(0, "undrain r0 --return --dry-run", "8 VMs", "nothing was changed")
 	l.expect(0, "host list r0", "cordoned")
 	l.expect(0, "undrain r0 --return", "8 VMs moved")
+	l.expect(0, "undrain r1 --return", "back in service: r1")
 	if now := l.placement(); !maps.Equal(now, home) {
 		t.Errorf("the VMs were at %v, and have returned to %v", home, now)
 	}

@@ -44,7 +44,9 @@ func TestAnOperatorWorksAroundAPreparation(t *testing.T) {
 		t.Fatalf("prepared VMs must be running where they were:\n%s", list)
 	}
 	l.expect(0, "cancel r0", "cancelled: the copies that were prepared for r0 are freed")
+	l.expect(0, "cordon r2")
 	l.expect(0, "host check r2", "r2 is safe to power off")
+	l.expect(0, "uncordon r2")
 
 	l.expect(0, "drain r0 --prepare --id second", "prepared: 8 of 8")
 	l.expect(0, "vm delete web-0")

@@ -51,6 +51,18 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 	return f.job, err
 }
 
+// Submit returns an order's job as soon as that is accepted or refused.
+func (c *Client) Submit(ctx context.Context, order *ferryv1.Order) (job *ferryv1.Job, err error) {
+	order = proto.CloneOf(order)
+	order.Id = cmp.Or(order.Id, NewJobID())
+	given := time.Now()
+	err = c.atLeader(ctx, func(ctx context.Context, _ func()) (err error) {
+		job, err = c.submit(ctx, order, given)
+		return err
+	})
+	return job, err
+}
+
 func (c *Client) submit(ctx context.Context, order *ferryv1.Order, given time.Time) (*ferryv1.Job, error) {
 	response, err := c.direct.SubmitJob(ctx, &ferryv1.SubmitJobRequest{Order: order, Waited: durationpb.New(time.Since(given))})
 	return response.GetJob(), err
@@ -61,25 +73,23 @@ var errJobLost = errors.New("the store was restored, and has lost this job; some
 // resubmit finds a job at a new leader, which nearly always has it. It does not
 // if the store was put back to an older state. Then the job starts again with
 // what is left of its time, once the hosts have said where its VMs are. It is
-// never refused, since that would say that nothing was changed.
+// never refused, since that would say that nothing was changed. A schedule does not
+// start again: the store may also have lost its cancellation.
 func (c *Client) resubmit(ctx context.Context, order *ferryv1.Order, given time.Time) (*ferryv1.Job, error) {
 	if known, err := c.direct.GetJob(ctx, &ferryv1.GetJobRequest{Id: order.Id}); connect.CodeOf(err) != connect.CodeNotFound {
 		return known.GetJob(), err
 	}
-	due := given.Add(order.TimeAllowed(given))
-	again := proto.CloneOf(order)
-	again.DryRun = true // a refusal in earnest would use up the id
-	for began := time.Now(); ; {
-		job, err := c.submit(ctx, again, given)
-		switch unfit := job.GetOutcome() == ferryv1.Refused || connect.CodeOf(err) == connect.CodeNotFound; {
-		case !unfit && (err != nil || !again.DryRun):
+	if order.At != nil {
+		return nil, errJobLost
+	}
+	due := given.Add(order.WindowLength())
+	for began := time.Now(); ; wait.For(ctx, leaderPollInterval) {
+		job, err := c.submit(ctx, order, given)
+		if job.GetOutcome() != ferryv1.Refused && connect.CodeOf(err) != connect.CodeNotFound {
 			return job, err
-		case !unfit:
-			again.DryRun = false
-		case !again.DryRun || time.Now().After(due) || time.Since(began) > hostsReportTimeout:
+		}
+		if time.Now().After(due) || time.Since(began) > hostsReportTimeout {
 			return nil, errJobLost
-		default:
-			wait.For(ctx, leaderPollInterval)
 		}
 	}
 }

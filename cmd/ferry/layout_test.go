@@ -20,6 +20,7 @@ var pure = []string{
 	"internal/controller/jobs/attempt",
 	"internal/controller/jobs/health",
 	"internal/controller/jobs/job",
+	"internal/controller/jobs/maintenance",
 	"internal/controller/plan",
 	"internal/fleet",
 	"internal/move/control",

@@ -29,6 +29,7 @@ func TestCommandsNameTheirClusterAndRefuseToGuess(t *testing.T) {
 	lab, production := newRig(t), newRig(t)
 	production.expect(0, "vm create db --at r0")
 
+	lab.expect(0, "cordon r0")
 	labFile := lab.installConfig(labDir, true)
 	expect(t, 0, "host check r0", "cluster: the lab in "+labDir, "is safe")
 

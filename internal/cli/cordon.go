@@ -1,32 +1,37 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
-	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 func init() { verbs = append(verbs, cordonCommand, uncordonCommand) }
 
 func cordonCommand() *cobra.Command {
-	return markCommand(&ferryv1.MarkHostsRequest{Cordoned: new(true)}, "cordoned", &cobra.Command{
+	marks := &ferryv1.MarkHostsRequest{Cordoned: new(true)}
+	cmd := &cobra.Command{
 		Use:   "cordon RACK|HOST...",
 		Short: "Stop racks or hosts from taking more VMs; the VMs that are there keep running",
-	})
+		Long: `Cordon closes racks or hosts to new VMs, and records who did so and why. Only
+"ferry uncordon" lifts a cordon: the end of a maintenance does not.`,
+		Example: `  ferry cordon r0h1 --reason "bad DIMM"`,
+	}
+	cmd.Flags().StringVar(&marks.Reason, "reason", "", "why, for whoever finds the hosts closed")
+	return markCommand(marks, "cordoned", cmd)
 }
 
 func uncordonCommand() *cobra.Command {
 	return markCommand(&ferryv1.MarkHostsRequest{Cordoned: new(false)}, "uncordoned", &cobra.Command{
 		Use:   "uncordon RACK|HOST...",
-		Short: "Let racks or hosts take VMs again",
+		Short: "Lift the cordon of racks or hosts",
+		Long: `Uncordon lifts cordons. A host takes VMs again only if no maintenance holds it either.
+Naming a rack does not lift a cordon that was put on one of its hosts by name.`,
 	})
 }
 
@@ -44,29 +49,21 @@ func (c *console) mark(ctx context.Context, marks *ferryv1.MarkHostsRequest, don
 	if err != nil {
 		return err
 	}
-	if marks.Cordoned != nil && !*marks.Cordoned {
-		if err := c.checkNotDraining(ctx, marked.Hosts); err != nil {
-			return err
+	uncordons := marks.Cordoned != nil && !*marks.Cordoned
+	err = c.print(listJSON(marked.Hosts), func(w io.Writer) {
+		if uncordons {
+			show.Reopened(w, done, show.Names(marks.Targets), marked.Hosts)
+			return
 		}
-	}
-	return c.print(listJSON(marked.Hosts), func(w io.Writer) {
 		fmt.Fprintf(w, "%s: %s (%s)\n", done, show.Names(marks.Targets), show.Count(len(marked.Hosts), "host"))
 		if marks.GetDown() {
 			warnOfVMsOnDownHosts(w, marked.Hosts)
 		}
-		if marks.Cordoned != nil && !*marks.Cordoned {
-			describeLargestHost(w, marked.Hosts)
-		}
 	})
-}
-
-// describeLargestHost lets an operator notice a host that has given itself more memory
-// while it was cordoned.
-func describeLargestHost(w io.Writer, hosts []*ferryv1.Host) {
-	if len(hosts) > 0 {
-		largest := slices.MaxFunc(hosts, func(a, b *ferryv1.Host) int { return cmp.Compare(a.Memory, b.Memory) })
-		fmt.Fprintf(w, "  the largest, %s, offers %v for VMs\n", largest.Name, fleet.Bytes(largest.Memory))
+	if err == nil && uncordons && allClosed(marked.Hosts) {
+		return exitError{code: exitFailed} // a cordon may have been lifted, but no host has opened
 	}
+	return err
 }
 
 // warnOfVMsOnDownHosts speaks up because Ferry calls a host that is declared down safe
@@ -78,16 +75,4 @@ func warnOfVMsOnDownHosts(w io.Writer, hosts []*ferryv1.Host) {
 				h.Name, show.Count(int(h.Vms), "VM"))
 		}
 	}
-}
-
-// checkNotDraining fails if a drain is under way, since that will cordon the hosts again.
-func (c *console) checkNotDraining(ctx context.Context, hosts []*ferryv1.Host) error {
-	list, err := c.ListJobs(ctx, &ferryv1.ListJobsRequest{})
-	for _, job := range list.GetJobs() {
-		drain := job.Order.Drain
-		if !job.Over() && drain != "" && !job.Order.Prepare && slices.ContainsFunc(hosts, func(h *ferryv1.Host) bool { return h.Name == drain || h.Rack == drain }) {
-			return exitError{exitRefused, fmt.Errorf("refused: %s stays cordoned while job %s drains it\n  try: ferry cancel %[2]s", drain, job.Order.Id)}
-		}
-	}
-	return err
 }

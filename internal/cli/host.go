@@ -43,9 +43,12 @@ func hostListCommand() *cobra.Command {
 		Long: `A host's state is one of:
 
   ready        it takes VMs, if it has free memory
-  cordoned     it takes no more VMs; see "ferry cordon" and "ferry drain"
+  cordoned     it takes no more VMs; "ferry status" says what holds it
   unreachable  its agent does not answer; its VMs may still be running
-  down         an operator has declared that it is powered off`,
+  down         an operator has declared that it is powered off
+
+RESERVED is the memory that is set aside for VMs that are moving to the host, or are
+being copied to it ahead of a drain or a return.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
@@ -106,10 +109,13 @@ func hostCheckCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check RACK|HOST",
 		Short: "Say whether a rack or host is safe to power off, and exit 0 only if it is",
-		Long: `A rack or host is safe to power off when both of these are true:
+		Long: `A rack or host is safe to power off when all of these are true:
 
-  1. It holds no running VM, and no paused copy that a move may still need.
-  2. Every endpoint in the cluster has confirmed that it has the latest routes, or
+  1. A maintenance or a cordon keeps it closed, and no return to it has been ordered.
+     The store then refuses to put any VM there, so it stays safe until you reopen it.
+  2. It holds no running VM, and no paused copy that a move may still need, and no
+     move to it is open.
+  3. Every endpoint in the cluster has confirmed that it has the latest routes, or
      is declared down.
 
 Otherwise check lists what is in the way, and exits with code 3. External VMs, which

@@ -4,6 +4,9 @@ import (
 	"context"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 )
 
 func init() { verbs = append(verbs, moveCommand) }
@@ -13,15 +16,33 @@ func moveCommand() *cobra.Command {
 		Use:   "move VM|GROUP...",
 		Short: "Live-migrate VMs to another host, and wait for the outcome",
 		Long: `Move live-migrates VMs to another host. It then says where each VM runs, and for how
-long the VM was silent. If a move fails, the VM keeps running where it was.`,
+long the VM was silent. If a move fails, the VM keeps running where it was.
+
+A VM that you move by hand has no home any more: "ferry undrain --return" leaves it alone.
+
+--max-silence and --max-slowdown take the place of the VMs' own policies for this job
+alone. They need a --reason, which "ferry explain" and "ferry events" keep on record.`,
 		Example: `  ferry move db-0
-  ferry move db-0 --to r1h0 --deadline 60s`,
+  ferry move db-0 --to r1h0 --deadline 60s
+  ferry move db-0 --max-silence 2s --reason "the tenant agreed, ticket 4711"`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	order := orderFlags(cmd)
 	placeFlag(cmd, &order.To, "to", "the `host` or rack to move the VMs to (default: Ferry chooses)")
+	order.excludeFlag(cmd)
+	silence := cmd.Flags().Duration("max-silence", 0, "the longest silence that this move may cause, whatever the VM's policy says")
+	slowdown := cmd.Flags().Float64("max-slowdown", 0, "the share of its write speed that the VM may lose during this move, whatever its policy says")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
 		order.Move = args
+		policy := &ferryv1.Policy{}
+		if cmd.Flags().Changed("max-silence") {
+			policy.MaxSilence = durationpb.New(*silence)
+			order.Policy = policy
+		}
+		if cmd.Flags().Changed("max-slowdown") {
+			policy.MaxSlowdown = slowdown
+			order.Policy = policy
+		}
 		return c.run(ctx, order)
 	})
 }

@@ -41,7 +41,7 @@ func (kinds nameKinds) list(ctx context.Context, api *client.Client) (names []st
 	if kinds&jobNames != 0 {
 		jobs, _ := api.ListJobs(ctx, &ferryv1.ListJobsRequest{})
 		for _, job := range jobs.GetJobs() {
-			names = append(names, job.Order.GetId(), job.Order.GetDrain())
+			names = slices.Concat(names, []string{job.Order.GetId()}, job.Order.Places())
 		}
 	}
 	slices.Sort(names)

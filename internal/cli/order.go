@@ -7,43 +7,106 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// orderFlags adds the flags of every verb that starts a job, and returns the
-// order that they fill in.
-func orderFlags(cmd *cobra.Command) *ferryv1.Order {
-	order, flags := &ferryv1.Order{}, cmd.Flags()
-	deadline := flags.Duration("deadline", ferryv1.DefaultDeadline, "refuse the job if it would take longer than this, and abort the moves that are unfinished by then")
-	flags.BoolVar(&order.DryRun, "dry-run", false, "print the plan and every blocker, and change nothing")
-	flags.BoolVar(&order.Partial, "partial", false, "move the VMs that can be moved, even if others cannot")
-	flags.StringVar(&order.Id, "id", "", "a `name` for the job; repeating the command with the same name follows that job instead of starting another")
-	flags.Var(rateValue((*fleet.Rate)(&order.Bandwidth)), "bandwidth", "the most bandwidth that all the moves together may use, such as 5Gbit")
-	cmd.PreRunE = func(*cobra.Command, []string) error {
-		if *deadline <= 0 {
-			return badInput(errors.New("--deadline must be longer than zero, such as 20m"))
-		}
-		order.Deadline = durationpb.New(*deadline)
-		return nil
-	}
-	return order
+// An orderForm is an order as the flags of a verb fill it in.
+type orderForm struct {
+	*ferryv1.Order
+	flags *pflag.FlagSet
+
+	deadline, keep time.Duration
+	at             string
+	detach         bool
 }
 
-// run submits an order, and follows its job to the end.
-func (c *console) run(ctx context.Context, order *ferryv1.Order) error {
-	if order.Id == "" && order.Drain != "" {
-		if err := c.reuseJobID(ctx, order); err != nil {
+// orderFlags adds the flags of every verb that starts a job.
+func orderFlags(cmd *cobra.Command) *orderForm {
+	o := &orderForm{Order: &ferryv1.Order{}, flags: cmd.Flags()}
+	o.flags.DurationVar(&o.deadline, "deadline", ferryv1.DefaultDeadline, "refuse the job if it would take longer than this, and abort the moves that are unfinished by then")
+	o.flags.BoolVar(&o.DryRun, "dry-run", false, "print the plan and every blocker, and change nothing")
+	o.flags.BoolVar(&o.Partial, "partial", false, "move the VMs that can be moved, even if others cannot")
+	o.flags.StringVar(&o.Id, "id", "", "a `name` for the job; repeating the command with the same name follows that job instead of starting another")
+	o.flags.Var(rateValue((*fleet.Rate)(&o.Bandwidth)), "bandwidth", "the most bandwidth that all the moves together may use, such as 5Gbit")
+	o.flags.StringVar(&o.Reason, "reason", "", "why, for the record and for other operators")
+	o.flags.BoolVar(&o.detach, "detach", false, "return as soon as the job is accepted, and leave it to the controller")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if err := o.finish(time.Now()); err != nil {
+			return badInput(err)
+		}
+		return nil
+	}
+	return o
+}
+
+// windowFlags adds the flags of a drain and of a return.
+func (o *orderForm) windowFlags(cmd *cobra.Command) {
+	o.flags.BoolVar(&o.Prepare, "prepare", false, "only copy the VMs' memory ahead, for the same command to use later, and move nothing")
+	o.flags.StringVar(&o.at, "at", "", "copy ahead, and move the VMs in a window that opens at this `time`: 02:00, \"2030-01-31 02:00\", RFC 3339, or a duration from now such as 8h")
+	o.flags.DurationVar(&o.keep, "keep", ferryv1.DefaultKeep, "free the copies of --prepare that are still unused this long after they were due")
+	o.flags.BoolVar(&o.Now, "now", false, "begin at once although the place has a schedule, and drop its next one")
+	cmd.MarkFlagsMutuallyExclusive("now", "at")
+	cmd.MarkFlagsMutuallyExclusive("now", "prepare")
+}
+
+func (o *orderForm) excludeFlag(cmd *cobra.Command) {
+	o.flags.StringSliceVar(&o.Exclude, "exclude", nil, "a `rack` or host to which no VM may go; repeat it for more")
+	cmd.RegisterFlagCompletionFunc("exclude", placeNames.complete)
+}
+
+// finish puts into the order the flags that need more than parsing.
+func (o *orderForm) finish(now time.Time) error {
+	if o.deadline <= 0 {
+		return errors.New("--deadline must be longer than zero, such as 20m")
+	}
+	if o.flags.Changed("at") {
+		when, err := parseFutureTime(o.at, now)
+		if err != nil {
+			return err
+		}
+		o.At = timestamppb.New(when)
+		o.Prepare = false
+	}
+	if !o.Prepare || o.flags.Changed("deadline") {
+		o.Deadline = durationpb.New(o.deadline)
+	}
+	if o.flags.Changed("keep") {
+		if !o.Prepare || o.keep <= 0 {
+			return errors.New("--keep needs --prepare without --at, and a duration longer than zero")
+		}
+		o.Keep = durationpb.New(o.keep)
+	}
+	return nil
+}
+
+// run submits an order and, unless it is to detach, follows its job to the end.
+func (c *console) run(ctx context.Context, o *orderForm) error {
+	if o.Id == "" && len(o.Move) == 0 {
+		if err := c.reuseJobID(ctx, o.Order); err != nil {
 			return err
 		}
 	}
-	return c.follow(ctx, func(progress func(*ferryv1.Job)) (*ferryv1.Job, error) { return c.Run(ctx, order, progress) })
+	if !o.detach {
+		return c.follow(ctx, func(progress func(*ferryv1.Job)) (*ferryv1.Job, error) { return c.Run(ctx, o.Order, progress) })
+	}
+	job, err := c.Submit(ctx, o.Order)
+	if err != nil {
+		return err
+	}
+	if job.Answered() {
+		return c.conclude(ctx, job)
+	}
+	return c.print(apiJSON{job}, func(w io.Writer) { show.Accepted(w, job) })
 }
 
 // reuseJobID gives an order the id of an identical job that is under way:
@@ -52,8 +115,9 @@ func (c *console) reuseJobID(ctx context.Context, order *ferryv1.Order) error {
 	list, err := c.ListJobs(ctx, &ferryv1.ListJobsRequest{})
 	for _, job := range list.GetJobs() {
 		order.Id = job.Order.Id
-		if !job.Over() && proto.Equal(order, job.Order) {
-			fmt.Fprintf(c.status, "%s has already started the same drain; following job %s\n", job.User, job.Order.Id)
+		cancelled := slices.ContainsFunc(job.Interventions, func(i *ferryv1.Intervention) bool { return i.What == ferryv1.Cancelled })
+		if !job.Over() && !cancelled && proto.Equal(order, job.Order) {
+			fmt.Fprintf(c.status, "%s has already given the same order, which is job %s\n", job.User, job.Order.Id)
 			return nil
 		}
 	}
@@ -61,8 +125,7 @@ func (c *console) reuseJobID(ctx context.Context, order *ferryv1.Order) error {
 	return err
 }
 
-// follow shows a job's progress and then its outcome, and turns that into an
-// exit code.
+// follow shows a job's progress and then its outcome.
 func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.Job)) (*ferryv1.Job, error)) error {
 	meter := show.NewMeter(c.status)
 	job, err := watch(meter.Update)
@@ -75,78 +138,97 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 	} else if err != nil {
 		return err
 	}
+	return c.conclude(ctx, job)
+}
 
+// conclude shows a job's outcome and where that leaves its places, and turns it into an exit code.
+func (c *console) conclude(ctx context.Context, job *ferryv1.Job) error {
 	if !c.json {
 		show.Outcome(c.out, job)
-	}
-	if job.Order.At != nil && job.Outcome != ferryv1.Planned && job.Outcome != ferryv1.Refused {
-		return c.followScheduledDrain(ctx, job)
+		c.showHolds(ctx, job)
 	}
 	result := jobResult{job: job}
 	if job.Outcome == ferryv1.Drained {
-		if result.powerOff, err = c.checkPowerOff(ctx, job.Order.Drain, confirmTimeout); err != nil {
-			return fmt.Errorf("%s is drained, but may not be safe to power off: %v\n  try: ferry host check %[1]s", job.Order.Drain, plain(err))
+		for _, place := range job.Order.Places() {
+			check, err := c.checkPowerOff(ctx, place, confirmTimeout)
+			if err != nil {
+				return fmt.Errorf("%s is drained, but may not be safe to power off: %v\n  try: ferry host check %[1]s", place, plain(err))
+			}
+			result.checks = append(result.checks, check)
 		}
 	}
 	if err := c.print(result, result.showPowerOff); err != nil {
 		return err
 	}
-	if result.holdsCopies() {
-		return fmt.Errorf("job %s has ended, but %s is no longer empty, or holds a copy that no drain can move\n  try: follow the advice above; a new drain needs another --id", job.Order.Id, job.Order.Drain)
+	if result.isUndone() {
+		return fmt.Errorf("job %s has ended, but %s is no longer empty and closed, or holds a copy that no drain can move\n  try: follow the advice above; a new drain needs another --id", job.Order.Id, show.Names(job.Order.Places()))
 	}
 	if slices.ContainsFunc(job.Moves, (*ferryv1.Move).Damaged) {
 		return errors.New("a VM's memory was corrupted during its move; see \"The memory check failed\" in the runbook")
 	}
-	switch job.Outcome {
-	case ferryv1.Drained, ferryv1.Committed, ferryv1.Planned, ferryv1.Prepared, ferryv1.TakenOver:
-		if next := job.Next(); next != nil {
-			return c.run(ctx, next)
-		}
-		return nil
-	case ferryv1.Refused:
+	switch {
+	case job.Outcome == ferryv1.Refused:
 		return exitError{code: exitRefused}
+	case job.Outcome == ferryv1.TakenOver && job.Order.At != nil:
+		return exitError{code: exitFailed} // whoever waited for the moves must not take them for done
+	case slices.Contains([]string{ferryv1.Drained, ferryv1.Committed, ferryv1.Planned, ferryv1.Prepared, ferryv1.TakenOver}, job.Outcome):
+		return nil
 	}
 	return exitError{code: exitFailed}
 }
 
-// followScheduledDrain goes on from a preparation with --at to its drain, whose outcome is the command's.
-func (c *console) followScheduledDrain(ctx context.Context, preparation *ferryv1.Job) error {
-	if drain := preparation.Next(); drain != nil {
-		return c.run(ctx, drain)
+// showHolds says which of its hosts a return has reopened. The job's outcome stands even if
+// that cannot be found out.
+func (c *console) showHolds(ctx context.Context, job *ferryv1.Job) {
+	place := job.Order.ReturnTo
+	if place == "" || job.Outcome == ferryv1.Refused || job.Outcome == ferryv1.Planned || job.Preparation != nil {
+		return
 	}
-	if err := c.print(apiJSON{preparation}, func(io.Writer) {}); err != nil {
-		return err
+	if list, err := c.ListHosts(ctx, &ferryv1.ListHostsRequest{At: place}); err == nil {
+		show.Reopened(c.out, "back in service", place, list.Hosts)
 	}
-	return fmt.Errorf("job %s has not begun the drain of %s, and will not\n  try: ferry history, to see whether another job has; or ferry drain %[2]s", preparation.Order.Id, preparation.Order.Drain)
 }
 
 // A jobResult is a job that has ended and, after a drain, the answer to what
 // the operator will ask next.
 type jobResult struct {
-	job      *ferryv1.Job
-	powerOff *ferryv1.CheckPowerOffResponse
+	job    *ferryv1.Job
+	checks []*ferryv1.CheckPowerOffResponse // one for each place
 }
 
-func (r jobResult) holdsCopies() bool {
-	return slices.ContainsFunc(r.powerOff.GetBlockers(), func(b *ferryv1.Blocker) bool { return b.Kind == ferryv1.BlockedByCopy })
+// powerOff is the answer for all the places together.
+func (r jobResult) powerOff() *ferryv1.CheckPowerOffResponse {
+	all := &ferryv1.CheckPowerOffResponse{}
+	for _, check := range r.checks {
+		proto.Merge(all, check)
+	}
+	all.Safe = len(all.Blockers) == 0
+	return all
+}
+
+// isUndone reports whether a drain's outcome is no longer true, as when its id is given again.
+func (r jobResult) isUndone() bool {
+	return slices.ContainsFunc(r.powerOff().Blockers, func(b *ferryv1.Blocker) bool {
+		return b.Kind == ferryv1.BlockedByCopy || b.Kind == ferryv1.BlockedByOpen
+	})
 }
 
 func (r jobResult) showPowerOff(w io.Writer) {
-	if r.powerOff != nil {
-		show.PowerOff(w, r.job.Order.Drain, r.powerOff)
+	for i, check := range r.checks {
+		show.PowerOff(w, r.job.Order.Places()[i], check)
 	}
 }
 
 // MarshalJSON writes the job's own fields, and beside them power_off.
 func (r jobResult) MarshalJSON() ([]byte, error) {
 	job, err := apiJSON{r.job}.MarshalJSON()
-	if err != nil || r.powerOff == nil {
+	if err != nil || len(r.checks) == 0 {
 		return job, err
 	}
 	var fields map[string]any
 	if err := json.Unmarshal(job, &fields); err != nil {
 		return nil, err
 	}
-	fields["power_off"] = apiJSON{r.powerOff}
+	fields["power_off"] = apiJSON{r.powerOff()}
 	return json.Marshal(fields)
 }

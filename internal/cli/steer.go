@@ -22,9 +22,9 @@ func init() {
 
 const namingJobs = `
 
-A job is one drain or move command. Name it by its id, which "ferry history" lists,
-or by the rack, host or VM that it concerns. If only one job is under way, you can
-leave the name out.`
+A job is one drain, return or move. Name it by its id, which "ferry history" lists, or
+by the rack, host or VM that it concerns. If only one job is under way, you can leave
+the name out. A schedule must always be named.`
 
 func attachCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -33,7 +33,7 @@ func attachCommand() *cobra.Command {
 		Long: `Attach shows a job's progress and then its outcome. It exits with the same code as
 the command that started the job.` + namingJobs,
 	}
-	return onJob(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	return onJob(cmd, (*console).findJob, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		return c.follow(ctx, func(progress func(*ferryv1.Job)) (*ferryv1.Job, error) { return c.Attach(ctx, job.Order.Id, progress) })
 	})
 }
@@ -43,9 +43,10 @@ func pauseCommand() *cobra.Command {
 		Use:   "pause [JOB]",
 		Short: "Stop a drain or move from starting on more VMs, until it is resumed",
 		Long: `Pause lets the VMs that are being copied finish their moves, and starts no more. It
-does not pause any VM. Time spent paused does not count against the deadline.` + namingJobs,
+does not pause any VM. The job's window does not wait: what has not moved by the
+deadline stays where it is. A schedule that is paused does not begin.` + namingJobs,
 	}
-	return onJob(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	return onJob(cmd, (*console).findJobToSteer, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		return c.steer(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Paused: new(true)}, "paused")
 	})
 }
@@ -54,9 +55,10 @@ func resumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "resume [JOB]",
 		Short: "Continue a paused drain or move",
-		Long:  `Resume lets a paused job start moves again.` + namingJobs,
+		Long: `Resume lets a paused job start moves again. It also confirms a schedule that Ferry has
+paused because the store was restored or restarted.` + namingJobs,
 	}
-	return onJob(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	return onJob(cmd, (*console).findJobToSteer, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		return c.steer(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Paused: new(false)}, "resumed")
 	})
 }
@@ -73,7 +75,7 @@ where it is.` + namingJobs,
 	var rate fleet.Rate
 	cmd.Flags().Var(rateValue(&rate), "bandwidth", "the new cap, such as 5Gbit; 0 removes the cap")
 	cmd.MarkFlagRequired("bandwidth")
-	return onJob(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	return onJob(cmd, (*console).findJobToSteer, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		done := "capped at " + rate.Bits()
 		if rate == 0 {
 			done = "uncapped"
@@ -90,9 +92,12 @@ func cancelCommand() *cobra.Command {
 have already moved stay on their new hosts, and a drained rack stays cordoned. Run
 "ferry undrain" to remove the cordon, and add --return to bring the VMs back.
 
-Cancelling a preparation frees its copies, and calls off a drain that --at has scheduled.` + namingJobs,
+Cancelling a preparation or a schedule frees its copies, and moves nothing.` + namingJobs,
 	}
-	return onJob(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	return onJob(cmd, (*console).findJobToSteer, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+		if job.Over() {
+			fmt.Fprintf(c.status, "job %s has already ended, so there is nothing to cancel; see ferry status\n", job.Order.Id)
+		}
 		if _, err := c.SteerJob(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Cancel: true}); err != nil {
 			return err
 		}
@@ -115,14 +120,17 @@ func (c *console) steer(ctx context.Context, change *ferryv1.SteerJobRequest, do
 	}
 	return c.print(apiJSON{job}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s: %s (job %s), with %s\n", done, show.Subject(job.Order), job.Order.Id, show.Tally(job))
+		if job.Paused {
+			fmt.Fprintf(w, "  its window still ends at %s\n", show.Date(job.Due))
+		}
 	})
 }
 
 // onJob has cmd call run with the job that its argument names.
-func onJob(cmd *cobra.Command, run func(context.Context, *console, *ferryv1.Job) error) *cobra.Command {
+func onJob(cmd *cobra.Command, find func(*console, context.Context, string) (*ferryv1.Job, error), run func(context.Context, *console, *ferryv1.Job) error) *cobra.Command {
 	cmd.Args = cobra.MaximumNArgs(1)
 	return asOperator(cmd, jobNames, func(ctx context.Context, c *console, args []string) error {
-		job, err := c.findJob(ctx, strings.Join(args, ""))
+		job, err := find(c, ctx, strings.Join(args, ""))
 		if err != nil {
 			return err
 		}
@@ -130,8 +138,27 @@ func onJob(cmd *cobra.Command, run func(context.Context, *console, *ferryv1.Job)
 	})
 }
 
+// findJobToSteer is findJob for a command that changes the job. A maintenance has the name of
+// its first job, and that name then means whichever job serves it now.
+func (c *console) findJobToSteer(ctx context.Context, name string) (*ferryv1.Job, error) {
+	list, err := c.ListMaintenances(ctx, &ferryv1.ListMaintenancesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	job, err := c.findJob(ctx, name)
+	for _, m := range list.Maintenances {
+		if m.Name == name && m.Job != "" && (err != nil || job.Over()) {
+			return c.findJob(ctx, m.Job)
+		}
+	}
+	if name == "" && job.Scheduled() {
+		return nil, badInput(fmt.Errorf("no job is moving VMs, and a schedule must be named; job %s is to %s", job.Order.Id, show.Subject(job.Order)))
+	}
+	return job, err
+}
+
 // findJob finds what the operator means by a name, or by none: the job with
-// that id, or the one under way, or else the newest. It never guesses between two.
+// that id, or the one under way, or the one schedule, or else the newest. It never guesses between two.
 func (c *console) findJob(ctx context.Context, name string) (*ferryv1.Job, error) {
 	list, err := c.ListJobs(ctx, &ferryv1.ListJobsRequest{})
 	if err != nil {
@@ -142,18 +169,21 @@ func (c *console) findJob(ctx context.Context, name string) (*ferryv1.Job, error
 		switch o := job.Order; {
 		case o.Id == name:
 			return job, nil
-		case name == "" || o.Drain == name || o.ReturnTo == name || slices.Contains(o.Move, name):
+		case name == "" || slices.Contains(o.Places(), name) || slices.Contains(job.Maintenances, name) || slices.Contains(o.Move, name):
 			named = append(named, job)
 			if !job.Over() {
 				underWay = append(underWay, job)
 			}
 		}
 	}
+	if begun := slices.DeleteFunc(slices.Clone(underWay), (*ferryv1.Job).Scheduled); len(begun) > 0 {
+		underWay = begun
+	}
 	switch {
 	case len(underWay) > 1:
 		var table strings.Builder
 		show.History(&table, underWay)
-		return nil, badInput(fmt.Errorf("%d jobs are under way; name one of them by its id\n%s", len(underWay), strings.TrimSpace(table.String())))
+		return nil, badInput(fmt.Errorf("%d jobs are under way or scheduled; name one of them by its id\n%s", len(underWay), strings.TrimSpace(table.String())))
 	case len(underWay) == 1:
 		return underWay[0], nil
 	case len(named) > 0:

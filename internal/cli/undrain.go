@@ -2,11 +2,14 @@ package cli
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/cli/show"
 )
 
 func init() { verbs = append(verbs, undrainCommand) }
@@ -14,31 +17,54 @@ func init() { verbs = append(verbs, undrainCommand) }
 func undrainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "undrain RACK|HOST",
-		Short: "Put a rack or host back in service, and optionally bring its VMs back",
-		Long: `Undrain lets a rack or host take VMs again. It removes the cordon, and undoes any
-"ferry host down".
+		Short: "End the maintenance of a rack or host, and optionally bring its VMs home",
+		Long: `Undrain ends the maintenance of a rack or host. Name the place as you did to drain it.
+Its hosts take VMs again and are no longer declared down, except those that a cordon or
+another maintenance still holds. A drain that is scheduled for later stays scheduled.
 
-With --return, each VM that a drain took away then moves back to its old host. The
-other flags apply to those moves. If the moves are refused, the hosts stay in service.`,
-		Example: "  ferry undrain r0 --return --bandwidth 20Gbit",
-		Args:    cobra.ExactArgs(1),
+With --return, each VM that a drain took away also moves back to its home, the host that
+it first left. A VM whose home is still held stays where it is. A return is planned as a
+drain is, and takes the same flags. If it is refused, the hosts stay closed.
+
+With --return --prepare or --return --at, the hosts stay closed to all other VMs until
+the moves begin. They are no longer safe to power off, since memory is copied to them.`,
+		Example: `  ferry undrain r0 --return --bandwidth 20Gbit
+  ferry undrain r0 --return --at 02:00 --detach`,
+		Args: cobra.ExactArgs(1),
 	}
-	bringHome := cmd.Flags().Bool("return", false, "move the drained VMs back to their old hosts")
+	bringHome := cmd.Flags().Bool("return", false, "move the drained VMs back to their homes")
 	order := orderFlags(cmd)
+	order.windowFlags(cmd)
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
-		marks := &ferryv1.MarkHostsRequest{Targets: args, Cordoned: new(false), Down: new(false)}
-		switch {
-		case !*bringHome && order.DryRun:
-			return badInput(errors.New("--dry-run needs --return, because undrain moves no VMs without it"))
-		case !*bringHome:
-			return c.mark(ctx, marks, "back in service")
-		case !order.DryRun:
-			aside := console{Client: c.Client, out: c.status}
-			if err := aside.mark(ctx, marks, "back in service"); err != nil {
-				return err
+		if *bringHome {
+			order.ReturnTo = args[0]
+			return c.run(ctx, order)
+		}
+		for _, flag := range []string{"dry-run", "prepare", "at", "now", "partial", "bandwidth"} {
+			if cmd.Flags().Changed(flag) {
+				return badInput(fmt.Errorf("--%s needs --return, because undrain moves no VMs without it", flag))
 			}
 		}
-		order.ReturnTo = args[0]
-		return c.run(ctx, order)
+		return c.undrain(ctx, args[0])
 	})
+}
+
+func (c *console) undrain(ctx context.Context, place string) error {
+	done, err := c.Undrain(ctx, &ferryv1.UndrainRequest{Place: place})
+	if err != nil {
+		return err
+	}
+	err = c.print(listJSON(done.Hosts), func(w io.Writer) {
+		show.Reopened(w, "back in service", place, done.Hosts)
+		list, _ := c.ListMaintenances(ctx, &ferryv1.ListMaintenancesRequest{}) // only for a reminder
+		show.StillToCome(w, place, list.GetMaintenances())
+	})
+	if err == nil && len(done.Lifted) == 0 && allClosed(done.Hosts) {
+		return exitError{code: exitRefused}
+	}
+	return err
+}
+
+func allClosed(hosts []*ferryv1.Host) bool {
+	return len(hosts) > 0 && !slices.ContainsFunc(hosts, func(h *ferryv1.Host) bool { return !h.Cordoned })
 }

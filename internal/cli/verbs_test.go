@@ -2,12 +2,14 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -75,7 +77,8 @@ func TestHostsAreCordonedDeclaredDownAndRemoved(t *testing.T) {
 	r.expect(0, "host list r0h1", "down,cordoned")
 	r.expect(0, "host remove r0h1")
 	r.expect(2, "host list r0h1")
-	r.expect(0, "undrain r0", "back in service: r0 (1 host)")
+	r.expect(3, "undrain r0", "ann's cordon of r0", "ferry uncordon r0")
+	r.expect(0, "uncordon r0", "uncordoned: r0 (1 host)")
 
 	r.expect(2, "host add frr --addr 10.0.0.1", "r0h0")
 	r.expect(0, "host add frr --addr 10.0.9.9")
@@ -140,6 +143,7 @@ func TestAHostThatRunsVMsDoesNotStayDeclaredDown(t *testing.T) {
 	r.expect(0, "vm create db --at r0h0")
 	r.setDead("r0h0", true)
 	r.expect(0, "host down r0h0")
+	r.expect(0, "cordon r0h0")
 	r.expect(0, "host check r0h0", "r0h0 is safe to power off", "WARNING: the ledger still has VMs on r0h0")
 
 	r.setDead("r0h0", false)
@@ -169,6 +173,7 @@ func TestAStrayCopyCanBeDiscardedAndTheVMItselfCannot(t *testing.T) {
 	r.expect(3, "vm discard db r0h0", "may be the only one")
 	r.setDead("r1h0", false)
 	r.expect(0, "vm discard db r0h0", "discarded")
+	r.expect(0, "cordon r0")
 	r.expect(0, "host check r0", "r0 is safe to power off")
 	r.expect(0, "vm list db", "running")
 }
@@ -180,4 +185,63 @@ func TestAStrayCopyCanBeDiscardedAfterARestore(t *testing.T) {
 	r.register(fleet.Host{Name: contradictedHost, Rack: "r2", Addr: netip.MustParseAddr("10.0.0.9"), Memory: fleet.GiB, Link: 10 * fleet.Gbit})
 	r.hold(contradictedHost, "db", runningCopy(r.record("db")))
 	r.expect(0, "vm discard db "+contradictedHost, "discarded")
+}
+
+func TestOnlyAPlaceThatIsHeldIsSafeToPowerOff(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "status", "nothing is scheduled")
+	r.expect(3, "host check r0 --wait 0", "NOT safe", "r0h0 is open")
+	r.expect(0, "cordon r0h1 --reason DIMM")
+	r.expect(3, "host check r0 --wait 0", "r0h0 is open")
+	r.expect(0, "drain r0 --id fw --reason firmware", "r0 is safe to power off")
+	r.expect(0, "status", "fw", "safe", "ann", "firmware", "r0h1", "DIMM")
+	var listed []struct{ Name, Place, Stage, Owner, Reason string }
+	must.Do(t, json.Unmarshal([]byte(r.expect(0, "status --json")), &listed))
+	if got := fmt.Sprint(listed); got != "[{fw r0 safe ann firmware}]" {
+		t.Errorf("the status is %s", got)
+	}
+
+	// The store itself refuses a VM, whatever a controller has decided.
+	r.expect(0, "vm create db")
+	late := r.record("db")
+	late.Name = "late"
+	late.Host = "r0h0"
+	if err := r.ledger.Create(t.Context(), late); err == nil || !strings.Contains(err.Error(), "held by ann's maintenance fw") {
+		t.Errorf("creating a VM on a host that is safe to power off: %v", err)
+	}
+	entry := must.Get(r.ledger.VM(t.Context(), "db"))
+	moving := entry.VM
+	moving.Move = fleet.Move{ID: "late", From: "r1h0", To: "r0h0", State: fleet.Open}
+	if _, _, err := r.ledger.Swap(t.Context(), entry, moving); !ledger.Denied(err) {
+		t.Errorf("opening a move to a host that is safe to power off: %v", err)
+	}
+
+	// A host stays part of its maintenance, whatever rack it names later.
+	renamed := must.Get(r.ledger.Host(t.Context(), "r0h0"))
+	renamed.Rack = "r9"
+	r.register(renamed)
+	r.hold("r0h0", "db", runningCopy(r.record("db")))
+	r.expect(3, "host check r0 --wait 0", "runs on r0h0")
+	r.hold("r0h0", "db", nil)
+
+	r.expect(1, "uncordon r0h0", "stays cordoned", "ferry undrain r0")
+	r.expect(3, "undrain r0h0", "stays cordoned", "ferry undrain r0")
+	r.expect(0, "undrain r0", "1 of 2 hosts", "ann's cordon of r0h1 (DIMM) still holds r0h1")
+	r.expect(0, "status --json", "[]")
+}
+
+func TestAScheduleIsNamedToBeChanged(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.expect(0, "drain r0 --at 8h --detach --id night", "accepted", "the window:")
+	r.expect(3, "drain r0", "is scheduled to be drained", "--now", "nothing was changed")
+	r.expect(2, "drain r0 --id night", "--at")
+	r.expect(2, "cancel", "must be named")
+	r.expect(0, "drain r0 --at 2090-01-31T02:00:00Z --detach --id night", "2090-01-3")
+	r.expect(0, "pause night")
+	r.expect(0, "status", "scheduled, AT RISK", "2090-01-3", "paused by ann")
+	r.expect(0, "cancel night", "called off")
+	r.expect(0, "status", "nothing is scheduled")
 }

@@ -109,7 +109,9 @@ func (c *Controller) lead(ctx context.Context) {
 	})
 	slog.Info("leading")
 	defer slog.Info("no longer leading")
-	c.term.Store(&term{ctx, runner, eventLog})
+	t := &term{ctx, runner, eventLog}
+	background.Go(func() { c.keepCheckingMaintenances(t) })
+	c.term.Store(t)
 	defer c.term.Store(nil)
 	runner.Run()
 }

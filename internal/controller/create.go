@@ -41,6 +41,7 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 		if vms, err = c.draft(ctx, req.Vms, room); err != nil {
 			return err
 		}
+		t.jobs.ForgetHomes(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return existing[name].Name != "" }))
 		return c.record(ctx, vms)
 	})
 	if err != nil {

@@ -5,23 +5,27 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // ListHosts lists hosts by rack and name.
 func (c *Controller) ListHosts(ctx context.Context, req *ferryv1.ListHostsRequest) (*ferryv1.ListHostsResponse, error) {
-	if _, _, err := c.begin(ctx); err != nil {
+	_, t, err := c.begin(ctx)
+	if err != nil {
 		return nil, err
 	}
 	hosts, err := c.hostsOf(req.At)
-	return &ferryv1.ListHostsResponse{Hosts: describeHosts(hosts)}, err
+	return &ferryv1.ListHostsResponse{Hosts: describeHosts(hosts, t.jobs.Reserved())}, err
 }
 
 // AddHost registers a third party.
@@ -64,20 +68,31 @@ func (c *Controller) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostRequ
 
 // MarkHosts cordons hosts or declares them down, or takes either back.
 func (c *Controller) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsRequest) (*ferryv1.MarkHostsResponse, error) {
-	ctx, _, err := c.begin(ctx)
+	owner := daemon.Caller(ctx).Name
+	ctx, t, err := c.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if len(req.Targets) == 0 || slices.Contains(req.Targets, "") {
 		return nil, errorf(connect.CodeInvalidArgument, "name the hosts or racks to mark")
 	}
+	if err := job.CheckReason(req.Reason); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	hosts, err := c.hostsOf(req.Targets...)
 	if err != nil {
 		return nil, err
 	}
+	now := time.Now().UTC()
 	mark := func(h *fleet.Host) {
-		if req.Cordoned != nil {
-			h.Cordoned = *req.Cordoned
+		for _, place := range req.Targets {
+			switch {
+			case req.Cordoned == nil || !h.Named(place):
+			case *req.Cordoned:
+				h.Cordon(fleet.Hold{Place: place, Owner: owner, Reason: req.Reason, Since: now})
+			default:
+				h.Uncordon(place)
+			}
 		}
 		if req.Down != nil {
 			h.Down = *req.Down
@@ -86,14 +101,28 @@ func (c *Controller) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsReques
 	if err := c.ledger.UpdateHosts(ctx, hostNames(hosts), mark); err != nil {
 		return nil, err
 	}
+	described, err := c.describeChangedHosts(ctx, t, hostNames(hosts), req.GetDown())
+	return &ferryv1.MarkHostsResponse{Hosts: described}, err
+}
+
+// describeChangedHosts describes hosts whose records have just been written. A host that is back
+// from its maintenance should count as soon as it answers, and one that is declared down should
+// stop counting as soon as it does not. So those that are not yet as expected are asked.
+func (c *Controller) describeChangedHosts(ctx context.Context, t *term, names []string, expectSilent bool) ([]*ferryv1.Host, error) {
 	if err := c.fleet.Sync(ctx); err != nil {
 		return nil, err
 	}
-	// A host that is back from its maintenance should count as soon as it answers, and
-	// one that is declared down should stop counting as soon as it does not.
-	c.fleet.Ask(ctx, hostNames(slices.DeleteFunc(hosts, func(h inventory.Host) bool { return h.Report.Silent() == req.GetDown() }))...)
-	hosts, err = c.hostsOf(req.Targets...)
-	return &ferryv1.MarkHostsResponse{Hosts: describeHosts(hosts)}, err
+	c.fleet.Ask(ctx, slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		h, _ := c.fleet.Host(name)
+		return h.Report.Silent() == expectSilent
+	})...)
+	var hosts []inventory.Host
+	for _, name := range names {
+		if h, known := c.fleet.Host(name); known {
+			hosts = append(hosts, h)
+		}
+	}
+	return describeHosts(hosts, t.jobs.Reserved()), nil
 }
 
 // retractFalseDowns takes back the word of an operator who has declared a host down,
@@ -127,7 +156,8 @@ func (c *Controller) hostsOf(places ...string) (hosts []inventory.Host, err erro
 		}
 		for _, h := range there {
 			if !seen[h.Name] {
-				seen[h.Name], hosts = true, append(hosts, h)
+				seen[h.Name] = true
+				hosts = append(hosts, h)
 			}
 		}
 	}
@@ -142,11 +172,14 @@ func hostNames(hosts []inventory.Host) []string {
 	return names
 }
 
-func describeHosts(hosts []inventory.Host) []*ferryv1.Host {
+func describeHosts(hosts []inventory.Host, reserved map[string]fleet.Bytes) []*ferryv1.Host {
 	described := make([]*ferryv1.Host, len(hosts))
 	for i, h := range hosts {
 		d := ferryv1.HostOf(h.Host)
-		d.MemoryUsed, d.Vms, d.Unreachable = int64(h.Used), int32(h.VMs), h.Report.Silent()
+		d.MemoryUsed = int64(h.Used)
+		d.MemoryReserved = int64(reserved[h.Name])
+		d.Vms = int32(h.VMs)
+		d.Unreachable = h.Report.Silent()
 		described[i] = d
 	}
 	return described

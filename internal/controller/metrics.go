@@ -22,6 +22,8 @@ var (
 	slackGauge   = gauge("job_slack_seconds", "How long before its deadline each job under way is forecast to end.", "id")
 	pausedGauge  = gauge("job_paused", "1 for each job that an operator has paused, and 0 for the others under way.", "id")
 	backlogGauge = gauge("webhook_backlog", "Events that the slowest webhook has yet to accept.")
+	stageGauge   = gauge("maintenance_info", "1 for each maintenance that has not ended.", "name", "place", "stage")
+	riskGauge    = gauge("maintenance_at_risk", "1 for each maintenance whose schedule would not be carried out as things stand, and 0 for the others.", "name", "place")
 	endedGauge   = gauge("last_job_end_time_seconds", "When a job last ended with each outcome.", "outcome")
 )
 
@@ -40,6 +42,10 @@ func (c *Controller) Metrics() prometheus.Collector {
 		c.measureFleet(emit)
 		measureJobs(emit, t.jobs.List("", 0))
 		emit(backlogGauge, float64(t.events.Backlog(c.Webhooks)))
+		for _, m := range t.jobs.Maintenances() {
+			emit(stageGauge, 1, m.Name, m.Place, m.Stage)
+			emit(riskGauge, truth(m.AtRisk != ""), m.Name, m.Place)
+		}
 		if _, laggards := c.confirmed.laggards(t.ctx, nil); t.ctx.Err() == nil {
 			emit(laggingGauge, float64(len(laggards)))
 		}
@@ -51,7 +57,7 @@ type emitter func(desc *prometheus.Desc, value float64, labels ...string)
 func (c *Controller) measureFleet(emit emitter) {
 	hosts := map[string]float64{"ready": 0, "cordoned": 0, "unreachable": 0, "down": 0}
 	var free int64
-	for _, h := range describeHosts(c.fleet.Hosts("")) {
+	for _, h := range describeHosts(c.fleet.Hosts(""), nil) {
 		hosts[h.State()]++
 		if h.State() == "ready" {
 			free += max(h.Memory-h.MemoryUsed, 0)
@@ -79,7 +85,7 @@ func measureJobs(emit emitter, jobs []*ferryv1.Job) {
 			continue
 		}
 		emit(doneGauge, job.Progress.Done, job.Order.Id)
-		if job.Outcome != ferryv1.Prepared { // or it has met its deadline, and only keeps its copies fresh
+		if job.Outcome != ferryv1.Prepared && !job.Scheduled() { // these only keep their copies fresh
 			emit(slackGauge, (time.Until(job.Due.AsTime()) - job.Progress.Left.AsDuration()).Seconds(), job.Order.Id)
 		}
 		emit(pausedGauge, truth(job.Paused), job.Order.Id)

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -32,27 +33,95 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 	if req.Target == "" {
 		return nil, errorf(connect.CodeInvalidArgument, "name the host or rack to check")
 	}
-	ctx, _, err := c.begin(ctx)
+	ctx, t, err := c.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for until := time.Now().Add(req.Wait.AsDuration()); ; time.Sleep(powerOffRecheckInterval) {
-		// Each question makes the next one complete: are all the hosts known, have
-		// their copies gone, and does every endpoint know where to?
-		unaccounted := c.fleet.Survey(ctx, req.Target)
-		blockers, err := c.copiesAt(ctx, req.Target)
+		blockers, err := c.checkPowerOff(ctx, t, req.Target, true)
 		if err != nil {
 			return nil, err
 		}
-		if len(blockers) == 0 {
-			blockers = unaccounted
-		}
-		asked, laggards := c.confirmed.laggards(ctx, c.movedRoutes())
-		blockers = append(blockers, routeBlockers(req.Target, asked, laggards)...)
-		if len(blockers) == 0 || time.Now().After(until) || ctx.Err() != nil {
-			return &ferryv1.CheckPowerOffResponse{Safe: len(blockers) == 0, Blockers: blockers, Warnings: c.vmsOnDownHosts(req.Target)}, ctx.Err()
+		if len(blockers) == 0 || time.Now().After(until) {
+			return &ferryv1.CheckPowerOffResponse{Safe: len(blockers) == 0, Blockers: blockers, Warnings: c.vmsOnDownHosts(req.Target)}, nil
 		}
 	}
+}
+
+// checkPowerOff lists what keeps a place from being safe to power off, and tells its maintenance.
+// Unless all the reasons are wanted, the endpoints are asked only if there is no other.
+//
+// Each question makes the next one complete: can no more moves be opened to the hosts, have the
+// open ones ended, are all the hosts known, have their copies gone, and does every endpoint know
+// where to?
+func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string, all bool) ([]*ferryv1.Blocker, error) {
+	began := time.Now()
+	hosts, err := c.hostsOf(place)
+	if err != nil {
+		return nil, err
+	}
+	open := t.jobs.OpenHosts(hostNames(hosts))
+	inbound := c.movesTowards(hostNames(hosts))
+	unaccounted := c.fleet.Survey(ctx, place)
+	blockers, err := c.copiesAt(ctx, place)
+	if err != nil {
+		return nil, err
+	}
+	if len(blockers) == 0 {
+		blockers = append(inbound, unaccounted...)
+	}
+	if all || len(blockers) == 0 {
+		asked, laggards := c.confirmed.laggards(ctx, c.movedRoutes())
+		blockers = append(blockers, routeBlockers(place, asked, laggards)...)
+	}
+	// The hosts must have been held from the first question to the last.
+	hosts, err = c.hostsOf(place)
+	if err != nil || ctx.Err() != nil {
+		return nil, cmp.Or(err, ctx.Err())
+	}
+	open = append(open, t.jobs.OpenHosts(hostNames(hosts))...)
+	if len(open) > 0 {
+		blockers = append(blockers, c.openBlocker(place, open[0]))
+	}
+
+	var first *ferryv1.Blocker
+	if len(blockers) > 0 {
+		first = blockers[0]
+	}
+	t.jobs.NoteCheck(place, first, began)
+	return blockers, nil
+}
+
+// openBlocker is the blocker of a host that may get a VM at any moment.
+func (c *Controller) openBlocker(place, host string) *ferryv1.Blocker {
+	b := &ferryv1.Blocker{
+		Kind: ferryv1.BlockedByOpen, Subject: host,
+		Reason: fmt.Sprintf("%s is open, and may get a VM at any moment", host), Cure: "ferry drain " + place,
+	}
+	if h, _ := c.fleet.Host(host); h.Cordoned {
+		b.Reason = fmt.Sprintf("a return to %s has been ordered, so VMs may be copied there at any moment", host)
+		b.Cure = "cancel the return, which `ferry status` lists"
+	}
+	return b
+}
+
+// movesTowards returns a blocker for each move to one of the hosts that the ledger has open,
+// unless one of its ends is powered off. Its copy may not have been set up yet.
+func (c *Controller) movesTowards(hosts []string) (blockers []*ferryv1.Blocker) {
+	off := func(name string) bool {
+		h, _ := c.fleet.Host(name)
+		return h.Down && h.Report.Silent()
+	}
+	for _, vm := range c.fleet.VMs(func(vm fleet.VM) bool { return vm.Move.UnderWay() && slices.Contains(hosts, vm.Move.To) }) {
+		if !off(vm.Move.From) && !off(vm.Move.To) {
+			blockers = append(blockers, &ferryv1.Blocker{
+				Kind: ferryv1.BlockedByHost, Subject: vm.Name,
+				Reason: fmt.Sprintf("the move of %s from %s to %s has not ended", vm.Name, vm.Move.From, vm.Move.To),
+				Cure:   "wait for it; if it does not end, " + inventory.Revive(vm.Move.From),
+			})
+		}
+	}
+	return blockers
 }
 
 // vmsOnDownHosts warns of each host in a place that has VMs in the ledger, and is

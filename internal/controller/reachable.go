@@ -76,9 +76,9 @@ func (o openJobs) Needed() map[string]bool {
 		for _, name := range order.Move {
 			moving[name] = true
 		}
-		if order.Drain != "" {
-			for _, h := range o.inventory.Hosts(order.Drain) {
-				needed[h.Name] = needed[h.Name] || h.Used > 0
+		for _, place := range order.Places() {
+			for _, h := range o.inventory.Hosts(place) {
+				needed[h.Name] = needed[h.Name] || h.Used > 0 || order.ReturnTo != ""
 			}
 		}
 	}

@@ -190,7 +190,7 @@ func (c *Controller) checkLostMayBoot(vm inventory.VM, fenced bool) error {
 	}
 	if host, _ := c.fleet.Host(vm.Host); host.Cordoned || host.Down {
 		return errorf(connect.CodeFailedPrecondition, `%s is lost, and cannot be booted again because %s is cordoned or declared down
-  try: ferry undrain %[2]s, and repeat this command
+  try: ferry status, to see what holds %[2]s; then reopen it, and repeat this command
   To boot it on another host: ferry vm delete %[1]s, and create it again with --ip %[3]s --mac %[4]s`, vm.Name, vm.Host, vm.IP, vm.MAC)
 	}
 	return nil

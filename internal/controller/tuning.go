@@ -22,6 +22,11 @@ const (
 	// place to become safe to power off. It is a guess.
 	powerOffRecheckInterval = 100 * time.Millisecond
 
+	// A place that is held and not yet safe is checked every maintenanceCheckInterval, and after a
+	// rest of restPerCheck times as long as the checks took. Both are guesses.
+	maintenanceCheckInterval = time.Second
+	restPerCheck             = 4
+
 	// maxParallelVMs bounds the VMs that one call boots or stops at a time. It is a guess.
 	maxParallelVMs = 32
 

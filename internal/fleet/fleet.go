@@ -43,8 +43,9 @@ type Host struct {
 	Simulated bool `json:"simulated,omitzero"`
 
 	// The operator sets these. An agent that registers again leaves them alone.
-	Cordoned bool `json:"cordoned,omitzero"` // takes no more VMs
-	Down     bool `json:"down,omitzero"`     // declared powered off: nobody waits for it
+	Holds    []Hold `json:"holds,omitzero"`    // change them with SetHolds
+	Cordoned bool   `json:"cordoned,omitzero"` // takes no more VMs, because something holds it
+	Down     bool   `json:"down,omitzero"`     // declared powered off: nobody waits for it
 }
 
 // HasAgent reports whether an agent runs on the host, and so whether VMs may.

@@ -46,7 +46,10 @@ func (c *Client) RegisterHost(ctx context.Context, hosts ...fleet.Host) error {
 		err := c.update(ctx, keys, func(i int, value []byte) ([]byte, error) {
 			old, err := decode[fleet.Host](keys[i], value)
 			host := hosts[i]
-			host.Rack, host.Cordoned, host.Down = cmp.Or(host.Rack, old.Rack), old.Cordoned, old.Down
+			host.Rack = cmp.Or(host.Rack, old.Rack)
+			host.Holds = old.Holds
+			host.Cordoned = old.Cordoned
+			host.Down = old.Down
 			return encode(host), err
 		})
 		if err != nil {

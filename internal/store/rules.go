@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -166,7 +167,7 @@ func checkHost(name string, host versions[fleet.Host]) error {
 	switch {
 	case next.Name != name:
 		return errors.New("the record is another host's")
-	case next.Cordoned != old.Cordoned || next.Down != old.Down || !next.HasAgent():
+	case next.Cordoned != old.Cordoned || !slices.Equal(next.Holds, old.Holds) || next.Down != old.Down || !next.HasAgent():
 		return errors.New("only an operator says that a host is cordoned, down, simulated or a third party")
 	case !next.Addr.Is4() || next.Addr.IsUnspecified() || next.Addr.IsMulticast():
 		return fmt.Errorf("a host needs an IPv4 unicast address, not %v", next.Addr)

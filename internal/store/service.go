@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -35,6 +36,7 @@ func (s service) Write(ctx context.Context, req *connect.Request[ledgerv1.WriteR
 		s.noteRefusal(caller, err)
 		return nil, err
 	}
+	arrivals := arrivalsOf(daemon.Caller(ctx), req.Msg)
 	found, err := s.attempt(ctx, func(ctx context.Context, r *replica.Replica) (*ledgerv1.ReadResponse, error) {
 		if req.Msg.Incarnation != r.Cluster.Incarnation {
 			return r.Read(ctx, replica.Keys(changes))
@@ -48,7 +50,11 @@ func (s service) Write(ctx context.Context, req *connect.Request[ledgerv1.WriteR
 		if err != nil {
 			return nil, err
 		}
-		found, err := r.Write(ctx, append(changes, guards...))
+		hosts, err := notOnHeldHosts(ctx, r.Read, arrivals)
+		if err != nil {
+			return nil, err
+		}
+		found, err := r.Write(ctx, slices.Concat(changes, guards, hosts))
 		if found != nil {
 			found.Records = found.Records[:len(changes)]
 		}

@@ -19,11 +19,17 @@ import (
 
 // HostOf describes h. How full it is, and whether it answers, the caller adds.
 func HostOf(h fleet.Host) *Host {
-	return &Host{
+	out := &Host{
 		Name: h.Name, Rack: h.Rack, Addr: h.Addr.String(),
 		Memory: int64(h.Memory), Link: float64(h.Link), Uplink: float64(h.Uplink),
 		Cordoned: h.Cordoned, Down: h.Down, ThirdParty: h.ThirdParty,
 	}
+	for _, hold := range h.Holds {
+		out.Holds = append(out.Holds, &Hold{
+			Maintenance: hold.Maintenance, Place: hold.Place, Owner: hold.Owner, Reason: hold.Reason, Since: timestamppb.New(hold.Since),
+		})
+	}
+	return out
 }
 
 // VMOf describes vm, in the given state.

@@ -12,6 +12,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -39,16 +40,19 @@ type Host struct {
 	Link float64 `protobuf:"fixed64,7,opt,name=link,proto3" json:"link,omitempty"`
 	// Its rack's; zero if that is never the bottleneck.
 	Uplink float64 `protobuf:"fixed64,8,opt,name=uplink,proto3" json:"uplink,omitempty"`
-	// It takes no more VMs.
+	// It takes no more VMs, because something holds it.
 	Cordoned bool `protobuf:"varint,9,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
 	// It is declared powered off, and nobody waits for it.
 	Down bool `protobuf:"varint,10,opt,name=down,proto3" json:"down,omitempty"`
 	// Its agent did not answer when last asked.
 	Unreachable bool `protobuf:"varint,11,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// It is another EVPN speaker, and has no agent.
-	ThirdParty    bool `protobuf:"varint,12,opt,name=third_party,json=thirdParty,proto3" json:"third_party,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ThirdParty bool    `protobuf:"varint,12,opt,name=third_party,json=thirdParty,proto3" json:"third_party,omitempty"`
+	Holds      []*Hold `protobuf:"bytes,20,rep,name=holds,proto3" json:"holds,omitempty"`
+	// What is set aside for VMs that are moving to it, or are being copied ahead.
+	MemoryReserved int64 `protobuf:"varint,21,opt,name=memory_reserved,json=memoryReserved,proto3" json:"memory_reserved,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
@@ -165,6 +169,99 @@ func (x *Host) GetThirdParty() bool {
 	return false
 }
 
+func (x *Host) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *Host) GetMemoryReserved() int64 {
+	if x != nil {
+		return x.MemoryReserved
+	}
+	return 0
+}
+
+// A Hold is one reason for which a host is closed.
+type Hold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The maintenance's name. Empty: the hold is a cordon.
+	Maintenance string `protobuf:"bytes,1,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
+	// The rack or host that the operator named.
+	Place         string                 `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"`
+	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Since         *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Hold) GetMaintenance() string {
+	if x != nil {
+		return x.Maintenance
+	}
+	return ""
+}
+
+func (x *Hold) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+func (x *Hold) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Hold) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Hold) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
 // A VM is a spec, and where it runs.
 type VM struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -184,7 +281,7 @@ type VM struct {
 
 func (x *VM) Reset() {
 	*x = VM{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[1]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +293,7 @@ func (x *VM) String() string {
 func (*VM) ProtoMessage() {}
 
 func (x *VM) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[1]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +306,7 @@ func (x *VM) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VM.ProtoReflect.Descriptor instead.
 func (*VM) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{1}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *VM) GetSpec() *Spec {
@@ -275,7 +372,7 @@ type Spec struct {
 
 func (x *Spec) Reset() {
 	*x = Spec{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[2]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +384,7 @@ func (x *Spec) String() string {
 func (*Spec) ProtoMessage() {}
 
 func (x *Spec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[2]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +397,7 @@ func (x *Spec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spec.ProtoReflect.Descriptor instead.
 func (*Spec) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{2}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Spec) GetName() string {
@@ -431,7 +528,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[3]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +540,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[3]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +553,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{3}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Policy) GetMaxSilence() *durationpb.Duration {
@@ -514,7 +611,7 @@ type Standin struct {
 
 func (x *Standin) Reset() {
 	*x = Standin{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[4]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +623,7 @@ func (x *Standin) String() string {
 func (*Standin) ProtoMessage() {}
 
 func (x *Standin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[4]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +636,7 @@ func (x *Standin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standin.ProtoReflect.Descriptor instead.
 func (*Standin) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{4}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Standin) GetSeed() uint64 {
@@ -642,7 +739,7 @@ type Qemu struct {
 
 func (x *Qemu) Reset() {
 	*x = Qemu{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[5]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +751,7 @@ func (x *Qemu) String() string {
 func (*Qemu) ProtoMessage() {}
 
 func (x *Qemu) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[5]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +764,7 @@ func (x *Qemu) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qemu.ProtoReflect.Descriptor instead.
 func (*Qemu) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{5}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Qemu) GetCpus() int32 {
@@ -745,7 +842,7 @@ type External struct {
 
 func (x *External) Reset() {
 	*x = External{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[6]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +854,7 @@ func (x *External) String() string {
 func (*External) ProtoMessage() {}
 
 func (x *External) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[6]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +867,7 @@ func (x *External) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use External.ProtoReflect.Descriptor instead.
 func (*External) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{6}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *External) GetInterface() string {
@@ -784,7 +881,7 @@ var File_api_ferry_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\"\xac\x02\n" +
+	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfb\x02\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -800,7 +897,15 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	" \x01(\bR\x04down\x12 \n" +
 	"\vunreachable\x18\v \x01(\bR\vunreachable\x12\x1f\n" +
 	"\vthird_party\x18\f \x01(\bR\n" +
-	"thirdParty\"\x8b\x01\n" +
+	"thirdParty\x12$\n" +
+	"\x05holds\x18\x14 \x03(\v2\x0e.ferry.v1.HoldR\x05holds\x12'\n" +
+	"\x0fmemory_reserved\x18\x15 \x01(\x03R\x0ememoryReserved\"\x9e\x01\n" +
+	"\x04Hold\x12 \n" +
+	"\vmaintenance\x18\x01 \x01(\tR\vmaintenance\x12\x14\n" +
+	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x120\n" +
+	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x8b\x01\n" +
 	"\x02VM\x12\"\n" +
 	"\x04spec\x18\x01 \x01(\v2\x0e.ferry.v1.SpecR\x04spec\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x1a\n" +
@@ -873,32 +978,36 @@ func file_api_ferry_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_fleet_proto_rawDescData
 }
 
-var file_api_ferry_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_ferry_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_ferry_v1_fleet_proto_goTypes = []any{
-	(*Host)(nil),                // 0: ferry.v1.Host
-	(*VM)(nil),                  // 1: ferry.v1.VM
-	(*Spec)(nil),                // 2: ferry.v1.Spec
-	(*Policy)(nil),              // 3: ferry.v1.Policy
-	(*Standin)(nil),             // 4: ferry.v1.Standin
-	(*Qemu)(nil),                // 5: ferry.v1.Qemu
-	(*External)(nil),            // 6: ferry.v1.External
-	(*durationpb.Duration)(nil), // 7: google.protobuf.Duration
+	(*Host)(nil),                  // 0: ferry.v1.Host
+	(*Hold)(nil),                  // 1: ferry.v1.Hold
+	(*VM)(nil),                    // 2: ferry.v1.VM
+	(*Spec)(nil),                  // 3: ferry.v1.Spec
+	(*Policy)(nil),                // 4: ferry.v1.Policy
+	(*Standin)(nil),               // 5: ferry.v1.Standin
+	(*Qemu)(nil),                  // 6: ferry.v1.Qemu
+	(*External)(nil),              // 7: ferry.v1.External
+	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
 }
 var file_api_ferry_v1_fleet_proto_depIdxs = []int32{
-	2, // 0: ferry.v1.VM.spec:type_name -> ferry.v1.Spec
-	3, // 1: ferry.v1.Spec.policy:type_name -> ferry.v1.Policy
-	4, // 2: ferry.v1.Spec.standin:type_name -> ferry.v1.Standin
-	5, // 3: ferry.v1.Spec.qemu:type_name -> ferry.v1.Qemu
-	6, // 4: ferry.v1.Spec.external:type_name -> ferry.v1.External
-	7, // 5: ferry.v1.Policy.max_silence:type_name -> google.protobuf.Duration
-	7, // 6: ferry.v1.Standin.drift:type_name -> google.protobuf.Duration
-	7, // 7: ferry.v1.Standin.burst_every:type_name -> google.protobuf.Duration
-	7, // 8: ferry.v1.Standin.burst_for:type_name -> google.protobuf.Duration
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: ferry.v1.Host.holds:type_name -> ferry.v1.Hold
+	8,  // 1: ferry.v1.Hold.since:type_name -> google.protobuf.Timestamp
+	3,  // 2: ferry.v1.VM.spec:type_name -> ferry.v1.Spec
+	4,  // 3: ferry.v1.Spec.policy:type_name -> ferry.v1.Policy
+	5,  // 4: ferry.v1.Spec.standin:type_name -> ferry.v1.Standin
+	6,  // 5: ferry.v1.Spec.qemu:type_name -> ferry.v1.Qemu
+	7,  // 6: ferry.v1.Spec.external:type_name -> ferry.v1.External
+	9,  // 7: ferry.v1.Policy.max_silence:type_name -> google.protobuf.Duration
+	9,  // 8: ferry.v1.Standin.drift:type_name -> google.protobuf.Duration
+	9,  // 9: ferry.v1.Standin.burst_every:type_name -> google.protobuf.Duration
+	9,  // 10: ferry.v1.Standin.burst_for:type_name -> google.protobuf.Duration
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_fleet_proto_init() }
@@ -906,19 +1015,19 @@ func file_api_ferry_v1_fleet_proto_init() {
 	if File_api_ferry_v1_fleet_proto != nil {
 		return
 	}
-	file_api_ferry_v1_fleet_proto_msgTypes[2].OneofWrappers = []any{
+	file_api_ferry_v1_fleet_proto_msgTypes[3].OneofWrappers = []any{
 		(*Spec_Standin)(nil),
 		(*Spec_Qemu)(nil),
 		(*Spec_External)(nil),
 	}
-	file_api_ferry_v1_fleet_proto_msgTypes[3].OneofWrappers = []any{}
+	file_api_ferry_v1_fleet_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_fleet_proto_rawDesc), len(file_api_ferry_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,16 +28,17 @@ const (
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller, so that asking twice is harmless. Empty: the
-	// controller chooses.
+	// controller chooses. An order with the id of a schedule replaces that schedule.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// A rack or a host, to cordon and empty.
+	// A rack or a host, to close and empty.
 	Drain string `protobuf:"bytes,2,opt,name=drain,proto3" json:"drain,omitempty"`
 	// VMs or groups, to move all at once.
 	Move []string `protobuf:"bytes,3,rep,name=move,proto3" json:"move,omitempty"`
 	// For a move: a host, which is never swapped for another, or a rack. Empty:
 	// Ferry chooses.
 	To string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
-	// From when the order is first accepted. Left out: 20 minutes.
+	// The length of its window, which opens at `at`, or else when the order is given.
+	// Nothing shifts the window, and no VM is paused outside it. Left out: 20 minutes.
 	Deadline *durationpb.Duration `protobuf:"bytes,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Plan, and change nothing.
 	DryRun bool `protobuf:"varint,6,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
@@ -45,23 +46,30 @@ type Order struct {
 	Partial bool `protobuf:"varint,7,opt,name=partial,proto3" json:"partial,omitempty"`
 	// A cap on all its moves together. Zero: none.
 	Bandwidth float64 `protobuf:"fixed64,8,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"`
-	// A rack or a host. Each VM that its last drain took away goes back to the
-	// host that it came from.
+	// A rack or a host, to reopen. Each VM whose home is there goes back to it, unless
+	// something else still holds that host.
 	ReturnTo string `protobuf:"bytes,9,opt,name=return_to,json=returnTo,proto3" json:"return_to,omitempty"`
-	// For a drain: more racks or hosts, which get no VMs meanwhile. Once it is
-	// drained, a like job with the id ID-then1 begins for the first of them, and
-	// so on.
-	Then []string `protobuf:"bytes,10,rep,name=then,proto3" json:"then,omitempty"`
-	// For a drain: only copy the VMs' memory ahead, and keep the copies fresh for a
-	// later drain of the same place. Nothing is cordoned, paused or moved. The
-	// deadline is for the first pass, and is 12 hours if left out.
+	// For a drain: more racks or hosts, which are emptied in the same job and window.
+	Also []string `protobuf:"bytes,10,rep,name=also,proto3" json:"also,omitempty"`
+	// For a drain or a return: only copy the VMs' memory ahead, and keep the copies fresh
+	// for a later order of the same kind. No host is closed or opened, and no VM is paused.
+	// The deadline is for the first pass, and is 12 hours if left out.
 	Prepare bool `protobuf:"varint,11,opt,name=prepare,proto3" json:"prepare,omitempty"`
-	// For a preparation: when to begin its drain, as a job with the id ID-drain. The
-	// copies must then be ready by this time, and the deadline is the drain's.
+	// For a drain or a return: when its window opens. The job copies ahead by itself, so
+	// `prepare` adds nothing.
 	At *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=at,proto3" json:"at,omitempty"`
 	// For a preparation: how long its copies are kept beyond the time by which they
 	// must be ready. Left out: 24 hours.
-	Keep          *durationpb.Duration `protobuf:"bytes,13,opt,name=keep,proto3" json:"keep,omitempty"`
+	Keep *durationpb.Duration `protobuf:"bytes,13,opt,name=keep,proto3" json:"keep,omitempty"`
+	// Racks or hosts to which no VM may go.
+	Exclude []string `protobuf:"bytes,14,rep,name=exclude,proto3" json:"exclude,omitempty"`
+	// Why, for whoever finds the hosts closed, or reads the history.
+	Reason string `protobuf:"bytes,15,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Go ahead although the place has a schedule. The place's next schedule is then dropped.
+	Now bool `protobuf:"varint,16,opt,name=now,proto3" json:"now,omitempty"`
+	// For a move: what it may do to its VMs, this once, in place of their own policies. It
+	// needs a reason, and cannot lift `spread`.
+	Policy        *Policy `protobuf:"bytes,17,opt,name=policy,proto3" json:"policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,9 +167,9 @@ func (x *Order) GetReturnTo() string {
 	return ""
 }
 
-func (x *Order) GetThen() []string {
+func (x *Order) GetAlso() []string {
 	if x != nil {
-		return x.Then
+		return x.Also
 	}
 	return nil
 }
@@ -187,6 +195,34 @@ func (x *Order) GetKeep() *durationpb.Duration {
 	return nil
 }
 
+func (x *Order) GetExclude() []string {
+	if x != nil {
+		return x.Exclude
+	}
+	return nil
+}
+
+func (x *Order) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Order) GetNow() bool {
+	if x != nil {
+		return x.Now
+	}
+	return false
+}
+
+func (x *Order) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
 // A Job is an order, and what has come of it.
 type Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -202,30 +238,40 @@ type Job struct {
 	//
 	// A preparation has an outcome before it ends: `prepared`, or `partial` if some VM
 	// has no copy at the deadline. It ends `taken-over` by a later job, `cancelled`
-	// or `expired`.
+	// or `expired`, and so may a schedule whose moves have not begun.
 	Outcome string `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The first plan, which is what was promised. Left out while planning.
 	Plan     *Plan     `protobuf:"bytes,6,opt,name=plan,proto3" json:"plan,omitempty"`
 	Progress *Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
 	// One for each VM.
 	Moves []*Move `protobuf:"bytes,8,rep,name=moves,proto3" json:"moves,omitempty"`
-	// It begins no more moves until it is resumed. Its deadline stands still.
+	// It begins no more moves until it is resumed. Its window does not wait for it.
 	Paused bool `protobuf:"varint,9,opt,name=paused,proto3" json:"paused,omitempty"`
 	// What operators have done to it since it was ordered.
 	Interventions []*Intervention `protobuf:"bytes,10,rep,name=interventions,proto3" json:"interventions,omitempty"`
 	// Its use of the links over time, in a few hundred samples at most. Only
 	// GetJob gives them.
 	Samples []*Sample `protobuf:"bytes,11,rep,name=samples,proto3" json:"samples,omitempty"`
-	// Its deadline and its cap as they stand now.
+	// The end of its window, and its cap as that stands now.
 	Due       *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=due,proto3" json:"due,omitempty"`
 	Bandwidth float64                `protobuf:"fixed64,13,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"`
 	// Why a drain that has no VM left to move is not `drained`: its place may hold
 	// others. It waits until its deadline, and then ends `partial`.
 	Holdup *Blocker `protobuf:"bytes,14,opt,name=holdup,proto3" json:"holdup,omitempty"`
-	// Only for an order with `prepare`.
+	// Only for an order with `prepare`, and for one with `at` until its moves begin.
 	Preparation *Preparation `protobuf:"bytes,15,opt,name=preparation,proto3" json:"preparation,omitempty"`
 	// What preparations had done for this job, if it took over their copies.
-	CopiedAhead   *CopiedAhead `protobuf:"bytes,16,opt,name=copied_ahead,json=copiedAhead,proto3" json:"copied_ahead,omitempty"`
+	CopiedAhead *CopiedAhead `protobuf:"bytes,16,opt,name=copied_ahead,json=copiedAhead,proto3" json:"copied_ahead,omitempty"`
+	// The start of its window.
+	Opens *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=opens,proto3" json:"opens,omitempty"`
+	// For a schedule whose moves have not begun: why they could not, as things stand.
+	AtRisk *Blocker `protobuf:"bytes,18,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
+	// The maintenances that it serves, by name: one for each place.
+	Maintenances []string `protobuf:"bytes,19,rep,name=maintenances,proto3" json:"maintenances,omitempty"`
+	// The hosts to which no VM may go.
+	Excluded []string `protobuf:"bytes,20,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	// The store's incarnation when the job was last recorded. Only the ledger has this.
+	Incarnation   string `protobuf:"bytes,21,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +418,221 @@ func (x *Job) GetCopiedAhead() *CopiedAhead {
 	return nil
 }
 
+func (x *Job) GetOpens() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Opens
+	}
+	return nil
+}
+
+func (x *Job) GetAtRisk() *Blocker {
+	if x != nil {
+		return x.AtRisk
+	}
+	return nil
+}
+
+func (x *Job) GetMaintenances() []string {
+	if x != nil {
+		return x.Maintenances
+	}
+	return nil
+}
+
+func (x *Job) GetExcluded() []string {
+	if x != nil {
+		return x.Excluded
+	}
+	return nil
+}
+
+func (x *Job) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
+}
+
+// A Maintenance is one spell out of service of a rack or a host, from when it is first
+// ordered until it is reopened and its VMs are back.
+type Maintenance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The id of its first job.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The rack or host, as it was named.
+	Place string `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"`
+	// `scheduled`, `preparing`, `draining`, `safe` (to power off), `partial` (the window
+	// has ended, the place is not safe, and the hosts stay closed) or `returning`; and in
+	// the end `done` or `cancelled`.
+	Stage string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
+	// Who ordered it, and why.
+	Owner   string                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	Reason  string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Created *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=created,proto3" json:"created,omitempty"`
+	// None ever leaves it, whatever rack its agent names later.
+	Hosts []string `protobuf:"bytes,7,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// It keeps its hosts closed.
+	Held bool `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`
+	// Its latest job, and that job's window. A preparation has no window.
+	Job    string                 `protobuf:"bytes,9,opt,name=job,proto3" json:"job,omitempty"`
+	Opens  *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=opens,proto3" json:"opens,omitempty"`
+	Closes *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=closes,proto3" json:"closes,omitempty"`
+	// Why its schedule would not be carried out, as things stand. Empty if it would.
+	AtRisk string `protobuf:"bytes,12,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
+	// Why it is not safe to power off, although no job is draining it.
+	NotSafe string `protobuf:"bytes,13,opt,name=not_safe,json=notSafe,proto3" json:"not_safe,omitempty"`
+	// The host to which each VM returns, by VM. Only the ledger has these.
+	Homes map[string]string `protobuf:"bytes,14,rep,name=homes,proto3" json:"homes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// How many VMs have their home in it.
+	Vms int32 `protobuf:"varint,15,opt,name=vms,proto3" json:"vms,omitempty"`
+	// The store's incarnation when it was last recorded. Only the ledger has this.
+	Incarnation   string `protobuf:"bytes,16,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Maintenance) Reset() {
+	*x = Maintenance{}
+	mi := &file_api_ferry_v1_job_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Maintenance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Maintenance) ProtoMessage() {}
+
+func (x *Maintenance) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_job_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
+func (*Maintenance) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Maintenance) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Maintenance) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+func (x *Maintenance) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *Maintenance) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Maintenance) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Maintenance) GetCreated() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Created
+	}
+	return nil
+}
+
+func (x *Maintenance) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Maintenance) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *Maintenance) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *Maintenance) GetOpens() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Opens
+	}
+	return nil
+}
+
+func (x *Maintenance) GetCloses() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Closes
+	}
+	return nil
+}
+
+func (x *Maintenance) GetAtRisk() string {
+	if x != nil {
+		return x.AtRisk
+	}
+	return ""
+}
+
+func (x *Maintenance) GetNotSafe() string {
+	if x != nil {
+		return x.NotSafe
+	}
+	return ""
+}
+
+func (x *Maintenance) GetHomes() map[string]string {
+	if x != nil {
+		return x.Homes
+	}
+	return nil
+}
+
+func (x *Maintenance) GetVms() int32 {
+	if x != nil {
+		return x.Vms
+	}
+	return 0
+}
+
+func (x *Maintenance) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
+}
+
 // A Preparation is the state of a job that copies ahead of a drain.
 type Preparation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -398,7 +659,7 @@ type Preparation struct {
 
 func (x *Preparation) Reset() {
 	*x = Preparation{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[2]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +671,7 @@ func (x *Preparation) String() string {
 func (*Preparation) ProtoMessage() {}
 
 func (x *Preparation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[2]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +684,7 @@ func (x *Preparation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preparation.ProtoReflect.Descriptor instead.
 func (*Preparation) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{2}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Preparation) GetHolding() bool {
@@ -508,7 +769,7 @@ type CopiedAhead struct {
 
 func (x *CopiedAhead) Reset() {
 	*x = CopiedAhead{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[3]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +781,7 @@ func (x *CopiedAhead) String() string {
 func (*CopiedAhead) ProtoMessage() {}
 
 func (x *CopiedAhead) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[3]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +794,7 @@ func (x *CopiedAhead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopiedAhead.ProtoReflect.Descriptor instead.
 func (*CopiedAhead) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{3}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CopiedAhead) GetJob() string {
@@ -591,7 +852,7 @@ type Intervention struct {
 
 func (x *Intervention) Reset() {
 	*x = Intervention{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[4]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +864,7 @@ func (x *Intervention) String() string {
 func (*Intervention) ProtoMessage() {}
 
 func (x *Intervention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[4]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +877,7 @@ func (x *Intervention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intervention.ProtoReflect.Descriptor instead.
 func (*Intervention) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{4}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Intervention) GetAt() *timestamppb.Timestamp {
@@ -653,7 +914,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[5]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +926,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[5]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +939,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{5}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Sample) GetAt() *durationpb.Duration {
@@ -698,7 +959,8 @@ func (x *Sample) GetCarried() int64 {
 // A Plan is what a job is expected to cost, and what stands in its way.
 type Plan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From the job's start to its end.
+	// From the start of the job's window to the job's end. Until a schedule's moves
+	// begin, and for a preparation: the time that copying ahead takes.
 	Estimate *durationpb.Duration `protobuf:"bytes,1,opt,name=estimate,proto3" json:"estimate,omitempty"`
 	// What no plan could beat: non-zero memory over the bottleneck's rate.
 	WireBound *durationpb.Duration `protobuf:"bytes,2,opt,name=wire_bound,json=wireBound,proto3" json:"wire_bound,omitempty"`
@@ -709,7 +971,7 @@ type Plan struct {
 	Bytes    int64      `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Blockers []*Blocker `protobuf:"bytes,6,rep,name=blockers,proto3" json:"blockers,omitempty"`
 	// For a preparation: what its drain is expected to take and send, once every VM
-	// has a copy.
+	// has a copy. For a schedule: the same, with the copies that it will have by then.
 	DrainEstimate *durationpb.Duration `protobuf:"bytes,7,opt,name=drain_estimate,json=drainEstimate,proto3" json:"drain_estimate,omitempty"`
 	DrainBytes    int64                `protobuf:"varint,8,opt,name=drain_bytes,json=drainBytes,proto3" json:"drain_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -718,7 +980,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[6]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +992,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[6]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +1005,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{6}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Plan) GetEstimate() *durationpb.Duration {
@@ -806,8 +1068,9 @@ func (x *Plan) GetDrainBytes() int64 {
 type Blocker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What to group it by: `deadline`, `room`, `spread`, `policy`, `hypervisor`,
-	// `host` (cordoned, down or unreachable), `busy`, `copy` (a host still holds
-	// one), `routes` (an endpoint has not confirmed them) or `stranger` (routes
+	// `host` (cordoned, down or unreachable), `busy`, `schedule` (the place has one), `open` (nothing holds
+	// the host), `copy` (a host still holds one),
+	// `routes` (an endpoint has not confirmed them) or `stranger` (routes
 	// lead to a host that the store has forgotten).
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The VM or host. Empty: the whole job.
@@ -824,7 +1087,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[7]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +1099,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[7]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +1112,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{7}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Blocker) GetKind() string {
@@ -907,7 +1170,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[8]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1182,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[8]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1195,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{8}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Progress) GetVms() int32 {
@@ -995,6 +1258,7 @@ type Move struct {
 	Memory int64  `protobuf:"varint,4,opt,name=memory,proto3" json:"memory,omitempty"`
 	// `queued` or `copying`, and in the end `committed`, `refused`, `aborted`,
 	// `in-doubt` or `lost`. In a preparation also `prepared`, and in the end `taken-over`.
+	// A `skipped` VM is no longer the job's to move: it was deleted, or its home is held.
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// Why it did not commit.
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -1022,7 +1286,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1298,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1311,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{9}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Move) GetVm() string {
@@ -1180,7 +1444,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[10]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1456,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[10]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1469,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{10}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Forecast) GetWriteRate() float64 {
@@ -1286,7 +1550,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[11]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1562,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[11]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1575,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{11}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Attempt) GetId() string {
@@ -1451,7 +1715,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[12]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1727,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[12]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1740,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{12}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Round) GetSent() int64 {
@@ -1512,7 +1776,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1788,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1801,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{13}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pause) GetStop() *durationpb.Duration {
@@ -1579,7 +1843,7 @@ var File_api_ferry_v1_job_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xff\x02\n" +
+	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x03\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x12\n" +
@@ -1590,11 +1854,15 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\apartial\x18\a \x01(\bR\apartial\x12\x1c\n" +
 	"\tbandwidth\x18\b \x01(\x01R\tbandwidth\x12\x1b\n" +
 	"\treturn_to\x18\t \x01(\tR\breturnTo\x12\x12\n" +
-	"\x04then\x18\n" +
-	" \x03(\tR\x04then\x12\x18\n" +
+	"\x04also\x18\n" +
+	" \x03(\tR\x04also\x12\x18\n" +
 	"\aprepare\x18\v \x01(\bR\aprepare\x12*\n" +
 	"\x02at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12-\n" +
-	"\x04keep\x18\r \x01(\v2\x19.google.protobuf.DurationR\x04keep\"\xa8\x05\n" +
+	"\x04keep\x18\r \x01(\v2\x19.google.protobuf.DurationR\x04keep\x12\x18\n" +
+	"\aexclude\x18\x0e \x03(\tR\aexclude\x12\x16\n" +
+	"\x06reason\x18\x0f \x01(\tR\x06reason\x12\x10\n" +
+	"\x03now\x18\x10 \x01(\bR\x03now\x12(\n" +
+	"\x06policy\x18\x11 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\"\xe8\x06\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -1612,7 +1880,34 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\tbandwidth\x18\r \x01(\x01R\tbandwidth\x12)\n" +
 	"\x06holdup\x18\x0e \x01(\v2\x11.ferry.v1.BlockerR\x06holdup\x127\n" +
 	"\vpreparation\x18\x0f \x01(\v2\x15.ferry.v1.PreparationR\vpreparation\x128\n" +
-	"\fcopied_ahead\x18\x10 \x01(\v2\x15.ferry.v1.CopiedAheadR\vcopiedAhead\"\x93\x03\n" +
+	"\fcopied_ahead\x18\x10 \x01(\v2\x15.ferry.v1.CopiedAheadR\vcopiedAhead\x120\n" +
+	"\x05opens\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\x05opens\x12*\n" +
+	"\aat_risk\x18\x12 \x01(\v2\x11.ferry.v1.BlockerR\x06atRisk\x12\"\n" +
+	"\fmaintenances\x18\x13 \x03(\tR\fmaintenances\x12\x1a\n" +
+	"\bexcluded\x18\x14 \x03(\tR\bexcluded\x12 \n" +
+	"\vincarnation\x18\x15 \x01(\tR\vincarnation\"\xad\x04\n" +
+	"\vMaintenance\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
+	"\x05stage\x18\x03 \x01(\tR\x05stage\x12\x14\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x124\n" +
+	"\acreated\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\acreated\x12\x14\n" +
+	"\x05hosts\x18\a \x03(\tR\x05hosts\x12\x12\n" +
+	"\x04held\x18\b \x01(\bR\x04held\x12\x10\n" +
+	"\x03job\x18\t \x01(\tR\x03job\x120\n" +
+	"\x05opens\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\x05opens\x122\n" +
+	"\x06closes\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x06closes\x12\x17\n" +
+	"\aat_risk\x18\f \x01(\tR\x06atRisk\x12\x19\n" +
+	"\bnot_safe\x18\r \x01(\tR\anotSafe\x126\n" +
+	"\x05homes\x18\x0e \x03(\v2 .ferry.v1.Maintenance.HomesEntryR\x05homes\x12\x10\n" +
+	"\x03vms\x18\x0f \x01(\x05R\x03vms\x12 \n" +
+	"\vincarnation\x18\x10 \x01(\tR\vincarnation\x1a8\n" +
+	"\n" +
+	"HomesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x93\x03\n" +
 	"\vPreparation\x12\x18\n" +
 	"\aholding\x18\x01 \x01(\bR\aholding\x122\n" +
 	"\x06begins\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x06begins\x120\n" +
@@ -1735,80 +2030,89 @@ func file_api_ferry_v1_job_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_job_proto_rawDescData
 }
 
-var file_api_ferry_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_ferry_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_ferry_v1_job_proto_goTypes = []any{
 	(*Order)(nil),                 // 0: ferry.v1.Order
 	(*Job)(nil),                   // 1: ferry.v1.Job
-	(*Preparation)(nil),           // 2: ferry.v1.Preparation
-	(*CopiedAhead)(nil),           // 3: ferry.v1.CopiedAhead
-	(*Intervention)(nil),          // 4: ferry.v1.Intervention
-	(*Sample)(nil),                // 5: ferry.v1.Sample
-	(*Plan)(nil),                  // 6: ferry.v1.Plan
-	(*Blocker)(nil),               // 7: ferry.v1.Blocker
-	(*Progress)(nil),              // 8: ferry.v1.Progress
-	(*Move)(nil),                  // 9: ferry.v1.Move
-	(*Forecast)(nil),              // 10: ferry.v1.Forecast
-	(*Attempt)(nil),               // 11: ferry.v1.Attempt
-	(*Round)(nil),                 // 12: ferry.v1.Round
-	(*Pause)(nil),                 // 13: ferry.v1.Pause
-	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
-	(*Policy)(nil),                // 16: ferry.v1.Policy
+	(*Maintenance)(nil),           // 2: ferry.v1.Maintenance
+	(*Preparation)(nil),           // 3: ferry.v1.Preparation
+	(*CopiedAhead)(nil),           // 4: ferry.v1.CopiedAhead
+	(*Intervention)(nil),          // 5: ferry.v1.Intervention
+	(*Sample)(nil),                // 6: ferry.v1.Sample
+	(*Plan)(nil),                  // 7: ferry.v1.Plan
+	(*Blocker)(nil),               // 8: ferry.v1.Blocker
+	(*Progress)(nil),              // 9: ferry.v1.Progress
+	(*Move)(nil),                  // 10: ferry.v1.Move
+	(*Forecast)(nil),              // 11: ferry.v1.Forecast
+	(*Attempt)(nil),               // 12: ferry.v1.Attempt
+	(*Round)(nil),                 // 13: ferry.v1.Round
+	(*Pause)(nil),                 // 14: ferry.v1.Pause
+	nil,                           // 15: ferry.v1.Maintenance.HomesEntry
+	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*Policy)(nil),                // 18: ferry.v1.Policy
 }
 var file_api_ferry_v1_job_proto_depIdxs = []int32{
-	14, // 0: ferry.v1.Order.deadline:type_name -> google.protobuf.Duration
-	15, // 1: ferry.v1.Order.at:type_name -> google.protobuf.Timestamp
-	14, // 2: ferry.v1.Order.keep:type_name -> google.protobuf.Duration
-	0,  // 3: ferry.v1.Job.order:type_name -> ferry.v1.Order
-	15, // 4: ferry.v1.Job.started:type_name -> google.protobuf.Timestamp
-	15, // 5: ferry.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	6,  // 6: ferry.v1.Job.plan:type_name -> ferry.v1.Plan
-	8,  // 7: ferry.v1.Job.progress:type_name -> ferry.v1.Progress
-	9,  // 8: ferry.v1.Job.moves:type_name -> ferry.v1.Move
-	4,  // 9: ferry.v1.Job.interventions:type_name -> ferry.v1.Intervention
-	5,  // 10: ferry.v1.Job.samples:type_name -> ferry.v1.Sample
-	15, // 11: ferry.v1.Job.due:type_name -> google.protobuf.Timestamp
-	7,  // 12: ferry.v1.Job.holdup:type_name -> ferry.v1.Blocker
-	2,  // 13: ferry.v1.Job.preparation:type_name -> ferry.v1.Preparation
-	3,  // 14: ferry.v1.Job.copied_ahead:type_name -> ferry.v1.CopiedAhead
-	15, // 15: ferry.v1.Preparation.begins:type_name -> google.protobuf.Timestamp
-	15, // 16: ferry.v1.Preparation.ready:type_name -> google.protobuf.Timestamp
-	15, // 17: ferry.v1.Preparation.answered:type_name -> google.protobuf.Timestamp
-	15, // 18: ferry.v1.Preparation.expires:type_name -> google.protobuf.Timestamp
-	14, // 19: ferry.v1.Preparation.drain_estimate:type_name -> google.protobuf.Duration
-	14, // 20: ferry.v1.CopiedAhead.copied_for:type_name -> google.protobuf.Duration
-	14, // 21: ferry.v1.CopiedAhead.refreshed_for:type_name -> google.protobuf.Duration
-	11, // 22: ferry.v1.CopiedAhead.not_identical:type_name -> ferry.v1.Attempt
-	15, // 23: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
-	14, // 24: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
-	14, // 25: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
-	14, // 26: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
-	7,  // 27: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
-	14, // 28: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
-	14, // 29: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
-	10, // 30: ferry.v1.Move.forecast:type_name -> ferry.v1.Forecast
-	11, // 31: ferry.v1.Move.attempts:type_name -> ferry.v1.Attempt
-	15, // 32: ferry.v1.Move.started:type_name -> google.protobuf.Timestamp
-	16, // 33: ferry.v1.Move.policy:type_name -> ferry.v1.Policy
-	14, // 34: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
-	14, // 35: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
-	15, // 36: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
-	14, // 37: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
-	14, // 38: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
-	12, // 39: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
-	13, // 40: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	13, // 41: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
-	12, // 42: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
-	14, // 43: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	14, // 44: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	14, // 45: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	14, // 46: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	14, // 47: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	16, // 0: ferry.v1.Order.deadline:type_name -> google.protobuf.Duration
+	17, // 1: ferry.v1.Order.at:type_name -> google.protobuf.Timestamp
+	16, // 2: ferry.v1.Order.keep:type_name -> google.protobuf.Duration
+	18, // 3: ferry.v1.Order.policy:type_name -> ferry.v1.Policy
+	0,  // 4: ferry.v1.Job.order:type_name -> ferry.v1.Order
+	17, // 5: ferry.v1.Job.started:type_name -> google.protobuf.Timestamp
+	17, // 6: ferry.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	7,  // 7: ferry.v1.Job.plan:type_name -> ferry.v1.Plan
+	9,  // 8: ferry.v1.Job.progress:type_name -> ferry.v1.Progress
+	10, // 9: ferry.v1.Job.moves:type_name -> ferry.v1.Move
+	5,  // 10: ferry.v1.Job.interventions:type_name -> ferry.v1.Intervention
+	6,  // 11: ferry.v1.Job.samples:type_name -> ferry.v1.Sample
+	17, // 12: ferry.v1.Job.due:type_name -> google.protobuf.Timestamp
+	8,  // 13: ferry.v1.Job.holdup:type_name -> ferry.v1.Blocker
+	3,  // 14: ferry.v1.Job.preparation:type_name -> ferry.v1.Preparation
+	4,  // 15: ferry.v1.Job.copied_ahead:type_name -> ferry.v1.CopiedAhead
+	17, // 16: ferry.v1.Job.opens:type_name -> google.protobuf.Timestamp
+	8,  // 17: ferry.v1.Job.at_risk:type_name -> ferry.v1.Blocker
+	17, // 18: ferry.v1.Maintenance.created:type_name -> google.protobuf.Timestamp
+	17, // 19: ferry.v1.Maintenance.opens:type_name -> google.protobuf.Timestamp
+	17, // 20: ferry.v1.Maintenance.closes:type_name -> google.protobuf.Timestamp
+	15, // 21: ferry.v1.Maintenance.homes:type_name -> ferry.v1.Maintenance.HomesEntry
+	17, // 22: ferry.v1.Preparation.begins:type_name -> google.protobuf.Timestamp
+	17, // 23: ferry.v1.Preparation.ready:type_name -> google.protobuf.Timestamp
+	17, // 24: ferry.v1.Preparation.answered:type_name -> google.protobuf.Timestamp
+	17, // 25: ferry.v1.Preparation.expires:type_name -> google.protobuf.Timestamp
+	16, // 26: ferry.v1.Preparation.drain_estimate:type_name -> google.protobuf.Duration
+	16, // 27: ferry.v1.CopiedAhead.copied_for:type_name -> google.protobuf.Duration
+	16, // 28: ferry.v1.CopiedAhead.refreshed_for:type_name -> google.protobuf.Duration
+	12, // 29: ferry.v1.CopiedAhead.not_identical:type_name -> ferry.v1.Attempt
+	17, // 30: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
+	16, // 31: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
+	16, // 32: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
+	16, // 33: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
+	8,  // 34: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
+	16, // 35: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
+	16, // 36: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
+	11, // 37: ferry.v1.Move.forecast:type_name -> ferry.v1.Forecast
+	12, // 38: ferry.v1.Move.attempts:type_name -> ferry.v1.Attempt
+	17, // 39: ferry.v1.Move.started:type_name -> google.protobuf.Timestamp
+	18, // 40: ferry.v1.Move.policy:type_name -> ferry.v1.Policy
+	16, // 41: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
+	16, // 42: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
+	17, // 43: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
+	16, // 44: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
+	16, // 45: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
+	13, // 46: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
+	14, // 47: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
+	14, // 48: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
+	13, // 49: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
+	16, // 50: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	16, // 51: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	16, // 52: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	16, // 53: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	16, // 54: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }
@@ -1823,7 +2127,7 @@ func file_api_ferry_v1_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_job_proto_rawDesc), len(file_api_ferry_v1_job_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,6 +57,11 @@ const (
 	FerryServiceRemoveHostProcedure = "/ferry.v1.FerryService/RemoveHost"
 	// FerryServiceMarkHostsProcedure is the fully-qualified name of the FerryService's MarkHosts RPC.
 	FerryServiceMarkHostsProcedure = "/ferry.v1.FerryService/MarkHosts"
+	// FerryServiceUndrainProcedure is the fully-qualified name of the FerryService's Undrain RPC.
+	FerryServiceUndrainProcedure = "/ferry.v1.FerryService/Undrain"
+	// FerryServiceListMaintenancesProcedure is the fully-qualified name of the FerryService's
+	// ListMaintenances RPC.
+	FerryServiceListMaintenancesProcedure = "/ferry.v1.FerryService/ListMaintenances"
 	// FerryServiceCheckPowerOffProcedure is the fully-qualified name of the FerryService's
 	// CheckPowerOff RPC.
 	FerryServiceCheckPowerOffProcedure = "/ferry.v1.FerryService/CheckPowerOff"
@@ -109,7 +114,13 @@ type FerryServiceClient interface {
 	RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error)
 	// MarkHosts cordons hosts or declares them down, or takes either back.
 	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
-	// CheckPowerOff says whether tenants would notice a rack or host going dark.
+	// Undrain ends the maintenances that hold a rack or host, and moves nothing. Other
+	// holds stay. It is `failed_precondition` while a job is draining the place.
+	Undrain(context.Context, *UndrainRequest) (*UndrainResponse, error)
+	// ListMaintenances lists the maintenances that have not ended, oldest first.
+	ListMaintenances(context.Context, *ListMaintenancesRequest) (*ListMaintenancesResponse, error)
+	// CheckPowerOff says whether tenants would notice a rack or host going dark, now or
+	// at any time until an operator reopens it.
 	CheckPowerOff(context.Context, *CheckPowerOffRequest) (*CheckPowerOffResponse, error)
 	// ListLagging names the endpoints that have not confirmed the latest routes.
 	ListLagging(context.Context, *ListLaggingRequest) (*ListLaggingResponse, error)
@@ -118,7 +129,8 @@ type FerryServiceClient interface {
 	AuditRoutes(context.Context, *AuditRoutesRequest) (*AuditRoutesResponse, error)
 	// SubmitJob starts a drain or a move, which then outlives the caller and the
 	// controller. If the id is known, it returns that job and starts nothing;
-	// if that job has another goal, the id is `already_exists`.
+	// if that job has another goal, the id is `already_exists`. A refusal leaves the
+	// ledger as it was, and does not use up the id.
 	SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error)
 	// WatchJob follows a job to its end. The first message is the whole job. In
 	// later ones `moves` holds only those that have changed.
@@ -219,6 +231,19 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(ferryServiceMethods.ByName("MarkHosts")),
 			connect.WithClientOptions(opts...),
 		),
+		undrain: connect.NewClient[UndrainRequest, UndrainResponse](
+			httpClient,
+			baseURL+FerryServiceUndrainProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("Undrain")),
+			connect.WithClientOptions(opts...),
+		),
+		listMaintenances: connect.NewClient[ListMaintenancesRequest, ListMaintenancesResponse](
+			httpClient,
+			baseURL+FerryServiceListMaintenancesProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("ListMaintenances")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		checkPowerOff: connect.NewClient[CheckPowerOffRequest, CheckPowerOffResponse](
 			httpClient,
 			baseURL+FerryServiceCheckPowerOffProcedure,
@@ -277,26 +302,28 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // ferryServiceClient implements FerryServiceClient.
 type ferryServiceClient struct {
-	getLeader     *connect.Client[GetLeaderRequest, GetLeaderResponse]
-	listEvents    *connect.Client[ListEventsRequest, ListEventsResponse]
-	createVMs     *connect.Client[CreateVMsRequest, CreateVMsResponse]
-	listVMs       *connect.Client[ListVMsRequest, ListVMsResponse]
-	deleteVMs     *connect.Client[DeleteVMsRequest, DeleteVMsResponse]
-	discardCopy   *connect.Client[DiscardCopyRequest, DiscardCopyResponse]
-	setPolicy     *connect.Client[SetPolicyRequest, SetPolicyResponse]
-	recoverVM     *connect.Client[RecoverVMRequest, RecoverVMResponse]
-	listHosts     *connect.Client[ListHostsRequest, ListHostsResponse]
-	addHost       *connect.Client[AddHostRequest, AddHostResponse]
-	removeHost    *connect.Client[RemoveHostRequest, RemoveHostResponse]
-	markHosts     *connect.Client[MarkHostsRequest, MarkHostsResponse]
-	checkPowerOff *connect.Client[CheckPowerOffRequest, CheckPowerOffResponse]
-	listLagging   *connect.Client[ListLaggingRequest, ListLaggingResponse]
-	auditRoutes   *connect.Client[AuditRoutesRequest, AuditRoutesResponse]
-	submitJob     *connect.Client[SubmitJobRequest, SubmitJobResponse]
-	watchJob      *connect.Client[WatchJobRequest, WatchJobResponse]
-	steerJob      *connect.Client[SteerJobRequest, SteerJobResponse]
-	getJob        *connect.Client[GetJobRequest, GetJobResponse]
-	listJobs      *connect.Client[ListJobsRequest, ListJobsResponse]
+	getLeader        *connect.Client[GetLeaderRequest, GetLeaderResponse]
+	listEvents       *connect.Client[ListEventsRequest, ListEventsResponse]
+	createVMs        *connect.Client[CreateVMsRequest, CreateVMsResponse]
+	listVMs          *connect.Client[ListVMsRequest, ListVMsResponse]
+	deleteVMs        *connect.Client[DeleteVMsRequest, DeleteVMsResponse]
+	discardCopy      *connect.Client[DiscardCopyRequest, DiscardCopyResponse]
+	setPolicy        *connect.Client[SetPolicyRequest, SetPolicyResponse]
+	recoverVM        *connect.Client[RecoverVMRequest, RecoverVMResponse]
+	listHosts        *connect.Client[ListHostsRequest, ListHostsResponse]
+	addHost          *connect.Client[AddHostRequest, AddHostResponse]
+	removeHost       *connect.Client[RemoveHostRequest, RemoveHostResponse]
+	markHosts        *connect.Client[MarkHostsRequest, MarkHostsResponse]
+	undrain          *connect.Client[UndrainRequest, UndrainResponse]
+	listMaintenances *connect.Client[ListMaintenancesRequest, ListMaintenancesResponse]
+	checkPowerOff    *connect.Client[CheckPowerOffRequest, CheckPowerOffResponse]
+	listLagging      *connect.Client[ListLaggingRequest, ListLaggingResponse]
+	auditRoutes      *connect.Client[AuditRoutesRequest, AuditRoutesResponse]
+	submitJob        *connect.Client[SubmitJobRequest, SubmitJobResponse]
+	watchJob         *connect.Client[WatchJobRequest, WatchJobResponse]
+	steerJob         *connect.Client[SteerJobRequest, SteerJobResponse]
+	getJob           *connect.Client[GetJobRequest, GetJobResponse]
+	listJobs         *connect.Client[ListJobsRequest, ListJobsResponse]
 }
 
 // GetLeader calls ferry.v1.FerryService.GetLeader.
@@ -407,6 +434,24 @@ func (c *ferryServiceClient) MarkHosts(ctx context.Context, req *MarkHostsReques
 	return nil, err
 }
 
+// Undrain calls ferry.v1.FerryService.Undrain.
+func (c *ferryServiceClient) Undrain(ctx context.Context, req *UndrainRequest) (*UndrainResponse, error) {
+	response, err := c.undrain.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListMaintenances calls ferry.v1.FerryService.ListMaintenances.
+func (c *ferryServiceClient) ListMaintenances(ctx context.Context, req *ListMaintenancesRequest) (*ListMaintenancesResponse, error) {
+	response, err := c.listMaintenances.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CheckPowerOff calls ferry.v1.FerryService.CheckPowerOff.
 func (c *ferryServiceClient) CheckPowerOff(ctx context.Context, req *CheckPowerOffRequest) (*CheckPowerOffResponse, error) {
 	response, err := c.checkPowerOff.CallUnary(ctx, connect.NewRequest(req))
@@ -506,7 +551,13 @@ type FerryServiceHandler interface {
 	RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error)
 	// MarkHosts cordons hosts or declares them down, or takes either back.
 	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
-	// CheckPowerOff says whether tenants would notice a rack or host going dark.
+	// Undrain ends the maintenances that hold a rack or host, and moves nothing. Other
+	// holds stay. It is `failed_precondition` while a job is draining the place.
+	Undrain(context.Context, *UndrainRequest) (*UndrainResponse, error)
+	// ListMaintenances lists the maintenances that have not ended, oldest first.
+	ListMaintenances(context.Context, *ListMaintenancesRequest) (*ListMaintenancesResponse, error)
+	// CheckPowerOff says whether tenants would notice a rack or host going dark, now or
+	// at any time until an operator reopens it.
 	CheckPowerOff(context.Context, *CheckPowerOffRequest) (*CheckPowerOffResponse, error)
 	// ListLagging names the endpoints that have not confirmed the latest routes.
 	ListLagging(context.Context, *ListLaggingRequest) (*ListLaggingResponse, error)
@@ -515,7 +566,8 @@ type FerryServiceHandler interface {
 	AuditRoutes(context.Context, *AuditRoutesRequest) (*AuditRoutesResponse, error)
 	// SubmitJob starts a drain or a move, which then outlives the caller and the
 	// controller. If the id is known, it returns that job and starts nothing;
-	// if that job has another goal, the id is `already_exists`.
+	// if that job has another goal, the id is `already_exists`. A refusal leaves the
+	// ledger as it was, and does not use up the id.
 	SubmitJob(context.Context, *SubmitJobRequest) (*SubmitJobResponse, error)
 	// WatchJob follows a job to its end. The first message is the whole job. In
 	// later ones `moves` holds only those that have changed.
@@ -612,6 +664,19 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(ferryServiceMethods.ByName("MarkHosts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ferryServiceUndrainHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceUndrainProcedure,
+		svc.Undrain,
+		connect.WithSchema(ferryServiceMethods.ByName("Undrain")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceListMaintenancesHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceListMaintenancesProcedure,
+		svc.ListMaintenances,
+		connect.WithSchema(ferryServiceMethods.ByName("ListMaintenances")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	ferryServiceCheckPowerOffHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceCheckPowerOffProcedure,
 		svc.CheckPowerOff,
@@ -691,6 +756,10 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceRemoveHostHandler.ServeHTTP(w, r)
 		case FerryServiceMarkHostsProcedure:
 			ferryServiceMarkHostsHandler.ServeHTTP(w, r)
+		case FerryServiceUndrainProcedure:
+			ferryServiceUndrainHandler.ServeHTTP(w, r)
+		case FerryServiceListMaintenancesProcedure:
+			ferryServiceListMaintenancesHandler.ServeHTTP(w, r)
 		case FerryServiceCheckPowerOffProcedure:
 			ferryServiceCheckPowerOffHandler.ServeHTTP(w, r)
 		case FerryServiceListLaggingProcedure:
@@ -762,6 +831,14 @@ func (UnimplementedFerryServiceHandler) RemoveHost(context.Context, *RemoveHostR
 
 func (UnimplementedFerryServiceHandler) MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.MarkHosts is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) Undrain(context.Context, *UndrainRequest) (*UndrainResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.Undrain is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) ListMaintenances(context.Context, *ListMaintenancesRequest) (*ListMaintenancesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListMaintenances is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) CheckPowerOff(context.Context, *CheckPowerOffRequest) (*CheckPowerOffResponse, error) {

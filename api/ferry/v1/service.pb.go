@@ -1035,13 +1035,17 @@ func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
 	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{20}
 }
 
-// A mark that is left out stays as it is. To undrain is to clear both.
+// A mark that is left out stays as it is.
 type MarkHostsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Hosts or racks.
-	Targets       []string `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
-	Cordoned      *bool    `protobuf:"varint,2,opt,name=cordoned,proto3,oneof" json:"cordoned,omitempty"`
-	Down          *bool    `protobuf:"varint,3,opt,name=down,proto3,oneof" json:"down,omitempty"`
+	Targets []string `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
+	// False lifts the cordons of the targets, and no maintenance's hold. For a rack, that
+	// leaves the cordons of single hosts in it.
+	Cordoned *bool `protobuf:"varint,2,opt,name=cordoned,proto3,oneof" json:"cordoned,omitempty"`
+	Down     *bool `protobuf:"varint,3,opt,name=down,proto3,oneof" json:"down,omitempty"`
+	// Why the hosts are cordoned.
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1097,6 +1101,13 @@ func (x *MarkHostsRequest) GetDown() bool {
 	return false
 }
 
+func (x *MarkHostsRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type MarkHostsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hosts         []*Host                `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
@@ -1141,6 +1152,185 @@ func (x *MarkHostsResponse) GetHosts() []*Host {
 	return nil
 }
 
+type UndrainRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A host or a rack.
+	Place         string `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndrainRequest) Reset() {
+	*x = UndrainRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndrainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndrainRequest) ProtoMessage() {}
+
+func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndrainRequest.ProtoReflect.Descriptor instead.
+func (*UndrainRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *UndrainRequest) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+type UndrainResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The place's hosts. Those that nothing holds any more are not declared down either.
+	Hosts []*Host `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// The maintenances whose holds were lifted, by name.
+	Lifted        []string `protobuf:"bytes,2,rep,name=lifted,proto3" json:"lifted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndrainResponse) Reset() {
+	*x = UndrainResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndrainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndrainResponse) ProtoMessage() {}
+
+func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndrainResponse.ProtoReflect.Descriptor instead.
+func (*UndrainResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *UndrainResponse) GetHosts() []*Host {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *UndrainResponse) GetLifted() []string {
+	if x != nil {
+		return x.Lifted
+	}
+	return nil
+}
+
+type ListMaintenancesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMaintenancesRequest) Reset() {
+	*x = ListMaintenancesRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMaintenancesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMaintenancesRequest) ProtoMessage() {}
+
+func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMaintenancesRequest.ProtoReflect.Descriptor instead.
+func (*ListMaintenancesRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{25}
+}
+
+type ListMaintenancesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Maintenances  []*Maintenance         `protobuf:"bytes,1,rep,name=maintenances,proto3" json:"maintenances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMaintenancesResponse) Reset() {
+	*x = ListMaintenancesResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMaintenancesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMaintenancesResponse) ProtoMessage() {}
+
+func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMaintenancesResponse.ProtoReflect.Descriptor instead.
+func (*ListMaintenancesResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListMaintenancesResponse) GetMaintenances() []*Maintenance {
+	if x != nil {
+		return x.Maintenances
+	}
+	return nil
+}
+
 type CheckPowerOffRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A host or a rack.
@@ -1153,7 +1343,7 @@ type CheckPowerOffRequest struct {
 
 func (x *CheckPowerOffRequest) Reset() {
 	*x = CheckPowerOffRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1355,7 @@ func (x *CheckPowerOffRequest) String() string {
 func (*CheckPowerOffRequest) ProtoMessage() {}
 
 func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1368,7 @@ func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffRequest.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckPowerOffRequest) GetTarget() string {
@@ -1197,8 +1387,8 @@ func (x *CheckPowerOffRequest) GetWait() *durationpb.Duration {
 
 type CheckPowerOffResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// No host there holds a running or unsettled copy, and every endpoint has
-	// confirmed the new routes or is declared down.
+	// Every host there is held, none has a running or unsettled copy or is about to get
+	// one, and every endpoint has confirmed the new routes or is declared down.
 	Safe     bool       `protobuf:"varint,1,opt,name=safe,proto3" json:"safe,omitempty"`
 	Blockers []*Blocker `protobuf:"bytes,2,rep,name=blockers,proto3" json:"blockers,omitempty"`
 	// Where the answer rests on an operator's word: VMs on hosts that are declared down.
@@ -1209,7 +1399,7 @@ type CheckPowerOffResponse struct {
 
 func (x *CheckPowerOffResponse) Reset() {
 	*x = CheckPowerOffResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1411,7 @@ func (x *CheckPowerOffResponse) String() string {
 func (*CheckPowerOffResponse) ProtoMessage() {}
 
 func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1424,7 @@ func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffResponse.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CheckPowerOffResponse) GetSafe() bool {
@@ -1266,7 +1456,7 @@ type ListLaggingRequest struct {
 
 func (x *ListLaggingRequest) Reset() {
 	*x = ListLaggingRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1468,7 @@ func (x *ListLaggingRequest) String() string {
 func (*ListLaggingRequest) ProtoMessage() {}
 
 func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1481,7 @@ func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingRequest.ProtoReflect.Descriptor instead.
 func (*ListLaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 type ListLaggingResponse struct {
@@ -1305,7 +1495,7 @@ type ListLaggingResponse struct {
 
 func (x *ListLaggingResponse) Reset() {
 	*x = ListLaggingResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1507,7 @@ func (x *ListLaggingResponse) String() string {
 func (*ListLaggingResponse) ProtoMessage() {}
 
 func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1520,7 @@ func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingResponse.ProtoReflect.Descriptor instead.
 func (*ListLaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListLaggingResponse) GetEndpoints() int32 {
@@ -1358,7 +1548,7 @@ type Laggard struct {
 
 func (x *Laggard) Reset() {
 	*x = Laggard{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1560,7 @@ func (x *Laggard) String() string {
 func (*Laggard) ProtoMessage() {}
 
 func (x *Laggard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1573,7 @@ func (x *Laggard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Laggard.ProtoReflect.Descriptor instead.
 func (*Laggard) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Laggard) GetName() string {
@@ -1408,7 +1598,7 @@ type AuditRoutesRequest struct {
 
 func (x *AuditRoutesRequest) Reset() {
 	*x = AuditRoutesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1610,7 @@ func (x *AuditRoutesRequest) String() string {
 func (*AuditRoutesRequest) ProtoMessage() {}
 
 func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1623,7 @@ func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesRequest.ProtoReflect.Descriptor instead.
 func (*AuditRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 type AuditRoutesResponse struct {
@@ -1450,7 +1640,7 @@ type AuditRoutesResponse struct {
 
 func (x *AuditRoutesResponse) Reset() {
 	*x = AuditRoutesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1652,7 @@ func (x *AuditRoutesResponse) String() string {
 func (*AuditRoutesResponse) ProtoMessage() {}
 
 func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1665,7 @@ func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesResponse.ProtoReflect.Descriptor instead.
 func (*AuditRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuditRoutesResponse) GetEndpoints() int32 {
@@ -1521,7 +1711,7 @@ type WrongRecord struct {
 
 func (x *WrongRecord) Reset() {
 	*x = WrongRecord{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1723,7 @@ func (x *WrongRecord) String() string {
 func (*WrongRecord) ProtoMessage() {}
 
 func (x *WrongRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1736,7 @@ func (x *WrongRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRecord.ProtoReflect.Descriptor instead.
 func (*WrongRecord) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WrongRecord) GetVm() string {
@@ -1597,7 +1787,7 @@ type WrongRoute struct {
 
 func (x *WrongRoute) Reset() {
 	*x = WrongRoute{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1799,7 @@ func (x *WrongRoute) String() string {
 func (*WrongRoute) ProtoMessage() {}
 
 func (x *WrongRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1812,7 @@ func (x *WrongRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRoute.ProtoReflect.Descriptor instead.
 func (*WrongRoute) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WrongRoute) GetSubject() string {
@@ -1686,7 +1876,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1888,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1901,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SubmitJobRequest) GetOrder() *Order {
@@ -1739,7 +1929,7 @@ type SubmitJobResponse struct {
 
 func (x *SubmitJobResponse) Reset() {
 	*x = SubmitJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1941,7 @@ func (x *SubmitJobResponse) String() string {
 func (*SubmitJobResponse) ProtoMessage() {}
 
 func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1954,7 @@ func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobResponse.ProtoReflect.Descriptor instead.
 func (*SubmitJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SubmitJobResponse) GetJob() *Job {
@@ -1783,7 +1973,7 @@ type WatchJobRequest struct {
 
 func (x *WatchJobRequest) Reset() {
 	*x = WatchJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1985,7 @@ func (x *WatchJobRequest) String() string {
 func (*WatchJobRequest) ProtoMessage() {}
 
 func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1998,7 @@ func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WatchJobRequest) GetId() string {
@@ -1827,7 +2017,7 @@ type WatchJobResponse struct {
 
 func (x *WatchJobResponse) Reset() {
 	*x = WatchJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +2029,7 @@ func (x *WatchJobResponse) String() string {
 func (*WatchJobResponse) ProtoMessage() {}
 
 func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +2042,7 @@ func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WatchJobResponse) GetJob() *Job {
@@ -1869,7 +2059,7 @@ type SteerJobRequest struct {
 	// Moves that are copying finish, and no more begin.
 	Paused *bool `protobuf:"varint,2,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
 	// Moves that are copying are aborted, and the job ends. VMs that have moved
-	// stay where they are, and a drain's cordon stays.
+	// stay where they are, and a drain's hosts stay closed.
 	Cancel bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// A new cap. Zero: none.
 	Bandwidth     *float64 `protobuf:"fixed64,4,opt,name=bandwidth,proto3,oneof" json:"bandwidth,omitempty"`
@@ -1879,7 +2069,7 @@ type SteerJobRequest struct {
 
 func (x *SteerJobRequest) Reset() {
 	*x = SteerJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2081,7 @@ func (x *SteerJobRequest) String() string {
 func (*SteerJobRequest) ProtoMessage() {}
 
 func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2094,7 @@ func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobRequest.ProtoReflect.Descriptor instead.
 func (*SteerJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SteerJobRequest) GetId() string {
@@ -1945,7 +2135,7 @@ type SteerJobResponse struct {
 
 func (x *SteerJobResponse) Reset() {
 	*x = SteerJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2147,7 @@ func (x *SteerJobResponse) String() string {
 func (*SteerJobResponse) ProtoMessage() {}
 
 func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2160,7 @@ func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobResponse.ProtoReflect.Descriptor instead.
 func (*SteerJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SteerJobResponse) GetJob() *Job {
@@ -1989,7 +2179,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2191,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2204,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -2033,7 +2223,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2235,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2248,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -2080,7 +2270,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2282,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2295,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListJobsRequest) GetVm() string {
@@ -2131,7 +2321,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2333,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2346,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -2221,15 +2411,24 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\v2\x0e.ferry.v1.HostR\x04host\"'\n" +
 	"\x11RemoveHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12RemoveHostResponse\"|\n" +
+	"\x12RemoveHostResponse\"\x94\x01\n" +
 	"\x10MarkHostsRequest\x12\x18\n" +
 	"\atargets\x18\x01 \x03(\tR\atargets\x12\x1f\n" +
 	"\bcordoned\x18\x02 \x01(\bH\x00R\bcordoned\x88\x01\x01\x12\x17\n" +
-	"\x04down\x18\x03 \x01(\bH\x01R\x04down\x88\x01\x01B\v\n" +
+	"\x04down\x18\x03 \x01(\bH\x01R\x04down\x88\x01\x01\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reasonB\v\n" +
 	"\t_cordonedB\a\n" +
 	"\x05_down\"9\n" +
 	"\x11MarkHostsResponse\x12$\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\"]\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\"&\n" +
+	"\x0eUndrainRequest\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\tR\x05place\"O\n" +
+	"\x0fUndrainResponse\x12$\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\x12\x16\n" +
+	"\x06lifted\x18\x02 \x03(\tR\x06lifted\"\x19\n" +
+	"\x17ListMaintenancesRequest\"U\n" +
+	"\x18ListMaintenancesResponse\x129\n" +
+	"\fmaintenances\x18\x01 \x03(\v2\x15.ferry.v1.MaintenanceR\fmaintenances\"]\n" +
 	"\x14CheckPowerOffRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"v\n" +
@@ -2293,7 +2492,7 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xbb\v\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xdb\f\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
@@ -2308,7 +2507,9 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\aAddHost\x12\x18.ferry.v1.AddHostRequest\x1a\x19.ferry.v1.AddHostResponse\x12G\n" +
 	"\n" +
 	"RemoveHost\x12\x1b.ferry.v1.RemoveHostRequest\x1a\x1c.ferry.v1.RemoveHostResponse\x12D\n" +
-	"\tMarkHosts\x12\x1a.ferry.v1.MarkHostsRequest\x1a\x1b.ferry.v1.MarkHostsResponse\x12U\n" +
+	"\tMarkHosts\x12\x1a.ferry.v1.MarkHostsRequest\x1a\x1b.ferry.v1.MarkHostsResponse\x12>\n" +
+	"\aUndrain\x12\x18.ferry.v1.UndrainRequest\x1a\x19.ferry.v1.UndrainResponse\x12^\n" +
+	"\x10ListMaintenances\x12!.ferry.v1.ListMaintenancesRequest\x1a\".ferry.v1.ListMaintenancesResponse\"\x03\x90\x02\x01\x12U\n" +
 	"\rCheckPowerOff\x12\x1e.ferry.v1.CheckPowerOffRequest\x1a\x1f.ferry.v1.CheckPowerOffResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\vListLagging\x12\x1c.ferry.v1.ListLaggingRequest\x1a\x1d.ferry.v1.ListLaggingResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\vAuditRoutes\x12\x1c.ferry.v1.AuditRoutesRequest\x1a\x1d.ferry.v1.AuditRoutesResponse\x12D\n" +
@@ -2330,129 +2531,140 @@ func file_api_ferry_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_service_proto_rawDescData
 }
 
-var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_api_ferry_v1_service_proto_goTypes = []any{
-	(*GetLeaderRequest)(nil),      // 0: ferry.v1.GetLeaderRequest
-	(*GetLeaderResponse)(nil),     // 1: ferry.v1.GetLeaderResponse
-	(*CreateVMsRequest)(nil),      // 2: ferry.v1.CreateVMsRequest
-	(*NewVM)(nil),                 // 3: ferry.v1.NewVM
-	(*CreateVMsResponse)(nil),     // 4: ferry.v1.CreateVMsResponse
-	(*ListVMsRequest)(nil),        // 5: ferry.v1.ListVMsRequest
-	(*ListVMsResponse)(nil),       // 6: ferry.v1.ListVMsResponse
-	(*DeleteVMsRequest)(nil),      // 7: ferry.v1.DeleteVMsRequest
-	(*DeleteVMsResponse)(nil),     // 8: ferry.v1.DeleteVMsResponse
-	(*DiscardCopyRequest)(nil),    // 9: ferry.v1.DiscardCopyRequest
-	(*DiscardCopyResponse)(nil),   // 10: ferry.v1.DiscardCopyResponse
-	(*SetPolicyRequest)(nil),      // 11: ferry.v1.SetPolicyRequest
-	(*SetPolicyResponse)(nil),     // 12: ferry.v1.SetPolicyResponse
-	(*RecoverVMRequest)(nil),      // 13: ferry.v1.RecoverVMRequest
-	(*RecoverVMResponse)(nil),     // 14: ferry.v1.RecoverVMResponse
-	(*ListHostsRequest)(nil),      // 15: ferry.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),     // 16: ferry.v1.ListHostsResponse
-	(*AddHostRequest)(nil),        // 17: ferry.v1.AddHostRequest
-	(*AddHostResponse)(nil),       // 18: ferry.v1.AddHostResponse
-	(*RemoveHostRequest)(nil),     // 19: ferry.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),    // 20: ferry.v1.RemoveHostResponse
-	(*MarkHostsRequest)(nil),      // 21: ferry.v1.MarkHostsRequest
-	(*MarkHostsResponse)(nil),     // 22: ferry.v1.MarkHostsResponse
-	(*CheckPowerOffRequest)(nil),  // 23: ferry.v1.CheckPowerOffRequest
-	(*CheckPowerOffResponse)(nil), // 24: ferry.v1.CheckPowerOffResponse
-	(*ListLaggingRequest)(nil),    // 25: ferry.v1.ListLaggingRequest
-	(*ListLaggingResponse)(nil),   // 26: ferry.v1.ListLaggingResponse
-	(*Laggard)(nil),               // 27: ferry.v1.Laggard
-	(*AuditRoutesRequest)(nil),    // 28: ferry.v1.AuditRoutesRequest
-	(*AuditRoutesResponse)(nil),   // 29: ferry.v1.AuditRoutesResponse
-	(*WrongRecord)(nil),           // 30: ferry.v1.WrongRecord
-	(*WrongRoute)(nil),            // 31: ferry.v1.WrongRoute
-	(*SubmitJobRequest)(nil),      // 32: ferry.v1.SubmitJobRequest
-	(*SubmitJobResponse)(nil),     // 33: ferry.v1.SubmitJobResponse
-	(*WatchJobRequest)(nil),       // 34: ferry.v1.WatchJobRequest
-	(*WatchJobResponse)(nil),      // 35: ferry.v1.WatchJobResponse
-	(*SteerJobRequest)(nil),       // 36: ferry.v1.SteerJobRequest
-	(*SteerJobResponse)(nil),      // 37: ferry.v1.SteerJobResponse
-	(*GetJobRequest)(nil),         // 38: ferry.v1.GetJobRequest
-	(*GetJobResponse)(nil),        // 39: ferry.v1.GetJobResponse
-	(*ListJobsRequest)(nil),       // 40: ferry.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),      // 41: ferry.v1.ListJobsResponse
-	(*Spec)(nil),                  // 42: ferry.v1.Spec
-	(*VM)(nil),                    // 43: ferry.v1.VM
-	(*Policy)(nil),                // 44: ferry.v1.Policy
-	(*Host)(nil),                  // 45: ferry.v1.Host
-	(*durationpb.Duration)(nil),   // 46: google.protobuf.Duration
-	(*Blocker)(nil),               // 47: ferry.v1.Blocker
-	(*Order)(nil),                 // 48: ferry.v1.Order
-	(*Job)(nil),                   // 49: ferry.v1.Job
-	(*ListEventsRequest)(nil),     // 50: ferry.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),    // 51: ferry.v1.ListEventsResponse
+	(*GetLeaderRequest)(nil),         // 0: ferry.v1.GetLeaderRequest
+	(*GetLeaderResponse)(nil),        // 1: ferry.v1.GetLeaderResponse
+	(*CreateVMsRequest)(nil),         // 2: ferry.v1.CreateVMsRequest
+	(*NewVM)(nil),                    // 3: ferry.v1.NewVM
+	(*CreateVMsResponse)(nil),        // 4: ferry.v1.CreateVMsResponse
+	(*ListVMsRequest)(nil),           // 5: ferry.v1.ListVMsRequest
+	(*ListVMsResponse)(nil),          // 6: ferry.v1.ListVMsResponse
+	(*DeleteVMsRequest)(nil),         // 7: ferry.v1.DeleteVMsRequest
+	(*DeleteVMsResponse)(nil),        // 8: ferry.v1.DeleteVMsResponse
+	(*DiscardCopyRequest)(nil),       // 9: ferry.v1.DiscardCopyRequest
+	(*DiscardCopyResponse)(nil),      // 10: ferry.v1.DiscardCopyResponse
+	(*SetPolicyRequest)(nil),         // 11: ferry.v1.SetPolicyRequest
+	(*SetPolicyResponse)(nil),        // 12: ferry.v1.SetPolicyResponse
+	(*RecoverVMRequest)(nil),         // 13: ferry.v1.RecoverVMRequest
+	(*RecoverVMResponse)(nil),        // 14: ferry.v1.RecoverVMResponse
+	(*ListHostsRequest)(nil),         // 15: ferry.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),        // 16: ferry.v1.ListHostsResponse
+	(*AddHostRequest)(nil),           // 17: ferry.v1.AddHostRequest
+	(*AddHostResponse)(nil),          // 18: ferry.v1.AddHostResponse
+	(*RemoveHostRequest)(nil),        // 19: ferry.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),       // 20: ferry.v1.RemoveHostResponse
+	(*MarkHostsRequest)(nil),         // 21: ferry.v1.MarkHostsRequest
+	(*MarkHostsResponse)(nil),        // 22: ferry.v1.MarkHostsResponse
+	(*UndrainRequest)(nil),           // 23: ferry.v1.UndrainRequest
+	(*UndrainResponse)(nil),          // 24: ferry.v1.UndrainResponse
+	(*ListMaintenancesRequest)(nil),  // 25: ferry.v1.ListMaintenancesRequest
+	(*ListMaintenancesResponse)(nil), // 26: ferry.v1.ListMaintenancesResponse
+	(*CheckPowerOffRequest)(nil),     // 27: ferry.v1.CheckPowerOffRequest
+	(*CheckPowerOffResponse)(nil),    // 28: ferry.v1.CheckPowerOffResponse
+	(*ListLaggingRequest)(nil),       // 29: ferry.v1.ListLaggingRequest
+	(*ListLaggingResponse)(nil),      // 30: ferry.v1.ListLaggingResponse
+	(*Laggard)(nil),                  // 31: ferry.v1.Laggard
+	(*AuditRoutesRequest)(nil),       // 32: ferry.v1.AuditRoutesRequest
+	(*AuditRoutesResponse)(nil),      // 33: ferry.v1.AuditRoutesResponse
+	(*WrongRecord)(nil),              // 34: ferry.v1.WrongRecord
+	(*WrongRoute)(nil),               // 35: ferry.v1.WrongRoute
+	(*SubmitJobRequest)(nil),         // 36: ferry.v1.SubmitJobRequest
+	(*SubmitJobResponse)(nil),        // 37: ferry.v1.SubmitJobResponse
+	(*WatchJobRequest)(nil),          // 38: ferry.v1.WatchJobRequest
+	(*WatchJobResponse)(nil),         // 39: ferry.v1.WatchJobResponse
+	(*SteerJobRequest)(nil),          // 40: ferry.v1.SteerJobRequest
+	(*SteerJobResponse)(nil),         // 41: ferry.v1.SteerJobResponse
+	(*GetJobRequest)(nil),            // 42: ferry.v1.GetJobRequest
+	(*GetJobResponse)(nil),           // 43: ferry.v1.GetJobResponse
+	(*ListJobsRequest)(nil),          // 44: ferry.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 45: ferry.v1.ListJobsResponse
+	(*Spec)(nil),                     // 46: ferry.v1.Spec
+	(*VM)(nil),                       // 47: ferry.v1.VM
+	(*Policy)(nil),                   // 48: ferry.v1.Policy
+	(*Host)(nil),                     // 49: ferry.v1.Host
+	(*Maintenance)(nil),              // 50: ferry.v1.Maintenance
+	(*durationpb.Duration)(nil),      // 51: google.protobuf.Duration
+	(*Blocker)(nil),                  // 52: ferry.v1.Blocker
+	(*Order)(nil),                    // 53: ferry.v1.Order
+	(*Job)(nil),                      // 54: ferry.v1.Job
+	(*ListEventsRequest)(nil),        // 55: ferry.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),       // 56: ferry.v1.ListEventsResponse
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	3,  // 0: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
-	42, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
-	43, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
-	43, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
-	44, // 4: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
-	43, // 5: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
-	43, // 6: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
-	45, // 7: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
-	45, // 8: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
-	45, // 9: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
-	46, // 10: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
-	47, // 11: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
-	27, // 12: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
-	31, // 13: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
-	30, // 14: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
-	48, // 15: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	46, // 16: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
-	49, // 17: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	49, // 18: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	49, // 19: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	49, // 20: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	49, // 21: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,  // 22: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	50, // 23: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
-	2,  // 24: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	5,  // 25: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	7,  // 26: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	9,  // 27: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
-	11, // 28: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	13, // 29: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	15, // 30: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	17, // 31: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	19, // 32: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	21, // 33: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	23, // 34: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	25, // 35: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	28, // 36: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	32, // 37: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	34, // 38: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	36, // 39: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	38, // 40: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	40, // 41: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 42: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	51, // 43: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
-	4,  // 44: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	6,  // 45: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	8,  // 46: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	10, // 47: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
-	12, // 48: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	14, // 49: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	16, // 50: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	18, // 51: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	20, // 52: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	22, // 53: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	24, // 54: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	26, // 55: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	29, // 56: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	33, // 57: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	35, // 58: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	37, // 59: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	39, // 60: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	41, // 61: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	42, // [42:62] is the sub-list for method output_type
-	22, // [22:42] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	46, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
+	47, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
+	47, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
+	48, // 4: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
+	47, // 5: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
+	47, // 6: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
+	49, // 7: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
+	49, // 8: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
+	49, // 9: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
+	49, // 10: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
+	50, // 11: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
+	51, // 12: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
+	52, // 13: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
+	31, // 14: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
+	35, // 15: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
+	34, // 16: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
+	53, // 17: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	51, // 18: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
+	54, // 19: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	54, // 20: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	54, // 21: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	54, // 22: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	54, // 23: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,  // 24: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	55, // 25: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
+	2,  // 26: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	5,  // 27: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	7,  // 28: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	9,  // 29: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
+	11, // 30: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	13, // 31: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	15, // 32: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	17, // 33: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	19, // 34: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	21, // 35: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	23, // 36: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
+	25, // 37: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
+	27, // 38: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	29, // 39: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	32, // 40: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	36, // 41: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	38, // 42: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	40, // 43: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	42, // 44: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	44, // 45: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	1,  // 46: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	56, // 47: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
+	4,  // 48: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	6,  // 49: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	8,  // 50: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	10, // 51: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	12, // 52: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	14, // 53: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	16, // 54: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	18, // 55: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	20, // 56: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	22, // 57: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	24, // 58: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
+	26, // 59: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
+	28, // 60: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	30, // 61: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	33, // 62: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	37, // 63: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	39, // 64: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	41, // 65: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	43, // 66: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	45, // 67: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	46, // [46:68] is the sub-list for method output_type
+	24, // [24:46] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }
@@ -2464,14 +2676,14 @@ func file_api_ferry_v1_service_proto_init() {
 	file_api_ferry_v1_fleet_proto_init()
 	file_api_ferry_v1_job_proto_init()
 	file_api_ferry_v1_service_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_ferry_v1_service_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_service_proto_rawDesc), len(file_api_ferry_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,13 +2,8 @@ package ferryv1
 
 import (
 	"cmp"
-	"fmt"
-	"slices"
-	"strconv"
 	"strings"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
@@ -36,6 +31,10 @@ const (
 	Expired   = "expired"
 )
 
+// Skipped is the last state of a Move that is no longer its job's to make. It does not
+// count against the job's outcome.
+const Skipped = "skipped"
+
 // The states of a Move that has not ended, besides Prepared.
 const (
 	Queued  = "queued"
@@ -59,6 +58,7 @@ const (
 const (
 	BlockedByCopy     = "copy"
 	BlockedByHost     = "host"
+	BlockedByOpen     = "open"
 	BlockedByRoutes   = "routes"
 	BlockedByStranger = "stranger"
 )
@@ -74,10 +74,6 @@ const (
 	DefaultPrepareDeadline = 12 * time.Hour
 	DefaultKeep            = 24 * time.Hour
 )
-
-// LateStart is how long after it was due a drain that another job has scheduled may still
-// begin. Nobody expects a rack to start emptying when the controllers return hours later.
-const LateStart = 5 * time.Minute
 
 // DefaultTenant is the tenant of a Spec that states none.
 const DefaultTenant = "default"
@@ -96,50 +92,30 @@ func (h *Host) State() string {
 	return "ready"
 }
 
-// TimeAllowed is how long an order that is given at that time has until its outcome is due.
-func (o *Order) TimeAllowed(given time.Time) time.Duration {
-	switch {
-	case o.GetAt() != nil:
-		return o.At.AsTime().Sub(given)
-	case o.GetPrepare():
+// WindowLength is how long the order's job has, from when its window opens.
+func (o *Order) WindowLength() time.Duration {
+	if o.GetPrepare() && o.At == nil {
 		return cmp.Or(o.Deadline.AsDuration(), DefaultPrepareDeadline)
 	}
 	return cmp.Or(o.GetDeadline().AsDuration(), DefaultDeadline)
 }
+
+// Places names the racks and hosts that the order drains, or the one that it returns VMs to.
+func (o *Order) Places() []string {
+	if place := cmp.Or(o.GetDrain(), o.GetReturnTo()); place != "" {
+		return append([]string{place}, o.Also...)
+	}
+	return nil
+}
+
+// Scheduled reports whether the job has a set time, and has neither begun its moves nor ended.
+func (j *Job) Scheduled() bool { return j.GetOrder().GetAt() != nil && j.GetPreparation().GetHolding() }
 
 // Over reports whether the job has ended.
 func (j *Job) Over() bool { return j.Answered() && !j.GetPreparation().GetHolding() }
 
 // Answered reports whether the job has an outcome. Only a preparation goes on after that.
 func (j *Job) Answered() bool { return j.GetOutcome() != "" }
-
-// Next is the order that follows from the job's `then` or `at`, or nil if there is none
-// or the job has not succeeded. The controller submits it; so may anyone else.
-func (j *Job) Next() *Order {
-	cancelled := slices.ContainsFunc(j.GetInterventions(), func(i *Intervention) bool { return i.What == Cancelled })
-	if j.GetOrder().GetAt() != nil && !cancelled {
-		return j.scheduledDrain()
-	}
-	if len(j.GetOrder().GetThen()) == 0 || cancelled || j.Outcome != Drained && j.Outcome != Planned {
-		return nil
-	}
-	next := proto.CloneOf(j.Order)
-	next.Drain, next.Then, next.Bandwidth = next.Then[0], next.Then[1:], j.Bandwidth
-	base, suffix, _ := strings.Cut(next.Id, "-then")
-	turn, _ := strconv.Atoi(suffix)
-	next.Id = fmt.Sprintf("%s-then%d", base, turn+1)
-	return next
-}
-
-// scheduledDrain is the drain of an order with `at`, once that time has come. The
-// preparation's cap is not the drain's.
-func (j *Job) scheduledDrain() *Order {
-	o, answered := j.Order, j.Preparation.GetAnswered()
-	if late := answered.AsTime().Sub(o.At.AsTime()); answered == nil || late > LateStart {
-		return nil
-	}
-	return &Order{Id: o.Id + "-drain", Drain: o.Drain, Deadline: o.Deadline, Partial: o.Partial}
-}
 
 // Over reports whether the move has ended, with no more attempts to come.
 func (m *Move) Over() bool { return IsFinal(m.GetState()) }

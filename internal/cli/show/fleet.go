@@ -30,9 +30,9 @@ func Policies(w io.Writer, vms []*ferryv1.VM) {
 
 // Hosts lists hosts in a table.
 func Hosts(w io.Writer, hosts []*ferryv1.Host) {
-	t := newTable(w, "NAME", "RACK", "STATE", "VMS", "USED", "MEMORY", "LINK", "ADDRESS")
+	t := newTable(w, "NAME", "RACK", "STATE", "VMS", "USED", "RESERVED", "MEMORY", "LINK", "ADDRESS")
 	for _, h := range hosts {
-		t.row(h.Name, cmp.Or(h.Rack, "-"), hostState(h), h.Vms, sizeOrDash(h.MemoryUsed), sizeOrDash(h.Memory), fleet.Rate(h.Link).Bits(), h.Addr)
+		t.row(h.Name, cmp.Or(h.Rack, "-"), hostState(h), h.Vms, sizeOrDash(h.MemoryUsed), sizeOrDash(h.MemoryReserved), sizeOrDash(h.Memory), fleet.Rate(h.Link).Bits(), h.Addr)
 	}
 	t.Flush()
 }

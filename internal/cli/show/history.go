@@ -19,6 +19,8 @@ func State(job *ferryv1.Job) string {
 		return "paused"
 	case job.Answered():
 		return job.Outcome
+	case job.Scheduled():
+		return "scheduled"
 	case job.Plan != nil:
 		return "running"
 	}
@@ -33,7 +35,7 @@ func History(w io.Writer, jobs []*ferryv1.Job) {
 		if job.Over() {
 			taken = Time(took(job))
 		}
-		t.row(job.Order.GetId(), date(job.Started), job.User, Subject(job.Order), State(job),
+		t.row(job.Order.GetId(), Date(job.Started), job.User, Subject(job.Order), State(job),
 			fmt.Sprintf("%d/%d", job.Progress.GetMoved(), job.Progress.GetVms()), taken)
 	}
 	t.Flush()
@@ -48,23 +50,46 @@ func MovesOfVM(w io.Writer, jobs []*ferryv1.Job) {
 			if pause := longestPause(m); pause != nil {
 				silence = span(pause.Total)
 			}
-			t.row(job.Order.GetId(), date(cmp.Or(last.GetStarted(), job.Started)), job.User, Subject(job.Order), m.Vm, cmp.Or(m.From, "-"), cmp.Or(m.To, "-"), m.State, silence)
+			t.row(job.Order.GetId(), Date(cmp.Or(last.GetStarted(), job.Started)), job.User, Subject(job.Order), m.Vm, cmp.Or(m.From, "-"), cmp.Or(m.To, "-"), m.State, silence)
 		}
 	}
 	t.Flush()
 }
 
-func date(at *timestamppb.Timestamp) string { return at.AsTime().Local().Format(time.DateTime) }
+// Date writes an instant in local time, with its zone.
+func Date(at *timestamppb.Timestamp) string {
+	return at.AsTime().Local().Format(time.DateTime + " MST")
+}
 
 func origin(job *ferryv1.Job) string {
-	return fmt.Sprintf("job %s: %s, asked by %s at %s", job.Order.GetId(), Subject(job.Order), job.User, date(job.Started))
+	return fmt.Sprintf("job %s: %s, asked by %s at %s", job.Order.GetId(), Subject(job.Order), job.User, Date(job.Started))
+}
+
+// beyondPolicy puts on record that a job was allowed more than its VMs' policies.
+func beyondPolicy(w io.Writer, job *ferryv1.Job) {
+	p := job.Order.GetPolicy()
+	if p == nil {
+		return
+	}
+	var allowed []string
+	if p.MaxSilence != nil {
+		allowed = append(allowed, "a max_silence of "+span(p.MaxSilence))
+	}
+	if p.MaxSlowdown != nil {
+		allowed = append(allowed, fmt.Sprintf("a max_slowdown of %g", *p.MaxSlowdown))
+	}
+	fmt.Fprintf(w, "  %s allowed this job %s, whatever the policy: %s\n", job.User, Names(allowed), job.Order.Reason)
 }
 
 // ExplainJob says what became of a job, and which moves held it up.
 func ExplainJob(w io.Writer, job *ferryv1.Job) {
 	fmt.Fprintln(w, origin(job))
+	if job.Order.Reason != "" {
+		fmt.Fprintf(w, "  the reason: %s\n", job.Order.Reason)
+	}
+	beyondPolicy(w, job)
 	for _, change := range job.Interventions {
-		fmt.Fprintf(w, "  %s by %s at %s\n", change.What, change.User, date(change.At))
+		fmt.Fprintf(w, "  %s by %s at %s\n", change.What, change.User, Date(change.At))
 	}
 	if job.Plan != nil && job.Outcome != ferryv1.Refused {
 		fmt.Fprintln(w, "planned:", planLine(job))
@@ -74,6 +99,7 @@ func ExplainJob(w io.Writer, job *ferryv1.Job) {
 	} else {
 		fmt.Fprintf(w, "%s: %s so far\n", State(job), Tally(job))
 		drainNow(w, job)
+		atRisk(w, job)
 	}
 	slowest := slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Move) bool { return len(m.Attempts) == 0 })
 	slices.SortStableFunc(slowest, func(a, b *ferryv1.Move) int { return cmp.Compare(attemptsTime(b), attemptsTime(a)) })
@@ -85,6 +111,7 @@ func ExplainJob(w io.Writer, job *ferryv1.Job) {
 // ExplainMove says where one move's time went, or why it was refused.
 func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Move) {
 	fmt.Fprintf(w, "%s: %s, from %s to %s\n  %s\n", moveState(m), m.Vm, cmp.Or(m.From, "its host"), cmp.Or(m.To, m.Within, "any host"), origin(job))
+	beyondPolicy(w, job)
 	if p := m.Policy; p != nil {
 		fmt.Fprintf(w, "  %s has %s of memory, a max_silence of %s and a max_slowdown of %g\n", m.Vm, size(m.Memory), span(p.MaxSilence), p.GetMaxSlowdown())
 	}
@@ -92,7 +119,7 @@ func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Move) {
 		fmt.Fprintf(w, "  %s writes %s and the path carries %s, so the forecast was to send %s in %s, with a silence of %s\n",
 			m.Vm, speed(f.WriteRate), speed(f.PathRate), size(f.Bytes), span(f.Time), span(f.Pause))
 	}
-	since := job.Started.AsTime()
+	since := cmp.Or(job.Opens, job.Started).AsTime()
 	for i, a := range m.Attempts {
 		fmt.Fprintf(w, "attempt %d, to %s: %s\n", i+1, a.To, a.Outcome)
 		indented(w, "  ", a.Reason)

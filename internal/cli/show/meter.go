@@ -20,9 +20,11 @@ type Meter struct {
 	w       io.Writer
 	columns func() int // zero unless w is a terminal
 
+	ahead   bool      // the job was copying ahead when it was last shown
 	planned bool      // the plan has been announced
 	done    float64   // the most yet shown: a new controller may count differently
 	drawn   int       // lines to erase
+	last    string    // the last line that was written
 	logged  time.Time // when the last line was written
 
 	// The rate that is shown, and when its window began.
@@ -47,7 +49,10 @@ func (m *Meter) Update(job *ferryv1.Job) {
 		return
 	}
 	now := time.Now()
-	if !m.planned {
+	if ahead := job.Preparation != nil; !m.planned || ahead != m.ahead { // a schedule begins anew in its window
+		m.Clear()
+		m.ahead = ahead
+		m.done = 0
 		m.planned, m.logged = true, now
 		m.rate, m.sent, m.sentAt = job.Progress.GetRate(), job.Progress.GetSent(), now
 		fmt.Fprintf(m.w, "%s (job %s)\n", planLine(job), job.Order.GetId())
@@ -59,9 +64,10 @@ func (m *Meter) Update(job *ferryv1.Job) {
 	}
 	if columns := m.columns(); columns > 0 {
 		m.draw(append([]string{bar(m.done) + " " + m.status(job, now)}, slowest(job)...), columns)
-	} else if now.Sub(m.logged) >= logInterval {
+	} else if status := m.status(job, now); now.Sub(m.logged) >= logInterval && (status != m.last || !job.Scheduled()) {
 		m.logged = now
-		fmt.Fprintln(m.w, " ", m.status(job, now))
+		m.last = status
+		fmt.Fprintln(m.w, " ", status)
 	}
 }
 
@@ -99,7 +105,7 @@ func (m *Meter) status(job *ferryv1.Job, now time.Time) string {
 	} else if held >= 0 && m.rate == 0 {
 		ahead = job.Moves[held].Vm + " is held up: " + job.Moves[held].Reason
 	}
-	if job.Order.GetPrepare() {
+	if job.Preparation != nil {
 		return preparationStatus(job, m.done, m.rate, ahead, now)
 	}
 	return fmt.Sprintf("%3d%%  %d/%d moved  %s  %s", int(100*m.done), p.GetMoved(), p.GetVms(), speed(m.rate), ahead)

@@ -21,7 +21,7 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 	case ferryv1.Planned:
 		dryRun(w, job)
 	default:
-		if job.Order.GetPrepare() {
+		if job.Preparation != nil {
 			preparationOutcome(w, job)
 			return
 		}
@@ -31,6 +31,7 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 				fmt.Fprintf(w, "  %s FAILED its memory check: it runs on %s without a write that it made on %s; ask its tenant to restart it\n", m.Vm, m.To, m.From)
 			}
 		}
+		beyondPolicy(w, job)
 		costs(w, job)
 		copiedAhead(w, job)
 		leftBehind(w, job)
@@ -38,12 +39,15 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 			reasons(w, []*ferryv1.Blocker{job.Holdup})
 			cures(w, []*ferryv1.Blocker{job.Holdup})
 		}
-		if then := job.Order.GetThen(); len(then) > 0 && job.Next() == nil {
-			fmt.Fprintf(w, "  not drained: %s\n", Names(then))
+		if job.Order.GetDrain() != "" && job.Outcome != ferryv1.Drained {
+			staysClosed(w, job)
 		}
-		if drain := job.Order.GetDrain(); drain != "" && job.Outcome != ferryv1.Drained {
-			fmt.Fprintf(w, "  %s stays cordoned: to finish, run the drain again; to go back, run ferry undrain %[1]s --return\n", drain)
-		}
+	}
+}
+
+func staysClosed(w io.Writer, job *ferryv1.Job) {
+	for _, place := range job.Order.Places() {
+		fmt.Fprintf(w, "  %s stays cordoned: to finish, run the drain again; to go back, run ferry undrain %[1]s --return\n", place)
 	}
 }
 
@@ -63,40 +67,60 @@ func warnOfBadCopies(w io.Writer, job *ferryv1.Job) {
 
 // Subject is what a job is about: "drain r0", "move db-0 to r1h0".
 func Subject(order *ferryv1.Order) string {
+	places := Names(order.Places())
+	verb := "drain "
+	if order.GetReturnTo() != "" {
+		verb = "return to "
+	}
 	switch {
 	case order.GetAt() != nil:
-		return "prepare " + order.Drain + " and drain it at " + date(order.At)
+		return verb + places + " at " + Date(order.At)
+	case order.GetPrepare() && order.ReturnTo != "":
+		return "prepare the return to " + places
 	case order.GetPrepare():
-		return "prepare " + order.Drain
-	case order.GetDrain() != "":
-		return "drain " + order.Drain
-	case order.GetReturnTo() != "":
-		return "return to " + order.ReturnTo
+		return "prepare " + places
+	case places != "":
+		return verb + places
 	case order.GetTo() != "":
 		return "move " + Names(order.Move) + " to " + order.To
 	}
 	return "move " + Names(order.GetMove())
 }
 
-func took(job *ferryv1.Job) time.Duration { return job.Ended.AsTime().Sub(job.Started.AsTime()) }
+// took counts from the start of the job's window, unless the job ended before that.
+func took(job *ferryv1.Job) time.Duration {
+	if job.Opens != nil && job.Opens.AsTime().Before(job.Ended.AsTime()) {
+		return job.Ended.AsTime().Sub(job.Opens.AsTime())
+	}
+	return job.Ended.AsTime().Sub(job.Started.AsTime())
+}
 
 func inState(job *ferryv1.Job, state string) []*ferryv1.Move {
 	return slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Move) bool { return m.State != state })
 }
 
 func headline(job *ferryv1.Job) string {
-	moved, all := inState(job, ferryv1.Committed), Count(len(job.Moves), "VM")
-	switch drain := job.Order.GetDrain(); {
-	case len(moved) < len(job.Moves):
+	moved := inState(job, ferryv1.Committed)
+	wanted := len(job.Moves) - len(inState(job, ferryv1.Skipped))
+	all := Count(wanted, "VM")
+	drain, is := "", "is"
+	if job.Order.GetDrain() != "" {
+		drain = Names(job.Order.Places())
+	}
+	if len(job.Order.GetAlso()) > 0 {
+		is = "are"
+	}
+	switch {
+	case len(moved) < wanted:
 		return fmt.Sprintf("%d of %s moved in %s", len(moved), all, Time(took(job)))
 	case job.Holdup != nil:
 		return fmt.Sprintf("%s moved in %s, and %s may not be empty", all, Time(took(job)), drain)
 	case drain != "" && len(moved) == 0:
-		return drain + " has no VMs to move, and is cordoned"
+		return fmt.Sprintf("%s had no VMs to move, and %s cordoned", drain, is)
 	case drain != "":
-		return fmt.Sprintf("%s is empty and cordoned; %s moved in %s", drain, all, Time(took(job)))
+		return fmt.Sprintf("%s %s empty and cordoned; %s moved in %s", drain, is, all, Time(took(job)))
 	case len(moved) == 0:
-		return "there are no VMs to bring back"
+		return "no VM was brought back"
 	case len(moved) == 1 && moved[0].From == moved[0].To:
 		return fmt.Sprintf("%s already runs on %s", moved[0].Vm, moved[0].To)
 	case len(moved) == 1:
@@ -184,6 +208,15 @@ func leftBehind(w io.Writer, job *ferryv1.Job) {
 	if len(stayed) > 0 {
 		cures(w, job.Plan.GetBlockers())
 	}
+	skipped(w, job)
+}
+
+// skipped names the VMs that were no longer the job's to move.
+func skipped(w io.Writer, job *ferryv1.Job) {
+	moves := slices.DeleteFunc(inState(job, ferryv1.Skipped), func(m *ferryv1.Move) bool { return m.Reason == "" })
+	for _, same := range groupBy(moves, (*ferryv1.Move).GetReason, len(moves)) {
+		fmt.Fprintf(w, "  not moved: %s: %s\n", Names(each(same.items, (*ferryv1.Move).GetVm)), same.key)
+	}
 }
 
 // staying does not say that they run: their host may be what failed.
@@ -264,6 +297,7 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 		t.Flush()
 	}
 	plannedDrain(w, job)
+	skipped(w, job)
 	reasons(w, job.Plan.GetBlockers())
 	fmt.Fprintln(w, "  this was a dry run; nothing was changed")
 	cures(w, job.Plan.GetBlockers())
@@ -271,7 +305,10 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 
 func planLine(job *ferryv1.Job) string {
 	p := job.Plan
-	line := Subject(job.Order) + ": " + Count(len(job.Moves)-len(inState(job, ferryv1.Refused)), "VM")
+	line := Subject(job.Order) + ": " + Count(len(job.Moves)-len(inState(job, ferryv1.Refused))-len(inState(job, ferryv1.Skipped)), "VM")
+	if job.Order.GetAt() != nil && job.Preparation != nil {
+		return line // plannedDrain has the rest
+	}
 	if p.GetBytes() > 0 { // else they are there already, or an earlier job is moving them
 		line += fmt.Sprintf(", %s in about %s", size(p.Bytes), span(p.Estimate))
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -13,32 +14,39 @@ import (
 // Tally says how many of a job's VMs have moved or, in a preparation, have a copy.
 func Tally(job *ferryv1.Job) string {
 	all := Count(int(job.Progress.GetVms()), "VM")
-	if job.Order.GetPrepare() {
+	if job.Preparation != nil {
 		return fmt.Sprintf("%d of %s prepared", job.Preparation.GetCopies(), all)
 	}
 	return fmt.Sprintf("%d of %s moved", job.Progress.GetMoved(), all)
 }
 
-// plannedDrain is the second half of a preparation's plan. It prints nothing for other jobs.
+// noun is what a preparation or a schedule copies ahead of.
+func noun(job *ferryv1.Job) string {
+	if job.Order.GetReturnTo() != "" {
+		return "return"
+	}
+	return "drain"
+}
+
+// plannedDrain is the second half of the plan of a job that copies ahead. It prints nothing for other jobs.
 func plannedDrain(w io.Writer, job *ferryv1.Job) {
-	order, plan, p := job.Order, job.Plan, job.Preparation
-	if !order.GetPrepare() || len(job.Moves) == 0 {
-		return
-	}
-	if p.GetBegins().AsTime().After(job.Started.AsTime()) {
-		fmt.Fprintf(w, "  the room is reserved from the start, and copying begins at %s\n", date(p.Begins))
-	}
-	fmt.Fprintf(w, "  once prepared, the drain should send up to %s in %s\n", size(plan.GetDrainBytes()), span(plan.GetDrainEstimate()))
-	drainNow(w, job)
-	if allowed := cmp.Or(order.Deadline.AsDuration(), ferryv1.DefaultDeadline); order.At != nil && plan.GetDrainEstimate().AsDuration() > allowed {
-		fmt.Fprintf(w, "  WARNING: the drain may be refused when its time comes, since its deadline is %s\n", Time(allowed))
+	plan, p := job.Plan, job.Preparation
+	switch {
+	case p == nil:
+	case job.Order.At != nil:
+		fmt.Fprintf(w, "  the window: %s; no VM is paused outside it\n", window(job.Opens, job.Due))
+		fmt.Fprintf(w, "  copying ahead begins at %s and takes about %s; room is reserved from then on\n", Date(p.Begins), span(plan.GetEstimate()))
+		fmt.Fprintf(w, "  in the window, the %s should send about %s in %s\n", noun(job), size(plan.GetDrainBytes()), span(plan.GetDrainEstimate()))
+	case len(job.Moves) > 0:
+		fmt.Fprintf(w, "  once prepared, the %s should send up to %s in %s\n", noun(job), size(plan.GetDrainBytes()), span(plan.GetDrainEstimate()))
+		drainNow(w, job)
 	}
 }
 
 // drainNow says what a preparation's drain would take, for as long as the job holds copies or might.
 func drainNow(w io.Writer, job *ferryv1.Job) {
 	if p := job.Preparation; p.GetDrainBytes() > 0 && (p.Holding || job.Outcome == ferryv1.Planned) {
-		fmt.Fprintf(w, "  a drain that began now would send about %s in %s\n", size(p.DrainBytes), span(p.DrainEstimate))
+		fmt.Fprintf(w, "  a %s that began now would send about %s in %s\n", noun(job), size(p.DrainBytes), span(p.DrainEstimate))
 	}
 }
 
@@ -46,20 +54,27 @@ func drainNow(w io.Writer, job *ferryv1.Job) {
 func preparationStatus(job *ferryv1.Job, done, rate float64, ahead string, now time.Time) string {
 	p := job.Preparation
 	switch {
+	case job.AtRisk != nil:
+		ahead = "AT RISK: " + job.AtRisk.Reason
 	case job.Paused:
 	case now.Before(p.GetBegins().AsTime()):
-		ahead = "copying begins at " + date(p.Begins)
+		ahead = "copying begins at " + Date(p.Begins)
 	case p.GetReady() != nil && job.Order.At != nil:
-		ahead = "the drain begins at " + date(job.Order.At)
+		ahead = "the window opens at " + Date(job.Order.At)
 	}
-	return fmt.Sprintf("%3d%%  %d/%d prepared  %s  %s; a drain now would take %s",
-		int(100*done), p.GetCopies(), job.Progress.GetVms(), speed(rate), ahead, span(p.GetDrainEstimate()))
+	return fmt.Sprintf("%3d%%  %d/%d prepared  %s  %s; a %s now would take %s",
+		int(100*done), p.GetCopies(), job.Progress.GetVms(), speed(rate), ahead, noun(job), span(p.GetDrainEstimate()))
 }
 
 // preparationOutcome says what a preparation holds, or what became of its copies.
 func preparationOutcome(w io.Writer, job *ferryv1.Job) {
-	p, place, sent := job.Preparation, job.Order.Drain, size(job.Progress.GetSent())
+	p := job.Preparation
+	place := Names(job.Order.Places())
+	sent := size(job.Progress.GetSent())
 	switch {
+	case job.Order.At != nil:
+		scheduleOutcome(w, job)
+		return
 	case job.Outcome == ferryv1.TakenOver:
 		fmt.Fprintf(w, "%s: a later job for %s has taken over the copies, for which %s was sent; see ferry history\n", job.Outcome, place, sent)
 		return
@@ -79,9 +94,31 @@ func preparationOutcome(w io.Writer, job *ferryv1.Job) {
 	}
 	copiedAhead(w, job)
 	drainNow(w, job)
-	if job.Next() == nil {
-		fmt.Fprintf(w, "  the copies are kept fresh until %s\n", date(p.Expires))
-		fmt.Fprintf(w, "  next: ferry drain %s; or ferry cancel %s, which frees them\n", place, job.Order.Id)
+	skipped(w, job)
+	next := "ferry drain " + strings.Join(job.Order.Places(), " ")
+	if job.Order.ReturnTo != "" {
+		next = "ferry undrain " + place + " --return"
+	}
+	fmt.Fprintf(w, "  the copies are kept fresh until %s\n", Date(p.Expires))
+	fmt.Fprintf(w, "  next: %s; or ferry cancel %s, which frees them\n", next, job.Order.Id)
+}
+
+// scheduleOutcome is the outcome of a schedule that has ended without beginning its moves.
+func scheduleOutcome(w io.Writer, job *ferryv1.Job) {
+	why := "its window ended before the moves could begin"
+	switch job.Outcome {
+	case ferryv1.Cancelled:
+		why = "it was called off"
+	case ferryv1.TakenOver:
+		why = "a later job has taken its place; see ferry history"
+	}
+	fmt.Fprintf(w, "%s: the schedule to %s has moved no VM: %s\n", job.Outcome, Subject(job.Order), why)
+	if job.Holdup != nil {
+		reasons(w, []*ferryv1.Blocker{job.Holdup})
+		cures(w, []*ferryv1.Blocker{job.Holdup})
+	}
+	if job.Outcome == ferryv1.Partial {
+		staysClosed(w, job)
 	}
 }
 

@@ -68,7 +68,7 @@ refused: cannot drain r0
   try: raise max_slowdown
 `},
 		{"a VM in doubt is never said to be running", `
-			order {drain: "r0" then: "r1"} outcome: "partial" started {} ended {seconds: 90}
+			order {drain: "r0" also: "r1"} outcome: "partial" started {} ended {seconds: 90}
 			moves {vm: "a" from: "r0h0" state: "aborted" reason: "its deadline has come"}
 			moves {vm: "b" from: "r0h0" to: "r2h0" state: "in-doubt"}
 			moves {vm: "c" from: "r0h1" state: "lost" reason: "r0h1 holds no copy of it"}`, `
@@ -77,8 +77,8 @@ partial: 0 of 3 VMs moved in 1m30s
   b is in doubt: r2h0 vanished while taking it over, and a complete copy is paused on r0h0
   try: ferry recover b, once r2h0 has rebooted or is powered off
   a stays on r0h0: its deadline has come
-  not drained: r1
   r0 stays cordoned: to finish, run the drain again; to go back, run ferry undrain r0 --return
+  r1 stays cordoned: to finish, run the drain again; to go back, run ferry undrain r1 --return
 `},
 	}
 	for _, test := range tests {

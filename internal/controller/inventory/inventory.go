@@ -55,8 +55,8 @@ type host struct {
 	forgotten bool
 	// outlived means that it was known under an earlier incarnation.
 	outlived bool
-	// wasCordoned means that the store has lost the host's cordon.
-	wasCordoned bool
+	// lostHolds are those that the host had before the store was restored, and that its record lacks.
+	lostHolds []fleet.Hold
 
 	downSince time.Time // when the inventory heard that it is declared down
 
@@ -102,7 +102,10 @@ func (inv *Inventory) apply(u ledger.Update) {
 		if record.Down && !h.Down {
 			h.downSince = time.Now()
 		}
-		h.Host, h.forgotten, h.wasCordoned = record, false, h.wasCordoned && !record.Cordoned
+		record.SetHolds(record.AllHolds())
+		h.Host = record
+		h.forgotten = false
+		h.lostHolds = slices.DeleteFunc(slices.Clone(h.lostHolds), func(lost fleet.Hold) bool { return slices.ContainsFunc(record.Holds, lost.Same) })
 	}
 	for _, name := range u.RemovedHosts {
 		inv.host(name).Host = fleet.Host{}
@@ -129,7 +132,11 @@ func (inv *Inventory) reset(incarnation string) {
 		if !h.HasAgent() || !restored && !h.forgotten {
 			delete(inv.hosts, name)
 		} else {
-			h.forgotten, h.outlived, h.wasCordoned = true, true, h.wasCordoned || h.Cordoned
+			if !h.forgotten {
+				h.lostHolds = slices.Concat(h.lostHolds, h.Holds)
+			}
+			h.forgotten = true
+			h.outlived = true
 		}
 	}
 }
@@ -248,11 +255,11 @@ func (inv *Inventory) Host(name string) (Host, bool) {
 func (h *host) describe() Host { return Host{h.Host, h.used, len(h.vms), h.report} }
 
 // Hosts returns the hosts of a place, by rack and name. A place is a host, a
-// rack, or empty for the whole fleet.
+// rack, or empty for the whole fleet: see fleet.Host.Named.
 func (inv *Inventory) Hosts(place string) (hosts []Host) {
 	inv.mu.RLock()
 	for _, h := range inv.hosts {
-		if h.Name != "" && plan.In(h.Host, place) {
+		if h.Name != "" && (place == "" || h.Named(place)) {
 			hosts = append(hosts, h.describe())
 		}
 	}
@@ -261,17 +268,13 @@ func (inv *Inventory) Hosts(place string) (hosts []Host) {
 	return hosts
 }
 
-// LostCordons names the hosts that were cordoned until the store was restored
-// or wiped, and are open now.
-func (inv *Inventory) LostCordons() (names []string) {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	for name, h := range inv.hosts {
-		if h.wasCordoned && !h.forgotten {
-			names = append(names, name)
-		}
+// ForgetLostHolds is for a host whose lost holds have been put back, or are no longer wanted.
+func (inv *Inventory) ForgetLostHolds(name string, lost []fleet.Hold) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	if h := inv.hosts[name]; h != nil && !h.forgotten {
+		h.lostHolds = slices.DeleteFunc(slices.Clone(h.lostHolds), func(hold fleet.Hold) bool { return slices.ContainsFunc(lost, hold.Same) })
 	}
-	return names
 }
 
 // A Snapshot is the part of the fleet that moves concern, at one instant.
@@ -281,6 +284,10 @@ type Snapshot struct {
 
 	// Unsure holds the hosts that may run VMs which the ledger does not show.
 	Unsure map[string]bool
+	// Forgotten holds the hosts whose records the store has lost, and has not got back.
+	Forgotten map[string]bool
+	// LostHolds has, by host, the holds that the store lost when it was restored or wiped.
+	LostHolds map[string][]fleet.Hold
 }
 
 // A VM is a record, and its state in the API's words.
@@ -303,20 +310,24 @@ func (inv *Inventory) describe(vm fleet.VM) VM {
 }
 
 // Snapshot holds the hosts in the places, and every other host that offers memory
-// or has held VMs. Of the VMs it holds those named, those in the places, and all
+// or has had VMs or is closed. Of the VMs it holds those named, those in the places, and all
 // that are moving, but none that is External.
 func (inv *Inventory) Snapshot(names, places []string) Snapshot {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
-	s := Snapshot{Fleet: plan.Fleet{}, VMs: make(map[string]VM, len(names)), Unsure: map[string]bool{}}
+	s := Snapshot{Fleet: plan.Fleet{}, VMs: make(map[string]VM, len(names)), Unsure: map[string]bool{}, Forgotten: map[string]bool{}, LostHolds: map[string][]fleet.Hold{}}
+	wanted := map[string]bool{}
+	for _, place := range places {
+		wanted[place] = true
+	}
 	include := func(name string) {
 		if vm, known := inv.vms[name]; known && vm.Hypervisor != fleet.External {
 			s.VMs[name] = inv.describe(vm)
 		}
 	}
 	for name, h := range inv.hosts {
-		inPlace := slices.Contains(places, name) || slices.Contains(places, h.Rack)
-		if !h.HasAgent() || !inPlace && h.Memory == 0 && !h.heldVMs {
+		inPlace := wanted[name] || wanted[h.Rack]
+		if !h.HasAgent() || !inPlace && h.Memory == 0 && !h.heldVMs && !h.Cordoned && len(h.lostHolds) == 0 {
 			continue
 		}
 		if inv.unsure(h) {
@@ -326,7 +337,11 @@ func (inv *Inventory) Snapshot(names, places []string) Snapshot {
 			Host: h.Host, Used: h.used, Groups: h.groups,
 			In: h.report.TenantIn, Out: h.report.TenantOut, Silent: h.report.Silent() || s.Unsure[name],
 		}
-		s.Fleet[name].Cordoned = h.Cordoned || h.wasCordoned
+		if h.forgotten {
+			s.Forgotten[name] = true
+		} else if len(h.lostHolds) > 0 {
+			s.LostHolds[name] = h.lostHolds
+		}
 		if inPlace {
 			for vm := range h.vms {
 				include(vm)

@@ -134,7 +134,7 @@ func TestARestoreKeepsHostsAndCordonsUntilTheHostsHaveReported(t *testing.T) {
 		r.says("r0h0", answer{incarnation: "second"})
 		r.awaitPoll()
 		wantKeys(t, "the hosts that may run unknown VMs", r.Snapshot(nil, nil).Unsure, "r1h0")
-		if lost := r.LostCordons(); !slices.Equal(lost, []string{"r0h0"}) {
+		if lost := r.Snapshot(nil, nil).LostHolds; len(lost) != 1 || len(lost["r0h0"]) != 1 {
 			t.Errorf("the cordons to put back are %v", lost)
 		}
 	})

@@ -3,7 +3,6 @@ package jobs
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -43,68 +42,169 @@ func (a *admitter) submit(ctx context.Context, req *ferryv1.SubmitJobRequest, us
 	if err := job.CheckOrder(order); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	j := job.New(order, user, time.Now())
+	draft := job.New(order, user, time.Now())
 	if order.At == nil {
 		// The deadline counts from when the order was given, and the client may have had to wait for a leader.
-		j.Due = j.Due.Add(-min(max(req.Waited.AsDuration(), 0), j.Due.Sub(j.Started)))
+		draft.Due = draft.Due.Add(-min(max(req.Waited.AsDuration(), 0), draft.Due.Sub(draft.Started)))
 	}
-	if order.DryRun {
-		if err := a.admit(j); err != nil {
-			return nil, err
-		}
-		return j.Describe(j.Ended), nil
+
+	known, isNew, err := a.claimID(ctx, draft)
+	switch {
+	case err != nil:
+		return nil, err
+	case isNew:
+		return a.admitNew(known, draft)
+	case known != nil:
+		return a.repeat(ctx, known, draft)
 	}
-	return a.admitOnce(ctx, j)
+	if err := a.admit(draft, func(*job.Trial) error { return nil }); err != nil {
+		return nil, err
+	}
+	return draft.Describe(draft.Ended), nil
 }
 
-// admitOnce admits a job, unless one with its id is known. It returns whichever has the id.
-func (a *admitter) admitOnce(ctx context.Context, j *job.Job) (described *ferryv1.Job, err error) {
-	var known *entry
-	a.state.with(func(s *state, _ time.Time) {
-		if known = s.known[j.ID()]; known == nil {
-			known = s.known.add(j)
-		}
-	})
-	if !job.SameGoal(known.Order, j.Order) {
-		return nil, connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("job %s already exists with a different order; choose another id, or see `ferry explain %[1]s`", j.ID()))
-	}
-	if known.Job == j {
-		err := a.admit(j)
+// claimID returns the job that has the draft's id, once that has been admitted. If there is
+// none, it makes an entry for the caller to fill, or for a dry run returns nil. A job that was
+// refused gives up its id.
+func (a *admitter) claimID(ctx context.Context, draft *job.Job) (known *entry, isNew bool, err error) {
+	for {
+		var admitted bool
 		a.state.with(func(s *state, _ time.Time) {
-			if err != nil {
-				delete(s.known, j.ID())
-			} else if j.Outcome == ferryv1.Refused {
-				close(known.ended)
+			known = s.known[draft.ID()]
+			if known != nil && known.Outcome == ferryv1.Refused {
+				known = nil
+			}
+			admitted = known != nil && known.isAdmitted()
+			if known == nil && !draft.Order.DryRun {
+				known = s.known.add(job.New(draft.Order, draft.User, draft.Started))
+				isNew = true
 			}
 		})
-		close(known.admitted)
-		if err != nil {
-			return nil, err
+		if known == nil || isNew || admitted {
+			return known, isNew, nil
+		}
+		if err := await(ctx, a.term, known.admitted); err != nil {
+			return nil, false, err
 		}
 	}
-	select {
-	case <-known.admitted:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+}
+
+// admitNew starts a job once the ledger has it, unless it is refused. A refusal is kept for
+// `ferry explain`, but only by this controller: the ledger stays as it was.
+func (a *admitter) admitNew(j *entry, draft *job.Job) (described *ferryv1.Job, err error) {
+	defer close(j.admitted)
+	err = a.admit(draft, func(trial *job.Trial) error {
+		var durable <-chan struct{}
+		a.state.with(func(s *state, now time.Time) {
+			j.Become(draft)
+			slog.Info("a job has been planned", "job", j.ID(), "user", j.User, "order", j.Order, "vms", len(j.Tasks), "estimate", trial.Estimate, "blockers", len(trial.Blockers), "refused", j.Outcome != "")
+			if j.Outcome == "" {
+				s.running.Accept(j.Job, now)
+				durable = a.records.save(j.Job, s.book.TakeChanged(), now)
+			}
+		})
+		if durable == nil {
+			close(j.ended)
+			return nil
+		}
+		select {
+		case <-durable:
+		case <-a.term.Done():
+			return errDeposed
+		}
+		a.state.update(func(s *state, now time.Time) {
+			trial.ReplanRunningJobs()
+			s.running.Start(j.Job, now)
+		})
+		return nil
+	})
 	a.state.with(func(s *state, now time.Time) {
-		if known := s.known[j.ID()]; known != nil {
-			described = known.Describe(now)
-		} else {
-			err = connect.NewError(connect.CodeUnavailable, errors.New("another request with the same id has just failed; submit the order again"))
+		if err != nil {
+			delete(s.known, j.ID())
+			return
 		}
+		described = j.Describe(now)
 	})
 	return described, err
 }
 
-// admit plans a job until the verdict is firm, and starts it unless it is refused or a dry
-// run. It goes on even if the client leaves.
-func (a *admitter) admit(j *job.Job) error {
+// repeat answers an order whose id is taken. It changes nothing, unless the id is a schedule's
+// and the order differs from that.
+func (a *admitter) repeat(ctx context.Context, j *entry, draft *job.Job) (described *ferryv1.Job, err error) {
+	var reschedules bool
+	order := draft.Order
+	a.state.with(func(_ *state, now time.Time) {
+		reschedules = j.IsRescheduledBy(order)
+		otherTime := order.At != nil && !proto.Equal(order.At, j.Order.At)
+		switch {
+		case !job.SameGoal(j.Order, order) || otherTime && !reschedules:
+			err = fmt.Errorf("job %s already exists with a different order; choose another id, or see `ferry explain %[1]s`", j.ID())
+		case reschedules && order.At == nil && !order.Now:
+			err = fmt.Errorf("job %s is scheduled; add --at to change its time or --now to begin at once, or follow it with `ferry attach %[1]s`", j.ID())
+		}
+		described = j.Describe(now)
+	})
+	switch {
+	case err != nil:
+		return nil, connect.NewError(connect.CodeAlreadyExists, err)
+	case !reschedules && !order.DryRun:
+		return described, nil
+	}
+
+	var durable <-chan struct{}
+	err = a.admit(draft, func(*job.Trial) (err error) {
+		a.state.update(func(s *state, now time.Time) {
+			described = draft.Describe(now)
+			if draft.Outcome != "" {
+				return
+			}
+			if !s.running.Replan(j.Job, draft, now) {
+				err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("job %s has just begun its moves or ended, and keeps its time", j.ID()))
+				return
+			}
+			described = j.Describe(now)
+			durable = a.records.save(j.Job, s.book.TakeChanged(), now)
+		})
+		return err
+	})
+	if err != nil || durable == nil {
+		return described, err
+	}
+	return described, await(ctx, a.term, durable)
+}
+
+// review repeats a schedule's dry run, and notes whether the schedule is at risk. With open, it
+// begins the moves if they are not refused, and reports whether it did.
+func (a *admitter) review(j *job.Job, open bool) (opened bool) {
+	var draft *job.Job
+	a.state.with(func(_ *state, now time.Time) { draft = j.Redraft(now) })
+	if draft.Ahead == open {
+		return false // inside the window the verdict is that of opening it, and outside that of the watch
+	}
+	err := a.admit(draft, func(trial *job.Trial) error {
+		a.state.update(func(s *state, now time.Time) {
+			s.running.NoteRisk(j, draft)
+			if open && draft.Outcome == "" && s.running.Replan(j, draft, now) {
+				opened = true
+				trial.ReplanRunningJobs()
+				a.records.save(j, s.book.TakeChanged(), now)
+				slog.Info("a schedule has begun its moves", "job", j.ID(), "vms", len(j.Tasks), "estimate", trial.Estimate)
+			}
+		})
+		return nil
+	})
+	if err != nil && a.term.Err() == nil {
+		slog.Warn("a schedule could not be planned", "job", draft.ID(), "error", err)
+	}
+	return opened
+}
+
+// admit plans a draft until the verdict is firm, and concludes it. It then calls decide, while
+// the room that the plan found is still free. It goes on even if the client leaves.
+func (a *admitter) admit(draft *job.Job, decide func(*job.Trial) error) error {
 	if a.fleet.Sync(a.term) != nil {
 		return errDeposed
 	}
-	draft := job.New(j.Order, j.User, j.Started)
-	draft.Due = j.Due
 	if err := a.addTasks(draft); err != nil {
 		return err
 	}
@@ -112,17 +212,18 @@ func (a *admitter) admit(j *job.Job) error {
 	a.profile(pending, draft.Tasks, true)
 	var trial *job.Trial
 	for {
-		var (
-			step job.Step
-			err  error
-		)
-		trial, step, err = a.try(pending, trial, draft, j)
-		if err != nil {
-			return err
+		a.room.Lock()
+		if trial == nil || !trial.StillRefuses() {
+			trial = a.plan(pending, draft)
 		}
+		step := pending.Next(trial, time.Now())
+		if step.Kind == job.Decide || a.term.Err() != nil {
+			defer a.room.Unlock()
+			break
+		}
+		a.room.Unlock()
+
 		switch step.Kind {
-		case job.Decide:
-			return nil
 		case job.ProfileAgain:
 			next := time.Now().Add(tick) // a host may answer at once, or fail at once
 			a.profile(pending, step.Tasks, false)
@@ -133,60 +234,21 @@ func (a *admitter) admit(j *job.Job) error {
 			wait.For(a.term, tick)
 		}
 	}
-}
-
-// try plans the draft once, unless the last trial still refuses it. If the verdict is firm,
-// try applies it to the job while the room that the plan found is still free.
-func (a *admitter) try(pending *job.Admission, trial *job.Trial, draft, j *job.Job) (*job.Trial, job.Step, error) {
-	a.room.Lock()
-	defer a.room.Unlock()
-
-	if trial == nil || !trial.StillRefuses() {
-		a.state.with(func(s *state, now time.Time) {
-			scope := s.running.Scope()
-			scope.Include(draft)
-			view := observe(a.fleet, scope)
-			view.ApplyCordons(append(s.running.Jobs(), draft))
-			trial = pending.NewTrial(view, s.running.Bookings(view), now)
-		})
-		trial.Plan()
-	}
 	if a.term.Err() != nil {
-		return nil, job.Step{}, errDeposed // hosts could no longer be asked, so the verdict may be wrong
+		return errDeposed // hosts could no longer be asked, so the verdict may be wrong
 	}
-	step := pending.Next(trial, time.Now())
-	if step.Kind != job.Decide {
-		return trial, step, nil
-	}
-	return trial, step, a.decide(pending, trial, j)
+	pending.Conclude(trial, time.Now())
+	return decide(trial)
 }
 
-// decide applies a firm verdict. A job that is admitted starts once the ledger has recorded it.
-func (a *admitter) decide(pending *job.Admission, trial *job.Trial, j *job.Job) error {
-	var (
-		durable  <-chan struct{}
-		admitted bool
-	)
-	a.state.with(func(_ *state, now time.Time) {
-		pending.Apply(j, trial, now)
-		if admitted = j.Outcome == ""; !j.Order.DryRun {
-			durable = a.records.saveJob(j, now)
-			slog.Info("a job has been planned", "job", j.ID(), "user", j.User, "order", j.Order, "vms", len(j.Tasks), "estimate", trial.Estimate, "blockers", len(trial.Blockers), "refused", !admitted)
-		}
+func (a *admitter) plan(pending *job.Admission, draft *job.Job) (trial *job.Trial) {
+	a.state.with(func(s *state, now time.Time) {
+		scope := s.running.Scope()
+		scope.Include(draft)
+		trial = pending.NewTrial(s.running, observe(a.fleet, scope), now)
 	})
-	if !admitted {
-		return nil
-	}
-	select {
-	case <-durable:
-	case <-a.term.Done():
-		return errDeposed
-	}
-	a.state.update(func(s *state, _ time.Time) {
-		trial.ReplanRunningJobs()
-		s.running.Start(j)
-	})
-	return nil
+	trial.Plan()
+	return trial
 }
 
 // withRoom is Runner.WithRoom.
@@ -204,7 +266,8 @@ func (a *admitter) profile(pending *job.Admission, tasks []*job.Task, useCache b
 	if useCache {
 		a.state.with(func(s *state, _ time.Time) {
 			for _, t := range tasks {
-				if maxAge[t.VM.Name] = profileLifetime; s.running.IsCopyingAhead(t.VM.Name) {
+				maxAge[t.VM.Name] = profileLifetime
+				if s.running.IsCopyingAhead(t.VM.Name) || t.Parent.IsWatched() {
 					maxAge[t.VM.Name] = preparedProfileLifetime
 				}
 			}
@@ -237,23 +300,48 @@ func (a *admitter) checkHosts(pending *job.Admission, tasks []*job.Task) {
 	}
 }
 
-// addTasks gives a draft a task for each VM that its order names.
+// addTasks gives a draft a task for each VM that its order concerns. The draft of a new order
+// first gets its hosts.
 func (a *admitter) addTasks(draft *job.Job) error {
 	order := draft.Order
-	for _, place := range append([]string{order.Drain, order.To, order.ReturnTo}, order.Then...) {
-		if place != "" && len(a.fleet.Hosts(place)) == 0 {
-			return connect.NewError(connect.CodeNotFound, fmt.Errorf("no host or rack is named %q; see `ferry host list`", place))
+	if len(draft.Places()) == 0 {
+		hostsOf, err := a.findPlaces(slices.Concat(order.Places(), order.Exclude, []string{order.To}))
+		if err != nil {
+			return err
 		}
+		a.state.with(func(s *state, _ time.Time) { s.running.Assign(draft, hostsOf, observe(a.fleet, job.Scope{})) })
 	}
 	switch {
-	case order.Drain != "":
-		draft.AddVMsToDrain(observe(a.fleet, job.Scope{Places: []string{order.Drain}}))
-	case order.ReturnTo != "":
-		a.state.with(func(s *state, _ time.Time) { addVMsToReturn(draft, s.known.newestFirst(), a.fleet) })
+	case draft.HasPlace():
+		var scope job.Scope
+		scope.Include(draft)
+		draft.AddVMsToDrain(observe(a.fleet, scope))
+	case draft.IsReturn():
+		a.state.with(func(s *state, _ time.Time) { s.running.AddVMsToReturn(draft, a.fleet.VM) })
 	default:
 		return addVMsToMove(draft, a.fleet)
 	}
 	return nil
+}
+
+// findPlaces names the hosts with agents in each rack or host.
+func (a *admitter) findPlaces(places []string) (map[string][]string, error) {
+	hostsOf := map[string][]string{}
+	for _, place := range places {
+		if place == "" || hostsOf[place] != nil {
+			continue
+		}
+		hosts := a.fleet.Hosts(place)
+		if len(hosts) == 0 {
+			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no host or rack is named %q; see `ferry host list`", place))
+		}
+		for _, h := range hosts {
+			if h.HasAgent() {
+				hostsOf[place] = append(hostsOf[place], h.Name)
+			}
+		}
+	}
+	return hostsOf, nil
 }
 
 // addVMsToMove adds the VMs that the order names, by their own names or by their groups'.
@@ -273,19 +361,4 @@ func addVMsToMove(draft *job.Job, hosts *inventory.Inventory) error {
 		}
 	}
 	return nil
-}
-
-// addVMsToReturn adds the VMs that were drained from the order's place and are still away
-// from it. Each is to go back to the host that it left.
-func addVMsToReturn(draft *job.Job, newestFirst []*job.Job, hosts *inventory.Inventory) {
-	place := draft.Order.ReturnTo
-	for _, home := range hosts.Hosts(place) {
-		for _, name := range job.DrainedFrom(home.Name, newestFirst) {
-			vm, exists := hosts.VM(name)
-			here, known := hosts.Host(vm.Host)
-			if back := known && plan.In(here.Host, place); exists && !back && draft.ByVM[name] == nil {
-				draft.Add(vm.Spec, vm.Host).Within = home.Name
-			}
-		}
-	}
 }

@@ -14,7 +14,8 @@ import (
 )
 
 // Submit plans an order, and returns its job once that is running or has been refused. If
-// the order's id is already known, Submit returns that job and starts nothing.
+// the order's id is already known, Submit returns that job and starts nothing, unless
+// the order changes a schedule.
 func (r *Runner) Submit(ctx context.Context, req *ferryv1.SubmitJobRequest, user string) (*ferryv1.Job, error) {
 	return r.admitter.submit(ctx, req, user)
 }
@@ -49,9 +50,9 @@ func (r *Runner) List(vm string, limit int) (list []*ferryv1.Job) {
 
 // OpenOrders returns the orders of the jobs that are running or being admitted.
 func (r *Runner) OpenOrders() (orders []*ferryv1.Order) {
-	r.state.with(func(s *state, _ time.Time) {
+	r.state.with(func(s *state, now time.Time) {
 		for _, j := range s.known {
-			if j.Outcome == "" {
+			if j.Outcome == "" && (!j.Scheduled() || !now.Before(j.Preparation.Begins)) {
 				orders = append(orders, j.Order)
 			}
 		}
@@ -68,7 +69,10 @@ func (r *Runner) Watch(ctx context.Context, id string, send func(*ferryv1.Job) e
 	}
 	for version, ticks := 0, time.Tick(tick); ; {
 		var update *ferryv1.Job
-		r.state.with(func(_ *state, now time.Time) { update, version = j.ChangesSince(version, now), j.Version })
+		r.state.with(func(_ *state, now time.Time) {
+			update = j.ChangesSince(version, now)
+			version = j.Version
+		})
 		if err := send(update); err != nil || update.Over() {
 			return err
 		}
@@ -93,7 +97,7 @@ func (r *Runner) Steer(ctx context.Context, req *ferryv1.SteerJobRequest, user s
 	if err != nil {
 		return nil, err
 	}
-	if err := r.await(ctx, j.admitted); err != nil {
+	if err := await(ctx, r.term, j.admitted); err != nil {
 		return nil, err
 	}
 
@@ -106,7 +110,7 @@ func (r *Runner) Steer(ctx context.Context, req *ferryv1.SteerJobRequest, user s
 			for _, change := range j.Steer(req, user, now) {
 				slog.Info("a job has been steered", "job", j.ID(), "user", user, "change", change)
 			}
-			durable = r.records.saveJob(j.Job, now)
+			durable = r.records.save(j.Job, nil, now)
 			s.running.PlaceAgain()
 		}
 		steered = j.Summary(now)
@@ -114,7 +118,7 @@ func (r *Runner) Steer(ctx context.Context, req *ferryv1.SteerJobRequest, user s
 	if durable == nil {
 		return steered, nil
 	}
-	return steered, r.await(ctx, durable)
+	return steered, await(ctx, r.term, durable)
 }
 
 // Unprepare frees the copy that a preparation has made of a VM, if there is one, and lets no
@@ -134,13 +138,13 @@ func (r *Runner) find(id string) (j *entry, err error) {
 	return j, err
 }
 
-func (r *Runner) await(ctx context.Context, done <-chan struct{}) error {
+func await(ctx, term context.Context, done <-chan struct{}) error {
 	select {
 	case <-done:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-r.term.Done():
+	case <-term.Done():
 		return errDeposed
 	}
 }

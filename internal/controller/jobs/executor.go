@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -31,7 +32,7 @@ type executor struct {
 	state    *guardedState
 	records  *records
 	profiler *profiler
-	submit   func(context.Context, *ferryv1.SubmitJobRequest, string) (*ferryv1.Job, error)
+	review   func(schedule *job.Job, open bool) (opened bool)
 	forecast func()
 	work     *sync.WaitGroup
 
@@ -66,18 +67,19 @@ func (e *executor) execute(s *state, action job.Action, now time.Time) {
 	case job.ForecastNow:
 		e.startOnce("forecast", e.forecast)
 	case job.Survey:
-		e.startOnce("survey "+a.Job.ID(), func() { e.survey(a.Job) })
-	case job.Cordon:
-		e.startOnce("cordon", func() { e.cordon(a.Hosts) })
+		places := a.Job.Places()
+		e.startOnce("survey "+a.Job.ID(), func() { e.survey(a.Job, places) })
+	case job.OpenWindow:
+		e.startOnce("open "+a.Job.ID(), func() { e.openWindow(a.Job) })
+	case job.EditHosts:
+		e.startOnce("edit hosts", func() { e.editHosts(a.Edits) })
 	case job.SaveTask:
 		e.records.saveTask(a.Task)
 	case job.SaveJob:
-		e.records.saveJob(a.Job, now)
-		e.startNextDrain(s, a.Job, now)
+		e.records.save(a.Job, nil, now)
 	case job.JobEnded:
-		e.records.saveJob(a.Job, now)
+		e.records.save(a.Job, nil, now)
 		close(s.known[a.Job.ID()].ended)
-		e.startNextDrain(s, a.Job, now)
 		slog.Info("a job has ended", "job", a.Job.ID(), "outcome", a.Job.Outcome, "took", now.Sub(a.Job.Started))
 	case job.WarnOfSlowHost:
 		slog.Warn("a host receives slowly, and moves will avoid it for a while", "host", a.Host, "rate", a.Rate.String())
@@ -122,39 +124,46 @@ func (e *executor) fetchProfiles(host string, vms []string, tasks []*job.Task) {
 	}
 }
 
-func (e *executor) survey(j *job.Job) {
-	place := j.Order.Drain
-	blockers := e.fleet.Survey(e.term, place)
-	if _, isOneHost := e.fleet.Host(place); isOneHost {
-		// A host that the store has forgotten may be in any rack, but it is not this host.
-		blockers = slices.DeleteFunc(blockers, func(b *ferryv1.Blocker) bool { return b.Kind == ferryv1.BlockedByStranger })
+func (e *executor) survey(j *job.Job, places []string) {
+	var blockers []*ferryv1.Blocker
+	for _, place := range places {
+		_, isOneHost := e.fleet.Host(place)
+		for _, b := range e.fleet.Survey(e.term, place) {
+			// A host that the store has forgotten may be in any rack, but it is not this host.
+			if !isOneHost || b.Kind != ferryv1.BlockedByStranger {
+				blockers = append(blockers, b)
+			}
+		}
 	}
 	err := e.fleet.Sync(e.term)
-	e.state.update(func(*state, time.Time) { j.Unaccounted, j.Surveyed = blockers, len(blockers) == 0 && err == nil })
+	e.state.update(func(*state, time.Time) {
+		j.Unaccounted = blockers
+		j.Surveyed = len(blockers) == 0 && err == nil
+	})
 	if len(blockers) > 0 {
 		wait.For(e.term, surveyInterval)
 	}
 }
 
-func (e *executor) cordon(hosts []string) {
-	err := e.ledger.UpdateHosts(e.term, hosts, func(h *fleet.Host) { h.Cordoned = true })
-	if err == nil {
-		err = e.fleet.Sync(e.term)
-	}
-	if err != nil && wait.For(e.term, tick) {
-		slog.Warn("could not cordon the drained hosts, and will try again", "hosts", hosts, "error", err)
+func (e *executor) openWindow(j *job.Job) {
+	if opened := e.review(j, true); !opened {
+		wait.For(e.term, reopenInterval) // the next turn will ask again
 	}
 }
 
-// startNextDrain submits the drain that is to follow a job, if there is one.
-func (e *executor) startNextDrain(s *state, j *job.Job, now time.Time) {
-	next := j.NextDrain(now)
-	if next == nil || s.known[next.Id] != nil {
+func (e *executor) editHosts(edits map[string]job.HostEdit) {
+	hosts := slices.Sorted(maps.Keys(edits))
+	err := e.ledger.UpdateHosts(e.term, hosts, func(h *fleet.Host) { edits[h.Name].Apply(h) })
+	if err == nil {
+		err = e.fleet.Sync(e.term)
+	}
+	if err != nil {
+		if wait.For(e.term, tick) {
+			slog.Warn("could not record which hosts are held, and will try again", "hosts", hosts, "error", err)
+		}
 		return
 	}
-	e.startOnce("submit "+next.Id, func() {
-		if _, err := e.submit(e.term, &ferryv1.SubmitJobRequest{Order: next}, j.User); err != nil {
-			slog.Warn("the next drain could not begin", "job", next.Id, "error", err)
-		}
-	})
+	for _, name := range hosts {
+		e.fleet.ForgetLostHolds(name, edits[name].Lost)
+	}
 }

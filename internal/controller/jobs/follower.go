@@ -24,35 +24,12 @@ import (
 
 // startRequest is the one request that makes a source begin a move.
 func startRequest(a job.StartMove, permit fleet.Permit) *agentv1.SendRequest {
-	now := time.Now()
-	grant := control.Grant{
-		Mode: modeOf(a.Task.Share, a.Task.Parent.Ahead), Rate: a.Task.Share.Rate, Deadline: now.Add(a.TimeLeft),
-		Path: a.PathRate, Profile: a.Task.Profile(),
-	}
-	return &agentv1.SendRequest{Vm: a.Task.VM.Name, Move: a.Attempt.ID, To: a.Attempt.To, Permit: agentv1.PermitOf(permit), Grant: agentv1.GrantOf(grant, now)}
+	return &agentv1.SendRequest{Vm: a.Task.VM.Name, Move: a.Attempt.ID, To: a.Attempt.To, Permit: agentv1.PermitOf(permit), Grant: agentv1.GrantOf(a.Grant, time.Now())}
 }
 
 // attachRequest asks a source to report on a move that it has begun. It can start nothing.
 func attachRequest(vm, move string) *agentv1.SendRequest {
 	return &agentv1.SendRequest{Vm: vm, Move: move}
-}
-
-func modeOf(s plan.Share, ahead bool) control.Mode {
-	switch {
-	case ahead:
-		return control.Prepare
-	case s.Finish:
-		return control.Finish
-	}
-	return control.Copy
-}
-
-func grantRequest(vm, move string, in job.Instructions) *agentv1.GrantRequest {
-	grant := control.Grant{
-		Mode: modeOf(in.Share, in.Ahead), Rate: in.Share.Rate, Deadline: in.Cutoff,
-		Path: in.PathRate, Profile: in.Profile,
-	}
-	return &agentv1.GrantRequest{Vm: vm, Move: move, Grant: agentv1.GrantOf(grant, time.Now())}
 }
 
 // A follower stays in touch with the source of one attempt. One goroutine receives the
@@ -185,19 +162,24 @@ func (f *follower) sendInstructions(ctx context.Context) {
 			return
 		}
 		var (
-			latest job.Instructions
-			ended  bool
+			grant        control.Grant
+			cancelReason string
+			ended        bool
 		)
-		f.state.with(func(*state, time.Time) { latest, ended = job.InstructionsFor(f.task, f.attempt) })
-		if !ended && f.send(ctx, latest) != nil && wait.For(ctx, tick) {
+		f.state.with(func(*state, time.Time) {
+			grant = f.task.Grant()
+			cancelReason = f.attempt.CancelReason()
+			ended = f.task.Attempt != f.attempt || f.attempt.HasReport()
+		})
+		if !ended && f.send(ctx, grant, cancelReason) != nil && wait.For(ctx, tick) {
 			wait.Wake(f.instruct)
 		}
 	}
 }
 
-func (f *follower) send(ctx context.Context, in job.Instructions) error {
+func (f *follower) send(ctx context.Context, grant control.Grant, cancelReason string) error {
 	agent, err := f.fleet.Agent(f.attempt.From)
-	if err == nil && in.CancelReason == "" {
+	if err == nil && cancelReason == "" {
 		err = f.announce(ctx) // a drain may have taken the move over from a preparation
 	}
 	if err != nil {
@@ -205,10 +187,10 @@ func (f *follower) send(ctx context.Context, in job.Instructions) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
-	if in.CancelReason != "" {
-		_, err = agent.Cancel(ctx, connect.NewRequest(&agentv1.CancelRequest{Vm: f.vm, Move: f.attempt.ID, Reason: in.CancelReason}))
+	if cancelReason != "" {
+		_, err = agent.Cancel(ctx, connect.NewRequest(&agentv1.CancelRequest{Vm: f.vm, Move: f.attempt.ID, Reason: cancelReason}))
 	} else {
-		_, err = agent.Grant(ctx, connect.NewRequest(grantRequest(f.vm, f.attempt.ID, in)))
+		_, err = agent.Grant(ctx, connect.NewRequest(&agentv1.GrantRequest{Vm: f.vm, Move: f.attempt.ID, Grant: agentv1.GrantOf(grant, time.Now())}))
 	}
 	return err
 }

@@ -214,6 +214,10 @@ func TestACordonOutlivesAWipedStore(t *testing.T) {
 		s.register(hostNames...)
 		s.elect()
 		s.await("r0 is cordoned again", func() bool { return s.cordoned("r0h0") && s.cordoned("r0h1") })
+		s.undrain("r0", "r0h0", "r0h1")
+		if s.cordoned("r0h0") || len(s.Maintenances()) > 0 {
+			t.Errorf("the maintenance that was put back cannot be ended: %v", s.Maintenances())
+		}
 	})
 }
 

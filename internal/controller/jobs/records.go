@@ -16,6 +16,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -23,49 +24,80 @@ import (
 // In the ledger, a job is the document jobs/ID, which is written when the job is admitted,
 // steered or ended. Each attempt rewrites only the small document jobs/ID/VM, because a large
 // write would delay the opening and settling of moves.
-const prefix = "jobs/"
+//
+// A maintenance is the document maintenances/NAME. An accepted order and its maintenances go
+// into the ledger in one write.
+const (
+	prefix            = "jobs/"
+	maintenancePrefix = "maintenances/"
+)
 
-// records keeps jobs in the ledger. It writes documents in order, so that no job is found
-// there without the end of the one before it. It queues at most one write for each document,
-// and its callers never block.
+// records keeps jobs and maintenances in the ledger. It writes them in order, so that no job is
+// found there without the end of the one before it. Its callers never block.
 type records struct {
-	ledger *ledger.Client
-	wake   chan struct{}
+	ledger      *ledger.Client
+	incarnation func() string
+	wake        chan struct{}
 
 	mu    sync.Mutex
 	queue []*write
 }
 
+// A write is documents that are written all or none, by key.
 type write struct {
-	key     string
-	message proto.Message
-	written chan struct{}
+	messages map[string]proto.Message
+	written  chan struct{}
 }
 
-func newRecords(store *ledger.Client) *records {
-	return &records{ledger: store, wake: make(chan struct{}, 1)}
+func newRecords(store *ledger.Client, incarnation func() string) *records {
+	return &records{ledger: store, incarnation: incarnation, wake: make(chan struct{}, 1)}
 }
 
-// saveJob returns a channel that is closed once the job is durable.
-func (r *records) saveJob(j *job.Job, now time.Time) <-chan struct{} {
-	record := j.Describe(now)
-	for _, m := range record.Moves {
-		m.Attempts, m.Forecast, m.Policy = nil, nil, nil // the tasks' own documents have these
+// save writes a job, which may be nil, and maintenances. It returns a channel that is closed
+// once they are durable. Every new stage of a maintenance passes through here.
+func (r *records) save(j *job.Job, maintenances []*ferryv1.Maintenance, now time.Time) <-chan struct{} {
+	messages := map[string]proto.Message{}
+	if j != nil {
+		record := j.Describe(now)
+		record.Incarnation = r.incarnation()
+		for _, m := range record.Moves {
+			// The tasks' own documents have these.
+			m.Attempts = nil
+			m.Forecast = nil
+			m.Policy = nil
+		}
+		messages[prefix+j.ID()] = record
 	}
-	return r.put(prefix+j.ID(), record)
+	for _, m := range maintenances {
+		m.Incarnation = r.incarnation()
+		messages[maintenancePrefix+m.Name] = m
+	}
+	return r.put(messages)
 }
 
-func (r *records) saveTask(t *job.Task) { r.put(prefix+t.Parent.ID()+"/"+t.VM.Name, t.Describe()) }
+// saveTask queues at most one write for each task. A schedule's tasks are not saved until its
+// moves begin, since they are all replaced then.
+func (r *records) saveTask(t *job.Task) {
+	if t.Parent.Scheduled() {
+		return
+	}
+	key := prefix + t.Parent.ID() + "/" + t.VM.Name
+	r.mu.Lock()
+	i := slices.IndexFunc(r.queue, func(w *write) bool { return w.messages[key] != nil })
+	if i >= 0 {
+		r.queue[i].messages[key] = t.Describe()
+	}
+	r.mu.Unlock()
+	if i < 0 {
+		r.put(map[string]proto.Message{key: t.Describe()})
+	}
+}
 
-func (r *records) put(key string, message proto.Message) <-chan struct{} {
+func (r *records) put(messages map[string]proto.Message) <-chan struct{} {
 	defer wait.Wake(r.wake)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if i := slices.IndexFunc(r.queue, func(w *write) bool { return w.key == key }); i >= 0 {
-		r.queue[i].message = message
-		return r.queue[i].written
-	}
-	w := &write{key, message, make(chan struct{})}
+	w := &write{messages, make(chan struct{})}
 	r.queue = append(r.queue, w)
 	return w.written
 }
@@ -74,7 +106,8 @@ func (r *records) take() (w *write) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.queue) > 0 {
-		w, r.queue = r.queue[0], r.queue[1:]
+		w = r.queue[0]
+		r.queue = r.queue[1:]
 	}
 	return w
 }
@@ -93,16 +126,40 @@ func (r *records) run(term context.Context) {
 }
 
 func (r *records) write(term context.Context, w *write) {
-	value, err := proto.Marshal(shifted(w.message, ledger.Ahead(term)))
-	if err != nil {
-		slog.Error("a job cannot be recorded, and will not outlive this controller", "key", w.key, "error", err)
+	var documents []ledger.Document
+	for key, message := range fleet.InOrder(w.messages) {
+		if strings.HasPrefix(key, prefix) {
+			message = shifted(message, ledger.Ahead(term))
+		}
+		value, err := proto.Marshal(message)
+		if err != nil {
+			slog.Error("a record cannot be saved, and will not outlive this controller", "key", key, "error", err)
+			continue
+		}
+		documents = append(documents, ledger.Document{Key: key, Value: value})
 	}
-	for err == nil && r.ledger.PutDocument(term, w.key, value) != nil {
-		if !wait.For(term, tick) {
-			return
+	for some := range slices.Chunk(documents, maxDocumentsPerWrite) {
+		for r.ledger.PutDocuments(term, some) != nil {
+			if !wait.For(term, tick) {
+				return
+			}
 		}
 	}
 	close(w.written)
+}
+
+// loadMaintenances skips a damaged document. The holds on the maintenance's hosts bring it back.
+func (r *records) loadMaintenances(term context.Context) (all []*ferryv1.Maintenance, err error) {
+	documents, err := r.ledger.Documents(term, maintenancePrefix)
+	for _, d := range documents {
+		m := &ferryv1.Maintenance{}
+		if proto.Unmarshal(d.Value, m) == nil && d.Key == maintenancePrefix+m.Name {
+			all = append(all, m)
+		} else {
+			slog.Error("ignoring a damaged record of a maintenance", "key", d.Key)
+		}
+	}
+	return all, err
 }
 
 // load reads every job, oldest first.
@@ -119,13 +176,17 @@ func (r *records) load(term context.Context) ([]*ferryv1.Job, error) {
 }
 
 // shifted returns a record with all its times moved later by that much. Times are stored by
-// the ledger's clock, so that a deadline means the same to the next leader.
+// the ledger's clock, so that a deadline means the same to the next leader. The time that an
+// operator has set for a schedule is never shifted.
 func shifted[M proto.Message](record M, by time.Duration) M {
 	if by == 0 {
 		return record
 	}
 	record = proto.CloneOf(record)
 	_ = protorange.Range(record.ProtoReflect(), func(path protopath.Values) error { // only this function could fail
+		if step := path.Index(-1).Step; step.Kind() == protopath.FieldAccessStep && step.FieldDescriptor().FullName() == "ferry.v1.Order.at" {
+			return nil
+		}
 		if field, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
 			if at, ok := field.Interface().(*timestamppb.Timestamp); ok {
 				later := timestamppb.New(at.AsTime().Add(by))

@@ -9,6 +9,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/ledger"
 )
 
@@ -20,7 +21,7 @@ func FuzzRestore(f *testing.F) {
 	f.Add(whole, task)
 	f.Fuzz(func(t *testing.T, whole, task []byte) {
 		for _, record := range decode([]ledger.Document{{Key: prefix + "j", Value: whole}, {Key: prefix + "j/a", Value: task}}) {
-			if j := job.Restore(record); j.Describe(time.Time{}).Order.Id != "j" {
+			if j := job.Restore(record, &maintenance.Book{}); j.Describe(time.Time{}).Order.Id != "j" {
 				t.Errorf("restored %v under another's key", record)
 			}
 		}
@@ -33,11 +34,19 @@ func TestDeadlineOutlivesALeaderWithAnotherClock(t *testing.T) {
 	old.Steer(&ferryv1.SteerJobRequest{Paused: new(true)}, "dana", old.Started.Add(time.Second))
 	record := old.Describe(time.Time{})
 
-	j := job.Restore(shifted(record, skew))
-	if j.Started.Sub(old.Started) != skew || j.Due.Sub(old.Due) != skew || j.ExtendedAt.Sub(old.ExtendedAt) != skew {
-		t.Errorf("started %v, due %v and paused %v; want each %v after %v", j.Started, j.Due, j.ExtendedAt, skew, record)
+	j := job.Restore(shifted(record, skew), &maintenance.Book{})
+	if j.Started.Sub(old.Started) != skew || j.Due.Sub(old.Due) != skew {
+		t.Errorf("started %v and due %v; want each %v after %v", j.Started, j.Due, skew, record)
 	}
-	if !proto.Equal(old.Interventions[0].At, timestamppb.New(old.ExtendedAt)) {
+	if !proto.Equal(old.Interventions[0].At, timestamppb.New(old.Started.Add(time.Second))) {
 		t.Error("the old leader's own job was changed")
+	}
+}
+
+func TestNoClockShiftsASchedule(t *testing.T) {
+	old := job.New(&ferryv1.Order{Id: "j", Drain: "r0", At: timestamppb.New(time.Unix(2e9, 0))}, "dana", time.Unix(1e9, 0))
+	j := job.Restore(shifted(old.Describe(time.Time{}), time.Minute), &maintenance.Book{})
+	if !j.Opens.Equal(old.Opens) || !j.Due.Equal(old.Due) || !j.Cutoff().Equal(old.Cutoff()) {
+		t.Errorf("the window was %v to %v, and is %v to %v", old.Opens, old.Due, j.Opens, j.Due)
 	}
 }

@@ -3,15 +3,17 @@
 // The package is a shell: it reads the clock, holds the locks, and talks to the ledger and
 // the agents. Every decision is made in one of the pure packages below it:
 //
-//	job      may a new job start, and what should be done next for those that run?
-//	attempt  is this one move slow, stuck or over?
-//	health   which paths have failed, and which hosts are slow?
+//	job          may a new job start, and what should be done next for those that run?
+//	maintenance  which hosts are held, and where is each VM's home?
+//	attempt      is this one move slow, stuck or over?
+//	health       which paths have failed, and which hosts are slow?
 //
 // A job is in the ledger before anything is done for it, so the next leader can carry it on.
 // To follow one, read admitter.go, then Run below, executor.go and follower.go.
 package jobs
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -20,12 +22,15 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -48,29 +53,30 @@ type Runner struct {
 // Resume takes over the jobs that the ledger holds. The term must be one of
 // ledger.Client.Lead.
 func Resume(term context.Context, store *ledger.Client, hosts *inventory.Inventory, permits *pki.Authority, eventLog *events.Log) (*Runner, error) {
-	r := &Runner{term: term, fleet: hosts, records: newRecords(store), profiler: newProfiler(hosts)}
-	saved, err := r.records.load(term)
-	if err == nil {
-		err = hosts.Sync(term)
-	}
-	if err != nil {
+	r := &Runner{term: term, fleet: hosts, records: newRecords(store, hosts.Incarnation), profiler: newProfiler(hosts)}
+	saved, errJobs := r.records.load(term)
+	maintenances, errMaintenances := r.records.loadMaintenances(term)
+	if err := cmp.Or(errJobs, errMaintenances, hosts.Sync(term)); err != nil {
 		return nil, err
 	}
-	tracker := health.NewTracker()
-	initial := state{running: job.NewState(tracker, func() string { return randomID(16) }), health: tracker, known: catalog{}}
+	initial := state{health: health.NewTracker(), book: maintenance.Restore(maintenances, hosts.Incarnation()), known: catalog{}}
+	initial.running = job.NewState(initial.book, initial.health, func() string { return randomID(16) })
 	for _, record := range saved {
-		j := job.Restore(record)
+		j := job.Restore(record, initial.book)
 		close(initial.known.add(j).admitted)
+		if record.Scheduled() && record.Incarnation != hosts.Incarnation() {
+			j.AwaitOperator(time.Now())
+		}
 		if !record.Over() {
-			initial.running.Start(j)
+			initial.running.Resume(j, time.Now())
 		}
 	}
 
-	r.state = &guardedState{state: initial, changed: make(chan struct{}, 1)}
+	r.state = &guardedState{state: initial, records: r.records, changed: make(chan struct{}, 1)}
 	r.admitter = &admitter{term: term, fleet: hosts, state: r.state, records: r.records, profiler: r.profiler}
 	r.executor = &executor{
 		term: term, ledger: store, fleet: hosts, permits: permits, events: eventLog, state: r.state, records: r.records, profiler: r.profiler,
-		submit: r.admitter.submit, forecast: r.forecast, work: &r.work, followers: map[*attempt.Attempt]*follower{},
+		review: r.admitter.review, forecast: r.forecast, work: &r.work, followers: map[*attempt.Attempt]*follower{},
 	}
 	r.state.execute = r.executor.execute
 
@@ -89,14 +95,10 @@ func randomID(length int) string { return strings.ToLower(rand.Text()[:length]) 
 func (r *Runner) Run() {
 	defer r.work.Wait()
 	r.work.Go(func() { r.records.run(r.term) })
-	r.work.Go(func() { r.every(forecastInterval, r.forecastAndRest) })
+	r.work.Go(func() { r.every(forecastInterval, r.forecast) })
+	r.work.Go(func() { r.every(watchInterval, r.watchSchedules) })
 	r.work.Go(func() { r.every(preparedProfileInterval, r.profilePrepared) })
 	r.work.Go(func() { r.every(pruneInterval, r.prune) })
-	r.state.with(func(s *state, now time.Time) {
-		for _, j := range s.known {
-			r.executor.startNextDrain(s, j.Job, now) // in case the last leader had no time to
-		}
-	})
 
 	for ticks := time.Tick(tick); r.term.Err() == nil; {
 		var rest time.Duration
@@ -137,7 +139,8 @@ func (r *Runner) forecast() {
 	)
 	r.state.with(func(s *state, now time.Time) {
 		if len(s.running.Jobs()) > 0 {
-			forecast, asOf = s.running.Forecast(observe(r.fleet, s.running.Scope())), now
+			forecast = s.running.Forecast(observe(r.fleet, s.running.Scope()))
+			asOf = now
 		}
 	})
 	timeLeft, drains := forecast.Simulate(), forecast.Drains()
@@ -151,11 +154,14 @@ func (r *Runner) forecast() {
 	})
 }
 
-// forecastAndRest keeps forecasting from taking a whole core for the hours that a preparation lasts.
-func (r *Runner) forecastAndRest() {
-	began := time.Now()
-	r.forecast()
-	wait.For(r.term, forecastRestFactor*time.Since(began))
+// watchSchedules repeats the dry run of each schedule, so that one which would be refused is
+// known to be at risk long before its window.
+func (r *Runner) watchSchedules() {
+	var schedules []*job.Job
+	r.state.with(func(s *state, _ time.Time) { schedules = s.running.Schedules() })
+	for _, j := range schedules {
+		r.admitter.review(j, false)
+	}
 }
 
 // profilePrepared measures the VMs that are being copied ahead, so that their drain's
@@ -181,12 +187,16 @@ func (r *Runner) profilePrepared() {
 
 // prune forgets the oldest jobs, and what was learnt too long ago to be of use.
 func (r *Runner) prune() {
-	var expired []string
+	var expired, ended []string
 	r.state.with(func(s *state, now time.Time) {
 		expired = job.Expired(s.known.newestFirst())
+		ended = s.book.Prune()
 		s.health.Prune(now)
 		r.profiler.prune(now)
 	})
+	for _, name := range ended {
+		r.records.put(map[string]proto.Message{maintenancePrefix + name: &ferryv1.Maintenance{}}) // an empty document is none
+	}
 	for _, id := range expired {
 		if r.records.erase(r.term, id) != nil {
 			return

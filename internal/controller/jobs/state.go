@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -20,24 +21,29 @@ import (
 type state struct {
 	running *job.State
 	health  *health.Tracker
+	book    *maintenance.Book
 	known   catalog
 }
 
 // A guardedState is a state that can be reached only under its lock.
 type guardedState struct {
 	execute func(*state, job.Action, time.Time) // must not block
-	changed chan struct{}                       // wakes the runner's loop
+	records *records
+	changed chan struct{} // wakes the runner's loop
 
 	mu    sync.Mutex
 	state state
 }
 
-// with calls use under the lock, and then executes the actions that came of it.
+// with calls use under the lock, and then saves and executes what came of it.
 func (g *guardedState) with(use func(s *state, now time.Time)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
 	use(&g.state, now)
+	if changed := g.state.book.TakeChanged(); len(changed) > 0 {
+		g.records.save(nil, changed, now)
+	}
 	for _, action := range g.state.running.TakeActions() {
 		g.execute(&g.state, action, now)
 	}
@@ -59,6 +65,15 @@ type entry struct {
 	*job.Job
 	admitted chan struct{} // closed once the job is running, refused or forgotten
 	ended    chan struct{}
+}
+
+func (e *entry) isAdmitted() bool {
+	select {
+	case <-e.admitted:
+		return true
+	default:
+		return false
+	}
 }
 
 func (c catalog) add(j *job.Job) *entry {
@@ -85,7 +100,7 @@ func (c catalog) newestFirst() (jobs []*job.Job) {
 func observe(hosts *inventory.Inventory, scope job.Scope) *job.View {
 	snapshot := hosts.Snapshot(scope.VMs, scope.Places)
 	v := &job.View{
-		Fleet: snapshot.Fleet, VMs: make(map[string]job.VM, len(snapshot.VMs)), LostCordons: hosts.LostCordons(),
+		Fleet: snapshot.Fleet, VMs: make(map[string]job.VM, len(snapshot.VMs)), Forgotten: snapshot.Forgotten, LostHolds: snapshot.LostHolds,
 		Destinations: map[string]attempt.Destination{}, SilentSince: map[string]time.Time{}, Unsure: map[string]*ferryv1.Blocker{},
 	}
 	for name, vm := range snapshot.VMs {

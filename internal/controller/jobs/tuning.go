@@ -36,18 +36,22 @@ const (
 	// leaves time for one call to the source to fail, and for the store to elect a leader.
 	unprepareTimeout = 5 * time.Second
 
-	// Forecasting rests for this many times as long as it took: 1.3 s for 1,200 prepared VMs.
-	forecastRestFactor = 4
+	// maxDocumentsPerWrite is the ledger's limit. Only an order that names more places than this is
+	// recorded in several writes.
+	maxDocumentsPerWrite = 500
 
 	// With largeFleet hosts or more, a turn of the loop takes milliseconds, and something
 	// has always changed meanwhile. The loop then rests for as long as each turn took.
 	largeFleet = 1000
 
 	// restPerWork is how many times as long as a routine task took it then rests, at least.
+	// A forecast of 1,200 prepared VMs takes 0.3 s.
 	restPerWork = 4
 
 	repeatInstructionsInterval = time.Second            // to each source
 	surveyInterval             = 500 * time.Millisecond // while a drain's hosts are unaccounted for
+	watchInterval              = 2 * time.Second        // of each schedule's dry run
+	reopenInterval             = 500 * time.Millisecond // of a schedule that is refused inside its window
 	forecastInterval           = time.Second            // of each job's end
 	pruneInterval              = 10 * time.Second       // of the history
 )

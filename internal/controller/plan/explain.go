@@ -18,6 +18,9 @@ func (p *placer) explain(m *Move, left []*Move) Blocker {
 		return noneOpen(m, p.candidates(m))
 	}
 	able := filter(hosts, func(n *node) bool { return p.allows(m, n) })
+	if len(able) == 0 && slices.ContainsFunc(hosts, func(n *node) bool { return m.Barred[n.Name] == Excluded }) {
+		return Blocker{Kind: Closed, Move: m, Reason: "every host that could take " + m.VM.Name + " is excluded", Cure: "exclude fewer hosts"}
+	}
 	if len(able) == 0 {
 		return Blocker{Hypervisor, m, fmt.Sprintf("%s cannot run on %s", m.VM.Name, wantedPlace(m)),
 			hosts[0].Name + ": " + m.Barred[hosts[0].Name], "set that host up like " + m.From + ", or choose another host"}
@@ -43,6 +46,9 @@ func cannotSpread(m *Move, hosts int) Blocker {
 		fmt.Sprintf("each of the %d hosts that could take %s already runs a VM of that group, or is about to", hosts, m.VM.Name),
 		"undrain more hosts, or turn off spread for " + m.VM.Group}
 }
+
+// Excluded is the reason in Move.Barred for a host that the operator has ruled out.
+const Excluded = "the order excludes it"
 
 // filter returns a new slice of what keep accepts.
 func filter[T any](all []T, keep func(T) bool) []T {

@@ -75,7 +75,7 @@ func (p Player) undrain(ctx context.Context, step scenario.Step) error {
 	if err != nil {
 		return err
 	}
-	_, err = p.Bed.API.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: []string{step.Subject}, Cordoned: new(false), Down: new(false)})
+	_, err = p.Bed.API.Undrain(ctx, &ferryv1.UndrainRequest{Place: step.Subject})
 	return err
 }
 

@@ -39,7 +39,7 @@ func (b *Testbed) createVMs(ctx context.Context) error {
 		return fmt.Errorf("boot the VMs: %w", err)
 	}
 	if b.ControlAt == layout.ControlHost { // it has no room anyway, but refusals would name it
-		if _, err := b.API.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: []string{layout.ControlHost}, Cordoned: new(true)}); err != nil {
+		if _, err := b.API.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: []string{layout.ControlHost}, Cordoned: new(true), Reason: "the control VM must have its host to itself"}); err != nil {
 			return err
 		}
 	}

@@ -1,16 +1,14 @@
 package job
 
 import (
-	"time"
-
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
-	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
-// An Action is something for the caller to do. FetchProfiles, Survey and Cordon are
+// An Action is something for the caller to do. FetchProfiles, Survey, OpenWindow and
+// EditHosts are
 // repeated at every turn until they have had their effect.
 type Action interface{ action() }
 
@@ -18,10 +16,9 @@ type (
 	// StartMove asks the source to begin the task's attempt. The caller then passes
 	// on what the source says: see State.RecordProgress.
 	StartMove struct {
-		Task     *Task
-		Attempt  *attempt.Attempt
-		PathRate fleet.Rate // with no other move on the path
-		TimeLeft time.Duration
+		Task    *Task
+		Attempt *attempt.Attempt
+		Grant   control.Grant
 	}
 
 	// AttachToMove is like StartMove, for a move that another leader began.
@@ -36,7 +33,7 @@ type (
 		Attempt *attempt.Attempt
 	}
 
-	// InstructSource tells the source its latest Instructions.
+	// InstructSource tells the source its latest Grant, or to abort.
 	InstructSource struct{ Attempt *attempt.Attempt }
 
 	// MoveEnded means that the attempt's source need not be followed any more.
@@ -62,13 +59,16 @@ type (
 	// sets the job's Surveyed and Unaccounted.
 	Survey struct{ Job *Job }
 
-	// Cordon writes to the ledger that the hosts take no VMs.
-	Cordon struct{ Hosts []string }
+	// OpenWindow asks for the admission of a schedule's Redraft: see State.Replan.
+	OpenWindow struct{ Job *Job }
+
+	// EditHosts changes hosts' records in the ledger.
+	EditHosts struct{ Edits map[string]HostEdit }
 
 	// SaveTask writes the task to the ledger.
 	SaveTask struct{ Task *Task }
 
-	// SaveJob writes the job to the ledger, and submits the drain that it has scheduled if that is due.
+	// SaveJob writes the job to the ledger.
 	SaveJob struct{ Job *Job }
 
 	// JobEnded writes the job to the ledger, and tells its watchers.
@@ -89,35 +89,33 @@ func (FetchProfiles) action()  {}
 func (ForgetProfile) action()  {}
 func (ForecastNow) action()    {}
 func (Survey) action()         {}
-func (Cordon) action()         {}
+func (OpenWindow) action()     {}
+func (EditHosts) action()      {}
 func (TakeOverMove) action()   {}
 func (SaveJob) action()        {}
 func (SaveTask) action()       {}
 func (JobEnded) action()       {}
 func (WarnOfSlowHost) action() {}
 
-// Instructions are what a source should do with its move now.
-type Instructions struct {
-	Share        plan.Share
-	CancelReason string // if it is not empty, the source should abort the move
-
-	// These may have changed since the move began, above all if another job has taken it over.
-	Ahead    bool
-	Cutoff   time.Time
-	PathRate fleet.Rate
-	Profile  precopy.Profile // zero unless it was measured
-}
-
-// InstructionsFor returns the instructions for an attempt of the task, unless that has ended.
-func InstructionsFor(t *Task, a *attempt.Attempt) (_ Instructions, ended bool) {
-	in := Instructions{Share: t.Share, CancelReason: a.CancelReason(), Ahead: t.Parent.Ahead, Cutoff: t.Parent.Cutoff(), PathRate: t.Cost().Path}
-	if t.Prepared() && !t.Share.Finish {
-		in.Ahead = true // a move that has been taken over stays as it was until its turn comes
+// Grant is what the source of the task's attempt may do now. This is the one place that lets a
+// source pause a VM, and it never does so outside the job's window.
+func (t *Task) Grant() control.Grant {
+	g := control.Grant{Mode: control.Copy, Rate: t.Share.Rate, Deadline: t.Parent.Cutoff(), Path: t.Cost().Path}
+	switch {
+	case t.Parent.Ahead:
+		g.Mode = control.Prepare
+	case t.Share.Finish:
+		g.Mode = control.Finish
+	case t.Prepared():
+		g.Mode = control.Prepare // a move that has been taken over stays as it was until its turn comes
 	}
 	if t.Profiled {
-		in.Profile = t.Profile()
+		g.Profile = t.Profile()
 	}
-	return in, t.Attempt != a || a.HasReport()
+	if t.Parent.Order.GetPolicy() != nil {
+		g.Policy = new(t.VM.Policy)
+	}
+	return g
 }
 
 // An outbox collects actions.

@@ -19,7 +19,7 @@ import (
 // burst of writing, or a host that is only restarting.
 // Package jobs asks the hosts, and repeats these steps:
 //
-//	trial := a.NewTrial(view, bookings, now)
+//	trial := a.NewTrial(state, view, now)
 //	trial.Plan()
 //	step := a.Next(trial, now) // until that is Decide
 
@@ -46,7 +46,7 @@ type Step struct {
 type StepKind int
 
 const (
-	// Decide means that the trial's verdict is firm. Call Apply.
+	// Decide means that the trial's verdict is firm. Call Conclude.
 	Decide StepKind = iota
 	// ProfileAgain means that the tasks' VMs write too fast, perhaps only in a burst.
 	// Have their hosts profile them, and call AddProfiles.
@@ -70,7 +70,7 @@ func (a *Admission) Next(t *Trial, now time.Time) Step {
 	if unchecked := a.withUncheckedHosts(); len(unchecked) > 0 {
 		return Step{CheckHosts, unchecked}
 	}
-	if t.blockedBySilentHost && !outOfTime {
+	if t.blockedBySilentHost && !outOfTime && !a.draft.isRedraft { // a schedule is soon planned again anyway
 		return Step{Kind: WaitForHosts}
 	}
 	return Step{Kind: Decide}
@@ -110,13 +110,13 @@ func (a *Admission) SetCompatibility(t *Task, obstacle string) {
 	t.Incompatible[t.To] = obstacle
 }
 
-// Apply gives the job its draft's tasks and the trial's plan. It ends the job if that
-// is refused or is a dry run. Otherwise the job is ready to run.
-func (a *Admission) Apply(j *Job, t *Trial, now time.Time) {
-	j.TakeTasks(a.draft)
+// Conclude gives the draft the trial's plan. It ends the draft if that is refused or is a dry
+// run. Otherwise a job may Become it.
+func (a *Admission) Conclude(t *Trial, now time.Time) {
+	j := a.draft
 	j.Expected = t.at.Add(t.Estimate)
 	j.Plan = &ferryv1.Plan{
-		Estimate: durationpb.New(j.Expected.Sub(j.Started)), WireBound: durationpb.New(t.WireBound),
+		Estimate: durationpb.New(j.age(j.Expected)), WireBound: durationpb.New(t.WireBound),
 		Bottleneck: t.Bottleneck, BottleneckRate: float64(t.BottleneckRate), Bytes: int64(t.Bytes),
 	}
 	if j.Ahead {

@@ -71,14 +71,14 @@ func TestWhenTheVerdictIsFirm(t *testing.T) {
 		}
 
 		now := start.Add(test.elapsed)
-		trial := a.NewTrial(view, Bookings{}, now)
+		trial := a.NewTrial(newState(), view, now)
 		trial.Plan()
-		j, step := New(order, "ann", start), a.Next(trial, now)
+		step := a.Next(trial, now)
 		if step.Kind == Decide {
-			a.Apply(j, trial, now)
+			a.Conclude(trial, now)
 		}
-		if step.Kind != test.want || j.Outcome != test.outcome {
-			t.Errorf("%s: got step %d and outcome %q, want %d and %q; blockers: %v", test.name, step.Kind, j.Outcome, test.want, test.outcome, trial.Blockers)
+		if step.Kind != test.want || draft.Outcome != test.outcome {
+			t.Errorf("%s: got step %d and outcome %q, want %d and %q; blockers: %v", test.name, step.Kind, draft.Outcome, test.want, test.outcome, trial.Blockers)
 		}
 	}
 }
@@ -98,7 +98,7 @@ func TestARefusalIsPlannedAgainOnlyIfAProfileHasChangedIt(t *testing.T) {
 		a.AddProfiles(draft.Tasks, map[string]precopy.Profile{"a": {Memory: fleet.GiB, NonZero: fleet.GiB, Curve: curve}}, true)
 	}
 	profile(3000 * fleet.MBps)
-	trial := a.NewTrial(view, Bookings{}, start)
+	trial := a.NewTrial(newState(), view, start)
 	trial.Plan()
 	if profile(2500 * fleet.MBps); !trial.StillRefuses() {
 		t.Error("a VM that is still too hot was planned again")

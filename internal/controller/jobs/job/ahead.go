@@ -26,7 +26,7 @@ func (s *State) takeOverCopies(t turn) {
 		s.out.add(TakeOverMove{task, task.Attempt})
 		s.out.add(InstructSource{task.Attempt})
 		for _, j := range []*Job{earlier.Parent, task.Parent} {
-			if !slices.Contains(changed, j) {
+			if j.ID() != "" && !slices.Contains(changed, j) {
 				changed = append(changed, j)
 			}
 		}
@@ -58,16 +58,24 @@ func endingOf(j *Job, running []*Job, i int, t turn) (outcome, reason string) {
 		return ferryv1.Cancelled, ferryv1.Cancelled + " by " + cancellation.User
 	}
 	for k, other := range running {
-		// A preparation with `at` stands for its drain too, which another preparation does not replace.
-		replaces := other.Ahead && k > i && (j.Order.At == nil || other.Order.At != nil)
-		if (other.IsDrain() || replaces) && other.Covers(j, t.view) && other.Cancellation() == nil {
+		// A schedule ends only when an order names it, or says that it is for now.
+		replaces := !j.Scheduled() && (!other.Ahead || k > i)
+		if replaces && other.covers(j) && other.Cancellation() == nil {
 			return ferryv1.TakenOver, ""
 		}
 	}
-	if t.now.After(j.Preparation.Expires) {
+	switch {
+	case j.Preparation.Ending == ferryv1.TakenOver:
+		return ferryv1.TakenOver, ""
+	case j.Preparation.Ending != "" || !t.now.After(j.Preparation.Expires):
+	case j.drainsNow(t.now):
+		return ferryv1.Partial, "the window ended before the drain could begin"
+	case j.Scheduled():
+		return ferryv1.Expired, "the window ended before the moves could begin"
+	default:
 		return ferryv1.Expired, "the preparation has expired"
 	}
-	return j.Preparation.Ending, "the preparation has ended"
+	return j.Preparation.Ending, "the job has ended"
 }
 
 // windUp ends a preparation's tasks, and frees the copies that no other job has taken over.
@@ -90,14 +98,14 @@ func (s *State) windUp(j *Job, outcome, reason string) {
 }
 
 // answerIfDue counts a preparation's copies, and gives the job its outcome once every VM has one
-// or the deadline has come. An order with `at` is answered only then, which begins its drain.
+// or the deadline has come. A schedule has no outcome until its moves have.
 func (s *State) answerIfDue(j *Job, now time.Time) {
 	p := &j.Preparation
 	var copies, awaited, leftOut int
 	for _, task := range j.Tasks {
 		// The copy may belong to a later preparation, of a part of the place.
 		switch holder := s.moving[task.VM.Name]; {
-		case task.State == ferryv1.Committed || task.State == ferryv1.Lost: // the VM is no longer there
+		case task.State == ferryv1.Committed || task.State == ferryv1.Lost || task.State == ferryv1.Skipped: // the VM is no longer there
 		case task.Over():
 			leftOut++
 		case holder != nil && holder.Prepared() && holder.Attempt.CancelReason() == "" && !holder.Attempt.SourceIsDone():
@@ -115,15 +123,14 @@ func (s *State) answerIfDue(j *Job, now time.Time) {
 
 	// The answer says what a drain would take, so it waits for a forecast that counts every copy.
 	due := !p.Ready.IsZero() && (copies == 0 || p.ForecastSinceReady()) || now.After(j.AnswerBy())
-	if j.Order.At != nil {
-		due = !now.Before(j.Order.At.AsTime()) && !j.Paused
-	}
-	if due && p.Answered.IsZero() {
-		p.Answered, changed = now, true
+	if due && p.Answered.IsZero() && !j.Scheduled() {
+		p.Answered = now
+		changed = true
 	}
 	if !p.Answered.IsZero() {
 		// The answer stays true: it falls back to partial while a lost copy is made again.
-		if p.Answer = ferryv1.Partial; awaited+leftOut == 0 {
+		p.Answer = ferryv1.Partial
+		if awaited+leftOut == 0 {
 			p.Answer = ferryv1.Prepared
 		}
 	}
@@ -154,14 +161,16 @@ func (s *State) mustNotCopyAhead(task *Task, now time.Time) bool {
 // Unprepare cancels the move that copies a VM ahead, if there is one, and lets no other begin
 // until PrepareAgain has been called as often.
 func (s *State) Unprepare(vm, reason string) {
-	if s.unprepared[vm]++; s.IsCopyingAhead(vm) {
+	s.unprepared[vm]++
+	if s.IsCopyingAhead(vm) {
 		s.out.cancel(s.moving[vm].Attempt, reason)
 	}
 }
 
 // PrepareAgain undoes one call of Unprepare.
 func (s *State) PrepareAgain(vm string) {
-	if s.unprepared[vm]--; s.unprepared[vm] == 0 {
+	s.unprepared[vm]--
+	if s.unprepared[vm] == 0 {
 		delete(s.unprepared, vm)
 	}
 }

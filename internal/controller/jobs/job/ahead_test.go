@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -26,9 +27,8 @@ func (s *story) isPrepared() {
 func (s *story) submit(order *ferryv1.Order) *Task {
 	order.Id = "later"
 	j := New(order, "bob", s.now)
-	j.Surveyed = true
 	s.hosts["r0h0"].Cordoned = j.IsDrain()
-	s.Start(j)
+	s.begin(j, "r0h0")
 	return j.Add(s.vm.Spec, s.vm.Host)
 }
 
@@ -45,7 +45,7 @@ func newPreparedStory(t *testing.T) *story {
 	s.isPrepared()
 	s.expect(t, time.Second, "", ferryv1.Prepared)
 	s.expect(t, 30*time.Minute, "", ferryv1.Prepared) // long after its deadline
-	if in, _ := InstructionsFor(s.task, s.task.Attempt); !in.Ahead || in.Share.Finish || in.Share.Rate == 0 {
+	if in := s.task.Grant(); in.Mode != control.Prepare || in.Rate == 0 {
 		t.Fatalf("the source is told %+v", in)
 	}
 	return s
@@ -56,11 +56,14 @@ func TestADrainTakesOverAPreparedMove(t *testing.T) {
 	preparation, move := s.job, s.task.Attempt
 	drain := s.submit(&ferryv1.Order{Drain: "r0"})
 	s.expect(t, 0, "end taken-over", ferryv1.TakenOver)
-	if in, ended := InstructionsFor(drain, move); ended || in.Ahead || !in.Share.Finish || !in.Cutoff.Equal(drain.Parent.Cutoff()) {
+	if in := drain.Grant(); drain.Attempt != move || in.Mode != control.Finish || !in.Deadline.Equal(drain.Parent.Cutoff()) {
 		t.Fatalf("the source is told %+v", in)
 	}
 
 	s.job, s.task = drain.Parent, drain
+	if done := s.job.Summary(s.now).Progress.Done; done > 0 {
+		t.Errorf("the drain has moved nothing, and is %v done", done)
+	}
 	s.ends(trace.Report{Outcome: trace.Moved, Sent: fleet.GiB + fleet.MiB})
 	s.expect(t, time.Second, "end drained", ferryv1.Drained)
 	first, second := preparation.Summary(s.now), s.job.Summary(s.now)
@@ -98,32 +101,33 @@ func TestAPreparedCopyIsFreed(t *testing.T) {
 
 func TestANewLeaderKeepsAPreparedMoveFromFinishing(t *testing.T) {
 	s := newPreparedStory(t)
-	s.job = Restore(s.job.Describe(s.now))
-	s.State, s.task = NewState(s.health, s.newMoveID), s.job.ByVM["a"]
-	s.Start(s.job)
+	s.job = Restore(s.job.Describe(s.now), s.book)
+	s.State, s.task = NewState(s.book, s.health, s.newMoveID), s.job.ByVM["a"]
+	s.Resume(s.job, s.now)
 	s.expect(t, time.Second, "attach to move1, profile", ferryv1.Partial)
-	if in, _ := InstructionsFor(s.task, s.task.Attempt); !in.Ahead || in.Share.Finish {
+	if in := s.task.Grant(); in.Mode != control.Prepare {
 		t.Fatalf("the source is told %+v", in)
 	}
 	s.isPrepared()
 	s.expect(t, time.Second, "profile", ferryv1.Prepared)
 }
 
-func TestAScheduledDrainBeginsOnTimeOrNotAtAll(t *testing.T) {
-	for late, begins := range map[time.Duration]bool{time.Second: true, time.Hour: false} {
-		s := newStory(&ferryv1.Order{Drain: "r0", Prepare: true, At: timestamppb.New(time.Unix(1e9, 0).Add(10 * time.Hour))})
+func TestAScheduledDrainBeginsInItsWindowOrNotAtAll(t *testing.T) {
+	for late, want := range map[time.Duration]struct{ did, outcome string }{time.Second: {"open", ""}, time.Hour: {"cancel, end partial", ferryv1.Partial}} {
+		s := newStory(&ferryv1.Order{Drain: "r0", At: timestamppb.New(time.Unix(1e9, 0).Add(10 * time.Hour))})
 		s.job.Plan = &ferryv1.Plan{Estimate: durationpb.New(time.Hour)}
 		s.job.PlanPreparation(plan.Drain{}, plan.Drain{})
 		s.expect(t, 7*time.Hour, "", "")
-		s.expect(t, time.Hour, "start to r1h0", "")
+		if reserved := s.Reserved(s.view()); len(reserved) > 0 {
+			t.Errorf("before copying begins, %v is reserved", reserved)
+		}
+		s.expect(t, time.Hour, "", "")
+		s.expect(t, 0, "start to r1h0", "")
 		s.isPrepared()
 		s.expect(t, time.Hour, "", "")
-		if s.job.NextDrain(s.now) != nil {
-			t.Fatal("the drain begins early")
-		}
-		s.expect(t, time.Hour+late, "", ferryv1.Prepared)
-		if drain := s.job.NextDrain(s.now); (drain != nil) != begins || begins && (drain.Prepare || drain.Drain != "r0") {
-			t.Errorf("%v late, the next order is %v", late, drain)
+		s.expect(t, time.Hour+late, want.did, want.outcome)
+		if mode := s.task.Grant().Mode; mode != control.Prepare {
+			t.Errorf("%v late and not yet admitted, the source is given the mode %v", late, mode)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -16,13 +17,17 @@ import (
 // Summary describes the job without its tasks.
 func (j *Job) Summary(now time.Time) *ferryv1.Job {
 	out := &ferryv1.Job{
-		Order: j.Order, User: j.User, Started: timestamppb.New(j.Started), Due: timestamppb.New(j.Due),
+		Order: j.Order, User: j.User, Started: timestamppb.New(j.Started), Opens: timestamppb.New(j.Opens), Due: timestamppb.New(j.Due),
 		Outcome: j.Outcome, Plan: j.Plan, Progress: j.progress(now), Holdup: j.Holdup,
 		Bandwidth: float64(j.Limit), Paused: j.Paused && j.Outcome == "", Interventions: slices.Clip(j.Interventions),
-		CopiedAhead: j.copiedAhead,
+		CopiedAhead: j.copiedAhead, AtRisk: j.atRisk(), Excluded: j.excluded,
+	}
+	for _, m := range j.maintenances {
+		out.Maintenances = append(out.Maintenances, m.Name)
 	}
 	if j.Ahead {
-		out.Preparation, out.Outcome = j.describePreparation(), cmp.Or(j.Outcome, j.Preparation.Answer)
+		out.Preparation = j.describePreparation()
+		out.Outcome = cmp.Or(j.Outcome, j.Preparation.Answer)
 	}
 	if j.Outcome != "" {
 		out.Ended = timestamppb.New(j.Ended)
@@ -57,18 +62,25 @@ func (t *Task) Describe() *ferryv1.Move {
 	}
 	m.To = cmp.Or(m.To, m.LastAttempt().GetTo())
 	if a := t.Attempt; a != nil && !t.Over() {
-		m.Sent, m.Left, m.Round, m.Rate = int64(a.SentForJob()), int64(a.Progress.Left), a.Progress.Round, float64(a.Progress.Rate)
-		m.Started, m.InDoubt = timestamppb.New(a.Started), t.InDoubt
+		m.Sent = int64(a.SentForJob())
+		m.Left = int64(a.Progress.Left)
+		m.Round = a.Progress.Round
+		m.Rate = float64(a.Progress.Rate)
+		m.Started = timestamppb.New(a.Started)
+		m.InDoubt = t.InDoubt
 	}
 	return m
 }
 
 func (j *Job) progress(now time.Time) *ferryv1.Progress {
-	p := &ferryv1.Progress{Vms: int32(len(j.Tasks)), Sent: int64(j.Preparation.PassedOn)}
+	p := &ferryv1.Progress{Sent: int64(j.Preparation.PassedOn)}
 	var done, all float64
 	for _, t := range j.Tasks {
 		bytes := float64(cmp.Or(t.forecast.GetBytes(), int64(t.VM.Memory)))
-		all += bytes
+		if t.State != ferryv1.Skipped {
+			p.Vms++
+			all += bytes
+		}
 		for _, a := range t.attempts {
 			p.Sent += a.Sent
 		}
@@ -76,7 +88,7 @@ func (j *Job) progress(now time.Time) *ferryv1.Progress {
 			p.Sent += int64(t.Attempt.SentForJob())
 		}
 		switch {
-		case t.State == ferryv1.Prepared || t.State == ferryv1.TakenOver:
+		case j.Ahead && (t.State == ferryv1.Prepared || t.State == ferryv1.TakenOver): // a drain has all of such a move before it
 			done += bytes
 		case t.State == ferryv1.Committed:
 			p.Moved++
@@ -101,22 +113,46 @@ func (j *Job) progress(now time.Time) *ferryv1.Progress {
 
 // Restore is the inverse of Describe. Attempts that were under way are not restored:
 // the ledger says which moves are open.
-func Restore(record *ferryv1.Job) *Job {
+func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 	j := New(record.Order, record.User, record.Started.AsTime())
-	j.Plan, j.fractionDone, j.Due, j.samples = record.Plan, record.Progress.GetDone(), record.Due.AsTime(), record.Samples
-	j.Expected = j.Started.Add(record.Plan.GetEstimate().AsDuration())
-	if j.Interventions = record.Interventions; len(j.Interventions) > 0 {
-		// The record's deadline is as of its last intervention.
-		j.Paused, j.Limit = record.Paused, fleet.Rate(record.Bandwidth)
-		j.ExtendedAt = j.Interventions[len(j.Interventions)-1].At.AsTime()
+	if record.Order.At == nil {
+		j.Due = record.Due.AsTime()
 	}
+	j.Plan = record.Plan
+	j.Expected = j.Opens.Add(record.Plan.GetEstimate().AsDuration())
+	j.Interventions = record.Interventions
+	j.Paused = record.Paused
+	j.Limit = fleet.Rate(record.Bandwidth)
+	j.excluded = record.Excluded
 	j.copiedAhead = record.CopiedAhead
+	j.fractionDone = record.Progress.GetDone()
+	j.samples = record.Samples
+
+	var served []*maintenance.Maintenance
+	for _, name := range record.Maintenances {
+		if m := book.Named(name); m != nil && !m.Ended() {
+			served = append(served, m)
+		}
+	}
+	j.serve(served)
+
+	j.Ahead = j.Ahead && record.Preparation != nil
+	j.Preparation = Preparation{}
 	if j.Ahead {
 		j.restorePreparation(record)
 	}
+	if j.Ahead && len(served) == 0 {
+		j.Preparation.Ending = ferryv1.Cancelled
+	}
+	if !j.Paused {
+		j.risk = record.AtRisk
+	}
 	for _, m := range record.Moves {
 		t := j.Add(fleet.Spec{Name: m.Vm, Memory: fleet.Bytes(m.Memory)}, m.From)
-		t.To, t.Within, t.forecast, t.attempts = m.To, m.Within, m.Forecast, m.Attempts
+		t.To = m.To
+		t.Within = m.Within
+		t.forecast = m.Forecast
+		t.attempts = m.Attempts
 		if m.Policy != nil {
 			t.VM.Policy, _ = m.Policy.Apply(fleet.Policy{}) // only for the report; a move obeys the policy in the ledger
 		}
@@ -134,7 +170,8 @@ func Restore(record *ferryv1.Job) *Job {
 // SampleIfDue calls Sample if enough time has passed. The older the job, the further
 // apart its samples are.
 func (j *Job) SampleIfDue(f plan.Fleet, now time.Time) {
-	age, n := now.Sub(j.Started), len(j.samples)
+	age := j.age(now)
+	n := len(j.samples)
 	if n == 0 || age-j.samples[n-1].At.AsDuration() >= max(minSampleInterval, 2*age/maxSamples) {
 		j.Sample(f, now)
 	}
@@ -161,5 +198,13 @@ func (j *Job) Sample(f plan.Fleet, now time.Time) {
 		}
 		j.samples = thinned
 	}
-	j.samples = append(j.samples, &ferryv1.Sample{At: durationpb.New(now.Sub(j.Started)), Carried: carried})
+	j.samples = append(j.samples, &ferryv1.Sample{At: durationpb.New(j.age(now)), Carried: carried})
+}
+
+// age counts from when the job began to do what it does now.
+func (j *Job) age(now time.Time) time.Duration {
+	if j.Ahead {
+		return now.Sub(j.Started)
+	}
+	return now.Sub(j.Opens)
 }

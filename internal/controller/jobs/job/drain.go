@@ -3,7 +3,7 @@ package job
 import (
 	"fmt"
 	"slices"
-	"time"
+	"strings"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -17,7 +17,7 @@ func (j *Job) AddVMsToDrain(v *View) {
 	}
 	var found []string
 	for name, vm := range v.VMs { // any order
-		if vm.State == ferryv1.Lost || !v.In(vm.Host, j.Order.Drain) {
+		if vm.State == ferryv1.Lost || !j.Has(vm.Host) {
 			continue
 		}
 		t := j.ByVM[name]
@@ -28,7 +28,8 @@ func (j *Job) AddVMsToDrain(v *View) {
 		givenUp := t.State == ferryv1.Refused || t.State == ferryv1.Aborted
 		if t.Over() && !givenUp && t.Attempt == nil && vm.State == ferryv1.Running {
 			t.SetState(ferryv1.Queued, "") // the VM has been recovered there, or was moved back
-			t.To, t.Profiled = "", t.Profiled && t.VM == vm.Spec
+			t.To = ""
+			t.Profiled = t.Profiled && t.VM == vm.Spec
 			t.ClearBlocked()
 		}
 	}
@@ -41,8 +42,7 @@ func (j *Job) AddVMsToDrain(v *View) {
 // FindHoldup is for a drain whose tasks are all over. It says why the drain's place
 // may still not be empty and cordoned, or returns nil. booked is Bookings.Tasks.
 func (j *Job) FindHoldup(booked []*Task, v *View) *ferryv1.Blocker {
-	place := j.Order.Drain
-	inside := func(host string) bool { return v.In(host, place) }
+	place := strings.Join(j.Places(), ", ")
 	holdup := func(format string, args ...any) *ferryv1.Blocker {
 		return &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: fmt.Sprintf(format, args...)}
 	}
@@ -50,12 +50,12 @@ func (j *Job) FindHoldup(booked []*Task, v *View) *ferryv1.Blocker {
 		return j.Unaccounted[0]
 	}
 	for host, blocker := range fleet.InOrder(v.Unsure) {
-		if inside(host) {
+		if j.Has(host) {
 			return blocker
 		}
 	}
 	for _, t := range booked {
-		if inside(t.To) && !t.Blocked() {
+		if j.Has(t.To) && !t.Blocked() {
 			return holdup("%s is on its way to %s", t.VM.Name, t.To)
 		}
 		if j.ByVM[t.VM.Name] == t && t.State == ferryv1.Committed {
@@ -65,21 +65,21 @@ func (j *Job) FindHoldup(booked []*Task, v *View) *ferryv1.Blocker {
 	switch {
 	case !j.Surveyed:
 		return holdup("the hosts of %s have not yet said which VMs they run", place)
-	case slices.ContainsFunc(v.PendingCordons, inside):
+	case slices.ContainsFunc(j.hosts, v.isOpen):
 		return holdup("the store has not yet recorded that %s is cordoned", place)
 	}
 	return nil
 }
 
-// NextDrain is the order for the drain that should begin now that the job has its
-// outcome, or nil.
-func (j *Job) NextDrain(now time.Time) *ferryv1.Order {
-	answered := j.Ended
-	if j.Ahead {
-		answered = j.Preparation.Answered
+// addNewHosts widens a drain to the hosts that have come to stand in its racks. After a wipe
+// of the store, a rack's hosts register again one by one.
+func (j *Job) addNewHosts(v *View) {
+	for _, m := range j.maintenances {
+		for name, h := range v.Fleet { // any order
+			if h.Rack == m.Place && !m.Has(name) {
+				m.AddHosts(name)
+			}
+		}
 	}
-	if now.Sub(answered) > ferryv1.LateStart {
-		return nil
-	}
-	return j.Summary(now).Next()
+	j.serve(j.maintenances)
 }

@@ -17,7 +17,7 @@ type Forecast struct {
 
 // Forecast copies what Simulate needs. The view must be of Scope.
 func (s *State) Forecast(v *View) Forecast {
-	v.ApplyCordons(s.running)
+	s.showHolds(v)
 	booked := s.Bookings(v).Tasks
 	f := Forecast{hosts: s.health.Derate(v.Fleet), moves: plan.Clone(Moves(booked))}
 	for _, t := range booked {
@@ -52,16 +52,45 @@ func (f Forecast) Drains() map[*Job]plan.Drain {
 	return drains
 }
 
+// A pace is the first forecast since a job last changed course. The simulator knows only the
+// links, so later forecasts are stretched by how slowly they have been coming true.
+type pace struct {
+	since time.Time
+	left  time.Duration
+}
+
+// Expect takes in a forecast of how long the job's moves have left.
+func (j *Job) Expect(left time.Duration, asOf time.Time) {
+	if j.pace.since.IsZero() || j.Ahead || j.Paused {
+		j.pace = pace{asOf, left}
+	}
+	if elapsed := asOf.Sub(j.pace.since); elapsed >= minPaceTime {
+		gained := min(max(j.pace.left-left, elapsed/maxStretch), elapsed)
+		left = time.Duration(float64(left) * float64(elapsed) / float64(gained))
+	}
+	j.Expected = latest(asOf, j.Preparation.Begins).Add(left)
+}
+
+// Reserved returns, by host, the memory that is set aside for moves. The view must be of Scope.
+func (s *State) Reserved(v *View) map[string]fleet.Bytes {
+	reserved := map[string]fleet.Bytes{}
+	for _, t := range s.Bookings(v).Tasks {
+		reserved[t.To] += t.VM.Memory
+	}
+	return reserved
+}
+
 // Room returns the view's fleet as it will be once every booked move has arrived and none
 // has left. The view must be of Scope, and is changed.
 func (s *State) Room(v *View) plan.Fleet {
-	v.ApplyCordons(s.running)
+	s.showHolds(v)
 	for _, t := range s.Bookings(v).Tasks {
 		if h := v.Fleet[t.To]; h != nil {
 			groups := map[string]int{} // a copy, since the inventory shares the host's own
 			maps.Copy(groups, h.Groups)
 			groups[t.VM.Group]++
-			h.Used, h.Groups = h.Used+t.VM.Memory, groups
+			h.Used += t.VM.Memory
+			h.Groups = groups
 		}
 	}
 	return v.Fleet

@@ -1,17 +1,27 @@
-// Package job holds a job, its tasks, and the view of the fleet against which they
-// are planned.
+// Package job decides whether a new job may start, and what to do next for those that have.
 //
-// A job is an operator's order, such as "drain r0". It has one task for each VM that
-// it concerns, and a task takes as many attempts as it needs. The package converts
-// both to and from the API's messages, which are also what the ledger stores. It does
-// no I/O, reads no clock and takes no lock.
+// A job is an operator's order, such as "drain r0 at 02:00", with a window that nothing shifts.
+// It has one task for each VM that it concerns, and a task takes as many attempts as it needs.
+// A drain or a return serves one maintenance for each of its places, from the day on which it
+// is scheduled until its last move. No job starts another.
+//
+//	draft.go, admission.go, trial.go  from an order to a job, or a refusal
+//	reconcile.go                      one turn of the loop, for the jobs that run
+//	schedule.go                       the jobs that wait for their window
+//	holds.go, stage.go                what the jobs make of hosts and maintenances
+//	describe.go                       the API's messages, which are also what the ledger stores
+//
+// The package does no I/O, reads no clock and takes no lock. It returns actions, which
+// package jobs carries out.
 package job
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -22,8 +32,16 @@ type Job struct {
 	Order   *ferryv1.Order
 	User    string
 	Started time.Time
-	Due     time.Time     // its deadline
 	Plan    *ferryv1.Plan // what was forecast when it was admitted
+
+	// The job's window. A schedule's is by the wall clock, and any other by the monotonic one.
+	Opens, Due time.Time
+
+	maintenances []*maintenance.Maintenance // none for a move
+	hosts        []string                   // of its places, in order
+	hostsByPlace map[string][]string        // of a draft: those that its maintenances are to get
+	isRedraft    bool                       // it stands for an order that was accepted earlier
+	excluded     []string                   // hosts to which no VM may go
 
 	Tasks []*Task
 	ByVM  map[string]*Task
@@ -39,26 +57,35 @@ type Job struct {
 	Unaccounted []*ferryv1.Blocker
 	// Holdup is what keeps a drain from ending although all its tasks are over.
 	Holdup *ferryv1.Blocker
+	// risk is why a schedule's latest dry run was refused.
+	risk *ferryv1.Blocker
 
 	Preparation Preparation          // zero unless the job copies Ahead
 	copiedAhead *ferryv1.CopiedAhead // replaced, never changed: readers share it
 
 	Interventions []*ferryv1.Intervention
-	ExtendedAt    time.Time // while it is paused: when its deadline was last extended
 
 	fractionDone float64 // never falls
+	pace         pace
 	samples      []*ferryv1.Sample
 }
 
-// New returns a job without tasks.
+// New returns a job without tasks or hosts.
 func New(order *ferryv1.Order, user string, started time.Time) *Job {
 	j := &Job{
-		Job:   plan.Job{Partial: order.GetPartial(), Limit: fleet.Rate(order.GetBandwidth()), Ahead: order.GetPrepare()},
-		Order: order, User: user, Started: started,
-		Due:  started.Add(order.TimeAllowed(started)),
+		Job:   plan.Job{Partial: order.GetPartial(), Limit: fleet.Rate(order.GetBandwidth())},
+		Order: order, User: user, Started: started, Opens: started,
 		ByVM: map[string]*Task{},
 	}
-	if j.Ahead {
+	if order.GetAt() != nil {
+		j.Opens = order.At.AsTime()
+	}
+	j.Due = j.Opens.Add(order.WindowLength())
+	j.Ahead = order.GetPrepare() || order.GetAt() != nil
+	switch {
+	case j.Scheduled():
+		j.Preparation = Preparation{Begins: j.Opens, Expires: j.AnswerBy()}
+	case j.Ahead:
 		j.Preparation = Preparation{Begins: started, Expires: j.Due.Add(cmp.Or(order.Keep.AsDuration(), ferryv1.DefaultKeep))}
 	}
 	return j
@@ -74,6 +101,43 @@ func (j *Job) IsDrain() bool { return j.HasPlace() && !j.Ahead }
 // and a preparation do.
 func (j *Job) HasPlace() bool { return j.Order.GetDrain() != "" }
 
+// IsReturn reports whether the job brings VMs home, or copies them there ahead of that.
+func (j *Job) IsReturn() bool { return j.Order.GetReturnTo() != "" }
+
+// byHand reports whether the job moves VMs that an operator has named. Such a job gives up
+// after a few failures, while a drain or a return tries until its window ends.
+func (j *Job) byHand() bool { return !j.HasPlace() && !j.IsReturn() }
+
+// Scheduled reports whether the job has a set time, and has not begun its moves.
+func (j *Job) Scheduled() bool { return j.Ahead && j.Order.GetAt() != nil }
+
+// Has reports whether the host is in one of the job's places.
+func (j *Job) Has(host string) bool {
+	_, found := slices.BinarySearch(j.hosts, host)
+	return found
+}
+
+// serve sets the job's maintenances, and with them its hosts.
+func (j *Job) serve(maintenances []*maintenance.Maintenance) {
+	var hosts []string
+	for _, m := range maintenances {
+		hosts = slices.Concat(hosts, m.Hosts(), j.hostsByPlace[m.Place])
+	}
+	slices.Sort(hosts)
+	j.maintenances = maintenances
+	j.hosts = slices.Compact(hosts)
+}
+
+func (j *Job) serves(m *maintenance.Maintenance) bool { return slices.Contains(j.maintenances, m) }
+
+// Places names the racks and hosts whose maintenances the job serves.
+func (j *Job) Places() (places []string) {
+	for _, m := range j.maintenances {
+		places = append(places, m.Place)
+	}
+	return places
+}
+
 // Cutoff is when the job's moves must have ended.
 func (j *Job) Cutoff() time.Time {
 	if j.Ahead {
@@ -84,7 +148,7 @@ func (j *Job) Cutoff() time.Time {
 
 // AnswerBy is when the job must have its outcome, if that is to reach the operator on time.
 func (j *Job) AnswerBy() time.Time {
-	return j.Due.Add(-min(answerMargin, j.Due.Sub(j.Started)/answerMarginDivisor))
+	return j.Due.Add(-min(answerMargin, j.Due.Sub(j.Opens)/answerMarginDivisor))
 }
 
 // Overtakes reports whether the job gets to move a VM that an earlier job also wants
@@ -97,16 +161,24 @@ func (j *Job) Overtakes(earlier *Job) bool {
 	return earlier.IsDrain() && (!j.IsDrain() || j.Due.Before(earlier.Due))
 }
 
-// TakeTasks moves the tasks of a draft to the job.
-func (j *Job) TakeTasks(draft *Job) {
-	j.Job, j.Tasks, j.ByVM, j.Version = draft.Job, draft.Tasks, draft.ByVM, draft.Version
+// Become gives the job all that was decided for its draft, which must not be used again.
+func (j *Job) Become(draft *Job) {
+	*j = *draft
+	j.ownTasks()
+}
+
+func (j *Job) ownTasks() {
 	for _, t := range j.Tasks {
-		t.Parent, t.Job = j, &j.Job
+		t.Parent = j
+		t.Job = &j.Job
 	}
 }
 
 // End gives the job its outcome.
-func (j *Job) End(outcome string, now time.Time) { j.Outcome, j.Ended = outcome, now }
+func (j *Job) End(outcome string, now time.Time) {
+	j.Outcome = outcome
+	j.Ended = now
+}
 
 // Result is the outcome of a job whose tasks are all over.
 func (j *Job) Result() string {
@@ -114,10 +186,12 @@ func (j *Job) Result() string {
 	for _, t := range j.Tasks {
 		ended[t.State]++
 	}
-	switch moved := ended[ferryv1.Committed]; {
-	case moved == len(j.Tasks) && j.IsDrain():
+	moved := ended[ferryv1.Committed]
+	wanted := len(j.Tasks) - ended[ferryv1.Skipped]
+	switch {
+	case moved == wanted && j.IsDrain():
 		return ferryv1.Drained
-	case moved == len(j.Tasks):
+	case moved == wanted:
 		return ferryv1.Committed
 	case moved > 0 || j.IsDrain():
 		return ferryv1.Partial

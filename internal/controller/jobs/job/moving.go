@@ -23,7 +23,10 @@ func (s *State) startAttempt(t *Task, grant plan.Grant, now time.Time) {
 	t.Share = grant.Share
 	t.RecordForecast()
 	s.addAttempt(t, fleet.Move{ID: s.newMoveID(), From: t.From, To: t.To}, now)
-	s.out.add(StartMove{Task: t, Attempt: t.Attempt, PathRate: grant.Path, TimeLeft: t.Parent.Cutoff().Sub(now)})
+	first := t.Grant()
+	first.Path = grant.Path
+	first.Profile = t.Profile()
+	s.out.add(StartMove{Task: t, Attempt: t.Attempt, Grant: first})
 }
 
 // attachToOpenMoves follows the moves that another leader began. A move that no job wants
@@ -35,12 +38,12 @@ func (s *State) attachToOpenMoves(t turn) {
 		if !vm.Move.UnderWay() || s.moving[name] != nil {
 			continue
 		}
-		task, to := next[name], t.view.Fleet[vm.Move.To]
-		if task == nil || to == nil || !task.SatisfiedBy(to.Host) {
+		task := next[name]
+		if task == nil || !task.mayEndOn(t.view.Fleet[vm.Move.To]) {
 			task = New(nil, "", t.now).Add(vm.Spec, vm.Move.From)
 			task.SetState(ferryv1.Aborted, "no job asks for this move")
 		}
-		task.VM = vm.Spec
+		task.VM = task.Parent.specOf(vm.Spec)
 		if !task.Profiled {
 			task.AssumeIdle()
 		}
@@ -50,7 +53,10 @@ func (s *State) attachToOpenMoves(t turn) {
 }
 
 func (s *State) addAttempt(t *Task, move fleet.Move, now time.Time) {
-	t.Attempt, t.From, t.To, t.Stage = attempt.New(move, now), move.From, move.To, plan.Staging
+	t.Attempt = attempt.New(move, now)
+	t.From = move.From
+	t.To = move.To
+	t.Stage = plan.Staging
 	t.Origin = cmp.Or(t.Origin, move.From)
 	s.moving[t.VM.Name] = t
 }
@@ -111,7 +117,7 @@ func (s *State) reviewAttempts(t turn) {
 			continue
 		}
 
-		if reason := cancelReason(task, next[name], s.health, t); reason != "" {
+		if reason := s.cancelReason(task, next[name], t); reason != "" {
 			s.out.cancel(a, reason)
 		} else if !a.SourceIsDone() && a.WorthRestarting(task.Cost().Path, t.now) {
 			s.restartElsewhere(task, t)
@@ -123,7 +129,7 @@ func (s *State) reviewAttempts(t turn) {
 		task.SetInDoubt(vm.State == ferryv1.InDoubt)
 		switch status {
 		case attempt.Unsettled:
-			s.out.finish(task, ferryv1.Committed, "") // its memory stays booked, and a drain waits for the ledger
+			s.commit(task) // its memory stays booked, and a drain waits for the ledger
 		case attempt.Overdue:
 			likely := a.LikelyOutcome(vm.VM, vm.State)
 			s.out.finish(task, likely.State, likely.Reason)
@@ -136,23 +142,25 @@ func (s *State) reviewAttempts(t turn) {
 
 // cancelReason says why the task's attempt should be cancelled. It is empty if the attempt
 // should go on. next is the task that has the best claim on the VM.
-func cancelReason(task, next *Task, hosts *health.Tracker, t turn) string {
+func (s *State) cancelReason(task, next *Task, t turn) string {
 	a := task.Attempt
 	to := t.view.Fleet[a.To]
 	notBegun := task.Share.Rate == 0 && task.Sent == 0 && !task.Prepared()
-	slowSince, _ := hosts.SlowSince(a.To)
+	slowSince, _ := s.health.SlowSince(a.To)
 	switch {
 	case task.Over():
 		return cmp.Or(task.Reason, "the job has ended")
 	case t.now.After(task.Parent.Cutoff()):
 		return "the job's deadline has been reached"
+	case s.whyNotHome(task, t.view) != "":
+		return s.whyNotHome(task, t.view)
 	case task.Evicted:
 		return "another job needs the room on " + a.To
 	case task.Parent.Ahead && to != nil && to.DrainPrepared:
 		return "a drain of " + a.To + " is being prepared"
 	case !t.view.Fleet.MayGoTo(&task.Move, a.To):
 		return a.To + " has been cordoned or declared down"
-	case next != nil && next != task && (notBegun || task.Parent.Ahead || !next.SatisfiedBy(to.Host)):
+	case next != nil && next != task && (notBegun || task.Parent.Ahead || !next.mayEndOn(to)):
 		return "job " + next.Parent.ID() + " is moving the VM instead"
 	case notBegun && task.Stage == plan.Staged && task.Parent.Paused:
 		return jobPaused
@@ -166,7 +174,7 @@ func cancelReason(task, next *Task, hosts *health.Tracker, t turn) string {
 	case slowSince.After(a.Started) && float64(task.Sent) <= maxSentToLeaveSlowHost*float64(task.Cost().Bytes()):
 		return a.To + " receives slowly, so another destination is tried"
 	case notBegun:
-		return hosts.BackoffReason(pathOf(task), t.now)
+		return s.health.BackoffReason(pathOf(task), t.now)
 	}
 	return ""
 }
@@ -199,7 +207,8 @@ func (s *State) restartElsewhere(task *Task, t turn) {
 func (s *State) closeAttempt(t *Task, report trace.Report, now time.Time) {
 	a := t.Attempt
 	delete(s.moving, t.VM.Name)
-	t.Attempt, t.InDoubt = nil, false
+	t.Attempt = nil
+	t.InDoubt = false
 	t.Requeue()
 	s.out.add(MoveEnded{t, a, report})
 
@@ -212,13 +221,21 @@ func (s *State) closeAttempt(t *Task, report trace.Report, now time.Time) {
 	switch {
 	case t.Over():
 	case report.Outcome == trace.Moved:
-		t.SetState(ferryv1.Committed, "")
+		s.commit(t)
 	case report.Outcome == trace.Lost:
 		t.SetState(ferryv1.Lost, report.Reason)
 	default:
 		s.retry(t, a, report, now)
 	}
 	s.out.add(SaveTask{t})
+}
+
+// commit ends a task whose VM has moved.
+func (s *State) commit(t *Task) {
+	if t.Parent.byHand() {
+		s.book.ForgetHome(t.VM.Name)
+	}
+	s.out.finish(t, ferryv1.Committed, "")
 }
 
 // retry queues a task again after an attempt that aborted, and avoids what caused that.
@@ -236,7 +253,8 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 	if a.CancelReason() != "" {
 		return
 	}
-	if t.Failures++; t.Failures >= maxFailures && !t.Parent.HasPlace() {
+	t.Failures++
+	if t.Failures >= maxFailures && t.Parent.byHand() {
 		t.SetState(ferryv1.Aborted, report.Reason)
 		return
 	}
@@ -248,7 +266,8 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 	case !report.DestinationFailed && a.HasReport() && report.Sent > 0 && t.Failures > 1:
 		// One abort may be due to a burst. After two, either the profile is wrong or
 		// the move cannot share its path.
-		t.Profiled, t.NeedsWholePath = false, true
+		t.Profiled = false
+		t.NeedsWholePath = true
 		s.out.add(ForgetProfile{t.VM.Name})
 	}
 	t.NotBefore = now.Add(delay)

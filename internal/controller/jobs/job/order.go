@@ -1,12 +1,15 @@
 package job
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -17,6 +20,9 @@ var validID = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
 
 // maxKeep only keeps sums of times from overflowing.
 const maxKeep = 365 * 24 * time.Hour
+
+// maxReasonBytes bounds a text that is copied into the record of every host that it closes.
+const maxReasonBytes = 200
 
 // CheckOrder says what is wrong with an order, whatever the state of the fleet.
 func CheckOrder(order *ferryv1.Order) error {
@@ -32,15 +38,23 @@ func CheckOrder(order *ferryv1.Order) error {
 	case goals != 1:
 		return errors.New("an order must name exactly one of these: a rack or host to drain, VMs to move, or a rack or host to return VMs to")
 	case len(order.Move) == 0 && order.To != "":
-		return errors.New("only a move can name its destination; leave out `to`, and cordon the hosts that should not be used")
-	case len(order.Then) > 0 && (order.Drain == "" || slices.Contains(order.Then, "")):
-		return errors.New("only a drain can have `then`, and each entry must name a rack or host to drain next")
-	case order.Prepare && (order.Drain == "" || len(order.Then) > 0):
-		return errors.New("a preparation is for the drain of one rack or host; prepare each in a job of its own")
-	case !order.Prepare && (order.At != nil || order.Keep != nil):
-		return errors.New("only a preparation can have `at` or `keep`; set `prepare` too")
-	case order.At != nil && !validID.MatchString(order.Id+"-drain"):
-		return fmt.Errorf("the job id %q is too long for its drain to be named after it; choose a shorter one", order.Id)
+		return errors.New("only a move can name its destination; leave out `to`, and exclude the hosts that should not be used")
+	case len(order.Also) > 0 && order.Drain == "":
+		return errors.New("only a drain can have `also`")
+	case slices.Contains(order.Also, "") || slices.Contains(order.Exclude, ""):
+		return errors.New("each entry of `also` and `exclude` must name a rack or host")
+	case len(order.Exclude) > 0 && order.ReturnTo != "":
+		return errors.New("a return takes each VM to its home, and can exclude nothing; cordon the hosts that should stay empty")
+	case len(order.Move) > 0 && (order.Prepare || order.At != nil):
+		return errors.New("only a drain or a return can be prepared or scheduled")
+	case order.Keep != nil && (!order.Prepare || order.At != nil):
+		return errors.New("only a preparation can have `keep`; a schedule keeps its copies until its window ends")
+	case order.Now && (order.At != nil || order.Prepare):
+		return errors.New("an order for now can be neither scheduled nor prepared; to change a schedule's time, give its id with the new time")
+	case order.Policy != nil && (len(order.Move) == 0 || order.Policy.Spread != nil):
+		return errors.New("only a move can go beyond its VMs' policies, and not beyond `spread`")
+	case order.Policy != nil && order.Reason == "":
+		return errors.New("a move beyond a VM's policy is kept on record, and needs a reason; add --reason")
 	case order.At != nil && !order.At.IsValid():
 		return errors.New("the time in `at` is out of range")
 	case order.Keep.AsDuration() < 0 || order.Keep.AsDuration() > maxKeep:
@@ -48,7 +62,16 @@ func CheckOrder(order *ferryv1.Order) error {
 	case order.Deadline.AsDuration() < 0 || order.Deadline.AsDuration() >= fleet.Forever:
 		return fmt.Errorf("a deadline of %v is out of range; give a duration such as 20m", order.Deadline.AsDuration())
 	}
-	return CheckBandwidth(order.Bandwidth)
+	_, errPolicy := order.Policy.Apply(fleet.DefaultPolicy)
+	return cmp.Or(errPolicy, CheckReason(order.Reason), CheckBandwidth(order.Bandwidth))
+}
+
+// CheckReason says what is wrong with the reason for an order or a cordon.
+func CheckReason(reason string) error {
+	if len(reason) > maxReasonBytes || strings.ContainsFunc(reason, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return fmt.Errorf("a reason must be one line of at most %d bytes", maxReasonBytes)
+	}
+	return nil
 }
 
 // CheckBandwidth says what is wrong with a job's bandwidth cap, in bytes a second.
@@ -59,7 +82,9 @@ func CheckBandwidth(rate float64) error {
 	return fmt.Errorf("a bandwidth cap of %g bytes a second is out of range; give 1Mbit or more, or 0 for no cap", rate)
 }
 
-// SameGoal reports whether two orders ask for the same VMs in the same places.
+// SameGoal reports whether two orders ask for the same VMs in the same places, at whatever time.
 func SameGoal(a, b *ferryv1.Order) bool {
-	return a.Drain == b.Drain && a.Prepare == b.Prepare && a.To == b.To && a.ReturnTo == b.ReturnTo && slices.Equal(a.Move, b.Move) && slices.Equal(a.Then, b.Then)
+	onlyPrepares := func(o *ferryv1.Order) bool { return o.Prepare && o.At == nil }
+	return a.Drain == b.Drain && a.To == b.To && a.ReturnTo == b.ReturnTo && onlyPrepares(a) == onlyPrepares(b) &&
+		slices.Equal(a.Move, b.Move) && slices.Equal(a.Also, b.Also)
 }

@@ -50,8 +50,7 @@ func (p *placer) place(booked []*Task, t turn) bool {
 func (p *placer) barred(task *Task, now time.Time) map[string]string {
 	avoided := p.health.Avoided(task.From, now)
 	delete(avoided, task.Within)
-	barred := map[string]string{}
-	maps.Copy(barred, task.Incompatible)
+	barred := task.unsuitable()
 	maps.Copy(barred, avoided)
 	return barred
 }

@@ -16,6 +16,8 @@ import (
 
 // A Preparation is the state of a job that copies ahead of a drain.
 //
+// A schedule has one until its moves begin.
+//
 // Each of its attempts is an ordinary move that is not allowed to finish. The job answers its
 // operator once every VM has a copy, and then goes on holding the copies. It ends when a
 // later job has taken them over, when it is cancelled, or when it expires.
@@ -38,7 +40,8 @@ type Preparation struct {
 // ExpectDrain takes in a forecast of a drain that begins at that time, unless there is a later one.
 func (p *Preparation) ExpectDrain(d plan.Drain, asOf time.Time) {
 	if !asOf.Before(p.drainAsOf) {
-		p.Drain, p.drainAsOf = d, asOf
+		p.Drain = d
+		p.drainAsOf = asOf
 	}
 }
 
@@ -48,7 +51,8 @@ func (p *Preparation) ForecastSinceReady() bool { return !p.drainAsOf.Before(p.R
 // PlanPreparation completes the plan of a preparation that has just been admitted. One that is
 // for a set time begins as late as is safe, since every hour of waiting costs refreshes.
 func (j *Job) PlanPreparation(now, oncePrepared plan.Drain) {
-	j.Plan.DrainEstimate, j.Plan.DrainBytes = durationpb.New(oncePrepared.Time), int64(oncePrepared.Bytes)
+	j.Plan.DrainEstimate = durationpb.New(oncePrepared.Time)
+	j.Plan.DrainBytes = int64(oncePrepared.Bytes)
 	j.Preparation.Drain = now
 	estimate := j.Plan.Estimate.AsDuration()
 	j.Preparation.Begins = j.beginsFor(estimate)
@@ -60,7 +64,7 @@ func (j *Job) beginsFor(estimate time.Duration) time.Time {
 	if j.Order.At == nil {
 		return j.Started
 	}
-	return latest(j.Started, j.Due.Add(-leadFactor*estimate-leadMargin))
+	return latest(j.Started.Round(0), j.Opens.Add(-leadFactor*estimate-leadMargin))
 }
 
 // MeanCopyAge is how old a preparation's copies will be when its drain begins, if copying takes
@@ -69,12 +73,7 @@ func (j *Job) MeanCopyAge(estimate time.Duration) time.Duration {
 	if j.Order.At == nil {
 		return estimate / 2
 	}
-	return max(j.Due.Sub(j.beginsFor(estimate)), estimate) - estimate/2
-}
-
-// Expect takes in a forecast of how long the job's moves have left.
-func (j *Job) Expect(left time.Duration, asOf time.Time) {
-	j.Expected = latest(asOf, j.Preparation.Begins).Add(left)
+	return max(j.Opens.Sub(j.beginsFor(estimate)), estimate) - estimate/2
 }
 
 // GiveUpAt is when the job stops waiting for its moves.
@@ -87,9 +86,10 @@ func latest(a, b time.Time) time.Time {
 	return b
 }
 
-// Covers reports whether every host of the other job's place is in this job's.
-func (j *Job) Covers(other *Job, v *View) bool {
-	return j.HasPlace() && (j.Order.Drain == other.Order.Drain || v.In(other.Order.Drain, j.Order.Drain))
+// covers reports whether the job moves all the VMs that the other does, and the same way.
+func (j *Job) covers(other *Job) bool {
+	lacks := func(host string) bool { return !j.Has(host) }
+	return !j.byHand() && j.IsReturn() == other.IsReturn() && !slices.ContainsFunc(other.hosts, lacks)
 }
 
 // CanTakeOver reports whether the task can go on with the attempt of an earlier task of the
@@ -100,7 +100,7 @@ func (t *Task) CanTakeOver(earlier *Task, v *View) bool {
 	}
 	a := earlier.Attempt
 	chosenAnother := t.To != "" && t.To != a.To
-	return a.CancelReason() == "" && !chosenAnother && v.Fleet.MayGoTo(&t.Move, a.To) && t.SatisfiedBy(v.Fleet[a.To].Host)
+	return a.CancelReason() == "" && !chosenAnother && v.Fleet.MayGoTo(&t.Move, a.To) && t.mayEndOn(v.Fleet[a.To])
 }
 
 // TakeOver moves a preparation's attempt to the task, and accounts for what it has cost so far.
@@ -112,7 +112,7 @@ func (t *Task) TakeOver(earlier *Task, now time.Time) {
 	copiedFor := older.GetCopiedFor().AsDuration() + max(ready.Sub(p.Begins), 0)
 	refreshedFor := older.GetRefreshedFor().AsDuration() + now.Sub(ready)
 	t.Parent.copiedAhead = &ferryv1.CopiedAhead{
-		Job: preparation.ID(), CopiedFor: durationpb.New(copiedFor), RefreshedFor: durationpb.New(refreshedFor),
+		Job: cmp.Or(preparation.ID(), t.Parent.ID()), CopiedFor: durationpb.New(copiedFor), RefreshedFor: durationpb.New(refreshedFor),
 		Vms: before.GetVms() + 1, Sent: before.GetSent() + int64(a.Progress.Sent), NotIdentical: slices.Clip(before.GetNotIdentical()),
 	}
 	for _, ended := range earlier.attempts {
@@ -129,7 +129,8 @@ func (t *Task) TakeOver(earlier *Task, now time.Time) {
 		t.Profiled = earlier.Profiled
 	}
 	t.Move.TakeOver(&earlier.Move)
-	t.Attempt, t.Origin = a, cmp.Or(t.Origin, a.From)
+	t.Attempt = a
+	t.Origin = cmp.Or(t.Origin, a.From)
 	t.ClearBlocked()
 
 	earlier.Attempt = nil
@@ -142,13 +143,15 @@ func (t *Task) Advance(p attempt.Progress, sentPages bool) {
 	// A prepared move that may not finish yet only refreshes its copy, or waits. One that
 	// has just been allowed to finish may not have heard of that.
 	waits := p.Prepared && p.Stage <= plan.Copied && (!t.Share.Finish || p.Stage != plan.Copying)
-	switch {
-	case waits:
+	if waits {
 		t.SetPrepared(p.Left)
-	case t.Prepared():
-		t.Stage, t.Sent, t.Left = p.Stage, t.Attempt.SentForJob(), p.Left
-	default:
-		t.Stage, t.Sent, t.Left = p.Stage, p.Sent, p.Left
+	} else {
+		t.Stage = p.Stage
+		t.Left = p.Left
+		t.Sent = p.Sent
+		if t.Prepared() {
+			t.Sent = t.Attempt.SentForJob()
+		}
 	}
 
 	switch {
@@ -171,8 +174,12 @@ func (j *Job) describePreparation() *ferryv1.Preparation {
 
 func (j *Job) restorePreparation(record *ferryv1.Job) {
 	p := record.GetPreparation()
+	expires := timeOf(p.GetExpires())
+	if j.Scheduled() {
+		expires = j.AnswerBy()
+	}
 	j.Preparation = Preparation{
-		Begins: timeOf(p.GetBegins()), Ready: timeOf(p.GetReady()), Answered: timeOf(p.GetAnswered()), Expires: timeOf(p.GetExpires()),
+		Begins: timeOf(p.GetBegins()), Ready: timeOf(p.GetReady()), Answered: timeOf(p.GetAnswered()), Expires: expires,
 		Answer: record.Outcome, Copies: int(p.GetCopies()), PassedOn: fleet.Bytes(p.GetPassedOn()),
 		Drain: plan.Drain{Time: p.GetDrainEstimate().AsDuration(), Bytes: fleet.Bytes(p.GetDrainBytes())},
 	}

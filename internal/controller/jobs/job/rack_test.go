@@ -11,7 +11,6 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
-	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -61,9 +60,8 @@ var rackVMs = []fleet.Bytes{28, 20, 16, 8, 8, 4, 4, 4} // GiB, on each source
 
 // newRack drains r0 into hosts that each have room for exactly one source's VMs.
 func newRack(destinations int, seed uint64) *rack {
-	count := 0
 	r := &rack{
-		State: NewState(health.NewTracker(), func() string { count++; return fmt.Sprint(count) }),
+		State: newState(),
 		job:   New(&ferryv1.Order{Id: "j", Drain: "r0"}, "ann", time.Unix(1e9, 0)),
 		hosts: plan.Fleet{}, vms: map[string]VM{}, moves: map[string]*modelMove{},
 		random: rand.New(rand.NewPCG(seed, 0)), silentSince: map[string]time.Time{},
@@ -85,8 +83,7 @@ func newRack(destinations int, seed uint64) *rack {
 		name := destination(i)
 		r.hosts[name] = &plan.Host{Host: fleet.Host{Name: name, Rack: fmt.Sprint("r", 1+i%4), Memory: perSource, Link: 10 * fleet.Gbit}}
 	}
-	r.job.Surveyed = true
-	r.Start(r.job)
+	r.begin(r.job) // which finds the hosts of r0 by itself
 	return r
 }
 

@@ -22,7 +22,8 @@ import (
 // Reconcile is one turn of the runner's loop. The view must be of Scope. Reconcile
 // reports whether it placed tasks, in which case the caller should call PacePlacement.
 func (s *State) Reconcile(v *View, now time.Time) (placed bool) {
-	v.ApplyCordons(s.running)
+	s.reviewMaintenances(now)
+	s.showHolds(v)
 	s.clearSlowHosts(now)
 	t := turn{view: v, derated: s.health.Derate(v.Fleet), now: now}
 
@@ -39,9 +40,11 @@ func (s *State) Reconcile(v *View, now time.Time) (placed bool) {
 	s.fetchMissingProfiles(booked, t)
 	placed = s.placer.place(booked, t)
 	s.shareLinks(booked, t)
-	s.recordCordons(v)
+	s.recordHolds(v)
 
 	s.running = slices.DeleteFunc(s.running, func(j *Job) bool { return s.endIfDone(j, booked, t) })
+	s.reviewMaintenances(now)
+	s.reviewSchedules(now)
 	return placed
 }
 
@@ -74,10 +77,15 @@ func (s *State) clearSlowHosts(now time.Time) {
 // updateJobs brings the jobs' deadlines up to date, and finds the VMs that drains have to move.
 func (s *State) updateJobs(t turn) {
 	for _, j := range s.running {
-		j.ExtendIfPaused(t.now)
 		j.SampleIfDue(t.view.Fleet, t.now)
 		j.Deadline = j.Due.Sub(t.now)
+		if j.IsDrain() {
+			j.addNewHosts(t.view)
+		}
 		j.AddVMsToDrain(t.view)
+		if j.IsDrain() {
+			s.recordHomes(j, t.view)
+		}
 		if j.IsDrain() && !j.Surveyed {
 			s.out.add(Survey{j})
 		}
@@ -121,15 +129,6 @@ func (s *State) shareLinks(booked []*Task, t turn) {
 	}
 }
 
-// recordCordons has the ledger say that drained hosts take no VMs, and puts back the
-// cordons that a restored store has lost.
-func (s *State) recordCordons(v *View) {
-	hosts := slices.DeleteFunc(slices.Concat(v.PendingCordons, v.LostCordons), func(h string) bool { return v.Unsure[h] != nil })
-	if len(hosts) > 0 {
-		s.out.add(Cordon{hosts})
-	}
-}
-
 // endIfDone ends the job if nothing is left to do for it, and reports whether it did.
 func (s *State) endIfDone(j *Job, booked []*Task, t turn) bool {
 	j.Holdup = nil
@@ -137,11 +136,12 @@ func (s *State) endIfDone(j *Job, booked []*Task, t turn) bool {
 		return false
 	}
 	outcome := j.Result()
-	if j.Ahead {
-		if outcome = j.Preparation.Ending; outcome == "" {
-			return false // more VMs may come to its place
-		}
-	} else if j.IsDrain() {
+	switch {
+	case j.Ahead && j.Preparation.Ending == "":
+		return false // more VMs may come to its place
+	case j.Ahead:
+		outcome = j.Preparation.Ending
+	case j.IsDrain():
 		j.Holdup = j.FindHoldup(booked, t.view)
 	}
 	if j.Holdup != nil {
@@ -150,8 +150,15 @@ func (s *State) endIfDone(j *Job, booked []*Task, t turn) bool {
 		}
 		outcome = ferryv1.Partial
 	}
+	if j.Scheduled() && outcome != ferryv1.Cancelled && outcome != ferryv1.TakenOver {
+		j.Holdup = j.risk
+	}
+	if j.HasPlace() {
+		s.lastEnd = t.now
+	}
 	j.Sample(t.view.Fleet, t.now)
 	j.End(outcome, t.now)
+	noteEnd(j)
 	s.out.add(JobEnded{j})
 	return true
 }

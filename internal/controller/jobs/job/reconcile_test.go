@@ -14,6 +14,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
+	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -29,10 +30,22 @@ type story struct {
 	task  *Task
 }
 
-func newStory(order *ferryv1.Order) *story {
+func newState() *State {
 	moves := 0
+	return NewState(&maintenance.Book{}, health.NewTracker(), func() string { moves++; return fmt.Sprint("move", moves) })
+}
+
+// begin runs a job without admission. Its place, if it has one, is the given hosts.
+func (s *State) begin(j *Job, hosts ...string) {
+	s.Assign(j, map[string][]string{j.Order.Drain: hosts}, &View{})
+	j.Surveyed = true
+	s.Accept(j, j.Started)
+	s.Start(j, j.Started)
+}
+
+func newStory(order *ferryv1.Order) *story {
 	s := &story{now: time.Unix(1e9, 0), hosts: map[string]*plan.Host{}}
-	s.State = NewState(health.NewTracker(), func() string { moves++; return fmt.Sprint("move", moves) })
+	s.State = newState()
 	for _, name := range []string{"r0h0", "r1h0", "r2h0"} {
 		s.hosts[name] = &plan.Host{Host: fleet.Host{Name: name, Rack: name[:2], Memory: fleet.GiB, Link: 10 * fleet.Gbit}}
 	}
@@ -41,11 +54,10 @@ func newStory(order *ferryv1.Order) *story {
 
 	order.Id, order.Deadline = "j", durationpb.New(time.Minute)
 	s.job = New(order, "ann", s.now)
-	s.job.Surveyed = true
 	s.task = s.job.Add(s.vm.Spec, s.vm.Host)
 	s.task.AssumeIdle()
 	s.task.Profiled = true
-	s.Start(s.job)
+	s.begin(s.job, "r0h0")
 	return s
 }
 
@@ -76,6 +88,8 @@ func (s *story) turn(after time.Duration) string {
 			if a.Attempt.CancelReason() != "" {
 				did = append(did, "cancel")
 			}
+		case OpenWindow:
+			did = append(did, "open")
 		case FetchProfiles:
 			did = append(did, "profile")
 		case WarnOfSlowHost:
@@ -221,7 +235,7 @@ func TestADrainThatWaitsBehindAnotherSaysWhy(t *testing.T) {
 	s := newStory(&ferryv1.Order{Drain: "r0"})
 	later := New(&ferryv1.Order{Id: "later", Drain: "r0h0"}, "bob", s.now)
 	waiting := later.Add(s.vm.Spec, s.vm.Host)
-	s.Start(later)
+	s.begin(later, "r0h0")
 
 	s.hosts["r0h0"].Silent = true
 	s.turn(0)

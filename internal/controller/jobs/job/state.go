@@ -7,6 +7,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
+	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -14,7 +15,10 @@ import (
 
 // A State is the running jobs and the moves that are under way.
 type State struct {
-	running []*Job           // oldest first
+	running []*Job // oldest first
+	waiting []*Job // accepted, and not yet recorded in the ledger or not yet due to copy
+	book    *maintenance.Book
+	lastEnd time.Time        // of any drain: a check that began before it may be out of date
 	moving  map[string]*Task // by VM: the tasks that have an attempt
 
 	unprepared map[string]int // by VM: how many callers of Unprepare are not done yet
@@ -26,20 +30,60 @@ type State struct {
 }
 
 // NewState returns a state without jobs. newMoveID must never repeat itself.
-func NewState(hosts *health.Tracker, newMoveID func() string) *State {
-	return &State{moving: map[string]*Task{}, unprepared: map[string]int{}, health: hosts, placer: placer{health: hosts}, newMoveID: newMoveID}
+func NewState(book *maintenance.Book, hosts *health.Tracker, newMoveID func() string) *State {
+	return &State{book: book, moving: map[string]*Task{}, unprepared: map[string]int{}, health: hosts, placer: placer{health: hosts}, newMoveID: newMoveID}
 }
 
-// Start adds a job that has been admitted, and is recorded in the ledger.
-func (s *State) Start(j *Job) {
+// Accept adds a job that has been admitted, and puts it in charge of its maintenances. Nothing
+// is done for it until Start.
+func (s *State) Accept(j *Job, now time.Time) {
+	for _, m := range j.maintenances {
+		if earlier := s.jobOf(m); earlier != nil && j.Scheduled() && slices.Contains(s.running, earlier) && earlier.Ahead {
+			j.Preparation.Begins = now // or the copies that exist would be thrown away
+		}
+		if m.Ended() {
+			m.Enter(maintenance.Scheduled, false) // it has ended while the job was being planned
+		}
+		m.AddHosts(j.hostsByPlace[m.Place]...)
+		m.SetJob(j.ID(), j.Order.GetReason())
+		s.book.Add(m)
+	}
+	s.waiting = append(s.waiting, j)
+	s.reviewMaintenances(now)
+}
+
+// Resume adds a job that an earlier leader accepted. Call it for the oldest job first.
+func (s *State) Resume(j *Job, now time.Time) {
+	s.waiting = append(s.waiting, j)
+	s.Start(j, now)
+}
+
+// Start runs a job once the ledger has it. A schedule goes on waiting until it is due to copy.
+func (s *State) Start(j *Job, now time.Time) {
+	if !slices.Contains(s.waiting, j) {
+		return
+	}
+	for _, earlier := range s.Live() {
+		replaced := earlier.Ahead || earlier.IsReturn() && j.IsDrain()
+		if replaced && earlier != j && !earlier.Started.After(j.Started) {
+			s.release(earlier, j.serves, ferryv1.TakenOver)
+		}
+	}
+	if j.waitsForWindow() && now.Before(j.Preparation.Begins) {
+		return
+	}
 	if slices.ContainsFunc(s.running, func(earlier *Job) bool { return earlier.Ahead }) {
 		s.PlaceAgain() // the job may need the room that a preparation holds
 	}
+	s.waiting = slices.DeleteFunc(s.waiting, func(other *Job) bool { return other == j })
 	s.running = append(s.running, j)
 	s.unplaceMovesTo(s.health.SlowHosts()...) // admission has placed moves as if no host were slow
 }
 
-// Jobs returns the jobs that have not ended, oldest first.
+// Live returns the jobs that have not ended, with those that wait.
+func (s *State) Live() []*Job { return slices.Concat(s.running, s.waiting) }
+
+// Jobs returns the jobs that run, oldest first.
 func (s *State) Jobs() []*Job { return slices.Clip(s.running) }
 
 // TakeActions returns what has to be done since it was last called, in order.

@@ -2,6 +2,8 @@ package job
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -35,6 +37,7 @@ type Task struct {
 	LastFailure    string            // the reason for the latest of those that was not short of time
 	BlockedSince   time.Time         // zero unless it is unable even to try
 
+	hasHome  bool // see State.recordHomes
 	forecast *ferryv1.Forecast
 	attempts []*ferryv1.Attempt // those that have ended
 	version  int                // the job's Version when the task last changed
@@ -42,10 +45,34 @@ type Task struct {
 
 // Add gives the job a task for a VM that is on that host.
 func (j *Job) Add(vm fleet.Spec, from string) *Task {
-	t := &Task{Move: plan.Move{Job: &j.Job, VM: vm, From: from, Within: j.Order.GetTo()}, Parent: j, Origin: from}
+	t := &Task{Move: plan.Move{Job: &j.Job, VM: j.specOf(vm), From: from, Within: j.Order.GetTo()}, Parent: j, Origin: from}
 	t.SetState(ferryv1.Queued, "")
-	j.Tasks, j.ByVM[vm.Name] = append(j.Tasks, t), t
+	j.Tasks = append(j.Tasks, t)
+	j.ByVM[vm.Name] = t
 	return t
+}
+
+// specOf is the VM as the job may treat it: with the order's policy, if that has one.
+func (j *Job) specOf(vm fleet.Spec) fleet.Spec {
+	if policy, err := j.Order.GetPolicy().Apply(vm.Policy); err == nil {
+		vm.Policy = policy
+	}
+	return vm
+}
+
+// unsuitable returns the hosts that the task's VM can never go to, and why.
+func (t *Task) unsuitable() map[string]string {
+	hosts := map[string]string{}
+	maps.Copy(hosts, t.Incompatible)
+	for _, name := range t.Parent.excluded {
+		hosts[name] = plan.Excluded
+	}
+	return hosts
+}
+
+// mayEndOn reports whether a move to that host, which another job began, will do for the task.
+func (t *Task) mayEndOn(h *plan.Host) bool {
+	return h != nil && t.SatisfiedBy(h.Host) && !slices.Contains(t.Parent.excluded, h.Name)
 }
 
 // Over reports whether the task has its final state. Its last attempt may still be open.
@@ -55,7 +82,7 @@ func (t *Task) Over() bool { return ferryv1.IsFinal(t.State) }
 func (t *Task) SatisfiedBy(h fleet.Host) bool {
 	switch {
 	case t.Parent.HasPlace():
-		return !plan.In(h, t.Parent.Order.Drain)
+		return !t.Parent.Has(h.Name)
 	case t.Within != "":
 		return plan.In(h, t.Within)
 	}
@@ -65,7 +92,8 @@ func (t *Task) SatisfiedBy(h fleet.Host) bool {
 // SetState changes the task's state and the reason for it.
 func (t *Task) SetState(state, reason string) {
 	if t.State != state || t.Reason != reason {
-		t.State, t.Reason = state, reason
+		t.State = state
+		t.Reason = reason
 		t.MarkChanged()
 	}
 }
@@ -103,7 +131,8 @@ func (t *Task) SetInDoubt(inDoubt bool) {
 	if inDoubt == t.InDoubt {
 		return
 	}
-	t.InDoubt, t.Reason = inDoubt, ""
+	t.InDoubt = inDoubt
+	t.Reason = ""
 	if inDoubt {
 		t.Reason = fmt.Sprintf("%s has released the VM, and %s has not said that it runs there; see ferry recover --help", t.From, t.To)
 	}
@@ -143,7 +172,8 @@ func (t *Task) RecordForecast() {
 // for twenty minutes, so only the first attempts and the last are kept.
 func (t *Task) RecordAttempt(ended *ferryv1.Attempt) {
 	const half = keptAttempts / 2
-	if t.attempts = append(t.attempts, ended); len(t.attempts) > keptAttempts {
+	t.attempts = append(t.attempts, ended)
+	if len(t.attempts) > keptAttempts {
 		t.attempts = append(t.attempts[:half:half], t.attempts[half+1:]...)
 	}
 	t.MarkChanged()
@@ -177,7 +207,7 @@ func ByMove(tasks []*Task) map[*plan.Move]*Task {
 func CloneWithoutBackoffs(tasks []*Task) []*plan.Move {
 	clones := plan.Clone(Moves(tasks))
 	for i, t := range tasks {
-		clones[i].Barred = t.Incompatible
+		clones[i].Barred = t.unsuitable()
 	}
 	return clones
 }

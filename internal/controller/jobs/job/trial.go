@@ -24,7 +24,7 @@ type Trial struct {
 	at    time.Time
 
 	wanted    []*plan.Move   // the draft's moves that need a destination now
-	unmovable []plan.Blocker // for those that no plan could help
+	unmovable []plan.Blocker // for those that no plan could help, and for the order itself
 
 	booked []*Task      // of the running jobs
 	clones []*plan.Move // of booked, as they would be beside the new job
@@ -35,23 +35,38 @@ type Trial struct {
 	drainNow, drainOncePrepared plan.Drain // if the draft is a preparation
 }
 
-// NewTrial copies from the running jobs all that Plan needs, and changes none of them.
-func (a *Admission) NewTrial(v *View, running Bookings, now time.Time) *Trial {
-	t := &Trial{draft: a.draft, view: v, at: now}
+// NewTrial copies from the other jobs all that Plan needs, and changes none of them. The view
+// must be of the state's Scope and the draft, and is changed.
+func (a *Admission) NewTrial(s *State, v *View, now time.Time) *Trial {
+	s.showHolds(v)
+	s.showDraft(v, a.draft)
+	running := s.Bookings(v)
+	t := &Trial{draft: a.draft, view: v, at: now, unmovable: s.conflicts(a.draft, v)}
 	a.draft.Deadline = a.draft.AnswerBy().Sub(now)
+	if len(t.unmovable) > 0 {
+		return t // no plan could help
+	}
 
 	takenOver := map[string]bool{}
 	for _, task := range a.draft.Tasks {
 		task.Requeue()
-		task.To, task.Barred = "", task.Incompatible
+		task.To = ""
+		task.Barred = task.unsuitable()
+		task.SetState(ferryv1.Queued, "")
 		vm := v.VMs[task.VM.Name]
 		if vm.Stale {
 			task.Origin = "" // the VM may have moved since its record was written
 		}
-		if b, found := findUnmovable(task, vm.State); found {
+		here := v.Fleet[vm.Host]
+		switch b, unmovable := findUnmovable(task, vm.State); {
+		case s.whyNotHome(task, v) != "":
+			task.SetState(ferryv1.Skipped, s.whyNotHome(task, v))
+		case unmovable:
 			t.unmovable = append(t.unmovable, b)
-		} else if here := v.Fleet[vm.Host]; here != nil && !task.SatisfiedBy(here.Host) && !waitsItsTurn(task, v, running) {
-			task.From, t.wanted, takenOver[task.VM.Name] = here.Name, append(t.wanted, &task.Move), true
+		case here != nil && !task.SatisfiedBy(here.Host) && !waitsItsTurn(task, v, running):
+			task.From = here.Name
+			t.wanted = append(t.wanted, &task.Move)
+			takenOver[task.VM.Name] = true
 			if earlier := running.Moving[task.VM.Name]; task.CanTakeOver(earlier, v) {
 				task.Move.TakeOver(&earlier.Move)
 			}
@@ -59,19 +74,29 @@ func (a *Admission) NewTrial(v *View, running Bookings, now time.Time) *Trial {
 	}
 	t.booked = slices.DeleteFunc(slices.Clone(running.Tasks), func(other *Task) bool { return takenOver[other.VM.Name] })
 	t.clones = CloneWithoutBackoffs(t.booked)
+	for i, other := range t.booked {
+		if a.draft.Scheduled() && other.Parent.Scheduled() && other.Parent.overlaps(a.draft) {
+			t.clones[i].Job.Ahead = false // by then, that job too will need its room
+		}
+	}
 	return t
 }
 
 // findUnmovable returns the blocker of a VM that no plan could move.
 func findUnmovable(t *Task, vmState string) (b plan.Blocker, found bool) {
-	b, name := plan.Blocker{Kind: busy, Move: &t.Move}, t.VM.Name
+	b = plan.Blocker{Kind: busy, Move: &t.Move}
+	name := t.VM.Name
 	switch {
 	case t.VM.Hypervisor == fleet.External:
-		b.Kind, b.Reason, b.Cure = plan.Hypervisor, name+" is external: Ferry connects its network, but does not run it and cannot move it", "delete "+name+", and create it again on the other host"
+		b.Kind = plan.Hypervisor
+		b.Reason = name + " is external: Ferry connects its network, but does not run it and cannot move it"
+		b.Cure = "delete " + name + ", and create it again on the other host"
 	case vmState == ferryv1.InDoubt:
-		b.Reason, b.Cure = name+" is in doubt: the destination of its last move vanished", "ferry recover "+name
+		b.Reason = name + " is in doubt: the destination of its last move vanished"
+		b.Cure = "ferry recover " + name
 	case vmState == ferryv1.Lost && !t.Parent.HasPlace():
-		b.Reason, b.Cure = fmt.Sprintf("%s is lost: %s holds no copy of it", name, t.From), "delete "+name+", and create it again"
+		b.Reason = fmt.Sprintf("%s is lost: %s holds no copy of it", name, t.From)
+		b.Cure = "delete " + name + ", and create it again"
 	}
 	return b, b.Reason != ""
 }
@@ -99,10 +124,13 @@ func (t *Trial) Plan() {
 			m.Requeue()
 		}
 	}
-	t.Verdict = plan.Admit(hosts, t.clones, t.wanted)
-	if t.draft.Ahead {
-		t.drainNow = plan.DrainNow(hosts, t.wanted)
-		t.drainOncePrepared = plan.DrainOncePrepared(hosts, t.wanted, t.draft.MeanCopyAge(t.Estimate))
+	if t.draft.Scheduled() {
+		t.planSchedule()
+	} else {
+		t.admit()
+	}
+	if t.draft.Ahead && !t.draft.Scheduled() {
+		t.forecastDrain()
 	}
 	t.tooSlow = map[*plan.Move]fleet.Rate{}
 	for _, b := range t.Blockers {
@@ -110,7 +138,6 @@ func (t *Trial) Plan() {
 			t.tooSlow[b.Move] = b.Move.TooSlowAt()
 		}
 	}
-	t.blockedBySilentHost = t.silentHostsWouldHelp()
 	t.Blockers = append(t.unmovable, t.Blockers...)
 
 	// The job also lasts as long as the other jobs that are moving its VMs for it.
@@ -122,6 +149,54 @@ func (t *Trial) Plan() {
 				t.Estimate = max(t.Estimate, ends[i])
 			}
 		}
+	}
+}
+
+func (t *Trial) admit() {
+	t.Verdict = plan.Admit(t.view.Fleet, t.clones, t.wanted)
+	t.blockedBySilentHost = t.silentHostsWouldHelp()
+}
+
+func (t *Trial) forecastDrain() {
+	t.drainNow = plan.DrainNow(t.view.Fleet, t.wanted)
+	t.drainOncePrepared = plan.DrainOncePrepared(t.view.Fleet, t.wanted, t.draft.MeanCopyAge(t.Estimate))
+}
+
+// planSchedule admits the moves as they will be admitted in the window. Only their time is
+// judged differently: by then, they will have copied ahead as much as there was time for.
+func (t *Trial) planSchedule() {
+	j := t.draft
+	j.Ahead = false
+	j.Deadline = fleet.Forever
+	t.admit()
+	j.Ahead = true
+
+	t.Estimate = 0 // of copying ahead
+	for _, end := range plan.Simulate(t.view.Fleet, t.wanted) {
+		if end < fleet.Forever {
+			t.Estimate = max(t.Estimate, end)
+		}
+	}
+	t.forecastDrain()
+	copied := min(max(j.Opens.Sub(t.at).Seconds(), 0)/max(t.Estimate, 1).Seconds(), 1)
+	then := t.drainNow
+	if t.drainOncePrepared.Time < then.Time {
+		then.Time -= time.Duration(copied * float64(then.Time-t.drainOncePrepared.Time))
+		then.Bytes -= fleet.Bytes(copied * float64(then.Bytes-t.drainOncePrepared.Bytes))
+	}
+	if j.Limit > 0 {
+		then.Time = max(then.Time, j.Limit.Time(then.Bytes))
+	}
+	t.drainOncePrepared = then
+
+	window := j.AnswerBy().Sub(latest(j.Opens, t.at))
+	if then.Time > window && (!j.Partial || window <= 0) {
+		t.Blockers = append(t.Blockers, plan.Blocker{
+			Kind:   plan.Deadline,
+			Reason: fmt.Sprintf("the moves would take about %v, and their window has only %v", then.Time.Round(100*time.Millisecond), max(window, 0).Round(100*time.Millisecond)),
+			Detail: fmt.Sprintf("they would still have %v to send when it opens, and the bottleneck is %s", then.Bytes, t.Bottleneck),
+			Cure:   "raise --deadline, choose a later --at, or add --partial to move what fits",
+		})
 	}
 }
 
@@ -151,6 +226,9 @@ func (t *Trial) silentHostsWouldHelp() bool {
 // ReplanRunningJobs gives the running jobs the destinations and ranks that the trial
 // chose for them, to make room for the new job.
 func (t *Trial) ReplanRunningJobs() {
+	if t.draft.Scheduled() {
+		return // the trial was of a later time
+	}
 	for i, task := range t.booked {
 		task.TakePlanOf(t.clones[i])
 	}

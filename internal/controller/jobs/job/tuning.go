@@ -14,6 +14,11 @@ const (
 	leadFactor = 2
 	leadMargin = 30 * time.Minute
 
+	// A forecast is stretched by the job's pace once that has been watched for minPaceTime, and
+	// at most maxStretch times.
+	minPaceTime = 2 * time.Second
+	maxStretch  = 8
+
 	// maxDoneWhileCopying is the most of a move that counts as done before it has ended.
 	maxDoneWhileCopying = 0.95
 )

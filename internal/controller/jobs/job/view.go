@@ -21,9 +21,7 @@ type Scope struct {
 // Include widens the scope to what the job concerns.
 func (s *Scope) Include(j *Job) {
 	s.VMs = slices.AppendSeq(s.VMs, maps.Keys(j.ByVM)) // any order: a scope is a set
-	if j.HasPlace() {
-		s.Places = append(s.Places, j.Order.Drain)
-	}
+	s.Places = slices.Concat(s.Places, j.Places(), j.hosts)
 }
 
 // A View is what the controller knows about the fleet at one instant. It has every
@@ -37,10 +35,14 @@ type View struct {
 	// Unsure has a blocker for each host that may run VMs which the ledger does not show.
 	Unsure map[string]*ferryv1.Blocker
 
-	// LostCordons names the hosts that were cordoned until the store was restored or wiped.
-	LostCordons []string
-	// PendingCordons names the hosts that a drain has closed, and that the ledger shows as open.
-	PendingCordons []string
+	// Forgotten has the hosts that have no record to edit, since the store was restored or wiped.
+	Forgotten map[string]bool
+	// LostHolds has, by host, the holds that the store lost when it was restored or wiped.
+	LostHolds map[string][]fleet.Hold
+
+	// showHolds sets these, by host.
+	sealed map[string]fleet.Hold // what makes the store refuse moves to the host
+	edits  map[string]HostEdit   // that the ledger has yet to get
 }
 
 // A VM is a record in the ledger, and what the hosts say about it.
@@ -50,59 +52,14 @@ type VM struct {
 	Stale bool   // its host has not confirmed the record since the store was restored
 }
 
-// In reports whether the named host is in the place.
-func (v *View) In(host, place string) bool {
-	h := v.Fleet[host]
-	return h != nil && plan.In(h.Host, place)
-}
-
-// ApplyCordons shows the hosts as the jobs will find them, ahead of the ledger.
-//
-// Hosts that are being drained are closed. So are those that are to be drained next,
-// since a VM sent there would only have to move again. Hosts to which a dry run would
-// return VMs are open, as undraining would leave them.
-func (v *View) ApplyCordons(jobs []*Job) {
-	var draining, preparing []string
-	for _, j := range jobs {
-		if j.IsDrain() {
-			draining = append(draining, j.Order.Drain)
-		} else if j.Ahead {
-			preparing = append(preparing, j.Order.Drain)
-		}
-	}
-	for name, h := range v.Fleet { // any order
-		h.DrainPrepared = inAny(h, preparing)
-		if !h.Cordoned && inAny(h, draining) {
-			h.Cordoned, v.PendingCordons = true, append(v.PendingCordons, name)
-		}
-	}
-	slices.Sort(v.PendingCordons)
-	for _, j := range jobs {
-		drainedNext, dryReturn := j.Order.GetThen(), j.Order.GetDryRun() && j.Order.GetReturnTo() != ""
-		if len(drainedNext) == 0 && !dryReturn {
-			continue
-		}
-		for _, h := range v.Fleet { // any order
-			if inAny(h, drainedNext) {
-				h.Cordoned = true
-			} else if dryReturn && plan.In(h.Host, j.Order.ReturnTo) {
-				h.Cordoned, h.Down = false, false
-			}
-		}
-	}
-}
-
-func inAny(h *plan.Host, places []string) bool {
-	return slices.Contains(places, h.Name) || slices.Contains(places, h.Rack)
-}
-
 // AssumeAnswering returns the fleet as it would be if the silent hosts that are
 // expected back had answered. It reports whether there are any such hosts.
 func (v *View) AssumeAnswering(expectedBack func(host string) bool) (assumed plan.Fleet, differs bool) {
 	assumed = maps.Clone(v.Fleet)
 	for name, h := range v.Fleet { // any order
 		if h.Silent && expectedBack(name) {
-			assumed[name], differs = new(*h), true
+			differs = true
+			assumed[name] = new(*h)
 			assumed[name].Silent = false
 		}
 	}

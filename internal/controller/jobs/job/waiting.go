@@ -2,6 +2,7 @@ package job
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -35,16 +36,22 @@ func (s *State) reviewWaitingTasks(t turn) {
 func (s *State) compareWithLedger(task *Task, t turn) {
 	vm, exists := t.view.VMs[task.VM.Name]
 	here := t.view.Fleet[vm.Host]
+	deleted := !exists && len(t.view.Unsure) == 0
 	switch {
-	case !exists && len(t.view.Unsure) == 0:
+	case deleted && task.Parent.byHand():
 		s.out.finish(task, ferryv1.Lost, "the VM has been deleted")
+	case deleted:
+		s.out.finish(task, ferryv1.Skipped, "the VM has been deleted")
 	case !exists || here == nil || vm.Stale && vm.State != ferryv1.Lost:
 		s.failIfStuck(task, ferryv1.Aborted, "no host has confirmed that it runs the VM since the store was restored", t)
 	case vm.State == ferryv1.Lost: // wherever its record says that it is
 		s.failIfStuck(task, ferryv1.Lost, vm.Host+" holds no copy of the VM", t)
 	case task.SatisfiedBy(here.Host):
-		task.Origin, task.To = cmp.Or(task.Origin, task.From, vm.Host), vm.Host
-		s.out.finish(task, ferryv1.Committed, "")
+		task.Origin = cmp.Or(task.Origin, task.From, vm.Host)
+		task.To = vm.Host
+		s.commit(task)
+	case s.whyNotHome(task, t.view) != "":
+		s.out.finish(task, ferryv1.Skipped, s.whyNotHome(task, t.view))
 	default:
 		s.prepare(task, vm, t)
 	}
@@ -55,13 +62,20 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 	destinationGone := task.To != "" && t.view.Fleet[task.To] == nil
 	newlyUnplaced := task.To == "" && !task.Blocked()
 	if task.From != vm.Host || destinationGone || newlyUnplaced {
-		task.From, task.To = vm.Host, ""
+		task.From = vm.Host
+		task.To = ""
 		s.PlaceAgain()
 	}
-	if task.VM.Policy != vm.Policy {
+	spec := task.Parent.specOf(vm.Spec)
+	if task.VM.Policy != spec.Policy {
 		task.SetProfile(task.Profile()) // this drops the forecasts that were made under the old policy
 	}
-	task.VM, task.Origin = vm.Spec, cmp.Or(task.Origin, vm.Host)
+	task.VM = spec
+	task.Origin = cmp.Or(task.Origin, vm.Host)
+	if seal, sealed := t.view.sealed[task.To]; sealed && task.Within != "" {
+		s.failIfStuck(task, ferryv1.Aborted, fmt.Sprintf("%s is held by %v", task.To, seal), t)
+		return
+	}
 	for _, host := range []string{task.From, task.To} {
 		if h := t.view.Fleet[host]; h != nil && h.Silent {
 			s.failIfStuck(task, ferryv1.Aborted, host+" does not answer", t)
@@ -77,11 +91,11 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 }
 
 // failIfStuck marks a task as blocked, and ends it in that state once it has been blocked
-// for too long. A drain waits until its deadline for a host to come back, but not for a VM
+// for too long. A drain or a return waits until its deadline for a host to come back, but not for a VM
 // that is lost or in doubt, nor for a source that the operator has declared down.
 func (s *State) failIfStuck(task *Task, state, reason string, t turn) {
 	task.MarkBlocked(reason, t.now)
-	if from := t.view.Fleet[task.From]; task.Parent.HasPlace() && state == ferryv1.Aborted && from != nil && !from.Down {
+	if from := t.view.Fleet[task.From]; !task.Parent.byHand() && state == ferryv1.Aborted && from != nil && !from.Down {
 		return
 	}
 	timeout := blockedTimeout
@@ -103,10 +117,13 @@ func (s *State) failIfTooLate(task *Task, now time.Time) {
 		return
 	}
 	if ahead := s.moving[task.VM.Name]; ahead != nil && ahead.Attempt.Progress.Resumed {
-		task.Origin, task.Reason = ahead.To, ahead.UnsettledReason()
+		task.Origin = ahead.To
+		task.Reason = ahead.UnsettledReason()
 	}
 	reason := "the move could not start in time to meet the deadline"
-	if !task.Profiled && task.From != "" {
+	if task.Parent.Paused {
+		reason += ", because the job was paused"
+	} else if !task.Profiled && task.From != "" {
 		reason += ", and " + task.From + " has not measured how the VM writes; run ferry doctor there"
 	}
 	s.out.finish(task, ferryv1.Aborted, cmp.Or(task.Reason, reason))

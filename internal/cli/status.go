@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/cli/show"
+)
+
+func init() { verbs = append(verbs, statusCommand) }
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show what is scheduled, held or at risk, by whom and why",
+		Long: `Status lists every maintenance that has not ended, and every cordon. A maintenance's
+stage is one of:
+
+  scheduled  its window is still to come, and nothing is reserved yet
+  preparing  its VMs' memory is being copied ahead, and their room is reserved
+  draining   its hosts are closed, and its VMs are leaving
+  safe       its hosts may be powered off, until "ferry undrain"
+  partial    its hosts are closed but NOT safe to power off, and no job is draining them
+  returning  a return of its VMs is scheduled, prepared or under way
+
+A schedule is AT RISK if its dry run would be refused now, or if it is paused.
+
+--json prints only the maintenances. "ferry host list --json" has each host's cordons.`,
+		Args: cobra.NoArgs,
+	}
+	return asOperator(cmd, noNames, func(ctx context.Context, c *console, _ []string) error {
+		list, err := c.ListMaintenances(ctx, &ferryv1.ListMaintenancesRequest{})
+		if err != nil {
+			return err
+		}
+		hosts, err := c.ListHosts(ctx, &ferryv1.ListHostsRequest{})
+		if err != nil {
+			return err
+		}
+		return c.print(listJSON(list.Maintenances), func(w io.Writer) { show.Status(w, list.Maintenances, hosts.Hosts) })
+	})
+}

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+)
+
+// parseFutureTime reads the value of --at. A time without a zone is local, and one without
+// a date is the next such time.
+func parseFutureTime(text string, now time.Time) (time.Time, error) {
+	when, err := parseTime(text, now)
+	if err == nil && !when.After(now) {
+		err = fmt.Errorf("--at %s is in the past; to begin now, leave out --at", text)
+	}
+	return when, err
+}
+
+func parseTime(text string, now time.Time) (time.Time, error) {
+	if wait, err := time.ParseDuration(text); err == nil {
+		return now.Add(wait), nil
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00"} {
+		if when, err := time.Parse(layout, text); err == nil {
+			return when, nil
+		}
+	}
+	for _, layout := range []string{time.DateTime, "2006-01-02 15:04", "2006-01-02T15:04", "2006-01-02T15:04:05"} {
+		if reading, err := time.Parse(layout, text); err == nil {
+			return whenClocksRead(reading, now.Location())
+		}
+	}
+	for _, layout := range []string{"15:04", time.TimeOnly} {
+		if clock, err := time.Parse(layout, text); err == nil {
+			reading := time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), clock.Second(), 0, time.UTC)
+			if !reading.After(readingAt(now)) {
+				reading = reading.AddDate(0, 0, 1)
+			}
+			return whenClocksRead(reading, now.Location())
+		}
+	}
+	return time.Time{}, fmt.Errorf(`--at %q is not a time; give one such as 02:00, "2030-01-31 02:00", 2030-01-31T02:00:00Z or 8h`, text)
+}
+
+// A reading is what a clock on the wall shows. It is kept as the time that reads so in UTC.
+func readingAt(t time.Time) time.Time {
+	_, offset := t.Zone()
+	return t.UTC().Add(time.Duration(offset) * time.Second)
+}
+
+// whenClocksRead returns the one instant at which the zone's clocks show the reading. On the
+// nights when they change there may be none, or two, and a guess would be an hour off.
+func whenClocksRead(reading time.Time, zone *time.Location) (time.Time, error) {
+	var instants []time.Time
+	for _, nearby := range []time.Time{reading.AddDate(0, 0, -1), reading.AddDate(0, 0, 1)} {
+		_, offset := nearby.In(zone).Zone()
+		instant := reading.Add(-time.Duration(offset) * time.Second).In(zone)
+		if readingAt(instant).Equal(reading) && (len(instants) == 0 || !instant.Equal(instants[0])) {
+			instants = append(instants, instant)
+		}
+	}
+	text := reading.Format("2006-01-02 15:04")
+	switch len(instants) {
+	case 0:
+		return time.Time{}, fmt.Errorf("there is no %s here, because the clocks go forward then; choose another time", text)
+	case 2:
+		return time.Time{}, fmt.Errorf("%s comes twice here, because the clocks go back then; give --at %s or --at %s", text, instants[0].Format(time.RFC3339), instants[1].Format(time.RFC3339))
+	}
+	return instants[0], nil
+}

@@ -1,0 +1,185 @@
+package job
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
+)
+
+// A maintenance's stage is worked out anew from its jobs at every turn, so the two cannot
+// disagree for longer than that, whatever a restored store has kept of either.
+
+// jobOf returns the job that decides the maintenance's stage, or nil. That is its latest, but
+// one that moves VMs comes before one that does not.
+func (s *State) jobOf(m *maintenance.Maintenance) (found *Job) {
+	for _, j := range s.Live() {
+		switch {
+		case !j.serves(m):
+		case found == nil || found.Ahead && !j.Ahead:
+			found = j
+		case found.Ahead == j.Ahead && !j.Started.Before(found.Started):
+			found = j
+		}
+	}
+	return found
+}
+
+// drainsNow reports whether the job keeps its places closed, and is trying to empty them.
+func (j *Job) drainsNow(now time.Time) bool {
+	return j.IsDrain() || j.HasPlace() && j.waitsForWindow() && j.inWindow(now)
+}
+
+func (s *State) reviewMaintenances(now time.Time) {
+	for _, m := range s.book.Live() {
+		switch j := s.jobOf(m); {
+		case j != nil && j.IsReturn():
+			m.Enter(maintenance.Returning, m.Held() && j.Ahead)
+		case j != nil && j.drainsNow(now):
+			m.Enter(maintenance.Draining, true)
+		case m.Held() && m.Stage() == maintenance.Returning:
+			m.Enter(maintenance.Draining, true) // the return was called off, and a check will say more
+		case m.Held():
+		case j == nil && m.Stage() == maintenance.Returning:
+			m.Enter(maintenance.Done, false)
+		case j == nil:
+			m.Enter(maintenance.Cancelled, false)
+		case j.Scheduled() && now.Before(j.Preparation.Begins):
+			m.Enter(maintenance.Scheduled, false)
+		default:
+			m.Enter(maintenance.Preparing, false)
+		}
+	}
+}
+
+// noteEnd is for a job that has just ended. Only a check makes a place safe, but a drain
+// that has failed need not wait for one.
+func noteEnd(j *Job) {
+	for _, m := range j.maintenances {
+		if j.Outcome == ferryv1.Partial && m.Stage() == maintenance.Draining {
+			m.Enter(maintenance.Partial, true)
+		}
+	}
+}
+
+// release takes maintenances away from a job that only copies ahead, or from a return. A
+// preparation or a schedule that is left without any ends with that outcome.
+func (s *State) release(j *Job, from func(*maintenance.Maintenance) bool, outcome string) {
+	if !slices.ContainsFunc(j.maintenances, from) {
+		return
+	}
+	j.serve(slices.DeleteFunc(slices.Clone(j.maintenances), from))
+	if j.Ahead && len(j.maintenances) == 0 {
+		j.Preparation.Ending = outcome
+	}
+	s.out.add(SaveJob{j})
+}
+
+// Undrain lifts the holds of the place's maintenances, and names those. Each ends, unless its
+// VMs are still to return.
+func (s *State) Undrain(place string, v *View) (lifted []string, err error) {
+	s.showHolds(v) // which brings back a maintenance that the store has lost
+	held := slices.DeleteFunc(s.book.Live(), func(m *maintenance.Maintenance) bool { return m.Place != place || !m.Held() })
+	for _, j := range s.Live() {
+		if j.IsDrain() && slices.ContainsFunc(held, j.serves) {
+			b := stillDraining(place, j)
+			return nil, fmt.Errorf("%s\n  try: %s", b.Reason, b.Cure)
+		}
+	}
+	for _, m := range held {
+		lifted = append(lifted, m.Name)
+		if m.Stage() == maintenance.Returning {
+			m.Enter(maintenance.Returning, false)
+		} else {
+			m.Enter(maintenance.Done, false)
+		}
+	}
+	for _, j := range s.Live() {
+		if j.Ahead {
+			s.release(j, (*maintenance.Maintenance).Ended, ferryv1.Cancelled)
+		}
+	}
+	return lifted, nil
+}
+
+// awaitsCheck reports whether only a check can say what a maintenance's stage is.
+func (s *State) awaitsCheck(m *maintenance.Maintenance, now time.Time) bool {
+	j := s.jobOf(m)
+	return (m.Stage() == maintenance.Draining || m.Stage() == maintenance.Partial) && (j == nil || !j.drainsNow(now))
+}
+
+// PlacesToCheck names the places that are held and not known to be safe, and that no job drains.
+func (s *State) PlacesToCheck(now time.Time) (places []string) {
+	for _, m := range s.book.Live() {
+		if s.awaitsCheck(m, now) && !slices.Contains(places, m.Place) {
+			places = append(places, m.Place)
+		}
+	}
+	return places
+}
+
+// NoteCheck takes in the first thing that kept a place from being safe to power off, or nil, in
+// a check that began at that time.
+func (s *State) NoteCheck(place string, blocker *ferryv1.Blocker, began, now time.Time) {
+	for _, m := range s.book.Live() {
+		if m.Place == place && s.awaitsCheck(m, now) && !began.Before(s.lastEnd) {
+			m.NoteCheck(blocker)
+		}
+	}
+}
+
+// Maintenances describes the maintenances that have not ended, oldest first.
+func (s *State) Maintenances() (list []*ferryv1.Maintenance) {
+	for _, m := range s.book.Live() {
+		described := m.Summary()
+		if j := s.jobOf(m); j != nil {
+			described.Job = j.ID()
+			described.AtRisk = j.atRisk().GetReason()
+			if !j.Ahead || j.Scheduled() {
+				described.Opens = timestamppb.New(j.Opens)
+				described.Closes = timestamppb.New(j.Due)
+			}
+		}
+		list = append(list, described)
+	}
+	return list
+}
+
+// recordHomes gives a home to each VM that a drain is about to take away.
+func (s *State) recordHomes(j *Job, v *View) {
+	for _, t := range j.Tasks {
+		if t.hasHome || t.Over() || t.Origin == "" {
+			continue
+		}
+		t.hasHome = true
+		if i := slices.IndexFunc(j.maintenances, func(m *maintenance.Maintenance) bool { return m.Has(t.Origin) }); i >= 0 {
+			by := j.maintenances[i]
+			s.book.Leave(by, t.VM.Name, t.Origin, func(host string) bool { return v.heldByAnother(host, by.Name) })
+		}
+	}
+}
+
+// whyNotHome says why a return must leave the task's VM where it is. It is empty for any
+// other task.
+func (s *State) whyNotHome(t *Task, v *View) string {
+	if !t.Parent.IsReturn() {
+		return ""
+	}
+	home := v.Fleet[t.Within]
+	switch {
+	case s.book.HomeOf(t.VM.Name) != t.Within:
+		return "an operator has moved the VM by hand"
+	case home == nil:
+		return "its home, " + t.Within + ", has left the fleet"
+	}
+	for _, hold := range home.Holds {
+		if !t.Parent.ownsHold(hold) {
+			return fmt.Sprintf("its home, %s, is still held by %v", t.Within, hold)
+		}
+	}
+	return ""
+}

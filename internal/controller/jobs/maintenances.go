@@ -1,0 +1,86 @@
+package jobs
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// Maintenances describes the maintenances that have not ended, oldest first.
+func (r *Runner) Maintenances() (list []*ferryv1.Maintenance) {
+	r.state.with(func(s *state, _ time.Time) { list = s.running.Maintenances() })
+	return list
+}
+
+// Undrain lifts the holds of the place's maintenances, and names those. It returns once the
+// ledger has recorded that for the maintenances and for the hosts.
+func (r *Runner) Undrain(ctx context.Context, place string, hosts []string) (lifted []string, err error) {
+	var durable <-chan struct{}
+	r.state.update(func(s *state, now time.Time) {
+		lifted, err = s.running.Undrain(place, observe(r.fleet, job.Scope{Places: hosts}))
+		durable = r.records.save(nil, s.book.TakeChanged(), now)
+	})
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	if err := await(ctx, r.term, durable); err != nil {
+		return nil, err
+	}
+	for {
+		var recorded bool
+		r.state.with(func(s *state, _ time.Time) {
+			recorded = s.running.Lifted(hosts, observe(r.fleet, job.Scope{Places: hosts}))
+		})
+		if recorded {
+			return lifted, nil
+		}
+		if !wait.For(ctx, tick/10) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// OpenHosts names those of the hosts to which a VM could still come.
+func (r *Runner) OpenHosts(hosts []string) (open []string) {
+	r.state.with(func(s *state, _ time.Time) {
+		open = s.running.OpenHosts(hosts, observe(r.fleet, job.Scope{Places: hosts}))
+	})
+	return open
+}
+
+// PlacesToCheck names the places whose maintenances wait to hear whether they are safe.
+func (r *Runner) PlacesToCheck() (places []string) {
+	r.state.with(func(s *state, now time.Time) { places = s.running.PlacesToCheck(now) })
+	return places
+}
+
+// NoteCheck takes in the first thing that kept a place from being safe to power off, or nil,
+// in a check that began at that time.
+func (r *Runner) NoteCheck(place string, blocker *ferryv1.Blocker, began time.Time) {
+	r.state.with(func(s *state, now time.Time) { s.running.NoteCheck(place, blocker, began, now) })
+}
+
+// Reserved returns, by host, the memory that is set aside for moves and for copies made ahead.
+func (r *Runner) Reserved() (reserved map[string]fleet.Bytes) {
+	r.state.with(func(s *state, _ time.Time) {
+		if len(s.running.Jobs()) > 0 {
+			reserved = s.running.Reserved(observe(r.fleet, s.running.Scope()))
+		}
+	})
+	return reserved
+}
+
+// ForgetHomes is for names that go to new VMs.
+func (r *Runner) ForgetHomes(vms []string) {
+	r.state.with(func(s *state, _ time.Time) {
+		for _, name := range vms {
+			s.book.ForgetHome(name)
+		}
+	})
+}

@@ -1,0 +1,62 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// ListMaintenances lists the maintenances that have not ended, oldest first.
+func (c *Controller) ListMaintenances(context.Context, *ferryv1.ListMaintenancesRequest) (*ferryv1.ListMaintenancesResponse, error) {
+	t, err := c.leading()
+	if err != nil {
+		return nil, err
+	}
+	return &ferryv1.ListMaintenancesResponse{Maintenances: t.jobs.Maintenances()}, nil
+}
+
+// Undrain ends the maintenances that hold a place.
+func (c *Controller) Undrain(ctx context.Context, req *ferryv1.UndrainRequest) (*ferryv1.UndrainResponse, error) {
+	ctx, t, err := c.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if req.Place == "" {
+		return nil, errorf(connect.CodeInvalidArgument, "name the host or rack to undrain")
+	}
+	hosts, err := c.hostsOf(req.Place)
+	if err != nil && !slices.ContainsFunc(t.jobs.Maintenances(), func(m *ferryv1.Maintenance) bool { return m.Place == req.Place }) {
+		return nil, err // a maintenance can still be ended after its hosts have been removed
+	}
+	names := hostNames(hosts)
+	lifted, err := t.jobs.Undrain(ctx, req.Place, names)
+	if err != nil {
+		return nil, err
+	}
+
+	down := hostNames(slices.DeleteFunc(hosts, func(h inventory.Host) bool { return !h.Down }))
+	if err := c.ledger.UpdateHosts(ctx, down, func(h *fleet.Host) { h.Down = h.Down && h.Cordoned }); err != nil {
+		return nil, err
+	}
+	described, err := c.describeChangedHosts(ctx, t, names, false)
+	return &ferryv1.UndrainResponse{Hosts: described, Lifted: lifted}, err
+}
+
+// keepCheckingMaintenances finds out when a place that has been drained becomes safe to power
+// off, whether or not an operator asks. It returns when the term ends.
+func (c *Controller) keepCheckingMaintenances(t *term) {
+	for rest := maintenanceCheckInterval; wait.For(t.ctx, rest); {
+		began := time.Now()
+		for _, place := range t.jobs.PlacesToCheck() {
+			_, _ = c.checkPowerOff(t.ctx, t, place, false) // it is checked again after the rest
+		}
+		rest = max(maintenanceCheckInterval, restPerCheck*time.Since(began))
+	}
+}
