@@ -17,6 +17,8 @@ import (
 //	                          ←   UPDATEs for the latest routes in those buckets, Recompare
 //	Catchup(digest)           →
 //
+//	                          ←   Recompare, if the endpoint has fallen far behind
+//
 //	                          ←   Confirm(mark)
 //	Confirmed(mark)           →   all that came before it is installed
 //

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -18,9 +19,10 @@ var errAudited = errors.New("an audit found the peer's table behind the ledger")
 
 // An audit is the ledger's routes at one moment, and how endpoints differ from them.
 type audit struct {
-	digest  location.Digest
-	buckets [location.Buckets][]location.Route
-	want    map[location.Key]location.Route
+	digest   location.Digest
+	buckets  [location.Buckets][]location.Route
+	want     map[location.Key]location.Route
+	question []byte // the digest, as a message
 
 	mu       sync.Mutex
 	answered []netip.Addr
@@ -37,6 +39,7 @@ type difference struct {
 // differ, one after the other.
 type peerAudit struct {
 	*audit
+	asked  atomic.Bool
 	done   chan struct{}
 	bucket int
 	unseen map[location.Key]bool // of that bucket
@@ -50,15 +53,17 @@ func (r api) Audit(ctx context.Context, _ *reflectorv1.AuditRequest) (*reflector
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	a := r.newAudit()
-	question := evpn.AppendDigest(nil, evpn.Audit, &a.digest)
 	answering, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
 	for _, p := range r.allPeers() {
 		if p.Speaker.Ferry && p.Peer.Role != pki.Reflector && p.caughtUp.Load() {
-			asking.Go(func() { p.askForAudit(answering, a, question) })
+			if answer := p.enrollIn(a); answer != nil {
+				asking.Go(func() { p.awaitAnswer(answering, answer) })
+			}
 		}
 	}
+	r.wakeSendWorkers()
 	asking.Wait()
 
 	// An endpoint may be ahead only because a VM has moved meanwhile.
@@ -84,22 +89,36 @@ func (r *Reflector) newAudit() *audit {
 		a.digest.Toggle(route)
 		a.buckets[route.Bucket()] = append(a.buckets[route.Bucket()], route)
 	}
+	a.question = evpn.AppendDigest(nil, evpn.Audit, &a.digest)
 	return a
 }
 
-// askForAudit asks behind the log so far, so that the peer has heard all that the
-// audit expects of it. A peer that has yet to answer an earlier audit is not asked.
-func (p *peer) askForAudit(ctx context.Context, a *audit, question []byte) {
+// enrollIn has the peer asked with the next sweep. It returns nil for a peer that has yet
+// to answer an earlier audit.
+func (p *peer) enrollIn(a *audit) *peerAudit {
 	pa := &peerAudit{audit: a, done: make(chan struct{}), bucket: -1, found: make(map[location.Key]location.Route)}
 	if !p.audit.CompareAndSwap(nil, pa) {
-		return
+		return nil
 	}
-	go func() {
-		p.sending.Lock()
-		defer p.sending.Unlock()
-		p.sendLog(newest, p.sendUpdates)
-		p.send(question)
-	}()
+	return pa
+}
+
+func (p *peer) mustAudit() bool {
+	pa := p.audit.Load()
+	return pa != nil && !pa.asked.Load()
+}
+
+// sendAudit reports false if send would not take the question. The caller holds sending.
+func (p *peer) sendAudit(send sendFunc) bool {
+	pa := p.audit.Load()
+	if pa == nil || pa.asked.Load() {
+		return true
+	}
+	pa.asked.Store(send(pa.question))
+	return pa.asked.Load()
+}
+
+func (p *peer) awaitAnswer(ctx context.Context, pa *peerAudit) {
 	select {
 	case <-pa.done:
 	case <-p.Done():

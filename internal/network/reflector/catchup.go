@@ -13,7 +13,7 @@ import (
 // table, or all of them if it has given none. Any later change is in the log,
 // which the peer has been following since it joined.
 func (p *peer) catchUp(has *location.Digest) error {
-	if p.catchingUp {
+	if p.catchingUp.Load() {
 		return evpn.ErrOutOfTurn
 	}
 	if has == nil {
@@ -28,7 +28,7 @@ func (p *peer) catchUp(has *location.Digest) error {
 		go p.sendLatest(buckets)
 		return nil
 	}
-	p.catchingUp = true
+	p.catchingUp.Store(true)
 	go p.download(buckets)
 	return nil
 }
@@ -79,8 +79,7 @@ func (p *peer) download(buckets []int) {
 	// A route may have left a bucket before that was sent, so the table is whole
 	// only with the log so far.
 	p.sending.Lock()
-	p.sendHosts()
-	p.sendLog(newest, p.sendUpdates)
+	p.sendOwed(p.sendUpdates)
 	p.caughtUp.Store(p.send(evpn.AppendEndOfRIB(nil)))
 	p.sending.Unlock()
 	wait.Wake(p.backlogged)
@@ -136,7 +135,7 @@ func (p *peer) sendBuckets(buffer []byte, buckets []int) ([]byte, []int) {
 	}
 	p.r.mu.Unlock()
 
-	if p.sendLog(newest, p.sendUpdates) {
+	if p.sendLog(p.sendUpdates) {
 		p.sendUpdates(buffer)
 	}
 	return buffer, buckets

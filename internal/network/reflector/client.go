@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -73,6 +74,38 @@ func listen(ctx context.Context, reflector reflectorv1.ReflectorServiceClient, r
 		}
 		stream.Close()
 	}
+}
+
+// Pace is how many moves a second the reflectors can tell every endpoint of. It is zero if
+// none has said so before ctx ends. Every endpoint has two reflectors, so the slowest one, or
+// one that does not answer, sets no limit.
+func (c *Client) Pace(ctx context.Context) (movesPerSecond float64) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan float64, len(c.reflectors))
+	for _, reflector := range c.reflectors {
+		go func() {
+			answer, _ := reflector.Pace(ctx, new(reflectorv1.PaceRequest)) // a failure counts as zero
+			answers <- answer.GetMovesPerSecond()
+		}()
+	}
+	var paces []float64
+	for range c.reflectors {
+		if len(paces) > 0 && len(paces) == len(c.reflectors)-1 {
+			time.AfterFunc(paceGrace, cancel)
+		}
+		if pace := <-answers; pace > 0 {
+			paces = append(paces, pace)
+		}
+	}
+	slices.Sort(paces)
+	switch {
+	case len(paces) == 0:
+		return 0
+	case len(paces) > 1 && len(paces) == len(c.reflectors):
+		return paces[1]
+	}
+	return paces[0]
 }
 
 // Findings is what an audit found.

@@ -58,19 +58,25 @@ func (r *Reflector) spreadHosts(ctx context.Context) {
 		r.mu.Unlock()
 		r.hostList.Store(&list)
 
-		peers := r.allPeers()
-		for _, p := range peers {
-			wait.Wake(p.backlogged)
-		}
-		wait.For(ctx, time.Duration(len(peers))*hostsRestPerPeer)
+		r.wakeSendWorkers()
+		wait.For(ctx, time.Duration(len(r.allPeers()))*hostsRestPerPeer)
 	}
 }
 
-// sendHosts brings the peer's list of hosts up to date. The caller holds sending.
-func (p *peer) sendHosts() {
-	list := p.r.hostList.Load()
-	if list != p.hostList && p.Speaker.Ferry && p.Peer.Role != pki.Reflector {
-		p.send(evpn.AppendHosts(nil, p.hostList.ChangesTo(*list)))
-		p.hostList = list
+func (p *peer) lacksHosts() bool {
+	return p.hostList.Load() != p.r.hostList.Load() && p.Speaker.Ferry && p.Peer.Role != pki.Reflector
+}
+
+// sendHosts brings the peer's list of hosts up to date, and reports whether send took
+// the change. The caller holds sending.
+func (p *peer) sendHosts(send sendFunc) bool {
+	if !p.lacksHosts() {
+		return true
 	}
+	list := p.r.hostList.Load()
+	if !send(evpn.AppendHosts(nil, p.hostList.Load().ChangesTo(*list))) {
+		return false
+	}
+	p.hostList.Store(list)
+	return true
 }

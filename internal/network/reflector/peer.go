@@ -29,22 +29,27 @@ type peer struct {
 	backlogged  chan struct{} // wakes sendBacklog
 	jitterShare float64       // its share of a lag's jitter
 
-	sending  sync.Mutex         // keeps what is sent in order; held to change these four
-	sent     atomic.Uint64      // the place that it has been sent up to
-	asked    uint64             // the last place that it was asked to confirm
-	hostList *location.HostList // as it has been sent
-	plain    *plainSpeaker      // nil unless it is a third party, which only sendBacklog serves
+	sending  sync.Mutex                        // keeps what is sent in order; held to change these four
+	sent     atomic.Uint64                     // the place that it has been sent up to
+	asked    atomic.Uint64                     // the last place that it was asked to confirm
+	hostList atomic.Pointer[location.HostList] // as it has been sent
+	plain    *plainSpeaker                     // nil unless it is a third party, which only sendBacklog serves
 
-	caughtUp  atomic.Bool // it has been sent all that came before its session
-	confirmed atomic.Uint64
-	audit     atomic.Pointer[peerAudit] // that it has yet to finish answering
+	catchingUp atomic.Bool // it has asked for the table
+	caughtUp   atomic.Bool // it has been sent all that came before its place in the log
+	confirmed  atomic.Uint64
+	audit      atomic.Pointer[peerAudit] // that it has yet to finish answering
 
-	catchingUp, recompared bool // the receiving goroutine's
+	recompared bool // the receiving goroutine's
 }
+
+// A sendFunc sends whole messages, or reports that it has not.
+type sendFunc func(messages []byte) bool
 
 // serve returns when the session has ended.
 func (r *Reflector) serve(s *session.Session) {
-	p := &peer{Session: s, r: r, backlogged: make(chan struct{}, 1), jitterShare: rand.Float64(), hostList: noHosts}
+	p := &peer{Session: s, r: r, backlogged: make(chan struct{}, 1), jitterShare: rand.Float64()}
+	p.hostList.Store(noHosts)
 	if !s.Speaker.Ferry {
 		p.plain = newPlainSpeaker(r.config.Addr)
 	}
@@ -60,7 +65,7 @@ func (r *Reflector) serve(s *session.Session) {
 	}
 	err := s.Receive(p.hear)
 	r.metrics.ended.Inc()
-	if p.catchingUp && !p.caughtUp.Load() {
+	if p.catchingUp.Load() && !p.caughtUp.Load() {
 		r.metrics.interrupted.Inc()
 		r.config.Log.Info("a session ended before its peer had caught up", "peer", s.Addr, "error", err)
 	}
@@ -112,19 +117,36 @@ func (p *peer) hear(m evpn.Message) error {
 	return nil
 }
 
-// offer sends the log up to a place, as far as that takes no waiting, and
-// returns how much it sent.
-func (p *peer) offer(to uint64) fleet.Bytes {
+// isOwed reports whether the peer has anything to be sent.
+func (p *peer) isOwed() bool {
+	return p.sent.Load() < p.due() || p.lacksHosts() || p.mustAsk() || p.mustAudit()
+}
+
+// offer sends what the peer is owed, as far as that takes no waiting, and returns
+// how much it sent.
+func (p *peer) offer() (sent fleet.Bytes) {
 	if p.plain != nil || !p.sending.TryLock() {
 		wait.Wake(p.backlogged)
 		return 0
 	}
 	defer p.sending.Unlock()
-	from := p.sent.Load()
-	if !p.sendLog(to, p.Offer) || p.mustAsk() {
+	all := p.sendOwed(func(messages []byte) bool {
+		taken := p.Offer(messages)
+		if taken {
+			sent += fleet.Bytes(len(messages))
+		}
+		return taken
+	})
+	if !all {
 		wait.Wake(p.backlogged)
 	}
-	return fleet.Bytes(p.sent.Load() - from)
+	return sent
+}
+
+// sendOwed reports whether send took all that the peer is owed. Questions follow the log,
+// so that the peer has heard what they ask about. The caller holds sending.
+func (p *peer) sendOwed(send sendFunc) bool {
+	return p.sendHosts(send) && p.sendLog(send) && p.sendConfirm(send) && p.sendAudit(send)
 }
 
 // sendBacklog does all that may have to wait for the peer, until the session ends.
@@ -144,19 +166,14 @@ func (p *peer) sendBacklog() {
 			p.sending.Unlock()
 		}
 		p.sending.Lock()
-		p.sendHosts()
-		p.sendLog(newest, p.sendUpdates)
-		if p.mustAsk() {
-			p.asked = p.sent.Load()
-			p.send(evpn.AppendMark(nil, evpn.Confirm, p.asked))
-		}
+		p.sendOwed(p.sendUpdates)
 		p.sending.Unlock()
 	}
 }
 
 func (p *peer) send(messages []byte) bool { return p.Send(messages) == nil }
 
-// sendUpdates sends a part of the log or the table. The caller holds sending.
+// sendUpdates waits for the peer, and translates for a third party. The caller holds sending.
 func (p *peer) sendUpdates(updates []byte) bool {
 	if p.plain != nil {
 		updates = p.plain.translate(updates, time.Now())
@@ -164,17 +181,20 @@ func (p *peer) sendUpdates(updates []byte) bool {
 	return p.send(updates)
 }
 
-// sendLog sends the log up to a place, and reports whether send took all of it.
-// The caller holds sending.
-func (p *peer) sendLog(to uint64, send func([]byte) bool) bool {
-	log := p.r.log.Load()
+// due is the place up to which the peer may be sent the log.
+func (p *peer) due() uint64 {
 	if lag := p.r.lag.Load(); lag != nil {
-		to = min(to, lag.due(time.Now(), p.jitterShare))
+		return lag.due(time.Now(), p.jitterShare)
 	}
-	updates, ok := log.between(p.sent.Load(), to)
-	if !ok {
-		p.End(errBehind)
-		return false
+	return p.r.log.Load().end()
+}
+
+// sendLog reports whether send took all of the log that is due. The caller holds sending.
+func (p *peer) sendLog(send sendFunc) bool {
+	log := p.r.log.Load()
+	updates, kept := log.between(p.sent.Load(), p.due())
+	if !kept {
+		return p.skipTo(log.end(), send)
 	}
 	for len(updates) > 0 {
 		some := evpn.Cut(updates, maxWrite)
@@ -187,10 +207,39 @@ func (p *peer) sendLog(to uint64, send func([]byte) bool) bool {
 	return true
 }
 
-// mustAsk reports whether it is time for a Confirm. The caller holds sending.
+// skipTo has a peer that is further behind than the log goes compare its table again. Only
+// a peer that cannot do so within its session loses the session. The caller holds sending.
+func (p *peer) skipTo(place uint64, send sendFunc) bool {
+	if !p.Speaker.Recompares || !p.caughtUp.Load() {
+		p.End(errBehind)
+		return false
+	}
+	p.catchingUp.Store(false)
+	if !send(evpn.AppendRecompare(nil)) {
+		return false
+	}
+	p.caughtUp.Store(false)
+	p.sent.Store(place)
+	return true
+}
+
+// mustAsk reports whether it is time for a Confirm.
 func (p *peer) mustAsk() bool {
 	wanted := p.r.wanted.Load()
-	return p.asked < wanted && wanted <= p.sent.Load() && p.caughtUp.Load() && p.Speaker.Ferry
+	return p.asked.Load() < wanted && wanted <= p.sent.Load() && p.caughtUp.Load() && p.Speaker.Ferry
+}
+
+// sendConfirm reports false if send would not take the question. The caller holds sending.
+func (p *peer) sendConfirm(send sendFunc) bool {
+	if !p.mustAsk() {
+		return true
+	}
+	place := p.sent.Load()
+	if !send(evpn.AppendMark(nil, evpn.Confirm, place)) {
+		return false
+	}
+	p.asked.Store(place)
+	return true
 }
 
 // confirms reports whether the peer has installed the log up to a place. Of a

@@ -52,7 +52,9 @@ func (s *plainSpeaker) translate(updates []byte, now time.Time) []byte {
 func (s *plainSpeaker) apply(updates []byte) map[location.Key]location.Route {
 	var routes []location.Route
 	for m, size, _ := evpn.Next(updates); size > 0; m, size, _ = evpn.Next(updates) {
-		routes, _, _ = evpn.DecodeUpdate(routes, m.Body)
+		if m.Type == evpn.Update {
+			routes, _, _ = evpn.DecodeUpdate(routes, m.Body)
+		}
 		updates = updates[size:]
 	}
 	before := make(map[location.Key]location.Route)

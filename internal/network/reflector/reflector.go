@@ -2,7 +2,8 @@
 //
 // A route is passed on only if the ledger bears it out, and only if it is newer
 // than every route before it. It is encoded once, into a log that all peers
-// share, and no peer can delay another. The ledger is mirrored, so a store that
+// share, and no peer can delay another. When the network is behind, updates
+// wait in that log and leave in batches. The ledger is mirrored, so a store that
 // is slow or down holds up no route. A reflector keeps nothing on
 // disk: it takes from the ledger every location that is settled, and serves
 // nobody until it has.
@@ -64,6 +65,9 @@ type Reflector struct {
 	routes   routes
 	peers    map[netip.Addr]*peer
 	joined   int // sessions so far
+
+	probedAt time.Time
+	probed   uint64 // the place in the log of the latest probe
 
 	lister      hostLister
 	hostsListed wait.News // after hosts have registered
@@ -186,11 +190,14 @@ func (r *Reflector) hear(from netip.Addr, claims []location.Route) {
 
 // publish sends every peer those facts that are new. The caller holds mu.
 func (r *Reflector) publish(facts []location.Route) {
-	updates := r.routes.apply(facts)
-	if len(updates) == 0 {
-		return
+	if updates := r.routes.apply(facts); len(updates) > 0 {
+		r.appendToLog(updates)
 	}
-	log := r.log.Load().append(updates)
+}
+
+// appendToLog has every peer sent the messages. The caller holds mu.
+func (r *Reflector) appendToLog(messages []byte) {
+	log := r.log.Load().append(messages)
 	if lag := r.lag.Load(); lag != nil {
 		lag.note(time.Now(), log.end())
 	}

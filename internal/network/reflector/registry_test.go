@@ -2,6 +2,7 @@ package reflector
 
 import (
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -110,10 +111,10 @@ func TestHostsOutlastAStoreThatForgetsThemButNotTheirRemoval(t *testing.T) {
 func TestTheLogKeepsItsEndAndOldViewsStayWhole(t *testing.T) {
 	first := newLog().append([]byte("abc"))
 	second := first.append(make([]byte, logSize-1))
-	if got, ok := first.between(2, newest); string(got) != "bc" || !ok {
+	if got, ok := first.between(2, math.MaxUint64); string(got) != "bc" || !ok {
 		t.Errorf("the old view gives %q", got)
 	}
-	if _, ok := second.between(2, newest); ok {
+	if _, ok := second.between(2, math.MaxUint64); ok {
 		t.Error("the log has grown past its size")
 	}
 	if got, ok := second.between(3, 4); string(got) != "c" || !ok {

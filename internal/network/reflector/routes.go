@@ -1,7 +1,6 @@
 package reflector
 
 import (
-	"math"
 	"net/netip"
 	"slices"
 
@@ -86,9 +85,6 @@ type updateLog struct {
 	start   uint64
 	updates []byte
 }
-
-// newest stands for the end of the log, wherever that is.
-const newest = math.MaxUint64
 
 // newLog starts at place 1, so that 0 can mean no place.
 func newLog() *updateLog { return &updateLog{start: 1} }

@@ -19,28 +19,59 @@ const (
 	gatherLull = 2 * time.Millisecond
 	maxGather  = 40 * time.Millisecond
 
-	// A standby peer gets its routes from the other reflector first. It is served here
-	// once the other peers' bytes would have left on a link of assumedLink, or after
-	// maxStandbyWait. For one move that is no wait at all. In a burst it keeps the
-	// second copies from halving the speed of the first.
-	assumedLink    = 10 * fleet.Gbit
-	maxStandbyWait = 250 * time.Millisecond
-
-	// A new route interrupts a round of the standby peers, unless the round is this old.
-	maxStandbyRound = 150 * time.Millisecond
-
 	// maxWrite is the most that a peer is sent at once, and so the most of the
 	// reflector's memory that it pins by not reading.
 	maxWrite = 48 << 10
 
 	// logSize is 30,000 moves, or 25 rack drains. A peer further behind than that
-	// loses its session, and in the next one is sent only what differs.
+	// compares its table again, and is sent only what differs.
 	logSize = 4 << 20
 
 	// routeOverlap is how long a third party keeps a VM's old route beside the new one.
 	// FRR cannot use a route to a host that it has not heard of until it has looked
 	// the host up, and drops packets meanwhile if it has no other route.
 	routeOverlap = time.Second
+)
+
+// Keeping to the network's speed. See journal/fabric-pace.md.
+const (
+	// Each worker keeps in flight what has arrived in the last targetQueue, and minWindow
+	// more. On 50Mb/s all workers together then queue about 20ms, which is well short of
+	// TCP's retransmission timeout.
+	targetQueue = 10 * time.Millisecond
+	minWindow   = 8 * fleet.KiB
+
+	// minWindowWrites are in flight however large they are, so that one dead peer cannot
+	// fill a window.
+	minWindowWrites = 4
+
+	windowPoll    = time.Millisecond
+	windowTimeout = 100 * time.Millisecond
+
+	// What one write costs on the wire besides its messages, in the headers of Ethernet,
+	// IP, TCP and TLS; and the update of one move.
+	writeOverhead = 88
+	updateSize    = 130
+
+	// Moves are paced so that a sweep takes targetSweep. A route may just miss a sweep, and
+	// moves come in clumps, so this is well under the promised 500ms.
+	targetSweep = 200 * time.Millisecond
+
+	// speedMemory is the time in which a measurement loses two thirds of its weight.
+	speedMemory = 100 * time.Millisecond
+
+	// A question about the pace causes a probe if nothing has been sent for probeAfter. A probe
+	// takes the place of a keepalive, of which every peer would get one every 3s.
+	probeAfter = time.Second
+
+	// A link lets a first burst through at once, which made a probe of one move seem 19% too fast.
+	probeMoves = 2
+
+	// maxProbeWait is long enough to measure a network on which a probe takes longer.
+	maxProbeWait = 300 * time.Millisecond
+
+	// Once all reflectors but one have said their pace, the last has paceGrace to do so.
+	paceGrace = 50 * time.Millisecond
 )
 
 // Sending the table to peers that are catching up.

@@ -5,25 +5,25 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// A sendWorker is one goroutine that sweeps over its share of the peers, offering
-// each what it lacks of the log. It waits for none of them. Updates that come during
-// a sweep go out together in the next, so the busier it is the less each costs.
+// A sendWorker is one goroutine that sweeps over its share of the peers, offering each
+// what it is owed. It waits for the network, but for no one peer. Updates that come during
+// a sweep go out together, so the further behind it is, the less each costs.
 type sendWorker struct {
-	wake chan struct{}
+	wake  chan struct{}
+	swept atomic.Uint64 // a place in the log up to which every peer has had an offer
 
 	mu             sync.Mutex
-	first, standby []*peer // replaced, never changed
+	first, standby []*peer
+	speed          speedometer
 
-	// The standby peers are served in rounds. These are the sweeping goroutine's.
-	next       int
-	roundBegan time.Time
+	window window // the sweeping goroutine's
 }
 
 func newSendWorkers() []*sendWorker {
@@ -40,53 +40,63 @@ func (r *Reflector) wakeSendWorkers() {
 	}
 }
 
+// sweep serves the standby peers last, because the other reflector serves them first.
 func (r *Reflector) sweep(ctx context.Context, w *sendWorker) {
-	var since time.Time // when the standby peers began to wait; zero if they do not
-	var standbyWait time.Duration
-	timer := time.NewTimer(0)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-w.wake:
-		case <-timer.C:
 		}
 		r.gather()
-		if since.IsZero() {
-			since, standbyWait, w.roundBegan = time.Now(), 0, time.Now()
-		}
 		w.mu.Lock()
-		first, standby := w.first, w.standby
+		peers := slices.Concat(w.first, w.standby)
 		w.mu.Unlock()
 
 		place := r.log.Load().end()
-		for _, p := range first {
-			standbyWait += assumedLink.Time(p.offer(newest) * fleet.Bytes(len(r.workers)))
+		for _, p := range peers {
+			w.serve(p)
 		}
-		if wait := min(standbyWait, maxStandbyWait) - time.Since(since); wait > 0 {
-			timer.Reset(wait)
-			continue
-		}
-		if w.serveStandby(standby, place) {
-			since = time.Time{}
-		}
+		w.timeTail()
+		w.swept.Store(place)
 	}
 }
 
-// serveStandby goes once round the peers from where it last left off, and reports
-// whether it got to the end. It gives way to a new route, which is news to the
-// other peers: these have most likely had theirs from the other reflector.
-func (w *sendWorker) serveStandby(peers []*peer, place uint64) bool {
-	for range peers {
-		if len(w.wake) > 0 && time.Since(w.roundBegan) < maxStandbyRound {
-			return false
-		}
-		if w.next++; w.next >= len(peers) {
-			w.next, w.roundBegan = 0, time.Now()
-		}
-		peers[w.next].offer(place)
+// serve offers a peer what it is owed, once the network has room.
+func (w *sendWorker) serve(p *peer) {
+	if !p.isOwed() {
+		return
 	}
-	return true
+	began := time.Now()
+	for !w.window.hasRoom(time.Now()) {
+		time.Sleep(windowPoll)
+	}
+	// A peer that has not acknowledged its last write may be dead. Its silence would
+	// say nothing about the network.
+	responsive := p.Delivered()
+	sent := p.offer()
+	if sent == 0 {
+		return
+	}
+	now := time.Now()
+	if responsive {
+		w.window.add(p, sent+writeOverhead, now)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.speed.add(sent+writeOverhead, now.Sub(began), now)
+}
+
+// timeTail counts the time that the end of a sweep takes to arrive, unless there is more to send.
+// Without that, a thin link would seem faster by all that fits in its queue.
+func (w *sendWorker) timeTail() {
+	began := time.Now()
+	for len(w.wake) == 0 && w.window.hasTail(time.Now()) {
+		time.Sleep(windowPoll)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.speed.addTime(time.Since(began))
 }
 
 // gather waits while routes keep coming. A sweep costs about as much for one
@@ -108,9 +118,9 @@ func (w *sendWorker) add(p *peer) {
 	case p.Peer.Role == pki.Reflector: // thousands more are waiting behind it
 		w.first = slices.Concat([]*peer{p}, w.first)
 	case p.Speaker.Standby:
-		w.standby = append(slices.Clip(w.standby), p)
+		w.standby = append(w.standby, p)
 	default:
-		w.first = append(slices.Clip(w.first), p)
+		w.first = append(w.first, p)
 	}
 }
 
@@ -118,6 +128,6 @@ func (w *sendWorker) remove(p *peer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	gone := func(other *peer) bool { return other == p }
-	w.first = slices.DeleteFunc(slices.Clone(w.first), gone)
-	w.standby = slices.DeleteFunc(slices.Clone(w.standby), gone)
+	w.first = slices.DeleteFunc(w.first, gone)
+	w.standby = slices.DeleteFunc(w.standby, gone)
 }

@@ -39,6 +39,8 @@ const (
 	ReflectorServiceConfirmProcedure = "/ferry.reflector.v1.ReflectorService/Confirm"
 	// ReflectorServiceAuditProcedure is the fully-qualified name of the ReflectorService's Audit RPC.
 	ReflectorServiceAuditProcedure = "/ferry.reflector.v1.ReflectorService/Audit"
+	// ReflectorServicePaceProcedure is the fully-qualified name of the ReflectorService's Pace RPC.
+	ReflectorServicePaceProcedure = "/ferry.reflector.v1.ReflectorService/Pace"
 )
 
 // ReflectorServiceClient is a client for the ferry.reflector.v1.ReflectorService service.
@@ -49,6 +51,9 @@ type ReflectorServiceClient interface {
 	// Audit compares the endpoints' tables with the ledger, and has those that
 	// are behind it catch up.
 	Audit(context.Context, *AuditRequest) (*AuditResponse, error)
+	// Pace says how fast the reflector's network carries routes, as measured
+	// within the last second or so.
+	Pace(context.Context, *PaceRequest) (*PaceResponse, error)
 }
 
 // NewReflectorServiceClient constructs a client for the ferry.reflector.v1.ReflectorService
@@ -74,6 +79,12 @@ func NewReflectorServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(reflectorServiceMethods.ByName("Audit")),
 			connect.WithClientOptions(opts...),
 		),
+		pace: connect.NewClient[PaceRequest, PaceResponse](
+			httpClient,
+			baseURL+ReflectorServicePaceProcedure,
+			connect.WithSchema(reflectorServiceMethods.ByName("Pace")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -81,6 +92,7 @@ func NewReflectorServiceClient(httpClient connect.HTTPClient, baseURL string, op
 type reflectorServiceClient struct {
 	confirm *connect.Client[ConfirmRequest, ConfirmResponse]
 	audit   *connect.Client[AuditRequest, AuditResponse]
+	pace    *connect.Client[PaceRequest, PaceResponse]
 }
 
 // Confirm calls ferry.reflector.v1.ReflectorService.Confirm.
@@ -97,6 +109,15 @@ func (c *reflectorServiceClient) Audit(ctx context.Context, req *AuditRequest) (
 	return nil, err
 }
 
+// Pace calls ferry.reflector.v1.ReflectorService.Pace.
+func (c *reflectorServiceClient) Pace(ctx context.Context, req *PaceRequest) (*PaceResponse, error) {
+	response, err := c.pace.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ReflectorServiceHandler is an implementation of the ferry.reflector.v1.ReflectorService service.
 type ReflectorServiceHandler interface {
 	// Confirm names each endpoint as it comes to have all the routes, or newer
@@ -105,6 +126,9 @@ type ReflectorServiceHandler interface {
 	// Audit compares the endpoints' tables with the ledger, and has those that
 	// are behind it catch up.
 	Audit(context.Context, *AuditRequest) (*AuditResponse, error)
+	// Pace says how fast the reflector's network carries routes, as measured
+	// within the last second or so.
+	Pace(context.Context, *PaceRequest) (*PaceResponse, error)
 }
 
 // NewReflectorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -126,12 +150,20 @@ func NewReflectorServiceHandler(svc ReflectorServiceHandler, opts ...connect.Han
 		connect.WithSchema(reflectorServiceMethods.ByName("Audit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	reflectorServicePaceHandler := connect.NewUnaryHandlerSimple(
+		ReflectorServicePaceProcedure,
+		svc.Pace,
+		connect.WithSchema(reflectorServiceMethods.ByName("Pace")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/ferry.reflector.v1.ReflectorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ReflectorServiceConfirmProcedure:
 			reflectorServiceConfirmHandler.ServeHTTP(w, r)
 		case ReflectorServiceAuditProcedure:
 			reflectorServiceAuditHandler.ServeHTTP(w, r)
+		case ReflectorServicePaceProcedure:
+			reflectorServicePaceHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -147,4 +179,8 @@ func (UnimplementedReflectorServiceHandler) Confirm(context.Context, *ConfirmReq
 
 func (UnimplementedReflectorServiceHandler) Audit(context.Context, *AuditRequest) (*AuditResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.reflector.v1.ReflectorService.Audit is not implemented"))
+}
+
+func (UnimplementedReflectorServiceHandler) Pace(context.Context, *PaceRequest) (*PaceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.reflector.v1.ReflectorService.Pace is not implemented"))
 }

@@ -188,6 +188,88 @@ func (x *ConfirmResponse) GetEndpoints() []uint32 {
 	return nil
 }
 
+type PaceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaceRequest) Reset() {
+	*x = PaceRequest{}
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaceRequest) ProtoMessage() {}
+
+func (x *PaceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
+func (*PaceRequest) Descriptor() ([]byte, []int) {
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{3}
+}
+
+type PaceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many moves a second the reflector can tell all its peers of, each well
+	// within 500ms. Zero if it has no peers to measure that with.
+	MovesPerSecond float64 `protobuf:"fixed64,1,opt,name=moves_per_second,json=movesPerSecond,proto3" json:"moves_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PaceResponse) Reset() {
+	*x = PaceResponse{}
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaceResponse) ProtoMessage() {}
+
+func (x *PaceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
+func (*PaceResponse) Descriptor() ([]byte, []int) {
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PaceResponse) GetMovesPerSecond() float64 {
+	if x != nil {
+		return x.MovesPerSecond
+	}
+	return 0
+}
+
 type AuditRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -196,7 +278,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[3]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +290,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[3]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +303,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{3}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{5}
 }
 
 type AuditResponse struct {
@@ -235,7 +317,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[4]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +329,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[4]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +342,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{4}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AuditResponse) GetEndpoints() []uint32 {
@@ -292,7 +374,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[5]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +386,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[5]
+	mi := &file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +399,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{5}
+	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Difference) GetVm() string {
@@ -362,7 +444,10 @@ const file_internal_network_reflector_reflectorv1_reflector_proto_rawDesc = "" +
 	"\x0eConfirmRequest\x121\n" +
 	"\x06routes\x18\x01 \x03(\v2\x19.ferry.reflector.v1.RouteR\x06routes\"/\n" +
 	"\x0fConfirmResponse\x12\x1c\n" +
-	"\tendpoints\x18\x01 \x03(\aR\tendpoints\"\x0e\n" +
+	"\tendpoints\x18\x01 \x03(\aR\tendpoints\"\r\n" +
+	"\vPaceRequest\"8\n" +
+	"\fPaceResponse\x12(\n" +
+	"\x10moves_per_second\x18\x01 \x01(\x01R\x0emovesPerSecond\"\x0e\n" +
 	"\fAuditRequest\"o\n" +
 	"\rAuditResponse\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\aR\tendpoints\x12@\n" +
@@ -372,10 +457,11 @@ const file_internal_network_reflector_reflectorv1_reflector_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12-\n" +
 	"\x04want\x18\x02 \x01(\v2\x19.ferry.reflector.v1.RouteR\x04want\x12+\n" +
 	"\x03has\x18\x03 \x01(\v2\x19.ferry.reflector.v1.RouteR\x03has\x12\x1c\n" +
-	"\tendpoints\x18\x04 \x03(\aR\tendpoints2\xb6\x01\n" +
+	"\tendpoints\x18\x04 \x03(\aR\tendpoints2\x81\x02\n" +
 	"\x10ReflectorService\x12T\n" +
 	"\aConfirm\x12\".ferry.reflector.v1.ConfirmRequest\x1a#.ferry.reflector.v1.ConfirmResponse0\x01\x12L\n" +
-	"\x05Audit\x12 .ferry.reflector.v1.AuditRequest\x1a!.ferry.reflector.v1.AuditResponseBDZBgithub.com/tallowmere/ferry/internal/network/reflector/reflectorv1b\x06proto3"
+	"\x05Audit\x12 .ferry.reflector.v1.AuditRequest\x1a!.ferry.reflector.v1.AuditResponse\x12I\n" +
+	"\x04Pace\x12\x1f.ferry.reflector.v1.PaceRequest\x1a .ferry.reflector.v1.PaceResponseBDZBgithub.com/tallowmere/ferry/internal/network/reflector/reflectorv1b\x06proto3"
 
 var (
 	file_internal_network_reflector_reflectorv1_reflector_proto_rawDescOnce sync.Once
@@ -389,26 +475,30 @@ func file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP() [
 	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescData
 }
 
-var file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_network_reflector_reflectorv1_reflector_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_network_reflector_reflectorv1_reflector_proto_goTypes = []any{
 	(*Route)(nil),           // 0: ferry.reflector.v1.Route
 	(*ConfirmRequest)(nil),  // 1: ferry.reflector.v1.ConfirmRequest
 	(*ConfirmResponse)(nil), // 2: ferry.reflector.v1.ConfirmResponse
-	(*AuditRequest)(nil),    // 3: ferry.reflector.v1.AuditRequest
-	(*AuditResponse)(nil),   // 4: ferry.reflector.v1.AuditResponse
-	(*Difference)(nil),      // 5: ferry.reflector.v1.Difference
+	(*PaceRequest)(nil),     // 3: ferry.reflector.v1.PaceRequest
+	(*PaceResponse)(nil),    // 4: ferry.reflector.v1.PaceResponse
+	(*AuditRequest)(nil),    // 5: ferry.reflector.v1.AuditRequest
+	(*AuditResponse)(nil),   // 6: ferry.reflector.v1.AuditResponse
+	(*Difference)(nil),      // 7: ferry.reflector.v1.Difference
 }
 var file_internal_network_reflector_reflectorv1_reflector_proto_depIdxs = []int32{
 	0, // 0: ferry.reflector.v1.ConfirmRequest.routes:type_name -> ferry.reflector.v1.Route
-	5, // 1: ferry.reflector.v1.AuditResponse.differences:type_name -> ferry.reflector.v1.Difference
+	7, // 1: ferry.reflector.v1.AuditResponse.differences:type_name -> ferry.reflector.v1.Difference
 	0, // 2: ferry.reflector.v1.Difference.want:type_name -> ferry.reflector.v1.Route
 	0, // 3: ferry.reflector.v1.Difference.has:type_name -> ferry.reflector.v1.Route
 	1, // 4: ferry.reflector.v1.ReflectorService.Confirm:input_type -> ferry.reflector.v1.ConfirmRequest
-	3, // 5: ferry.reflector.v1.ReflectorService.Audit:input_type -> ferry.reflector.v1.AuditRequest
-	2, // 6: ferry.reflector.v1.ReflectorService.Confirm:output_type -> ferry.reflector.v1.ConfirmResponse
-	4, // 7: ferry.reflector.v1.ReflectorService.Audit:output_type -> ferry.reflector.v1.AuditResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
+	5, // 5: ferry.reflector.v1.ReflectorService.Audit:input_type -> ferry.reflector.v1.AuditRequest
+	3, // 6: ferry.reflector.v1.ReflectorService.Pace:input_type -> ferry.reflector.v1.PaceRequest
+	2, // 7: ferry.reflector.v1.ReflectorService.Confirm:output_type -> ferry.reflector.v1.ConfirmResponse
+	6, // 8: ferry.reflector.v1.ReflectorService.Audit:output_type -> ferry.reflector.v1.AuditResponse
+	4, // 9: ferry.reflector.v1.ReflectorService.Pace:output_type -> ferry.reflector.v1.PaceResponse
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
 	4, // [4:4] is the sub-list for extension extendee
 	0, // [0:4] is the sub-list for field type_name
@@ -425,7 +515,7 @@ func file_internal_network_reflector_reflectorv1_reflector_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_network_reflector_reflectorv1_reflector_proto_rawDesc), len(file_internal_network_reflector_reflectorv1_reflector_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

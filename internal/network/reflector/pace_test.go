@@ -1,0 +1,111 @@
+package reflector
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// An arrival is a write on a simulated link.
+type arrival struct {
+	at  time.Time // zero if its peer is dead
+	now *time.Time
+}
+
+func (a arrival) Delivered() bool { return !a.at.IsZero() && !a.now.Before(a.at) }
+
+func TestAWindowFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
+	const writes, roundTrip = 500, 500 * time.Microsecond
+	tests := []struct {
+		name   string
+		link   fleet.Rate // this worker's share
+		bytes  fleet.Bytes
+		dead   func(peer int) bool
+		within time.Duration // beyond the link's own time
+	}{
+		{"one route on a thin link", 6 * fleet.Mbit, 212, nil, 0},
+		{"a batch on a thin link", 6 * fleet.Mbit, 1500, nil, 0},
+		{"one route on a fast link", fleet.Gbit, 212, nil, 5 * time.Millisecond},
+		{"a rack's routes on a fast link", fleet.Gbit, 48 * fleet.KiB, nil, 5 * time.Millisecond},
+		{"half the peers are dead", 6 * fleet.Mbit, 212, func(peer int) bool { return peer%2 == 0 }, 0},
+		{"a run of peers is dead", fleet.Gbit, 212, func(peer int) bool { return peer < 50 }, windowTimeout + 5*time.Millisecond},
+	}
+	for _, test := range tests {
+		var w window
+		start := time.Unix(1e9, 0)
+		now, linkFree := start, start
+		for peer := range writes {
+			for !w.hasRoom(now) {
+				now = now.Add(windowPoll)
+			}
+			if queue := linkFree.Sub(now); queue > 3*targetQueue {
+				t.Fatalf("%s: the queue has grown to %v", test.name, queue)
+			}
+			linkFree = now.Add(max(linkFree.Sub(now), 0) + test.link.Time(test.bytes))
+			write := arrival{linkFree.Add(roundTrip), &now}
+			if test.dead != nil && test.dead(peer) {
+				write.at = time.Time{}
+			}
+			w.add(write, test.bytes, now)
+		}
+		if idle := linkFree.Sub(start) - writes*test.link.Time(test.bytes); idle > test.within {
+			t.Errorf("%s: the link was idle for %v", test.name, idle)
+		}
+	}
+}
+
+func TestThePaceThatALinkAllows(t *testing.T) {
+	route := location.Route{IP: netip.MustParseAddr("100.64.0.1"), Host: addrNamed("A"), Sequence: 2}
+	if size := len(evpn.AppendRoutes(nil, []location.Route{route}, addrNamed("B"))); size != updateSize {
+		t.Errorf("an update has %d bytes, and updateSize is %d", size, updateSize)
+	}
+	for link, want := range map[fleet.Rate]int{10 * fleet.Mbit: 1, 50 * fleet.Mbit: 8, 10 * fleet.Gbit: 2400} {
+		if got := int(movesPerSecond(link, 4000)); got != want {
+			t.Errorf("%s to 4,000 peers carries %d moves a second, want %d", link.Bits(), got, want)
+		}
+	}
+}
+
+func TestASpeedometerForgetsALinkThatWasFaster(t *testing.T) {
+	var s speedometer
+	now := time.Unix(1e9, 0)
+	s.add(fleet.GiB, time.Second, now)
+	s.add(1000, time.Second/10, now.Add(2*probeAfter))
+	if got := s.rate(); got < 9000 || got > 11000 {
+		t.Errorf("the rate is %v, want 10kB/s", got)
+	}
+}
+
+func TestThePaceIsMeasuredWithoutAMoveAndWithoutOneReflector(t *testing.T) {
+	r := newRig(t)
+	one, two := r.reflector(Config{}), r.reflector(Config{})
+	r.host("a", one, two)
+	one.stop()
+	r.eventually("the pace is known", func() bool { return r.client(one, two).Pace(t.Context()) > 0 })
+	two.stop()
+	if pace := r.client(one, two).Pace(t.Context()); pace != 0 {
+		t.Errorf("with no reflector the pace is %v", pace)
+	}
+}
+
+func TestAPeerThatFallsBehindTheLogKeepsItsSession(t *testing.T) {
+	r := newRig(t)
+	s := r.reflector(Config{})
+	h := r.host("a", s)
+	session := s.allPeers()[0]
+
+	session.sending.Lock() // as if the network were full
+	var last location.Route
+	for sequence := uint32(1); s.log.Load().end() < 2*logSize; sequence++ {
+		last = flood(s, addrNamed("A"), 2000, sequence)
+	}
+	session.sending.Unlock()
+	h.awaits(last)
+	if err := session.Err(); err == errBehind {
+		t.Errorf("the session has ended: %v", err)
+	}
+}

@@ -1,0 +1,88 @@
+package reflector
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A window is the congestion control that TCP cannot give a reflector. Each of its
+// thousands of connections sends one packet at a time, so none of them ever slows down,
+// while together they overflow the link. Packets are then lost and sent again, and sessions
+// time out.
+//
+// A window keeps the queue in the network to about targetQueue. What has to wait does so in
+// the log, where it joins later updates in one packet.
+type window struct {
+	inFlight []write // oldest first
+	arrived  []write // within the last targetQueue, by when that was noticed
+
+	inFlightBytes, arrivedBytes fleet.Bytes
+	lastProgress                time.Time
+}
+
+// A write is what one peer was sent at once.
+type write struct {
+	to    interface{ Delivered() bool }
+	bytes fleet.Bytes
+	at    time.Time
+}
+
+func (w *window) add(to interface{ Delivered() bool }, bytes fleet.Bytes, now time.Time) {
+	w.inFlight = append(w.inFlight, write{to, bytes, now})
+	w.inFlightBytes += bytes
+	w.lastProgress = now
+}
+
+// hasRoom reports whether another write may follow those that are in flight.
+func (w *window) hasRoom(now time.Time) bool {
+	for len(w.arrived) > 0 && now.Sub(w.arrived[0].at) > targetQueue {
+		w.arrivedBytes -= w.arrived[0].bytes
+		w.arrived = w.arrived[1:]
+	}
+	if w.isFull() {
+		w.retire(w.countArrived(now), now)
+	}
+	return !w.isFull()
+}
+
+// hasTail reports whether enough is still on its way to say anything about the link.
+func (w *window) hasTail(now time.Time) bool {
+	w.retire(w.countArrived(now), now)
+	return len(w.inFlight) >= minWindowWrites
+}
+
+func (w *window) isFull() bool {
+	return len(w.inFlight) >= minWindowWrites && w.inFlightBytes >= minWindow+w.arrivedBytes
+}
+
+// countArrived is how many of the writes in flight have left the link. The link keeps their
+// order, so one acknowledgement vouches for all the writes before it, whatever became of
+// their peers. If none comes for a long while, they were all to peers that are gone.
+func (w *window) countArrived(now time.Time) int {
+	if now.Sub(w.lastProgress) > windowTimeout {
+		return len(w.inFlight)
+	}
+	for i, write := range slices.Backward(w.inFlight) {
+		if write.to.Delivered() {
+			return i + 1
+		}
+	}
+	return 0
+}
+
+func (w *window) retire(writes int, now time.Time) {
+	if writes == 0 {
+		return
+	}
+	var bytes fleet.Bytes
+	for _, write := range w.inFlight[:writes] {
+		bytes += write.bytes
+	}
+	w.inFlight = slices.Delete(w.inFlight, 0, writes)
+	w.inFlightBytes -= bytes
+	w.arrived = append(w.arrived, write{bytes: bytes, at: now})
+	w.arrivedBytes += bytes
+	w.lastProgress = now
+}
