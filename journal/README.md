@@ -55,6 +55,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | --- | --- |
 | [The forwarder](forwarder.md) | Forwarding state lives in the kernel, and a paused VM's frames wait in its TAP device. |
 | [The reflector](reflector.md) | Ferry has its own route reflector, which checks each route against the ledger. |
+| [The fabric's pace](fabric-pace.md) | Reflectors keep the network's queue short and measure its speed, and VMs are handed over no faster. |
 | [Catching up](catching-up.md) | An endpoint that reconnects compares checksums, and downloads only what differs. |
 | [Moving a VM under FRR](third-parties.md) | Other EVPN speakers get the old route's withdrawal a second after the new route. |
 

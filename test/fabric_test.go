@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -21,4 +22,36 @@ func TestEveryTableGetsEveryMove(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each route costs the reflectors a quarter of a second here, and its VM could leave in 20ms.
+func TestADrainKeepsToTheFabricsPace(t *testing.T) {
+	const moves = 24
+	report := newLab(t, fmt.Sprintf(`
+name: thin
+fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB, endpoints: 500}
+vms: [{group: web, count: %d, at: [r0], memory: 16MiB}]
+steps: [{wait: 2s}, {drain: r0, deadline: 3m}, {power_off: r0}]
+faults: [{when: {at: 0s}, do: slow, target: reflectors, rate: 2Mbit}]
+`, moves)).run()
+	// A noisy machine can only make these longer.
+	const routesTime = moves * 500 * 130 * 8 / 2e6
+	if drain := report.Steps[1]; drain.Seconds < routesTime/2 || drain.Estimate < routesTime/4 {
+		t.Errorf("the routes need %.1fs, but the drain took %.1fs and was estimated at %.1fs", routesTime, drain.Seconds, drain.Estimate)
+	}
+}
+
+// The judge fails the run if two replicas come to share a rack, or are paused at once.
+func TestReplicasKeepToTheirOwnRacksAndTurns(t *testing.T) {
+	newLab(t, `
+name: replicas
+fleet: {racks: 5, hosts_per_rack: 2, host_memory: 1GiB}
+vms:
+  - {group: db, count: 3, at: [r0h0, r0h1, r1h0], memory: 16MiB, policy: {spread: rack}}
+  - {group: queue, count: 6, at: [r0], memory: 16MiB, policy: {spread: true}}
+steps:
+  - {move: db-0, to: r1h1, expect: refused}
+  - {prepare: r0}
+  - {drain: r0}
+`).run()
 }

@@ -287,3 +287,5 @@ func (s settledRoutes) Audit(_ context.Context, hosts []fleet.Host) (reflector.F
 	defer s.rig.mu.Unlock()
 	return reflector.Findings{Audited: len(hosts), Differences: s.rig.wrongRoutes}, nil
 }
+
+func (settledRoutes) Pace(context.Context) float64 { return 0 }

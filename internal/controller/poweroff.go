@@ -13,6 +13,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector"
@@ -20,6 +21,8 @@ import (
 
 // Routes is how the controller learns what endpoints have installed.
 type Routes interface {
+	jobs.Fabric
+
 	// Unconfirmed returns when every host has installed the routes, or newer
 	// ones, or else when ctx ends. It names the hosts that have not.
 	Unconfirmed(ctx context.Context, routes []location.Route, hosts []fleet.Host) []string

@@ -313,7 +313,10 @@ func planLine(job *ferryv1.Job) string {
 		line += fmt.Sprintf(", %s in about %s", size(p.Bytes), span(p.Estimate))
 	}
 	if p.GetBottleneck() != "" {
-		line += fmt.Sprintf(", limited by %s at %s", p.Bottleneck, fleet.Rate(p.BottleneckRate).Bits())
+		line += ", limited by " + p.Bottleneck
+	}
+	if p.GetBottleneckRate() > 0 {
+		line += " at " + fleet.Rate(p.BottleneckRate).Bits()
 	}
 	return line
 }

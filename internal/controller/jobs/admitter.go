@@ -29,6 +29,7 @@ type admitter struct {
 	state    *guardedState
 	records  *records
 	profiler *profiler
+	pacer    *pacer
 
 	// room is held from looking at the fleet's free memory until that has been booked. It is
 	// taken before the state's lock, and unlike that may be held while waiting for the ledger.
@@ -209,7 +210,11 @@ func (a *admitter) admit(draft *job.Job, decide func(*job.Trial) error) error {
 		return err
 	}
 	pending := job.NewAdmission(draft)
+	var measuring sync.WaitGroup
+	measuring.Go(func() { a.pacer.measure(a.term) })
 	a.profile(pending, draft.Tasks, true)
+	measuring.Wait()
+	draft.Pace = a.pacer.pace()
 	var trial *job.Trial
 	for {
 		a.room.Lock()

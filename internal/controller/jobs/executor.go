@@ -32,6 +32,7 @@ type executor struct {
 	state    *guardedState
 	records  *records
 	profiler *profiler
+	pacer    *pacer
 	review   func(schedule *job.Job, open bool) (opened bool)
 	forecast func()
 	work     *sync.WaitGroup
@@ -55,6 +56,7 @@ func (e *executor) execute(s *state, action job.Action, now time.Time) {
 		wait.Wake(e.followers[a.Attempt].instruct)
 	case job.MoveEnded:
 		e.followers[a.Attempt].stop()
+		e.pacer.leave(e.followers[a.Attempt].ticket)
 		delete(e.followers, a.Attempt)
 		e.events.End(a.Task.VM.Name, a.Attempt.ID, a.Report)
 		e.fleet.SetCopyingAhead(a.Attempt.ID, false)
@@ -92,6 +94,8 @@ func (e *executor) execute(s *state, action job.Action, now time.Time) {
 func (e *executor) follow(t *job.Task, a *attempt.Attempt, request *agentv1.SendRequest) {
 	ctx, stop := context.WithCancel(e.term)
 	f := &follower{fleet: e.fleet, events: e.events, state: e.state, task: t, attempt: a, vm: request.Vm, instruct: make(chan struct{}, 1), stop: stop}
+	f.pacer = e.pacer
+	f.ticket = e.pacer.join(t.VM, request.To == "", f.instruct)
 	e.followers[a] = f
 	e.fleet.SetCopyingAhead(a.ID, t.Parent.Ahead)
 	e.work.Go(func() { f.receiveReports(ctx, request) })

@@ -165,7 +165,7 @@ func (s *stage) elect() {
 	term, end := context.WithCancel(s.t.Context())
 	eventLog, err := events.Open(term, s.ledger, "controller0")
 	s.must(err)
-	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority, eventLog)
+	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority, eventLog, fastFabric{})
 	s.must(err)
 	var running sync.WaitGroup
 	running.Go(func() { eventLog.Run(s.fleet.VM, nil) })
@@ -386,3 +386,7 @@ func (a actor) Cancel(_ context.Context, req *connect.Request[agentv1.CancelRequ
 	move.cancel()
 	return connect.NewResponse(&agentv1.CancelResponse{}), nil
 }
+
+type fastFabric struct{}
+
+func (fastFabric) Pace(context.Context) float64 { return 1000 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/jobs/turns"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
@@ -24,6 +25,7 @@ import (
 
 // startRequest is the one request that makes a source begin a move.
 func startRequest(a job.StartMove, permit fleet.Permit) *agentv1.SendRequest {
+	a.Grant.Turn = &control.Window{} // none yet
 	return &agentv1.SendRequest{Vm: a.Task.VM.Name, Move: a.Attempt.ID, To: a.Attempt.To, Permit: agentv1.PermitOf(permit), Grant: agentv1.GrantOf(a.Grant, time.Now())}
 }
 
@@ -39,6 +41,9 @@ type follower struct {
 	events *events.Log
 	state  *guardedState
 	vm     string
+
+	pacer  *pacer
+	ticket *turns.Ticket
 
 	// Apart from attempt.Move, which never changes, these need the state's lock.
 	task    *job.Task
@@ -59,6 +64,7 @@ func (f *follower) receiveReports(ctx context.Context, request *agentv1.SendRequ
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			err = attempt.ErrUnknownMove
 		}
+		f.pacer.loseContact(f.ticket)
 		f.state.update(func(*state, time.Time) { job.ReleaseLinks(f.task, f.attempt) })
 
 		// The outcome is judged against the ledger, so the inventory must show all that the source wrote.
@@ -120,12 +126,13 @@ func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*t
 			return report, nil
 		}
 		f.state.with(func(s *state, now time.Time) {
+			f.pacer.report(f.ticket, f.task.VM, message.Stage.Control())
 			if newStage := s.running.RecordProgress(f.task, f.attempt, progressOf(message), now); newStage {
 				f.state.wakeLoop()
 			}
 		})
-		if first && attaching {
-			wait.Wake(f.instruct) // the controller does not know which share the source has
+		if first {
+			wait.Wake(f.instruct) // the source lacks a turn, or may have another leader's share
 		}
 	}
 	var refusal *connect.Error
@@ -190,6 +197,7 @@ func (f *follower) send(ctx context.Context, grant control.Grant, cancelReason s
 	if cancelReason != "" {
 		_, err = agent.Cancel(ctx, connect.NewRequest(&agentv1.CancelRequest{Vm: f.vm, Move: f.attempt.ID, Reason: cancelReason}))
 	} else {
+		grant.Turn = f.pacer.turnOf(f.ticket)
 		_, err = agent.Grant(ctx, connect.NewRequest(&agentv1.GrantRequest{Vm: f.vm, Move: f.attempt.ID, Grant: agentv1.GrantOf(grant, time.Now())}))
 	}
 	return err

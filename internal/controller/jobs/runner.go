@@ -7,6 +7,7 @@
 //	maintenance  which hosts are held, and where is each VM's home?
 //	attempt      is this one move slow, stuck or over?
 //	health       which paths have failed, and which hosts are slow?
+//	turns        which VMs may be paused now?
 //
 // A job is in the ledger before anything is done for it, so the next leader can carry it on.
 // To follow one, read admitter.go, then Run below, executor.go and follower.go.
@@ -45,6 +46,7 @@ type Runner struct {
 	state    *guardedState
 	records  *records
 	profiler *profiler
+	pacer    *pacer
 	admitter *admitter
 	executor *executor
 	work     sync.WaitGroup // goroutines that end with the term
@@ -52,8 +54,8 @@ type Runner struct {
 
 // Resume takes over the jobs that the ledger holds. The term must be one of
 // ledger.Client.Lead.
-func Resume(term context.Context, store *ledger.Client, hosts *inventory.Inventory, permits *pki.Authority, eventLog *events.Log) (*Runner, error) {
-	r := &Runner{term: term, fleet: hosts, records: newRecords(store, hosts.Incarnation), profiler: newProfiler(hosts)}
+func Resume(term context.Context, store *ledger.Client, hosts *inventory.Inventory, permits *pki.Authority, eventLog *events.Log, fabric Fabric) (*Runner, error) {
+	r := &Runner{term: term, fleet: hosts, records: newRecords(store, hosts.Incarnation), profiler: newProfiler(hosts), pacer: newPacer(fabric)}
 	saved, errJobs := r.records.load(term)
 	maintenances, errMaintenances := r.records.loadMaintenances(term)
 	if err := cmp.Or(errJobs, errMaintenances, hosts.Sync(term)); err != nil {
@@ -73,9 +75,9 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 	}
 
 	r.state = &guardedState{state: initial, records: r.records, changed: make(chan struct{}, 1)}
-	r.admitter = &admitter{term: term, fleet: hosts, state: r.state, records: r.records, profiler: r.profiler}
+	r.admitter = &admitter{term: term, fleet: hosts, state: r.state, records: r.records, profiler: r.profiler, pacer: r.pacer}
 	r.executor = &executor{
-		term: term, ledger: store, fleet: hosts, permits: permits, events: eventLog, state: r.state, records: r.records, profiler: r.profiler,
+		term: term, ledger: store, fleet: hosts, permits: permits, events: eventLog, state: r.state, records: r.records, profiler: r.profiler, pacer: r.pacer,
 		review: r.admitter.review, forecast: r.forecast, work: &r.work, followers: map[*attempt.Attempt]*follower{},
 	}
 	r.state.execute = r.executor.execute
@@ -95,6 +97,8 @@ func randomID(length int) string { return strings.ToLower(rand.Text()[:length]) 
 func (r *Runner) Run() {
 	defer r.work.Wait()
 	r.work.Go(func() { r.records.run(r.term) })
+	r.work.Go(func() { r.pacer.giveTurns(r.term) })
+	r.work.Go(func() { r.pacer.keepMeasuring(r.term) })
 	r.work.Go(func() { r.every(forecastInterval, r.forecast) })
 	r.work.Go(func() { r.every(watchInterval, r.watchSchedules) })
 	r.work.Go(func() { r.every(preparedProfileInterval, r.profilePrepared) })
@@ -138,6 +142,9 @@ func (r *Runner) forecast() {
 		asOf     time.Time
 	)
 	r.state.with(func(s *state, now time.Time) {
+		for _, j := range s.running.Jobs() {
+			j.Pace = r.pacer.pace()
+		}
 		if len(s.running.Jobs()) > 0 {
 			forecast = s.running.Forecast(observe(r.fleet, s.running.Scope()))
 			asOf = now

@@ -19,6 +19,9 @@ const (
 	// a second, and a call that asks whether a host can run a guest.
 	agentCallTimeout = 3 * time.Second
 
+	// paceTimeout bounds a call for the reflectors' pace, which they measure within 300 ms.
+	paceTimeout = 500 * time.Millisecond
+
 	// profileLifetime is how long a profile is good enough to admit a move. No move is
 	// refused on a cached profile.
 	profileLifetime = 10 * time.Second

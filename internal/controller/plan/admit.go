@@ -15,8 +15,8 @@ type Verdict struct {
 	Bytes     fleet.Bytes
 	WireBound time.Duration // what no plan could beat
 
-	Bottleneck     string // the link that sets the time
-	BottleneckRate fleet.Rate
+	Bottleneck     string     // the link that sets the time
+	BottleneckRate fleet.Rate // zero if the bottleneck is not a link that pages cross
 
 	// Blockers refuse the job. If it is Partial they only leave their moves out.
 	Blockers []Blocker
@@ -115,6 +115,11 @@ func forecast(f Fleet, booked, wanted []*Move) (v Verdict) {
 	if busiest.wire > 0 {
 		v.Bottleneck, v.BottleneckRate = busiest.String(), busiest.wire
 	}
+	job := wanted[0].Job
+	if !job.Ahead && job.handoverTime(len(wanted)).Seconds() > busiest.busyFor(0) {
+		v.Bottleneck = fmt.Sprintf("the reflectors' network, which carries the routes of %.3g moves a second", job.Pace)
+		v.BottleneckRate = 0
+	}
 	return v
 }
 
@@ -187,8 +192,10 @@ func wireBound(f Fleet, moves []*Move) (bound time.Duration) {
 
 // lateBlocker is the blocker of a job that would miss its deadline.
 func lateBlocker(job *Job, v Verdict, shared bool) Blocker {
-	detail := fmt.Sprintf("the job has %v to send, and the bottleneck is %s at %s; no plan could take less than %v",
-		v.Bytes, v.Bottleneck, v.BottleneckRate.Bits(), round(v.WireBound))
+	detail := fmt.Sprintf("the job has %v to send, and the bottleneck is %s", v.Bytes, v.Bottleneck)
+	if v.BottleneckRate > 0 {
+		detail += fmt.Sprintf(" at %s; no plan could take less than %v", v.BottleneckRate.Bits(), round(v.WireBound))
+	}
 	if shared {
 		detail += "; earlier jobs are using the links too"
 	}

@@ -210,6 +210,7 @@ func DrainNow(f Fleet, moves []*Move) (d Drain) {
 	job := &Job{Deadline: fleet.Forever}
 	moves = Clone(placed(moves))
 	for _, m := range moves {
+		job.Pace = m.Job.Pace
 		m.Job, m.Share, m.LagRate, m.WholePath = job, Share{}, 0, false
 	}
 	n := newNetwork(f)

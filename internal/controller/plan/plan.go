@@ -71,8 +71,17 @@ type Job struct {
 	Partial  bool          // if some VMs cannot move, move the others
 	Rank     int           // a job of lower rank gets the links first; set by Rank
 	Limit    fleet.Rate    // the bandwidth cap on all its moves together; zero for none
+	Pace     float64       // how many handovers a second the reflectors can tell of; zero for any number
 	Paused   bool          // no more of its moves begin to copy
 	Ahead    bool          // its moves only copy ahead of a drain: see ahead.go
+}
+
+// handoverTime is how long the reflectors need for the routes of so many moves.
+func (j *Job) handoverTime(moves int) time.Duration {
+	if j.Pace == 0 {
+		return 0
+	}
+	return time.Duration(float64(moves) / j.Pace * float64(time.Second))
 }
 
 // A Move is one VM that has to leave its host.

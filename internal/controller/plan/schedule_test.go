@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,6 +73,15 @@ func TestScheduleKeepsTheBottleneckFull(t *testing.T) {
 				t.Errorf("the bottleneck is %s, want %s", v.Bottleneck, test.bottleneck)
 			}
 		})
+	}
+}
+
+func TestAnEstimateAllowsForTheReflectors(t *testing.T) {
+	w := newWorld(3, 4, 4*gib, 20*fleet.Gbit)
+	w.job.Pace = 8
+	w.drain(w.run(quiet("web", 64*fleet.MiB), 120, hostsOf("r0", 4)...))
+	if v := Admit(w.Fleet, nil, w.moves); v.Estimate.Round(time.Second) != 15*time.Second || !strings.Contains(v.Bottleneck, "reflectors") {
+		t.Errorf("120 moves at 8 a second take %v, and the bottleneck is %s", v.Estimate, v.Bottleneck)
 	}
 }
 

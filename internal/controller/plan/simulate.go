@@ -31,6 +31,8 @@ type simulation struct {
 	active []*run
 	runs   map[*flow]*run
 	ends   map[*Move]time.Duration
+
+	nextTurn time.Duration // when the reflectors can take another handover
 }
 
 func newSimulation(hosts Fleet, moves []*Move) *simulation {
@@ -187,8 +189,15 @@ func (s *simulation) enter(f *flow, stage Stage) {
 		decay := f.writing().Written(s.now-r.began) - f.writing().Written(f.rate.Time(f.cost.Cold))
 		r.bytes = min(f.cost.Hot, f.toSend(f.cost)) + max(decay, 0) + f.dirtiedByBursts(r.began, s.now)
 	case Paused:
-		r.wait = settleTime + f.profile.CheckTime()
+		r.wait = s.waitForTurn(f.Job) + settleTime + f.profile.CheckTime()
 	}
+}
+
+// waitForTurn books a handover, and returns how long that has to wait.
+func (s *simulation) waitForTurn(job *Job) time.Duration {
+	turn := max(s.nextTurn, s.now)
+	s.nextTurn = turn + job.handoverTime(1)
+	return turn - s.now
 }
 
 func (s *simulation) end(r *run) {

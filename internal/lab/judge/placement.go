@@ -20,6 +20,7 @@ func (c *checker) checkPlacement() {
 		}
 		if m.resumed != never && m.vm.MustSpread() {
 			c.checkSpread(m)
+			c.checkPausedAlone(m)
 		}
 	}
 }
@@ -35,6 +36,21 @@ func (c *checker) checkSpread(m *move) {
 			c.fail(Placement, "the move of %s put the VM on the same host as %s, and their group is to be spread", m, other.Name)
 		case m.vm.Policy.SpreadRacks && scenario.RackOf(host) == scenario.RackOf(m.To):
 			c.fail(Placement, "the move of %s put the VM in the same rack as %s, and their group has spread: rack", m, other.Name)
+		}
+	}
+}
+
+// checkPausedAlone asks that no other VM of the group have been paused during a move's last
+// pause. A pause that outlasts its policy is for the judge of silence to explain.
+func (c *checker) checkPausedAlone(m *move) {
+	if len(m.paused) == 0 {
+		return
+	}
+	began := m.paused[len(m.paused)-1]
+	pause := span{began, min(m.resumed, began+int64(m.vm.Policy.MaxSilence)) - int64(c.ClockError)}
+	for _, other := range c.moves {
+		if other.vm != m.vm && other.vm.Group == m.vm.Group && slices.ContainsFunc(other.paused, pause.holds) {
+			c.fail(Placement, "%s and %s were paused at once, and their group is to be spread", m.vm.Name, other.vm.Name)
 		}
 	}
 }

@@ -1,0 +1,31 @@
+package turns
+
+import "time"
+
+// All of these are guesses that have held up in the lab. See journal/fabric-pace.md.
+const (
+	// Handovers may run ahead of their pace by this much. It is half of a reflector's sweep.
+	burst = 100 * time.Millisecond
+
+	// No turn is given by a pace that is older than paceLifetime.
+	paceLifetime = 2 * time.Second
+
+	// However slow the reflectors are, a VM may be handed over this often.
+	maxSpacing = 2 * time.Second
+
+	// A turn in a spread group lasts at least minTurn, in which it has to reach the source. The
+	// next waits pauseMargin longer than the pause may last, unless it hears that the pause is over.
+	minTurn     = time.Second
+	pauseMargin = 500 * time.Millisecond
+
+	// A move takes its turn by itself once no controller has spoken to it for unattendedWait.
+	// That is longer than the time between a controller's grants.
+	unattendedWait = 5 * time.Second
+
+	// endless is longer than any move.
+	endless = 365 * 24 * time.Hour
+
+	// Decide asks to be called every tick, and so takes a gap of stallTimeout for a stall.
+	tick         = 250 * time.Millisecond
+	stallTimeout = time.Second
+)

@@ -1,0 +1,203 @@
+// Package turns decides which of the moves that are ready may pause their VMs now.
+//
+// VMs are handed over no faster than the reflectors can tell every endpoint, and no two VMs
+// of a spread group are paused at once. A move that waits for its turn keeps running and
+// converging, so waiting costs only time. The package does no I/O and reads no clock.
+package turns
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
+)
+
+// A Queue is the moves under way, of all jobs. The zero Queue is empty.
+type Queue struct {
+	moves   []*Ticket // oldest first
+	waiting []*Ticket // those that are ready and have no turn, in order of arrival
+
+	pace       float64 // handovers a second; zero for no limit
+	measuredAt time.Time
+	nextTurn   time.Time // of a steady stream of handovers at that pace
+	decidedAt  time.Time
+}
+
+// A Ticket is one move's place in a Queue.
+type Ticket struct {
+	stage      control.Stage
+	group      string // empty unless its VM's group is to be spread
+	maxSilence time.Duration
+
+	turn      control.Window // the latest that it was given
+	heldUntil time.Time      // its VM may be paused until then, for all that is known
+}
+
+// Join adds a move. One that another leader began may still have a turn from that leader.
+func (q *Queue) Join(vm fleet.Spec, inherited bool, now time.Time) *Ticket {
+	t := &Ticket{group: spreadGroup(vm), maxSilence: vm.Policy.MaxSilence}
+	if inherited {
+		t.assumeTurn(now)
+	}
+	q.moves = append(q.moves, t)
+	return t
+}
+
+// Leave takes out a move that has ended.
+func (q *Queue) Leave(t *Ticket) {
+	q.moves = without(q.moves, t)
+	q.waiting = without(q.waiting, t)
+}
+
+// Report takes in how far a move has come, and its VM's present policy.
+func (q *Queue) Report(t *Ticket, vm fleet.Spec, stage control.Stage, now time.Time) {
+	t.stage = stage
+	t.maxSilence = vm.Policy.MaxSilence
+	if group := spreadGroup(vm); group != t.group {
+		t.group = group
+		t.turn = control.Window{}
+		t.assumeTurn(now)
+	}
+	switch {
+	case stage == control.Ready && !slices.Contains(q.waiting, t) && !now.Before(t.turn.Closes):
+		q.waiting = append(q.waiting, t)
+	case stage != control.Ready && stage != control.Converging:
+		q.waiting = without(q.waiting, t)
+	}
+}
+
+// LoseContact is for a move whose source no longer reports. Its keeper or its destination
+// ends any pause in good time, so it soon holds up no other move.
+func (q *Queue) LoseContact(t *Ticket) {
+	t.stage = min(t.stage, control.Converging)
+	q.waiting = without(q.waiting, t)
+}
+
+// NeedsPace reports whether any move may soon be handed over.
+func (q *Queue) NeedsPace() bool {
+	return slices.ContainsFunc(q.moves, func(t *Ticket) bool { return t.stage != control.Prepared && t.stage < control.Paused })
+}
+
+// Pace is the handovers a second that the reflectors last allowed. Zero is no limit.
+func (q *Queue) Pace() float64 { return q.pace }
+
+// SetPace takes in the reflectors' answer. If none has answered, which is zero, the last pace stands.
+func (q *Queue) SetPace(pace float64, now time.Time) {
+	q.measuredAt = now
+	if pace <= 0 {
+		return
+	}
+	if q.pace > 0 && q.nextTurn.After(now) {
+		q.nextTurn = now.Add(time.Duration(float64(q.nextTurn.Sub(now)) * q.pace / pace))
+	}
+	q.pace = pace
+}
+
+// Decide gives out the turns that are due, and returns the moves whose sources must be told.
+// It must be called again by the time that it returns, and after any other change.
+func (q *Queue) Decide(now time.Time) (given []*Ticket, again time.Time) {
+	if now.Sub(q.decidedAt) > stallTimeout {
+		// This controller has been frozen. Another may have led meanwhile, and given turns.
+		for _, t := range q.moves {
+			t.assumeTurn(now)
+		}
+	}
+	q.decidedAt = now
+	again = now.Add(tick)
+	if now.Sub(q.measuredAt) > paceLifetime {
+		return nil, again
+	}
+	for _, t := range slices.Clone(q.waiting) {
+		if q.groupIsBusy(t, now) {
+			continue
+		}
+		if due := q.nextTurn.Add(-burst); due.After(now) {
+			return given, earlier(again, due)
+		}
+		q.nextTurn = later(q.nextTurn, now).Add(q.spacing())
+		q.waiting = without(q.waiting, t)
+		t.giveTurn(now)
+		given = append(given, t)
+	}
+	return given, again
+}
+
+// TurnOf is what a grant that is sent now should say about the move's turn.
+//
+// A move should end even if every controller dies. So one that has no turn yet is promised one
+// for later, which each grant puts off again. Those promises are as far apart as the pace asks.
+// A VM of a spread group gets none: only a controller knows when the others are paused.
+func (q *Queue) TurnOf(t *Ticket, now time.Time) control.Window {
+	if t.group != "" || now.Before(t.turn.Closes) {
+		return t.turn
+	}
+	ahead := 0
+	for _, other := range q.moves[:max(slices.Index(q.moves, t), 0)] {
+		if other.stage != control.Prepared && other.stage > control.Staged && other.stage < control.Paused {
+			ahead++
+		}
+	}
+	return control.Window{Opens: now.Add(unattendedWait + time.Duration(ahead)*q.spacing()), Closes: now.Add(endless)}
+}
+
+func (q *Queue) spacing() time.Duration {
+	if q.pace == 0 {
+		return 0
+	}
+	return min(time.Duration(float64(time.Second)/q.pace), maxSpacing)
+}
+
+// groupIsBusy reports whether another VM of the move's spread group may be paused.
+func (q *Queue) groupIsBusy(t *Ticket, now time.Time) bool {
+	return t.group != "" && slices.ContainsFunc(q.moves, func(other *Ticket) bool {
+		return other != t && other.group == t.group && other.mayBePaused(now)
+	})
+}
+
+func (t *Ticket) mayBePaused(now time.Time) bool {
+	return t.stage == control.Paused || t.stage < control.Paused && now.Before(t.heldUntil)
+}
+
+// giveTurn lets the move pause. A move makes one route however often it pauses, so a turn
+// needs an end only if others of its group are waiting.
+func (t *Ticket) giveTurn(now time.Time) {
+	t.turn = control.Window{Opens: now, Closes: now.Add(endless)}
+	if t.group != "" {
+		t.turn.Closes = now.Add(t.turnLength())
+	}
+	t.assumeTurn(now)
+}
+
+// assumeTurn allows for a turn that begins now, and a pause that begins as it ends.
+func (t *Ticket) assumeTurn(now time.Time) {
+	t.heldUntil = now.Add(t.turnLength() + t.maxSilence + pauseMargin)
+}
+
+// turnLength leaves time for one more pass, which takes less than max_silence.
+func (t *Ticket) turnLength() time.Duration { return minTurn + t.maxSilence }
+
+func spreadGroup(vm fleet.Spec) string {
+	if !vm.MustSpread() {
+		return ""
+	}
+	return vm.Group
+}
+
+func without(tickets []*Ticket, t *Ticket) []*Ticket {
+	return slices.DeleteFunc(tickets, func(other *Ticket) bool { return other == t })
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

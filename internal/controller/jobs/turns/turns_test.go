@@ -1,0 +1,143 @@
+package turns
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
+)
+
+var (
+	start = time.Unix(1e9, 0)
+	web   = fleet.Spec{Group: "web", Policy: fleet.DefaultPolicy}
+	db    = fleet.Spec{Group: "db", Policy: fleet.Policy{MaxSilence: 50 * time.Millisecond, SpreadRacks: true}}
+)
+
+func newQueue(pace float64) *Queue {
+	q := new(Queue)
+	q.Decide(start)
+	q.SetPace(pace, start)
+	return q
+}
+
+func (q *Queue) ready(vm fleet.Spec, count int) (tickets []*Ticket) {
+	for range count {
+		t := q.Join(vm, false, start)
+		q.Report(t, vm, control.Ready, start)
+		tickets = append(tickets, t)
+	}
+	return tickets
+}
+
+// run calls Decide whenever it asks to be called, and counts the turns.
+func (q *Queue) run(from, to time.Duration) (turns int) {
+	for now := start.Add(from); !now.After(start.Add(to)); {
+		q.SetPace(q.pace, now)
+		given, again := q.Decide(now)
+		turns += len(given)
+		now = again
+	}
+	return turns
+}
+
+func TestHandoversKeepToThePace(t *testing.T) {
+	for _, test := range []struct {
+		pace           float64
+		atOnce, within int // within 5s
+	}{{0, 200, 200}, {1000, 101, 200}, {8, 1, 41}, {0.01, 1, 3}} {
+		q := newQueue(test.pace)
+		q.ready(web, 200)
+		atOnce := q.run(0, 0)
+		if within := atOnce + q.run(0, 5*time.Second); atOnce != test.atOnce || within != test.within {
+			t.Errorf("%+v: %d turns at once, and %d within 5s", test, atOnce, within)
+		}
+	}
+}
+
+func TestNoTurnIsGivenByAnOldPace(t *testing.T) {
+	q := newQueue(100)
+	q.ready(web, 1)
+	later := start.Add(time.Hour)
+	if given, _ := q.Decide(later); len(given) > 0 || !q.NeedsPace() {
+		t.Error("the pace should have been measured first")
+	}
+	q.SetPace(0, later)
+	if given, _ := q.Decide(later); len(given) != 1 || q.Pace() != 100 {
+		t.Error("reflectors that do not answer should hold nothing up, and change nothing")
+	}
+}
+
+func TestMovesEndOneByOneWithoutAController(t *testing.T) {
+	q := newQueue(10)
+	for i, ticket := range q.ready(web, 3) {
+		if wait := q.TurnOf(ticket, start).Opens.Sub(start); wait != unattendedWait+time.Duration(i)*100*time.Millisecond {
+			t.Errorf("move %d would wait for %v", i, wait)
+		}
+	}
+	if turn := q.TurnOf(q.ready(db, 1)[0], start); turn != (control.Window{}) {
+		t.Errorf("a VM of a spread group may pause unattended: %v", turn)
+	}
+}
+
+func TestASpreadGroupHoldsUpOnlyItself(t *testing.T) {
+	q := newQueue(0)
+	replicas := q.ready(db, 3)
+	q.ready(web, 5)
+	if turns := q.run(0, time.Second); turns != 6 {
+		t.Errorf("%d turns at first, want 6", turns)
+	}
+	q.Report(replicas[0], db, control.Paused, start)
+	if turns := q.run(time.Second, time.Minute); turns != 0 {
+		t.Errorf("%d turns while a replica is paused", turns)
+	}
+	q.Report(replicas[0], db, control.Resumed, start)
+	if turns := q.run(time.Minute, time.Minute); turns != 1 {
+		t.Errorf("%d turns once it has resumed, want 1", turns)
+	}
+}
+
+// Sources pause at any moment of their turns, for as long as their policies allow, and say
+// nothing of it. Leaders change, and a frozen one thaws.
+func TestNoTwoReplicasMayPauseAtOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const replicas = 3
+		type leader struct {
+			*Queue
+			tickets []*Ticket
+		}
+		now := start
+		elect := func() leader {
+			l := leader{Queue: new(Queue)}
+			for range replicas {
+				l.tickets = append(l.tickets, l.Join(db, true, now))
+			}
+			return l
+		}
+		leaders := []leader{elect(), elect()}
+		leading := 0
+		var mayBePausedUntil [replicas]time.Time
+		for range 300 {
+			now = now.Add(time.Duration(rapid.IntRange(0, 400).Draw(t, "ms")) * time.Millisecond)
+			if rapid.IntRange(0, 30).Draw(t, "failover") == 0 {
+				leading = 1 - leading
+				now = now.Add(stallTimeout + 1)
+			}
+			l := leaders[leading]
+			l.SetPace(100, now)
+			l.Report(l.tickets[rapid.IntRange(0, replicas-1).Draw(t, "ready")], db, control.Ready, now)
+			given, _ := l.Decide(now)
+			for _, ticket := range given {
+				for i, other := range l.tickets {
+					if other == ticket {
+						mayBePausedUntil[i] = l.TurnOf(ticket, now).Closes.Add(db.Policy.MaxSilence)
+					} else if now.Before(mayBePausedUntil[i]) {
+						t.Fatalf("a turn was given while replica %d may be paused", i)
+					}
+				}
+			}
+		}
+	})
+}

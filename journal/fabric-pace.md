@@ -1,0 +1,59 @@
+# The fabric's pace
+
+**Decision.** A reflector keeps about 20 ms of packets in the network, and batches whatever has to wait. It measures how many moves a
+second that allows, and the controller gives VMs their turns to pause no faster.
+
+**The problem.** In a prepared drain of a full rack, 459 moves ended within 10 s, and routes took up to 9 s to converge.
+[thin-reflectors](../scenarios/thin-reflectors.yaml) shows the same on one machine. At 4f10028 its median convergence was 19 s, and a
+third of the endpoints were still behind when the run ended.
+
+There were two causes.
+
+1. **TCP gives a reflector no congestion control.** Each of its 4,000 connections sends one packet at a time, so none of them ever slows down. The link's
+   queue overflowed, packets were sent again, and sessions took the delay for a partition and reconnected, which cost still more.
+2. **Nothing told the drain.** Even a perfect reflector needs 11 s for 120 routes on that link, and the memory leaves in 3.
+
+## The reflector's window
+
+Everything that goes to all peers now passes one window: routes, the list of hosts, and the questions of audits and confirmations.
+A worker keeps in flight what has arrived in the last 10 ms, and 8 KiB more.
+
+The evidence is TCP's own acknowledgements, which cost nothing. The link keeps packets in order, so one acknowledgement vouches for every earlier write.
+A dead or frozen endpoint therefore slows nobody. Asking each endpoint to confirm each sweep was only considered: it adds half again to the bytes.
+
+A peer that falls further behind than the log reaches used to lose its session. It now compares its table again within the session.
+
+## Who waits, and where
+
+| Option | Verdict |
+| --- | --- |
+| Let fewer moves finish at once | Only considered. Leave to finish covers all of a move's hot passes, which take seconds for a real VM, so a limit that is safe for routes would idle the links. |
+| The source asks a reflector before it pauses | Only considered. Two reflectors would each let a share through, and a frozen one would cost every move a timeout. It would also do nothing for spread groups. |
+| **The source says when it is ready, and the controller gives it a turn** | Chosen. A turn covers only the pause. The same turns keep the VMs of a spread group from pausing at once. |
+
+A move must still end if every controller dies. So each grant promises a turn 5 s later, and the next grant puts that off. VMs of a spread group get no such promise.
+
+The pace must be known before the first move, or the first burst breaks the promise. A reflector that has been idle sends its peers a probe, in place of a keepalive.
+The controller goes by the second slowest reflector, since every endpoint has two.
+
+## Results
+
+These are single runs of thin-reflectors, on 32 vCPUs that other work kept at a load of 50 to 150. [The results](../docs/results.md) have runs on a quiet machine.
+
+| Variant | Convergence, p50 and worst | Drain, and its estimate |
+| --- | --- | --- |
+| The window and turns; speed is the sum of the workers', as they write | 314 and 576 ms | 15.0 s, 9.4 |
+| The time that a sweep's tail takes to arrive counts too | 327 and 447 ms | 14.0 s, 9.6 |
+| The slowest worker sets the pace | 165 and 383 ms | 17.1 s, 11.6 |
+| The same, with one reflector dead | 302 and **658 ms** | 17.1 s, 13.5 |
+| Standby peers no longer give way to a new route; one reflector dead | 271 and 441 ms | 19.0 s, 11.2 |
+
+## Wrong guesses
+
+- *Standby peers should give way to a new route.* That rule, and a wait for an assumed 10 Gb/s link, were made for the burst on a fast network. With one reflector dead, half
+  the endpoints have nothing but their standby, and the rule made them late. Both are deleted: a sweep now sends every peer the newest routes, so two reflectors serve each endpoint in alternation.
+- *One probe measures the link.* A shaper lets the first 128 KiB through at once, which made 50 Mb/s look like 60.
+
+## What is left
+
+Downloads of whole tables do not pass the window. Twelve of them can queue half a second on a link of 50 Mb/s.
