@@ -16,7 +16,7 @@ There were two causes.
 ## The reflector's window
 
 Everything that goes to all peers now passes one window: routes, the list of hosts, and the questions of audits and confirmations.
-A worker keeps in flight what has arrived in the last 10 ms, and 8 KiB more.
+It holds what has arrived in the last 10 ms, and 30 ms' worth more, up to 64 KiB.
 
 The evidence is TCP's own acknowledgements, which cost nothing. The link keeps packets in order, so one acknowledgement vouches for every earlier write.
 A dead or frozen endpoint therefore slows nobody. Asking each endpoint to confirm each sweep was only considered: it adds half again to the bytes.
@@ -42,16 +42,21 @@ These are single runs of thin-reflectors, on 32 vCPUs that other work kept at a 
 
 | Variant | Convergence, p50 and worst | Drain, and its estimate |
 | --- | --- | --- |
-| The window and turns; speed is the sum of the workers', as they write | 314 and 576 ms | 15.0 s, 9.4 |
+| A window for each worker, and turns; speed is the sum of the workers', as they write | 314 and 576 ms | 15.0 s, 9.4 |
 | The time that a sweep's tail takes to arrive counts too | 327 and 447 ms | 14.0 s, 9.6 |
 | The slowest worker sets the pace | 165 and 383 ms | 17.1 s, 11.6 |
 | The same, with one reflector dead | 302 and **658 ms** | 17.1 s, 13.5 |
 | Standby peers no longer give way to a new route; one reflector dead | 271 and 441 ms | 19.0 s, 11.2 |
+| One window for all workers, and a probe of two moves; one reflector dead | 289 and **545 ms** | 17.1 s, 16.9 |
+
+The aim for a sweep was then lowered from 200 to 150 ms.
 
 ## Wrong guesses
 
 - *Standby peers should give way to a new route.* That rule, and a wait for an assumed 10 Gb/s link, were made for the burst on a fast network. With one reflector dead, half
   the endpoints have nothing but their standby, and the rule made them late. Both are deleted: a sweep now sends every peer the newest routes, so two reflectors serve each endpoint in alternation.
+- *Each worker can keep its own window.* At 2 Mb/s a worker waited over 100 ms behind the others' packets, took its peers for dead, and sent more. Routes then never
+  arrived at all. With one window, any acknowledgement shows that the link is alive, and the estimate came within 2%.
 - *One probe measures the link.* A shaper lets the first 128 KiB through at once, which made 50 Mb/s look like 60.
 
 ## What is left

@@ -15,22 +15,23 @@ import (
 // This file measures how many moves a second the reflector can tell all its peers of. The
 // controller lets no more VMs than that be handed over.
 
-// A speedometer measures how fast a worker sends while it has something to send. It forgets
+// A speedometer measures how fast bytes are sent while there are any to send. It forgets
 // as time passes, so a new sweep outweighs those of a moment ago.
 type speedometer struct {
 	bytes, seconds float64
-	at             time.Time
+	at             time.Time // of the last call of add
+	resumed        time.Time
 }
 
-func (s *speedometer) add(bytes fleet.Bytes, took time.Duration, now time.Time) {
+// resume ends a time in which there was nothing to send.
+func (s *speedometer) resume(now time.Time) { s.resumed = now }
+
+func (s *speedometer) add(bytes fleet.Bytes, now time.Time) {
 	kept := math.Exp(-now.Sub(s.at).Seconds() / speedMemory.Seconds())
 	s.bytes = kept*s.bytes + float64(bytes)
-	s.seconds = kept*s.seconds + took.Seconds()
+	s.seconds = kept*s.seconds + min(now.Sub(s.at), now.Sub(s.resumed)).Seconds()
 	s.at = now
 }
-
-// addTime makes what was last sent have taken longer.
-func (s *speedometer) addTime(took time.Duration) { s.seconds += took.Seconds() }
 
 func (s *speedometer) rate() fleet.Rate {
 	if s.seconds == 0 {
@@ -49,29 +50,12 @@ func movesPerSecond(speed fleet.Rate, peers int) float64 {
 
 func (r api) Pace(ctx context.Context, _ *reflectorv1.PaceRequest) (*reflectorv1.PaceResponse, error) {
 	r.probeIfIdle(ctx)
-	pace, _ := r.measure()
-	return &reflectorv1.PaceResponse{MovesPerSecond: pace}, nil
-}
-
-// measure returns the pace of the slowest worker, or zero if none has sent anything, and
-// how long ago any of them last did.
-func (r *Reflector) measure() (pace float64, age time.Duration) {
-	var paces []float64
-	age = fleet.Forever
-	for _, w := range r.workers {
-		w.mu.Lock()
-		speed := w.speed
-		peers := len(w.first) + len(w.standby)
-		w.mu.Unlock()
-		if peers > 0 && speed.rate() > 0 {
-			paces = append(paces, movesPerSecond(speed.rate(), peers))
-			age = min(age, time.Since(speed.at))
-		}
+	speed, _ := r.egress.measured()
+	peers := len(r.allPeers())
+	if peers == 0 {
+		return &reflectorv1.PaceResponse{}, nil
 	}
-	if len(paces) == 0 {
-		return 0, age
-	}
-	return slices.Min(paces), age
+	return &reflectorv1.PaceResponse{MovesPerSecond: movesPerSecond(speed, peers)}, nil
 }
 
 // probe costs the network as much as the updates of probeMoves moves, and means nothing.
@@ -80,9 +64,9 @@ var probe = slices.Repeat(evpn.AppendKeepalive(nil), probeMoves*updateSize/len(e
 // probeIfIdle sends every peer a probe, unless there has lately been something else to
 // measure the network with. It waits a while for the latest probe to be sent.
 func (r *Reflector) probeIfIdle(ctx context.Context) {
-	_, idle := r.measure()
+	_, lastUsed := r.egress.measured()
 	r.mu.Lock()
-	if idle > probeAfter && time.Since(r.probedAt) > probeAfter {
+	if time.Since(lastUsed) > probeAfter && time.Since(r.probedAt) > probeAfter {
 		r.appendToLog(probe)
 		r.probed = r.log.Load().end()
 		r.probedAt = time.Now()

@@ -19,30 +19,31 @@ type arrival struct {
 func (a arrival) Delivered() bool { return !a.at.IsZero() && !a.now.Before(a.at) }
 
 func TestAWindowFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
-	const writes, roundTrip = 500, 500 * time.Microsecond
+	const writes, roundTrip = 4000, 500 * time.Microsecond
 	tests := []struct {
 		name   string
-		link   fleet.Rate // this worker's share
+		link   fleet.Rate
 		bytes  fleet.Bytes
 		dead   func(peer int) bool
 		within time.Duration // beyond the link's own time
 	}{
-		{"one route on a thin link", 6 * fleet.Mbit, 212, nil, 0},
-		{"a batch on a thin link", 6 * fleet.Mbit, 1500, nil, 0},
-		{"one route on a fast link", fleet.Gbit, 212, nil, 5 * time.Millisecond},
-		{"a rack's routes on a fast link", fleet.Gbit, 48 * fleet.KiB, nil, 5 * time.Millisecond},
-		{"half the peers are dead", 6 * fleet.Mbit, 212, func(peer int) bool { return peer%2 == 0 }, 0},
-		{"a run of peers is dead", fleet.Gbit, 212, func(peer int) bool { return peer < 50 }, windowTimeout + 5*time.Millisecond},
+		{"one route on a thin link", 50 * fleet.Mbit, 212, nil, 0},
+		{"one route on a very thin link", 2 * fleet.Mbit, 212, nil, 0},
+		{"a batch on a thin link", 50 * fleet.Mbit, 1500, nil, 0},
+		{"one route on a fast link", 10 * fleet.Gbit, 212, nil, 5 * time.Millisecond},
+		{"a rack's routes on a fast link", 10 * fleet.Gbit, 48 * fleet.KiB, nil, 5 * time.Millisecond},
+		{"half the peers are dead", 50 * fleet.Mbit, 212, func(peer int) bool { return peer%2 == 0 }, 0},
+		{"a run of peers is dead", 10 * fleet.Gbit, 212, func(peer int) bool { return peer < 400 }, windowTimeout + 5*time.Millisecond},
 	}
 	for _, test := range tests {
 		var w window
 		start := time.Unix(1e9, 0)
 		now, linkFree := start, start
 		for peer := range writes {
-			for !w.hasRoom(now) {
+			for !w.hasRoom(test.link, now) {
 				now = now.Add(windowPoll)
 			}
-			if queue := linkFree.Sub(now); queue > 3*targetQueue {
+			if queue := linkFree.Sub(now); queue > 45*time.Millisecond {
 				t.Fatalf("%s: the queue has grown to %v", test.name, queue)
 			}
 			linkFree = now.Add(max(linkFree.Sub(now), 0) + test.link.Time(test.bytes))
@@ -63,7 +64,7 @@ func TestThePaceThatALinkAllows(t *testing.T) {
 	if size := len(evpn.AppendRoutes(nil, []location.Route{route}, addrNamed("B"))); size != updateSize {
 		t.Errorf("an update has %d bytes, and updateSize is %d", size, updateSize)
 	}
-	for link, want := range map[fleet.Rate]int{10 * fleet.Mbit: 1, 50 * fleet.Mbit: 8, 10 * fleet.Gbit: 2400} {
+	for link, want := range map[fleet.Rate]int{10 * fleet.Mbit: 1, 50 * fleet.Mbit: 7, 10 * fleet.Gbit: 2399} {
 		if got := int(movesPerSecond(link, 4000)); got != want {
 			t.Errorf("%s to 4,000 peers carries %d moves a second, want %d", link.Bits(), got, want)
 		}
@@ -73,8 +74,10 @@ func TestThePaceThatALinkAllows(t *testing.T) {
 func TestASpeedometerForgetsALinkThatWasFaster(t *testing.T) {
 	var s speedometer
 	now := time.Unix(1e9, 0)
-	s.add(fleet.GiB, time.Second, now)
-	s.add(1000, time.Second/10, now.Add(2*probeAfter))
+	s.resume(now.Add(-time.Second))
+	s.add(fleet.GiB, now)
+	s.resume(now.Add(2 * probeAfter))
+	s.add(1000, now.Add(2*probeAfter+time.Second/10))
 	if got := s.rate(); got < 9000 || got > 11000 {
 		t.Errorf("the rate is %v, want 10kB/s", got)
 	}

@@ -78,6 +78,7 @@ type Reflector struct {
 	hostList atomic.Pointer[location.HostList]
 	wanted   atomic.Uint64 // the place in the log that peers are to confirm
 
+	egress        egress
 	workers       []*sendWorker
 	downloads     chan struct{} // a token for each that is under way
 	slowDownloads chan struct{} // a token for each more that has made way for another

@@ -35,15 +35,16 @@ const (
 
 // Keeping to the network's speed. See journal/fabric-pace.md.
 const (
-	// Each worker keeps in flight what has arrived in the last targetQueue, and minWindow
-	// more. On 50Mb/s all workers together then queue about 20ms, which is well short of
-	// TCP's retransmission timeout.
-	targetQueue = 10 * time.Millisecond
-	minWindow   = 8 * fleet.KiB
+	// A window holds what has arrived in the last targetQueue, and some headroom: what the link
+	// carries in headroomTime, up to maxHeadroom. That queues 20ms at 50Mb/s and 40ms on any
+	// slower link, which is short of TCP's retransmission timeout.
+	targetQueue  = 10 * time.Millisecond
+	headroomTime = 30 * time.Millisecond
+	maxHeadroom  = 64 * fleet.KiB
 
-	// minWindowWrites are in flight however large they are, so that one dead peer cannot
+	// minWindowWrites are in flight however large they are, so that a few dead peers cannot
 	// fill a window.
-	minWindowWrites = 4
+	minWindowWrites = 16
 
 	windowPoll    = time.Millisecond
 	windowTimeout = 100 * time.Millisecond
@@ -54,8 +55,8 @@ const (
 	updateSize    = 130
 
 	// Moves are paced so that a sweep takes targetSweep. A route may just miss a sweep, and
-	// moves come in clumps, so this is well under the promised 500ms.
-	targetSweep = 200 * time.Millisecond
+	// moves come in clumps, so the worst convergence was 545ms with a target of 200.
+	targetSweep = 150 * time.Millisecond
 
 	// speedMemory is the time in which a measurement loses two thirds of its weight.
 	speedMemory = 100 * time.Millisecond

@@ -12,7 +12,7 @@ import (
 // while together they overflow the link. Packets are then lost and sent again, and sessions
 // time out.
 //
-// A window keeps the queue in the network to about targetQueue. What has to wait does so in
+// A window keeps the queue in the network to a few tens of milliseconds. What has to wait does so in
 // the log, where it joins later updates in one packet.
 type window struct {
 	inFlight []write // oldest first
@@ -20,6 +20,7 @@ type window struct {
 
 	inFlightBytes, arrivedBytes fleet.Bytes
 	lastProgress                time.Time
+	lastLook                    time.Time // at the writes in flight, which takes a system call for each
 }
 
 // A write is what one peer was sent at once.
@@ -35,16 +36,18 @@ func (w *window) add(to interface{ Delivered() bool }, bytes fleet.Bytes, now ti
 	w.lastProgress = now
 }
 
-// hasRoom reports whether another write may follow those that are in flight.
-func (w *window) hasRoom(now time.Time) bool {
+// hasRoom reports whether another write may follow those in flight, on a link that has lately
+// had that speed.
+func (w *window) hasRoom(speed fleet.Rate, now time.Time) bool {
 	for len(w.arrived) > 0 && now.Sub(w.arrived[0].at) > targetQueue {
 		w.arrivedBytes -= w.arrived[0].bytes
 		w.arrived = w.arrived[1:]
 	}
-	if w.isFull() {
+	if w.isFull(speed) && now.Sub(w.lastLook) >= windowPoll/4 {
+		w.lastLook = now
 		w.retire(w.countArrived(now), now)
 	}
-	return !w.isFull()
+	return !w.isFull(speed)
 }
 
 // hasTail reports whether enough is still on its way to say anything about the link.
@@ -53,8 +56,9 @@ func (w *window) hasTail(now time.Time) bool {
 	return len(w.inFlight) >= minWindowWrites
 }
 
-func (w *window) isFull() bool {
-	return len(w.inFlight) >= minWindowWrites && w.inFlightBytes >= minWindow+w.arrivedBytes
+func (w *window) isFull(speed fleet.Rate) bool {
+	headroom := min(speed.In(headroomTime), maxHeadroom)
+	return len(w.inFlight) >= minWindowWrites && w.inFlightBytes >= w.arrivedBytes+headroom
 }
 
 // countArrived is how many of the writes in flight have left the link. The link keeps their

@@ -21,9 +21,6 @@ type sendWorker struct {
 
 	mu             sync.Mutex
 	first, standby []*peer
-	speed          speedometer
-
-	window window // the sweeping goroutine's
 }
 
 func newSendWorkers() []*sendWorker {
@@ -54,49 +51,13 @@ func (r *Reflector) sweep(ctx context.Context, w *sendWorker) {
 		w.mu.Unlock()
 
 		place := r.log.Load().end()
+		r.egress.beginSweep()
 		for _, p := range peers {
-			w.serve(p)
+			r.egress.serve(p)
 		}
-		w.timeTail()
+		r.egress.endSweep(func() bool { return len(w.wake) > 0 })
 		w.swept.Store(place)
 	}
-}
-
-// serve offers a peer what it is owed, once the network has room.
-func (w *sendWorker) serve(p *peer) {
-	if !p.isOwed() {
-		return
-	}
-	began := time.Now()
-	for !w.window.hasRoom(time.Now()) {
-		time.Sleep(windowPoll)
-	}
-	// A peer that has not acknowledged its last write may be dead. Its silence would
-	// say nothing about the network.
-	responsive := p.Delivered()
-	sent := p.offer()
-	if sent == 0 {
-		return
-	}
-	now := time.Now()
-	if responsive {
-		w.window.add(p, sent+writeOverhead, now)
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.speed.add(sent+writeOverhead, now.Sub(began), now)
-}
-
-// timeTail counts the time that the end of a sweep takes to arrive, unless there is more to send.
-// Without that, a thin link would seem faster by all that fits in its queue.
-func (w *sendWorker) timeTail() {
-	began := time.Now()
-	for len(w.wake) == 0 && w.window.hasTail(time.Now()) {
-		time.Sleep(windowPoll)
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.speed.addTime(time.Since(began))
 }
 
 // gather waits while routes keep coming. A sweep costs about as much for one

@@ -4,7 +4,7 @@ import "time"
 
 // All of these are guesses that have held up in the lab. See journal/fabric-pace.md.
 const (
-	// Handovers may run ahead of their pace by this much. It is half of a reflector's sweep.
+	// Handovers may run ahead of their pace by this much. It is less than one sweep of a reflector.
 	burst = 100 * time.Millisecond
 
 	// No turn is given by a pace that is older than paceLifetime.
