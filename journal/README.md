@@ -42,6 +42,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Plain switches](plain-switches.md) | A channel's window closes as the queue on its path grows, so switches need no priorities. |
 | [Preparing a drain](preparation.md) | A preparation is a job whose moves may not finish, and its drain takes the heaviest writers last. |
 | [Jobs are goals](controller.md) | The controller stores what was asked for, and works out the next step afresh each time. |
+| [A maintenance is one record](maintenance.md) | Holds, homes and a window that nothing shifts replace two jobs, two flags and the history. |
 | [The job runner's shape](job-runner.md) | Every decision about jobs is made in a pure package, and the runner only carries it out. |
 | [Rules for a noisy machine](noise-rules.md) | Each rule that a noisy test machine had prompted was taken out in turn, and four stayed out. |
 | [Cuts that never heal](cuts.md) | A host reaches the store through a relay, and a leader yields to a standby that reaches more hosts. |

@@ -20,7 +20,7 @@ func Status(w io.Writer, maintenances []*ferryv1.Maintenance, hosts []*ferryv1.H
 		fmt.Fprintln(w, "nothing is scheduled, and no host is held")
 		return
 	}
-	t := newTable(w, "NAME", "PLACE", "STAGE", "CLOSED", "OWNER", "WHEN", "REASON")
+	t := newTable(w, "NAME", "PLACE", "STAGE", "CLOSED", "OWNER", "JOB", "WHEN", "REASON")
 	for _, m := range maintenances {
 		stage := m.Stage
 		if m.AtRisk != "" {
@@ -34,14 +34,14 @@ func Status(w io.Writer, maintenances []*ferryv1.Maintenance, hosts []*ferryv1.H
 		if m.Opens != nil {
 			when = window(m.Opens, m.Closes)
 		}
-		t.row(m.Name, m.Place, stage, closed, m.Owner, when, cmp.Or(m.Reason, "-"))
+		t.row(m.Name, m.Place, stage, closed, m.Owner, cmp.Or(m.Job, "-"), when, cmp.Or(m.Reason, "-"))
 	}
 	for _, c := range cordons {
 		since := "-"
 		if !c.Since.IsZero() {
 			since = "since " + Date(timestamppb.New(c.Since))
 		}
-		t.row("-", c.Place, "cordoned", Count(len(c.hosts), "host"), cmp.Or(c.Owner, "-"), since, cmp.Or(c.Reason, "-"))
+		t.row("-", c.Place, "cordoned", Count(len(c.hosts), "host"), cmp.Or(c.Owner, "-"), "-", since, cmp.Or(c.Reason, "-"))
 	}
 	t.Flush()
 	for _, m := range maintenances {
@@ -120,7 +120,6 @@ func Accepted(w io.Writer, job *ferryv1.Job) {
 	fmt.Fprintf(w, "accepted: %s (job %s)\n", planLine(job), job.Order.Id)
 	plannedDrain(w, job)
 	reasons(w, job.Plan.GetBlockers())
-	atRisk(w, job)
 	fmt.Fprintf(w, "  next: ferry status; ferry attach %s; or ferry cancel %[1]s\n", job.Order.Id)
 }
 

@@ -36,7 +36,8 @@ func plannedDrain(w io.Writer, job *ferryv1.Job) {
 	case job.Order.At != nil:
 		fmt.Fprintf(w, "  the window: %s; no VM is paused outside it\n", window(job.Opens, job.Due))
 		fmt.Fprintf(w, "  copying ahead begins at %s and takes about %s; room is reserved from then on\n", Date(p.Begins), span(plan.GetEstimate()))
-		fmt.Fprintf(w, "  in the window, the %s should send about %s in %s\n", noun(job), size(plan.GetDrainBytes()), span(plan.GetDrainEstimate()))
+		fmt.Fprintf(w, "  in the window, the %s should send up to %s in %s\n", noun(job), size(plan.GetDrainBytes()), span(plan.GetDrainEstimate()))
+		atRisk(w, job)
 	case len(job.Moves) > 0:
 		fmt.Fprintf(w, "  once prepared, the %s should send up to %s in %s\n", noun(job), size(plan.GetDrainBytes()), span(plan.GetDrainEstimate()))
 		drainNow(w, job)

@@ -12,6 +12,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
 func in(d time.Duration) *timestamppb.Timestamp { return timestamppb.New(time.Now().Add(d)) }
@@ -113,6 +114,18 @@ func TestAScheduleIsWatchedAndOutlastsARefusal(t *testing.T) {
 		s.expectStages("j:draining!")
 		s.must(s.ledger.UpdateHosts(t.Context(), []string{"r2h0"}, func(h *fleet.Host) { h.SetHolds(nil) }))
 		s.expect("j", ferryv1.Drained)
+	})
+}
+
+func TestAScheduleThatCannotFitItsWindowIsRefusedOrAtRisk(t *testing.T) {
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.watch = func() []precopy.Point { return []precopy.Point{{Within: time.Second, Written: 64 * fleet.KiB}} }
+		order := &ferryv1.Order{Id: "j", Drain: "r0", At: in(time.Second), Deadline: durationpb.New(time.Millisecond), Bandwidth: float64(10 * fleet.Mbit)}
+		s.run(order, ferryv1.Refused)
+		order.At = in(time.Hour)
+		if job := s.submit(order); job.AtRisk.GetKind() != "deadline" {
+			t.Errorf("with time to copy ahead, want it accepted and at risk: %v", job)
+		}
 	})
 }
 

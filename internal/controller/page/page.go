@@ -1,4 +1,4 @@
-// Package page is Ferry's web page: the fleet by rack, a job as a timeline with
+// Package page is Ferry's web page: what is scheduled or held, the fleet by rack, a job as a timeline with
 // its link use, one move's rounds and pause, and the endpoints that lag.
 //
 // It is one HTML file that loads nothing from elsewhere. Served, it polls the
@@ -62,7 +62,11 @@ func Save(ctx context.Context, api ferryv1.FerryServiceClient, path string) erro
 	if err != nil {
 		return err
 	}
-	answers := map[string]proto.Message{"ListHosts": hosts, "ListLagging": lagging, "ListJobs": jobs}
+	maintenances, err := api.ListMaintenances(ctx, &ferryv1.ListMaintenancesRequest{})
+	if err != nil {
+		return err
+	}
+	answers := map[string]proto.Message{"ListMaintenances": maintenances, "ListHosts": hosts, "ListLagging": lagging, "ListJobs": jobs}
 	for _, job := range jobs.Jobs {
 		id := job.Order.GetId()
 		if answers["GetJob "+id], err = api.GetJob(ctx, &ferryv1.GetJobRequest{Id: id}); err != nil {
@@ -95,7 +99,7 @@ func style() string { return join("page.css") }
 
 // script is the files end to end, as one module. Each uses only those before it
 // until main.js runs.
-func script() string { return join("draw.js", "job.js", "move.js", "fleet.js", "main.js") }
+func script() string { return join("draw.js", "job.js", "move.js", "fleet.js", "status.js", "main.js") }
 
 func join(names ...string) (text string) {
 	for _, name := range names {

@@ -43,6 +43,17 @@ func (*fullSize) ListHosts(context.Context, *ferryv1.ListHostsRequest) (*ferryv1
 	return list, nil
 }
 
+func (*fullSize) ListMaintenances(context.Context, *ferryv1.ListMaintenancesRequest) (*ferryv1.ListMaintenancesResponse, error) {
+	night := time.Date(2030, 1, 31, 2, 0, 0, 0, time.UTC)
+	return &ferryv1.ListMaintenancesResponse{Maintenances: []*ferryv1.Maintenance{
+		{Name: "weekly", Place: "r0", Stage: "draining", Owner: "ann", Reason: "new firmware", Job: "weekly", Created: timestamppb.New(night.Add(-170 * time.Hour))},
+		{
+			Name: "next-week", Place: "r1", Stage: "scheduled", Owner: "bob", Reason: markup, AtRisk: "db-7 has no room",
+			Opens: timestamppb.New(night), Closes: timestamppb.New(night.Add(20 * time.Minute)),
+		},
+	}}, nil
+}
+
 func (*fullSize) ListLagging(context.Context, *ferryv1.ListLaggingRequest) (*ferryv1.ListLaggingResponse, error) {
 	return &ferryv1.ListLaggingResponse{Endpoints: 4000, Lagging: []*ferryv1.Laggard{{Name: "r30h34", Reason: markup}}}, nil
 }
@@ -160,6 +171,8 @@ func TestTheServedPageFollowsADrain(t *testing.T) {
 	p := open(t, server.URL)
 	p.awaitText("job", "720 / 1,200")
 	p.await(`document.querySelectorAll('.host').length == 4000 && document.querySelectorAll('.host.cordoned').length == 40`)
+	p.awaitText("status", "r1 is at risk: db-7 has no room")
+	p.awaitText("status", "Jan 2030")
 	p.awaitText("move", "vm-719") // the longest pause, until another is chosen
 	p.photograph()
 

@@ -114,6 +114,7 @@ func (a *Admission) SetCompatibility(t *Task, obstacle string) {
 // run. Otherwise a job may Become it.
 func (a *Admission) Conclude(t *Trial, now time.Time) {
 	j := a.draft
+	j.risk = t.risk
 	j.Expected = t.at.Add(t.Estimate)
 	j.Plan = &ferryv1.Plan{
 		Estimate: durationpb.New(j.age(j.Expected)), WireBound: durationpb.New(t.WireBound),
@@ -129,12 +130,10 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 		task.Requeue() // the trial only supposed that it had taken over a prepared move
 	}
 	for _, b := range t.Blockers {
-		subject := ""
 		if b.Move != nil {
-			subject = b.Move.VM.Name
-			j.ByVM[subject].SetState(ferryv1.Refused, b.Reason)
+			j.ByVM[b.Move.VM.Name].SetState(ferryv1.Refused, b.Reason)
 		}
-		j.Plan.Blockers = append(j.Plan.Blockers, &ferryv1.Blocker{Kind: string(b.Kind), Subject: subject, Reason: b.Reason, Detail: b.Detail, Cure: b.Cure})
+		j.Plan.Blockers = append(j.Plan.Blockers, describeBlocker(b))
 	}
 
 	// A job that is worth doing in part only leaves out the VMs that are blocked.
@@ -148,4 +147,12 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 	case j.Order.DryRun:
 		j.End(ferryv1.Planned, now)
 	}
+}
+
+func describeBlocker(b plan.Blocker) *ferryv1.Blocker {
+	described := &ferryv1.Blocker{Kind: string(b.Kind), Reason: b.Reason, Detail: b.Detail, Cure: b.Cure}
+	if b.Move != nil {
+		described.Subject = b.Move.VM.Name
+	}
+	return described
 }

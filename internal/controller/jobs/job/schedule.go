@@ -84,7 +84,7 @@ func (j *Job) refusal() *ferryv1.Blocker {
 // atRisk says why a schedule would not be carried out, or returns nil.
 func (j *Job) atRisk() *ferryv1.Blocker {
 	switch {
-	case !j.waitsForWindow():
+	case !j.waitsForWindow() && j.Outcome != ferryv1.Planned:
 		return nil
 	case !j.Paused:
 		return j.risk

@@ -32,7 +32,8 @@ type Trial struct {
 	blockedBySilentHost bool
 	tooSlow             map[*plan.Move]fleet.Rate // the best path of each move that its policy blocks
 
-	drainNow, drainOncePrepared plan.Drain // if the draft is a preparation
+	drainNow, drainOncePrepared plan.Drain       // if the draft copies ahead
+	risk                        *ferryv1.Blocker // of a schedule that is accepted all the same
 }
 
 // NewTrial copies from the other jobs all that Plan needs, and changes none of them. The view
@@ -190,13 +191,20 @@ func (t *Trial) planSchedule() {
 	t.drainOncePrepared = then
 
 	window := j.AnswerBy().Sub(latest(j.Opens, t.at))
-	if then.Time > window && (!j.Partial || window <= 0) {
-		t.Blockers = append(t.Blockers, plan.Blocker{
-			Kind:   plan.Deadline,
-			Reason: fmt.Sprintf("the moves would take about %v, and their window has only %v", then.Time.Round(100*time.Millisecond), max(window, 0).Round(100*time.Millisecond)),
-			Detail: fmt.Sprintf("they would still have %v to send when it opens, and the bottleneck is %s", then.Bytes, t.Bottleneck),
-			Cure:   "raise --deadline, choose a later --at, or add --partial to move what fits",
-		})
+	if then.Time <= window || j.Partial && window > 0 {
+		return
+	}
+	late := plan.Blocker{
+		Kind:   plan.Deadline,
+		Reason: fmt.Sprintf("the moves may take %v, and their window has only %v", then.Time.Round(100*time.Millisecond), max(window, 0).Round(100*time.Millisecond)),
+		Detail: fmt.Sprintf("they may still have %v to send when it opens, and the bottleneck is %s", then.Bytes, t.Bottleneck),
+		Cure:   "raise --deadline, choose another --at, or add --partial to move what fits",
+	}
+	// How stale the copies will be is only a guess until they exist, and refuses no order.
+	if uncopied := time.Duration((1 - copied) * float64(t.drainNow.Time)); j.isRedraft || uncopied >= window {
+		t.Blockers = append(t.Blockers, late)
+	} else {
+		t.risk = describeBlocker(late)
 	}
 }
 

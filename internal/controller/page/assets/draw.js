@@ -39,6 +39,8 @@ const digits = (n) => number(n).toLocaleString('en');
 const count = (n, noun) => `${digits(n)} ${noun}${n === 1 ? '' : 's'}`;
 const percent = (share) => `${Math.round(100 * number(share))}%`;
 const clock = (at) => new Date(at * 1000).toLocaleTimeString('en-GB');
+const date = (timestamp) => new Date(timestamp).toLocaleString('en-GB', {
+  weekday: 'short', day: 'numeric', month: 'short', year: 'numeric', hour: '2-digit', minute: '2-digit', timeZoneName: 'short'});
 const speed = (rate) => `${tenths(number(rate) / 1e6)} MB/s`;
 const bits = (rate) => (rate * 8 >= 1e9 ? `${tenths(rate * 8 / 1e9)} Gbit` : `${tenths(rate * 8 / 1e6)} Mbit`);
 

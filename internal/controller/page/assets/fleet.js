@@ -17,7 +17,7 @@ function drawFleet(hosts, job) {
   replace('fleet',
     heading('Fleet', legend({sea: 'memory in use', cordoned: 'cordoned', unreachable: 'unreachable', down: 'down'})),
     html('div', {class: roomy ? 'racks roomy' : 'racks', style: `--host: ${side}px; --rack: ${across * (side + (roomy ? 3 : 1))}px`}, racks.map(([name, all]) =>
-      html('div', {class: name === job?.order.drain ? 'rack emptying' : 'rack'},
+      html('div', {class: job?.order.drain && placesOf(job.order).includes(name) ? 'rack emptying' : 'rack'},
         html('p', {}, `${name} · ${count(sum(all, (h) => h.vms), 'VM')}`),
         html('div', {class: 'hosts'}, all.sort((a, b) => natural(a.name, b.name)).map((h) => drawHost(h, roomy)))))));
 }
@@ -25,11 +25,14 @@ function drawFleet(hosts, job) {
 function drawHost(host, roomy) {
   const state = hostState(host);
   const full = number(host.memoryUsed) / number(host.memory);
+  const notes = present([
+    host.memoryReserved && `, ${size(host.memoryReserved)} reserved`,
+    (host.holds ?? []).map((h) => `\nheld by ${h.owner ?? 'somebody'}: ${h.reason ?? h.maintenance ?? 'a cordon'}`)]);
   return html('i', {
     class: `host ${state}`,
     // A host in any other state keeps some of its colour when it is empty.
     style: `--used: ${percent(full)}; --full: ${percent(state === 'sea' ? full : 0.5 + full / 2)}`,
-    'data-tip': `${host.name}${state === 'sea' ? '' : `, ${state}`}\n${count(number(host.vms), 'VM')}, ${size(host.memoryUsed)} of ${size(host.memory)}`,
+    'data-tip': `${host.name}${state === 'sea' ? '' : `, ${state}`}\n${count(number(host.vms), 'VM')}, ${size(host.memoryUsed)} of ${size(host.memory)}${notes.join('')}`,
   }, roomy && digits(host.vms));
 }
 

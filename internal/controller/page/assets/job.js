@@ -9,13 +9,18 @@ const paused = (job) => (job.moves ?? []).filter((m) => pauseOf(m) > 0).sort((a,
 function stateOf(job) {
   if (job.outcome) return job.outcome;
   if (job.paused) return 'paused';
+  if (job.order.at && job.preparation) return 'scheduled';
   return job.plan ? 'running' : 'planning';
 }
 
-function subject({drain, move, to, returnTo, prepare, at}) {
-  if (prepare) return `prepare ${drain}${at ? ` and drain it at ${clock(instant(at))}` : ''}`;
-  if (drain) return `drain ${drain}`;
-  if (returnTo) return `return to ${returnTo}`;
+const placesOf = ({drain, returnTo, also = []}) => [drain ?? returnTo, ...also].filter(Boolean);
+
+function subject(order) {
+  const {move, to, returnTo, prepare, at} = order;
+  const places = placesOf(order).join(', ');
+  if (at) return `${returnTo ? 'return to' : 'drain'} ${places} at ${date(at)}`;
+  if (prepare) return `prepare ${returnTo ? 'the return to ' : ''}${places}`;
+  if (places) return `${returnTo ? 'return to' : 'drain'} ${places}`;
   return `move ${move.slice(0, 3).join(', ')}${move.length > 3 ? ', …' : ''}${to ? ` to ${to}` : ''}`;
 }
 
@@ -23,7 +28,7 @@ function drawJob(job, chosen) {
   if (!job) return replace('job', heading('No jobs yet'), quiet('A drain or a move shows here as it happens. Try: ferry drain RACK'));
   const state = stateOf(job);
   replace('job',
-    heading(subject(job.order), pill(state), quiet(`job ${job.order.id}, asked by ${job.user} at ${clock(instant(job.started))}`)),
+    heading(subject(job.order), pill(state), quiet(`job ${job.order.id}, asked by ${job.user} on ${date(job.started)}${job.order.reason ? `: ${job.order.reason}` : ''}`)),
     meter([[state, number(job.progress?.done)]]),
     job.plan && state !== 'refused' && [job.preparation ? preparationFigures(job) : jobFigures(job), charts(job, chosen)],
     troubles(job).slice(0, 6).map((b) => html('div', {class: 'blocker'}, b.reason, quiet(b.detail), b.cure && quiet(`try: ${b.cure}`))));
@@ -33,11 +38,14 @@ function drawJob(job, chosen) {
 function troubles(job) {
   const hindered = (job.moves ?? []).filter((m) => m.reason && m.state !== 'refused');
   const names = (moves) => (moves.length > 3 ? count(moves.length, 'VM') : moves.map((m) => m.vm).join(', '));
-  return [...grouped(hindered, (m) => `${m.inDoubt ? 'in-doubt' : m.state}: ${m.reason}`).map(([reason, moves]) => ({reason: `${names(moves)} ${reason}`})), ...job.plan?.blockers ?? []];
+  return [...present([job.atRisk]), ...grouped(hindered, (m) => `${m.inDoubt ? 'in-doubt' : m.state}: ${m.reason}`).map(([reason, moves]) => ({reason: `${names(moves)} ${reason}`})), ...job.plan?.blockers ?? []];
 }
 
+// A schedule's moves count from when its window opens.
+const began = (job) => instant(job.preparation ? job.started : job.opens ?? job.started);
+
 // The controller's clock, not the browser's: they may differ by minutes.
-const elapsed = (job) => (job.ended ? instant(job.ended) - instant(job.started) : seconds(job.samples?.at(-1).at));
+const elapsed = (job) => (job.ended ? instant(job.ended) - began(job) : seconds(job.samples?.at(-1)?.at));
 
 function jobFigures(job) {
   const {plan, progress = {}, copiedAhead: ahead} = job;
@@ -47,7 +55,7 @@ function jobFigures(job) {
     figure(`${digits(progress.moved)} / ${digits(progress.vms)}`, job.ended ? 'VMs moved' : `VMs moved, ${digits(progress.moving)} moving`),
     job.ended
       ? figure(time(elapsed(job)), `taken; estimated ${time(seconds(plan.estimate))}`)
-      : figure(time(Math.round(left)), job.paused ? 'left, once resumed' : `left; done at ${clock(instant(job.started) + elapsed(job) + left)}`),
+      : figure(time(Math.round(left)), job.paused ? 'left, once resumed' : `left; done at ${clock(began(job) + elapsed(job) + left)}`),
     figure(size(progress.sent), `sent; wire bound ${time(seconds(plan.wireBound))}`),
     ahead && figure(size(ahead.sent), `sent ahead, in ${time(seconds(ahead.copiedFor))} of copying and ${time(seconds(ahead.refreshedFor))} of refreshing`),
     moves.length > 0 && [
@@ -62,7 +70,7 @@ function preparationFigures(job) {
     p.ready || job.ended
       ? figure(time(Math.max(instant(p.ready ?? job.ended) - instant(p.begins), 0)), `of copying; estimated ${time(seconds(plan.estimate))}`)
       : figure(time(Math.round(seconds(progress.left))), 'until every VM has a copy'),
-    figure(size(progress.sent), p.holding ? `sent; kept fresh until ${new Date(p.expires).toLocaleString()}` : 'sent'),
+    figure(size(progress.sent), p.holding ? `sent; kept fresh until ${date(p.expires)}` : 'sent'),
     p.holding && figure(time(seconds(p.drainEstimate)), `for a drain that began now, sending ${size(p.drainBytes)}`),
     p.holding && !p.ready && figure(time(seconds(plan.drainEstimate)), 'for the drain, once prepared'));
 }
@@ -108,7 +116,7 @@ function linkUse(job, axis) {
 
 // bars gives one for each attempt at a move, the one under way included.
 function bars(job) {
-  const since = (timestamp) => instant(timestamp) - instant(job.started);
+  const since = (timestamp) => instant(timestamp) - began(job);
   return (job.moves ?? []).flatMap((move) => {
     const all = (move.attempts ?? []).filter((a) => a.started).map((a) => ({
       move, start: since(a.started), end: since(a.started) + seconds(a.took), waited: seconds(a.waited), handed: a.outcome === 'committed',
@@ -164,7 +172,7 @@ function drawJobs(jobs, chosen) {
   const list = html('div', {class: 'scroll'}, jobs.map((job) =>
     html('a', {href: link(job.order.id), class: job.order.id === chosen?.order.id ? 'job chosen' : 'job'},
       subject(job.order), pill(stateOf(job)),
-      quiet(`${clock(instant(job.started))}, ${job.user}, ${digits(job.preparation ? job.preparation.copies : job.progress?.moved)} of ${count(number(job.progress?.vms), 'VM')}`))));
+      quiet(`${date(job.started)}, ${job.user}, ${digits(job.preparation ? job.preparation.copies : job.progress?.moved)} of ${count(number(job.progress?.vms), 'VM')}`))));
   replace('jobs', heading('History'), jobs.length > 0 ? list : quiet('Nothing has been moved.'));
   list.scrollTop = scrolled;
 }

@@ -22,12 +22,13 @@ function redraw(draw, ...data) {
   drawn.set(draw, key);
 }
 
-let latest = {hosts: [], jobs: []};
+let latest = {hosts: [], jobs: [], maintenances: []};
 
 function draw() {
-  const {hosts, jobs, job, lag} = latest;
+  const {hosts, jobs, job, lag, maintenances} = latest;
   const moves = job?.moves ?? [];
   const move = moves.find((m) => m.vm === wanted('vm')) ?? (job && paused(job).at(-1)) ?? moves[0];
+  redraw(drawStatus, maintenances, cordonsOf(hosts));
   redraw(drawJob, job, move);
   redraw(drawMove, move);
   redraw(drawFleet, hosts, job && {order: job.order});
@@ -37,9 +38,10 @@ function draw() {
 
 async function refresh() {
   try {
-    const [{hosts = []}, {jobs = []}, lag] = await Promise.all([ask('ListHosts'), ask('ListJobs', {limit: 100}), ask('ListLagging')]);
-    const id = wanted('job') ?? (jobs.findLast((j) => !j.ended) ?? jobs[0])?.order.id;
-    latest = {hosts, jobs, lag, job: undefined};
+    const [{hosts = []}, {jobs = []}, lag, {maintenances = []}] = await Promise.all([
+      ask('ListHosts'), ask('ListJobs', {limit: 100}), ask('ListLagging'), ask('ListMaintenances')]);
+    const id = wanted('job') ?? (jobs.findLast((j) => !j.ended && !j.preparation) ?? jobs.findLast((j) => !j.ended) ?? jobs[0])?.order.id;
+    latest = {hosts, jobs, lag, maintenances, job: undefined};
     if (id) latest.job = (await ask('GetJob', {id})).job;
     byId('connection').className = '';
     replace('connection', saved ? `saved ${new Date(saved.at).toLocaleString('en-GB')}` : 'live');
