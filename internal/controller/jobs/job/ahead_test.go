@@ -131,3 +131,17 @@ func TestAScheduledDrainBeginsInItsWindowOrNotAtAll(t *testing.T) {
 		}
 	}
 }
+
+func TestAPreparationTriesAHopelessVMEverMoreSeldom(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0", Prepare: true})
+	for range 3600 {
+		s.SetProfile(s.task, s.task.Profile())
+		s.turn(time.Second)
+		if s.task.Attempt != nil {
+			s.ends(trace.Report{Outcome: trace.Aborted, Sent: 1})
+		}
+	}
+	if tries := s.task.Failures; tries < 15 || tries > 30 {
+		t.Errorf("the VM was copied %d times in an hour", tries)
+	}
+}

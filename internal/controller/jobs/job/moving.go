@@ -258,7 +258,7 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 		t.SetState(ferryv1.Aborted, report.Reason)
 		return
 	}
-	delay := min(firstRetryDelay<<min(t.Failures-1, maxFailures), maxRetryDelay)
+	delay := retryDelay(t)
 	switch {
 	case report.DestinationFailed && a.To != t.Within:
 		s.health.BackOffPath(health.Path{From: a.From, To: a.To}, "the last move to "+a.To+" failed: "+report.Reason, now)
@@ -271,4 +271,18 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 		s.out.add(ForgetProfile{t.VM.Name})
 	}
 	t.NotBefore = now.Add(delay)
+}
+
+// retryDelay doubles with each failure. A job that copies ahead may last for days, and should
+// not copy a hopeless VM every few seconds. No delay carries over to the job that moves the VM.
+func retryDelay(t *Task) time.Duration {
+	longest := maxRetryDelay
+	if t.Parent.Ahead {
+		longest = maxAheadRetryDelay
+	}
+	delay := firstRetryDelay
+	for i := 1; i < t.Failures && delay < longest; i++ {
+		delay *= 2
+	}
+	return min(delay, longest)
 }

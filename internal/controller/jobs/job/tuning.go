@@ -43,8 +43,9 @@ const (
 
 	// After an abort a task waits, for twice as long each time, unless it has another
 	// destination to try.
-	firstRetryDelay = 50 * time.Millisecond
-	maxRetryDelay   = 5 * time.Second
+	firstRetryDelay    = 50 * time.Millisecond
+	maxRetryDelay      = 5 * time.Second
+	maxAheadRetryDelay = 5 * time.Minute
 
 	// blockedTimeout is how long a task waits for a host to come back, or for room. It
 	// should be enough for an agent to restart.
