@@ -10,7 +10,7 @@ import (
 func TestDrains(t *testing.T) {
 	for _, name := range []string{
 		"lopsided-hosts", "thin-uplink", "exact-fit", "musical-chairs", "drift", "bursts",
-		"overlapping-drains", "hot-and-cold", "busy-links", "swarm", "bad-destinations",
+		"maintenance", "overlapping-drains", "hot-and-cold", "busy-links", "swarm", "bad-destinations",
 	} {
 		t.Run(name, func(t *testing.T) { newLab(t, shipped(t, name+".yaml")).run() })
 	}

@@ -91,12 +91,12 @@ func resident(g *scenario.Group) fleet.Bytes {
 func doubled(s *scenario.Scenario) fleet.Bytes {
 	var hosts, named, prepared []string
 	for _, step := range s.Steps {
-		switch step.Verb {
-		case scenario.Prepare:
+		switch {
+		case step.CopiesAhead():
 			prepared = append(prepared, s.Fleet.Hosts(step.Subject)...)
-		case scenario.Drain:
+		case step.Verb == scenario.Drain:
 			hosts = append(hosts, s.Fleet.Hosts(step.Subject)...)
-		case scenario.Move, scenario.Bounce:
+		case step.Verb == scenario.Move || step.Verb == scenario.Bounce:
 			named = append(named, s.Members(step.Subject)...)
 		}
 	}

@@ -367,3 +367,44 @@ func TestTheReportKeepsItsInterface(t *testing.T) {
 		}
 	}
 }
+
+func TestWindows(t *testing.T) {
+	opensAt := func(ms int) func(*story) {
+		return func(s *story) {
+			s.Scenario.Steps[0].In = at(ms).Sub(s.Steps[0].Start)
+			s.Scenario.Steps[0].Deadline = 500 * time.Millisecond
+			s.Steps[0].Opens = at(ms)
+		}
+	}
+	judgeStories(t, []storyCase{
+		{"the VM is copied before the window, and paused in it", "", opensAt(1900)},
+		{"the VM is paused before the window", "deadline broken", opensAt(2001)},
+		{"the VM is paused after the window", "deadline broken", opensAt(1400)},
+	})
+}
+
+func TestAReturnMayNotForgetAVM(t *testing.T) {
+	s := newStory(t)
+	s.Scenario.Steps = []scenario.Step{
+		{Verb: scenario.Drain, Subject: "r0", Deadline: time.Minute, Expect: []scenario.Outcome{scenario.Any}},
+		{Verb: scenario.Undrain, Return: true, Subject: "r0", Deadline: time.Minute, Expect: []scenario.Outcome{scenario.Any}},
+	}
+	s.Steps[0].Outcome = scenario.Drained
+	s.Steps = append(s.Steps, record.Step{Index: 1, Start: at(3000), End: at(3100), Outcome: scenario.Committed})
+	if r := s.judge(Options{}); r.failed[Expect] != 1 {
+		t.Errorf("a VM was left away from home unnoticed\n%s", r.Table())
+	}
+}
+
+func TestTwoVMsOfASpreadGroupMayNotBePausedAtOnce(t *testing.T) {
+	for pausedAt, failures := range map[int]int{2003: 1, 2010: 0} {
+		s := newStory(t)
+		s.VMs[0].Policy.Spread = true
+		s.VMs[1].Group = "db"
+		other := fleet.Move{ID: "other", From: "r1h1", To: "r2h0"}
+		s.Trace = append(s.Trace, trace.Event{At: at(pausedAt), VM: "web-0", Move: other, Phase: trace.Paused})
+		if r := s.judge(Options{}); r.failed[Placement] != failures {
+			t.Errorf("a pause at %dms was misjudged\n%s", pausedAt, r.Table())
+		}
+	}
+}

@@ -28,7 +28,10 @@ func (c *checker) beganAhead(m *move) bool {
 	return slices.ContainsFunc(c.Steps, func(s record.Step) bool {
 		planned := c.Scenario.Steps[s.Index]
 		began := s.Start.UnixNano()
-		return planned.Verb == scenario.Prepare && s.Outcome != scenario.Refused && inside(m.From, planned.Subject) &&
+		if planned.Return && planned.CopiesAhead() {
+			return inside(m.To, planned.Subject) && between(s.Start, s.End).holds(m.from)
+		}
+		return planned.CopiesAhead() && s.Outcome != scenario.Refused && inside(m.From, planned.Subject) &&
 			began <= m.from && !c.drainedDuring(m.From, span{began, m.from})
 	})
 }

@@ -13,6 +13,7 @@ import (
 type step struct {
 	scenario.Step
 	span
+	window span // the end of span, from when VMs may be paused
 	answer record.Step
 
 	vms   []*vm   // that it asks to move, and are not there already
@@ -31,6 +32,7 @@ func (c *checker) checkSteps() {
 		c.checkExpectation(s)
 		c.checkAnswer(s)
 		c.checkPreparation(s)
+		c.checkWindow(s)
 		c.checkDeadline(s)
 		c.report.Steps = append(c.report.Steps, c.measureStep(s))
 	}
@@ -38,6 +40,10 @@ func (c *checker) checkSteps() {
 
 func (c *checker) gatherStep(planned scenario.Step, answer record.Step) step {
 	s := step{Step: planned, span: between(answer.Start, answer.End), answer: answer}
+	s.window = s.span
+	if !answer.Opens.IsZero() {
+		s.window.from = min(answer.Opens.UnixNano(), s.to)
+	}
 	members := c.Scenario.Members(s.Subject)
 	for _, v := range c.vms {
 		asked := false
@@ -48,6 +54,8 @@ func (c *checker) gatherStep(planned scenario.Step, answer record.Step) step {
 			asked = slices.Contains(members, v.Name) && !inside(v.hostAt(s.from), s.To)
 		case scenario.Bounce:
 			asked = slices.Contains(members, v.Name)
+		case scenario.Undrain:
+			asked = s.hasResultFor(v) && !inside(v.hostAt(s.from), s.Subject)
 		}
 		if !asked {
 			continue
@@ -67,6 +75,10 @@ func inside(host, place string) bool { return host == place || scenario.RackOf(h
 
 // hasPlace reports whether the step concerns every VM of a rack or a host.
 func (s step) hasPlace() bool { return s.Verb == scenario.Drain || s.Verb == scenario.Prepare }
+
+func (s step) hasResultFor(v *vm) bool {
+	return slices.ContainsFunc(s.answer.Results, func(r record.Result) bool { return r.VM == v.Name })
+}
 
 func (s step) succeeded() bool {
 	return s.answer.Outcome == scenario.Prepared || s.answer.Outcome == scenario.Drained || s.answer.Outcome == scenario.Committed
@@ -111,6 +123,8 @@ func (c *checker) checkAnswer(s step) {
 				c.checkMoveAnswer(s, v)
 			}
 		}
+	case s.Return:
+		c.checkReturn(s)
 	case s.Verb == scenario.Recover && s.answer.Outcome == scenario.Done:
 		for _, name := range c.Scenario.Members(s.Subject) {
 			if v := c.byName[name]; v.lastRan() < s.from-int64(c.ClockError) {
@@ -130,6 +144,8 @@ func (c *checker) anotherStepMayMove(v *vm, s step) bool {
 		switch planned.Verb {
 		case scenario.Drain:
 			return slices.ContainsFunc(v.moves, func(m *move) bool { return inside(m.From, planned.Subject) })
+		case scenario.Undrain:
+			return planned.Return && slices.ContainsFunc(v.moves, func(m *move) bool { return inside(m.To, planned.Subject) })
 		case scenario.Move, scenario.Bounce, scenario.Recover:
 			return slices.Contains(c.Scenario.Members(planned.Subject), v.Name)
 		}
@@ -165,22 +181,37 @@ func (c *checker) checkMoveAnswer(s step, v *vm) {
 	}
 }
 
+// checkWindow asks that a scheduled step have paused no VM before its window opened.
+func (c *checker) checkWindow(s step) {
+	if s.In == 0 {
+		return
+	}
+	early := span{s.from, s.answer.Opens.UnixNano() - int64(c.ClockError)}
+	for _, v := range s.vms {
+		for _, m := range v.moves {
+			if slices.ContainsFunc(m.paused, early.holds) && !c.anotherStepMayMove(v, s) {
+				c.fail(Deadline, "%s paused %s before its window opened at %s", s.Step, v.Name, c.formatTime(s.answer.Opens.UnixNano()))
+			}
+		}
+	}
+}
+
 // checkDeadline asks that a step which cannot make its deadline be refused or
 // given up, and not run over.
 func (c *checker) checkDeadline(s step) {
-	if !s.hasPlace() && s.Verb != scenario.Move && s.Verb != scenario.Bounce {
+	if !s.hasPlace() && s.Verb != scenario.Move && s.Verb != scenario.Bounce && !s.Return {
 		return
 	}
 	limit := s.Deadline
 	if !s.succeeded() || slices.ContainsFunc(s.moves, func(m *move) bool { return m.outcome() == trace.InDoubt }) {
 		limit += answerGrace
 	}
-	if s.length() > limit {
-		c.tooSlow(Deadline, "%s ended %s after %s, and its deadline is %s", s.Step, s.answer.Outcome, millis(s.length()), s.Deadline)
+	if s.window.length() > limit {
+		c.tooSlow(Deadline, "%s ended %s after %s, and its deadline is %s", s.Step, s.answer.Outcome, millis(s.window.length()), s.Deadline)
 		return
 	}
 	for _, m := range s.moves {
-		if late := m.phases[trace.Paused] - s.from; m.granted && s.Verb != scenario.Prepare && late > int64(s.Deadline) {
+		if late := m.phases[trace.Paused] - s.window.from; m.granted && s.Verb != scenario.Prepare && late > int64(s.Deadline) {
 			c.tooSlow(Deadline, "%s handed over %s after %s, and its deadline is %s", s.Step, m.vm.Name, millis(time.Duration(late)), s.Deadline)
 		}
 	}
@@ -192,7 +223,7 @@ func (c *checker) measureStep(s step) Step {
 		Step:      s.Step.String(),
 		Outcome:   s.answer.Outcome,
 		Reason:    s.answer.Reason,
-		Seconds:   s.length().Seconds(),
+		Seconds:   s.window.length().Seconds(),
 		Estimate:  s.answer.Estimate.Seconds(),
 		WireBound: bound.Seconds(),
 		WireBytes: int64(c.wireBytes(s)),

@@ -41,6 +41,10 @@ func (c *checker) wireBound(s step) time.Duration {
 		if s.Verb == scenario.Drain && s.answer.Outcome == scenario.Partial && v.hostAt(s.to) == v.hostAt(s.from) {
 			continue
 		}
+		if s.Return {
+			loads.add(v, c.mustCross(v.hostAt(s.from), homeOrPlace(v, s), ""))
+			continue
+		}
 		leaving := ""
 		if s.hasPlace() {
 			leaving = s.Subject
@@ -48,6 +52,14 @@ func (c *checker) wireBound(s step) time.Duration {
 		loads.add(v, c.mustCross(v.hostAt(s.from), s.To, leaving))
 	}
 	return c.busiest(loads)
+}
+
+// homeOrPlace is the host to which a return brought a VM, or else the place that it reopens.
+func homeOrPlace(v *vm, s step) string {
+	if host := v.hostAt(s.to); inside(host, s.Subject) {
+		return host
+	}
+	return s.Subject
 }
 
 // mustCross lists the links on every path from a host to a place. If that is not
@@ -93,12 +105,12 @@ func (c *checker) busiest(loads load) (longest time.Duration) {
 	return longest
 }
 
-// wireBytes is what left the hosts of a step's VMs while it ran, as their links
+// wireBytes is what left the hosts of a step's VMs in its window, as their links
 // counted it: pages, headers, retries and tenants' replies alike. A preparation
 // runs until its drain begins.
 func (c *checker) wireBytes(s step) (total fleet.Bytes) {
 	if s.Verb == scenario.Prepare && s.answer.Outcome != scenario.Refused {
-		s.span = c.heldDuring(s.answer)
+		s.window = c.heldDuring(s.answer)
 	}
 	sources := map[string]bool{}
 	for _, v := range s.vms {
@@ -113,7 +125,7 @@ func (c *checker) wireBytes(s step) (total fleet.Bytes) {
 			continue
 		}
 		// A reading belongs to the step if most of the time since the last one does.
-		if before, ok := last[now.Name]; ok && s.holds(before.After.UnixNano()/2+now.Before.UnixNano()/2) {
+		if before, ok := last[now.Name]; ok && s.window.holds(before.After.UnixNano()/2+now.Before.UnixNano()/2) {
 			total += max(now.Bytes-before.Bytes, 0)
 		}
 		last[now.Name] = now

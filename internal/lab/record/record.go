@@ -89,6 +89,10 @@ type Step struct {
 	Reason   string           `json:"reason,omitzero"`
 	Estimate time.Duration    `json:"estimate,omitzero"` // the service's, up front
 
+	// Opens is when its window opened, if that was later than its start. Its time and its
+	// deadline count from then.
+	Opens time.Time `json:"opens,omitzero"`
+
 	// PoweredOff is when a power_off step began to cut the power, if it did.
 	PoweredOff time.Time `json:"powered_off,omitzero"`
 

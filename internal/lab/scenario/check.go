@@ -109,7 +109,7 @@ func (s *Scenario) checkRoom() error {
 
 func (s *Scenario) checkStep(step Step) error {
 	if len(step.Expect) == 0 {
-		return fmt.Errorf("expect lists nothing; try %v", outcomes[step.Verb])
+		return fmt.Errorf("expect lists nothing; try %v", step.possibleOutcomes())
 	}
 	switch step.Verb {
 	case Prepare, Drain, PowerOff, Undrain:

@@ -171,6 +171,13 @@ var outcomes = map[Verb][]Outcome{
 	Undrain:  {Done, Any},
 }
 
+func (s Step) possibleOutcomes() []Outcome {
+	if s.Return {
+		return outcomes[Move]
+	}
+	return outcomes[s.Verb]
+}
+
 func readStep(s *Step) reader {
 	return func(_ string, n *yaml.Node) error {
 		verbs := []Verb{Prepare, Drain, Move, Bounce, Wait, Recover, PowerOff, Undrain}
@@ -179,12 +186,22 @@ func readStep(s *Step) reader {
 			return errorAt(n.Line, "a step needs one of the keys %v", verbs)
 		}
 		verb := verbs[i]
-		*s = Step{Verb: verb, Timed: lookup(n, "at") != nil, Deadline: defaultDeadline, Expect: outcomes[verb][:1:1], Line: n.Line}
+		*s = Step{Verb: verb, Timed: lookup(n, "at") != nil, Deadline: defaultDeadline, Line: n.Line}
+		if given := lookup(n, "return"); given != nil && verb == Undrain {
+			if err := flag(&s.Return)("return", given); err != nil {
+				return err
+			}
+		}
+		endings := s.possibleOutcomes()
+		s.Expect = endings[:1:1]
 		known := keys{
 			string(verb): text(&s.Subject),
 			"at":         duration(&s.At),
 			"deadline":   period(&s.Deadline),
-			"expect":     list(&s.Expect, func(o *Outcome) reader { return oneOf(o, outcomes[verb]...) }),
+			"expect":     list(&s.Expect, func(o *Outcome) reader { return oneOf(o, endings...) }),
+		}
+		if verb == Drain || verb == Move || s.Return {
+			known["in"] = duration(&s.In)
 		}
 		var required []string
 		switch verb {
@@ -197,6 +214,8 @@ func readStep(s *Step) reader {
 		case Bounce:
 			known["via"], known["moves"] = list(&s.Via, text), number(&s.Moves, 1, 1e7)
 			required = []string{"via", "moves"}
+		case Undrain:
+			known["return"] = flag(&s.Return)
 		case Wait:
 			known["wait"] = duration(&s.Wait)
 		}

@@ -110,7 +110,9 @@ type Step struct {
 	Via       []string      `json:"via,omitzero"`
 	Moves     int           `json:"moves,omitzero"`
 	Wait      time.Duration `json:"wait,omitzero"`
-	Deadline  time.Duration `json:"deadline,omitzero"` // from the step's start
+	In        time.Duration `json:"in,omitzero"`       // from the step's start until its window opens
+	Deadline  time.Duration `json:"deadline,omitzero"` // the length of its window
+	Return    bool          `json:"return,omitzero"`   // an Undrain also brings the VMs home
 	Partial   bool          `json:"partial,omitzero"`
 	Bandwidth fleet.Rate    `json:"bandwidth,omitzero"` // a cap on a Prepare
 	Expect    []Outcome     `json:"expect"`
@@ -122,10 +124,15 @@ func (s Step) Expects(o Outcome) bool {
 	return slices.Contains(s.Expect, o) || slices.Contains(s.Expect, Any)
 }
 
+// CopiesAhead reports whether the step has memory copied before any VM may move.
+func (s Step) CopiesAhead() bool { return s.Verb == Prepare || s.In > 0 && s.Verb != Move }
+
 func (s Step) String() string {
 	switch {
 	case s.Verb == Wait:
 		return "wait " + s.Wait.String()
+	case s.Return:
+		return "return " + s.Subject
 	case s.To != "":
 		return "move " + s.Subject + " to " + s.To
 	}
@@ -227,7 +234,7 @@ func (s *Scenario) Scale(f float64) {
 	for i := range s.Steps {
 		step := &s.Steps[i]
 		rates = append(rates, &step.Bandwidth)
-		times = append(times, &step.At, &step.Wait, &step.Deadline)
+		times = append(times, &step.At, &step.Wait, &step.In, &step.Deadline)
 	}
 	for i := range s.Faults {
 		fault := &s.Faults[i]

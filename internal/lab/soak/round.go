@@ -20,12 +20,14 @@ const (
 
 // Round is the text of the scenario that a seed stands for. VMs bounce between
 // the hosts of two racks, and a third is drained, powered off and filled again,
-// all while faults overlap. Half of the drains are prepared. Whatever the outcomes, the promises must hold. A VM in
+// all while faults overlap. Half of the drains are prepared, half are scheduled, and half are
+// followed by a return. Whatever the outcomes, the promises must hold. A VM in
 // doubt is left so: it may have answered from its destination, and recovering it
 // would undo that.
 func Round(seed uint64) string {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	ahead := dice{rand.New(rand.NewPCG(seed, 1))} // dice of its own, so that old seeds keep their faults
+	windows := dice{rand.New(rand.NewPCG(seed, 2))}
 	var b strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
 	line("name: soak-%d\nseed: %[1]d", seed)
@@ -40,7 +42,7 @@ func Round(seed uint64) string {
 			i, routes[i][len(routes[i])-1], pick(d, 8, 16, 32), pick(d, 0, 0.5), pick(d, 1, 10, 40), pick(d, "uniform", "zipf", "sequential"))
 	}
 	line("  - {group: web, count: 6, at: r2, memory: 16MiB, dirty: {rate: 2MB/s}}")
-	line("  - {group: db, count: 2, at: r2, memory: 16MiB, dirty: {rate: 20MB/s}, policy: {spread: true}}")
+	line("  - {group: db, count: 2, at: r2, memory: 16MiB, dirty: {rate: 20MB/s}, policy: {spread: %s}}", pick(windows, "true", "rack"))
 	line("traffic:\n  - {to: web, from: %s, rate: 300}", d.host())
 	for i := range routes {
 		line("  - {to: vm%d, from: [%s, %s], rate: 300}", i, d.host(), d.host())
@@ -54,8 +56,12 @@ func Round(seed uint64) string {
 		if ahead.IntN(2) == 0 {
 			line("  - {prepare: r2, deadline: 5s, expect: any}\n  - {wait: %v}", ahead.time(0, time.Second))
 		}
-		line("  - {drain: r2, partial: %v, deadline: 15s, expect: any}", d.IntN(2) == 0)
-		line("  - {power_off: r2, deadline: 3s, expect: any}\n  - {undrain: r2, deadline: 15s, expect: any}")
+		line("  - {drain: r2, partial: %v, in: %v, deadline: 15s, expect: any}", d.IntN(2) == 0, windows.delay())
+		line("  - {power_off: r2, deadline: 3s, expect: any}")
+		if windows.IntN(2) == 0 {
+			line("  - {undrain: r2, return: true, in: %v, deadline: 15s, expect: any}", windows.delay())
+		}
+		line("  - {undrain: r2, deadline: 15s, expect: any}")
 		line("  - {move: web, to: r2, deadline: 15s, expect: any}\n  - {move: db, to: r2, deadline: 15s, expect: any}")
 	}
 	if ahead.IntN(2) == 0 { // the bouncing VMs then take over, or cancel, copies that were made ahead
@@ -85,6 +91,9 @@ func (d dice) route() (hosts []string) {
 func (d dice) time(least, most time.Duration) time.Duration {
 	return (least + time.Duration(d.Int64N(int64(most-least)))).Round(time.Millisecond)
 }
+
+// delay is how much later a window opens: half of them open at once.
+func (d dice) delay() time.Duration { return pick(d, 0, d.time(time.Second, 3*time.Second)) }
 
 func (d dice) fault() string {
 	when := fmt.Sprintf("{at: %v}", d.time(0, roundTime))

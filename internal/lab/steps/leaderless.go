@@ -22,6 +22,8 @@ func (p Player) outcomeFromHosts(ctx context.Context, played *record.Step, step 
 	switch {
 	case step.Verb == scenario.Move:
 		err = p.awaitMoves(ctx, played, p.Bed.Scenario.Members(step.Subject))
+	case step.Return:
+		played.Outcome = scenario.Aborted // only a controller knows whether every VM is home
 	case step.Verb == scenario.Drain && p.anyVMLeft(step.Subject, played.Start):
 		played.Outcome = scenario.Partial // only a controller can say drained
 	default:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
@@ -17,9 +18,14 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// runJob plays a preparation, a drain or a move.
+// runJob plays a preparation, a drain, a return or a move.
 func (p Player) runJob(ctx context.Context, played *record.Step, step scenario.Step, order *ferryv1.Order) error {
 	order.Deadline = durationpb.New(step.Deadline)
+	if step.In > 0 {
+		played.Opens = time.Now().Add(step.In)
+		order.At = timestamppb.New(played.Opens)
+		defer time.AfterFunc(step.In, p.Recorder.LogLinks).Stop()
+	}
 	job, err := p.Bed.API.Run(ctx, order, p.Bed.Progress.Meter())
 	if err != nil {
 		return err
@@ -27,7 +33,7 @@ func (p Player) runJob(ctx context.Context, played *record.Step, step scenario.S
 	p.Bed.Progress.Printf("%s", describe(job))
 
 	played.Outcome, played.Estimate = scenario.Outcome(job.Outcome), job.Plan.GetEstimate().AsDuration()
-	if step.Verb == scenario.Move {
+	if step.Verb == scenario.Move || step.Return {
 		played.Results = resultsOf(job)
 		played.Outcome = overallOutcome(played.Results)
 	}
@@ -47,6 +53,9 @@ func describe(job *ferryv1.Job) string {
 func resultsOf(job *ferryv1.Job) []record.Result {
 	var results []record.Result
 	for _, move := range job.Moves {
+		if move.State == ferryv1.Skipped {
+			continue // its home is still held
+		}
 		outcome := outcomeOf(move.State)
 		if job.Outcome == ferryv1.Refused {
 			outcome = scenario.Refused

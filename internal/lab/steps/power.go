@@ -64,8 +64,9 @@ func (p Player) checkPowerOff(ctx context.Context, step scenario.Step) (*ferryv1
 	return p.Bed.API.CheckPowerOff(ctx, &ferryv1.CheckPowerOffRequest{Target: step.Subject, Wait: durationpb.New(min(step.Deadline, notYetTimeout))})
 }
 
-// undrain turns a rack or a host on, if it is off, and opens it to VMs again.
-func (p Player) undrain(ctx context.Context, step scenario.Step) error {
+// undrain turns a rack or a host on, if it is off, and opens it to VMs again. A
+// return is asked for once the hosts are up.
+func (p Player) undrain(ctx context.Context, played *record.Step, step scenario.Step) error {
 	err := wait.Each(p.hostsOf(step), func(host *testbed.Node) error {
 		if err := host.SetPower(true); err != nil || !host.Serving() {
 			return err
@@ -74,6 +75,10 @@ func (p Player) undrain(ctx context.Context, step scenario.Step) error {
 	})
 	if err != nil {
 		return err
+	}
+	if step.Return {
+		played.Opens = time.Now()
+		return p.runJob(ctx, played, step, &ferryv1.Order{ReturnTo: step.Subject})
 	}
 	_, err = p.Bed.API.Undrain(ctx, &ferryv1.UndrainRequest{Place: step.Subject})
 	return err

@@ -53,12 +53,12 @@ func (p Player) Play(ctx context.Context, start time.Time) {
 // playOne plays a step, and logs what came of it.
 func (p Player) playOne(ctx context.Context, index int, step scenario.Step) {
 	p.Bed.Progress.Printf("%v", step)
-	ctx, cancel := context.WithTimeout(ctx, step.Wait+step.Deadline+lateAnswerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, step.Wait+step.In+step.Deadline+lateAnswerTimeout)
 	defer cancel()
 	p.Recorder.LogLinks()
 	played := record.Step{Index: index, Start: time.Now(), Outcome: scenario.Done}
 
-	asking, stop := p.Faults.WhileAnswerable(ctx, step.Deadline)
+	asking, stop := p.Faults.WhileAnswerable(ctx, step.In+step.Deadline)
 	defer stop()
 	var err error
 	if step.Verb == scenario.Wait {
@@ -90,6 +90,11 @@ func (p Player) ask(ctx context.Context, played *record.Step, step scenario.Step
 	case scenario.Drain:
 		return p.runJob(ctx, played, step, &ferryv1.Order{Drain: step.Subject, Partial: step.Partial})
 	case scenario.Move:
+		if step.In > 0 { // Ferry schedules only drains and returns, so the operator waits
+			played.Opens = played.Start.Add(step.In)
+			wait.For(ctx, step.In)
+			step.In = 0
+		}
 		return p.runJob(ctx, played, step, &ferryv1.Order{Move: vms, To: step.To})
 	case scenario.Bounce:
 		return p.bounce(ctx, played, step)
@@ -98,7 +103,7 @@ func (p Player) ask(ctx context.Context, played *record.Step, step scenario.Step
 	case scenario.PowerOff:
 		return p.powerOff(ctx, played, step)
 	case scenario.Undrain:
-		return p.undrain(ctx, step)
+		return p.undrain(ctx, played, step)
 	}
 	panic("steps: no way to play a " + step.Verb)
 }

@@ -66,7 +66,7 @@ func (r Run) takeSnapshot(ctx context.Context) (snapshot, error) {
 	s := snapshot{
 		records: r.Recorder.LedgerRecords(), hosts: map[string]hostContents{},
 		struck:   r.Faults.StillStruck(),
-		prepared: slices.ContainsFunc(r.Bed.Scenario.Steps, func(step scenario.Step) bool { return step.Verb == scenario.Prepare }),
+		prepared: slices.ContainsFunc(r.Bed.Scenario.Steps, scenario.Step.CopiesAhead),
 	}
 	unstruck := func(nodes []layout.Node) int {
 		return len(slices.DeleteFunc(layout.Names(nodes), func(name string) bool { return slices.Contains(s.struck, name) }))

@@ -1,0 +1,40 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+)
+
+// checkReturn asks that what a return says of each VM be true, and that it have forgotten none.
+func (c *checker) checkReturn(s step) {
+	s.To = s.Subject
+	for _, v := range s.vms {
+		if !c.anotherStepMayMove(v, s) {
+			c.checkMoveAnswer(s, v)
+		}
+	}
+	if !s.succeeded() || len(c.Scenario.Faults) > 0 {
+		return // a store that is wiped forgets the homes
+	}
+	for _, v := range c.vms {
+		home := v.Host
+		if inside(home, s.Subject) && c.isMovedOnlyByDrains(v, s) && v.hostAt(s.to) != home {
+			c.fail(Expect, "%s was said to be committed, and %s is on %s, not at its home on %s", s.Step, v.Name, v.hostAt(s.to), home)
+		}
+	}
+}
+
+// isMovedOnlyByDrains reports whether the host on which a VM booted must still be its home, and
+// is held by nothing but the place that a return reopens.
+func (c *checker) isMovedOnlyByDrains(v *vm, s step) bool {
+	return !c.anotherStepMayMove(v, s) && !slices.ContainsFunc(c.Scenario.Steps, func(other scenario.Step) bool {
+		switch other.Verb {
+		case scenario.Drain:
+			return inside(v.Host, other.Subject) && other.Subject != s.Subject
+		case scenario.Undrain:
+			return inside(v.Host, other.Subject) && !other.Return
+		}
+		return slices.Contains(c.Scenario.Members(other.Subject), v.Name)
+	})
+}
