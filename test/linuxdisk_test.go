@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -116,12 +117,18 @@ func (g *diskGuest) await(what string, happened func() bool) {
 // console returns what the guest has printed on this copy, which must not be a failure.
 func (g *diskGuest) console(vm *keeper.Copy) string {
 	g.Helper()
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/fd/1", vm.Memory().Pid))
-	if err != nil {
-		<-vm.Gone()
-		g.Fatalf("the guest has died: %s", vm.CauseOfDeath())
+	var text []byte
+	for offset := int64(0); ; {
+		output, err := vm.Console(offset, nil)
+		if errors.Is(err, keeper.ErrGone) {
+			g.Fatalf("the guest has died: %s", vm.CauseOfDeath())
+		}
+		if len(output.Text) == 0 {
+			break
+		}
+		text, offset = append(text, output.Text...), output.Next
 	}
-	if text = bytes.TrimRight(text, "\x00"); bytes.Contains(text, []byte("FAILED")) {
+	if bytes.Contains(text, []byte("FAILED")) {
 		g.Fatalf("the guest says:\n%s", text)
 	}
 	return string(text)

@@ -11,6 +11,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,7 @@ import (
 type Config struct {
 	Rack         string
 	Memory       fleet.Bytes
+	VCPUs        int // zero for vcpusPerCPU for each of the host's
 	Link, Uplink fleet.Rate
 	Reflectors   []netip.Addr
 
@@ -97,11 +99,12 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	}
 
 	self := fleet.Host{Name: node.Name, Rack: config.Rack, Addr: node.Addr, Memory: config.Memory, Link: config.Link, Uplink: config.Uplink, Accelerator: qemu.Accelerator()}
+	self.VCPUs = cmp.Or(config.VCPUs, vcpusPerCPU*runtime.NumCPU())
 	metrics, phases, hooks := newMetrics(node.Metrics), startPhaseLog(ctx, node.Log), rehearsal.Start(ctx, config.Rehearsal)
 	// Nobody is answered before every copy is accounted for: "I hold no such copy" must be true.
 	mover, err := startMover(ctx, node.Identity, storeDialer.HeardFrom, localvm.Config{
 		Self: self, Records: localvm.Records{Ledger: store}, Network: kernelNetwork{kernel}, Routes: routes, Log: node.Log,
-		Keepers: keeper.Config{Dir: keepersDir, Witness: hooks.WitnessDir(), GuestDirs: config.GuestDirs}, ExternalsDir: externalsDir,
+		Keepers: keeper.Config{Dir: keepersDir, StopNotes: keeper.StopNotes(filepath.Join(node.Data, "stopped")), Witness: hooks.WitnessDir(), GuestDirs: config.GuestDirs}, ExternalsDir: externalsDir,
 		Observe: func(e trace.Event) {
 			metrics.observe(e)
 			phases.observe(e)
@@ -111,6 +114,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	if err != nil {
 		return err
 	}
+	defer recordLastStops(mover.vms)
 	measureCopies(node.Metrics, mover.vms)
 	measureEndpoint(node.Metrics, routes)
 

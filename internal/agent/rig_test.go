@@ -191,7 +191,7 @@ func (h *host) startAgent() {
 	ctx, stop := context.WithCancel(context.Background())
 	started, err := startMover(ctx, h.identity, func(pki.Peer, netip.Addr) {}, localvm.Config{
 		Self: h.self, Records: localvm.Records{Ledger: h.rig.ledger}, Network: nowhere{}, Routes: nowhere{},
-		Keepers: keeper.Config{Dir: h.keepers}, Log: slog.New(slog.DiscardHandler),
+		Keepers: keeper.Config{Dir: h.keepers, StopNotes: keeper.StopNotes(h.keepers)}, Log: slog.New(slog.DiscardHandler),
 		Observe: func(e trace.Event) {
 			if ctx.Err() == nil {
 				h.rig.observe(e)

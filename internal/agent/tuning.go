@@ -35,3 +35,7 @@ const registrationRetry = time.Second
 // compressFrom is the smallest answer that is compressed. Compressing every status
 // took a fifth of an idle agent's CPU time.
 const compressFrom = 64 << 10
+
+// vcpusPerCPU is how far a host's CPUs are shared out, unless its operator says otherwise. It is
+// generous, because placement prefers the emptier host anyway, and a limit can stop a drain.
+const vcpusPerCPU = 16

@@ -26,6 +26,7 @@ func agentCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&config.Rack, "rack", "", "the `name` of the host's rack")
 	flags.Var(sizeValue(&config.Memory), "memory", "how much of the host's memory VMs may use")
+	flags.IntVar(&config.VCPUs, "vcpus", 0, "how many vCPUs the host's guests may have in all (default: 16 for each of its CPUs)")
 	flags.Var(rateValue(&config.Link), "link", "the rate of the host's link")
 	flags.Var(rateValue(&config.Uplink), "uplink", "the rate of the rack's uplink, if that can be the bottleneck")
 	flags.Var((*daemon.Addrs)(&config.Reflectors), "reflectors", "the pair of reflectors that serves this host")
@@ -43,6 +44,8 @@ func agentCommand() *cobra.Command {
 			return badInput(errors.New("a host that takes VMs must be in a rack; pass --rack NAME"))
 		case config.GuestDirs.Check() != nil:
 			return badInput(config.GuestDirs.Check())
+		case config.VCPUs < 0:
+			return badInput(fmt.Errorf("--vcpus is %d; give a positive number, or leave it out", config.VCPUs))
 		case config.Link <= 0:
 			return badInput(fmt.Errorf("--link is %v; give the host's real rate, such as 10Gbit", config.Link.Bits()))
 		}

@@ -59,7 +59,7 @@ func TestCreateFailsUnlessTheVMRunsAfterwards(t *testing.T) {
 	r.setDead("r1h0", false)
 	r.moveTo("db", "r0h1")
 	r.setDead("r0h1", true)
-	r.expect(1, createDB, "r0h1", "ferry vm delete db")
+	r.expect(1, createDB, "r0h1", "ferry vm start db --fenced")
 
 	r.setDead("r0h1", false)
 	r.hold("r0h1", "db", nil)

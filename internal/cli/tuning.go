@@ -29,3 +29,18 @@ const (
 	// makes almost no garbage once it has its peers. The number is a guess.
 	reflectorGCPercent = 40
 )
+
+// A guest's console. These are guesses.
+const (
+	// consolePollInterval is how often an idle console is asked for output. Typing asks at once.
+	consolePollInterval = 100 * time.Millisecond
+
+	// consoleQuiet is how long a guest must write nothing, after the last input, to have answered it.
+	consoleQuiet = 2 * time.Second
+
+	// consoleOutage is how long a console waits for a VM's host to answer again.
+	consoleOutage = 15 * time.Second
+
+	// maxConsolePieces is twice what a host keeps, so that printing a guest that never stops writing ends.
+	maxConsolePieces = 32
+)

@@ -23,8 +23,8 @@ import (
 func init() { verbs = append(verbs, vmCommand) }
 
 func vmCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "vm", Short: "Create, list and delete VMs, and set their migration policies"}
-	cmd.AddCommand(vmCreateCommand(), vmListCommand(), vmPolicyCommand(), vmDeleteCommand(), vmDiscardCommand())
+	cmd := &cobra.Command{Use: "vm", Short: "Create, list, stop, start and delete VMs, and set their migration policies"}
+	cmd.AddCommand(vmCreateCommand(), vmListCommand(), vmShowCommand(), vmStopCommand(), vmStartCommand(), vmRebootCommand(), vmConsoleCommand(), vmPolicyCommand(), vmDeleteCommand(), vmDiscardCommand())
 	return cmd
 }
 
@@ -40,8 +40,8 @@ func vmCreateCommand() *cobra.Command {
   Otherwise a stand-in: a process that uses memory and the network as a VM does,
     for rehearsals.
 
-Repeating the command is safe. A VM that already runs is left alone, and a lost VM
-is booted again. Exit code 0 means that every VM is running.`,
+Repeating the command is safe. A VM that already runs is left alone, and a stopped or
+lost VM is booted again. Exit code 0 means that every VM is running.`,
 		Example: `  ferry vm create web --count 8 --memory 256MiB --dirty-rate 20MB/s --at r0
   ferry vm create db --memory 4GiB --cpus 2 --disk /var/lib/ferry/guests/db.img --tenant acme`,
 		Args: cobra.ExactArgs(1),
@@ -136,10 +136,11 @@ func vmListCommand() *cobra.Command {
 
   running       it runs on the host shown
   moving        it is being live-migrated from the host shown
+  stopped       it was shut down, from inside or by "ferry vm stop"; see "ferry vm start"
   in-doubt      the destination of its move vanished; see "ferry recover"
-  lost          its host lost power, or its hypervisor died; see "ferry recover"
+  lost          its host lost power, or its hypervisor died; see "ferry vm start"
   disconnected  it is an external VM, and its interface is missing
-  unknown       it is booting, or its host has not reported lately
+  unknown       it is booting or shutting down, or its host has not reported lately
 
 The sequence is that of the VM's EVPN route. It rises with every move.`,
 	}

@@ -54,7 +54,7 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 	for i, vm := range vms {
 		boots.Go(func() (err error) {
 			if old, existed := existing[vm.Name]; existed && vm.existed {
-				response.Vms[i], err = c.ensureRunning(ctx, old)
+				response.Vms[i], err = c.ensureRunning(ctx, t, old)
 				return err
 			}
 			response.Vms[i] = ferryv1.VMOf(vm.VM, ferryv1.Running)
@@ -70,12 +70,16 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 
 // ensureRunning handles a request to create a VM that exists. It succeeds only if
 // the VM runs afterwards.
-func (c *Controller) ensureRunning(ctx context.Context, vm inventory.VM) (*ferryv1.VM, error) {
+func (c *Controller) ensureRunning(ctx context.Context, t *term, vm inventory.VM) (*ferryv1.VM, error) {
 	switch host, _ := c.fleet.Host(vm.Host); {
 	case vm.State == ferryv1.InDoubt:
 		return nil, errorf(connect.CodeFailedPrecondition, "%s exists, and is in doubt: the destination of its move vanished\n  try: ferry recover %[1]s", vm.Name)
 	case vm.State == ferryv1.Running, vm.State == ferryv1.Moving && !host.Report.Silent():
 		return ferryv1.VMOf(vm.VM, vm.State), nil
+	case vm.Stopped:
+		err := c.startVM(ctx, t, vm.Name, "", false)
+		record, _ := c.fleet.VM(vm.Name)
+		return ferryv1.VMOf(record, ferryv1.Running), err
 	case vm.State == ferryv1.Lost:
 		if err := c.checkLostMayBoot(vm, false); err != nil {
 			return nil, err

@@ -43,3 +43,19 @@ func TestWhereNewVMsGo(t *testing.T) {
 		}
 	}
 }
+
+func TestNewGuestsAreSpreadAndLimitedByTheirVCPUs(t *testing.T) {
+	site := newSite(plan.Fleet{
+		"a": {Host: fleet.Host{Name: "a", Memory: 90 * fleet.GiB, VCPUs: 8}, UsedVCPUs: 4},
+		"b": {Host: fleet.Host{Name: "b", Memory: 9 * fleet.GiB, VCPUs: 9}},
+	})
+	guest := fleet.Spec{Memory: fleet.GiB, Guest: fleet.Guest{CPUs: 4}}
+	for _, want := range []string{"b", "b", "a"} {
+		if got, err := site.place(guest, ""); got != want {
+			t.Fatalf("the guest went to %q, want %s: %v", got, want, err)
+		}
+	}
+	if _, err := site.place(guest, ""); err == nil || !strings.Contains(err.Error(), "needs 4 vCPUs") {
+		t.Errorf("a guest for which no host has the vCPUs: %v", err)
+	}
+}

@@ -25,7 +25,9 @@ func (c *Controller) ListEvents(ctx context.Context, req *ferryv1.ListEventsRequ
 // new call cannot forget to.
 func (c *Controller) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
-		if onlyReads(request) {
+		// A session on a console is recorded once, and without what is typed: that may be a password.
+		console, _ := request.Any().(*ferryv1.UseConsoleRequest)
+		if onlyReads(request) || console.GetAfter() != nil {
 			return next(ctx, request)
 		}
 		t, err := c.leading()

@@ -180,6 +180,7 @@ func describeHosts(hosts []inventory.Host, reserved map[string]fleet.Bytes) []*f
 		d.MemoryReserved = int64(reserved[h.Name])
 		d.Vms = int32(h.VMs)
 		d.Unreachable = h.Report.Silent()
+		d.VcpusUsed = int32(h.UsedVCPUs)
 		described[i] = d
 	}
 	return described

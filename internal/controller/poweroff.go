@@ -243,7 +243,7 @@ func (c *Controller) movedRoutes() (routes []location.Route) {
 // no running copy to renew it. No reflector will ever spread its route.
 func (c *Controller) orphaned(vm fleet.VM, home inventory.Host) bool {
 	state := c.fleet.State(vm)
-	return vm.Incarnation != c.fleet.Incarnation() && (home.Down || state == ferryv1.Lost || state == ferryv1.InDoubt)
+	return vm.Incarnation != c.fleet.Incarnation() && (home.Down || vm.Stopped || state == ferryv1.Lost || state == ferryv1.InDoubt)
 }
 
 // confirmations asks the reflectors which endpoints have installed routes.

@@ -8,11 +8,8 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
-	"github.com/tallowmere/ferry/internal/controller/audit"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/ledger"
-	"github.com/tallowmere/ferry/internal/move/handover"
 )
 
 // RecoverVM brings back a VM that is in doubt or lost, in one of two ways.
@@ -35,6 +32,8 @@ func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMReques
 		return nil, errorf(connect.CodeNotFound, "no VM is named %q; see `ferry vm list`", req.Name)
 	case vm.State == ferryv1.Running:
 		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm.VM, vm.State)}, nil
+	case vm.State == ferryv1.Stopped:
+		return nil, errorf(connect.CodeFailedPrecondition, "%s was shut down, and needs no recovery\n  try: ferry vm start %[1]s", vm.Name)
 	case vm.State == ferryv1.Disconnected:
 		return nil, errorf(connect.CodeFailedPrecondition, "%s is disconnected because %s has no interface %s\n  try: create that interface, and Ferry connects it by itself", vm.Name, vm.Host, vm.Interface)
 	case vm.State == ferryv1.Lost && !req.Boot:
@@ -108,7 +107,7 @@ func (c *Controller) notRecoverable(vm inventory.VM) error {
 func ownerSilent(vm fleet.VM) error {
 	return errorf(connect.CodeAborted, `%s belongs to %s, whose agent does not answer, so Ferry cannot tell whether it runs
   try: start that agent, and repeat this command
-  If %[2]s is powered off: ferry host down %[2]s, then ferry vm delete %[1]s, and create it again.`, vm.Name, vm.Host)
+  If %[2]s is powered off: ferry host down %[2]s, and then ferry vm start %[1]s --fenced boots it on another host.`, vm.Name, vm.Host)
 }
 
 // recoverByResuming asks the source to resume its copy. The source decides whether
@@ -191,7 +190,7 @@ func (c *Controller) checkLostMayBoot(vm inventory.VM, fenced bool) error {
 	if host, _ := c.fleet.Host(vm.Host); host.Cordoned || host.Down {
 		return errorf(connect.CodeFailedPrecondition, `%s is lost, and cannot be booted again because %s is cordoned or declared down
   try: ferry status, to see what holds %[2]s; then reopen it, and repeat this command
-  To boot it on another host: ferry vm delete %[1]s, and create it again with --ip %[3]s --mac %[4]s`, vm.Name, vm.Host, vm.IP, vm.MAC)
+  To boot it on another host: ferry vm start %[1]s`, vm.Name, vm.Host)
 	}
 	return nil
 }
@@ -203,22 +202,10 @@ func (c *Controller) checkLostMayBoot(vm inventory.VM, fenced bool) error {
 // The VM stays on its host so that the one agent sees both the old copy and the new,
 // and starts the new one only when the old one is gone.
 func (c *Controller) reboot(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
-	old := ledger.Entry{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()}
-	if _, err := audit.Outbid(vm, 0); err != nil {
-		return vm, connect.NewError(connect.CodeFailedPrecondition, err)
-	}
-	vm = handover.Reboot(handover.Record(old))
-	vm.Permit = c.authority.PermitToRun(vm)
-	_, swapped, err := c.ledger.Swap(ctx, old, vm)
+	vm, err := c.renew(ctx, vm, func(*fleet.VM) {})
 	if err != nil {
 		return vm, err
 	}
-	if !swapped {
-		return vm, errorf(connect.CodeFailedPrecondition, "the record of %s has just changed, so it was not booted\n  try: check `ferry vm list %[1]s`, and repeat this command if the VM does not run", vm.Name)
-	}
 	slog.Warn("booting a VM again; its memory is discarded", "vm", vm.Name, "host", vm.Host, "sequence", vm.Sequence)
-	if err := c.fleet.Sync(ctx); err != nil {
-		return vm, err
-	}
 	return vm, c.boot(ctx, vm)
 }

@@ -24,13 +24,22 @@ func newSite(room plan.Fleet) *site {
 
 // place puts a VM on the emptiest host of a place that will have it. Spread
 // binds only Ferry's own choices: an operator who names a host gets it.
-func (s *site) place(vm fleet.Spec, at string) (string, error) {
-	free := func(h *plan.Host) fleet.Bytes { return h.Memory - h.Used }
+func (s *site) place(vm fleet.Spec, at string) (string, error) { return s.placeAgain(vm, at, "") }
+
+// placeAgain is place for a VM that has run before, and prefers the host on which it did.
+func (s *site) placeAgain(vm fleet.Spec, at, home string) (string, error) {
 	better := func(a, b *plan.Host) bool {
-		if a.DrainPrepared != b.DrainPrepared && min(free(a), free(b)) >= vm.Memory {
+		switch {
+		case fits(vm, a) != fits(vm, b):
+			return fits(vm, a)
+		case !fits(vm, a):
+			return free(a) > free(b) // the host that the refusal names
+		case a.Name == home || b.Name == home:
+			return a.Name == home
+		case a.DrainPrepared != b.DrainPrepared:
 			return b.DrainPrepared // the VM would soon have to move
 		}
-		return free(a) > free(b)
+		return roomFor(vm, a) > roomFor(vm, b)
 	}
 	avoided := s.placesToAvoid(vm)
 	var best *plan.Host
@@ -63,8 +72,12 @@ func (s *site) place(vm fleet.Spec, at string) (string, error) {
 	case free(best) < vm.Memory:
 		return "", errorf(connect.CodeResourceExhausted, "%s needs %v, and the most that is free in %s is %v, on %s, after what moves and prepared drains have reserved; free some memory, or name other hosts with --at",
 			vm.Name, vm.Memory, where, max(free(best), 0), best.Name)
+	case max(best.FreeVCPUs(), 0) < vm.Guest.CPUs:
+		return "", errorf(connect.CodeResourceExhausted, "%s needs %d vCPUs, and no host in %s has both those and its memory free; %s has %d of %d vCPUs free; stop some guests, raise vcpus in the agents' configuration, or name other hosts with --at",
+			vm.Name, vm.Guest.CPUs, where, best.Name, max(best.FreeVCPUs(), 0), best.VCPUs)
 	}
 	best.Used += vm.Memory
+	best.UsedVCPUs += vm.Guest.CPUs
 	if vm.Group != "" {
 		groups := map[string]int{} // the old map is the inventory's
 		maps.Copy(groups, best.Groups)
@@ -72,6 +85,23 @@ func (s *site) place(vm fleet.Spec, at string) (string, error) {
 		best.Groups = groups
 	}
 	return best.Name, nil
+}
+
+func free(h *plan.Host) fleet.Bytes { return h.Memory - h.Used }
+
+// fits reports whether a host has the memory, the vCPUs and the accelerator that a VM needs.
+func fits(vm fleet.Spec, h *plan.Host) bool {
+	hasAccelerator := vm.Guest.Accelerator != fleet.KVM || h.Accelerator == fleet.KVM
+	return free(h) >= vm.Memory && max(h.FreeVCPUs(), 0) >= vm.Guest.CPUs && hasAccelerator
+}
+
+// roomFor is how many VMs like this one the host could take, by its memory and by its vCPUs.
+func roomFor(vm fleet.Spec, h *plan.Host) float64 {
+	room := float64(free(h)) / float64(max(vm.Memory, 1))
+	if vm.Guest.CPUs > 0 {
+		room = min(room, float64(h.FreeVCPUs())/float64(vm.Guest.CPUs))
+	}
+	return room
 }
 
 // placesToAvoid is the hosts, or the racks, from which the VM's policy keeps it.

@@ -51,3 +51,6 @@ const (
 	// what their agents last said. It is as often as any agent is asked.
 	retractDownInterval = time.Second
 )
+
+// maxGrace bounds how long a guest may be given to shut down, since it cannot be moved meanwhile.
+const maxGrace = time.Hour

@@ -108,7 +108,7 @@ func (c *Controller) stop(ctx context.Context, vm fleet.VM) error {
 	}
 	down := func(name string) bool { h, _ := c.fleet.Host(name); return h.Down }
 	if c.fleet.State(vm) == ferryv1.Moving && !slices.ContainsFunc(holders(vm), down) {
-		return errorf(connect.CodeFailedPrecondition, "%s is moving from %s to %s; wait for the move to end, or cancel its job (see `ferry history`)", vm.Name, vm.Move.From, vm.Move.To)
+		return stillMoving(vm)
 	}
 	for _, host := range holders(vm) {
 		agent, err := c.fleet.Agent(host)
@@ -164,6 +164,9 @@ func (c *Controller) announcePolicies(ctx context.Context, vms []fleet.VM) {
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, vm := range vms {
+		if vm.Stopped {
+			continue // it reads its record when it starts
+		}
 		calls.Go(func() {
 			agent, err := c.fleet.Agent(vm.Host)
 			if err == nil {

@@ -30,6 +30,7 @@ type Host struct {
 	Rack   string     `json:"rack"`
 	Addr   netip.Addr `json:"addr"`
 	Memory Bytes      `json:"memory,omitzero"` // what VMs may take
+	VCPUs  int        `json:"vcpus,omitzero"`  // what guests may have in all; zero for no limit
 	Link   Rate       `json:"link,omitzero"`   // wire rate, each way
 	Uplink Rate       `json:"uplink,omitzero"` // of its rack; zero if never the bottleneck
 
@@ -80,6 +81,10 @@ type VM struct {
 	// AbortPresumed means that the store was restored without the end of Move, and has
 	// only the source's word that it was aborted. The destination may overrule that.
 	AbortPresumed bool `json:"abort_presumed,omitzero"`
+
+	// Stopped means that the VM has been shut down. Host may not boot it, and keeps no room
+	// for it. Before the VM goes to another host, Host must still confirm that it holds no copy.
+	Stopped bool `json:"stopped,omitzero"`
 }
 
 // A Move is one attempt to take a VM to another host. A retry is a new Move.

@@ -51,8 +51,11 @@ type Host struct {
 	Holds      []*Hold `protobuf:"bytes,20,rep,name=holds,proto3" json:"holds,omitempty"`
 	// What is set aside for VMs that are moving to it, or are being copied ahead.
 	MemoryReserved int64 `protobuf:"varint,21,opt,name=memory_reserved,json=memoryReserved,proto3" json:"memory_reserved,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The vCPUs that its guests may have in all, and those that they have. Zero: no limit.
+	Vcpus         int32 `protobuf:"varint,22,opt,name=vcpus,proto3" json:"vcpus,omitempty"`
+	VcpusUsed     int32 `protobuf:"varint,23,opt,name=vcpus_used,json=vcpusUsed,proto3" json:"vcpus_used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Host) Reset() {
@@ -183,6 +186,20 @@ func (x *Host) GetMemoryReserved() int64 {
 	return 0
 }
 
+func (x *Host) GetVcpus() int32 {
+	if x != nil {
+		return x.Vcpus
+	}
+	return 0
+}
+
+func (x *Host) GetVcpusUsed() int32 {
+	if x != nil {
+		return x.VcpusUsed
+	}
+	return 0
+}
+
 // A Hold is one reason for which a host is closed.
 type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -269,7 +286,7 @@ type VM struct {
 	Host  string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	// The ownership epoch, and the mobility sequence of its route.
 	Sequence uint32 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// `running`, `moving`, `in-doubt`, `lost` (its host holds no copy),
+	// `running`, `moving`, `stopped`, `in-doubt`, `lost` (its host holds no copy),
 	// `disconnected` (it is external, and its interface is missing), or
 	// `unknown` (its host has not vouched for it lately).
 	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
@@ -881,7 +898,7 @@ var File_api_ferry_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfb\x02\n" +
+	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb0\x03\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -899,7 +916,10 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\vthird_party\x18\f \x01(\bR\n" +
 	"thirdParty\x12$\n" +
 	"\x05holds\x18\x14 \x03(\v2\x0e.ferry.v1.HoldR\x05holds\x12'\n" +
-	"\x0fmemory_reserved\x18\x15 \x01(\x03R\x0ememoryReserved\"\x9e\x01\n" +
+	"\x0fmemory_reserved\x18\x15 \x01(\x03R\x0ememoryReserved\x12\x14\n" +
+	"\x05vcpus\x18\x16 \x01(\x05R\x05vcpus\x12\x1d\n" +
+	"\n" +
+	"vcpus_used\x18\x17 \x01(\x05R\tvcpusUsed\"\x9e\x01\n" +
 	"\x04Hold\x12 \n" +
 	"\vmaintenance\x18\x01 \x01(\tR\vmaintenance\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +

@@ -40,6 +40,12 @@ const (
 	FerryServiceCreateVMsProcedure = "/ferry.v1.FerryService/CreateVMs"
 	// FerryServiceListVMsProcedure is the fully-qualified name of the FerryService's ListVMs RPC.
 	FerryServiceListVMsProcedure = "/ferry.v1.FerryService/ListVMs"
+	// FerryServiceStopVMsProcedure is the fully-qualified name of the FerryService's StopVMs RPC.
+	FerryServiceStopVMsProcedure = "/ferry.v1.FerryService/StopVMs"
+	// FerryServiceStartVMsProcedure is the fully-qualified name of the FerryService's StartVMs RPC.
+	FerryServiceStartVMsProcedure = "/ferry.v1.FerryService/StartVMs"
+	// FerryServiceUseConsoleProcedure is the fully-qualified name of the FerryService's UseConsole RPC.
+	FerryServiceUseConsoleProcedure = "/ferry.v1.FerryService/UseConsole"
 	// FerryServiceDeleteVMsProcedure is the fully-qualified name of the FerryService's DeleteVMs RPC.
 	FerryServiceDeleteVMsProcedure = "/ferry.v1.FerryService/DeleteVMs"
 	// FerryServiceDiscardCopyProcedure is the fully-qualified name of the FerryService's DiscardCopy
@@ -90,11 +96,19 @@ type FerryServiceClient interface {
 	// ListEvents lists who changed what and when, and each move's notice and outcome.
 	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
 	// CreateVMs boots VMs and returns when they run. A VM that already exists
-	// with the same spec is left as it is, or booted again if it is lost. One with
-	// another spec is `already_exists`.
+	// with the same spec is left as it is, or booted again if it is stopped or lost.
+	// One with another spec is `already_exists`.
 	CreateVMs(context.Context, *CreateVMsRequest) (*CreateVMsResponse, error)
 	// ListVMs lists VMs by name.
 	ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error)
+	// StopVMs shuts VMs down, and returns when they are `stopped`.
+	StopVMs(context.Context, *StopVMsRequest) (*StopVMsResponse, error)
+	// StartVMs boots VMs that are stopped or lost, and returns when they run. It is
+	// `failed_precondition` while any host could still be running one of them.
+	StartVMs(context.Context, *StartVMsRequest) (*StartVMsResponse, error)
+	// UseConsole types on a VM's serial console, and returns the next piece of its
+	// output without waiting. A call that is repeated types its input again.
+	UseConsole(context.Context, *UseConsoleRequest) (*UseConsoleResponse, error)
 	// DeleteVMs destroys VMs for good. One that is already gone is no error.
 	DeleteVMs(context.Context, *DeleteVMsRequest) (*DeleteVMsResponse, error)
 	// DiscardCopy stops a copy of a VM that runs on a host to which the ledger does not give it.
@@ -180,6 +194,24 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			baseURL+FerryServiceListVMsProcedure,
 			connect.WithSchema(ferryServiceMethods.ByName("ListVMs")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		stopVMs: connect.NewClient[StopVMsRequest, StopVMsResponse](
+			httpClient,
+			baseURL+FerryServiceStopVMsProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("StopVMs")),
+			connect.WithClientOptions(opts...),
+		),
+		startVMs: connect.NewClient[StartVMsRequest, StartVMsResponse](
+			httpClient,
+			baseURL+FerryServiceStartVMsProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("StartVMs")),
+			connect.WithClientOptions(opts...),
+		),
+		useConsole: connect.NewClient[UseConsoleRequest, UseConsoleResponse](
+			httpClient,
+			baseURL+FerryServiceUseConsoleProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("UseConsole")),
 			connect.WithClientOptions(opts...),
 		),
 		deleteVMs: connect.NewClient[DeleteVMsRequest, DeleteVMsResponse](
@@ -306,6 +338,9 @@ type ferryServiceClient struct {
 	listEvents       *connect.Client[ListEventsRequest, ListEventsResponse]
 	createVMs        *connect.Client[CreateVMsRequest, CreateVMsResponse]
 	listVMs          *connect.Client[ListVMsRequest, ListVMsResponse]
+	stopVMs          *connect.Client[StopVMsRequest, StopVMsResponse]
+	startVMs         *connect.Client[StartVMsRequest, StartVMsResponse]
+	useConsole       *connect.Client[UseConsoleRequest, UseConsoleResponse]
 	deleteVMs        *connect.Client[DeleteVMsRequest, DeleteVMsResponse]
 	discardCopy      *connect.Client[DiscardCopyRequest, DiscardCopyResponse]
 	setPolicy        *connect.Client[SetPolicyRequest, SetPolicyResponse]
@@ -356,6 +391,33 @@ func (c *ferryServiceClient) CreateVMs(ctx context.Context, req *CreateVMsReques
 // ListVMs calls ferry.v1.FerryService.ListVMs.
 func (c *ferryServiceClient) ListVMs(ctx context.Context, req *ListVMsRequest) (*ListVMsResponse, error) {
 	response, err := c.listVMs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// StopVMs calls ferry.v1.FerryService.StopVMs.
+func (c *ferryServiceClient) StopVMs(ctx context.Context, req *StopVMsRequest) (*StopVMsResponse, error) {
+	response, err := c.stopVMs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// StartVMs calls ferry.v1.FerryService.StartVMs.
+func (c *ferryServiceClient) StartVMs(ctx context.Context, req *StartVMsRequest) (*StartVMsResponse, error) {
+	response, err := c.startVMs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UseConsole calls ferry.v1.FerryService.UseConsole.
+func (c *ferryServiceClient) UseConsole(ctx context.Context, req *UseConsoleRequest) (*UseConsoleResponse, error) {
+	response, err := c.useConsole.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -527,11 +589,19 @@ type FerryServiceHandler interface {
 	// ListEvents lists who changed what and when, and each move's notice and outcome.
 	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
 	// CreateVMs boots VMs and returns when they run. A VM that already exists
-	// with the same spec is left as it is, or booted again if it is lost. One with
-	// another spec is `already_exists`.
+	// with the same spec is left as it is, or booted again if it is stopped or lost.
+	// One with another spec is `already_exists`.
 	CreateVMs(context.Context, *CreateVMsRequest) (*CreateVMsResponse, error)
 	// ListVMs lists VMs by name.
 	ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error)
+	// StopVMs shuts VMs down, and returns when they are `stopped`.
+	StopVMs(context.Context, *StopVMsRequest) (*StopVMsResponse, error)
+	// StartVMs boots VMs that are stopped or lost, and returns when they run. It is
+	// `failed_precondition` while any host could still be running one of them.
+	StartVMs(context.Context, *StartVMsRequest) (*StartVMsResponse, error)
+	// UseConsole types on a VM's serial console, and returns the next piece of its
+	// output without waiting. A call that is repeated types its input again.
+	UseConsole(context.Context, *UseConsoleRequest) (*UseConsoleResponse, error)
 	// DeleteVMs destroys VMs for good. One that is already gone is no error.
 	DeleteVMs(context.Context, *DeleteVMsRequest) (*DeleteVMsResponse, error)
 	// DiscardCopy stops a copy of a VM that runs on a host to which the ledger does not give it.
@@ -613,6 +683,24 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		svc.ListVMs,
 		connect.WithSchema(ferryServiceMethods.ByName("ListVMs")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceStopVMsHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceStopVMsProcedure,
+		svc.StopVMs,
+		connect.WithSchema(ferryServiceMethods.ByName("StopVMs")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceStartVMsHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceStartVMsProcedure,
+		svc.StartVMs,
+		connect.WithSchema(ferryServiceMethods.ByName("StartVMs")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceUseConsoleHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceUseConsoleProcedure,
+		svc.UseConsole,
+		connect.WithSchema(ferryServiceMethods.ByName("UseConsole")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ferryServiceDeleteVMsHandler := connect.NewUnaryHandlerSimple(
@@ -740,6 +828,12 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceCreateVMsHandler.ServeHTTP(w, r)
 		case FerryServiceListVMsProcedure:
 			ferryServiceListVMsHandler.ServeHTTP(w, r)
+		case FerryServiceStopVMsProcedure:
+			ferryServiceStopVMsHandler.ServeHTTP(w, r)
+		case FerryServiceStartVMsProcedure:
+			ferryServiceStartVMsHandler.ServeHTTP(w, r)
+		case FerryServiceUseConsoleProcedure:
+			ferryServiceUseConsoleHandler.ServeHTTP(w, r)
 		case FerryServiceDeleteVMsProcedure:
 			ferryServiceDeleteVMsHandler.ServeHTTP(w, r)
 		case FerryServiceDiscardCopyProcedure:
@@ -799,6 +893,18 @@ func (UnimplementedFerryServiceHandler) CreateVMs(context.Context, *CreateVMsReq
 
 func (UnimplementedFerryServiceHandler) ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListVMs is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) StopVMs(context.Context, *StopVMsRequest) (*StopVMsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.StopVMs is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) StartVMs(context.Context, *StartVMsRequest) (*StartVMsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.StartVMs is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) UseConsole(context.Context, *UseConsoleRequest) (*UseConsoleResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.UseConsole is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) DeleteVMs(context.Context, *DeleteVMsRequest) (*DeleteVMsResponse, error) {

@@ -362,6 +362,388 @@ func (x *ListVMsResponse) GetVms() []*VM {
 	return nil
 }
 
+type StopVMsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// VMs or groups.
+	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// How long a guest may take to shut down, before its power is cut. Left out: a minute.
+	Grace *durationpb.Duration `protobuf:"bytes,2,opt,name=grace,proto3" json:"grace,omitempty"`
+	// Refuse if no host could start the VM afterwards.
+	ToStartAgain  bool `protobuf:"varint,3,opt,name=to_start_again,json=toStartAgain,proto3" json:"to_start_again,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopVMsRequest) Reset() {
+	*x = StopVMsRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopVMsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopVMsRequest) ProtoMessage() {}
+
+func (x *StopVMsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopVMsRequest.ProtoReflect.Descriptor instead.
+func (*StopVMsRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StopVMsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *StopVMsRequest) GetGrace() *durationpb.Duration {
+	if x != nil {
+		return x.Grace
+	}
+	return nil
+}
+
+func (x *StopVMsRequest) GetToStartAgain() bool {
+	if x != nil {
+		return x.ToStartAgain
+	}
+	return false
+}
+
+type StopVMsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vms           []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopVMsResponse) Reset() {
+	*x = StopVMsResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopVMsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopVMsResponse) ProtoMessage() {}
+
+func (x *StopVMsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopVMsResponse.ProtoReflect.Descriptor instead.
+func (*StopVMsResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StopVMsResponse) GetVms() []*VM {
+	if x != nil {
+		return x.Vms
+	}
+	return nil
+}
+
+type StartVMsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// VMs or groups.
+	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// A host or a rack. Empty: each VM's own host if that will have it, or else any.
+	At string `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
+	// The operator's word that the hosts which are declared down are powered off.
+	Fenced        bool `protobuf:"varint,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartVMsRequest) Reset() {
+	*x = StartVMsRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartVMsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartVMsRequest) ProtoMessage() {}
+
+func (x *StartVMsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartVMsRequest.ProtoReflect.Descriptor instead.
+func (*StartVMsRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StartVMsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *StartVMsRequest) GetAt() string {
+	if x != nil {
+		return x.At
+	}
+	return ""
+}
+
+func (x *StartVMsRequest) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+type StartVMsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vms           []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartVMsResponse) Reset() {
+	*x = StartVMsResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartVMsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartVMsResponse) ProtoMessage() {}
+
+func (x *StartVMsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartVMsResponse.ProtoReflect.Descriptor instead.
+func (*StartVMsResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StartVMsResponse) GetVms() []*VM {
+	if x != nil {
+		return x.Vms
+	}
+	return nil
+}
+
+type UseConsoleRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The end of the last response. Left out: the oldest output that is kept.
+	After *ConsolePosition `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// At most 4096 bytes.
+	Input         []byte `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UseConsoleRequest) Reset() {
+	*x = UseConsoleRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UseConsoleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UseConsoleRequest) ProtoMessage() {}
+
+func (x *UseConsoleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UseConsoleRequest.ProtoReflect.Descriptor instead.
+func (*UseConsoleRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UseConsoleRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UseConsoleRequest) GetAfter() *ConsolePosition {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *UseConsoleRequest) GetInput() []byte {
+	if x != nil {
+		return x.Input
+	}
+	return nil
+}
+
+type UseConsoleResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As the guest wrote it, control characters included.
+	Output        []byte           `protobuf:"bytes,1,opt,name=output,proto3" json:"output,omitempty"`
+	End           *ConsolePosition `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UseConsoleResponse) Reset() {
+	*x = UseConsoleResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UseConsoleResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UseConsoleResponse) ProtoMessage() {}
+
+func (x *UseConsoleResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UseConsoleResponse.ProtoReflect.Descriptor instead.
+func (*UseConsoleResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *UseConsoleResponse) GetOutput() []byte {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *UseConsoleResponse) GetEnd() *ConsolePosition {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// A ConsolePosition is a place in the output of the copy that runs at one sequence.
+type ConsolePosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint32                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsolePosition) Reset() {
+	*x = ConsolePosition{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsolePosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsolePosition) ProtoMessage() {}
+
+func (x *ConsolePosition) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsolePosition.ProtoReflect.Descriptor instead.
+func (*ConsolePosition) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ConsolePosition) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ConsolePosition) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type DeleteVMsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -371,7 +753,7 @@ type DeleteVMsRequest struct {
 
 func (x *DeleteVMsRequest) Reset() {
 	*x = DeleteVMsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[7]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +765,7 @@ func (x *DeleteVMsRequest) String() string {
 func (*DeleteVMsRequest) ProtoMessage() {}
 
 func (x *DeleteVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[7]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +778,7 @@ func (x *DeleteVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVMsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{7}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteVMsRequest) GetNames() []string {
@@ -414,7 +796,7 @@ type DeleteVMsResponse struct {
 
 func (x *DeleteVMsResponse) Reset() {
 	*x = DeleteVMsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[8]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +808,7 @@ func (x *DeleteVMsResponse) String() string {
 func (*DeleteVMsResponse) ProtoMessage() {}
 
 func (x *DeleteVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[8]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +821,7 @@ func (x *DeleteVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVMsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{8}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{15}
 }
 
 type DiscardCopyRequest struct {
@@ -452,7 +834,7 @@ type DiscardCopyRequest struct {
 
 func (x *DiscardCopyRequest) Reset() {
 	*x = DiscardCopyRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +846,7 @@ func (x *DiscardCopyRequest) String() string {
 func (*DiscardCopyRequest) ProtoMessage() {}
 
 func (x *DiscardCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +859,7 @@ func (x *DiscardCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardCopyRequest.ProtoReflect.Descriptor instead.
 func (*DiscardCopyRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{9}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DiscardCopyRequest) GetVm() string {
@@ -502,7 +884,7 @@ type DiscardCopyResponse struct {
 
 func (x *DiscardCopyResponse) Reset() {
 	*x = DiscardCopyResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +896,7 @@ func (x *DiscardCopyResponse) String() string {
 func (*DiscardCopyResponse) ProtoMessage() {}
 
 func (x *DiscardCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +909,7 @@ func (x *DiscardCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardCopyResponse.ProtoReflect.Descriptor instead.
 func (*DiscardCopyResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{10}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{17}
 }
 
 type SetPolicyRequest struct {
@@ -542,7 +924,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +936,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +949,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{11}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetPolicyRequest) GetNames() []string {
@@ -593,7 +975,7 @@ type SetPolicyResponse struct {
 
 func (x *SetPolicyResponse) Reset() {
 	*x = SetPolicyResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +987,7 @@ func (x *SetPolicyResponse) String() string {
 func (*SetPolicyResponse) ProtoMessage() {}
 
 func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +1000,7 @@ func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{12}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetPolicyResponse) GetVms() []*VM {
@@ -644,7 +1026,7 @@ type RecoverVMRequest struct {
 
 func (x *RecoverVMRequest) Reset() {
 	*x = RecoverVMRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +1038,7 @@ func (x *RecoverVMRequest) String() string {
 func (*RecoverVMRequest) ProtoMessage() {}
 
 func (x *RecoverVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +1051,7 @@ func (x *RecoverVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVMRequest.ProtoReflect.Descriptor instead.
 func (*RecoverVMRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{13}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoverVMRequest) GetName() string {
@@ -712,7 +1094,7 @@ type RecoverVMResponse struct {
 
 func (x *RecoverVMResponse) Reset() {
 	*x = RecoverVMResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +1106,7 @@ func (x *RecoverVMResponse) String() string {
 func (*RecoverVMResponse) ProtoMessage() {}
 
 func (x *RecoverVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +1119,7 @@ func (x *RecoverVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVMResponse.ProtoReflect.Descriptor instead.
 func (*RecoverVMResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{14}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoverVMResponse) GetVm() *VM {
@@ -771,7 +1153,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +1165,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +1178,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{15}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListHostsRequest) GetAt() string {
@@ -815,7 +1197,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +1209,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +1222,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{16}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -862,7 +1244,7 @@ type AddHostRequest struct {
 
 func (x *AddHostRequest) Reset() {
 	*x = AddHostRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1256,7 @@ func (x *AddHostRequest) String() string {
 func (*AddHostRequest) ProtoMessage() {}
 
 func (x *AddHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1269,7 @@ func (x *AddHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHostRequest.ProtoReflect.Descriptor instead.
 func (*AddHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{17}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddHostRequest) GetName() string {
@@ -920,7 +1302,7 @@ type AddHostResponse struct {
 
 func (x *AddHostResponse) Reset() {
 	*x = AddHostResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1314,7 @@ func (x *AddHostResponse) String() string {
 func (*AddHostResponse) ProtoMessage() {}
 
 func (x *AddHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1327,7 @@ func (x *AddHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHostResponse.ProtoReflect.Descriptor instead.
 func (*AddHostResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{18}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddHostResponse) GetHost() *Host {
@@ -964,7 +1346,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1358,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1371,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{19}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveHostRequest) GetName() string {
@@ -1007,7 +1389,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1401,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1414,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{20}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{27}
 }
 
 // A mark that is left out stays as it is.
@@ -1052,7 +1434,7 @@ type MarkHostsRequest struct {
 
 func (x *MarkHostsRequest) Reset() {
 	*x = MarkHostsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1446,7 @@ func (x *MarkHostsRequest) String() string {
 func (*MarkHostsRequest) ProtoMessage() {}
 
 func (x *MarkHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1459,7 @@ func (x *MarkHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkHostsRequest.ProtoReflect.Descriptor instead.
 func (*MarkHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{21}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MarkHostsRequest) GetTargets() []string {
@@ -1117,7 +1499,7 @@ type MarkHostsResponse struct {
 
 func (x *MarkHostsResponse) Reset() {
 	*x = MarkHostsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1511,7 @@ func (x *MarkHostsResponse) String() string {
 func (*MarkHostsResponse) ProtoMessage() {}
 
 func (x *MarkHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1524,7 @@ func (x *MarkHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkHostsResponse.ProtoReflect.Descriptor instead.
 func (*MarkHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{22}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MarkHostsResponse) GetHosts() []*Host {
@@ -1162,7 +1544,7 @@ type UndrainRequest struct {
 
 func (x *UndrainRequest) Reset() {
 	*x = UndrainRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1556,7 @@ func (x *UndrainRequest) String() string {
 func (*UndrainRequest) ProtoMessage() {}
 
 func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1569,7 @@ func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainRequest.ProtoReflect.Descriptor instead.
 func (*UndrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UndrainRequest) GetPlace() string {
@@ -1209,7 +1591,7 @@ type UndrainResponse struct {
 
 func (x *UndrainResponse) Reset() {
 	*x = UndrainResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1603,7 @@ func (x *UndrainResponse) String() string {
 func (*UndrainResponse) ProtoMessage() {}
 
 func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1616,7 @@ func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainResponse.ProtoReflect.Descriptor instead.
 func (*UndrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UndrainResponse) GetHosts() []*Host {
@@ -1259,7 +1641,7 @@ type ListMaintenancesRequest struct {
 
 func (x *ListMaintenancesRequest) Reset() {
 	*x = ListMaintenancesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1653,7 @@ func (x *ListMaintenancesRequest) String() string {
 func (*ListMaintenancesRequest) ProtoMessage() {}
 
 func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1666,7 @@ func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesRequest.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 type ListMaintenancesResponse struct {
@@ -1296,7 +1678,7 @@ type ListMaintenancesResponse struct {
 
 func (x *ListMaintenancesResponse) Reset() {
 	*x = ListMaintenancesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1690,7 @@ func (x *ListMaintenancesResponse) String() string {
 func (*ListMaintenancesResponse) ProtoMessage() {}
 
 func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1703,7 @@ func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesResponse.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListMaintenancesResponse) GetMaintenances() []*Maintenance {
@@ -1343,7 +1725,7 @@ type CheckPowerOffRequest struct {
 
 func (x *CheckPowerOffRequest) Reset() {
 	*x = CheckPowerOffRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1737,7 @@ func (x *CheckPowerOffRequest) String() string {
 func (*CheckPowerOffRequest) ProtoMessage() {}
 
 func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1750,7 @@ func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffRequest.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CheckPowerOffRequest) GetTarget() string {
@@ -1399,7 +1781,7 @@ type CheckPowerOffResponse struct {
 
 func (x *CheckPowerOffResponse) Reset() {
 	*x = CheckPowerOffResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1793,7 @@ func (x *CheckPowerOffResponse) String() string {
 func (*CheckPowerOffResponse) ProtoMessage() {}
 
 func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1806,7 @@ func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffResponse.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CheckPowerOffResponse) GetSafe() bool {
@@ -1456,7 +1838,7 @@ type ListLaggingRequest struct {
 
 func (x *ListLaggingRequest) Reset() {
 	*x = ListLaggingRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1850,7 @@ func (x *ListLaggingRequest) String() string {
 func (*ListLaggingRequest) ProtoMessage() {}
 
 func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1863,7 @@ func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingRequest.ProtoReflect.Descriptor instead.
 func (*ListLaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 type ListLaggingResponse struct {
@@ -1495,7 +1877,7 @@ type ListLaggingResponse struct {
 
 func (x *ListLaggingResponse) Reset() {
 	*x = ListLaggingResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1889,7 @@ func (x *ListLaggingResponse) String() string {
 func (*ListLaggingResponse) ProtoMessage() {}
 
 func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1902,7 @@ func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingResponse.ProtoReflect.Descriptor instead.
 func (*ListLaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListLaggingResponse) GetEndpoints() int32 {
@@ -1548,7 +1930,7 @@ type Laggard struct {
 
 func (x *Laggard) Reset() {
 	*x = Laggard{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1942,7 @@ func (x *Laggard) String() string {
 func (*Laggard) ProtoMessage() {}
 
 func (x *Laggard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1955,7 @@ func (x *Laggard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Laggard.ProtoReflect.Descriptor instead.
 func (*Laggard) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Laggard) GetName() string {
@@ -1598,7 +1980,7 @@ type AuditRoutesRequest struct {
 
 func (x *AuditRoutesRequest) Reset() {
 	*x = AuditRoutesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1992,7 @@ func (x *AuditRoutesRequest) String() string {
 func (*AuditRoutesRequest) ProtoMessage() {}
 
 func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +2005,7 @@ func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesRequest.ProtoReflect.Descriptor instead.
 func (*AuditRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 type AuditRoutesResponse struct {
@@ -1640,7 +2022,7 @@ type AuditRoutesResponse struct {
 
 func (x *AuditRoutesResponse) Reset() {
 	*x = AuditRoutesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +2034,7 @@ func (x *AuditRoutesResponse) String() string {
 func (*AuditRoutesResponse) ProtoMessage() {}
 
 func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +2047,7 @@ func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesResponse.ProtoReflect.Descriptor instead.
 func (*AuditRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AuditRoutesResponse) GetEndpoints() int32 {
@@ -1711,7 +2093,7 @@ type WrongRecord struct {
 
 func (x *WrongRecord) Reset() {
 	*x = WrongRecord{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +2105,7 @@ func (x *WrongRecord) String() string {
 func (*WrongRecord) ProtoMessage() {}
 
 func (x *WrongRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +2118,7 @@ func (x *WrongRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRecord.ProtoReflect.Descriptor instead.
 func (*WrongRecord) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WrongRecord) GetVm() string {
@@ -1787,7 +2169,7 @@ type WrongRoute struct {
 
 func (x *WrongRoute) Reset() {
 	*x = WrongRoute{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +2181,7 @@ func (x *WrongRoute) String() string {
 func (*WrongRoute) ProtoMessage() {}
 
 func (x *WrongRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +2194,7 @@ func (x *WrongRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRoute.ProtoReflect.Descriptor instead.
 func (*WrongRoute) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WrongRoute) GetSubject() string {
@@ -1876,7 +2258,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2270,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2283,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SubmitJobRequest) GetOrder() *Order {
@@ -1929,7 +2311,7 @@ type SubmitJobResponse struct {
 
 func (x *SubmitJobResponse) Reset() {
 	*x = SubmitJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2323,7 @@ func (x *SubmitJobResponse) String() string {
 func (*SubmitJobResponse) ProtoMessage() {}
 
 func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2336,7 @@ func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobResponse.ProtoReflect.Descriptor instead.
 func (*SubmitJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SubmitJobResponse) GetJob() *Job {
@@ -1973,7 +2355,7 @@ type WatchJobRequest struct {
 
 func (x *WatchJobRequest) Reset() {
 	*x = WatchJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2367,7 @@ func (x *WatchJobRequest) String() string {
 func (*WatchJobRequest) ProtoMessage() {}
 
 func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2380,7 @@ func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WatchJobRequest) GetId() string {
@@ -2017,7 +2399,7 @@ type WatchJobResponse struct {
 
 func (x *WatchJobResponse) Reset() {
 	*x = WatchJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2411,7 @@ func (x *WatchJobResponse) String() string {
 func (*WatchJobResponse) ProtoMessage() {}
 
 func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2424,7 @@ func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WatchJobResponse) GetJob() *Job {
@@ -2069,7 +2451,7 @@ type SteerJobRequest struct {
 
 func (x *SteerJobRequest) Reset() {
 	*x = SteerJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2463,7 @@ func (x *SteerJobRequest) String() string {
 func (*SteerJobRequest) ProtoMessage() {}
 
 func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2476,7 @@ func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobRequest.ProtoReflect.Descriptor instead.
 func (*SteerJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SteerJobRequest) GetId() string {
@@ -2135,7 +2517,7 @@ type SteerJobResponse struct {
 
 func (x *SteerJobResponse) Reset() {
 	*x = SteerJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2529,7 @@ func (x *SteerJobResponse) String() string {
 func (*SteerJobResponse) ProtoMessage() {}
 
 func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2542,7 @@ func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobResponse.ProtoReflect.Descriptor instead.
 func (*SteerJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SteerJobResponse) GetJob() *Job {
@@ -2179,7 +2561,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2573,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2586,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -2223,7 +2605,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2617,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2630,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -2270,7 +2652,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2664,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2677,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListJobsRequest) GetVm() string {
@@ -2321,7 +2703,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2715,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2728,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -2377,7 +2759,29 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\"1\n" +
 	"\x0fListVMsResponse\x12\x1e\n" +
-	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"(\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"}\n" +
+	"\x0eStopVMsRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12/\n" +
+	"\x05grace\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05grace\x12$\n" +
+	"\x0eto_start_again\x18\x03 \x01(\bR\ftoStartAgain\"1\n" +
+	"\x0fStopVMsResponse\x12\x1e\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"O\n" +
+	"\x0fStartVMsRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\tR\x02at\x12\x16\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"2\n" +
+	"\x10StartVMsResponse\x12\x1e\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"n\n" +
+	"\x11UseConsoleRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
+	"\x05after\x18\x02 \x01(\v2\x19.ferry.v1.ConsolePositionR\x05after\x12\x14\n" +
+	"\x05input\x18\x03 \x01(\fR\x05input\"Y\n" +
+	"\x12UseConsoleResponse\x12\x16\n" +
+	"\x06output\x18\x01 \x01(\fR\x06output\x12+\n" +
+	"\x03end\x18\x02 \x01(\v2\x19.ferry.v1.ConsolePositionR\x03end\"E\n" +
+	"\x0fConsolePosition\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\rR\bsequence\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"(\n" +
 	"\x10DeleteVMsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\x13\n" +
 	"\x11DeleteVMsResponse\"8\n" +
@@ -2492,13 +2896,17 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xdb\f\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xa7\x0e\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
 	"ListEvents\x12\x1b.ferry.v1.ListEventsRequest\x1a\x1c.ferry.v1.ListEventsResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\tCreateVMs\x12\x1a.ferry.v1.CreateVMsRequest\x1a\x1b.ferry.v1.CreateVMsResponse\x12C\n" +
-	"\aListVMs\x12\x18.ferry.v1.ListVMsRequest\x1a\x19.ferry.v1.ListVMsResponse\"\x03\x90\x02\x01\x12D\n" +
+	"\aListVMs\x12\x18.ferry.v1.ListVMsRequest\x1a\x19.ferry.v1.ListVMsResponse\"\x03\x90\x02\x01\x12>\n" +
+	"\aStopVMs\x12\x18.ferry.v1.StopVMsRequest\x1a\x19.ferry.v1.StopVMsResponse\x12A\n" +
+	"\bStartVMs\x12\x19.ferry.v1.StartVMsRequest\x1a\x1a.ferry.v1.StartVMsResponse\x12G\n" +
+	"\n" +
+	"UseConsole\x12\x1b.ferry.v1.UseConsoleRequest\x1a\x1c.ferry.v1.UseConsoleResponse\x12D\n" +
 	"\tDeleteVMs\x12\x1a.ferry.v1.DeleteVMsRequest\x1a\x1b.ferry.v1.DeleteVMsResponse\x12J\n" +
 	"\vDiscardCopy\x12\x1c.ferry.v1.DiscardCopyRequest\x1a\x1d.ferry.v1.DiscardCopyResponse\x12D\n" +
 	"\tSetPolicy\x12\x1a.ferry.v1.SetPolicyRequest\x1a\x1b.ferry.v1.SetPolicyResponse\x12D\n" +
@@ -2531,7 +2939,7 @@ func file_api_ferry_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_service_proto_rawDescData
 }
 
-var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),         // 0: ferry.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),        // 1: ferry.v1.GetLeaderResponse
@@ -2540,131 +2948,149 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*CreateVMsResponse)(nil),        // 4: ferry.v1.CreateVMsResponse
 	(*ListVMsRequest)(nil),           // 5: ferry.v1.ListVMsRequest
 	(*ListVMsResponse)(nil),          // 6: ferry.v1.ListVMsResponse
-	(*DeleteVMsRequest)(nil),         // 7: ferry.v1.DeleteVMsRequest
-	(*DeleteVMsResponse)(nil),        // 8: ferry.v1.DeleteVMsResponse
-	(*DiscardCopyRequest)(nil),       // 9: ferry.v1.DiscardCopyRequest
-	(*DiscardCopyResponse)(nil),      // 10: ferry.v1.DiscardCopyResponse
-	(*SetPolicyRequest)(nil),         // 11: ferry.v1.SetPolicyRequest
-	(*SetPolicyResponse)(nil),        // 12: ferry.v1.SetPolicyResponse
-	(*RecoverVMRequest)(nil),         // 13: ferry.v1.RecoverVMRequest
-	(*RecoverVMResponse)(nil),        // 14: ferry.v1.RecoverVMResponse
-	(*ListHostsRequest)(nil),         // 15: ferry.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),        // 16: ferry.v1.ListHostsResponse
-	(*AddHostRequest)(nil),           // 17: ferry.v1.AddHostRequest
-	(*AddHostResponse)(nil),          // 18: ferry.v1.AddHostResponse
-	(*RemoveHostRequest)(nil),        // 19: ferry.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),       // 20: ferry.v1.RemoveHostResponse
-	(*MarkHostsRequest)(nil),         // 21: ferry.v1.MarkHostsRequest
-	(*MarkHostsResponse)(nil),        // 22: ferry.v1.MarkHostsResponse
-	(*UndrainRequest)(nil),           // 23: ferry.v1.UndrainRequest
-	(*UndrainResponse)(nil),          // 24: ferry.v1.UndrainResponse
-	(*ListMaintenancesRequest)(nil),  // 25: ferry.v1.ListMaintenancesRequest
-	(*ListMaintenancesResponse)(nil), // 26: ferry.v1.ListMaintenancesResponse
-	(*CheckPowerOffRequest)(nil),     // 27: ferry.v1.CheckPowerOffRequest
-	(*CheckPowerOffResponse)(nil),    // 28: ferry.v1.CheckPowerOffResponse
-	(*ListLaggingRequest)(nil),       // 29: ferry.v1.ListLaggingRequest
-	(*ListLaggingResponse)(nil),      // 30: ferry.v1.ListLaggingResponse
-	(*Laggard)(nil),                  // 31: ferry.v1.Laggard
-	(*AuditRoutesRequest)(nil),       // 32: ferry.v1.AuditRoutesRequest
-	(*AuditRoutesResponse)(nil),      // 33: ferry.v1.AuditRoutesResponse
-	(*WrongRecord)(nil),              // 34: ferry.v1.WrongRecord
-	(*WrongRoute)(nil),               // 35: ferry.v1.WrongRoute
-	(*SubmitJobRequest)(nil),         // 36: ferry.v1.SubmitJobRequest
-	(*SubmitJobResponse)(nil),        // 37: ferry.v1.SubmitJobResponse
-	(*WatchJobRequest)(nil),          // 38: ferry.v1.WatchJobRequest
-	(*WatchJobResponse)(nil),         // 39: ferry.v1.WatchJobResponse
-	(*SteerJobRequest)(nil),          // 40: ferry.v1.SteerJobRequest
-	(*SteerJobResponse)(nil),         // 41: ferry.v1.SteerJobResponse
-	(*GetJobRequest)(nil),            // 42: ferry.v1.GetJobRequest
-	(*GetJobResponse)(nil),           // 43: ferry.v1.GetJobResponse
-	(*ListJobsRequest)(nil),          // 44: ferry.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 45: ferry.v1.ListJobsResponse
-	(*Spec)(nil),                     // 46: ferry.v1.Spec
-	(*VM)(nil),                       // 47: ferry.v1.VM
-	(*Policy)(nil),                   // 48: ferry.v1.Policy
-	(*Host)(nil),                     // 49: ferry.v1.Host
-	(*Maintenance)(nil),              // 50: ferry.v1.Maintenance
-	(*durationpb.Duration)(nil),      // 51: google.protobuf.Duration
-	(*Blocker)(nil),                  // 52: ferry.v1.Blocker
-	(*Order)(nil),                    // 53: ferry.v1.Order
-	(*Job)(nil),                      // 54: ferry.v1.Job
-	(*ListEventsRequest)(nil),        // 55: ferry.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),       // 56: ferry.v1.ListEventsResponse
+	(*StopVMsRequest)(nil),           // 7: ferry.v1.StopVMsRequest
+	(*StopVMsResponse)(nil),          // 8: ferry.v1.StopVMsResponse
+	(*StartVMsRequest)(nil),          // 9: ferry.v1.StartVMsRequest
+	(*StartVMsResponse)(nil),         // 10: ferry.v1.StartVMsResponse
+	(*UseConsoleRequest)(nil),        // 11: ferry.v1.UseConsoleRequest
+	(*UseConsoleResponse)(nil),       // 12: ferry.v1.UseConsoleResponse
+	(*ConsolePosition)(nil),          // 13: ferry.v1.ConsolePosition
+	(*DeleteVMsRequest)(nil),         // 14: ferry.v1.DeleteVMsRequest
+	(*DeleteVMsResponse)(nil),        // 15: ferry.v1.DeleteVMsResponse
+	(*DiscardCopyRequest)(nil),       // 16: ferry.v1.DiscardCopyRequest
+	(*DiscardCopyResponse)(nil),      // 17: ferry.v1.DiscardCopyResponse
+	(*SetPolicyRequest)(nil),         // 18: ferry.v1.SetPolicyRequest
+	(*SetPolicyResponse)(nil),        // 19: ferry.v1.SetPolicyResponse
+	(*RecoverVMRequest)(nil),         // 20: ferry.v1.RecoverVMRequest
+	(*RecoverVMResponse)(nil),        // 21: ferry.v1.RecoverVMResponse
+	(*ListHostsRequest)(nil),         // 22: ferry.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),        // 23: ferry.v1.ListHostsResponse
+	(*AddHostRequest)(nil),           // 24: ferry.v1.AddHostRequest
+	(*AddHostResponse)(nil),          // 25: ferry.v1.AddHostResponse
+	(*RemoveHostRequest)(nil),        // 26: ferry.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),       // 27: ferry.v1.RemoveHostResponse
+	(*MarkHostsRequest)(nil),         // 28: ferry.v1.MarkHostsRequest
+	(*MarkHostsResponse)(nil),        // 29: ferry.v1.MarkHostsResponse
+	(*UndrainRequest)(nil),           // 30: ferry.v1.UndrainRequest
+	(*UndrainResponse)(nil),          // 31: ferry.v1.UndrainResponse
+	(*ListMaintenancesRequest)(nil),  // 32: ferry.v1.ListMaintenancesRequest
+	(*ListMaintenancesResponse)(nil), // 33: ferry.v1.ListMaintenancesResponse
+	(*CheckPowerOffRequest)(nil),     // 34: ferry.v1.CheckPowerOffRequest
+	(*CheckPowerOffResponse)(nil),    // 35: ferry.v1.CheckPowerOffResponse
+	(*ListLaggingRequest)(nil),       // 36: ferry.v1.ListLaggingRequest
+	(*ListLaggingResponse)(nil),      // 37: ferry.v1.ListLaggingResponse
+	(*Laggard)(nil),                  // 38: ferry.v1.Laggard
+	(*AuditRoutesRequest)(nil),       // 39: ferry.v1.AuditRoutesRequest
+	(*AuditRoutesResponse)(nil),      // 40: ferry.v1.AuditRoutesResponse
+	(*WrongRecord)(nil),              // 41: ferry.v1.WrongRecord
+	(*WrongRoute)(nil),               // 42: ferry.v1.WrongRoute
+	(*SubmitJobRequest)(nil),         // 43: ferry.v1.SubmitJobRequest
+	(*SubmitJobResponse)(nil),        // 44: ferry.v1.SubmitJobResponse
+	(*WatchJobRequest)(nil),          // 45: ferry.v1.WatchJobRequest
+	(*WatchJobResponse)(nil),         // 46: ferry.v1.WatchJobResponse
+	(*SteerJobRequest)(nil),          // 47: ferry.v1.SteerJobRequest
+	(*SteerJobResponse)(nil),         // 48: ferry.v1.SteerJobResponse
+	(*GetJobRequest)(nil),            // 49: ferry.v1.GetJobRequest
+	(*GetJobResponse)(nil),           // 50: ferry.v1.GetJobResponse
+	(*ListJobsRequest)(nil),          // 51: ferry.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 52: ferry.v1.ListJobsResponse
+	(*Spec)(nil),                     // 53: ferry.v1.Spec
+	(*VM)(nil),                       // 54: ferry.v1.VM
+	(*durationpb.Duration)(nil),      // 55: google.protobuf.Duration
+	(*Policy)(nil),                   // 56: ferry.v1.Policy
+	(*Host)(nil),                     // 57: ferry.v1.Host
+	(*Maintenance)(nil),              // 58: ferry.v1.Maintenance
+	(*Blocker)(nil),                  // 59: ferry.v1.Blocker
+	(*Order)(nil),                    // 60: ferry.v1.Order
+	(*Job)(nil),                      // 61: ferry.v1.Job
+	(*ListEventsRequest)(nil),        // 62: ferry.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),       // 63: ferry.v1.ListEventsResponse
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	3,  // 0: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
-	46, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
-	47, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
-	47, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
-	48, // 4: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
-	47, // 5: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
-	47, // 6: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
-	49, // 7: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
-	49, // 8: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
-	49, // 9: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
-	49, // 10: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
-	50, // 11: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
-	51, // 12: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
-	52, // 13: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
-	31, // 14: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
-	35, // 15: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
-	34, // 16: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
-	53, // 17: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	51, // 18: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
-	54, // 19: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	54, // 20: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	54, // 21: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	54, // 22: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	54, // 23: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,  // 24: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	55, // 25: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
-	2,  // 26: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	5,  // 27: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	7,  // 28: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	9,  // 29: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
-	11, // 30: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	13, // 31: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	15, // 32: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	17, // 33: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	19, // 34: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	21, // 35: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	23, // 36: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
-	25, // 37: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
-	27, // 38: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	29, // 39: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	32, // 40: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	36, // 41: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	38, // 42: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	40, // 43: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	42, // 44: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	44, // 45: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 46: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	56, // 47: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
-	4,  // 48: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	6,  // 49: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	8,  // 50: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	10, // 51: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
-	12, // 52: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	14, // 53: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	16, // 54: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	18, // 55: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	20, // 56: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	22, // 57: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	24, // 58: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
-	26, // 59: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
-	28, // 60: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	30, // 61: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	33, // 62: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	37, // 63: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	39, // 64: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	41, // 65: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	43, // 66: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	45, // 67: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	46, // [46:68] is the sub-list for method output_type
-	24, // [24:46] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	53, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
+	54, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
+	54, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
+	55, // 4: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
+	54, // 5: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
+	54, // 6: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
+	13, // 7: ferry.v1.UseConsoleRequest.after:type_name -> ferry.v1.ConsolePosition
+	13, // 8: ferry.v1.UseConsoleResponse.end:type_name -> ferry.v1.ConsolePosition
+	56, // 9: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
+	54, // 10: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
+	54, // 11: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
+	57, // 12: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
+	57, // 13: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
+	57, // 14: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
+	57, // 15: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
+	58, // 16: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
+	55, // 17: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
+	59, // 18: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
+	38, // 19: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
+	42, // 20: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
+	41, // 21: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
+	60, // 22: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	55, // 23: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
+	61, // 24: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	61, // 25: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	61, // 26: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	61, // 27: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	61, // 28: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,  // 29: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	62, // 30: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
+	2,  // 31: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	5,  // 32: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	7,  // 33: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
+	9,  // 34: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
+	11, // 35: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
+	14, // 36: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	16, // 37: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
+	18, // 38: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	20, // 39: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	22, // 40: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	24, // 41: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	26, // 42: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	28, // 43: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	30, // 44: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
+	32, // 45: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
+	34, // 46: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	36, // 47: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	39, // 48: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	43, // 49: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	45, // 50: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	47, // 51: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	49, // 52: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	51, // 53: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	1,  // 54: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	63, // 55: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
+	4,  // 56: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	6,  // 57: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	8,  // 58: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
+	10, // 59: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
+	12, // 60: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
+	15, // 61: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	17, // 62: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	19, // 63: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	21, // 64: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	23, // 65: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	25, // 66: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	27, // 67: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	29, // 68: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	31, // 69: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
+	33, // 70: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
+	35, // 71: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	37, // 72: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	40, // 73: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	44, // 74: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	46, // 75: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	48, // 76: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	50, // 77: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	52, // 78: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	54, // [54:79] is the sub-list for method output_type
+	29, // [29:54] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }
@@ -2675,15 +3101,15 @@ func file_api_ferry_v1_service_proto_init() {
 	file_api_ferry_v1_event_proto_init()
 	file_api_ferry_v1_fleet_proto_init()
 	file_api_ferry_v1_job_proto_init()
-	file_api_ferry_v1_service_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_ferry_v1_service_proto_msgTypes[40].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_service_proto_rawDesc), len(file_api_ferry_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -45,6 +45,7 @@ const (
 const (
 	Running = "running"
 	Moving  = "moving"
+	Stopped = "stopped"
 	InDoubt = "in-doubt"
 	Lost    = "lost"
 	Unknown = "unknown"
@@ -52,6 +53,12 @@ const (
 	// Disconnected is the state of an External VM whose interface is missing.
 	Disconnected = "disconnected"
 )
+
+// DefaultGrace is how long StopVMs gives a guest to shut down, unless it is told otherwise.
+const DefaultGrace = time.Minute
+
+// MaxConsoleInput is the most bytes that one UseConsole types.
+const MaxConsoleInput = 4096
 
 // The kinds of Blocker that keep a host from being powered off. Those of a plan
 // are listed in job.proto.

@@ -42,6 +42,13 @@ const (
 	AgentServiceStartProcedure = "/ferry.agent.v1.AgentService/Start"
 	// AgentServiceStopProcedure is the fully-qualified name of the AgentService's Stop RPC.
 	AgentServiceStopProcedure = "/ferry.agent.v1.AgentService/Stop"
+	// AgentServiceShutDownProcedure is the fully-qualified name of the AgentService's ShutDown RPC.
+	AgentServiceShutDownProcedure = "/ferry.agent.v1.AgentService/ShutDown"
+	// AgentServiceConfirmAbsentProcedure is the fully-qualified name of the AgentService's
+	// ConfirmAbsent RPC.
+	AgentServiceConfirmAbsentProcedure = "/ferry.agent.v1.AgentService/ConfirmAbsent"
+	// AgentServiceConsoleProcedure is the fully-qualified name of the AgentService's Console RPC.
+	AgentServiceConsoleProcedure = "/ferry.agent.v1.AgentService/Console"
 	// AgentServiceStatusProcedure is the fully-qualified name of the AgentService's Status RPC.
 	AgentServiceStatusProcedure = "/ferry.agent.v1.AgentService/Status"
 	// AgentServiceNextHopsProcedure is the fully-qualified name of the AgentService's NextHops RPC.
@@ -68,6 +75,13 @@ type AgentServiceClient interface {
 	Start(context.Context, *connect.Request[StartRequest]) (*connect.Response[StartResponse], error)
 	// Stop destroys this host's copy of a VM, for good.
 	Stop(context.Context, *connect.Request[StopRequest]) (*connect.Response[StopResponse], error)
+	// ShutDown presses a VM's power button, cuts its power after a grace, and returns once the
+	// ledger has been told. It is no error if this host has no copy.
+	ShutDown(context.Context, *connect.Request[ShutDownRequest]) (*connect.Response[ShutDownResponse], error)
+	// ConfirmAbsent fails unless this host neither holds a copy of a VM nor is launching one.
+	ConfirmAbsent(context.Context, *connect.Request[ConfirmAbsentRequest]) (*connect.Response[ConfirmAbsentResponse], error)
+	// Console types on a VM's serial console, and returns the next piece of its output.
+	Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error)
 	// Status lists the copies that this host holds.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
 	// NextHops lists the addresses of the hosts that this one's routes lead to.
@@ -110,6 +124,24 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceStopProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("Stop")),
+			connect.WithClientOptions(opts...),
+		),
+		shutDown: connect.NewClient[ShutDownRequest, ShutDownResponse](
+			httpClient,
+			baseURL+AgentServiceShutDownProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ShutDown")),
+			connect.WithClientOptions(opts...),
+		),
+		confirmAbsent: connect.NewClient[ConfirmAbsentRequest, ConfirmAbsentResponse](
+			httpClient,
+			baseURL+AgentServiceConfirmAbsentProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ConfirmAbsent")),
+			connect.WithClientOptions(opts...),
+		),
+		console: connect.NewClient[ConsoleRequest, ConsoleResponse](
+			httpClient,
+			baseURL+AgentServiceConsoleProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("Console")),
 			connect.WithClientOptions(opts...),
 		),
 		status: connect.NewClient[StatusRequest, StatusResponse](
@@ -171,17 +203,20 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // agentServiceClient implements AgentServiceClient.
 type agentServiceClient struct {
-	start    *connect.Client[StartRequest, StartResponse]
-	stop     *connect.Client[StopRequest, StopResponse]
-	status   *connect.Client[StatusRequest, StatusResponse]
-	nextHops *connect.Client[NextHopsRequest, NextHopsResponse]
-	profile  *connect.Client[ProfileRequest, ProfileResponse]
-	admit    *connect.Client[AdmitRequest, AdmitResponse]
-	send     *connect.Client[SendRequest, Progress]
-	grant    *connect.Client[GrantRequest, GrantResponse]
-	cancel   *connect.Client[CancelRequest, CancelResponse]
-	recover  *connect.Client[RecoverRequest, RecoverResponse]
-	reassert *connect.Client[ReassertRequest, ReassertResponse]
+	start         *connect.Client[StartRequest, StartResponse]
+	stop          *connect.Client[StopRequest, StopResponse]
+	shutDown      *connect.Client[ShutDownRequest, ShutDownResponse]
+	confirmAbsent *connect.Client[ConfirmAbsentRequest, ConfirmAbsentResponse]
+	console       *connect.Client[ConsoleRequest, ConsoleResponse]
+	status        *connect.Client[StatusRequest, StatusResponse]
+	nextHops      *connect.Client[NextHopsRequest, NextHopsResponse]
+	profile       *connect.Client[ProfileRequest, ProfileResponse]
+	admit         *connect.Client[AdmitRequest, AdmitResponse]
+	send          *connect.Client[SendRequest, Progress]
+	grant         *connect.Client[GrantRequest, GrantResponse]
+	cancel        *connect.Client[CancelRequest, CancelResponse]
+	recover       *connect.Client[RecoverRequest, RecoverResponse]
+	reassert      *connect.Client[ReassertRequest, ReassertResponse]
 }
 
 // Start calls ferry.agent.v1.AgentService.Start.
@@ -192,6 +227,21 @@ func (c *agentServiceClient) Start(ctx context.Context, req *connect.Request[Sta
 // Stop calls ferry.agent.v1.AgentService.Stop.
 func (c *agentServiceClient) Stop(ctx context.Context, req *connect.Request[StopRequest]) (*connect.Response[StopResponse], error) {
 	return c.stop.CallUnary(ctx, req)
+}
+
+// ShutDown calls ferry.agent.v1.AgentService.ShutDown.
+func (c *agentServiceClient) ShutDown(ctx context.Context, req *connect.Request[ShutDownRequest]) (*connect.Response[ShutDownResponse], error) {
+	return c.shutDown.CallUnary(ctx, req)
+}
+
+// ConfirmAbsent calls ferry.agent.v1.AgentService.ConfirmAbsent.
+func (c *agentServiceClient) ConfirmAbsent(ctx context.Context, req *connect.Request[ConfirmAbsentRequest]) (*connect.Response[ConfirmAbsentResponse], error) {
+	return c.confirmAbsent.CallUnary(ctx, req)
+}
+
+// Console calls ferry.agent.v1.AgentService.Console.
+func (c *agentServiceClient) Console(ctx context.Context, req *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error) {
+	return c.console.CallUnary(ctx, req)
 }
 
 // Status calls ferry.agent.v1.AgentService.Status.
@@ -245,6 +295,13 @@ type AgentServiceHandler interface {
 	Start(context.Context, *connect.Request[StartRequest]) (*connect.Response[StartResponse], error)
 	// Stop destroys this host's copy of a VM, for good.
 	Stop(context.Context, *connect.Request[StopRequest]) (*connect.Response[StopResponse], error)
+	// ShutDown presses a VM's power button, cuts its power after a grace, and returns once the
+	// ledger has been told. It is no error if this host has no copy.
+	ShutDown(context.Context, *connect.Request[ShutDownRequest]) (*connect.Response[ShutDownResponse], error)
+	// ConfirmAbsent fails unless this host neither holds a copy of a VM nor is launching one.
+	ConfirmAbsent(context.Context, *connect.Request[ConfirmAbsentRequest]) (*connect.Response[ConfirmAbsentResponse], error)
+	// Console types on a VM's serial console, and returns the next piece of its output.
+	Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error)
 	// Status lists the copies that this host holds.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
 	// NextHops lists the addresses of the hosts that this one's routes lead to.
@@ -283,6 +340,24 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceStopProcedure,
 		svc.Stop,
 		connect.WithSchema(agentServiceMethods.ByName("Stop")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceShutDownHandler := connect.NewUnaryHandler(
+		AgentServiceShutDownProcedure,
+		svc.ShutDown,
+		connect.WithSchema(agentServiceMethods.ByName("ShutDown")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceConfirmAbsentHandler := connect.NewUnaryHandler(
+		AgentServiceConfirmAbsentProcedure,
+		svc.ConfirmAbsent,
+		connect.WithSchema(agentServiceMethods.ByName("ConfirmAbsent")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceConsoleHandler := connect.NewUnaryHandler(
+		AgentServiceConsoleProcedure,
+		svc.Console,
+		connect.WithSchema(agentServiceMethods.ByName("Console")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceStatusHandler := connect.NewUnaryHandler(
@@ -345,6 +420,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceStartHandler.ServeHTTP(w, r)
 		case AgentServiceStopProcedure:
 			agentServiceStopHandler.ServeHTTP(w, r)
+		case AgentServiceShutDownProcedure:
+			agentServiceShutDownHandler.ServeHTTP(w, r)
+		case AgentServiceConfirmAbsentProcedure:
+			agentServiceConfirmAbsentHandler.ServeHTTP(w, r)
+		case AgentServiceConsoleProcedure:
+			agentServiceConsoleHandler.ServeHTTP(w, r)
 		case AgentServiceStatusProcedure:
 			agentServiceStatusHandler.ServeHTTP(w, r)
 		case AgentServiceNextHopsProcedure:
@@ -378,6 +459,18 @@ func (UnimplementedAgentServiceHandler) Start(context.Context, *connect.Request[
 
 func (UnimplementedAgentServiceHandler) Stop(context.Context, *connect.Request[StopRequest]) (*connect.Response[StopResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Stop is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ShutDown(context.Context, *connect.Request[ShutDownRequest]) (*connect.Response[ShutDownResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.ShutDown is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ConfirmAbsent(context.Context, *connect.Request[ConfirmAbsentRequest]) (*connect.Response[ConfirmAbsentResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.ConfirmAbsent is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Console is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error) {

@@ -61,6 +61,7 @@ func (h *Host) Adopt(finisher Finisher) error {
 	if err := h.ctx.Err(); err != nil {
 		return err
 	}
+	go h.keepRecordingStops()
 	return h.adoptExternals()
 }
 
@@ -73,6 +74,7 @@ func (h *Host) beginAdoption(orphan keeper.Orphan, finisher Finisher) (ended <-c
 		defer end()
 		if h.adoptOrphan(orphan, finisher) {
 			h.room.removeUnadopted(unadopted)
+			wait.Wake(h.keeperEnded)
 		}
 	}()
 	return ctx.Done()

@@ -229,7 +229,7 @@ func (c *Copy) serve(ctx context.Context, afterMove bool, routineTurn chan struc
 		case <-retry:
 			retry = nil
 		case <-c.holder.Gone():
-			c.log.Error("the VM has died", "cause", c.holder.CauseOfDeath())
+			c.logEnd()
 			c.update(func(s *State) { s.Gate = "" })
 		case <-ctx.Done():
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
@@ -74,11 +75,12 @@ type Host struct {
 	room   *room
 
 	routineTurn chan struct{} // holds a token while a copy makes a routine claim
+	keeperEnded chan struct{} // the keeper may have left a note that its VM has shut down
 }
 
 // NewHost returns a host with no copies. Call Adopt before anybody is answered.
 func NewHost(ctx context.Context, config Config) *Host {
-	return &Host{ctx: ctx, config: config, room: newRoom(config.Self.Memory), routineTurn: make(chan struct{}, 1)}
+	return &Host{ctx: ctx, config: config, room: newRoom(config.Self.Memory), routineTurn: make(chan struct{}, 1), keeperEnded: make(chan struct{}, 1)}
 }
 
 // Find returns the host's copy of a VM, or nil if there is certainly none. It fails
@@ -197,6 +199,7 @@ func (h *Host) remove(c *Copy) {
 	case <-c.holder.Gone():
 	case <-h.ctx.Done():
 	}
+	wait.Wake(h.keeperEnded)
 	c.holder.Close()
 	freed()
 }

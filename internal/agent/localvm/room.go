@@ -78,7 +78,7 @@ func (r *room) obstacle(spec fleet.Spec, moving bool) (temporary bool, err error
 			return gate == fleet.Staged, fmt.Errorf("the host holds %s, and the VMs of %s are to be spread", other.spec.Name, spec.Group)
 		}
 	}
-	if r.used+spec.Memory > r.capacity {
+	if spec.Memory > 0 && r.used+spec.Memory > r.capacity {
 		free := max(r.capacity-r.used, 0)
 		return staying+spec.Memory <= r.capacity, fmt.Errorf("%s needs %v, and the host has %v free of %v", spec.Name, spec.Memory, free, r.capacity)
 	}

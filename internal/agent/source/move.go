@@ -120,7 +120,7 @@ func (m *Move) checkMovable() error {
 		return err
 	}
 	if m.vm.State().Label.MissedWrite {
-		return fmt.Errorf("%s cannot be moved safely, because dirty page tracking has missed a write to it; shut it down, and create it again elsewhere", m.spec.Name)
+		return fmt.Errorf("%s cannot be moved safely, because dirty page tracking has missed a write to it; stop it, and start it on another host", m.spec.Name)
 	}
 	return nil
 }
@@ -195,6 +195,9 @@ func (m *Move) abort(err error) (trace.Outcome, error) {
 	}
 	select {
 	case <-m.vm.Keeper().Gone():
+		if m.vm.WasShutDown() { // its host aborts the move as it records that
+			return trace.Aborted, fmt.Errorf("%s has shut down", m.spec.Name)
+		}
 		return trace.Lost, fmt.Errorf("%s died on %s: %s", m.spec.Name, m.move.From, m.vm.Keeper().CauseOfDeath())
 	default:
 	}

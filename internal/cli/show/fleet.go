@@ -2,6 +2,7 @@ package show
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -16,6 +17,35 @@ func VMs(w io.Writer, vms []*ferryv1.VM) {
 		t.row(s.Name, vm.Host, vm.State, sizeOrDash(s.Memory), s.Tenant, s.Ip, s.Mac, vm.Sequence)
 	}
 	t.Flush()
+}
+
+// VM describes one VM, and gives the command that would create it again.
+func VM(w io.Writer, vm *ferryv1.VM, create string) {
+	s := vm.Spec
+	t := newTable(w, "name:", s.Name)
+	row := func(name string, value any) {
+		if value != "" {
+			t.row(name+":", value)
+		}
+	}
+	row("state", vm.State)
+	row("host", vm.Host)
+	row("moving to", vm.MovingTo)
+	row("group", s.Group)
+	row("tenant", s.Tenant)
+	row("ip", s.Ip)
+	row("mac", s.Mac)
+	row("sequence", vm.Sequence)
+	row("memory", sizeOrDash(s.Memory))
+	if g := s.GetQemu(); g != nil {
+		row("vCPUs", g.Cpus)
+		row("disk", g.Disk)
+		row("kernel", g.Kernel)
+	}
+	row("max_silence", span(s.Policy.GetMaxSilence()))
+	row("max_slowdown", s.Policy.GetMaxSlowdown())
+	t.Flush()
+	fmt.Fprintf(w, "\nTo create it again:\n  %s\n", create)
 }
 
 // Policies lists VMs' policies in a table.

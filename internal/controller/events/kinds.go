@@ -10,13 +10,16 @@ import (
 // The fields of requests that name what a command acts on, and those that tell nothing about it.
 var (
 	subjectFields = strings.Fields("name names vm host target targets drain move return_to then")
-	ignoredFields = strings.Fields("waited seed")
+	ignoredFields = strings.Fields("waited seed input")
 )
 
 // kinds gives the operator's word for each call of the API. A call that is not listed
 // is recorded under its own name.
 var kinds = map[string]string{
 	"CreateVMs":   "vm.create",
+	"StopVMs":     "vm.stop",
+	"StartVMs":    "vm.start",
+	"UseConsole":  "vm.console",
 	"DeleteVMs":   "vm.delete",
 	"DiscardCopy": "vm.discard",
 	"SetPolicy":   "vm.policy",

@@ -197,8 +197,14 @@ func (inv *Inventory) unsure(h *host) bool {
 	return !h.Down && (h.forgotten || (h.report.Answered() || restored) && h.report.Incarnation != inv.incarnation)
 }
 
-// mayBeElsewhere reports whether the VM's record is from before a restore, and a
+// MayBeElsewhere reports whether the VM's record is from before a restore, and a
 // host that it may have moved to has yet to say what it runs.
+func (inv *Inventory) MayBeElsewhere(vm fleet.VM) bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.mayBeElsewhere(vm)
+}
+
 func (inv *Inventory) mayBeElsewhere(vm fleet.VM) bool {
 	if !inv.stale[vm.Name] {
 		return false
@@ -270,6 +276,10 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.InDoubt
 	case inv.booting[vm.Name] > 0:
 		return ferryv1.Unknown
+	case vm.Stopped && inv.mayBeElsewhere(vm):
+		return ferryv1.Unknown
+	case vm.Stopped && (!inv.hasFreshReport(h, vm) || inv.lacks(h, vm)):
+		return ferryv1.Stopped
 	case inv.lacks(h, vm) && vm.Hypervisor == fleet.External:
 		return ferryv1.Disconnected
 	case inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.destinationLacks(vm)) && !inv.mayBeElsewhere(vm):

@@ -43,9 +43,10 @@ type Inventory struct {
 // A host may be known only as the place of some VMs, and then has no name.
 type host struct {
 	fleet.Host
-	vms    map[string]time.Time // those that count here, and when their record last changed
-	used   fleet.Bytes
-	groups map[string]int // replaced, never changed: snapshots share it
+	vms       map[string]time.Time // those that count here, and when their record last changed
+	used      fleet.Bytes
+	usedVCPUs int
+	groups    map[string]int // replaced, never changed: snapshots share it
 
 	// heldVMs means that the ledger has given it a VM that takes memory.
 	heldVMs bool
@@ -128,7 +129,7 @@ func (inv *Inventory) reset(incarnation string) {
 	clear(inv.underWay)
 	clear(inv.stale)
 	for name, h := range inv.hosts {
-		h.vms, h.used, h.groups = map[string]time.Time{}, 0, nil
+		h.vms, h.used, h.usedVCPUs, h.groups = map[string]time.Time{}, 0, 0, nil
 		if !h.HasAgent() || !restored && !h.forgotten {
 			delete(inv.hosts, name)
 		} else {
@@ -159,13 +160,13 @@ func (inv *Inventory) add(vm fleet.VM) {
 	h := inv.host(vm.Host)
 	h.vms[vm.Name] = time.Now()
 	h.heldVMs = h.heldVMs || vm.Memory > 0
-	h.count(vm.Spec, 1)
+	h.count(vm, 1)
 }
 
 func (inv *Inventory) remove(name string) {
 	if vm, known := inv.vms[name]; known {
 		h := inv.host(vm.Host)
-		h.count(vm.Spec, -1)
+		h.count(vm, -1)
 		delete(h.vms, name)
 		delete(inv.vms, name)
 		delete(inv.underWay, name)
@@ -173,7 +174,12 @@ func (inv *Inventory) remove(name string) {
 	}
 }
 
-func (h *host) count(vm fleet.Spec, n int) {
+// count leaves out a stopped VM, which is placed afresh when it starts.
+func (h *host) count(vm fleet.VM, n int) {
+	if vm.Stopped {
+		return
+	}
+	h.usedVCPUs += n * vm.Guest.CPUs
 	h.used += fleet.Bytes(n) * vm.Memory
 	if vm.Group == "" || vm.Hypervisor == fleet.External {
 		return
@@ -237,9 +243,10 @@ func (inv *Inventory) All() iter.Seq2[fleet.VM, string] {
 // A Host is a host's record, what counts there, and what its agent last said.
 type Host struct {
 	fleet.Host
-	Used   fleet.Bytes
-	VMs    int
-	Report Report
+	Used      fleet.Bytes
+	UsedVCPUs int
+	VMs       int
+	Report    Report
 }
 
 // Host returns one host.
@@ -252,7 +259,7 @@ func (inv *Inventory) Host(name string) (Host, bool) {
 	return Host{}, false
 }
 
-func (h *host) describe() Host { return Host{h.Host, h.used, len(h.vms), h.report} }
+func (h *host) describe() Host { return Host{h.Host, h.used, h.usedVCPUs, len(h.vms), h.report} }
 
 // Hosts returns the hosts of a place, by rack and name. A place is a host, a
 // rack, or empty for the whole fleet: see fleet.Host.Named.
@@ -334,7 +341,7 @@ func (inv *Inventory) Snapshot(names, places []string) Snapshot {
 			s.Unsure[name] = true
 		}
 		s.Fleet[name] = &plan.Host{
-			Host: h.Host, Used: h.used, Groups: h.groups,
+			Host: h.Host, Used: h.used, UsedVCPUs: h.usedVCPUs, Groups: h.groups,
 			In: h.report.TenantIn, Out: h.report.TenantOut, Silent: h.report.Silent() || s.Unsure[name],
 		}
 		if h.forgotten {

@@ -89,6 +89,11 @@ func noneOpen(m *Move, hosts []*node) Blocker {
 
 func noRoom(m *Move, hosts []*node, left []*Move) Blocker {
 	roomiest := slices.MaxFunc(hosts, func(a, b *node) int { return int(a.free - b.free) })
+	if roomiest.free >= m.VM.Memory && !roomiest.hasVCPUsFor(m) {
+		return Blocker{Room, m, fmt.Sprintf("%s needs %d vCPUs, and there is no room for it on %s", m.VM.Name, m.VM.Guest.CPUs, wantedPlace(m)),
+			fmt.Sprintf("after the other moves, %s has the most free memory, but only %d of its %d vCPUs free", roomiest.Name, max(roomiest.freeVCPUs, 0), roomiest.VCPUs),
+			"stop some guests there, raise vcpus in the agents' configuration, or undrain another rack"}
+	}
 	var short fleet.Bytes
 	for _, other := range left {
 		short += other.VM.Memory

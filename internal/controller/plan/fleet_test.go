@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,5 +27,24 @@ func BenchmarkAdmittingBesideTwentyDrains(b *testing.B) {
 	Place(w.Fleet, booked)
 	for b.Loop() {
 		b.ReportMetric(Admit(w.Fleet, Clone(booked), Clone(wanted)).Estimate.Seconds(), "estimate-s")
+	}
+}
+
+func TestADrainCountsVCPUs(t *testing.T) {
+	w := newWorld(3, 1, 64*fleet.GiB, 10*fleet.Gbit)
+	w.Fleet["r1h0"].VCPUs = 4
+	w.Fleet["r2h0"].VCPUs = 9
+	job := &Job{Deadline: time.Hour}
+	moves := w.run(quiet("db", fleet.GiB), 4, "r0h0")
+	for _, m := range moves {
+		m.Job, m.VM.Guest.CPUs = job, 4
+	}
+	blockers := Place(w.Fleet, moves)
+	arrivals := map[string]int{}
+	for _, m := range moves {
+		arrivals[m.To]++
+	}
+	if arrivals["r1h0"] != 1 || arrivals["r2h0"] != 2 || len(blockers) != 1 || !strings.Contains(fmt.Sprint(blockers[0]), "needs 4 vCPUs") {
+		t.Errorf("the guests go to %v, and the blockers are %v", arrivals, blockers)
 	}
 }

@@ -82,8 +82,9 @@ type node struct {
 	in, out *link
 	rack    *rack
 
-	free   fleet.Bytes    // memory, after bookings
-	joined map[string]int // how many VMs of each spread group are booked to arrive or leave
+	free      fleet.Bytes    // memory, after bookings
+	freeVCPUs int            // likewise
+	joined    map[string]int // how many VMs of each spread group are booked to arrive or leave
 
 	sender *node // the source that sends to the host, or the host itself if several do
 }
@@ -108,11 +109,25 @@ func (n *node) keepsApart(m *Move) bool {
 }
 
 // canBook reports whether the move can be booked on the host now.
-func (n *node) canBook(m *Move) bool { return n.free >= m.VM.Memory && n.keepsApart(m) }
+func (n *node) canBook(m *Move) bool {
+	return n.free >= m.VM.Memory && n.hasVCPUsFor(m) && n.keepsApart(m)
+}
+
+func (n *node) hasVCPUsFor(m *Move) bool { return max(n.freeVCPUs, 0) >= m.VM.Guest.CPUs }
+
+// fullness is the share of the host's memory or of its vCPUs that is booked, whichever is greater.
+func (n *node) fullness() float64 {
+	free := float64(n.free) / float64(n.Memory)
+	if n.VCPUs > 0 {
+		free = min(free, float64(n.freeVCPUs)/float64(n.VCPUs))
+	}
+	return 1 - free
+}
 
 // book adds the VM to the host's bookings, or with a count of -1 takes it away.
 func (n *node) book(vm *fleet.Spec, count int) {
 	n.free -= fleet.Bytes(count) * vm.Memory
+	n.freeVCPUs -= count * vm.Guest.CPUs
 	if !vm.MustSpread() {
 		return
 	}
@@ -206,7 +221,7 @@ func (n *network) node(name string) *node {
 		r.out = n.link(h.Rack, "uplink", h.Uplink, min(r.tenants.out, n.tenants.in-r.tenants.in, maxTenantFraction*h.Uplink))
 	}
 	n.nodes[name] = &node{
-		Host: h, rack: r, free: h.Memory - h.Used,
+		Host: h, rack: r, free: h.Memory - h.Used, freeVCPUs: h.FreeVCPUs(),
 		in: n.link(name, "link", h.Link, h.In), out: n.link(name, "link", h.Link, h.Out),
 	}
 	return n.nodes[name]

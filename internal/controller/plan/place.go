@@ -315,7 +315,7 @@ func (p *placer) bestHost(m *Move, sources int) (best *node) {
 // empty host in a quiet rack, and above all one that no other source sends to: sources that
 // share no destination never wait for each other.
 func (p *placer) penalty(from, to *node, busy float64, scarce bool) float64 {
-	d := fullHostPenalty*(1-float64(to.free)/float64(to.Memory)) + busyRackPenalty*to.rack.in.busyFor(0)/busy
+	d := fullHostPenalty*to.fullness() + busyRackPenalty*to.rack.in.busyFor(0)/busy
 	switch {
 	case to.DrainPrepared:
 		d += movesAgainPenalty

@@ -11,6 +11,7 @@
 package plan
 
 import (
+	"math"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -24,8 +25,9 @@ type Fleet map[string]*Host
 // source alone.
 type Host struct {
 	fleet.Host
-	Used   fleet.Bytes
-	Groups map[string]int // how many VMs of each group
+	Used      fleet.Bytes
+	UsedVCPUs int
+	Groups    map[string]int // how many VMs of each group
 
 	In, Out fleet.Rate // tenants' traffic on its link, which moves cannot use
 	Silent  bool       // its agent does not answer
@@ -33,6 +35,14 @@ type Host struct {
 	// DrainPrepared means that a drain of the host is being prepared. Nothing is copied ahead
 	// to it, and other moves go there only for want of a better host.
 	DrainPrepared bool
+}
+
+// FreeVCPUs is how many more vCPUs the host's guests may have. It is negative if the limit was lowered.
+func (h *Host) FreeVCPUs() int {
+	if h.VCPUs == 0 {
+		return math.MaxInt32
+	}
+	return h.VCPUs - h.UsedVCPUs
 }
 
 // Open reports whether the host takes VMs.

@@ -16,6 +16,8 @@ type packingSearch struct {
 	smallest fleet.Bytes
 	effort   int
 
+	countsVCPUs bool // some host may run out of vCPUs
+
 	// Many orders of booking leave the same free memory behind. A state that has
 	// failed once is not searched again.
 	failed map[state]bool
@@ -33,12 +35,15 @@ func (p *placer) searchForPacking(moves []*Move) bool {
 	}
 	s := packingSearch{placer: p, moves: moves, chosen: make([]*node, len(moves)), smallest: moves[0].VM.Memory, failed: map[state]bool{}}
 	var total fleet.Bytes
+	var vcpus int
 	for _, m := range moves {
 		s.smallest, total = min(s.smallest, m.VM.Memory), total+m.VM.Memory
+		vcpus += m.VM.Guest.CPUs
 	}
 	for _, n := range p.hosts {
 		if n.free >= s.smallest && slices.ContainsFunc(moves, func(m *Move) bool { return p.allows(m, n) }) {
 			s.withRoom = append(s.withRoom, n)
+			s.countsVCPUs = s.countsVCPUs || max(n.freeVCPUs, 0) < vcpus
 		}
 	}
 	if !s.search(0, total) {
@@ -59,7 +64,7 @@ func (s *packingSearch) search(i int, needed fleet.Bytes) bool {
 	m := s.moves[i]
 	usable, now := s.usableMemory(i)
 	// Hosts with equal free memory are interchangeable only to moves that go anywhere.
-	interchangeable := !m.VM.MustSpread() && len(m.Barred) == 0 && s.fleet[m.From].Cordoned
+	interchangeable := !m.VM.MustSpread() && !s.countsVCPUs && len(m.Barred) == 0 && s.fleet[m.From].Cordoned
 	if usable < needed || interchangeable && s.failed[now] {
 		return false
 	}

@@ -42,18 +42,20 @@ func checkUnderSamePermit(host string, r Record, next fleet.VM) error {
 	// the store may have forgotten that the move settled.
 	isSource := vm.Move.UnderWay() && host == vm.Host && !r.stale()
 	isDestination := vm.Move.UnderWay() && host == vm.Move.To
+	isOwnerAtRest := !vm.Move.UnderWay() && host == vm.Host && !r.stale()
 	switch {
-	case isSource && (next == aborted(vm) || next == recovered(vm)),
+	case isOwnerAtRest && next != vm && (next == stopped(vm) || next == running(vm)),
+		isSource && (next == aborted(vm) || next == recovered(vm)),
 		isDestination && (next == aborted(vm) || next == settled(vm) && !r.stale()),
 		isDestination && next.Move.Declined > vm.Move.Declined && next == declined(vm, next.Move.Declined),
 		r.mayBeReclaimedBy(host) && reclaims(host, r, vm, next):
 		return nil
 	}
-	return fmt.Errorf("the write neither belongs to a move of %s nor claims its VM after a restore", host)
+	return fmt.Errorf("the write neither belongs to a move of %s, nor stops its VM, nor claims its VM after a restore", host)
 }
 
 func opens(host string, r Record, next fleet.VM) bool {
-	atRestHere := !r.stale() && r.VM.Host == host && !r.VM.Move.UnderWay()
+	atRestHere := !r.stale() && r.VM.Host == host && !r.VM.Move.UnderWay() && !r.VM.Stopped
 	return atRestHere && next.Move.From == host && next == Open(r, next.Permit)
 }
 

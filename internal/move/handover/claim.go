@@ -45,7 +45,7 @@ func Claim(r Record, spec fleet.Spec, label Label, host string) (fleet.VM, error
 	case vm.Host == host && vm.Move.UnderWay():
 		return aborted(vm), nil
 	case vm.Host == host:
-		return vm, nil
+		return running(vm), nil
 	case label.stateIn(r) == fleet.Open && vm.Move.To == host:
 		return settled(vm), nil
 	}
@@ -81,12 +81,12 @@ func Names(r Record, move fleet.Move) bool {
 	return !r.stale() && r.VM.Move == move && r.VM.Permit.Move() == move
 }
 
-// MayBoot reports whether host may start the VM afresh: it is the owner, and no
-// other host has ever had a copy. A stale record can say that only of an
+// MayBoot reports whether host may start the VM afresh: it is the owner, the VM is not
+// stopped, and no other host has ever had a copy. A stale record can say that only of an
 // External VM, which never moves.
 func MayBoot(r Record, spec fleet.Spec, host string) bool {
 	trusted := !r.stale() || r.Exists && spec.Hypervisor == fleet.External
-	return trusted && r.VM.Spec == spec && r.VM.Host == host && r.VM.Move.ID == ""
+	return trusted && r.VM.Spec == spec && r.VM.Host == host && r.VM.Move.ID == "" && !r.VM.Stopped
 }
 
 // yieldsTo reports whether the holder of a permit knows better than the record.
@@ -104,7 +104,7 @@ func (r Record) mayBeReclaimedBy(host string) bool {
 	return r.Exists && (mayHaveArrived || r.stale() && vm.Host == host)
 }
 
-// The functions below are all the changes that hosts make to a record, with Open.
+// The functions below are all the changes that hosts make to a record, with Open and those of stop.go.
 // CheckWrite holds a host to them.
 
 // aborted ends an open move, and leaves the VM with its source.
@@ -149,5 +149,5 @@ func reclaimed(vm fleet.VM, host, incarnation string, highest uint32) fleet.VM {
 	}
 	vm.Host, vm.Incarnation, vm.Reclaimed, vm.Move.Declined = host, incarnation, true, 0
 	vm.Sequence = highest + recoveryStep + restoreJump
-	return vm
+	return running(vm)
 }

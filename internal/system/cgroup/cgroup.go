@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 )
@@ -24,6 +26,14 @@ type Group struct {
 	// Name and Description are what systemd shows. The name must be unique.
 	Name, Description string
 	Pids              []int
+	Stop              Stop
+}
+
+// Stop is how systemd ends a group, as it does when the machine shuts down.
+type Stop struct {
+	Signal  syscall.Signal // sent to every process
+	Timeout time.Duration  // after which the processes are killed
+	Before  []string       // units that are stopped only afterwards
 }
 
 // Detach moves the group's processes out of the caller's cgroup. Children that

@@ -44,6 +44,9 @@ func startScope(ctx context.Context, g Group) error {
 		systemd.PropDescription(g.Description),
 		systemd.PropSlice(slice),
 		systemd.PropPids(pids...),
+		systemd.PropAfter(g.Stop.Before...), // units stop in the reverse of the order in which they start
+		{Name: "KillSignal", Value: dbus.MakeVariant(int32(g.Stop.Signal))},
+		{Name: "TimeoutStopUSec", Value: dbus.MakeVariant(uint64(g.Stop.Timeout.Microseconds()))},
 		{Name: "CollectMode", Value: dbus.MakeVariant("inactive-or-failed")},
 	}, done)
 	if err != nil {

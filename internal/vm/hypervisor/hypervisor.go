@@ -55,6 +55,8 @@ type Driver interface {
 	Execution
 	Lifetime
 	Transfer
+
+	Console() *Console
 }
 
 // Execution is how a guest is stopped and started. The gate and the throttle rest
@@ -79,6 +81,12 @@ type Execution interface {
 
 // Lifetime is how a copy ends.
 type Lifetime interface {
+	// PressPowerButton asks the guest to shut down. The guest may take its time, or not hear.
+	PressPowerButton() error
+
+	// PoweredOff reports whether a copy that has ended did so because its guest had shut down.
+	PoweredOff() bool
+
 	// Kill begins to end the copy. A guest that is paused never runs again.
 	Kill()
 

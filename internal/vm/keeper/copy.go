@@ -43,7 +43,7 @@ var (
 
 // A Copy is an agent's hold on one copy of a VM. It is safe for concurrent use.
 //
-// State, PreparePause, Pause and Throttle give up on a stuck keeper, with ErrNoAnswer:
+// State, Console, PreparePause, Pause and Throttle give up on a stuck keeper, with ErrNoAnswer:
 // what they ask for ends by itself. Any other call waits for as long as the keeper
 // is stuck, because its outcome must be known.
 type Copy struct {
@@ -240,7 +240,7 @@ func (c *Copy) call(q request, files ...*os.File) (r reply, passed []*os.File, e
 // exchange never has more than one request outstanding, so no queue of old orders
 // builds up for a keeper that is stuck.
 func (c *Copy) exchange(q request, files []*os.File) (reply, []*os.File, error) {
-	mayGiveUp := q.Op == opState || q.Op == opPrepare || q.Op == opPause || q.Op == opThrottle
+	mayGiveUp := q.Op == opState || q.Op == opPrepare || q.Op == opPause || q.Op == opThrottle || q.Op == opConsole
 	if c.overdue {
 		if mayGiveUp && !ipc.Await(c.conn.Fd(), time.Now()) {
 			return reply{}, nil, ErrNoAnswer

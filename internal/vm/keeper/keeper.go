@@ -23,8 +23,11 @@ type keeper struct {
 	listener *os.File
 	agent    *ipc.Conn // nil while there is none
 
+	hostShutdown int // an eventfd
+
 	gate          gate
 	throttle      throttle
+	shutdown      shutdown
 	resumePending bool // the gate is open, and the hypervisor has yet to follow
 	hasRun        bool
 	destroyed     bool
@@ -38,12 +41,13 @@ func (k *keeper) serve() {
 			ipc.Readable(k.driver.ExitFd()),
 			ipc.Readable(int(k.listener.Fd())),
 			ipc.Readable(-1),
+			ipc.Readable(k.hostShutdown),
 		}
 		if k.agent != nil {
 			fds[2] = ipc.Readable(k.agent.Fd())
 		}
 		now := time.Now()
-		wait := min(k.gate.wait(now), k.throttle.wait(now))
+		wait := min(k.gate.wait(now), k.throttle.wait(now), k.shutdownWait(now))
 		if k.resumePending {
 			wait = min(wait, resumeRetryInterval)
 		}
@@ -58,11 +62,13 @@ func (k *keeper) serve() {
 			k.acceptAgent()
 		case fds[2].Revents != 0:
 			k.handleRequest()
+		case fds[3].Revents != 0:
+			k.hostShutsDown()
 		}
 	}
 }
 
-// runTimers does what falls due without being asked: the watchdog and stalls.
+// runTimers does what falls due without being asked: the watchdog, a shutdown and stalls.
 func (k *keeper) runTimers() {
 	now := time.Now()
 	if k.gate.overdue(now) {
@@ -70,6 +76,7 @@ func (k *keeper) runTimers() {
 	} else if k.resumePending {
 		_ = k.resumeHypervisor() // a failure sets resumePending, and is tried again
 	}
+	k.continueShutdown(now)
 	if k.throttle.wait(now) > 0 {
 		return
 	}
@@ -119,6 +126,8 @@ func (k *keeper) handleRequest() {
 	r := reply{Gate: k.gate.state, Starting: k.resumePending && !k.hasRun}
 	if q.Op == opState {
 		r.Label = k.gate.label
+	} else if q.Op == opConsole {
+		r.Console, err = k.console(q)
 	}
 	passed := result
 	if err != nil {
@@ -134,7 +143,9 @@ func (k *keeper) handleRequest() {
 
 func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) {
 	switch q.Op {
-	case opState:
+	case opState, opConsole: // handleRequest adds what these ask for
+	case opShutDown:
+		err = k.shutDown(q.For)
 	case opThrottle:
 		if k.gate.state == fleet.Running {
 			k.throttle.set(q.Share, time.Now().Add(q.For))
@@ -176,6 +187,9 @@ func (k *keeper) preparePause(lease time.Duration) error {
 func (k *keeper) pause(watchdog time.Duration) error {
 	if k.gate.state != fleet.Running {
 		return fmt.Errorf("the copy is already %s", k.gate.state)
+	}
+	if k.shutdown.begun() {
+		return errShuttingDown // only this keeper knows when to cut the power
 	}
 	k.throttle.end()
 	k.runTimers()

@@ -25,6 +25,9 @@ type Config struct {
 	Dir     string // holds the keepers' sockets; only the agent may enter it
 	Witness string // if set, hypervisors record here when their guests ran
 
+	// StopNotes must outlast a reboot of the host.
+	StopNotes StopNotes
+
 	// GuestDirs are the only places from which guests' files may be opened.
 	GuestDirs guestfile.Dirs
 }
@@ -36,11 +39,15 @@ func Launch(ctx context.Context, config Config, spec fleet.Spec, label []byte, t
 	if err := Admit(spec, config.GuestDirs); err != nil {
 		return nil, err
 	}
+	if err := config.StopNotes.Remove(spec.Name); err != nil {
+		return nil, fmt.Errorf("launch %s: remove the note of its last shutdown: %w", spec.Name, err)
+	}
 	socket := filepath.Join(config.Dir, rand.Text()[:10]+socketSuffix)
 	c, err := launch(ctx, tap, order{
-		Machine: hypervisor.Machine{Spec: spec, Staged: staged, Witness: config.Witness, GuestDirs: config.GuestDirs},
-		Label:   label,
-		Socket:  socket,
+		Machine:   hypervisor.Machine{Spec: spec, Staged: staged, Witness: config.Witness, GuestDirs: config.GuestDirs},
+		Label:     label,
+		Socket:    socket,
+		StopNotes: config.StopNotes,
 	})
 	if err != nil {
 		removeFiles(socket)
@@ -118,6 +125,10 @@ func spawn(ctx context.Context, o order, tap, listener *os.File) (*os.Process, e
 	return cmd.Process, nil
 }
 
+// neededByGuests are the systemd units that must last until a host's guests have shut down,
+// and the ledger has been told.
+var neededByGuests = []string{"ferry-agent.service", "ferry-store.service", "network-online.target", "network.target", "remote-fs.target", "local-fs.target"}
+
 // detach moves a copy's processes, of which the keeper is the first, out of the
 // agent's cgroup.
 func detach(ctx context.Context, vm string, pids ...int) error {
@@ -125,6 +136,7 @@ func detach(ctx context.Context, vm string, pids ...int) error {
 		Name:        fmt.Sprintf("ferry-vm-%.40s-%d", vm, pids[0]),
 		Description: "Ferry VM " + vm,
 		Pids:        pids,
+		Stop:        cgroup.Stop{Signal: hostShutdownSignal, Timeout: hostShutdownGrace + hostShutdownMargin, Before: neededByGuests},
 	})
 	if err != nil {
 		return fmt.Errorf("move the keeper out of the agent's cgroup: %w", err)

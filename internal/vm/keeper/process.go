@@ -48,12 +48,23 @@ func keep() {
 	how := k.driver.Wait()
 	if k.destroyed {
 		_ = k.driver.Memory().Clear() // frees it here and now, whoever still holds the file
-	} else if k.agent != nil {
-		_ = k.agent.Send(reply{Died: strings.Join(append([]string{"the hypervisor " + how}, k.driver.ExitDetails()...), "; ")}) // the agent may have gone
+		return
+	}
+	causes := append([]string{"the hypervisor " + how}, k.driver.ExitDetails()...)
+	if k.wasShutDown() {
+		if err := o.StopNotes.write(StopNote{k.machine.Spec, k.gate.label}); err != nil {
+			causes = append(causes, "the keeper could not note that the VM was shut down: "+err.Error())
+		}
+	}
+	if k.agent != nil {
+		_ = k.agent.Send(reply{Died: strings.Join(causes, "; ")}) // the agent may have gone
 	}
 }
 
 func (k *keeper) start() (err error) {
+	if k.hostShutdown, err = watchForHostShutdown(); err != nil {
+		return err
+	}
 	self, err := unix.PidfdOpen(os.Getpid(), unix.PIDFD_NONBLOCK)
 	if err != nil {
 		return os.NewSyscallError("pidfd_open", err)

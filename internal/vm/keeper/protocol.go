@@ -24,6 +24,8 @@ type order struct {
 	Machine hypervisor.Machine
 	Label   []byte
 	Socket  string // the path to remove at the end
+
+	StopNotes StopNotes
 }
 
 type greeting struct {
@@ -47,14 +49,19 @@ const (
 	opSave     op = "save"
 	opLoad     op = "load"
 	opUnload   op = "unload"
+	opShutDown op = "shut down"
+	opConsole  op = "use the console of"
 	opDestroy  op = "destroy"
 )
 
 type request struct {
 	Op    op
 	Label []byte        `json:",omitempty"`
-	For   time.Duration `json:",omitempty"` // the watchdog, or the lease
+	For   time.Duration `json:",omitempty"` // the watchdog, the lease, or the grace
 	Share float64       `json:",omitempty"`
+
+	Offset int64  `json:",omitempty"` // in the console's output
+	Input  []byte `json:",omitempty"`
 }
 
 type reply struct {
@@ -65,6 +72,8 @@ type reply struct {
 	Pid      int     `json:",omitempty"` // after an unload, with Base and the userfaultfd: who maps the memory now
 	Base     uintptr `json:",omitempty"`
 	Died     string  `json:",omitempty"` // how; this reply answers no request, and is the last
+
+	Console hypervisor.ConsoleOutput `json:",omitzero"`
 }
 
 // errTooOld is a keeper's reply to an op that it does not know.

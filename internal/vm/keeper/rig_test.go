@@ -63,7 +63,7 @@ func newRig(t testing.TB) (*rig, *os.File) {
 	dir, err := os.MkdirTemp("", "keeper") // a test's name would not fit in a socket's path
 	must.Do(t, err)
 
-	r := &rig{TB: t, config: Config{Dir: dir, Witness: dir, GuestDirs: guestfile.Anywhere}, wire: ends[0]}
+	r := &rig{TB: t, config: Config{Dir: dir, StopNotes: StopNotes(dir), Witness: dir, GuestDirs: guestfile.Anywhere}, wire: ends[0]}
 	t.Cleanup(func() {
 		if r.Copy != nil {
 			r.Close()

@@ -24,6 +24,18 @@ const (
 	// keeper that waits twice for its hypervisor, as it does in a pause that fails.
 	replyTimeout = 2*hypervisor.AnswerTimeout + time.Second
 
+	// pressAgainAfter is for a guest that was still booting when its power button was pressed.
+	// It is a guess.
+	pressAgainAfter = 10 * time.Second
+
+	// hostShutdownGrace is how long a guest may take to shut down before its host. It outlasts the
+	// 90 s for which systemd, inside the guest, waits for a service. The host's systemd waits
+	// hostShutdownMargin longer for the keeper.
+	hostShutdownGrace, hostShutdownMargin = 2 * time.Minute, 15 * time.Second
+
+	// consolePiece is as much of a console's output as fits in one reply.
+	consolePiece = 16 << 10
+
 	// exitTimeout is how long a keeper that has hung up may take to end. It is a guess.
 	exitTimeout = 2 * time.Second
 )

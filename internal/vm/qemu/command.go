@@ -35,7 +35,7 @@ func platform(g fleet.Guest) []string {
 }
 
 // NewCommandLine describes the guest's machine, stopped, with its console on
-// standard output. The caller adds a memory backend "ram", a netdev "net", a
+// standard input and output. The caller adds a memory backend "ram", a netdev "net", a
 // monitor, and the disk if there is one.
 func NewCommandLine(spec fleet.Spec, dirs guestfile.Dirs) *CommandLine {
 	g := spec.Guest

@@ -26,7 +26,9 @@ type driver struct {
 	disk    *disk.Disk // nil if the guest has none
 	witness *witness.Writer
 
-	console, stderr *os.File // QEMU's standard output and error
+	console *hypervisor.Console
+	serial  *os.File // the console's other end: QEMU's standard input and output
+	stderr  *os.File
 
 	stream        *os.File    // which QEMU holds for its next migration; nil once that has begun
 	empty         bool        // staged, and waiting for its devices

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 )
 
 // newLog makes a file in memory that takes writes until it is full.
@@ -31,16 +33,25 @@ func tail(log *os.File) string {
 	return strings.TrimSpace(text[max(0, len(text)-tailSize):])
 }
 
+func (d *driver) Console() *hypervisor.Console { return d.console }
+
+// PressPowerButton raises the guest's ACPI event.
+func (d *driver) PressPowerButton() error { return d.monitor.Run(Command{Name: "system_powerdown"}) }
+
+func (d *driver) PoweredOff() bool {
+	_ = d.monitor.Await(func() bool { return d.poweredOff }) // QEMU has ended, so this reads its last events
+	return d.poweredOff
+}
+
 // ExitDetails quotes both logs: a guest can write what it likes on its console.
 func (d *driver) ExitDetails() (details []string) {
-	_ = d.monitor.Await(func() bool { return d.poweredOff }) // QEMU has ended, so this reads its last events
-	if d.poweredOff {
+	if d.PoweredOff() {
 		details = append(details, "the guest powered itself off")
 	}
 	if said := tail(d.stderr); said != "" {
 		details = append(details, fmt.Sprintf("QEMU said %q", said))
 	}
-	if said := tail(d.console); said != "" {
+	if said := strings.TrimSpace(string(d.console.Read(-tailSize, tailSize).Text)); said != "" {
 		details = append(details, fmt.Sprintf("the console ends %q", said))
 	}
 	return details

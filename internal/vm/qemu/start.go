@@ -37,7 +37,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 			return nil, err
 		}
 	}
-	if d.console, err = newLog("console"); err != nil {
+	if d.console, d.serial, err = hypervisor.NewConsole(); err != nil {
 		return nil, err
 	}
 	if d.stderr, err = newLog("errors"); err != nil {
@@ -152,7 +152,7 @@ func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, er
 		return nil, err
 	}
 
-	c.Stdout, c.Stderr = d.console, d.stderr
+	c.Stdin, c.Stdout, c.Stderr = d.serial, d.serial, d.stderr
 	c.SysProcAttr = &syscall.SysProcAttr{Ptrace: true, Credential: credential(m.Spec.Guest)}
 	process, err := hypervisor.Spawn(c.Cmd)
 	if err == nil {

@@ -57,9 +57,9 @@ const (
 	// probeTimeout bounds QEMU's building of an empty machine.
 	probeTimeout = 10 * time.Second
 
-	// logSize bounds the guest's console and QEMU's errors, which are kept in memory.
+	// logSize bounds QEMU's errors, which are kept in memory.
 	logSize = 256 << 10
 
-	// tailSize is enough of either for the end of a kernel's panic.
+	// tailSize is enough of those, or of the console, for the end of a kernel's panic.
 	tailSize = 1 << 10
 )

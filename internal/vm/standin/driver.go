@@ -60,6 +60,9 @@ type driver struct {
 	conn   *ipc.Conn
 	sent   int
 	stolen *atomic.Int64
+
+	console    *hypervisor.Console
+	poweredOff bool
 }
 
 // Start returns once the stand-in has filled its memory, unless it is staged.
@@ -101,6 +104,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 		return nil, err
 	}
 	d := &driver{Process: process, conn: conn, stolen: stolen}
+	d.console = hypervisor.NewNotice(fmt.Sprintf("%s is a stand-in with %v of memory. It has no operating system, and reads no input.\r\n", m.Spec.Name, m.Spec.Memory))
 	// This changes nothing. The first command is slow at both ends, and for a staged
 	// copy it would otherwise be the resume.
 	return d, d.setRunning(false)
@@ -115,6 +119,16 @@ func (d *driver) SaveDevices() (*os.File, error) { return hypervisor.NewStateFil
 func (d *driver) LoadDevices(*os.File) error     { return nil }
 func (d *driver) UnloadDevices() error           { return nil }
 func (d *driver) ExitDetails() []string          { return nil }
+
+func (d *driver) Console() *hypervisor.Console { return d.console }
+func (d *driver) PoweredOff() bool             { return d.poweredOff }
+
+// PressPowerButton ends the stand-in at once: it has nothing to save.
+func (d *driver) PressPowerButton() error {
+	d.poweredOff = true
+	d.Kill()
+	return nil
+}
 
 // Unstall first tells the guest how long it was stalled, as KVM does with steal time.
 func (d *driver) Unstall(stalled time.Duration) {

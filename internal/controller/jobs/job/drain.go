@@ -17,7 +17,7 @@ func (j *Job) AddVMsToDrain(v *View) {
 	}
 	var found []string
 	for name, vm := range v.VMs { // any order
-		if vm.State == ferryv1.Lost || !j.Has(vm.Host) {
+		if vm.State == ferryv1.Lost || vm.Stopped || !j.Has(vm.Host) {
 			continue
 		}
 		t := j.ByVM[name]

@@ -91,6 +91,7 @@ func (s *State) Room(v *View) plan.Fleet {
 			groups[t.VM.Group]++
 			h.Used += t.VM.Memory
 			h.Groups = groups
+			h.UsedVCPUs += t.VM.Guest.CPUs
 		}
 	}
 	return v.Fleet

@@ -1,0 +1,134 @@
+package localvm
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+)
+
+// ShutDown asks a running copy to shut down, cuts its power after grace, and returns once it
+// has ended and closed its disk. It refuses a copy that is newer than the given sequence, so
+// that a request which is late cannot stop a VM that has been started again.
+func (c *Copy) ShutDown(ctx context.Context, sequence uint32, grace time.Duration) error {
+	if c.Keeper() == nil {
+		return fmt.Errorf("%s is an external VM, which Ferry does not run", c.spec.Name)
+	}
+	err := c.Do(ctx, func() error {
+		if c.State().Label.Sequence > sequence {
+			return fmt.Errorf("%s has been started or moved since it was asked to stop", c.spec.Name)
+		}
+		return c.Keeper().ShutDown(grace)
+	})
+	if err != nil && !errors.Is(err, keeper.ErrGone) {
+		return err
+	}
+	for _, ended := range []<-chan struct{}{c.holder.Gone(), c.removed} {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return fmt.Errorf("%s is still shutting down: %w", c.spec.Name, context.Cause(ctx))
+		}
+	}
+	return nil
+}
+
+// WasShutDown reports whether a copy whose keeper has ended was shut down, and did not die.
+func (c *Copy) WasShutDown() bool {
+	_, noted := c.host.Keepers.StopNotes.Read(c.spec.Name)
+	return noted
+}
+
+// logEnd says why the keeper of a running copy has ended.
+func (c *Copy) logEnd() {
+	if c.WasShutDown() {
+		c.log.Info("the VM has shut down")
+	} else {
+		c.log.Error("the VM has died", "cause", c.holder.CauseOfDeath())
+	}
+}
+
+// ConfirmAbsent fails unless the host neither holds a copy of a VM nor is launching one. If the
+// VM's record said "stopped" before the call, the host cannot boot the VM afterwards either.
+func (h *Host) ConfirmAbsent(ctx context.Context, vm string) error {
+	if c, _ := h.Find(vm); c != nil && c.State().Gate == fleet.Running {
+		c.Recheck() // which puts the record right
+		return fmt.Errorf("%s runs on %s", vm, h.config.Self.Name)
+	}
+	return h.whileAbsent(ctx, vm, func() error { return nil })
+}
+
+// whileAbsent calls do once the host has no copy of a VM, and lets none be launched meanwhile.
+func (h *Host) whileAbsent(ctx context.Context, vm string, do func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, roomTimeout)
+	defer cancel()
+	name := fleet.Spec{Name: vm}
+	if err := h.room.reserve(ctx, name, false); err != nil {
+		return err
+	}
+	defer func() { h.room.vacate(name)() }()
+	return do()
+}
+
+// keepRecordingStops tells the ledger of each VM that has shut down, until the agent stops.
+func (h *Host) keepRecordingStops() {
+	backoff := wait.Backoff{First: StoreRetryInterval, Last: lastClaimRetry}
+	for {
+		var retry <-chan time.Time
+		if err := h.RecordStops(h.ctx); err != nil {
+			h.config.Log.Debug("the ledger does not yet show that a VM has shut down", "error", err)
+			retry = time.After(backoff.Next())
+		} else {
+			backoff.Reset()
+		}
+		select {
+		case <-h.keeperEnded:
+		case <-retry:
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+// RecordStops tells the ledger of the VMs whose keepers have left a note that they shut down.
+// Without that they would be taken for lost.
+func (h *Host) RecordStops(ctx context.Context) (err error) {
+	for _, vm := range h.config.Keepers.StopNotes.VMs() {
+		err = errors.Join(err, h.whileAbsent(ctx, vm, func() error { return h.recordStop(ctx, vm) }))
+	}
+	return err
+}
+
+// recordStop must be called whileAbsent. A launch removes the note, so the note never speaks
+// for a later copy.
+func (h *Host) recordStop(ctx context.Context, vm string) error {
+	notes := h.config.Keepers.StopNotes
+	var label Label
+	note, found := notes.Read(vm)
+	if !found || json.Unmarshal(note.Label, &label) != nil {
+		return notes.Remove(vm)
+	}
+	record, err := h.config.Records.Read(ctx, vm)
+	for err == nil {
+		next, needed := handover.Stop(record, note.Spec, label.Label, h.config.Self.Name)
+		if !needed {
+			return notes.Remove(vm)
+		}
+		record, err = h.config.Records.Swap(ctx, record, next)
+		if record.VM == next {
+			label.Label = label.Agree(record)
+		}
+	}
+	if ledger.Denied(err) {
+		h.config.Log.Warn("the store does not accept that a VM has shut down; it is listed as lost", "vm", vm, "error", err)
+		return notes.Remove(vm)
+	}
+	return err
+}

@@ -1,0 +1,48 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/agent/localvm"
+)
+
+func (a *api) ShutDown(ctx context.Context, req *connect.Request[agentv1.ShutDownRequest]) (*connect.Response[agentv1.ShutDownResponse], error) {
+	vm, err := a.vms.Find(req.Msg.Vm)
+	if vm != nil {
+		a.sender.GiveWay(vm, "the VM is being shut down")
+		err = vm.ShutDown(ctx, req.Msg.Sequence, time.Duration(req.Msg.GraceNs))
+	}
+	if err == nil {
+		err = a.vms.RecordStops(ctx)
+	}
+	return reply(&agentv1.ShutDownResponse{}, err)
+}
+
+func (a *api) ConfirmAbsent(ctx context.Context, req *connect.Request[agentv1.ConfirmAbsentRequest]) (*connect.Response[agentv1.ConfirmAbsentResponse], error) {
+	return reply(&agentv1.ConfirmAbsentResponse{}, a.vms.ConfirmAbsent(ctx, req.Msg.Vm))
+}
+
+func (a *api) Console(_ context.Context, req *connect.Request[agentv1.ConsoleRequest]) (*connect.Response[agentv1.ConsoleResponse], error) {
+	vm, err := a.find(req.Msg.Vm)
+	if err == nil && vm.Keeper() == nil {
+		err = fmt.Errorf("%s is an external VM, and has no console", req.Msg.Vm)
+	}
+	if err != nil {
+		return reply[agentv1.ConsoleResponse](nil, err)
+	}
+	output, err := vm.Keeper().Console(req.Msg.Offset, req.Msg.Input)
+	return reply(&agentv1.ConsoleResponse{Output: output.Text, Next: output.Next}, err)
+}
+
+// recordLastStops is for an agent that is stopping. If its host is shutting down, the guests
+// have just done so, and the host may never come back to say that.
+func recordLastStops(vms *localvm.Host) {
+	ctx, cancel := context.WithTimeout(context.Background(), localvm.StoreTimeout)
+	defer cancel()
+	_ = vms.RecordStops(ctx) // the next agent finds the same notes
+}

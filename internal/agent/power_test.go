@@ -1,0 +1,67 @@
+package agent
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+)
+
+func (r *rig) awaitStopped() {
+	r.t.Helper()
+	r.await("the ledger to say that the VM is stopped", func() bool { return r.ledger.read().VM.Stopped })
+	must.Do(r.t, r.a.mover().vms.ConfirmAbsent(r.t.Context(), vmName))
+	if r.a.mover().vms.Boot(r.t.Context(), vmName) == nil {
+		r.t.Error("a late request booted a VM that is stopped")
+	}
+}
+
+func TestAShutdownIsRecordedThoughTheAgentAndTheStoreWereAway(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.a.killAgent()
+	kept := must.Get(must.Get(keeper.Orphans(r.a.keepers))[0].Adopt())
+	defer kept.Close()
+	must.Do(t, kept.ShutDown(time.Hour))
+	<-kept.Gone()
+	r.ledger.edit(func() { r.ledger.failures = 3 })
+	r.a.startAgent()
+	r.awaitStopped()
+}
+
+func TestAGuestThatShutsDownAbortsItsMoveAndIsNotLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	move := r.sendWith(grantOf(control.Prepare, path))
+	r.await("the copy to be prepared", func() bool {
+		now, _ := move.Progress()
+		return now.Stage == control.Prepared
+	})
+	must.Do(t, r.a.copy().Keeper().ShutDown(time.Hour))
+	if report := r.report(move); report.Outcome != trace.Aborted {
+		t.Errorf("the move ended as %s: %s", report.Outcome, report.Reason)
+	}
+	r.awaitStopped()
+	r.await("the staged copy to go", func() bool { return r.b.copy() == nil })
+}
+
+func TestARunningCopyIsNeitherConfirmedAbsentNorStoppedByALateRequest(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.await("the first claim", func() bool { return r.a.copy().State().Claimed })
+	r.ledger.edit(func() { r.ledger.entry.VM.Stopped = true }) // as by a write that was delayed
+	if r.a.mover().vms.ConfirmAbsent(t.Context(), vmName) == nil {
+		t.Fatal("the host let another start a VM that it runs")
+	}
+	r.await("the record to follow the copy", func() bool { return !r.ledger.read().VM.Stopped })
+
+	if r.a.copy().ShutDown(t.Context(), 0, 0) == nil {
+		t.Fatal("a request for an earlier copy stopped this one")
+	}
+	must.Do(t, r.a.copy().ShutDown(t.Context(), math.MaxUint32, 0))
+	r.awaitStopped()
+}

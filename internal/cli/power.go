@@ -1,0 +1,179 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/kballard/go-shellquote"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/cli/show"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+func vmStopCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "stop VM|GROUP...",
+		Short: "Shut VMs down, and keep their names and addresses",
+		Long: `Stop presses each VM's power button, and waits for its guest to shut down. It cuts the
+power of a guest that still runs after --timeout.
+
+A stopped VM takes no room on its host. A drain gives it to another host, without
+starting it.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	grace := graceFlags(cmd)
+	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
+		stopped, err := c.StopVMs(ctx, &ferryv1.StopVMsRequest{Names: args, Grace: grace()})
+		if err != nil {
+			return err
+		}
+		return c.printVMs(stopped.Vms, show.VMs)
+	})
+}
+
+func graceFlags(cmd *cobra.Command) func() *durationpb.Duration {
+	timeout := cmd.Flags().Duration("timeout", ferryv1.DefaultGrace, "how long a guest may take to shut down, before its power is cut")
+	force := cmd.Flags().Bool("force", false, "cut the power at once, which loses what the guest has not written to its disk")
+	return func() *durationpb.Duration {
+		if *force {
+			return durationpb.New(0)
+		}
+		return durationpb.New(*timeout)
+	}
+}
+
+func vmStartCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "start VM|GROUP...",
+		Short: "Boot VMs that are stopped or lost",
+		Long: `Start boots each VM on its own host, or on another if that one is cordoned, down or full.
+A VM that already runs is left alone.
+
+If the VM's host does not answer, first declare it down with "ferry host down". A VM that
+was running there also needs --fenced.
+
+Warning: Ferry cannot verify --fenced. If that host is still powered on, two copies of the
+VM will run.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	request := &ferryv1.StartVMsRequest{}
+	placeFlag(cmd, &request.At, "at", "the `host` or rack to run on")
+	cmd.Flags().BoolVar(&request.Fenced, "fenced", false, "you have confirmed that the host on which the VM was running is powered off")
+	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
+		request.Names = args
+		started, err := c.StartVMs(ctx, request)
+		if err != nil {
+			return err
+		}
+		return c.printVMs(started.Vms, show.VMs)
+	})
+}
+
+func vmRebootCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "reboot VM|GROUP...",
+		Short: "Shut VMs down, and boot them again",
+		Long: `Reboot is "ferry vm stop" and then "ferry vm start", so each guest gets a new hypervisor.
+If the command is interrupted, the VMs may be left stopped.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	grace := graceFlags(cmd)
+	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
+		if _, err := c.StopVMs(ctx, &ferryv1.StopVMsRequest{Names: args, Grace: grace(), ToStartAgain: true}); err != nil {
+			return err
+		}
+		started, err := c.StartVMs(ctx, &ferryv1.StartVMsRequest{Names: args})
+		if err != nil {
+			return err
+		}
+		return c.printVMs(started.Vms, show.VMs)
+	})
+}
+
+func vmShowCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "show VM",
+		Short: "Show all that Ferry knows of a VM, and the command that would create it again",
+		Args:  cobra.ExactArgs(1),
+	}
+	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
+		list, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args})
+		if err != nil {
+			return err
+		}
+		vm := list.Vms[0]
+		if vm.Spec.Name != args[0] {
+			return badInput(fmt.Errorf("%s is a group; name one of its VMs, such as %s", args[0], vm.Spec.Name))
+		}
+		create, err := createCommand(vm)
+		if err != nil {
+			return err
+		}
+		return c.print(shownVM{vmJSON(vm), apiJSON{vm.Spec}, create}, func(w io.Writer) { show.VM(w, vm, shellquote.Join(create...)) })
+	})
+}
+
+// A shownVM is a VM as show --json prints it.
+type shownVM struct {
+	listedVM
+	Spec   apiJSON  `json:"spec"`   // as the API's CreateVMs takes it
+	Create []string `json:"create"` // the words of a command
+}
+
+// createCommand returns the words of the command that creates a VM. It states every default, since
+// a later version of Ferry may have others.
+func createCommand(vm *ferryv1.VM) ([]string, error) {
+	s, err := vm.Spec.Fleet()
+	words := []string{"ferry", "vm", "create", s.Name}
+	add := func(flag string, value any) {
+		if text := fmt.Sprint(value); text != "" {
+			words = append(words, "--"+flag+"="+text)
+		}
+	}
+	add("tenant", s.Tenant)
+	add("group", s.Group)
+	add("ip", s.IP)
+	add("mac", s.MAC)
+	switch g, dirty := s.Guest, s.Workload.Dirty; s.Hypervisor {
+	case fleet.External:
+		add("interface", s.Interface)
+		add("at", vm.Host)
+		return words, err
+	case fleet.QEMU:
+		add("cpus", g.CPUs)
+		add("disk", g.Disk)
+		add("kernel", g.Kernel)
+		add("initrd", g.Initrd)
+		add("cmdline", g.Cmdline)
+		for device := range strings.FieldsSeq(g.Devices) {
+			add("device", device)
+		}
+		add("machine", g.Machine)
+		add("cpu", g.CPU)
+		add("accelerator", g.Accelerator)
+	default:
+		add("dirty-rate", strconv.FormatFloat(float64(dirty.Rate/fleet.MBps), 'f', -1, 64)+"MB/s")
+		add("pattern", dirty.Pattern)
+		add("working-set", dirty.WorkingSet)
+	}
+	add("memory", exactSize(s.Memory))
+	add("max-silence", s.Policy.MaxSilence)
+	add("max-slowdown", s.Policy.MaxSlowdown)
+	add("spread", s.Policy.Spread)
+	add("spread-racks", s.Policy.SpreadRacks)
+	return words, err
+}
+
+// exactSize writes a whole number of pages without rounding it.
+func exactSize(size fleet.Bytes) string {
+	if size%fleet.MiB == 0 {
+		return fmt.Sprintf("%dMiB", size/fleet.MiB)
+	}
+	return fmt.Sprintf("%dKiB", size/fleet.KiB)
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+func (a listAgent) ShutDown(ctx context.Context, req *connect.Request[agentv1.ShutDownRequest]) (*connect.Response[agentv1.ShutDownResponse], error) {
+	if _, err := a.held(); err != nil {
+		return nil, err
+	}
+	if a.holds(req.Msg.Vm) {
+		a.rig.hold(a.host, req.Msg.Vm, nil)
+		a.rig.editRecord(req.Msg.Vm, func(vm *fleet.VM) { vm.Stopped = true })
+	}
+	return connect.NewResponse(&agentv1.ShutDownResponse{}), nil
+}
+
+func (a listAgent) ConfirmAbsent(_ context.Context, req *connect.Request[agentv1.ConfirmAbsentRequest]) (*connect.Response[agentv1.ConfirmAbsentResponse], error) {
+	_, err := a.held()
+	if a.holds(req.Msg.Vm) {
+		err = connect.NewWireError(connect.CodeFailedPrecondition, errors.New("the VM runs here"))
+	}
+	return connect.NewResponse(&agentv1.ConfirmAbsentResponse{}), err
+}
+
+func (a listAgent) holds(vm string) bool {
+	a.rig.mu.Lock()
+	defer a.rig.mu.Unlock()
+	return a.rig.copies[a.host][vm] != nil
+}
+
+func TestAStoppedVMKeepsItsAddressesAndGivesUpItsRoom(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, createDB+" --memory 1GiB")
+	before := r.record("db")
+	for range 2 {
+		r.expect(0, "vm stop db", "stopped")
+	}
+	r.expect(3, "recover db --boot", "ferry vm start db")
+	for range 2 {
+		r.expect(0, "vm start db", "r0h0", "running")
+	}
+	r.expect(3, "vm start db --at r1", "ferry move db --to r1")
+	r.expect(0, "vm reboot db", "r0h0", "running")
+
+	r.expect(0, "vm stop db")
+	r.expect(0, "vm create web --at r0h0 --memory 1GiB")
+	r.expect(3, "vm start db --at r0h0", "db needs 1GiB")
+	r.expect(0, "vm start db", "r0h1", "running")
+	r.wantBoots("db@r0h0 db@r0h0 db@r0h0 web@r0h0 db@r0h1")
+	r.wantRebooted(before)
+}
+
+func TestAVMStartsElsewhereOnlyOnceItCannotBeRunning(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, createDB)
+	r.expect(0, "vm create web --at r0h0")
+	r.expect(0, "vm stop db")
+	r.setDead("r0h0", true)
+	r.expect(3, "vm start db --at r1", "ferry host down r0h0")
+	r.expect(3, "vm start web --at r1 --fenced", "ferry host down r0h0")
+
+	r.expect(0, "host down r0h0")
+	r.expect(0, "vm start db --at r1", "r1h0", "running")
+	r.expect(3, "vm start web --at r1", "may still be running", "--fenced")
+	r.expect(0, "vm start web --at r1 --fenced", "r1h0", "running")
+	r.wantBoots("db@r0h0 web@r0h0 db@r1h0 web@r1h0")
+}
+
+func TestAVMThatIsInDoubtOrRunsDespiteItsRecordIsNotStarted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, createDB)
+	r.editRecord("db", func(vm *fleet.VM) { vm.Stopped = true })
+	r.expect(3, "vm start db --at r1")
+
+	r.editRecord("db", func(vm *fleet.VM) { vm.Stopped = false })
+	r.leaveInDoubt("db")
+	r.expect(0, "host down r1h0")
+	r.expect(3, "vm start db --fenced", "in doubt")
+	r.expect(3, "vm stop db", "in doubt")
+	r.wantBoots("db@r0h0")
+}
+
+func TestALostVMCanBeStoppedOrStartedOffItsCordonedHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --count 2 --at r0h0")
+	r.hold("r0h0", "web-0", nil)
+	r.hold("r0h0", "web-1", nil)
+	r.expect(0, "cordon r0")
+	r.expect(0, "vm stop web-0", "stopped")
+	r.expect(0, "vm start web-1", "r1h0", "running")
+
+	r.expect(0, "cordon r1")
+	r.expect(3, "vm reboot web-1", "was left running")
+}
+
+func TestShowGivesTheCommandThatCreatesTheSameVM(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for _, flags := range []string{
+		"--memory 5124KiB --dirty-rate 1.5MB/s --pattern zipf --working-set 0.25 --group web --spread-racks --max-silence 1.5s",
+		"--kernel /k --initrd /i --cmdline quiet --disk /d --cpus 3 --device pvpanic --device virtio-rng-pci --accelerator tcg --tenant acme --max-slowdown 0",
+		"--interface veth0 --at r1h0",
+	} {
+		r.expect(0, "vm create one "+flags)
+		before := r.record("one")
+		var shown struct{ Create []string }
+		must.Do(t, json.Unmarshal([]byte(r.expect(0, "vm show one --json")), &shown))
+		r.expect(0, "vm show one", "To create it again", before.MAC.String())
+		r.expect(0, "vm delete one")
+		r.expect(0, strings.Join(shown.Create[1:], " "))
+		if after := r.record("one"); after.Spec != before.Spec {
+			t.Errorf("%v\ncreated %+v\nand not %+v", shown.Create, after.Spec, before.Spec)
+		}
+		r.expect(0, "vm delete one")
+	}
+}

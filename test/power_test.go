@@ -1,0 +1,36 @@
+package test
+
+import (
+	"strings"
+	"testing"
+)
+
+func (l *lab) wantPing(vm listedVM, from string) {
+	l.t.Helper()
+	l.ferry("lab", "exec", "--tenant", vm.Tenant, "--host", from, "--", "ping", "-n", "-c", "1", "-i", "0.1", "-w", "120", vm.IP)
+}
+
+func TestAVMIsStoppedAndStartedWithItsAddresses(t *testing.T) {
+	l := newLab(t, twoTenants).up()
+	before := l.vm("db-0")
+	l.ferry("move", "db-0", "--to", "r0h1")
+	l.ferry("vm", "stop", "db-0")
+	if vm := l.vm("db-0"); vm.State != "stopped" || vm.Host != "r0h1" {
+		t.Fatalf("after the stop: %+v", vm)
+	}
+	l.ferry("audit")
+
+	l.ferry("vm", "start", "db-0", "--at", "r1h0")
+	l.wantPing(before, "r0h1")
+	l.ferry("vm", "reboot", "db", "web")
+	l.wantPing(before, "r1h1")
+	if vm := l.vm("db-0"); vm.State != "running" || vm.Host != "r1h0" || vm.MAC != before.MAC {
+		t.Errorf("after the reboot: %+v", vm)
+	}
+	if console := l.ferry("vm", "console", "db-0"); !strings.Contains(console, "stand-in") {
+		t.Errorf("the console shows %q", console)
+	}
+	l.ferry("move", "db-0", "--to", "r0h0")
+	l.wantPing(before, "r1h1")
+	l.ferry("audit")
+}
