@@ -19,6 +19,10 @@ func TestAVMIsStoppedAndStartedWithItsAddresses(t *testing.T) {
 		t.Fatalf("after the stop: %+v", vm)
 	}
 	l.ferry("audit")
+	l.ferry("drain", "r0h1")
+	if vm := l.vm("db-0"); vm.State != "stopped" || vm.Host == "r0h1" {
+		t.Fatalf("after the drain: %+v", vm)
+	}
 
 	l.ferry("vm", "start", "db-0", "--at", "r1h0")
 	l.wantPing(before, "r0h1")

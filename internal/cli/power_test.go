@@ -129,3 +129,28 @@ func TestShowGivesTheCommandThatCreatesTheSameVM(t *testing.T) {
 		r.expect(0, "vm delete one")
 	}
 }
+
+func TestADrainReassignsStoppedVMsWithoutStartingThem(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --count 3 --at r0h0")
+	r.expect(0, "vm stop web")
+	r.expect(3, "move web-0 --to r1h0", "ferry vm start web-0 --at r1h0")
+	r.expect(0, "drain r0h0 --exclude r0h1", "safe to power off")
+	for _, name := range []string{"web-0", "web-1", "web-2"} {
+		if vm := r.record(name); vm.Host != "r1h0" || !vm.Stopped {
+			t.Errorf("after the drain: %+v", vm)
+		}
+	}
+	r.expect(3, "vm start web-0 --at r0h0")
+	r.expect(0, "vm start web-0", "r1h0", "running")
+
+	// The store refuses too, whatever a controller that is out of date may try.
+	entry := must.Get(r.ledger.VM(t.Context(), "web-1"))
+	back := entry.VM
+	back.Host = "r0h0"
+	back.Stopped = false
+	if _, swapped, err := r.ledger.Swap(t.Context(), entry, back); swapped || err == nil {
+		t.Error("the store let a stopped VM start on a host that is safe to power off")
+	}
+}

@@ -98,7 +98,7 @@ func (c *Controller) lead(ctx context.Context) {
 	}
 	background.Go(func() { eventLog.Run(c.fleet.VM, c.Webhooks) })
 
-	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority, eventLog, c.routes)
+	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority, eventLog, c.routes, c.reassign)
 	if err != nil {
 		slog.Warn("this controller was elected, but could not take over", "error", err)
 		return

@@ -235,6 +235,18 @@ func (c *Controller) assign(ctx context.Context, t *term, vm fleet.VM, at string
 	return next, err
 }
 
+// reassign is steps 2 and 3 for a drain, which leaves the VM stopped.
+func (c *Controller) reassign(ctx context.Context, vm fleet.VM, to string) error {
+	if err := c.confirmAbsent(ctx, vm); err != nil {
+		return err
+	}
+	_, err := c.renew(ctx, vm, func(next *fleet.VM) {
+		next.Host = to
+		next.Stopped = true
+	})
+	return err
+}
+
 // confirmAbsent is step 2, for a record that says "stopped".
 func (c *Controller) confirmAbsent(ctx context.Context, vm fleet.VM) error {
 	host, registered := c.fleet.Host(vm.Host)

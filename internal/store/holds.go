@@ -13,8 +13,8 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
-// An arrival is a change that would bring a VM to a host: the VM's creation, or the opening of
-// its move. A host that puts back a record which the store has lost brings nothing.
+// An arrival is a change that would bring a VM to a host: the VM's creation, the start or the
+// reassignment of one that is stopped, or the opening of its move. A host that puts back a record which the store has lost brings nothing.
 type arrival struct {
 	vm, host string
 	change   *ledgerv1.Change
@@ -27,7 +27,7 @@ func arrivalsOf(caller pki.Peer, req *ledgerv1.WriteRequest) (arrivals []arrival
 		e, _ := parseEdit(change)
 		switch old, next := e.vm.old, e.vm.next; {
 		case next == nil || next.Hypervisor == fleet.External:
-		case old == nil && caller.Role != pki.Host:
+		case caller.Role != pki.Host && (old == nil || old.Stopped && (!next.Stopped || old.Host != next.Host)):
 			arrivals = append(arrivals, arrival{next.Name, next.Host, change, connect.CodeFailedPrecondition})
 		case old != nil && opensMove(*next, req.Incarnation) && old.Move.ID != next.Move.ID:
 			arrivals = append(arrivals, arrival{next.Name, next.Move.To, change, connect.CodePermissionDenied})

@@ -35,6 +35,7 @@ type executor struct {
 	pacer    *pacer
 	review   func(schedule *job.Job, open bool) (opened bool)
 	forecast func()
+	reassign Reassigner
 	work     *sync.WaitGroup
 
 	followers  map[*attempt.Attempt]*follower // used only under the state's lock
@@ -75,6 +76,8 @@ func (e *executor) execute(s *state, action job.Action, now time.Time) {
 		e.startOnce("open "+a.Job.ID(), func() { e.openWindow(a.Job) })
 	case job.EditHosts:
 		e.startOnce("edit hosts", func() { e.editHosts(a.Edits) })
+	case job.Reassign:
+		e.startOnce("reassign "+a.VM.Name, func() { e.reassignStopped(a) })
 	case job.SaveTask:
 		e.records.saveTask(a.Task)
 	case job.SaveJob:
@@ -152,6 +155,12 @@ func (e *executor) survey(j *job.Job, places []string) {
 func (e *executor) openWindow(j *job.Job) {
 	if opened := e.review(j, true); !opened {
 		wait.For(e.term, reopenInterval) // the next turn will ask again
+	}
+}
+
+func (e *executor) reassignStopped(a job.Reassign) {
+	if err := e.reassign(e.term, a.VM, a.To); err != nil && wait.For(e.term, surveyInterval) {
+		slog.Warn("could not give a stopped VM to another host, and will try again", "vm", a.VM.Name, "to", a.To, "error", err)
 	}
 }
 

@@ -165,7 +165,7 @@ func (s *stage) elect() {
 	term, end := context.WithCancel(s.t.Context())
 	eventLog, err := events.Open(term, s.ledger, "controller0")
 	s.must(err)
-	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority, eventLog, fastFabric{})
+	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority, eventLog, fastFabric{}, nil)
 	s.must(err)
 	var running sync.WaitGroup
 	running.Go(func() { eventLog.Run(s.fleet.VM, nil) })

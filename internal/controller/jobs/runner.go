@@ -32,6 +32,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -52,9 +53,12 @@ type Runner struct {
 	work     sync.WaitGroup // goroutines that end with the term
 }
 
+// A Reassigner gives a stopped VM to another host, and fails if its record has changed.
+type Reassigner func(ctx context.Context, vm fleet.VM, to string) error
+
 // Resume takes over the jobs that the ledger holds. The term must be one of
 // ledger.Client.Lead.
-func Resume(term context.Context, store *ledger.Client, hosts *inventory.Inventory, permits *pki.Authority, eventLog *events.Log, fabric Fabric) (*Runner, error) {
+func Resume(term context.Context, store *ledger.Client, hosts *inventory.Inventory, permits *pki.Authority, eventLog *events.Log, fabric Fabric, reassign Reassigner) (*Runner, error) {
 	r := &Runner{term: term, fleet: hosts, records: newRecords(store, hosts.Incarnation), profiler: newProfiler(hosts), pacer: newPacer(fabric)}
 	saved, errJobs := r.records.load(term)
 	maintenances, errMaintenances := r.records.loadMaintenances(term)
@@ -78,7 +82,7 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 	r.admitter = &admitter{term: term, fleet: hosts, state: r.state, records: r.records, profiler: r.profiler, pacer: r.pacer}
 	r.executor = &executor{
 		term: term, ledger: store, fleet: hosts, permits: permits, events: eventLog, state: r.state, records: r.records, profiler: r.profiler, pacer: r.pacer,
-		review: r.admitter.review, forecast: r.forecast, work: &r.work, followers: map[*attempt.Attempt]*follower{},
+		review: r.admitter.review, forecast: r.forecast, reassign: reassign, work: &r.work, followers: map[*attempt.Attempt]*follower{},
 	}
 	r.state.execute = r.executor.execute
 

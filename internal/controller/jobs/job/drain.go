@@ -10,7 +10,7 @@ import (
 )
 
 // AddVMsToDrain gives a drain or a preparation a task for each VM that is in its place now, however
-// the VM came there. It leaves out VMs that are already lost.
+// the VM came there. It leaves out VMs that are stopped, or already lost.
 func (j *Job) AddVMsToDrain(v *View) {
 	if !j.HasPlace() || j.Preparation.Ending != "" {
 		return

@@ -143,6 +143,9 @@ func (s *State) endIfDone(j *Job, booked []*Task, t turn) bool {
 		outcome = j.Preparation.Ending
 	case j.IsDrain():
 		j.Holdup = j.FindHoldup(booked, t.view)
+		if j.Holdup == nil && j.Cancellation() == nil {
+			j.Holdup = s.reassignStoppedVMs(j, t.view)
+		}
 	}
 	if j.Holdup != nil {
 		if t.now.Before(j.Cutoff()) && j.Cancellation() == nil {

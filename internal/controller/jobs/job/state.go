@@ -127,7 +127,7 @@ func (s *State) Bookings(v *View) Bookings {
 // needsRoom reports whether memory has to be set aside for the task's VM at a destination.
 func needsRoom(t *Task, v *View) bool {
 	vm, exists := v.VMs[t.VM.Name]
-	if !exists || vm.State == ferryv1.Lost || t.Attempt != nil && t.Attempt.Orphaned() {
+	if !exists || vm.State == ferryv1.Lost || vm.Stopped || t.Attempt != nil && t.Attempt.Orphaned() {
 		return false
 	}
 	// Once its move has settled, a VM counts at its destination by itself.

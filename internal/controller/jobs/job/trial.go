@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -64,6 +65,8 @@ func (a *Admission) NewTrial(s *State, v *View, now time.Time) *Trial {
 			task.SetState(ferryv1.Skipped, s.whyNotHome(task, v))
 		case unmovable:
 			t.unmovable = append(t.unmovable, b)
+		case vm.State == ferryv1.Stopped:
+			task.SetState(ferryv1.Skipped, "the VM has been shut down")
 		case here != nil && !task.SatisfiedBy(here.Host) && !waitsItsTurn(task, v, running):
 			task.From = here.Name
 			t.wanted = append(t.wanted, &task.Move)
@@ -97,7 +100,10 @@ func findUnmovable(t *Task, vmState string) (b plan.Blocker, found bool) {
 		b.Cure = "ferry recover " + name
 	case vmState == ferryv1.Lost && !t.Parent.HasPlace():
 		b.Reason = fmt.Sprintf("%s is lost: %s holds no copy of it", name, t.From)
-		b.Cure = "delete " + name + ", and create it again"
+		b.Cure = "ferry vm start " + name
+	case vmState == ferryv1.Stopped && t.Parent.byHand():
+		b.Reason = name + " is stopped, so there is nothing to move"
+		b.Cure = "ferry vm start " + name + " --at " + cmp.Or(t.Within, "HOST")
 	}
 	return b, b.Reason != ""
 }

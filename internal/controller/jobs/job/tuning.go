@@ -105,3 +105,6 @@ const (
 	// as an agent watches it.
 	compareSpan = 250 * time.Millisecond
 )
+
+// reassignmentsAtOnce is how many stopped VMs a drain gives to other hosts at a time. It is a guess.
+const reassignmentsAtOnce = 32

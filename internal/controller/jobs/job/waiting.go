@@ -42,6 +42,10 @@ func (s *State) compareWithLedger(task *Task, t turn) {
 		s.out.finish(task, ferryv1.Lost, "the VM has been deleted")
 	case deleted:
 		s.out.finish(task, ferryv1.Skipped, "the VM has been deleted")
+	case vm.State == ferryv1.Stopped && task.Parent.byHand():
+		s.out.finish(task, ferryv1.Aborted, "the VM has been shut down")
+	case vm.State == ferryv1.Stopped:
+		s.out.finish(task, ferryv1.Skipped, "the VM has been shut down")
 	case !exists || here == nil || vm.Stale && vm.State != ferryv1.Lost:
 		s.failIfStuck(task, ferryv1.Aborted, "no host has confirmed that it runs the VM since the store was restored", t)
 	case vm.State == ferryv1.Lost: // wherever its record says that it is
