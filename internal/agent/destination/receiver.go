@@ -106,6 +106,9 @@ func (r *Receiver) serveConn(socket net.Conn) {
 	}
 	for message := range link.In {
 		if message.PauseIsNear {
+			if m := r.find(hello.VM, hello.Move, from); m != nil && m.pages != nil {
+				m.pages.ExpectPause()
+			}
 			go priority.SetRealtimeBriefly() // which can take milliseconds, and Paused may be next
 			continue
 		}

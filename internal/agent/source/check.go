@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/reread"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -36,7 +36,7 @@ func (c memoryCheck) runSoon() {
 }
 
 func (m *Move) checkMemory(ctx context.Context, sent uint64) (uint64, error) {
-	frozen, err := pages.Digest(ctx, m.vm.Keeper().Memory(), m.peer.hello.Keys.Check, m.peer.hello.Channels)
+	frozen, err := reread.Digest(ctx, m.spec.Name, m.vm.Keeper().Memory(), m.peer.hello.Keys.Check, m.peer.hello.Channels)
 	if err != nil {
 		if ctx.Err() == nil {
 			m.log.Error("cannot make the whole-memory check", "error", err)

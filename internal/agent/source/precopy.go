@@ -239,6 +239,7 @@ func (c *copier) expectPause() {
 	if time.Since(c.expectedPauseAt) > expectPauseEvery {
 		c.expectedPauseAt = time.Now()
 		c.link.Send(stream.Message{PauseIsNear: true})
+		c.sender.ExpectPause()
 		priority.SetRealtimeBriefly()
 	}
 }

@@ -34,6 +34,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/keyed"
+	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -131,6 +132,9 @@ func Digest(ctx context.Context, region memory.Region, key keyed.Key, threads in
 	group, ctx := errgroup.WithContext(ctx)
 	for channel := range threads {
 		group.Go(func() error {
+			var bulk priority.Bulk
+			bulk.Begin()
+			defer bulk.End()
 			check := key.Hasher()
 			for stripe := range stripes(region.Pages(), channel, threads) {
 				for piece := range stripe.Pieces(maxBatch) {

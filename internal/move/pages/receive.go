@@ -13,12 +13,14 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/keyed"
+	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
 // A Receiver fills the memory of a staged copy, which must start as all holes.
 type Receiver struct {
 	memory *stagedMemory
+	hurry
 
 	unmapping sync.Mutex
 
@@ -120,10 +122,13 @@ func (r *Receiver) serve(conn Conn, channel int) error {
 	defer r.unmapLater(view)
 	b := batch{buf: make([]byte, maxBatch*page)}
 	check := r.memory.keys.Check.Hasher()
+	var bulk priority.Bulk
+	defer bulk.End()
 	for {
 		if err := b.read(conn, view); err != nil {
 			return &PeerError{err}
 		}
+		r.setPriority(&bulk)
 		if b.request != 0 {
 			if err := r.answer(conn, b.request, view); err != nil {
 				return err
@@ -143,6 +148,7 @@ func (r *Receiver) serve(conn Conn, channel int) error {
 				return err
 			}
 		}
+		bulk.End() // the next pass may be the last
 		if err := sendAck(conn); err != nil {
 			return &PeerError{err}
 		}
@@ -155,6 +161,9 @@ func (r *Receiver) unmapLater(view memory.View) {
 	time.AfterFunc(unmapDelay, func() {
 		r.unmapping.Lock()
 		defer r.unmapping.Unlock()
+		var bulk priority.Bulk
+		bulk.Begin()
+		defer bulk.End()
 		view.Close()
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/keyed"
+	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -23,6 +24,7 @@ type Sender struct {
 	digest   *digest
 	deferred *deferredPages
 	pace     pacer
+	hurry
 
 	sent   atomic.Int64
 	passes int
@@ -102,6 +104,7 @@ func (s *Sender) Hot(ctx context.Context) error {
 
 // Last is Hot at full speed, for a paused VM.
 func (s *Sender) Last(ctx context.Context) error {
+	s.ExpectPause()
 	return s.pass(ctx, false, (*channelSender).addWritten)
 }
 
@@ -144,7 +147,12 @@ func (s *Sender) pass(ctx context.Context, paced bool, choose func(*channelSende
 func (s *Sender) eachChannel(do func(*channelSender) error) error {
 	var group errgroup.Group
 	for _, c := range s.channels {
-		group.Go(func() error { return do(c) })
+		group.Go(func() error {
+			var bulk priority.Bulk
+			defer bulk.End()
+			s.setPriority(&bulk)
+			return do(c)
+		})
 	}
 	return group.Wait()
 }

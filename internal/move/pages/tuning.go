@@ -98,3 +98,6 @@ const (
 	historyFraction = 4096
 	moveFraction    = 256
 )
+
+// hurryFor is how long a move counts as near its pause: the default max_silence. It is a guess.
+const hurryFor = 50 * time.Millisecond

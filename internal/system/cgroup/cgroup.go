@@ -73,6 +73,24 @@ func Detach(ctx context.Context, g Group) error {
 	return nil
 }
 
+// OwnWeightFile returns the file that takes the niceness of the caller's cgroup. It returns
+// nothing unless that is one of Ferry's units or scopes, and the CPU controller is on there.
+func OwnWeightFile() string {
+	own, err := pathOf(os.Getpid())
+	if err != nil || !strings.HasPrefix(filepath.Base(own), "ferry-") {
+		return ""
+	}
+	dir, err := Dir(own)
+	if err != nil {
+		return ""
+	}
+	path := filepath.Join(dir, "cpu.weight.nice")
+	if _, err := os.Stat(path); err != nil {
+		return ""
+	}
+	return path
+}
+
 // pathOf returns a process's place in the hierarchy of version 2, or nothing if
 // the machine has none.
 func pathOf(pid int) (string, error) {

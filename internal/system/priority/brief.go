@@ -3,6 +3,7 @@ package priority
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +17,10 @@ var brief = struct {
 	allowance *rate.Limiter // in microseconds
 }{allowance: rate.NewLimiter(rate.Limit(realtimePerSecond.Microseconds()), int(realtimeBurst.Microseconds()))}
 
-// SetRealtimeBriefly puts a low-latency process ahead of all ordinary work for
+// isBrieflyRealtime is whether brief.ends is set, for those who must not wait for the lock.
+var isBrieflyRealtime atomic.Bool
+
+// SetRealtimeBriefly puts a low-latency process, but for its Bulk work, ahead of all ordinary work for
 // the next moment, and behind only other real-time threads. A large weight is not
 // enough for that: a thread that takes its core keeps it until the kernel's next tick.
 func SetRealtimeBriefly() {
@@ -33,9 +37,12 @@ func SetRealtimeBriefly() {
 		return
 	}
 	brief.ends = time.AfterFunc(briefRealtime, endBriefRealtime)
-	for _, id := range threads(os.Getpid()) {
-		setScheduling(id, unix.SchedAttr{Policy: unix.SCHED_RR, Priority: briefRealtimePriority, Flags: unix.SCHED_FLAG_RESET_ON_FORK})
-	}
+	isBrieflyRealtime.Store(true)
+	eachThreadButBulk(setThreadBrieflyRealtime)
+}
+
+func setThreadBrieflyRealtime(id int) {
+	setScheduling(id, unix.SchedAttr{Policy: unix.SCHED_RR, Priority: briefRealtimePriority, Flags: unix.SCHED_FLAG_RESET_ON_FORK})
 }
 
 func endBriefRealtime() {
@@ -45,7 +52,8 @@ func endBriefRealtime() {
 		return // the timer was reset as it fired
 	}
 	brief.ends = nil
-	setThreadsLowLatency()
+	isBrieflyRealtime.Store(false)
+	eachThreadButBulk(setThreadLowLatency)
 
 	// The kernel clears a thread's RESET_ON_FORK before it changes its policy. A thread
 	// that is created in between could be real-time, and not yet listed above.
@@ -53,13 +61,19 @@ func endBriefRealtime() {
 		brief.Lock()
 		defer brief.Unlock()
 		if brief.ends == nil {
-			setThreadsLowLatency()
+			eachThreadButBulk(setThreadLowLatency)
 		}
 	})
 }
 
-func setThreadsLowLatency() {
+func eachThreadButBulk(set func(id int)) {
 	for _, id := range threads(os.Getpid()) {
-		setThreadLowLatency(id)
+		if isBulk(id) {
+			continue
+		}
+		set(id)
+		if isBulk(id) { // it has only just begun, and this may have undone that
+			setThreadBulk(id)
+		}
 	}
 }

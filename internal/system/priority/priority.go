@@ -9,6 +9,7 @@ package priority
 import (
 	"os"
 	"strconv"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,9 +36,13 @@ func ResetProcess(pid int) { eachThread(pid, func(id int) { setThreadNice(id, or
 // it runs soon after it wakes. It is for a daemon that also does long work, which
 // must not starve the VMs beside it.
 func SetLowLatency() {
-	setSessionNice(lowLatencyNice)
+	lowLatency.Store(true)
+	setGroupNice(lowLatencyNice)
 	eachThread(os.Getpid(), setThreadLowLatency)
 }
+
+// lowLatency is whether SetLowLatency has been called.
+var lowLatency atomic.Bool
 
 func setThreadLowLatency(id int) {
 	setScheduling(id, unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: lowLatencyNice, Runtime: uint64(lowLatencySlice)})
@@ -51,7 +56,7 @@ func SetMaxWeight(pid int) { setProcessNice(pid, maxWeightNice) }
 func ResetWeight(pid int) { setProcessNice(pid, ordinaryNice) }
 
 func setProcessNice(pid, nice int) {
-	setSessionNice(nice)
+	setGroupNice(nice)
 	eachThread(pid, func(id int) { setThreadNice(id, nice) })
 }
 
@@ -60,14 +65,6 @@ func setThreadNice(id, nice int) {
 }
 
 func setScheduling(thread int, attr unix.SchedAttr) { _ = unix.SchedSetAttr(thread, &attr, 0) }
-
-// setSessionNice is needed with autogroups, where niceness counts only within a
-// session. It leaves alone a session that another process leads.
-func setSessionNice(nice int) {
-	if session, _ := unix.Getsid(0); session == os.Getpid() {
-		_ = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(nice)), 0)
-	}
-}
 
 // eachThread goes round twice, to catch a thread that was being created the first time.
 func eachThread(pid int, do func(id int)) {

@@ -1,6 +1,10 @@
 package priority
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
 
 // Only speed depends on these numbers. journal/bottlenecks.md has the
 // measurements that led to each kind of priority; the values are round guesses.
@@ -10,12 +14,17 @@ const (
 	realtimePriority      = 2
 
 	// Niceness: the lower it is, the larger a thread's weight.
-	ordinaryNice   = 0
-	lowLatencyNice = -10
-	maxWeightNice  = -20
+	leastWeightNice = 19
+	ordinaryNice    = 0
+	lowLatencyNice  = -10
+	maxWeightNice   = -20
 
 	// lowLatencySlice is how long a low-latency thread runs at a time.
 	lowLatencySlice = 500 * time.Microsecond
+
+	// slowestYielding is the least rate at which a process that yields gets through its memory
+	// in time. An idle core hashes or frees several times as much.
+	slowestYielding = 500 * fleet.MBps
 
 	// briefRealtime is how long one call of SetRealtimeBriefly lasts. It is longer
 	// than nearly every pause.

@@ -41,9 +41,13 @@ func keep() {
 		return
 	}
 
+	priority.FindGroup()
 	priority.SetRealtime()
 	k.serve()
 	priority.ResetProcess(os.Getpid()) // any of its threads may be the last, which unmaps all its memory
+	if k.gate.state == fleet.Released {
+		priority.YieldFor(k.machine.Spec.Memory) // the VM runs elsewhere, and others here are on their way out
+	}
 
 	how := k.driver.Wait()
 	if k.destroyed {

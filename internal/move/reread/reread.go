@@ -1,0 +1,118 @@
+// Package reread hashes the whole memory of a VM that has left, in a process of its own.
+//
+// That is seconds of work on several cores, and no VM waits for it. The kernel shares the cores
+// among processes' groups, so the work can give way to the host's VMs, and to the agent's other
+// moves, only from outside the agent.
+package reread
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/keyed"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/system/cgroup"
+	"github.com/tallowmere/ferry/internal/system/priority"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+const (
+	processName = "ferry-reread"
+
+	// detachTimeout bounds the wait for systemd. It is a guess.
+	detachTimeout = 2 * time.Second
+)
+
+type order struct {
+	Size    fleet.Bytes
+	Key     keyed.Key
+	Threads int
+}
+
+type answer struct {
+	Digest uint64
+	Error  string
+}
+
+// Digest is pages.Digest. If the other process fails, the caller's does the work.
+func Digest(ctx context.Context, vm string, region memory.Region, key keyed.Key, threads int) (uint64, error) {
+	digest, err := delegate(ctx, vm, region.File, order{region.Size, key, threads})
+	if err == nil || ctx.Err() != nil {
+		return digest, errors.Join(err, ctx.Err())
+	}
+	return pages.Digest(ctx, region, key, threads)
+}
+
+func delegate(ctx context.Context, vm string, file *os.File, o order) (uint64, error) {
+	conn, theirs, err := ipc.Pair()
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	cmd := hypervisor.Self(processName, vm)
+	cmd.Stdin = theirs
+	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true}
+	err = cmd.Start()
+	theirs.Close()
+	if err != nil {
+		return 0, err
+	}
+	defer func() {
+		cmd.Process.Kill()
+		go cmd.Process.Wait() // which may take long, at its weight
+	}()
+	defer context.AfterFunc(ctx, conn.Shutdown)()
+
+	detaching, cancel := context.WithTimeout(ctx, detachTimeout)
+	defer cancel()
+	group := cgroup.Group{Name: fmt.Sprint(processName, "-", cmd.Process.Pid), Description: "Ferry's check of " + vm, Pids: []int{cmd.Process.Pid}}
+	if err := cgroup.Detach(detaching, group); err != nil {
+		return 0, err
+	}
+	if err := conn.Send(o, file); err != nil {
+		return 0, err
+	}
+	var a answer
+	if _, err := conn.Receive(&a); err != nil {
+		return 0, err
+	}
+	if a.Error != "" {
+		return 0, errors.New(a.Error)
+	}
+	return a.Digest, nil
+}
+
+// Any program that can call Digest can be its other process, as with a keeper.
+func init() {
+	if os.Args[0] == processName {
+		serve(ipc.New(os.Stdin))
+		unix.Exit(0)
+	}
+}
+
+func serve(agent *ipc.Conn) {
+	var o order
+	files, err := agent.Receive(&o)
+	if err != nil || len(files) != 1 {
+		return
+	}
+	go func() {
+		_, _ = agent.Receive(new(order)) // returns when the agent has gone
+		unix.Exit(0)
+	}()
+	priority.YieldFor(o.Size)
+	var a answer
+	a.Digest, err = pages.Digest(context.Background(), memory.Region{File: files[0], Size: o.Size}, o.Key, o.Threads)
+	if err != nil {
+		a.Error = err.Error()
+	}
+	_ = agent.Send(a) // the agent may have gone
+}
