@@ -149,12 +149,7 @@ func (w *Watcher) poll(ticks int, now time.Time) {
 
 func (w *Watcher) read(addr netip.Addr, vm int) {
 	h, key := w.hosts[addr], location.KeyOf(w.vms[vm].NIC)
-	route, found, err := h.table.Lookup(key)
-	if err == nil && !found && h.seen[vm].Host.IsValid() {
-		// The kernel replaces an entry by adding one at the head of its chain and then
-		// unlinking the old one. A lookup that is between the two sees neither.
-		route, _, err = h.table.Lookup(key)
-	}
+	route, _, err := h.table.Lookup(key)
 	if err != nil {
 		w.err = err
 	} else if route != h.seen[vm] {

@@ -19,6 +19,9 @@
 #define REDIRECT_COST 8
 #define LEAST_TTL 16
 
+// Two lookups of an entry nearly always agree. Each replacement may spoil two.
+#define MOST_LOOKUPS 6
+
 // Hosts' addresses are in this machine's byte order, as the tunnel's helpers
 // have them. VMs' addresses are as they are on the wire.
 volatile const __u32 self;   // this host
@@ -136,13 +139,31 @@ static __always_inline int same_mac(const struct mac *a, const struct mac *b) { 
 
 static __always_inline int is_broadcast(const struct mac *mac) { return mac->bytes[0] & 1; } // or multicast
 
-// The kernel replaces an entry by putting the new one first in its bucket and
-// unlinking the old. A lookup between the two can miss both; a second cannot.
-static __always_inline void *lookup(void *table, const void *key)
+// read_entry copies a table's value into out, and says whether there is one.
+//
+// One lookup cannot be trusted. The kernel replaces an entry by putting the new
+// one first in its bucket and unlinking the old, and a lookup between the two can
+// miss both. It then reuses the old one at once, so the value that a lookup found
+// may be another key's by the time it is read. So an answer counts only when two
+// lookups in a row give it, and no pointer into a table is ever kept.
+static __always_inline int read_entry(void *table, const void *key, void *out, const int size)
 {
-	void *value = bpf_map_lookup_elem(table, key);
-	return value ? value : bpf_map_lookup_elem(table, key);
+	enum { UNKNOWN, ABSENT, COPIED } last = UNKNOWN;
+#pragma unroll
+	for (int i = 0; i < MOST_LOOKUPS; i++) {
+		const void *value = bpf_map_lookup_elem(table, key);
+		if (!value && last == ABSENT)
+			return 0;
+		if (value && last == COPIED && same(value, out, size))
+			return 1;
+		if (value)
+			__builtin_memcpy(out, value, size);
+		last = value ? COPIED : ABSENT;
+	}
+	return 0;
 }
+
+#define lookup(table, key, out) read_entry(table, key, out, sizeof(*(out)))
 
 static __always_inline void count(enum counter counter, __u64 n)
 {
@@ -184,16 +205,17 @@ static __always_inline int send(struct __sk_buff *skb, __u32 vni, __u32 host, __
 // describes, or from a VM here if outer is null.
 static __always_inline int forward(struct __sk_buff *skb, const struct key *to, const struct bpf_tunnel_key *outer)
 {
-	struct port *port = lookup(&ports, to);
-	if (port && (!port->only_from || (outer && outer->remote_ipv4 == port->only_from)))
-		return deliver(skb, port->ifindex);
+	struct port port = {};
+	int has_port = lookup(&ports, to, &port);
+	if (has_port && (!port.only_from || (outer && outer->remote_ipv4 == port.only_from)))
+		return deliver(skb, port.ifindex);
 
-	struct route *route = lookup(&routes, to);
-	if (!route)
+	struct route route = {};
+	if (!lookup(&routes, to, &route))
 		return drop(DROP_NO_ROUTE);
-	__u32 host = route->host;
+	__u32 host = route.host;
 	if (host == self) // a staged copy that has just been committed, if anything
-		return port ? deliver(skb, port->ifindex) : drop(DROP_NOT_HERE);
+		return has_port ? deliver(skb, port.ifindex) : drop(DROP_NOT_HERE);
 	if (!outer)
 		return send(skb, to->vni, host, FIRST_TTL);
 	if (outer->tunnel_ttl < LEAST_TTL + REDIRECT_COST)
@@ -206,36 +228,36 @@ static __always_inline int forward(struct __sk_buff *skb, const struct key *to, 
 // port, which is still queueing newer frames behind it.
 static __always_inline int hand_over(struct __sk_buff *skb, const struct key *to)
 {
-	struct route *route = lookup(&routes, to);
-	if (!route || route->host == self)
+	struct route route = {};
+	if (!lookup(&routes, to, &route) || route.host == self)
 		return drop(DROP_NO_ROUTE);
 	count(HANDED_OVER, 1);
 	count(REDIRECTED, 1);
-	return send(skb, to->vni, route->host, FIRST_TTL);
+	return send(skb, to->vni, route.host, FIRST_TTL);
 }
 
-static __always_inline struct mac *resolve(__u32 vni, const struct arp *arp)
+static __always_inline int resolve(__u32 vni, const struct arp *arp, struct mac *owner)
 {
 	struct address address = {.vni = vni};
 	copy(address.ip, arp->target_ip);
-	return lookup(&addresses, &address);
+	return lookup(&addresses, &address, owner);
 }
 
 // answer_arp turns a VM's request into the reply, so that nothing is flooded.
 static __always_inline int answer_arp(struct __sk_buff *skb, const struct guest *guest, const struct arp *request)
 {
-	struct mac *owner = resolve(guest->key.vni, request);
-	if (!owner)
+	struct mac owner = {};
+	if (!resolve(guest->key.vni, request, &owner))
 		return drop(DROP_UNKNOWN_IP);
-	if (same_mac(owner, &guest->key.mac)) // an announcement: a reply would look like a conflict
+	if (same_mac(&owner, &guest->key.mac)) // an announcement: a reply would look like a conflict
 		return drop(DROP_BROADCAST);
 
 	struct {
 		struct ethernet ethernet;
 		struct arp arp;
-	} reply = {{guest->key.mac, *owner, bpf_htons(ETH_P_ARP)}, *request};
+	} reply = {{guest->key.mac, owner, bpf_htons(ETH_P_ARP)}, *request};
 	reply.arp.op = ARP_REPLY;
-	reply.arp.sender_mac = *owner;
+	reply.arp.sender_mac = owner;
 	copy(reply.arp.sender_ip, request->target_ip);
 	reply.arp.target_mac = request->sender_mac;
 	copy(reply.arp.target_ip, request->sender_ip);
@@ -255,9 +277,10 @@ SEC("tc")
 int from_vm(struct __sk_buff *skb)
 {
 	__u32 ifindex = skb->ifindex;
-	struct guest *guest = lookup(&guests, &ifindex);
-	if (!guest)
+	struct guest entry = {};
+	if (!lookup(&guests, &ifindex, &entry))
 		return drop(DROP_UNKNOWN_PORT);
+	const struct guest *guest = &entry;
 	struct ethernet ethernet;
 	if (bpf_skb_load_bytes(skb, 0, &ethernet, sizeof(ethernet)))
 		return drop(DROP_MALFORMED);
@@ -305,7 +328,8 @@ int from_tunnel(struct __sk_buff *skb)
 	struct ethernet ethernet;
 	if (bpf_skb_get_tunnel_key(skb, &outer, sizeof(outer), 0) || bpf_skb_load_bytes(skb, 0, &ethernet, sizeof(ethernet)))
 		return drop(DROP_MALFORMED);
-	if (!lookup(&hosts, &outer.remote_ipv4))
+	__u8 admitted = 0;
+	if (!lookup(&hosts, &outer.remote_ipv4, &admitted))
 		return drop(DROP_UNKNOWN_HOST);
 	count(BYTES_IN, skb->len);
 
@@ -315,10 +339,8 @@ int from_tunnel(struct __sk_buff *skb)
 		struct arp arp;
 		if (ethernet.type != bpf_htons(ETH_P_ARP) || !load_arp(skb, &arp))
 			return drop(DROP_BROADCAST);
-		struct mac *owner = resolve(to.vni, &arp);
-		if (!owner)
+		if (!resolve(to.vni, &arp, &to.mac))
 			return drop(DROP_UNKNOWN_IP);
-		to.mac = *owner;
 		if (bpf_skb_store_bytes(skb, 0, &to.mac, sizeof(to.mac), 0))
 			return drop(DROP_MALFORMED);
 	}

@@ -43,7 +43,21 @@ func OpenTable() (*Table, error) {
 func (t *Table) Close() error { return t.routes.Close() }
 
 // Lookup returns the route installed for key, if there is one.
+// It reads until two lookups agree, for the reasons given at read_entry in forward.c.
 func (t *Table) Lookup(key location.Key) (location.Route, bool, error) {
+	last, _, err := t.lookupOnce(key)
+	for err == nil {
+		route, found, err := t.lookupOnce(key)
+		if err != nil || route == last {
+			return route, found, err
+		}
+		last = route
+	}
+	return location.Route{}, false, err
+}
+
+// lookupOnce is right only while nothing changes the routes.
+func (t *Table) lookupOnce(key location.Key) (location.Route, bool, error) {
 	var route kernelRoute
 	err := t.routes.Lookup(keyOf(key), &route)
 	if errors.Is(err, ebpf.ErrKeyNotExist) {
@@ -85,7 +99,7 @@ func (f *Forwarder) Install(route location.Route) error {
 }
 
 func (f *Forwarder) install(route location.Route) error {
-	old, _, err := f.Lookup(route.Key)
+	old, _, err := f.lookupOnce(route.Key)
 	if err != nil {
 		return err
 	}
