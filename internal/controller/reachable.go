@@ -7,12 +7,9 @@ import (
 
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
+	"github.com/tallowmere/ferry/internal/controller/reach"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
-
-// allReflectors stands among the hosts' names for the reflectors. A controller that
-// reaches none of them can drain a rack, but cannot say that it is safe to power off.
-const allReflectors = "(reflectors)"
 
 // reachableFleet is what a controller can reach, as a reach.Fleet.
 type reachableFleet struct {
@@ -21,13 +18,13 @@ type reachableFleet struct {
 }
 
 func (f reachableFleet) Hosts() []string {
-	return append(f.agentsWhere(func(inventory.Report) bool { return true }), allReflectors)
+	return append(f.agentsWhere(func(inventory.Report) bool { return true }), reach.Reflectors)
 }
 
 func (f reachableFleet) Silent() []string {
 	silent := f.agentsWhere(func(r inventory.Report) bool { return r.Silent() && time.Since(r.Failing) > yieldAfterSilence })
 	if f.routes.noneLastTime.Load() {
-		silent = append(silent, allReflectors)
+		silent = append(silent, reach.Reflectors)
 	}
 	return silent
 }
@@ -50,7 +47,7 @@ func (f reachableFleet) Probe(ctx context.Context, hosts []string) (silent []str
 
 // answers goes by a host's latest report, and asks the reflectors afresh.
 func (f reachableFleet) answers(ctx context.Context, name string) bool {
-	if name == allReflectors {
+	if name == reach.Reflectors {
 		asked, lagging := f.routes.laggards(ctx, nil)
 		return len(lagging) < asked
 	}

@@ -1,8 +1,11 @@
 package reach
 
 import (
+	"maps"
 	"slices"
 	"time"
+
+	"github.com/tallowmere/ferry/internal/ledger"
 )
 
 // The decisions in this file do no I/O and read no clock.
@@ -23,6 +26,97 @@ func standbyIsBetter(leaderLacks, standbyLacks []string, needed map[string]bool)
 		return []int{blocking, len(lacks)}
 	}
 	return slices.Compare(cost(standbyLacks), cost(leaderLacks)) < 0
+}
+
+// A finding is the result of asking one standby once. It is zero if none was better.
+type finding struct {
+	standby                   ledger.Leader
+	leaderLacks, standbyLacks []string
+}
+
+// onlyStandbyReaches names the hosts that speak for a change of leader.
+func (f finding) onlyStandbyReaches() []string {
+	return slices.DeleteFunc(slices.Clone(f.leaderLacks), func(host string) bool { return slices.Contains(f.standbyLacks, host) })
+}
+
+// Evidence is an unbroken run of findings for one standby. One finding may be luck, as
+// when both controllers lose packets. So a host counts against the leader only if it failed
+// every time, and against the standby if it failed even once.
+type evidence struct {
+	finding
+	since  time.Time
+	rounds int
+
+	silent   []string             // at the last look
+	returned map[string]time.Time // when each host last stopped being silent
+}
+
+func (e *evidence) forget() {
+	e.finding = finding{}
+	e.rounds = 0
+}
+
+// noteSilent is given the hosts that the leader cannot reach, at every look.
+func (e *evidence) noteSilent(silent []string, now time.Time) {
+	if e.returned == nil {
+		e.returned = map[string]time.Time{}
+	}
+	silent = slices.Sorted(slices.Values(silent))
+	answers := func(host string) bool {
+		_, found := slices.BinarySearch(silent, host)
+		return !found
+	}
+	for _, host := range e.silent {
+		if answers(host) {
+			e.returned[host] = now
+		}
+	}
+	e.silent = silent
+	if e.leaderLacks = slices.DeleteFunc(e.leaderLacks, answers); len(e.leaderLacks) == 0 {
+		e.forget()
+	}
+}
+
+func (e *evidence) add(f finding, needed map[string]bool, now time.Time) {
+	if e.rounds == 0 || f.standby != e.standby {
+		e.forget()
+		e.finding = f
+		e.since = now
+	}
+	e.rounds++
+	e.leaderLacks = slices.DeleteFunc(slices.Clone(e.leaderLacks), func(host string) bool { return !slices.Contains(f.leaderLacks, host) })
+	e.standbyLacks = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.standbyLacks, f.standbyLacks))))
+	if !standbyIsBetter(e.leaderLacks, e.standbyLacks, needed) {
+		e.forget()
+	}
+}
+
+// lasting reports whether the leader should yield. It is quick only for a job's sake, and
+// only for what looks like a cut: hosts that come and go are more likely losing packets.
+func (e *evidence) lasting(busy bool, now time.Time) bool {
+	seemsCutOff := func(host string) bool { return now.Sub(e.returned[host]) > unsteadyFor }
+	enough := longEvidence
+	if busy && slices.ContainsFunc(e.onlyStandbyReaches(), seemsCutOff) {
+		enough = shortEvidence
+	}
+	return e.rounds >= leastRounds && now.Sub(e.since) >= enough
+}
+
+// loneCauses says when each host was last the only cause of a change of leader. A host
+// that has been broken into can ignore whichever controller leads, so alone it is believed once.
+type loneCauses map[string]time.Time
+
+// admit reports whether the hosts may cause a change of leader, and notes it if so.
+func (l loneCauses) admit(hosts []string, now time.Time) bool {
+	if len(hosts) != 1 || hosts[0] == Reflectors {
+		return true
+	}
+	maps.DeleteFunc(l, func(_ string, at time.Time) bool { return now.Sub(at) > loneCauseMemory })
+	if _, believedBefore := l[hosts[0]]; believedBefore {
+		return false
+	}
+	l[hosts[0]] = now
+	return true
 }
 
 // A holdDown keeps a controller that has yielded from taking the lead back, for twice

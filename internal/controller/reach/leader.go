@@ -16,27 +16,54 @@ import (
 // YieldIfOutdone returns when the term has ended, or the lead has been handed to a
 // standby. The term must be one of ledger.Client.Lead.
 func (c *Candidate) YieldIfOutdone(term context.Context, jobs Jobs) {
-	var last schedule
+	var (
+		last     schedule
+		gathered evidence
+	)
 	for wait.For(term, checkInterval) {
 		lacks, began := c.Fleet.Silent(), time.Now()
-		if !last.due(lacks, len(lacks) > 0 && jobs.Busy(), began) {
+		gathered.noteSilent(lacks, began)
+		confirming := gathered.rounds > 0 && began.Sub(last.ended) >= max(confirmInterval, last.took)
+		if !confirming && !last.due(lacks, len(lacks) > 0 && jobs.Busy(), began) {
 			continue
 		}
-		successor, answered := c.findBetterStandby(term, lacks, jobs)
-		if successor != (ledger.Leader{}) && c.yield(term, successor) {
-			return
+		found, answered := c.findBetterStandby(term, lacks, jobs)
+		gathered.add(found, jobs.Needed(), time.Now())
+		if gathered.lasting(jobs.Busy(), time.Now()) {
+			if c.believes(term, gathered.onlyStandbyReaches()) && c.yield(term, gathered.standby) {
+				return
+			}
+			gathered.forget()
 		}
 		last = schedule{asked: slices.Sorted(slices.Values(lacks)), ended: time.Now(), took: answered}
 	}
 }
 
+// believes reports whether these hosts may cause a change of leader. The ledger remembers
+// that for the next leader.
+func (c *Candidate) believes(term context.Context, hosts []string) bool {
+	causes := loneCauses{}
+	value, err := c.Ledger.Document(term, loneCausesKey)
+	if err != nil {
+		return false
+	}
+	if json.Unmarshal(value, &causes) != nil || causes == nil {
+		causes = loneCauses{}
+	}
+	if !causes.admit(hosts, time.Now()) {
+		slog.Warn("a host answers only the standby, as it did under the last leader; keeping the lead", "host", hosts[0])
+		return false
+	}
+	return c.put(term, loneCausesKey, causes) == nil
+}
+
 // findBetterStandby asks the standbys about hosts that this controller cannot reach. It
-// returns the zero Leader if none should lead, and how long the last answer took.
-func (c *Candidate) findBetterStandby(term context.Context, lacks []string, jobs Jobs) (successor ledger.Leader, took time.Duration) {
+// returns the zero finding if none should lead, and how long the last answer took.
+func (c *Candidate) findBetterStandby(term context.Context, lacks []string, jobs Jobs) (found finding, took time.Duration) {
 	mathrand.Shuffle(len(lacks), func(a, b int) { lacks[a], lacks[b] = lacks[b], lacks[a] })
 	q, asked := question{ID: rand.Text(), From: c.Self, Hosts: sample(lacks, jobs.Needed())}, time.Now()
 	if c.put(term, questionKey, q) != nil {
-		return ledger.Leader{}, 0 // the store is away, so the term is about to end
+		return finding{}, 0 // the store is away, so the term is about to end
 	}
 	heard := map[ledger.Leader]bool{}
 	for time.Since(asked) < answerTimeout && wait.For(term, pollInterval) {
@@ -48,15 +75,18 @@ func (c *Candidate) findBetterStandby(term context.Context, lacks []string, jobs
 			heard[a.From], took = true, time.Since(asked)
 			// A host counts against the leader only if it failed both before and after the
 			// standby called it. One that has just restarted does not.
-			if a.Willing && standbyIsBetter(c.Fleet.Probe(term, lacks), a.Lacks, jobs.Needed()) {
-				return a.From, took
+			if !a.Willing {
+				continue
+			}
+			if stillLacks := c.Fleet.Probe(term, lacks); standbyIsBetter(stillLacks, a.Lacks, jobs.Needed()) {
+				return finding{a.From, stillLacks, a.Lacks}, took
 			}
 		}
 		if len(answers) > 0 && len(heard) == len(answers) {
 			break
 		}
 	}
-	return ledger.Leader{}, took
+	return finding{}, took
 }
 
 // readAnswers returns the latest answer of each other controller that has ever given one.

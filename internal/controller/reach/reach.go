@@ -2,7 +2,7 @@
 //
 // A controller wins an election by reaching the store, which says nothing about the
 // hosts. So a leader that gets no answer from some hosts asks the standbys, and yields
-// to one that is strictly better off. If the hosts are dead, or every controller is cut
+// to one that is strictly and lastingly better off. If the hosts are dead, or every controller is cut
 // off from them, the leader stays.
 //
 // The controllers talk through the ledger, which both must reach in order to lead. No
@@ -16,6 +16,10 @@ import (
 
 	"github.com/tallowmere/ferry/internal/ledger"
 )
+
+// Reflectors stands among the hosts' names for the reflectors. A controller that
+// reaches none of them can drain a rack, but cannot say that it is safe to power off.
+const Reflectors = "(reflectors)"
 
 // Fleet is how one controller finds out which hosts it can reach. Anything else that
 // a leader has to reach may be listed as a host too.
@@ -52,6 +56,8 @@ type Candidate struct {
 const (
 	questionKey  = "reach/question"
 	answerPrefix = "reach/answer/"
+
+	loneCausesKey = "reach/lone-causes"
 )
 
 // A question is from a leader that cannot reach some hosts.

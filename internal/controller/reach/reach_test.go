@@ -130,10 +130,20 @@ func TestTheLeaderAsksTheStandbyThroughTheLedger(t *testing.T) {
 			must.Do(t, wait.Until(t.Context(), func() error { _, err := leader.Ledger.Incarnation(t.Context()); return err }))
 			go standby.AnswerLeader(t.Context())
 
-			successor, _ := leader.findBetterStandby(t.Context(), []string{"a"}, noJobs{})
-			if calls := standbyView.calls.Load(); successor.Name != test.successor || calls != test.standbyCalls {
-				t.Errorf("the successor is %q, after %d calls by the standby", successor.Name, calls)
+			found, _ := leader.findBetterStandby(t.Context(), []string{"a"}, noJobs{})
+			if calls := standbyView.calls.Load(); found.standby.Name != test.successor || calls != test.standbyCalls {
+				t.Errorf("the successor is %q, after %d calls by the standby", found.standby.Name, calls)
 			}
 		})
+	}
+}
+
+func TestTheNextLeaderKnowsWhichHostCausedTheChange(t *testing.T) {
+	store := storetest.Start(t)
+	for i, name := range []string{"c0", "c1"} {
+		leader := &Candidate{Ledger: store.Client(pki.Controller, name)}
+		if got := leader.believes(t.Context(), []string{"liar"}); got != (i == 0) {
+			t.Errorf("%s believes the host: %v", name, got)
+		}
 	}
 }

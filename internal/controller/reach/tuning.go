@@ -14,6 +14,18 @@ const (
 	busyAskInterval = 2 * time.Second
 	idleAskInterval = 30 * time.Second
 
+	// A leader yields after leastRounds findings, at least confirmInterval apart, that span
+	// shortEvidence if a job is open and a host seems cut off, and otherwise longEvidence.
+	// A host that has come back within unsteadyFor does not seem cut off.
+	leastRounds     = 3
+	confirmInterval = 500 * time.Millisecond
+	shortEvidence   = 3 * time.Second
+	longEvidence    = 20 * time.Second
+	unsteadyFor     = 5 * time.Minute
+
+	// See loneCauses.
+	loneCauseMemory = 24 * time.Hour
+
 	// A leader looks for answers every pollInterval, for up to answerTimeout. That is
 	// time for a standby to shake hands with 4,000 hosts.
 	pollInterval  = 250 * time.Millisecond
