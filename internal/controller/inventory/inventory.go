@@ -349,6 +349,9 @@ func (inv *Inventory) Snapshot(names, places []string) Snapshot {
 		} else if len(h.lostHolds) > 0 {
 			s.LostHolds[name] = h.lostHolds
 		}
+		if namesake := inv.hosts[h.Rack]; namesake != nil && namesake.Name != "" {
+			s.Fleet[name].Memory = 0 // or it would take the VMs that are sent to that host
+		}
 		if inPlace {
 			for vm := range h.vms {
 				include(vm)

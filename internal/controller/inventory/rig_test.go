@@ -36,6 +36,9 @@ type answer struct {
 	incarnation string
 	copies      []*agentv1.Copy
 	nextHops    []string
+	routes      []*agentv1.Route
+
+	withholdsRoutes bool
 }
 
 // firstIncarnation is the store's incarnation until a test restores it.
@@ -150,14 +153,15 @@ func (a tableAgent) Status(context.Context, *connect.Request[agentv1.StatusReque
 	return connect.NewResponse(&agentv1.StatusResponse{Incarnation: says.incarnation, Copies: says.copies}), nil
 }
 
-func (a tableAgent) NextHops(context.Context, *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {
+func (a tableAgent) NextHops(_ context.Context, req *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {
 	a.rig.tableMu.Lock()
 	defer a.rig.tableMu.Unlock()
 	says, answers := a.rig.answers[a.host]
-	if !answers {
+	if !answers || says.withholdsRoutes {
 		return nil, errNoAnswer
 	}
-	return connect.NewResponse(&agentv1.NextHopsResponse{Addrs: says.nextHops}), nil
+	unasked := func(route *agentv1.Route) bool { return !slices.Contains(req.Msg.RoutesTo, route.Addr) }
+	return connect.NewResponse(&agentv1.NextHopsResponse{Addrs: says.nextHops, Routes: slices.DeleteFunc(slices.Clone(says.routes), unasked)}), nil
 }
 
 // hostAt makes the host with the address 10.0.0.n.

@@ -4,11 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net/netip"
 	"slices"
-	"sync"
-
-	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
@@ -36,17 +32,20 @@ func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Block
 	}
 	inv.Ask(ctx, names...)
 
-	hops, blockers := inv.nextHops(ctx, hostsToSample(inv.Hosts(""), place))
+	hops, witnesses, blockers := inv.nextHops(ctx, place)
 	inv.askUnproven(ctx, hops)
+	believed := inv.explainRoutes(ctx, witnesses, hops)
 	unregistered, claimants := maps.Clone(hops), map[string]string{}
 	for _, h := range inv.Hosts("") {
 		// A host of the place is a blocker in its own right until it answers.
-		if addr := h.Addr.String(); inv.ownsItsAddress(h) || !h.Down && plan.In(h.Host, place) {
+		if addr := h.Addr.String(); h.provedItsAddress() || believed[h.Name] || !h.Down && plan.In(h.Host, place) {
 			delete(unregistered, addr)
 		} else {
 			claimants[addr] = h.Name
 		}
 		switch {
+		case oneHost && h.Rack == place:
+			blockers = append(blockers, ambiguousName(h.Name, place))
 		case !mayBeInPlace(h):
 		case !plan.In(h.Host, place):
 			if h.holdsVMs() {
@@ -62,36 +61,17 @@ func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Block
 	return blockers
 }
 
-// ownsItsAddress reports whether a host's record explains the routes that lead to its
-// address. An agent registers any address that it likes, and proves it only by answering
-// there. One that this controller has never heard is believed if the ledger gives it VMs:
-// otherwise every dead host would hold up the drains of all other racks.
-func (inv *Inventory) ownsItsAddress(h Host) bool {
-	switch {
-	case !h.HasAgent(): // an operator has added it
-		return true
-	case h.Report.Addr.IsValid():
-		return h.Report.Addr == h.Addr
-	}
-	return h.VMs > 0 || inv.isDestination(h.Name)
-}
-
-func (inv *Inventory) isDestination(host string) bool {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	for name := range inv.underWay {
-		if inv.vms[name].Move.To == host {
-			return true
-		}
-	}
-	return false
+// provedItsAddress reports whether a host's record explains all routes that lead to its
+// address. An agent registers any address that it likes, and proves it only by answering there.
+func (h Host) provedItsAddress() bool {
+	return !h.HasAgent() || h.Report.Addr == h.Addr // an operator has added a host with no agent
 }
 
 // askUnproven gives the hosts at these addresses a chance to prove them.
 func (inv *Inventory) askUnproven(ctx context.Context, hops map[string]string) {
 	var names []string
 	for _, h := range inv.Hosts("") {
-		if hops[h.Addr.String()] != "" && !h.Report.Silent() && !inv.ownsItsAddress(h) {
+		if hops[h.Addr.String()] != "" && !h.Report.Silent() && !h.provedItsAddress() {
 			names = append(names, h.Name)
 		}
 	}
@@ -109,7 +89,7 @@ func forgottenHost(addr, witness, claimant, place string) *ferryv1.Blocker {
 	}
 	return &ferryv1.Blocker{
 		Kind: ferryv1.BlockedByStranger, Subject: addr, Reason: reason,
-		Cure: fmt.Sprintf("start its agent; or if it is gone for good, %sferry host add NAME --addr %s, and ferry host down NAME", removal, addr),
+		Cure: fmt.Sprintf("start its agent; or if it is gone for good, %sferry host add NAME --addr %s, and ferry host down NAME; or if there never was such a host, suspect that %s has been broken into", removal, addr, witness),
 	}
 }
 
@@ -119,57 +99,20 @@ func (h Host) holdsVMs() bool {
 	return h.Used > 0 || slices.ContainsFunc(h.Report.Copies, func(c *agentv1.Copy) bool { return c.Memory > 0 })
 }
 
+func ambiguousName(host, name string) *ferryv1.Blocker {
+	return &ferryv1.Blocker{
+		Kind: ferryv1.BlockedByHost, Subject: host,
+		Reason: fmt.Sprintf("%s is the name of a host, and also of the rack that %s says it is in", name, host),
+		Cure:   fmt.Sprintf("ferry cordon %s, set another rack in /etc/ferry/agent.yaml there, and restart its agent; or remove whichever of the two hosts does not belong", host),
+	}
+}
+
 func withoutRack(host, rack string) *ferryv1.Blocker {
 	return &ferryv1.Blocker{
 		Kind: ferryv1.BlockedByHost, Subject: host,
 		Reason: fmt.Sprintf("%s holds VMs but names no rack, so it may be in %s", host, rack),
 		Cure:   fmt.Sprintf("ferry cordon %s; then set rack and memory in /etc/ferry/agent.yaml there, and restart its agent", host),
 	}
-}
-
-// hostsToSample picks the hosts whose routes are read: those of the place, and one in
-// each of a few other racks. Any of them may have rebooted, even all of a rack, and
-// then knows only what the store does.
-func hostsToSample(hosts []Host, place string) (picked []Host) {
-	racks := map[string]bool{}
-	for _, h := range hosts {
-		switch {
-		case !h.HasAgent() || h.Down || h.Report.Silent():
-		case plan.In(h.Host, place):
-			picked = append(picked, h)
-		case !racks[h.Rack] && len(racks) < otherRacksSampled:
-			picked, racks[h.Rack] = append(picked, h), true
-		}
-	}
-	return picked
-}
-
-// nextHops gathers the addresses that the hosts' routes lead to, each with a host that said so.
-func (inv *Inventory) nextHops(ctx context.Context, hosts []Host) (hops map[string]string, unheard []*ferryv1.Blocker) {
-	ctx, cancel := context.WithTimeout(ctx, nextHopsTimeout)
-	defer cancel()
-	answers := make([]*connect.Response[agentv1.NextHopsResponse], len(hosts))
-	var asks sync.WaitGroup
-	for i, h := range hosts {
-		if agent, err := inv.Agent(h.Name); err == nil {
-			asks.Go(func() { answers[i], _ = agent.NextHops(ctx, connect.NewRequest(&agentv1.NextHopsRequest{})) })
-		}
-	}
-	asks.Wait()
-
-	hops = map[string]string{}
-	for i, answer := range answers {
-		if answer == nil {
-			unheard = append(unheard, Unheard(hosts[i].Name))
-			continue
-		}
-		for _, text := range answer.Msg.Addrs {
-			if addr, err := netip.ParseAddr(text); err == nil && addr.Is4() {
-				hops[addr.String()] = hosts[i].Name
-			}
-		}
-	}
-	return hops, unheard
 }
 
 // Unheard is the blocker of a host that has not said what it runs.

@@ -100,3 +100,41 @@ func TestAHostOfAnotherRackThatHasNeverAnsweredBlocksNoSurvey(t *testing.T) {
 		})
 	}
 }
+
+func TestAHostWithVMsOfItsOwnCannotHideAForgottenOne(t *testing.T) {
+	impostor, own := r1h0, vmOn("r1h0", "own")
+	impostor.Addr = r0h0.Addr
+	own.NIC = fleet.NIC{VNI: 1, MAC: fleet.MAC{2, 0, 0, 0, 0, 1}}
+	ownRoute := &agentv1.Route{Addr: "10.0.0.1", Vni: 1, Mac: own.MAC[:]}
+	forgottenRoute := &agentv1.Route{Addr: "10.0.0.1", Vni: 1, Mac: []byte{2, 0, 0, 0, 0, 2}}
+
+	withRig(t, []fleet.Host{r0h1}, nil, func(_ *testing.T, r *rig) {
+		r.apply(ledger.Update{Hosts: []fleet.Host{impostor}, VMs: []fleet.VM{own}})
+		r.awaitPoll()
+		r.says("r0h1", answer{incarnation: firstIncarnation, nextHops: []string{"10.0.0.1"}, routes: []*agentv1.Route{ownRoute, forgottenRoute}})
+		r.wantBlockers("r0", "10.0.0.1")
+
+		r.says("r0h1", answer{incarnation: firstIncarnation, nextHops: []string{"10.0.0.1"}, routes: []*agentv1.Route{ownRoute}})
+		r.wantBlockers("r0") // it is only a dead host
+	})
+}
+
+func TestAHostOfAnotherRackCannotBlockASurveyByNotAnswering(t *testing.T) {
+	r1h1 := hostAt(5, "r1h1", "r1", fleet.GiB)
+	withRig(t, []fleet.Host{r0h0, r1h0, r1h1}, nil, func(_ *testing.T, r *rig) {
+		r.says("r1h0", answer{incarnation: firstIncarnation, withholdsRoutes: true})
+		r.wantBlockers("r0")
+		r.says("r1h1", answer{incarnation: firstIncarnation, nextHops: []string{"10.0.0.77"}})
+		r.wantBlockers("r0", "10.0.0.77") // it is asked instead
+	})
+}
+
+func TestAHostWhoseRackHasAHostsNameTakesNoVMs(t *testing.T) {
+	withRig(t, []fleet.Host{r0h0, r0h1, hostAt(3, "thief", "r0h0", fleet.TiB)}, nil, func(t *testing.T, r *rig) {
+		if hosts := r.Snapshot(nil, []string{"r0h0"}).Fleet; hosts["thief"].Memory > 0 || hosts["r0h0"].Memory == 0 {
+			t.Errorf("the thief offers %v, and r0h0 %v", hosts["thief"].Memory, hosts["r0h0"].Memory)
+		}
+		r.wantBlockers("r0h0", "thief")
+		r.wantBlockers("r0h1")
+	})
+}

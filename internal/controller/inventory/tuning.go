@@ -19,6 +19,10 @@ const (
 	// up to 120,000 routes. It is a generous guess.
 	nextHopsTimeout = 2 * time.Second
 
+	// addressesDetailedAtOnce keeps a list of the routes to some hosts within an answer's
+	// bounds, at up to 500 VMs on each.
+	addressesDetailedAtOnce = 50
+
 	// otherRacksSampled is how many racks, besides the one being surveyed, have one
 	// host's routes read. It is a guess at how many racks do not reboot together.
 	otherRacksSampled = 3

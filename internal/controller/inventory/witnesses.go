@@ -1,0 +1,145 @@
+package inventory
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// This file reads the routes of a few hosts, the witnesses, for a survey.
+
+// hostsToSample picks the hosts whose routes are read: those of the place, and one in
+// each of a few other racks. Any of them may have rebooted, even all of a rack, and
+// then knows only what the store does.
+func hostsToSample(hosts []Host, place string) (picked []Host) {
+	racks := map[string]bool{}
+	for _, h := range hosts {
+		switch {
+		case !h.HasAgent() || h.Down || h.Report.Silent():
+		case plan.In(h.Host, place):
+			picked = append(picked, h)
+		case !racks[h.Rack] && len(racks) < otherRacksSampled:
+			picked, racks[h.Rack] = append(picked, h), true
+		}
+	}
+	return picked
+}
+
+// nextHops gathers the addresses that the witnesses' routes lead to, each with a witness
+// that said so. One outside the place that does not answer is replaced once, or it could
+// hold up every other rack's drain.
+func (inv *Inventory) nextHops(ctx context.Context, place string) (hops map[string]string, witnesses []Host, unheard []*ferryv1.Blocker) {
+	hosts := inv.Hosts("")
+	witnesses = hostsToSample(hosts, place)
+	answers := inv.readRoutes(ctx, witnesses, nil)
+	replaceable := func(h Host) bool {
+		answer, asked := answers[h.Name]
+		return asked && answer == nil && !plan.In(h.Host, place)
+	}
+	if slices.ContainsFunc(witnesses, replaceable) {
+		// With nobody to take its place, the witness may be the only host that has not rebooted.
+		if others := hostsToSample(slices.DeleteFunc(hosts, replaceable), place); len(others) == len(witnesses) {
+			witnesses = others
+			answers = inv.readRoutes(ctx, witnesses, nil)
+		}
+	}
+
+	hops = map[string]string{}
+	for _, h := range witnesses {
+		if answers[h.Name] == nil {
+			unheard = append(unheard, Unheard(h.Name))
+		}
+		for _, addr := range answers[h.Name].GetAddrs() {
+			hops[addr] = h.Name
+		}
+	}
+	return hops, witnesses, unheard
+}
+
+// readRoutes returns each host's answer, which is nil if none came.
+func (inv *Inventory) readRoutes(ctx context.Context, hosts []Host, routesTo []string) map[string]*agentv1.NextHopsResponse {
+	ctx, cancel := context.WithTimeout(ctx, nextHopsTimeout)
+	defer cancel()
+	answers := make([]*agentv1.NextHopsResponse, len(hosts))
+	var asks sync.WaitGroup
+	for i, h := range hosts {
+		agent, err := inv.Agent(h.Name)
+		if err != nil {
+			continue
+		}
+		asks.Go(func() {
+			if answer, err := agent.NextHops(ctx, connect.NewRequest(&agentv1.NextHopsRequest{RoutesTo: routesTo})); err == nil {
+				answers[i] = answer.Msg
+			}
+		})
+	}
+	asks.Wait()
+	byHost := map[string]*agentv1.NextHopsResponse{}
+	for i, h := range hosts {
+		byHost[h.Name] = answers[i]
+	}
+	return byHost
+}
+
+// explainRoutes names the hosts that this controller has never heard, but whose VMs in the
+// ledger account for every route to their address. If such hosts were not believed, every
+// dead host would hold up the drains of all other racks. A route that is left over belongs to
+// a VM that the store has forgotten, so its host's address has been taken.
+func (inv *Inventory) explainRoutes(ctx context.Context, witnesses []Host, hops map[string]string) (believed map[string]bool) {
+	believed = map[string]bool{}
+	claimants := map[string][]string{} // by address
+	nics := map[string]map[routeKey]bool{}
+	for _, h := range inv.Hosts("") {
+		if addr := h.Addr.String(); h.HasAgent() && !h.Report.Addr.IsValid() && hops[addr] != "" {
+			nics[h.Name] = inv.nicsOn(h.Name)
+			claimants[addr] = append(claimants[addr], h.Name)
+			believed[h.Name] = len(nics[h.Name]) > 0
+		}
+	}
+	for addrs := range slices.Chunk(slices.Sorted(maps.Keys(claimants)), addressesDetailedAtOnce) {
+		answers := inv.readRoutes(ctx, witnesses, addrs)
+		for _, answer := range answers {
+			if answer == nil {
+				return nil
+			}
+			for _, route := range answer.Routes {
+				for _, name := range claimants[route.Addr] {
+					believed[name] = believed[name] && nics[name][routeKey{route.Vni, fleet.MAC(route.Mac)}]
+				}
+			}
+		}
+	}
+	return believed
+}
+
+type routeKey struct {
+	vni uint32
+	mac fleet.MAC
+}
+
+// nicsOn has the VMs that the ledger gives to a host, or is moving there.
+func (inv *Inventory) nicsOn(host string) map[routeKey]bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	nics := map[routeKey]bool{}
+	add := func(vm fleet.VM) { nics[routeKey{vm.VNI, vm.MAC}] = true }
+	if h := inv.hosts[host]; h != nil {
+		for name := range h.vms {
+			add(inv.vms[name])
+		}
+	}
+	for name := range inv.underWay {
+		if vm := inv.vms[name]; vm.Move.To == host {
+			add(vm)
+		}
+	}
+	return nics
+}
