@@ -131,7 +131,7 @@ func (r *records) write(term context.Context, w *write) {
 		if strings.HasPrefix(key, prefix) {
 			message = shifted(message, ledger.Ahead(term))
 		}
-		value, err := proto.Marshal(message)
+		value, err := marshalToFit(message)
 		if err != nil {
 			slog.Error("a record cannot be saved, and will not outlive this controller", "key", key, "error", err)
 			continue
@@ -139,10 +139,8 @@ func (r *records) write(term context.Context, w *write) {
 		documents = append(documents, ledger.Document{Key: key, Value: value})
 	}
 	for some := range slices.Chunk(documents, maxDocumentsPerWrite) {
-		for r.ledger.PutDocuments(term, some) != nil {
-			if !wait.For(term, tick) {
-				return
-			}
+		if !putDocuments(term, r.ledger, some) {
+			return
 		}
 	}
 	close(w.written)

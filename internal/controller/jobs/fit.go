@@ -1,0 +1,72 @@
+package jobs
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// Documents are written in order, so one that the store can never take would hold up every
+// job. This file sees to it that there is none.
+
+// A record that is too large keeps this much of each move's history.
+const (
+	abridgedAttempts    = 10
+	abridgedReasonBytes = 200
+)
+
+// marshalToFit encodes a record. If hosts' reports have made it too large for the store, it
+// leaves out most of what they said.
+func marshalToFit(record proto.Message) ([]byte, error) {
+	if proto.Size(record) <= ledger.MaxDocumentBytes {
+		return proto.Marshal(record)
+	}
+	shorten := func(reason string) string {
+		return strings.ToValidUTF8(reason[:min(len(reason), abridgedReasonBytes)], "")
+	}
+	record = proto.Clone(record)
+	_ = protorange.Range(record.ProtoReflect(), func(path protopath.Values) error { // only this function could fail
+		if message, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
+			switch part := message.Interface().(type) {
+			case *ferryv1.Move:
+				part.Reason = shorten(part.Reason)
+				part.Attempts = part.Attempts[max(len(part.Attempts)-abridgedAttempts, 0):]
+			case *ferryv1.Attempt:
+				part.Reason = shorten(part.Reason)
+				part.Rounds = nil
+			case *ferryv1.Blocker:
+				part.Reason = shorten(part.Reason)
+			}
+		}
+		return nil
+	})
+	return proto.Marshal(record)
+}
+
+// putDocuments returns once the documents are written, or false if the term ends first. It
+// splits a batch that the store cannot take, and leaves out a document that it cannot take alone.
+func putDocuments(term context.Context, store *ledger.Client, documents []ledger.Document) bool {
+	for {
+		err := store.PutDocuments(term, documents)
+		switch half := len(documents) / 2; {
+		case err == nil:
+			return true
+		case ledger.Hopeless(err) && half > 0:
+			return putDocuments(term, store, documents[:half]) && putDocuments(term, store, documents[half:])
+		case ledger.Hopeless(err):
+			slog.Error("a record cannot be saved, and will not outlive this controller", "key", documents[0].Key, "error", err)
+			return true
+		case !wait.For(term, tick):
+			return false
+		}
+	}
+}
