@@ -125,13 +125,14 @@ func TestOneHostCannotTakeAllOfARelay(t *testing.T) {
 	store := storetest.Start(t)
 	relay, member := startRelay(t, store), netip.AddrPortFrom(store.Addrs[0], fleet.StorePort).String()
 	greedy := NewDialer(store.Identity(pki.Host, "greedy"), slog.Default())
+	greedy.direct = func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("the path is cut") }
 	for open := 0; ; open++ {
 		conn, err := greedy.dialThrough(relay, member)
 		if err != nil {
 			break
 		}
 		defer conn.Close()
-		if open > 20 {
+		if open > maxRelayed/4 {
 			t.Fatalf("one host holds %d connections", open)
 		}
 	}
