@@ -49,6 +49,8 @@ type Controller struct {
 
 	authority *pki.Authority // signs permits
 
+	checks atomic.Int32 // how many calls are waiting for a place to be safe to power off
+
 	term atomic.Pointer[term] // nil unless it leads and is ready
 }
 
@@ -105,7 +107,7 @@ func (c *Controller) lead(ctx context.Context) {
 	}
 	background.Go(func() {
 		defer resign()
-		c.reach.YieldIfOutdone(ctx, openJobs{runner, c.fleet})
+		c.reach.YieldIfOutdone(ctx, openJobs{runner, c.fleet, &c.checks})
 	})
 	slog.Info("leading")
 	defer slog.Info("no longer leading")

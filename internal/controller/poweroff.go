@@ -40,6 +40,8 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 	if err != nil {
 		return nil, err
 	}
+	c.checks.Add(1)
+	defer c.checks.Add(-1)
 	for until := time.Now().Add(req.Wait.AsDuration()); ; time.Sleep(powerOffRecheckInterval) {
 		blockers, err := c.checkPowerOff(ctx, t, req.Target, true)
 		if err != nil {

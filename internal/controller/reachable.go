@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/controller/inventory"
@@ -60,9 +61,10 @@ func (f reachableFleet) answers(ctx context.Context, name string) bool {
 type openJobs struct {
 	runner    *jobs.Runner
 	inventory *inventory.Inventory
+	checks    *atomic.Int32
 }
 
-func (o openJobs) Busy() bool { return len(o.runner.OpenOrders()) > 0 }
+func (o openJobs) Busy() bool { return o.checks.Load() > 0 || len(o.runner.OpenOrders()) > 0 }
 
 // Needed has the hosts of the VMs that are to move, and any host that an order names
 // as their destination. Other destinations can be replaced.

@@ -91,7 +91,7 @@ func (e *evidence) add(f finding, needed map[string]bool, now time.Time) {
 	}
 }
 
-// lasting reports whether the leader should yield. It is quick only for a job's sake, and
+// lasting reports whether the leader should yield. It is quick only when it is busy, and
 // only for what looks like a cut: hosts that come and go are more likely losing packets.
 func (e *evidence) lasting(busy bool, now time.Time) bool {
 	seemsCutOff := func(host string) bool { return now.Sub(e.returned[host]) > unsteadyFor }

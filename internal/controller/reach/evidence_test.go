@@ -33,7 +33,7 @@ func firstYield(seconds int, lacks func() (leader, standby []string)) (lasting, 
 }
 
 func TestALeaderYieldsSoonAfterACut(t *testing.T) {
-	if at, _ := firstYield(60, func() (leader, standby []string) { return []string{"a", "dead"}, []string{"dead"} }); at != 4 {
+	if at, _ := firstYield(60, func() (leader, standby []string) { return []string{"a", "dead"}, []string{"dead"} }); at != 3 {
 		t.Errorf("the leader yielded after %d s", at)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	mathrand "math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -23,7 +24,7 @@ func (c *Candidate) YieldIfOutdone(term context.Context, jobs Jobs) {
 	for wait.For(term, checkInterval) {
 		lacks, began := c.Fleet.Silent(), time.Now()
 		gathered.noteSilent(lacks, began)
-		confirming := gathered.rounds > 0 && began.Sub(last.ended) >= max(confirmInterval, last.took)
+		confirming := gathered.rounds > 0 && (gathered.rounds < leastRounds || began.Sub(last.ended) >= max(confirmInterval, last.took))
 		if !confirming && !last.due(lacks, len(lacks) > 0 && jobs.Busy(), began) {
 			continue
 		}
@@ -65,6 +66,10 @@ func (c *Candidate) findBetterStandby(term context.Context, lacks []string, jobs
 	if c.put(term, questionKey, q) != nil {
 		return finding{}, 0 // the store is away, so the term is about to end
 	}
+	probed := make(chan []string, 1)
+	go func(hosts []string) { probed <- c.Fleet.Probe(term, hosts) }(slices.Clone(lacks))
+	stillLacks := sync.OnceValue(func() []string { return <-probed })
+
 	heard := map[ledger.Leader]bool{}
 	for time.Since(asked) < answerTimeout && wait.For(term, pollInterval) {
 		answers := c.readAnswers(term)
@@ -73,13 +78,8 @@ func (c *Candidate) findBetterStandby(term context.Context, lacks []string, jobs
 				continue
 			}
 			heard[a.From], took = true, time.Since(asked)
-			// A host counts against the leader only if it failed both before and after the
-			// standby called it. One that has just restarted does not.
-			if !a.Willing {
-				continue
-			}
-			if stillLacks := c.Fleet.Probe(term, lacks); standbyIsBetter(stillLacks, a.Lacks, jobs.Needed()) {
-				return finding{a.From, stillLacks, a.Lacks}, took
+			if a.Willing && standbyIsBetter(stillLacks(), a.Lacks, jobs.Needed()) {
+				return finding{a.From, stillLacks(), a.Lacks}, took
 			}
 		}
 		if len(answers) > 0 && len(heard) == len(answers) {

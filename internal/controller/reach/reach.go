@@ -36,6 +36,7 @@ type Fleet interface {
 
 // Jobs is what a leader is working on.
 type Jobs interface {
+	// Busy reports whether a job or an operator is waiting for the leader.
 	Busy() bool
 
 	// Needed has the hosts without which some job cannot finish.

@@ -14,12 +14,12 @@ const (
 	busyAskInterval = 2 * time.Second
 	idleAskInterval = 30 * time.Second
 
-	// A leader yields after leastRounds findings, at least confirmInterval apart, that span
-	// shortEvidence if a job is open and a host seems cut off, and otherwise longEvidence.
+	// A leader yields after leastRounds findings that span shortEvidence, if it is busy and a
+	// host seems cut off. Otherwise it goes on asking, confirmInterval apart, for longEvidence.
 	// A host that has come back within unsteadyFor does not seem cut off.
 	leastRounds     = 3
-	confirmInterval = 500 * time.Millisecond
-	shortEvidence   = 3 * time.Second
+	confirmInterval = time.Second
+	shortEvidence   = 2 * time.Second
 	longEvidence    = 20 * time.Second
 	unsteadyFor     = 5 * time.Minute
 
