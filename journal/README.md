@@ -69,6 +69,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [The cost of a ledger write](store-swap.md) | Ferry puts its own protocol in front of etcd, and keeps etcd's flush setting. |
 | [Certificates](certificates.md) | Controllers issue certificates, and revoke them by generation. |
 | [The whole fleet](whole-fleet.md) | Hosts hear of each other from the reflectors, and the store queues what they all do at once. |
+| [What a host may say](boundary.md) | Every field that a host fills in has a declared rule, every caller a quota, and a leader yields only on lasting evidence. |
 | [What a host may write](permits.md) | Controllers sign permits, and the store holds hosts to the handover's own steps. |
 
 ## The lab, and testing

@@ -100,3 +100,10 @@ have to hold eleven small VMs and no `db`, which takes 5.9 s of its link, and th
 - A planted bug would go unseen if stalls covered both of its moments.
 
 The controller's cures in this section were later [taken out one at a time](noise-rules.md), and two of them stayed out.
+
+## The order of a map
+
+`TestWhoIsBlamedForACrawl` failed one run in nine, because `SlowHosts` listed a map. The class is wider than tests: the job runner issued its
+actions in the order of a map, and the planner added rates in it, so no run could be replayed. `cmd/ferry/order_test.go` now type-checks the pure
+packages and finds every range over a map. There were about thirty. Twelve now use `fleet.InOrder`, and the others say that their order cannot matter.
+Sorting them all was only considered: several run over 4,000 hosts at every turn.

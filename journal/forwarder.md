@@ -62,3 +62,18 @@ A VM's frames must bear its own MAC and IPv4 address, ARP included. The waiting 
 VMs' addresses, so they are exempt, but only while the agent has marked the port and only towards the VM itself. IPv6, VLAN
 tags and broadcasts are dropped and counted, since nothing checks or floods them. VXLAN is accepted only from known hosts, by
 source address: it is not encrypted, and whoever can forge an address in the underlay can forge a frame.
+
+## A lookup can find another key's value
+
+A review found that the kernel reuses a replaced element of a hash map at once, while a program on another CPU may still be reading it. We had
+assumed that a value stays put until the program ends. It does not: the allocator only promises that the memory is still an element of that map.
+
+`TestReplacingEntriesSendsNoFrameToAnotherTenant` replaces two tenants' entries a million times while a VM sends. Before the fix, the other
+tenant got 4 frames when ports were replaced, and 42 when guests were. The agent's own lookups have the same race: 4 gave another VM's route.
+
+Every table is now read by one function, which copies the value and believes it only when two lookups in a row agree. That also covers the
+lookup that misses during a replacement. The review saw no stray frame in 806 million replacements with this method. It costs a second lookup for
+each entry that is found. A test fails if any other code looks into a table.
+
+Two other cures were only considered. A copy of the key inside each value, or a spin lock, would change the maps' layout, and a new agent
+could then not take over the maps of an old one without losing frames.

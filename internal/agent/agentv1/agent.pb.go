@@ -820,7 +820,9 @@ func (x *Copy) GetTo() string {
 }
 
 type NextHopsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The routes that lead to these addresses are listed one by one.
+	RoutesTo      []string `protobuf:"bytes,1,rep,name=routes_to,json=routesTo,proto3" json:"routes_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,9 +857,17 @@ func (*NextHopsRequest) Descriptor() ([]byte, []int) {
 	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{13}
 }
 
+func (x *NextHopsRequest) GetRoutesTo() []string {
+	if x != nil {
+		return x.RoutesTo
+	}
+	return nil
+}
+
 type NextHopsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addrs         []string               `protobuf:"bytes,1,rep,name=addrs,proto3" json:"addrs,omitempty"`
+	Routes        []*Route               `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -899,6 +909,73 @@ func (x *NextHopsResponse) GetAddrs() []string {
 	return nil
 }
 
+func (x *NextHopsResponse) GetRoutes() []*Route {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+type Route struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addr          string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
+	Vni           uint32                 `protobuf:"varint,2,opt,name=vni,proto3" json:"vni,omitempty"`
+	Mac           []byte                 `protobuf:"bytes,3,opt,name=mac,proto3" json:"mac,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Route) Reset() {
+	*x = Route{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Route) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Route) ProtoMessage() {}
+
+func (x *Route) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Route.ProtoReflect.Descriptor instead.
+func (*Route) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Route) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
+func (x *Route) GetVni() uint32 {
+	if x != nil {
+		return x.Vni
+	}
+	return 0
+}
+
+func (x *Route) GetMac() []byte {
+	if x != nil {
+		return x.Mac
+	}
+	return nil
+}
+
 type ProfileRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vms           []string               `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
@@ -908,7 +985,7 @@ type ProfileRequest struct {
 
 func (x *ProfileRequest) Reset() {
 	*x = ProfileRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +997,7 @@ func (x *ProfileRequest) String() string {
 func (*ProfileRequest) ProtoMessage() {}
 
 func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1010,7 @@ func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileRequest.ProtoReflect.Descriptor instead.
 func (*ProfileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{15}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProfileRequest) GetVms() []string {
@@ -953,7 +1030,7 @@ type ProfileResponse struct {
 
 func (x *ProfileResponse) Reset() {
 	*x = ProfileResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1042,7 @@ func (x *ProfileResponse) String() string {
 func (*ProfileResponse) ProtoMessage() {}
 
 func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1055,7 @@ func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileResponse.ProtoReflect.Descriptor instead.
 func (*ProfileResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{16}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProfileResponse) GetProfiles() map[string]*Profile {
@@ -1005,7 +1082,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1094,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1107,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Profile) GetMemory() int64 {
@@ -1104,7 +1181,7 @@ type Bursts struct {
 
 func (x *Bursts) Reset() {
 	*x = Bursts{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1193,7 @@ func (x *Bursts) String() string {
 func (*Bursts) ProtoMessage() {}
 
 func (x *Bursts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1206,7 @@ func (x *Bursts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bursts.ProtoReflect.Descriptor instead.
 func (*Bursts) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Bursts) GetForNs() int64 {
@@ -1185,7 +1262,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1274,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1287,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{19}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Written) GetWithinNs() int64 {
@@ -1236,7 +1313,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1325,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1338,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AdmitRequest) GetVms() []string {
@@ -1281,7 +1358,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1370,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1383,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AdmitResponse) GetObstacles() map[string]string {
@@ -1332,7 +1409,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1421,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1434,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -1410,7 +1487,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1499,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1512,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Permit) GetSerial() int64 {
@@ -1503,7 +1580,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1592,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1605,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Grant) GetMode() Mode {
@@ -1590,7 +1667,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1679,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1692,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Window) GetOpensNs() int64 {
@@ -1643,7 +1720,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1732,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1745,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Policy) GetMaxSilenceNs() int64 {
@@ -1707,7 +1784,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1796,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1809,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Progress) GetStage() Stage {
@@ -1802,7 +1879,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1891,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1904,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -1859,7 +1936,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1948,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1961,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{30}
 }
 
 type CancelRequest struct {
@@ -1898,7 +1975,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1987,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2000,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{30}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -1955,7 +2032,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2044,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2057,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{31}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{32}
 }
 
 type RecoverRequest struct {
@@ -1994,7 +2071,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2083,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2096,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{32}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -2045,7 +2122,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2134,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2147,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{33}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -2089,7 +2166,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2178,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2191,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{34}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -2133,7 +2210,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2222,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2235,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{35}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -2213,11 +2290,19 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x06memory\x18\x05 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x06memory\x12\x19\n" +
 	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\x12.\n" +
-	"\x02to\x18\a \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\x02to\"\x11\n" +
-	"\x0fNextHopsRequest\":\n" +
+	"\x02to\x18\a \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\x02to\".\n" +
+	"\x0fNextHopsRequest\x12\x1b\n" +
+	"\troutes_to\x18\x01 \x03(\tR\broutesTo\"u\n" +
 	"\x10NextHopsResponse\x12&\n" +
 	"\x05addrs\x18\x01 \x03(\tB\x10\xbaH\r\x92\x01\n" +
-	"\x10І\x03\"\x04r\x02x\x01R\x05addrs\"\"\n" +
+	"\x10І\x03\"\x04r\x02x\x01R\x05addrs\x129\n" +
+	"\x06routes\x18\x02 \x03(\v2\x15.ferry.agent.v1.RouteB\n" +
+	"\xbaH\a\x92\x01\x04\x10\xa8\xc3\x01R\x06routes\"]\n" +
+	"\x05Route\x12\x1b\n" +
+	"\x04addr\x18\x01 \x01(\tB\a\xbaH\x04r\x02x\x01R\x04addr\x12\x1c\n" +
+	"\x03vni\x18\x02 \x01(\rB\n" +
+	"\xbaH\a*\x05\x10\x80\x80\x80\bR\x03vni\x12\x19\n" +
+	"\x03mac\x18\x03 \x01(\fB\a\xbaH\x04z\x02h\x06R\x03mac\"\"\n" +
 	"\x0eProfileRequest\x12\x10\n" +
 	"\x03vms\x18\x01 \x03(\tR\x03vms\"\xc3\x01\n" +
 	"\x0fProfileResponse\x12Z\n" +
@@ -2370,7 +2455,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Mode)(0),                     // 0: ferry.agent.v1.Mode
 	(Stage)(0),                    // 1: ferry.agent.v1.Stage
@@ -2389,80 +2474,82 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*Copy)(nil),                  // 14: ferry.agent.v1.Copy
 	(*NextHopsRequest)(nil),       // 15: ferry.agent.v1.NextHopsRequest
 	(*NextHopsResponse)(nil),      // 16: ferry.agent.v1.NextHopsResponse
-	(*ProfileRequest)(nil),        // 17: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),       // 18: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),               // 19: ferry.agent.v1.Profile
-	(*Bursts)(nil),                // 20: ferry.agent.v1.Bursts
-	(*Written)(nil),               // 21: ferry.agent.v1.Written
-	(*AdmitRequest)(nil),          // 22: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),         // 23: ferry.agent.v1.AdmitResponse
-	(*SendRequest)(nil),           // 24: ferry.agent.v1.SendRequest
-	(*Permit)(nil),                // 25: ferry.agent.v1.Permit
-	(*Grant)(nil),                 // 26: ferry.agent.v1.Grant
-	(*Window)(nil),                // 27: ferry.agent.v1.Window
-	(*Policy)(nil),                // 28: ferry.agent.v1.Policy
-	(*Progress)(nil),              // 29: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),          // 30: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),         // 31: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),         // 32: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),        // 33: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),        // 34: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),       // 35: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),       // 36: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil),      // 37: ferry.agent.v1.ReassertResponse
-	nil,                           // 38: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                           // 39: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                           // 40: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*Route)(nil),                 // 17: ferry.agent.v1.Route
+	(*ProfileRequest)(nil),        // 18: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),       // 19: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),               // 20: ferry.agent.v1.Profile
+	(*Bursts)(nil),                // 21: ferry.agent.v1.Bursts
+	(*Written)(nil),               // 22: ferry.agent.v1.Written
+	(*AdmitRequest)(nil),          // 23: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),         // 24: ferry.agent.v1.AdmitResponse
+	(*SendRequest)(nil),           // 25: ferry.agent.v1.SendRequest
+	(*Permit)(nil),                // 26: ferry.agent.v1.Permit
+	(*Grant)(nil),                 // 27: ferry.agent.v1.Grant
+	(*Window)(nil),                // 28: ferry.agent.v1.Window
+	(*Policy)(nil),                // 29: ferry.agent.v1.Policy
+	(*Progress)(nil),              // 30: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),          // 31: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),         // 32: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),         // 33: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),        // 34: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),        // 35: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),       // 36: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),       // 37: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil),      // 38: ferry.agent.v1.ReassertResponse
+	nil,                           // 39: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                           // 40: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                           // 41: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	14, // 0: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	38, // 1: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	39, // 2: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	21, // 3: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	20, // 4: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	40, // 5: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	25, // 6: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	26, // 7: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
-	0,  // 8: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	27, // 9: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	28, // 10: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
-	19, // 11: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
-	1,  // 12: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	26, // 13: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
-	19, // 14: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	2,  // 15: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	4,  // 16: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	6,  // 17: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
-	8,  // 18: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
-	10, // 19: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
-	12, // 20: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	15, // 21: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	17, // 22: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	22, // 23: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	24, // 24: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	30, // 25: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	32, // 26: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	34, // 27: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	36, // 28: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	3,  // 29: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	5,  // 30: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	7,  // 31: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	9,  // 32: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	11, // 33: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	13, // 34: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	16, // 35: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	18, // 36: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	23, // 37: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	29, // 38: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	31, // 39: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	33, // 40: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	35, // 41: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	37, // 42: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	29, // [29:43] is the sub-list for method output_type
-	15, // [15:29] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	39, // 1: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	17, // 2: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
+	40, // 3: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	22, // 4: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	21, // 5: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	41, // 6: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	26, // 7: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	27, // 8: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	0,  // 9: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
+	28, // 10: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	29, // 11: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	20, // 12: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	1,  // 13: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
+	27, // 14: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	20, // 15: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	2,  // 16: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	4,  // 17: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	6,  // 18: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
+	8,  // 19: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
+	10, // 20: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
+	12, // 21: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	15, // 22: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	18, // 23: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	23, // 24: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	25, // 25: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	31, // 26: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	33, // 27: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	35, // 28: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	37, // 29: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	3,  // 30: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	5,  // 31: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	7,  // 32: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	9,  // 33: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	11, // 34: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	13, // 35: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	16, // 36: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	19, // 37: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	24, // 38: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	30, // 39: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	32, // 40: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	34, // 41: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	36, // 42: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	38, // 43: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	30, // [30:44] is the sub-list for method output_type
+	16, // [16:30] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
@@ -2476,7 +2563,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
