@@ -245,3 +245,15 @@ func TestAScheduleIsNamedToBeChanged(t *testing.T) {
 	r.expect(0, "cancel night", "called off")
 	r.expect(0, "status", "nothing is scheduled")
 }
+
+func TestAReturnOfNoVMsStillReopensItsHosts(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "drain r0")
+	r.setDead("r0h1", true)
+	r.expect(0, "host down r0")
+	r.expect(0, "undrain r0 --return", "back in service: r0 (2 hosts)")
+	if out := r.expect(0, "host list r0"); strings.Contains(out, "down") || strings.Contains(out, "cordoned") {
+		t.Errorf("after the return, the hosts are:\n%s", out)
+	}
+}

@@ -55,8 +55,19 @@ func (c *Controller) keepCheckingMaintenances(t *term) {
 	for rest := maintenanceCheckInterval; wait.For(t.ctx, rest); {
 		began := time.Now()
 		for _, place := range t.jobs.PlacesToCheck() {
-			_, _ = c.checkPowerOff(t.ctx, t, place, false) // it is checked again after the rest
+			c.checkMaintenance(t, place)
 		}
 		rest = max(maintenanceCheckInterval, restPerCheck*time.Since(began))
+	}
+}
+
+// checkMaintenance leaves out the costly questions while the place has VMs, as it may for days.
+// If the check fails, it is made again after the rest.
+func (c *Controller) checkMaintenance(t *term, place string) {
+	began := time.Now()
+	if copies, err := c.copiesAt(t.ctx, place); err == nil && len(copies) > 0 {
+		t.jobs.NoteCheck(place, copies[0], began)
+	} else if err == nil {
+		_, _ = c.checkPowerOff(t.ctx, t, place)
 	}
 }

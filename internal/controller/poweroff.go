@@ -43,7 +43,7 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 	c.checks.Add(1)
 	defer c.checks.Add(-1)
 	for until := time.Now().Add(req.Wait.AsDuration()); ; time.Sleep(powerOffRecheckInterval) {
-		blockers, err := c.checkPowerOff(ctx, t, req.Target, true)
+		blockers, err := c.checkPowerOff(ctx, t, req.Target)
 		if err != nil {
 			return nil, err
 		}
@@ -54,12 +54,11 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 }
 
 // checkPowerOff lists what keeps a place from being safe to power off, and tells its maintenance.
-// Unless all the reasons are wanted, the endpoints are asked only if there is no other.
 //
 // Each question makes the next one complete: can no more moves be opened to the hosts, have the
 // open ones ended, are all the hosts known, have their copies gone, and does every endpoint know
 // where to?
-func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string, all bool) ([]*ferryv1.Blocker, error) {
+func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string) ([]*ferryv1.Blocker, error) {
 	began := time.Now()
 	hosts, err := c.hostsOf(place)
 	if err != nil {
@@ -75,10 +74,9 @@ func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string, a
 	if len(blockers) == 0 {
 		blockers = append(inbound, unaccounted...)
 	}
-	if all || len(blockers) == 0 {
-		asked, laggards := c.confirmed.laggards(ctx, c.movedRoutes())
-		blockers = append(blockers, routeBlockers(place, asked, laggards)...)
-	}
+	asked, laggards := c.confirmed.laggards(ctx, c.movedRoutes())
+	blockers = append(blockers, routeBlockers(place, asked, laggards)...)
+
 	// The hosts must have been held from the first question to the last.
 	hosts, err = c.hostsOf(place)
 	if err != nil || ctx.Err() != nil {

@@ -271,9 +271,13 @@ func (a *admitter) profile(pending *job.Admission, tasks []*job.Task, useCache b
 	if useCache {
 		a.state.with(func(s *state, _ time.Time) {
 			for _, t := range tasks {
-				maxAge[t.VM.Name] = profileLifetime
-				if s.running.IsCopyingAhead(t.VM.Name) || t.Parent.IsWatched() {
+				switch {
+				case s.running.IsCopyingAhead(t.VM.Name):
 					maxAge[t.VM.Name] = preparedProfileLifetime
+				case t.Parent.IsWatched():
+					maxAge[t.VM.Name] = watchedProfileLifetime
+				default:
+					maxAge[t.VM.Name] = profileLifetime
 				}
 			}
 		})

@@ -72,7 +72,7 @@ func (p *profiler) forget(vm string) {
 func (p *profiler) prune(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	maps.DeleteFunc(p.cache, func(_ string, c cachedProfile) bool { return now.Sub(c.measured) > preparedProfileLifetime })
+	maps.DeleteFunc(p.cache, func(_ string, c cachedProfile) bool { return now.Sub(c.measured) > watchedProfileLifetime })
 }
 
 func vmNames(tasks []*job.Task) []string {

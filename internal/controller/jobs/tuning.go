@@ -31,6 +31,9 @@ const (
 	preparedProfileInterval = time.Minute
 	preparedProfileLifetime = preparedProfileInterval * 3 / 2
 
+	// A schedule may be watched for weeks, and measuring a VM slows it a little.
+	watchedProfileLifetime = 10 * time.Minute
+
 	// hostClaimsTimeout is how long a new leader waits for the hosts to say which VMs they
 	// run, after the store has been restored or wiped.
 	hostClaimsTimeout = 3 * time.Second

@@ -83,7 +83,7 @@ func (a *Admission) blockedByWriting(t *Trial, left time.Duration) (tasks []*Tas
 		switch {
 		case b.Kind == plan.Policy && b.Move != nil:
 			tasks = append(tasks, a.draft.ByVM[b.Move.VM.Name])
-		case b.Kind == plan.Deadline && (a.profileRounds == 0 || lateFromWriting):
+		case b.Kind == plan.Deadline && !a.draft.IsWatched() && (a.profileRounds == 0 || lateFromWriting):
 			return a.draft.Tasks
 		}
 	}

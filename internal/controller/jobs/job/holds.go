@@ -15,7 +15,7 @@ import (
 type HostEdit struct {
 	Holds []fleet.Hold // of maintenances
 	Lost  []fleet.Hold // see View.LostHolds
-	Up    bool         // the host is back, and VMs are returning to it
+	Up    bool         // the host is reopened, or answers while VMs are to return to it
 
 	lifts bool // the record has more holds than it will have
 }
@@ -64,9 +64,10 @@ func (s *State) showHolds(v *View) {
 		edit := HostEdit{Holds: holds[name], Lost: v.LostHolds[name]}
 		edit.Apply(&h.Host)
 		_, sealed := h.Seal()
-		edit.Up = h.Down && !h.Silent && !sealed && slices.ContainsFunc(s.running, func(j *Job) bool { return j.IsReturn() && j.Has(name) })
-		h.Down = h.Down && !edit.Up
+		returning := slices.ContainsFunc(s.running, func(j *Job) bool { return j.IsReturn() && j.Has(name) })
 		edit.lifts = len(h.Holds) < len(recorded)
+		edit.Up = h.Down && (edit.lifts && !h.Cordoned || returning && !sealed && !h.Silent)
+		h.Down = h.Down && !edit.Up
 		if differs := edit.Up || len(edit.Lost) > 0 || !slices.Equal(h.Holds, recorded); differs && !v.Forgotten[name] {
 			v.edits[name] = edit
 		}
@@ -117,6 +118,8 @@ func (v *View) eachHost(j *Job, change func(*plan.Host)) {
 	}
 }
 
+func (v *View) isBeingEdited(host string) bool { return v.edits[host].lifts || v.edits[host].Up }
+
 // heldByAnother reports whether anything but the named maintenance holds the host.
 func (v *View) heldByAnother(host, name string) bool {
 	h := v.Fleet[host]
@@ -165,5 +168,5 @@ func (v *View) isOpen(name string) bool {
 // Lifted reports whether the hosts' records are rid of the holds that have been lifted.
 func (s *State) Lifted(hosts []string, v *View) bool {
 	s.showHolds(v)
-	return !slices.ContainsFunc(hosts, func(name string) bool { return v.edits[name].lifts })
+	return !slices.ContainsFunc(hosts, v.isBeingEdited)
 }

@@ -141,6 +141,8 @@ func (s *State) endIfDone(j *Job, booked []*Task, t turn) bool {
 		return false // more VMs may come to its place
 	case j.Ahead:
 		outcome = j.Preparation.Ending
+	case j.IsReturn() && t.now.Before(j.Cutoff()) && slices.ContainsFunc(j.hosts, t.view.isBeingEdited):
+		return false // whoever hears the outcome must find the hosts open
 	case j.IsDrain():
 		j.Holdup = j.FindHoldup(booked, t.view)
 		if j.Holdup == nil && j.Cancellation() == nil {
