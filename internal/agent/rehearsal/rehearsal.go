@@ -25,7 +25,8 @@ type Config struct {
 
 // observed lists the phases that the observer is told of. The others are only logged.
 var observed = []trace.Phase{
-	trace.Copying, trace.Paused, trace.Transferred, trace.Committed, trace.Resumed, trace.Advertised, trace.Checked, trace.Ended,
+	trace.Copying, trace.Prepared, trace.CatchingUp,
+	trace.Paused, trace.Transferred, trace.Committed, trace.Resumed, trace.Advertised, trace.Checked, trace.Ended,
 }
 
 // maxQueued is far more events than the moves of one host make at once. If the

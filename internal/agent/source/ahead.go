@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
 // This file is the part of a move that has copied ahead of its drain: from the end
@@ -27,11 +28,13 @@ func (c *copier) waitForDrain() error {
 	}
 	c.tune(stream.Bulk)
 	c.profiler.lend(c.sender.Profile)
+	c.reached(trace.Event{Phase: trace.Prepared})
 	err := c.keepFresh()
 	c.profiler.lend(nil)
 	if err != nil {
 		return err
 	}
+	c.reached(trace.Event{Phase: trace.CatchingUp})
 	c.watchIfBursty()
 	_, err = c.round(c.sender.CatchUp)
 	return err

@@ -408,3 +408,13 @@ func TestTwoVMsOfASpreadGroupMayNotBePausedAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAPreparedMovesSilenceLeavesOutItsWait(t *testing.T) {
+	s := newStory(t)
+	s.pass(1100, trace.Prepared)
+	s.pass(1900, trace.CatchingUp)
+	s.drop(1500, 1530)
+	if r := s.judge(Options{}); time.Duration(r.Silence.Max) > 10*time.Millisecond {
+		t.Errorf("the move's silence is %s", r.Silence.Max)
+	}
+}

@@ -19,6 +19,7 @@ type move struct {
 
 	phases              map[trace.Phase]int64 // when each was last passed
 	paused, transferred []int64               // each time, since a pause that runs late is tried again
+	waits               []span                // as a prepared move, for a drain
 	report              *trace.Report
 	landed              uint64 // the destination's digest
 	frozen              uint64 // that of the source's whole memory
@@ -67,6 +68,12 @@ func (c *checker) gatherMoves() {
 func (m *move) noteEvent(e trace.Event) {
 	m.phases[e.Phase] = e.At.UnixNano()
 	switch e.Phase {
+	case trace.Prepared:
+		m.waits = append(m.waits, span{e.At.UnixNano(), never})
+	case trace.CatchingUp:
+		if len(m.waits) > 0 {
+			m.waits[len(m.waits)-1].to = e.At.UnixNano()
+		}
 	case trace.Paused:
 		m.paused, m.frozen = append(m.paused, e.At.UnixNano()), 0
 	case trace.Transferred:
@@ -126,6 +133,20 @@ func (m *move) copied() bool {
 
 // window is the time for which the move answers.
 func (m *move) window() span { return span{m.from, m.to + watchedAfterMove} }
+
+// watched is the parts of its window in which the VM is probed every millisecond. The VM of
+// a move that waits is held only to its max_silence, like any other.
+func (m *move) watched() (parts []span) {
+	rest := m.window()
+	for _, wait := range m.waits {
+		parts = append(parts, span{rest.from, wait.from})
+		rest.from = wait.to
+	}
+	if rest.from != never {
+		parts = append(parts, rest)
+	}
+	return parts
+}
 
 // outcome is how the move stood when the record ended.
 func (m *move) outcome() trace.Outcome {

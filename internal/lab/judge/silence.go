@@ -98,14 +98,16 @@ func (c *checker) explain(v *vm, k conversation, gap span) string {
 }
 
 func (c *checker) measureSilence(m *move, k conversation, excuses []excuse) {
-	for gap := range c.gaps(k, m.window()) {
-		m.silence = max(m.silence, gap.length())
-		if gap.length() > m.unexcusedSilence {
-			left, _ := unexcused(gap, excuses)
-			m.unexcusedSilence = max(m.unexcusedSilence, left)
+	for _, part := range m.watched() {
+		for gap := range c.gaps(k, part) {
+			m.silence = max(m.silence, gap.length())
+			if gap.length() > m.unexcusedSilence {
+				left, _ := unexcused(gap, excuses)
+				m.unexcusedSilence = max(m.unexcusedSilence, left)
+			}
 		}
+		m.controlSilence = max(m.controlSilence, c.controlSilence(part))
 	}
-	m.controlSilence = c.controlSilence(m.window())
 }
 
 func (c *checker) controlSilence(during span) (longest time.Duration) {

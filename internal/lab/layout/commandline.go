@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
@@ -52,6 +53,9 @@ func (l *Layout) heldPhases() []string {
 	var phases []string
 	if l.ComparesMemory() {
 		phases = append(phases, string(trace.Checked))
+	}
+	if slices.ContainsFunc(l.Scenario.Steps, scenario.Step.CopiesAhead) {
+		phases = append(phases, string(trace.CatchingUp)) // for the probers to speed up
 	}
 	for _, f := range l.Scenario.Faults {
 		if phase := string(f.When.Phase); phase != "" && !slices.Contains(phases, phase) {

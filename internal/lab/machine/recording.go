@@ -72,10 +72,11 @@ func (m *Local) readEvents(conn net.Conn, listener Listener) {
 		if e.Held && e.Phase == trace.Checked {
 			m.compareMemories(e)
 		}
+		m.clients.Observe(e) // before a prepared move can go on to its pause
 		if e.Held {
 			_, _ = conn.Write([]byte{1}) // a fault may just have killed the agent
 		}
-		m.Notify([]trace.Event{e})
+		m.tables.Observe(e)
 		listener.Passed(m.layout.Part, []trace.Event{e})
 		m.log.Add(record.Entry{Trace: &e})
 	}

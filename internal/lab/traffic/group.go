@@ -54,18 +54,18 @@ func (g *Group) Start(config Config, cmd *exec.Cmd, start func(*exec.Cmd) error)
 }
 
 // Observe has a VM probed every millisecond from when its move begins to copy
-// until a second after the move's end. It is to be given every event.
+// until a second after the move's end, except while a prepared move waits. It is to be given every event.
 func (g *Group) Observe(e trace.Event) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
-	case e.Phase == trace.Copying:
+	case e.Phase == trace.Copying || e.Phase == trace.CatchingUp:
 		if g.moving == nil {
 			g.moving = map[string]string{}
 		}
 		g.moving[e.VM] = e.Move.ID
 		g.tellProbers(notice{e.VM, true})
-	case e.Phase == trace.Ended && g.moving[e.VM] == e.Move.ID: // else a later move has overtaken it
+	case (e.Phase == trace.Ended || e.Phase == trace.Prepared) && g.moving[e.VM] == e.Move.ID: // else a later move has overtaken it
 		delete(g.moving, e.VM)
 		g.tellProbers(notice{e.VM, false})
 	}

@@ -16,6 +16,8 @@ type Phase string
 const (
 	Staging     Phase = "staging"     // both: the move is opened, and the destination makes an empty copy
 	Copying     Phase = "copying"     // source: early in the first pass over the memory
+	Prepared    Phase = "prepared"    // source: the memory is copied ahead, and the move waits for its drain
+	CatchingUp  Phase = "catching-up" // source: that drain has let it send
 	Converging  Phase = "converging"  // source: further passes send what the VM has written since
 	Paused      Phase = "paused"      // source: the VM has stopped; its last pages are not yet sent
 	Transferred Phase = "transferred" // destination: it holds every byte
