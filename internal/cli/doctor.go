@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -21,9 +22,15 @@ func doctorCommand() *cobra.Command {
 		Use:   "doctor",
 		Short: "Check that this machine can run Ferry, and that its daemons are healthy",
 		Long: `On a host, or on a machine with nothing installed, doctor tests the kernel features that
-Ferry needs. For each installed daemon, it checks the address, the certificate, the
-connection to the store, and the daemon's own health. It exits with code 2 if any check
-fails.`,
+Ferry needs, QEMU, KVM and each directory for guests. Such a directory should be on
+storage that other hosts share, and must be mounted so that it loses no write.
+
+For each installed daemon, doctor checks the address, the certificate, the connection
+to the store, and the daemon's own health. For an agent it also sends full-sized
+packets to a few other hosts, to check the MTU of the paths.
+
+It exits with code 2 if any check fails. A warning does not fail: it means that the host
+can run stand-ins, but perhaps not real guests. To try a real guest, use "ferry trial".`,
 		Args: cobra.NoArgs,
 	}
 	dir := cmd.Flags().String("dir", install.ConfigDir, "the `directory` with the daemons' configuration")
@@ -33,7 +40,7 @@ fails.`,
 		err := c.print(findings, func(w io.Writer) {
 			table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 			for _, f := range findings {
-				fmt.Fprintf(table, "%s\t%s\t%s\n", map[bool]string{true: "ok", false: "FAIL"}[f.OK], f.Check, f.Detail)
+				fmt.Fprintf(table, "%s\t%s\t%s\n", f.Verdict(), f.Check, strings.ReplaceAll(f.Detail, "\n", "\n\t\t"))
 			}
 			table.Flush()
 		})

@@ -78,12 +78,17 @@ func ApplyFile(flags *pflag.FlagSet, file []byte) error {
 	})
 }
 
+// ApplyKnown is ApplyFile for a reader that wants only some of a file's settings.
+func ApplyKnown(flags *pflag.FlagSet, file []byte) error {
+	return applyFile(flags, file, func(string) error { return nil })
+}
+
 // ParseShared reads any daemon's configuration file for the settings that all
 // daemons have.
 func ParseShared(file []byte) (config Config, err error) {
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	config.AddFlags(flags)
-	if err := applyFile(flags, file, func(string) error { return nil }); err != nil {
+	if err := ApplyKnown(flags, file); err != nil {
 		return config, err
 	}
 	return config, config.Validate()

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"text/template"
 
+	"github.com/spf13/pflag"
 	"github.com/zeebo/xxh3"
 
 	"github.com/tallowmere/ferry/api/client"
@@ -192,6 +193,32 @@ func ReadDaemon(path string) (config daemon.Config, err error) {
 		return config, fmt.Errorf("read %s: %w", path, err)
 	}
 	return config, nil
+}
+
+// ReadHost reads the name, the memory and the directories for guests of the agent that is
+// configured in dir. The name is empty if the agent's certificate cannot be read.
+func ReadHost(dir string) (host Node, err error) {
+	file, err := os.ReadFile(ConfigFile(dir, pki.Host))
+	if err != nil {
+		return host, err
+	}
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	certs := flags.String("certs", "", "")
+	flags.StringVar(&host.Memory, "memory", "", "")
+	flags.StringSliceVar((*[]string)(&host.GuestDirs), "guest-dirs", guestfile.Default, "")
+	if err := daemon.ApplyKnown(flags, file); err != nil {
+		return host, fmt.Errorf("read %s: %w", ConfigFile(dir, pki.Host), err)
+	}
+	if id, err := pki.Load(*certs); err == nil {
+		host.Name = id.Name
+	}
+	return host, nil
+}
+
+// TakesVMs reports whether a host has memory for VMs, as a gateway has not.
+func (n Node) TakesVMs() bool {
+	memory, err := fleet.ParseBytes(n.Memory)
+	return err == nil && memory > 0
 }
 
 // Units is the paths of the daemons' units on their machine, for a command line.

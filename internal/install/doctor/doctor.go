@@ -1,8 +1,9 @@
 // Package doctor finds what stands between a machine and a working Ferry, and
 // names the cure for each.
 //
-// It tries things rather than reading version numbers, and changes nothing: what
-// it must create, it creates in a network namespace that ends with the check.
+// It tries things rather than reading version numbers. It creates network devices only in
+// a namespace that ends with the check, and leaves nothing but one empty file in each
+// directory for guests, by which other hosts can tell that they share it.
 package doctor
 
 import (
@@ -23,45 +24,73 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/pki/enroll"
 	"github.com/tallowmere/ferry/internal/store"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
 // A Finding is the outcome of one check.
 type Finding struct {
-	Check  string `json:"check"`
-	OK     bool   `json:"ok"`
+	Check string `json:"check"`
+	OK    bool   `json:"ok"`
+
+	// Warning is set beside OK if Ferry works here, but not for every kind of VM.
+	Warning bool `json:"warning,omitzero"`
+
 	Detail string `json:"detail"` // what was found; if it is wrong, with the cure
 }
 
-func finding(check, fine string, err error) Finding {
-	if err != nil {
-		return Finding{check, false, err.Error()}
+// Verdict is the finding in a word.
+func (f Finding) Verdict() string {
+	switch {
+	case !f.OK:
+		return "FAIL"
+	case f.Warning:
+		return "warn"
 	}
-	return Finding{check, true, fine}
+	return "ok"
 }
 
-// Examine checks each daemon that is configured in dir. It checks the kernel too
-// if one of them is an agent, or if there are none yet.
-func Examine(ctx context.Context, dir string) (findings []Finding) {
-	host := false
+// A warning is an error that does not fail its check.
+type warning struct{ error }
+
+func warnf(format string, args ...any) error { return warning{fmt.Errorf(format, args...)} }
+
+func finding(check, fine string, err error) Finding {
+	if err != nil {
+		warned := errors.As(err, new(warning))
+		return Finding{Check: check, OK: warned, Warning: warned, Detail: err.Error()}
+	}
+	return Finding{Check: check, OK: true, Detail: fine}
+}
+
+// Examine checks each daemon that is configured in dir. If one of them is an agent, or if
+// there are none yet, it first checks what a host needs.
+func Examine(ctx context.Context, dir string) []Finding {
+	var daemons []Finding
 	for _, role := range install.Daemons {
 		config, err := install.ReadDaemon(install.ConfigFile(dir, role))
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		host = host || role == pki.Host
-		if err != nil {
-			findings = append(findings, finding(install.Verb(role)+": configuration", "", err))
-			continue
+		findings := []Finding{finding("configuration", "", err)}
+		if err == nil {
+			findings = examineDaemon(ctx, role, config)
 		}
-		for _, f := range examineDaemon(ctx, role, config) {
+		for _, f := range findings {
 			f.Check = install.Verb(role) + ": " + f.Check
-			findings = append(findings, f)
+			daemons = append(daemons, f)
 		}
 	}
-	if host || len(findings) == 0 {
-		findings = append(Kernel(), findings...)
+
+	host, err := install.ReadHost(dir)
+	switch {
+	case err == nil && host.TakesVMs():
+		return slices.Concat(Kernel(), examineGuests(host.Name, host.GuestDirs), daemons)
+	case err == nil:
+		return slices.Concat(Kernel(), daemons)
+	case len(daemons) == 0:
+		return slices.Concat(Kernel(), examineGuests("", guestfile.Default))
 	}
-	return findings
+	return daemons
 }
 
 func examineDaemon(ctx context.Context, role pki.Role, config daemon.Config) []Finding {
@@ -70,11 +99,13 @@ func examineDaemon(ctx context.Context, role pki.Role, config daemon.Config) []F
 	if err != nil {
 		return append(findings, finding("certificate", "", err))
 	}
-	return append(findings, certificate(id, config.Certs), reachStore(ctx, id, config.Store), health(ctx, role, config))
+	running := health(ctx, role, config)
+	findings = append(findings, certificate(id, config.Certs), reachStore(ctx, id, config.Store), running)
+	if role == pki.Host && running.OK {
+		findings = append(findings, pathMTU(config.Addr))
+	}
+	return findings
 }
-
-// underlayMTU carries a tenant's 1,500 bytes inside VXLAN.
-const underlayMTU = 1550
 
 func address(role pki.Role, addr netip.Addr) Finding {
 	links, err := net.Interfaces()

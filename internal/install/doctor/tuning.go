@@ -2,7 +2,7 @@ package doctor
 
 import "time"
 
-// Tuning: both are guesses.
+// Tuning: all are guesses.
 const (
 	// healthTimeout is how long a daemon has to answer at /healthz.
 	healthTimeout = 2 * time.Second
@@ -10,4 +10,14 @@ const (
 	// renewalGrace is how long a daemon has to renew a certificate that is due, before
 	// that counts as a fault.
 	renewalGrace = 24 * time.Hour
+
+	// storageTimeout is how long a directory for guests has to answer all its checks.
+	storageTimeout = 30 * time.Second
+
+	// pathsChecked is how many other hosts one doctor sends packets to.
+	pathsChecked = 8
+
+	// A packet is sent echoTries times, echoTimeout apart, before it counts as lost.
+	echoTries   = 5
+	echoTimeout = 500 * time.Millisecond
 )
