@@ -20,6 +20,7 @@ const (
 	ReflectorPort  = 7405 // its API
 	RoutePort      = 7406 // BGP inside TLS; third parties use 179
 	EnrollPort     = 7407 // where a controller gives out certificates
+	TrialPort      = 7408 // open only while `ferry trial` measures a link
 	MetricsPort    = 7409
 )
 

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallowmere/ferry/internal/system/initramfs"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
 	"github.com/tallowmere/ferry/internal/vm/standin"
 )
@@ -95,23 +96,23 @@ func (r Recipe) Build(path string) (Image, error) {
 		return Image{}, err
 	}
 	kernel, moduleDir, _ := findKernel()
-	var a archive
+	var a initramfs.Archive
 	var present []string
 	for _, module := range modules {
 		found, _ := filepath.Glob(filepath.Join(moduleDir, module+".ko*"))
 		for _, file := range found {
 			name := "/lib/" + filepath.Base(file)
 			present = append(present, name)
-			a.addFile(name, file)
+			a.AddFile(name, file)
 		}
 	}
-	a.addProgram("/bin/ferry", r.Ferry)
+	a.AddProgram("/bin/ferry", r.Ferry)
 	for _, program := range append([]string{"busybox"}, r.Programs...) {
-		a.addProgram("/bin/"+program, program)
+		a.AddProgram("/bin/"+program, program)
 	}
-	a.add("/init", fmt.Appendf(nil, initScript, strings.Join(present, " "), r.Script, strings.Join(standin.RuntimeSettings, " ")))
+	a.Add("/init", fmt.Appendf(nil, initScript, strings.Join(present, " "), r.Script, strings.Join(standin.RuntimeSettings, " ")))
 
-	initrd, err := a.finish()
+	initrd, err := a.Finish()
 	if err == nil {
 		err = os.WriteFile(path, initrd, 0o644)
 	}

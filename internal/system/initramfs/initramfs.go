@@ -1,4 +1,5 @@
-package linux
+// Package initramfs writes the archive that Linux unpacks as its first filesystem.
+package initramfs
 
 import (
 	"bytes"
@@ -13,17 +14,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// An archive is an initramfs being written, in cpio's "newc" format. It is not
+// An Archive is an initramfs being written, in cpio's "newc" format. It is not
 // compressed, since unpacking under emulation would take longer than booting.
-type archive struct {
+type Archive struct {
 	data  []byte
 	names map[string]bool
 	err   error // the first
 }
 
-func (a *archive) add(name string, contents []byte) { a.entry(name, unix.S_IFREG|0o755, contents) }
+// Add adds an executable file, and the directories above it.
+func (a *Archive) Add(name string, contents []byte) { a.entry(name, unix.S_IFREG|0o755, contents) }
 
-func (a *archive) entry(name string, mode int, contents []byte) {
+func (a *Archive) entry(name string, mode int, contents []byte) {
 	if name == "/" || name == "." || a.names[name] {
 		return
 	}
@@ -41,17 +43,18 @@ func (a *archive) entry(name string, mode int, contents []byte) {
 
 func pad(b []byte) []byte { return append(b, make([]byte, -len(b)&3)...) }
 
-func (a *archive) addFile(name, from string) {
+// AddFile adds a copy of a file of this machine.
+func (a *Archive) AddFile(name, from string) {
 	contents, err := os.ReadFile(from)
 	a.err = cmp.Or(a.err, err)
-	a.add(name, contents)
+	a.Add(name, contents)
 }
 
 // libraries finds the paths in what ldd prints.
 var libraries = regexp.MustCompile(`(/\S+) \(0x`)
 
-// addProgram adds a program, and the shared libraries that it needs.
-func (a *archive) addProgram(name, program string) {
+// AddProgram adds a program, and the shared libraries that it needs.
+func (a *Archive) AddProgram(name, program string) {
 	from, err := exec.LookPath(program)
 	if err != nil {
 		a.err = cmp.Or(a.err, err)
@@ -59,11 +62,11 @@ func (a *archive) addProgram(name, program string) {
 	}
 	contents, err := os.ReadFile(from)
 	a.err = cmp.Or(a.err, err)
-	a.add(name, loadedPart(contents))
+	a.Add(name, loadedPart(contents))
 
 	listing, _ := exec.Command("ldd", from).Output() // it fails on a static program
 	for _, match := range libraries.FindAllStringSubmatch(string(listing), -1) {
-		a.addFile(match[1], match[1])
+		a.AddFile(match[1], match[1])
 	}
 }
 
@@ -80,7 +83,8 @@ func loadedPart(program []byte) []byte {
 	return program[:min(end, uint64(len(program)))]
 }
 
-func (a *archive) finish() ([]byte, error) {
+// Finish returns the archive, and the first error that adding a file met.
+func (a *Archive) Finish() ([]byte, error) {
 	a.entry("TRAILER!!!", 0, nil)
 	return a.data, a.err
 }
