@@ -1,4 +1,4 @@
-.PHONY: ferry check lint generated-is-current unit test test-all bench bench-faults generate generate-proto generate-ebpf docs
+.PHONY: ferry check lint generated-is-current unit test test-all rig bench bench-faults generate generate-proto generate-ebpf docs
 
 # Tests share out the machine's cores, so two targets must not run at once.
 .NOTPARALLEL:
@@ -56,13 +56,21 @@ test: unit
 	@echo "go test (the lab tests in test/core.txt)"
 	@$(LABS) -run '$(CORE_LABS)' ./test
 
-# test-all is everything: check, test, the unit tests under the race detector, and all
-# the other lab tests.
+# test-all is everything: check, test, the unit tests under the race detector, all the other
+# lab tests, and the tests on real hosts. Those run by themselves, as both sets count on
+# having every core.
 test-all: check test
 	go test -race -run '^$$' $(UNITS) >/dev/null # compile first: tests would stall beside the compilers
 	go test -race -p 2 $(UNITS)
 	@echo "go test (the lab tests that are not in test/core.txt)"
-	@$(LABS) -skip '$(CORE_LABS)' ./test/...
+	@$(LABS) -skip '$(CORE_LABS)' $(filter-out %/hosts,$(shell go list ./test/...))
+	@echo "go test (the tests on real hosts)"
+	@$(LABS) ./test/hosts
+
+# rig builds the image of the real hosts, unless it is cached.
+rig:
+	.ci/install
+	go run ./test/rig/cmd
 
 # bench plays a scenario, and repeats its silence and its wire ratio last. A
 # speed limit that is missed is reported, and only a broken safety promise fails.

@@ -1,0 +1,170 @@
+package hosts
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/test/rig"
+)
+
+// stepTimeout bounds each command and each wait. Only a hang should ever reach it.
+const stepTimeout = 10 * time.Minute
+
+// workDir holds the binaries, and each test's machines.
+var workDir string
+
+func TestMain(m *testing.M) {
+	workDir = must.Get(os.MkdirTemp("/var/tmp", "ferry-hosts-"))
+	m.Run()
+	os.RemoveAll(filepath.Join(workDir, "bin"))
+	os.Remove(workDir) // unless a failure has left its logs there
+}
+
+var (
+	image          = sync.OnceValues(func() (rig.Image, error) { return rig.Build(context.Background()) })
+	binary         = sync.OnceValues(func() (string, error) { return build("current") })
+	upgradedBinary = sync.OnceValues(func() (string, error) { return build("upgraded") })
+)
+
+// build makes a ferry that needs no library of this machine's. Each label gives a different file.
+func build(label string) (string, error) {
+	path := filepath.Join(workDir, "bin", label, "ferry")
+	cmd := exec.Command("go", "build", "-o", path, "-ldflags", "-s -w -buildid="+label, "../../cmd/ferry")
+	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build ferry: %w\n%s", err, out)
+	}
+	return path, nil
+}
+
+// Tests share out the cores, at one for each machine. GOMAXPROCS follows taskset and a
+// container's quota.
+var (
+	cores     = int64(runtime.GOMAXPROCS(0))
+	freeCores = semaphore.NewWeighted(cores)
+)
+
+// A site is one test's rig. Its methods end the test if they fail.
+type site struct {
+	*rig.Rig
+	t     *testing.T
+	began time.Time
+}
+
+// newSite makes t parallel, and boots machines that have nothing of Ferry's. The workstation has ferry.
+func newSite(t *testing.T, addresses ...string) *site {
+	t.Helper()
+	t.Parallel()
+	share := min(cores, int64(len(addresses)))
+	must.Do(t, freeCores.Acquire(t.Context(), share))
+	t.Cleanup(func() { freeCores.Release(share) })
+
+	go binary()
+	image, err := image()
+	must.Do(t, err)
+	ferry, err := binary()
+	must.Do(t, err)
+	dir := must.Get(os.MkdirTemp(workDir, strings.ReplaceAll(t.Name(), "/", "-")+"-"))
+	r, err := rig.New(image, dir)
+	must.Do(t, err)
+
+	s := &site{Rig: r, t: t, began: time.Now()}
+	t.Cleanup(func() { s.clean(dir) })
+	must.Do(t, s.AddProgram(ferry))
+	s.boot(addresses...)
+	return s
+}
+
+// clean saves each machine's journal if the test has failed, and removes the rest.
+func (s *site) clean(dir string) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	if s.t.Failed() {
+		wait.Do(s.Addresses(), func(address string) {
+			s.Run(ctx, fmt.Sprintf("ssh root@%s journalctl --output short-precise > ../%[1]s.journal", address))
+		})
+		s.t.Log("the machines' consoles and journals are in", dir)
+	}
+	if err := s.Close(); err != nil {
+		s.t.Error(err)
+	}
+	for _, address := range s.Addresses() {
+		os.Remove(s.Disk(address))
+	}
+	if !s.t.Failed() {
+		os.RemoveAll(dir)
+	}
+}
+
+// logf logs with the time since the machines were first powered on.
+func (s *site) logf(format string, args ...any) {
+	s.t.Helper()
+	s.t.Logf("%3.0fs %s", math.Round(time.Since(s.began).Seconds()), strings.TrimSpace(fmt.Sprintf(format, args...)))
+}
+
+func (s *site) context() context.Context { return s.contextFor(stepTimeout) }
+
+func (s *site) contextFor(timeout time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(s.t.Context(), timeout)
+	s.t.Cleanup(cancel)
+	return ctx
+}
+
+func (s *site) boot(addresses ...string) {
+	s.t.Helper()
+	must.Do(s.t, s.Boot(s.context(), addresses...))
+	s.logf("booted %s", strings.Join(addresses, ", "))
+}
+
+// run runs a script on the workstation, and returns its standard output.
+func (s *site) run(format string, args ...any) string {
+	s.t.Helper()
+	out, err := s.try(format, args...)
+	must.Do(s.t, err)
+	return out
+}
+
+// try is run for a script that may fail. The error holds all that the script printed.
+func (s *site) try(format string, args ...any) (string, error) {
+	return s.Run(s.context(), fmt.Sprintf(format, args...))
+}
+
+// on runs a script on a machine, and returns its standard output.
+func (s *site) on(address, format string, args ...any) string {
+	s.t.Helper()
+	out, err := s.tryOn(address, format, args...)
+	must.Do(s.t, err)
+	return out
+}
+
+func (s *site) tryOn(address, format string, args ...any) (string, error) {
+	return s.RunOn(s.context(), address, fmt.Sprintf(format, args...))
+}
+
+// until waits for check to return nil. It asks seldom, since asking takes an emulated CPU's time.
+func (s *site) until(check func() error) {
+	s.t.Helper()
+	ctx := s.context()
+	for {
+		err := check()
+		if err == nil {
+			return
+		}
+		if !wait.For(ctx, time.Second) {
+			s.t.Fatal(err)
+		}
+	}
+}
