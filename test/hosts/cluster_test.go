@@ -21,10 +21,10 @@ const gateway = "10.0.9.1"
 // addressOf gives the address of each host that a cluster can have. Each is in a rack of its own.
 var addressOf = map[string]string{"r0h0": "10.0.1.1", "r1h0": "10.0.2.1", "r2h0": "10.0.3.1"}
 
-// What an emulated host can do: its CPU lacks vme, and is some twenty times slower than a real one.
+// What an emulated host can do: its CPU lacks some features, and is some twenty times slower than a real one.
 const (
 	emulatedLink  = "--link 200Mbit"
-	emulatedCPU   = "--cpu Nehalem,-vme"
+	emulatedCPU   = "--cpu " + rig.GuestCPU
 	emulatedPause = "--max-silence 10s"
 )
 

@@ -52,7 +52,7 @@ func TestDoctorAndATrialFindEachMistake(t *testing.T) {
 	c.on(rig.Storage, "mkdir %s/other", rig.Export)
 
 	c.expectDoctor(host, `ok +write tracking`, `ok +QEMU`, `ok .*: disks`, `ok .*: mount .*mounted hard`, `ok .*: shared +also seen by r1h0`,
-		`ok +agent: MTU to other hosts .*10.0.2.1`, `warn +KVM .*vme`) // the emulated CPU lacks that flag
+		`ok +agent: MTU to other hosts .*10.0.2.1`, `warn +KVM .*requested feature`) // see rig.GuestCPU
 
 	for _, mistake := range []struct{ on, make, doctor, trial, undo string }{
 		{on: host, make: "chmod 600 /dev/kvm", doctor: `warn +KVM +guests will be emulated`, undo: "chmod 660 /dev/kvm"},

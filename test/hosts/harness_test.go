@@ -103,6 +103,10 @@ func (s *site) clean(dir string) {
 	}
 	for _, address := range s.Addresses() {
 		os.Remove(s.Disk(address))
+		console, _ := os.ReadFile(s.Console(address))
+		if _, crash, ok := strings.Cut(string(console), "Oops:"); ok {
+			s.t.Errorf("the kernel of %s crashed:%.3000s", address, crash)
+		}
 	}
 	if !s.t.Failed() {
 		os.RemoveAll(dir)

@@ -20,10 +20,20 @@ const (
 	// bootTimeout is some twenty times what a boot takes on an idle core.
 	bootTimeout = 5 * time.Minute
 
-	// kernelOptions allow for a CPU that is slow, and that stands still at times. Go's plain
-	// code is faster than emulated AES and AVX.
+	// kernelOptions allow for a CPU that is slow, and that stands still at times.
 	kernelOptions = "root=/dev/vda rw console=ttyS0 loglevel=5 net.ifnames=0 mitigations=off tsc=reliable no_timer_check " +
-		"cryptomgr.notests systemd.show_status=0 systemd.setenv=GODEBUG=cpu.all=off"
+		"cryptomgr.notests init_on_alloc=0 audit=0 systemd.show_status=0 " + coarseTimers + " " + quickCipher + " " + withoutCMPXCHG16B
+
+	// With precise timers, Go's runtime looks for threads that are stuck in a system call every
+	// 20µs, which is about as long as it takes to emulate that look.
+	coarseTimers = "highres=off"
+
+	// This makes TLS choose ChaCha20 with SSSE3, which ran at 47MB/s. AES ran at 12.
+	quickCipher = "systemd.setenv=GODEBUG=cpu.aes=off,cpu.pclmulqdq=off,cpu.avx=off,cpu.avx2=off"
+
+	// QEMU 7.2 can leave garbage in the flags after it has emulated CMPXCHG16B. If an interrupt
+	// comes just then, the kernel panics, as it did once in some twenty boots.
+	withoutCMPXCHG16B = "clearcpuid=cx16"
 )
 
 // A machine is one that has power.

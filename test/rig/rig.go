@@ -23,6 +23,9 @@ import (
 )
 
 const (
+	// GuestCPU is the CPU model that the machines' KVM can give to a guest.
+	GuestCPU = "Nehalem,-vme,-cx16"
+
 	// Workstation is the address of the real machine's side of the network.
 	Workstation = "10.0.255.254"
 
