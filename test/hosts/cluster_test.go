@@ -23,7 +23,6 @@ var addressOf = map[string]string{"r0h0": "10.0.1.1", "r1h0": "10.0.2.1", "r2h0"
 
 // What an emulated host can do: its CPU lacks some features, and is some twenty times slower than a real one.
 const (
-	emulatedLink  = "--link 200Mbit"
 	emulatedCPU   = "--cpu " + rig.GuestCPU
 	emulatedPause = "--max-silence 10s"
 )
@@ -46,7 +45,9 @@ func newCluster(t *testing.T, hosts ...string) *cluster {
 	t.Helper()
 	flagsOf := map[string]string{gateway: "--name gateway"}
 	for _, host := range hosts {
-		flagsOf[addressOf[host]] = fmt.Sprintf("--name %s --rack %.2[1]s --memory 1GiB %s", host, emulatedLink)
+		// The link is far faster than the host. A lower setting would narrow a move's window, since
+		// it takes a busy emulated CPU for a queue in a switch, and moves would be slower still.
+		flagsOf[addressOf[host]] = fmt.Sprintf("--name %s --rack %.2[1]s --memory 1GiB --link 10Gbit", host)
 	}
 	agents := slices.Sorted(maps.Keys(flagsOf))
 	c := &cluster{site: newSite(t, append(agents, rig.Storage)...)}

@@ -48,7 +48,7 @@ func TestDoctorAndATrialFindEachMistake(t *testing.T) {
 	c := newCluster(t, "r0h0", "r1h0")
 	host, other := addressOf["r0h0"], addressOf["r1h0"]
 	const mount = "umount " + rig.Guests + "; mount "
-	c.on(host, "systemctl stop var-lib-ferry-guests.automount var-lib-ferry-guests.mount; mount %s:%s %s", rig.Storage, rig.Export, rig.Guests)
+	c.on(host, "systemctl stop var-lib-ferry-guests.automount; mount %s:%s %s", rig.Storage, rig.Export, rig.Guests)
 	c.on(rig.Storage, "mkdir %s/other", rig.Export)
 
 	c.expectDoctor(host, `ok +write tracking`, `ok +QEMU`, `ok .*: disks`, `ok .*: mount .*mounted hard`, `ok .*: shared +also seen by r1h0`,

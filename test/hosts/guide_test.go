@@ -14,7 +14,7 @@ import (
 // forEmulation is all that differs from the guide. An emulated host cannot carry 10 Gb/s,
 // or keep a pause under 50 ms, and may take minutes to start a daemon on a busy machine.
 var forEmulation = strings.NewReplacer(
-	"--link 10Gbit", emulatedLink,
+	"--link 10Gbit", "--link 200Mbit",
 	"--memory 128MiB", "--memory 32MiB "+emulatedPause,
 	"--dirty-rate 10MB/s", "--dirty-rate 1MB/s",
 	"--bandwidth 100Mbit", "--bandwidth 5Mbit",

@@ -23,7 +23,7 @@ import (
 // stepTimeout bounds each command and each wait. Only a hang should ever reach it.
 const stepTimeout = 10 * time.Minute
 
-// workDir holds the binaries, and each test's machines.
+// workDir holds the binary, and each test's machines.
 var workDir string
 
 func TestMain(m *testing.M) {
@@ -33,22 +33,18 @@ func TestMain(m *testing.M) {
 	os.Remove(workDir) // unless a failure has left its logs there
 }
 
-var (
-	image          = sync.OnceValues(func() (rig.Image, error) { return rig.Build(context.Background()) })
-	binary         = sync.OnceValues(func() (string, error) { return build("current") })
-	upgradedBinary = sync.OnceValues(func() (string, error) { return build("upgraded") })
-)
+var image = sync.OnceValues(func() (rig.Image, error) { return rig.Build(context.Background()) })
 
-// build makes a ferry that needs no library of this machine's. Each label gives a different file.
-func build(label string) (string, error) {
-	path := filepath.Join(workDir, "bin", label, "ferry")
-	cmd := exec.Command("go", "build", "-o", path, "-ldflags", "-s -w -buildid="+label, "../../cmd/ferry")
+// binary builds a ferry that needs no library of this machine's.
+var binary = sync.OnceValues(func() (string, error) {
+	path := filepath.Join(workDir, "bin", "ferry")
+	cmd := exec.Command("go", "build", "-o", path, "-ldflags", "-s -w", "../../cmd/ferry")
 	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build ferry: %w\n%s", err, out)
 	}
 	return path, nil
-}
+})
 
 // Tests share out the cores, at one for each machine. GOMAXPROCS follows taskset and a
 // container's quota.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/test/rig"
 )
 
@@ -189,16 +190,21 @@ func (db *database) powerOn(host string) {
 	db.cluster.on(addressOf[host], "ferry doctor --wait 5m")
 }
 
-// upgradeAgents does as the installation guide says. The guest's keeper goes on running the old binary.
+// upgradeAgents does as the installation guide says, with a new file of the same version. The
+// guest's keeper goes on running the old file.
 func (db *database) upgradeAgents() {
 	c := db.cluster
 	c.t.Helper()
-	upgrade, err := upgradedBinary()
-	must.Do(c.t, err)
-	for _, host := range []string{db.here, db.there} {
-		c.run("scp %s root@%s:/usr/local/bin/ferry.new", upgrade, addressOf[host])
-		c.on(addressOf[host], "mv /usr/local/bin/ferry.new /usr/local/bin/ferry; sync; systemctl restart ferry-agent; ferry doctor --wait 5m")
-	}
+	must.Do(c.t, wait.Each([]string{db.here, db.there}, func(host string) error {
+		_, err := c.tryOn(addressOf[host], `
+			cd /usr/local/bin
+			cp ferry ferry.new
+			mv ferry.new ferry
+			sync
+			systemctl restart ferry-agent
+			ferry doctor --wait 5m`)
+		return err
+	}))
 	c.logf("upgraded the agents")
 }
 

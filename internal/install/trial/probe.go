@@ -20,12 +20,6 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// The client's place on the trial's network.
-var (
-	clientIP  = netip.MustParseAddr("100.64.0.1")
-	clientMAC = fleet.MAC{2, 0, 0, 0, 0, 1}
-)
-
 // A Period is what the client saw of the guest for some time.
 type Period struct {
 	Interval       time.Duration // between requests
@@ -62,13 +56,13 @@ func newProbe(name string) (*probe, error) {
 	p := &probe{}
 	err = namespace.Fresh(func() (err error) {
 		inner := &netlink.Veth{
-			LinkAttrs: netlink.LinkAttrs{Name: "eth0", HardwareAddr: clientMAC[:], MTU: 1500, TxQLen: -1},
+			LinkAttrs: netlink.LinkAttrs{Name: "eth0", HardwareAddr: guest.Client.MAC[:], MTU: 1500, TxQLen: -1},
 			PeerName:  name, PeerNamespace: netlink.NsFd(host.Fd()), PeerTxQLen: -1,
 		}
 		if err := netlink.LinkAdd(inner); err != nil {
 			return err
 		}
-		address := &net.IPNet{IP: clientIP.AsSlice(), Mask: net.CIDRMask(fleet.TenantPrefix.Bits(), 32)}
+		address := &net.IPNet{IP: guest.Client.IP.AsSlice(), Mask: net.CIDRMask(fleet.TenantPrefix.Bits(), 32)}
 		if err := errors.Join(netlink.AddrAdd(inner, &netlink.Addr{IPNet: address}), netlink.LinkSetUp(inner)); err != nil {
 			return err
 		}

@@ -162,7 +162,7 @@ func (t *trial) boot(ctx context.Context) error {
 	if err := t.stations[t.Client].call(ctx, "MakeClient", t.name, nil); err != nil {
 		return err
 	}
-	probe := fleet.Spec{Name: t.name + "-client", Tenant: t.name, Hypervisor: fleet.External, Interface: t.name, NIC: fleet.NIC{MAC: clientMAC, IP: clientIP}, Policy: fleet.DefaultPolicy}
+	probe := fleet.Spec{Name: t.name + "-client", Tenant: t.name, Hypervisor: fleet.External, Interface: t.name, NIC: guest.Client, Policy: fleet.DefaultPolicy}
 	t.created = []string{vm.Name, probe.Name}
 	created, err := t.api.CreateVMs(ctx, &ferryv1.CreateVMsRequest{Vms: []*ferryv1.NewVM{
 		{Spec: ferryv1.SpecOf(vm), At: t.From},

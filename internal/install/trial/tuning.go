@@ -18,7 +18,7 @@ const (
 	maxWriteRate fleet.Rate = 10e6
 
 	// slowMoveRate caps the first move, so that the guest writes to tracked pages for seconds.
-	slowMoveRate fleet.Rate = 50e6
+	slowMoveRate fleet.Rate = 40e6
 
 	// The client sends a request every minInterval, or every intervalInRoundTrips if that is longer.
 	minInterval          = time.Millisecond

@@ -34,8 +34,11 @@ const (
 	modulesDir = "/modules"
 )
 
-// IP is the guest's address. It has a tenant of its own.
-var IP = netip.MustParseAddr("100.64.0.2")
+// The guest and its client have a tenant of their own.
+var (
+	IP     = netip.MustParseAddr("100.64.0.2")
+	Client = fleet.NIC{IP: netip.MustParseAddr("100.64.0.1"), MAC: fleet.MAC{2, 0, 0, 0, 0, 1}}
+)
 
 // Make writes the guest's kernel, initrd and disk into dir, and returns what QEMU must boot.
 // The guest will write its memory at the given rate.
@@ -132,5 +135,7 @@ func configureNetwork() error {
 		return err
 	}
 	address := &net.IPNet{IP: IP.AsSlice(), Mask: net.CIDRMask(fleet.TenantPrefix.Bits(), 32)}
-	return errors.Join(netlink.AddrReplace(link, &netlink.Addr{IPNet: address}), netlink.LinkSetUp(link))
+	// A guest that is short of CPU can give up on ARP and drop replies, which would be blamed on its move.
+	client := &netlink.Neigh{LinkIndex: link.Attrs().Index, State: netlink.NUD_PERMANENT, IP: Client.IP.AsSlice(), HardwareAddr: Client.MAC[:]}
+	return errors.Join(netlink.AddrReplace(link, &netlink.Addr{IPNet: address}), netlink.LinkSetUp(link), netlink.NeighSet(client))
 }

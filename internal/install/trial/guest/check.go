@@ -21,7 +21,7 @@ const (
 	// number in eight bytes, and the answer is a Reply. Both are big-endian.
 	Port = 7777
 
-	checkedMemory = 96 * fleet.MiB
+	checkedMemory = 32 * fleet.MiB
 	diskSize      = 4 * fleet.MiB
 
 	// The guest rewrites a block of its disk every diskInterval.
