@@ -10,6 +10,13 @@ groups:
           summary: "{{ $labels.instance }} holds a paused VM that only an operator may resume"
           runbook: docs/runbook.md#a-vm-is-in-doubt
 
+      - alert: FerryVMDiskError
+        expr: ferry_agent_vms_disk_error > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} guests on {{ $labels.instance }} are stopped until their storage works"
+          runbook: docs/runbook.md#a-vms-storage-is-full-or-failing
+
       - alert: FerryVMLost
         expr: ferry_controller_vms{state="lost"} > 0
         for: 1m # a VM that is booting looks the same

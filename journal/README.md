@@ -32,6 +32,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Driving QEMU](qemu.md) | Ferry copies an unmodified QEMU's memory from outside, and relays its frames. |
 | [Stopped VMs](stopped-vms.md) | A keeper leaves a note when its guest shuts down, and the VM changes hosts only after its host has confirmed that. |
 | [Disks](disks.md) | The keeper serves a guest's disk to QEMU, so that no host caches it and no pause waits for it. |
+| [Disks](disks.md) | QEMU uses a guest's disk directly between moves, and the keeper serves it during one, so that tracking sees it and no pause waits for it. |
 | [How the agent is divided](agent-structure.md) | Each side of a move has its own package, and both are tested together without root. |
 
 ## Draining a rack

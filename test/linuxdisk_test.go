@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -153,11 +154,31 @@ func (g *diskGuest) pause(source *keeper.Copy) (devices []byte) {
 
 func (g *diskGuest) prepare(source *keeper.Copy) {
 	g.Helper()
+	must.Do(g, source.PrepareTracking(g.Context()))
 	g.await("the guest is ready to pause", func() bool {
 		ready, err := source.PreparePause(time.Hour)
 		must.Do(g, err)
 		return ready
 	})
+}
+
+// verify has a staged copy prove that it has the source's disk, and keep it open.
+func (g *diskGuest) verify(source, destination *keeper.Copy) error {
+	return destination.VerifyDisk(g.Context(), must.Get(source.DiskStatus()).Identity, time.Hour)
+}
+
+// awaitDirect returns once QEMU has the image open itself, and is using it.
+func (g *diskGuest) awaitDirect(vm *keeper.Copy) {
+	g.Helper()
+	g.await("QEMU opens the image", func() bool {
+		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", vm.Memory().Pid))
+		images := slices.DeleteFunc(descriptors, func(link string) bool {
+			target, _ := os.Readlink(link)
+			return target != vm.Spec().Guest.Disk
+		})
+		return len(images) > 1 // the first is the one that the keeper passed
+	})
+	must.Get(vm.DiskStatus()) // the keeper answers when it has finished the switch
 }
 
 // load gives a staged copy all of a paused one. That is the last step before the commit.
@@ -172,6 +193,7 @@ func (g *diskGuest) load(source, destination *keeper.Copy, devices []byte) error
 func (g *diskGuest) move(source *keeper.Copy, path string) *keeper.Copy {
 	g.Helper()
 	destination := g.launch(path, true)
+	must.Do(g, g.verify(source, destination))
 	must.Do(g, g.load(source, destination, g.pause(source)))
 	g.console(source)
 	must.Do(g, source.Release(nil))
@@ -223,6 +245,7 @@ func TestAMovedGuestRebootsAndPowersOff(t *testing.T) {
 func TestAGuestWritesToAnImageThatOnlyRootMayWrite(t *testing.T) {
 	forEachFormat(t, checkDisk, 0o600, func(g *diskGuest) {
 		vm := g.launch(mountImage(g.T, g.image).path, false)
+		g.awaitDirect(vm)
 		g.awaitLines(vm, "checked", 8)
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", vm.Memory().Pid))
 		if err != nil || strings.Contains(string(status), "Uid:\t0") {
@@ -246,6 +269,7 @@ func TestNothingAfterTheCommitWaitsForStorage(t *testing.T) {
 		here, there := mountImage(g.T, g.image), mountImage(g.T, g.image)
 		source, destination := g.launch(here.path, false), g.launch(there.path, true)
 		g.awaitLines(source, "checked", 8)
+		must.Do(g, g.verify(source, destination))
 		must.Do(g, g.load(source, destination, g.pause(source)))
 		must.Do(g, source.Release(nil))
 
@@ -268,30 +292,53 @@ func (g *diskGuest) resumeDespiteStall(vm *keeper.Copy) {
 	g.await("the guest runs", func() bool { return !bytes.Equal(before, dump(g.T, vm)) })
 }
 
-func TestARawImageTakesNoPartInAPause(t *testing.T) {
-	g := newDiskGuest(t, "raw", checkDisk, 0o666)
-	here, there := mountImage(t, g.image), mountImage(t, g.image)
-	source, destination := g.launch(here.path, false), g.launch(there.path, true)
-	defer here.endStall()
-	defer there.endStall()
-	pauseAndStall := func() []byte {
-		g.awaitLines(source, "checked", 8)
-		g.prepare(source)
-		must.Do(t, source.Pause(time.Hour))
-		here.stall()
-		devices, err := source.SaveDevices()
-		must.Do(t, err)
-		return devices
-	}
-	pauseAndStall()
-	g.resumeDespiteStall(source) // the pause is called off
-	here.endStall()
+// The storage stalls, or fails, from the start of a pause until the guest runs again. A guest
+// that is filling a qcow2 image has QEMU write its tables in the pause, so this one has filled it.
+func TestAnImageTakesNoPartInAPause(t *testing.T) {
+	forEachImage(t, checkDisk, func(g *diskGuest) {
+		here, there := mountImage(g.T, g.image), mountImage(g.T, g.image)
+		source, destination := g.launch(here.path, false), g.launch(there.path, true)
+		defer here.endStall()
+		defer there.endStall()
+		pauseAnd := func(fault func()) []byte {
+			g.awaitLines(source, "checked", 8)
+			g.prepare(source)
+			must.Do(g, source.Pause(time.Hour))
+			fault()
+			return must.Get(source.SaveDevices())
+		}
+		pauseAnd(here.stall)
+		g.resumeDespiteStall(source) // the pause is called off
+		here.endStall()
 
-	there.stall()
-	must.Do(t, g.load(source, destination, pauseAndStall()))
-	g.resumeDespiteStall(destination)
-	there.endStall()
-	g.awaitLines(destination, "checked", 8)
+		pauseAnd(func() { here.failReads.Store(true) })
+		must.Do(g, source.Resume(nil))
+		here.failReads.Store(false)
+
+		must.Do(g, g.verify(source, destination))
+		there.stall()
+		must.Do(g, g.load(source, destination, pauseAnd(here.stall)))
+		g.resumeDespiteStall(destination)
+		there.endStall()
+		g.awaitLines(destination, "checked", 8)
+	})
+}
+
+// forEachImage is forEachFormat with an overlay too, and with every cluster allocated.
+func forEachImage(t *testing.T, script string, test func(*diskGuest)) {
+	t.Parallel()
+	for _, kind := range []string{"raw", "qcow2", "overlay"} {
+		t.Run(kind, func(t *testing.T) {
+			g := newDiskGuest(t, strings.Replace(kind, "overlay", "qcow2", 1), script, 0o600)
+			if kind == "overlay" {
+				base := filepath.Join(g.dir, "base.qcow2")
+				g.qemuImg("create", "-f", "qcow2", base, "32M")
+				g.qemuImg("rebase", "-u", "-F", "qcow2", "-b", base, g.image)
+			}
+			must.Do(t, exec.Command("qemu-io", "-f", filepath.Ext(g.image)[1:], "-c", "write 0 32M", g.image).Run())
+			test(g)
+		})
+	}
 }
 
 func TestAGuestIsNotPausedWhileItsStorageIsStalled(t *testing.T) {
@@ -299,6 +346,7 @@ func TestAGuestIsNotPausedWhileItsStorageIsStalled(t *testing.T) {
 		here := mountImage(g.T, g.image)
 		vm := g.launch(here.path, false)
 		g.awaitLines(vm, "checked", 8)
+		must.Do(g, vm.PrepareTracking(g.Context()))
 		here.stall()
 		defer here.endStall()
 		g.await("a request is stuck", func() bool { return here.waiting.Load() > 0 })
@@ -349,40 +397,22 @@ func TestAHostWhoseStorageIsStalledRefusesTheGuest(t *testing.T) {
 	}
 }
 
-func TestAnUnreadableQcow2FailsBeforeTheCommit(t *testing.T) {
-	g := newDiskGuest(t, "qcow2", checkDisk, 0o666)
-	for _, fault := range []func(*mount){(*mount).stall, func(m *mount) { m.failReads.Store(true) }} {
-		there := mountImage(t, g.image)
-		source, destination := g.launch(g.image, false), g.launch(there.path, true)
-		g.awaitLines(source, "checked", 8)
-		fault(there)
-		if err := g.load(source, destination, g.pause(source)); err == nil {
-			t.Error("the destination says that it is ready, and cannot read the image")
-		}
-		must.Do(t, source.Resume(nil)) // while the destination's copy still exists
-		g.awaitLines(source, "checked", 8)
-		there.endStall()
-		must.Do(t, destination.Destroy())
-		must.Do(t, source.Destroy())
-		<-source.Gone()
-		if n := there.written.Load(); n > 0 {
-			t.Errorf("a copy that never ran wrote to the image %d times", n)
-		}
-	}
-}
-
 // Every pause here finds requests that are waiting, and must carry them along.
 func TestABusyDiskLosesNothingThroughMovesAndCalledOffPauses(t *testing.T) {
 	forEachFormat(t, checkDisk, 0o666, func(g *diskGuest) {
 		hosts := []*mount{mountImage(g.T, g.image), mountImage(g.T, g.image)}
 		vm := g.launch(hosts[0].path, false)
 		for step := 1; step <= 12; step++ {
+			if step%2 == 0 {
+				g.awaitDirect(vm)
+			}
 			g.awaitLines(vm, "checked", 6)
 			g.prepare(vm)
 			time.Sleep(200 * time.Millisecond) // for the workers' next requests to arrive
 			if step%3 == 0 {
 				g.pause(vm)
 				must.Do(g, vm.Resume(nil))
+				must.Do(g, vm.EndTracking())
 			} else {
 				vm = g.move(vm, hosts[step%2].path)
 			}

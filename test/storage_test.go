@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -21,8 +23,8 @@ import (
 
 // A mount is one host's view of an image on shared storage. It is a FUSE file
 // system that behaves as NFS does: it has a page cache of its own, which does not
-// notice other hosts' writes, and it can stall. It also checks the user behind every
-// write, which NFS does only for some, such as fallocate.
+// notice other hosts' writes, it passes locks on to the server, and it judges fallocate by
+// the user who calls it. It can stall, be slow, fail and be full.
 type mount struct {
 	fs.Inode
 	path  string // of the image, as this host sees it
@@ -33,7 +35,11 @@ type mount struct {
 	waiting atomic.Int32  // requests that the stall is holding up
 	written atomic.Int32  // writes that have completed
 
-	failReads, stallOnlyWrites atomic.Bool
+	read    atomic.Int32 // reads that have been asked for
+	opened  atomic.Int32 // files that are open
+	latency atomic.Int64 // of each read and write
+
+	failReads, stallOnlyWrites, full atomic.Bool
 }
 
 func mountImage(t *testing.T, image string) *mount {
@@ -44,7 +50,7 @@ func mountImage(t *testing.T, image string) *mount {
 	m := &mount{path: filepath.Join(dir, filepath.Base(image)), image: file}
 	root := new(fs.Inode)
 	server, err := mountPrivately(dir, root, &fs.Options{
-		MountOptions: fuse.MountOptions{DirectMountStrict: true, AllowOther: true, Logger: log.New(io.Discard, "", 0), ExplicitDataCacheControl: true, DisableXAttrs: true},
+		MountOptions: fuse.MountOptions{DirectMountStrict: true, AllowOther: true, Logger: log.New(io.Discard, "", 0), ExplicitDataCacheControl: true, DisableXAttrs: true, EnableLocks: true, MaxBackground: 128, MaxWrite: 1 << 20},
 		OnAdd: func(ctx context.Context) {
 			root.AddChild(filepath.Base(image), root.NewPersistentInode(ctx, m, fs.StableAttr{}), false)
 		},
@@ -130,7 +136,39 @@ func (m *mount) pinInCache(t *testing.T) {
 // while the runtime cannot serve requests.
 func (m *mount) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	m.waitOutStall()
-	return nil, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, 0
+	own, err := os.OpenFile(fmt.Sprint("/proc/self/fd/", m.image.Fd()), os.O_RDWR, 0)
+	if err != nil {
+		return nil, 0, fs.ToErrno(err)
+	}
+	m.opened.Add(1)
+	return own, fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH, 0
+}
+
+func (m *mount) Release(_ context.Context, own fs.FileHandle) syscall.Errno {
+	defer m.opened.Add(-1)
+	return fs.ToErrno(own.(*os.File).Close())
+}
+
+func (m *mount) Setlk(_ context.Context, own fs.FileHandle, _ uint64, lock *fuse.FileLock, _ uint32) syscall.Errno {
+	var wanted syscall.Flock_t
+	lock.ToFlockT(&wanted)
+	return fs.ToErrno(syscall.FcntlFlock(own.(*os.File).Fd(), unix.F_OFD_SETLK, &wanted))
+}
+
+func (m *mount) Getlk(_ context.Context, own fs.FileHandle, _ uint64, lock *fuse.FileLock, _ uint32, out *fuse.FileLock) syscall.Errno {
+	var found syscall.Flock_t
+	lock.ToFlockT(&found)
+	err := syscall.FcntlFlock(own.(*os.File).Fd(), unix.F_OFD_GETLK, &found)
+	out.FromFlockT(&found)
+	return fs.ToErrno(err)
+}
+
+func (m *mount) Allocate(ctx context.Context, _ fs.FileHandle, offset, size uint64, mode uint32) syscall.Errno {
+	m.waitToWrite()
+	if caller, _ := fuse.FromContext(ctx); caller.Uid != 0 && !m.writableByAll() {
+		return syscall.EACCES
+	}
+	return fs.ToErrno(unix.Fallocate(int(m.image.Fd()), mode, int64(offset), int64(size)))
 }
 
 func (m *mount) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
@@ -143,6 +181,8 @@ func (m *mount) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) s
 
 func (m *mount) Read(_ context.Context, _ fs.FileHandle, into []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	m.waitOutStall()
+	m.read.Add(1)
+	time.Sleep(time.Duration(m.latency.Load()))
 	if m.failReads.Load() {
 		return nil, syscall.EIO
 	}
@@ -153,10 +193,11 @@ func (m *mount) Read(_ context.Context, _ fs.FileHandle, into []byte, offset int
 	return fuse.ReadResultData(into[:n]), fs.ToErrno(err)
 }
 
-func (m *mount) Write(ctx context.Context, _ fs.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
+func (m *mount) Write(_ context.Context, _ fs.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
 	m.waitToWrite()
-	if caller, _ := fuse.FromContext(ctx); caller.Uid != 0 && !m.writableByAll() {
-		return 0, syscall.EACCES
+	time.Sleep(time.Duration(m.latency.Load()))
+	if m.full.Load() {
+		return 0, syscall.ENOSPC
 	}
 	n, err := m.image.WriteAt(data, offset)
 	m.written.Add(1)

@@ -61,6 +61,7 @@ func measureCopies(registry *prometheus.Registry, vms *localvm.Host) {
 		})
 	}
 	gauge("ferry_agent_vms_running", "VMs that run on this host.", func(s localvm.State) bool { return s.Gate == fleet.Running })
+	gauge("ferry_agent_vms_disk_error", "Guests here that are stopped because their storage is full or failing.", func(s localvm.State) bool { return s.DiskFault != "" })
 	gauge("ferry_agent_vms_in_doubt", "Paused copies here that wait for an operator.", func(s localvm.State) bool { return s.InDoubt })
 }
 

@@ -50,6 +50,10 @@ const (
 	Lost    = "lost"
 	Unknown = "unknown"
 
+	// DiskError is the state of a guest that is stopped until its storage works again. In
+	// every other way it is Running.
+	DiskError = "disk-error"
+
 	// Disconnected is the state of an External VM whose interface is missing.
 	Disconnected = "disconnected"
 )

@@ -112,6 +112,10 @@ func (r *Receiver) serveConn(socket net.Conn) {
 			go priority.SetRealtimeBriefly() // which can take milliseconds, and Paused may be next
 			continue
 		}
+		if message.Disk != nil {
+			r.find(hello.VM, hello.Move, from).checkDisk(*message.Disk, link)
+			continue
+		}
 		r.config.HeardFrom(pki.Peer{Role: pki.Host, Name: from}, conn.Peer())
 		if _, err := r.config.VMs.Find(hello.VM); err != nil {
 			// This agent cannot yet tell whether its copy ran, so it does not answer. The source will ask again.

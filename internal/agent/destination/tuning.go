@@ -12,3 +12,6 @@ const (
 	// how often the ledger is told of a declined pause or an abort until it has taken note.
 	overdueInterval = 100 * time.Millisecond
 )
+
+// maxDiskLease bounds how long a source can have a staged copy keep its disk open.
+const maxDiskLease = time.Minute

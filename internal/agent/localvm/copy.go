@@ -66,6 +66,8 @@ type State struct {
 	InDoubt bool            // the copy is released, and nobody knows whether the VM ran elsewhere
 	Leaving fleet.Move      // the move that is taking the VM away, if there is one
 	Profile precopy.Profile // the latest
+
+	DiskFault string // why the guest is waiting for its storage, if it is
 }
 
 // A Label is all that the next agent will know of a copy.

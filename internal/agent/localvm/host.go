@@ -174,6 +174,7 @@ func (h *Host) Start(c *Copy, finishMove func()) (err error) {
 		c.advertise(now.Label.Sequence)
 	}
 	h.room.occupy(c)
+	go h.watchDisk(c)
 	go func() {
 		if finishMove != nil {
 			finishMove()

@@ -75,3 +75,7 @@ const (
 	// guest has filled since. It is a guess.
 	collapseAgainAfter = 5 * time.Minute
 )
+
+// diskWatchInterval is how often a keeper is asked about its VM's storage. A keeper speaks of
+// an error for two seconds after the last, so none is missed.
+const diskWatchInterval = time.Second

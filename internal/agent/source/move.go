@@ -79,6 +79,7 @@ func (m *Move) run() (trace.Outcome, error) {
 	if err != nil {
 		return m.abort(err)
 	}
+	defer m.endDiskTracking()
 	copier, err := m.newCopier(conns)
 	if err != nil {
 		return m.abort(err)

@@ -41,6 +41,7 @@ type copier struct {
 	link         *stream.Link
 	conns        []*stream.Conn
 	sender       *pages.Sender
+	disk         *diskCheck
 
 	progress *progress
 	profiler *profiler
@@ -68,6 +69,10 @@ type lastPass struct {
 }
 
 func (m *Move) newCopier(conns []*stream.Conn) (*copier, error) {
+	disk, err := m.checkDisk()
+	if err != nil {
+		return nil, err
+	}
 	region := m.vm.Keeper().Memory()
 	tracker, err := memory.Track(region)
 	if err != nil {
@@ -79,7 +84,7 @@ func (m *Move) newCopier(conns []*stream.Conn) (*copier, error) {
 	}
 	c := &copier{
 		ctx: m.copying, giveUp: m.giveUp, spec: m.spec,
-		vm: m.vm.Keeper(), callOffPause: m.vm.CallOffPause,
+		vm: m.vm.Keeper(), callOffPause: m.vm.CallOffPause, disk: disk,
 		region: region, tracker: tracker, link: m.peer.link, conns: conns, sender: pages.NewSender(region, tracker, m.peer.hello.Keys, pageConns),
 		progress: &m.progress, profiler: &m.profiler, stats: &m.stats, reached: m.reached, log: m.log,
 	}
@@ -189,7 +194,7 @@ func (c *copier) converge() error {
 		case precopy.Wait:
 			c.suspectBurst()
 		case precopy.GiveUp:
-			return c.rule.Reason()
+			return c.disk.blame(c.rule.Reason())
 		}
 	}
 }
@@ -244,12 +249,15 @@ func (c *copier) expectPause() {
 	}
 }
 
-// preparePause returns once the VM can be paused without waiting for its disk. The
-// VM runs meanwhile, so a wait that is long beside the last pass needs another pass.
+// preparePause returns once the VM can be paused without waiting for its disk, and that disk
+// works on the destination. The VM runs meanwhile, so a wait that is long beside the last pass needs another pass.
 func (c *copier) preparePause(took time.Duration) error {
 	lease := c.planned.MaxSilence // longer than any pass that a pause can follow
 	for passEnded := time.Now(); ; {
-		ready, err := c.vm.PreparePause(lease)
+		ready, err := c.disk.passedJustNow(c.ctx)
+		if ready {
+			ready, err = c.vm.PreparePause(lease)
+		}
 		if ready || err != nil {
 			return err
 		}
@@ -287,6 +295,7 @@ func (c *copier) pause() (lastPass, error) {
 		return lastPass{}, errors.New("the move's deadline came before its pause")
 	}
 	c.leaveThrottle()
+	c.disk.spend()
 	c.stats.Pauses++
 	began, before, watchdog := time.Now(), c.sender.Sent(), precopy.Watchdog(c.planned)
 	if err := c.vm.Pause(watchdog); err != nil {

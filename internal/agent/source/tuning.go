@@ -96,3 +96,16 @@ const (
 	reportSilentAfter   = 8 * time.Second
 	reportVanishedAfter = lastRetry
 )
+
+// Checking the destination's disk.
+const (
+	// A pause may follow a check within diskCheckLifetime. The destination keeps its disk open
+	// for diskLease, which leaves time for the pause itself.
+	diskCheckLifetime = 250 * time.Millisecond
+	diskLease         = 10 * time.Second
+
+	// diskPollTime is how long a source waits for the answer before it thinks of another pass.
+	// diskAnswerTimeout outlasts the destination's own patience with its storage.
+	diskPollTime      = time.Millisecond
+	diskAnswerTimeout = 20 * time.Second
+)

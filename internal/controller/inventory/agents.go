@@ -288,6 +288,8 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.Moving
 	case h.report.Silent() || vm.Incarnation != inv.incarnation || fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.GateUnknown:
 		return ferryv1.Unknown
+	case h.report.CopyOf(vm.Name).GetDiskError():
+		return ferryv1.DiskError
 	}
 	return ferryv1.Running
 }

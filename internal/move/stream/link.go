@@ -31,6 +31,10 @@ type Message struct {
 	// PauseIsNear means that the source's last pass was so short that its pause may come next.
 	PauseIsNear bool `json:"pause_is_near,omitzero"`
 
+	// Disk, unless nil, asks the destination to check its disk, or answers that. Reason is set
+	// if the check failed.
+	Disk *DiskCheck `json:"disk,omitzero"`
+
 	// With Paused:
 	Passes  int       `json:"passes,omitzero"` // how many the channels have carried
 	Digest  uint64    `json:"digest,omitzero"`
@@ -44,6 +48,12 @@ type frame struct {
 	Message
 	SentAt time.Duration `json:"sent_at"`
 	DueAt  time.Duration `json:"due_at,omitzero"`
+}
+
+// A DiskCheck says which disk the source has, and how long the destination is to keep it open.
+type DiskCheck struct {
+	Identity []byte        `json:"identity,omitzero"`
+	Lease    time.Duration `json:"lease,omitzero"`
 }
 
 // A Link carries messages both ways, and notices when the other host is gone.
@@ -167,7 +177,7 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 		case m.Patient != nil:
 			l.retime(*m.Patient)
 			continue
-		case !m.Ready && !m.PauseIsNear && m.Word == "" && m.Reason == "":
+		case !m.Ready && !m.PauseIsNear && m.Disk == nil && m.Word == "" && m.Reason == "":
 			continue
 		case m.Word != "" && m.Word == latest.Word && m.Pause == latest.Pause && len(in) > 0:
 			// The same word is still waiting to be read. Repeats could fill the queue, and

@@ -43,6 +43,9 @@ type Machine struct {
 	Staged  bool   // leave the memory untouched: it is about to be copied in
 	Witness string // the directory that records when the guest ran, if any
 
+	// Dir is one that only the agent and its keepers may enter.
+	Dir string
+
 	// GuestDirs are the only places from which the guest's files may be opened.
 	GuestDirs guestfile.Dirs
 
@@ -55,6 +58,7 @@ type Driver interface {
 	Execution
 	Lifetime
 	Transfer
+	Storage
 
 	Console() *Console
 }

@@ -240,7 +240,7 @@ func (c *Copy) call(q request, files ...*os.File) (r reply, passed []*os.File, e
 // exchange never has more than one request outstanding, so no queue of old orders
 // builds up for a keeper that is stuck.
 func (c *Copy) exchange(q request, files []*os.File) (reply, []*os.File, error) {
-	mayGiveUp := q.Op == opState || q.Op == opPrepare || q.Op == opPause || q.Op == opThrottle || q.Op == opConsole
+	mayGiveUp := q.Op == opState || q.Op == opPrepare || q.Op == opPause || q.Op == opThrottle || q.Op == opConsole || q.Op.isAboutDisk()
 	if c.overdue {
 		if mayGiveUp && !ipc.Await(c.conn.Fd(), time.Now()) {
 			return reply{}, nil, ErrNoAnswer

@@ -37,17 +37,19 @@ type keeper struct {
 func (k *keeper) serve() {
 	for !k.destroyed {
 		k.runTimers()
+		events, nextTending := k.tendDisk()
 		fds := []unix.PollFd{
 			ipc.Readable(k.driver.ExitFd()),
 			ipc.Readable(int(k.listener.Fd())),
 			ipc.Readable(-1),
 			ipc.Readable(k.hostShutdown),
+			ipc.Readable(events),
 		}
 		if k.agent != nil {
 			fds[2] = ipc.Readable(k.agent.Fd())
 		}
 		now := time.Now()
-		wait := min(k.gate.wait(now), k.throttle.wait(now), k.shutdownWait(now))
+		wait := min(k.gate.wait(now), k.throttle.wait(now), k.shutdownWait(now), nextTending)
 		if k.resumePending {
 			wait = min(wait, resumeRetryInterval)
 		}
@@ -109,6 +111,7 @@ func (k *keeper) dropAgent() {
 		k.agent = nil
 	}
 	k.gate.abandon()
+	k.driver.EndTracking()
 	k.throttle.end()
 }
 
@@ -129,6 +132,9 @@ func (k *keeper) handleRequest() {
 	} else if q.Op == opConsole {
 		r.Console, err = k.console(q)
 	}
+	if q.Op == opDiskStatus {
+		r.Disk = k.driver.DiskStatus()
+	}
 	passed := result
 	if err != nil {
 		r.Error = err.Error()
@@ -143,15 +149,21 @@ func (k *keeper) handleRequest() {
 
 func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) {
 	switch q.Op {
-	case opState, opConsole: // handleRequest adds what these ask for
+	case opState, opConsole, opDiskStatus: // handleRequest adds what these ask for
 	case opShutDown:
 		err = k.shutDown(q.For)
+	case opPrepareTracking:
+		err = k.prepareTracking()
+	case opEndTracking:
+		k.driver.EndTracking()
+	case opVerifyDisk:
+		err = k.verifyDisk(q.Identity, q.For)
 	case opThrottle:
 		if k.gate.state == fleet.Running {
 			k.throttle.set(q.Share, time.Now().Add(q.For))
 		}
 	case opPrepare:
-		err = k.preparePause(q.For)
+		err = unlessReady(k.driver.PreparePause(q.For))
 	case opPause:
 		err = k.pause(q.For)
 	case opSave:
@@ -176,8 +188,7 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 	return result, err
 }
 
-func (k *keeper) preparePause(lease time.Duration) error {
-	ready, err := k.driver.PreparePause(lease)
+func unlessReady(ready bool, err error) error {
 	if err == nil && !ready {
 		return errNotReady
 	}

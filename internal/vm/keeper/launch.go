@@ -44,7 +44,7 @@ func Launch(ctx context.Context, config Config, spec fleet.Spec, label []byte, t
 	}
 	socket := filepath.Join(config.Dir, rand.Text()[:10]+socketSuffix)
 	c, err := launch(ctx, tap, order{
-		Machine:   hypervisor.Machine{Spec: spec, Staged: staged, Witness: config.Witness, GuestDirs: config.GuestDirs},
+		Machine:   hypervisor.Machine{Spec: spec, Staged: staged, Witness: config.Witness, Dir: config.Dir, GuestDirs: config.GuestDirs},
 		Label:     label,
 		Socket:    socket,
 		StopNotes: config.StopNotes,

@@ -52,6 +52,11 @@ const (
 	opShutDown op = "shut down"
 	opConsole  op = "use the console of"
 	opDestroy  op = "destroy"
+
+	opPrepareTracking op = "prepare to track"
+	opEndTracking     op = "stop tracking"
+	opVerifyDisk      op = "verify the disk of"
+	opDiskStatus      op = "inspect the disk of"
 )
 
 type request struct {
@@ -60,8 +65,9 @@ type request struct {
 	For   time.Duration `json:",omitempty"` // the watchdog, the lease, or the grace
 	Share float64       `json:",omitempty"`
 
-	Offset int64  `json:",omitempty"` // in the console's output
-	Input  []byte `json:",omitempty"`
+	Offset   int64  `json:",omitempty"` // in the console's output
+	Input    []byte `json:",omitempty"`
+	Identity []byte `json:",omitempty"` // of the source's disk
 }
 
 type reply struct {
@@ -74,6 +80,7 @@ type reply struct {
 	Died     string  `json:",omitempty"` // how; this reply answers no request, and is the last
 
 	Console hypervisor.ConsoleOutput `json:",omitzero"`
+	Disk    hypervisor.DiskStatus    `json:",omitzero"`
 }
 
 // errTooOld is a keeper's reply to an op that it does not know.

@@ -61,9 +61,18 @@ func (r *rig) wantCounting() {
 	r.eventually("the guest counts", func() bool { return r.count() > from+1000 })
 }
 
+// Pause first does what any move does to a VM's disk.
+func (r *rig) Pause(watchdog time.Duration) error {
+	if err := r.PrepareTracking(r.Context()); err != nil {
+		return err
+	}
+	return r.Copy.Pause(watchdog)
+}
+
 // handOver takes a guest as far as the source's release.
 func handOver(source, destination *rig) (devices []byte) {
 	source.Helper()
+	must.Do(source, destination.VerifyDisk(source.Context(), must.Get(source.DiskStatus()).Identity, time.Hour))
 	must.Do(source, source.Pause(time.Hour))
 	devices, err := source.SaveDevices()
 	must.Do(source, err)
@@ -242,11 +251,23 @@ func TestQEMUIsResumedByTheWatchdog(t *testing.T) {
 	r := start(t, counting(t), false)
 	for range 3 {
 		r.wantCounting()
+		must.Do(t, r.PrepareTracking(t.Context()))
 		must.Do(t, r.Throttle(0.5, time.Hour))
-		must.Do(t, r.Pause(20*time.Millisecond))
+		must.Do(t, r.Copy.Pause(20*time.Millisecond))
 		if _, err := r.SaveDevices(); !errors.Is(err, ErrNotPaused) {
 			must.Do(t, err)
 		}
+	}
+	r.wantCounting()
+}
+
+func TestQEMUIsNotPausedIfItsDiskCouldHaveWrittenUnseen(t *testing.T) {
+	r := start(t, counting(t), false)
+	must.Do(t, r.PrepareTracking(t.Context()))
+	r.Close()
+	r.restartAgent()
+	if err := r.Copy.Pause(time.Hour); err == nil || !strings.Contains(err.Error(), "unseen") {
+		t.Errorf("the pause gave %v", err)
 	}
 	r.wantCounting()
 }

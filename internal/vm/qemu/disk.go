@@ -1,57 +1,121 @@
 package qemu
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
-// This file is QEMU's side of the guest's disk. Package disk is the keeper's side, and
-// says why QEMU is not given the image. In every method, d.disk is nil if there is no disk.
+// This file is QEMU's side of the guest's disk in a move. Package disk is the keeper's side,
+// direct.go is the disk between moves, and diskfaults.go is the disk when its storage fails.
+// In every method, d.disk is nil if there is no disk.
+//
+// Each layer of the disk is a node for its format, whose file is one of two other nodes:
+//
+//	guest ─ disk0 ─┬─ served0   NBD, to the keeper: at first, and during every move
+//	          │    └─ direct0   the keeper's descriptor: at all other times
+//	        disk1 ─┬─ served1   and so on, for each backing file
+//	               └─ direct1
+const formatNode, servedNode, directNode = "disk", "served", "direct"
 
-// addDisk gives the guest a virtio disk, backed by a socket to the keeper.
-func (c *CommandLine) addDisk(served *disk.Disk) error {
-	socket, err := served.Serve()
-	if err != nil {
-		return err
-	}
-	file := Object{"driver": "nbd", "server": Object{"type": "fd", "str": fmt.Sprint(c.Pass(socket))}}
-	node := Object{"node-name": "disk", "driver": served.Format(), "file": file}
-	if served.Format() == disk.Qcow2 {
-		node["backing"] = nil          // whatever the header says by now
+func nodeName(kind string, layer int) string { return fmt.Sprint(kind, layer) }
+
+// layerOptions describes a layer's format node, with a file of the given kind.
+func layerOptions(layers []disk.Layer, n int, kind string) Object {
+	node := Object{"node-name": nodeName(formatNode, n), "driver": layers[n].Format, "file": nodeName(kind, n), "read-only": n > 0, "discard": "unmap"}
+	if layers[n].Format == disk.Qcow2 {
 		node["lazy-refcounts"] = false // or a copy that opens the image would have to repair it
+		node["backing"] = nil          // whatever the header says by now
+		if n+1 < len(layers) {
+			node["backing"] = nodeName(formatNode, n+1)
+		}
 	}
-	blockdev, err := json.Marshal(node)
-	c.Add("-blockdev", string(blockdev))
+	return node
+}
 
-	// Without a write cache, QEMU keeps no backlog of qcow2 tables for a pause to flush.
-	// ENOSPC is how the keeper returns a request: QEMU then keeps it in the device's state,
-	// and retries it when the guest resumes, on this host or the next.
-	c.Add("-device", "virtio-blk-pci,drive=disk,write-cache=off,werror=enospc,rerror=enospc")
-	return err
+// addDisk gives the guest a virtio disk, backed by sockets to the keeper.
+func (c *CommandLine) addDisk(served *disk.Disk) error {
+	layers := served.Layers()
+	for n := len(layers) - 1; n >= 0; n-- {
+		socket, err := served.Serve(n)
+		if err != nil {
+			return err
+		}
+		server := Object{"type": "fd", "str": fmt.Sprint(c.Pass(socket))}
+		file := Object{"node-name": nodeName(servedNode, n), "driver": "nbd", "server": server, "read-only": n > 0}
+		for _, node := range []Object{file, layerOptions(layers, n, servedNode)} {
+			blockdev, _ := json.Marshal(node) // of plain values, so it cannot fail
+			c.Add("-blockdev", string(blockdev))
+		}
+	}
+	// After any error QEMU stops the guest, keeps the request in the device's state, and
+	// retries it when the guest resumes, on this host or the next. The guest may not turn the
+	// write cache off, because the next QEMU would not know, and the guest would not flush.
+	c.Add("-device", "virtio-blk-pci,drive=disk0,write-cache=on,config-wce=off,werror=stop,rerror=stop")
+	return nil
+}
+
+// isReady turns an error of package disk into the answer of a method that is called until it
+// says ready.
+func isReady(outcome error) (ready bool, err error) {
+	if busy := new(disk.Busy); errors.As(outcome, busy) && busy.For < disk.StallLimit {
+		return false, nil
+	}
+	return outcome == nil, outcome
+}
+
+// VerifyDisk is for a staged copy.
+func (d *driver) VerifyDisk(identity []byte, lease time.Duration) (ready bool, err error) {
+	var source disk.Identity
+	if err := json.Unmarshal(identity, &source); err != nil || d.disk == nil {
+		return false, errors.New("the source and the destination do not agree that the guest has a disk")
+	}
+	return isReady(d.disk.Verify(source, lease))
+}
+
+// DiskStatus is empty if the guest has no disk.
+func (d *driver) DiskStatus() hypervisor.DiskStatus {
+	if d.disk == nil {
+		return hypervisor.DiskStatus{}
+	}
+	identity, _ := json.Marshal(d.disk.Identity()) // of plain fields, so it cannot fail
+	return hypervisor.DiskStatus{Identity: identity, Fault: d.faults.current(), Faults: d.faults.count, WaitedInPause: d.disk.WaitedInPause()}
 }
 
 // PreparePause holds the guest's new disk requests, and reports whether its earlier ones
-// have finished. QEMU would wait for those with the guest already stopped.
+// have finished. QEMU would wait for those with the guest already stopped, and likewise for
+// its own changes to a qcow2 image's tables.
 func (d *driver) PreparePause(lease time.Duration) (ready bool, err error) {
 	if d.disk == nil {
 		return true, nil
 	}
-	err = d.disk.Hold(diskSettleTime, lease)
-	if busy := new(disk.Busy); errors.As(err, busy) && busy.For < disk.StallLimit {
-		return false, nil
+	if !d.route.tracked {
+		return false, errUntracked
 	}
-	return err == nil, err
+	if d.disk.Layers()[0].Format == disk.Qcow2 && !d.disk.Holding() {
+		if err := d.disk.Settle(d.route.flusher.Flush); err != nil {
+			return isReady(err)
+		}
+	}
+	return isReady(d.disk.Hold(disk.PollTime, lease))
 }
+
+var errUntracked = errors.New("the guest's disk may have written to its memory unseen, because the move did not prepare it for tracking")
 
 // awaitIdleDisk returns at once after a PreparePause that said ready.
 func (d *driver) awaitIdleDisk() error {
 	if d.disk == nil {
 		return nil
+	}
+	if !d.route.tracked {
+		return errUntracked
 	}
 	return d.disk.Hold(hypervisor.AnswerTimeout, 0)
 }
@@ -65,15 +129,51 @@ func (d *driver) stopGuest() error {
 	return d.disk.Return(stop)
 }
 
-// checkDiskLoaded finds out whether QEMU could read a qcow2 image's tables as it loaded
+// checkDiskLoaded finds out whether QEMU could open a qcow2 image again as it loaded
 // the devices. If it could not, it still calls the migration completed, and would refuse
 // only the resume, after the commit. But it can no longer describe the disk.
 func (d *driver) checkDiskLoaded() error {
-	if d.disk == nil || d.disk.Format() != disk.Qcow2 {
+	if d.disk == nil || d.disk.Layers()[0].Format != disk.Qcow2 {
 		return nil
 	}
 	if err := d.monitor.Run(Command{Name: "query-named-block-nodes", Arguments: Object{"flat": true}}); err != nil {
 		return fmt.Errorf("QEMU cannot read the qcow2 image: %w: %s", err, tail(d.stderr))
 	}
 	return nil
+}
+
+// restDisk is for a staged copy whose QEMU has started, and has no more need of the image.
+func (d *driver) restDisk() {
+	if d.disk != nil && d.machine.Staged {
+		d.disk.Rest()
+	}
+}
+
+// appendTables adds the disk's tables to the device state, and then their offset. They come
+// last because QEMU writes to the image until it has saved its devices.
+func (d *driver) appendTables(state *os.File) error {
+	if d.disk == nil {
+		return nil
+	}
+	offset, err := state.Seek(0, io.SeekEnd)
+	if err == nil {
+		_, err = state.Write(binary.BigEndian.AppendUint64(d.disk.SaveTables(), uint64(offset)))
+	}
+	return err
+}
+
+// loadTables reads what appendTables wrote. QEMU stops reading before it comes to that.
+func (d *driver) loadTables(state *os.File) error {
+	if d.disk == nil {
+		return nil
+	}
+	info, err := state.Stat()
+	if err != nil {
+		return err
+	}
+	var last [8]byte
+	if _, err := state.ReadAt(last[:], info.Size()-int64(len(last))); err != nil {
+		return err
+	}
+	return d.disk.Expect(io.NewSectionReader(state, int64(binary.BigEndian.Uint64(last[:])), info.Size()))
 }

@@ -24,6 +24,8 @@ type driver struct {
 	monitor *Monitor
 	relay   *relay
 	disk    *disk.Disk // nil if the guest has none
+	route   route
+	faults  faults
 	witness *witness.Writer
 
 	console *hypervisor.Console
@@ -47,7 +49,10 @@ func (d *driver) handleEvent(e Event) {
 		d.stopped = e.At
 	case "RESUME":
 		d.stopped = time.Time{}
+		d.faults.halted = false
 		d.witness.Resumed(e.At)
+	case "BLOCK_IO_ERROR":
+		d.faults.note(e)
 	case "MIGRATION":
 		d.migration = e.Status
 	case "SHUTDOWN":
@@ -91,6 +96,10 @@ func (d *driver) Resume() error {
 	if err := d.relay.start(d.cont); err != nil {
 		return err
 	}
+	if d.disk != nil {
+		d.disk.Resumed()
+		d.route.due = time.Now().Add(directDelay)
+	}
 	_ = d.prepareStream() // the guest runs, whatever comes of this; SaveDevices tries again
 	return nil
 }
@@ -121,8 +130,8 @@ func (d *driver) prepareStream() error {
 	return nil
 }
 
-// SaveDevices returns the frames that the guest had yet to take, and then QEMU's
-// migration stream.
+// SaveDevices returns the frames that the guest had yet to take, QEMU's migration
+// stream, and the disk's tables.
 func (d *driver) SaveDevices() (*os.File, error) {
 	if err := d.prepareStream(); err != nil {
 		return nil, err
@@ -132,6 +141,9 @@ func (d *driver) SaveDevices() (*os.File, error) {
 	_, err := stream.Write(appendFrames(nil, d.relay.held))
 	if err == nil {
 		err = d.migrate("migrate")
+	}
+	if err == nil {
+		err = d.appendTables(stream)
 	}
 	if err != nil {
 		stream.Close()
@@ -152,6 +164,9 @@ func (d *driver) LoadDevices(from *os.File) (err error) {
 	}
 	if err != nil {
 		return fmt.Errorf("read device state: %w", err)
+	}
+	if err := d.loadTables(from); err != nil {
+		return err
 	}
 	if err = d.migrate("migrate-incoming"); err == nil {
 		err = d.checkDiskLoaded()

@@ -7,8 +7,9 @@ import (
 	"os"
 
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
-func takeFaults(*hypervisor.Process) (*os.File, error) {
+func takeFaults(*hypervisor.Process, *disk.Disk) (*os.File, error) {
 	return nil, errors.New("QEMU guests need an x86-64 host")
 }

@@ -39,10 +39,11 @@ type Command struct {
 
 // An Event is something that QEMU says unasked.
 type Event struct {
-	Name   string
-	At     time.Time
-	Status string // of a migration
-	Reason string // for a shutdown
+	Name      string
+	At        time.Time
+	Status    string // of a migration
+	Reason    string // for a shutdown, or for a disk's error
+	Operation string // that failed on a disk
 }
 
 // A Refusal is QEMU's answer to a command that it did not carry out.
@@ -56,7 +57,7 @@ type message struct {
 	Return    json.RawMessage
 	Error     *struct{ Desc string }
 	Event     string
-	Data      struct{ Status, Reason string }
+	Data      struct{ Status, Reason, Operation string }
 	Timestamp struct{ Seconds, Microseconds int64 }
 }
 
@@ -111,6 +112,11 @@ func (m *Monitor) Await(done func() bool) (err error) {
 	return err
 }
 
+// HearEvents hears the events that have come already.
+func (m *Monitor) HearEvents() {
+	_ = m.Await(func() bool { return len(m.unread) == 0 && !ipc.Await(int(m.socket.Fd()), time.Now()) }) // the next command meets any error
+}
+
 func (m *Monitor) send(c Command) error {
 	m.sent++
 	line, err := json.Marshal(struct {
@@ -151,7 +157,7 @@ func (m *Monitor) next() (msg message, err error) {
 		return msg, fmt.Errorf("read QEMU's answer: %w", err)
 	}
 	if msg.Event != "" {
-		m.onEvent(Event{msg.Event, time.Unix(msg.Timestamp.Seconds, 1000*msg.Timestamp.Microseconds), msg.Data.Status, msg.Data.Reason})
+		m.onEvent(Event{msg.Event, time.Unix(msg.Timestamp.Seconds, 1000*msg.Timestamp.Microseconds), msg.Data.Status, msg.Data.Reason, msg.Data.Operation})
 	}
 	return msg, nil
 }

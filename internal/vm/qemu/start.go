@@ -94,7 +94,7 @@ func (d *driver) start(ram memory.Region) error {
 	if err != nil {
 		return err
 	}
-	if ram.Faults, err = takeFaults(d.Process); err != nil {
+	if ram.Faults, err = takeFaults(d.Process, d.disk); err != nil {
 		return fmt.Errorf("open a userfaultfd inside QEMU: %w (the agent needs CAP_SYS_PTRACE)", err)
 	}
 	if d.monitor, err = NewMonitor(monitor, d.handleEvent); err != nil {
@@ -115,6 +115,7 @@ func (d *driver) start(ram memory.Region) error {
 	if err := cmp.Or(err, d.prepareStream()); err != nil {
 		return err
 	}
+	d.restDisk()
 	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", d.Pid))
 	if err != nil {
 		return err

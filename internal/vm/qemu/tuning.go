@@ -21,10 +21,6 @@ const (
 
 // Pausing and resuming.
 const (
-	// diskSettleTime is how long one PreparePause waits for the disk. The guest writes to
-	// its memory meanwhile, and the pause must carry that, so it is short.
-	diskSettleTime = time.Millisecond
-
 	// markerTimeout is how long a QEMU that has a CPU takes to read a frame. The keeper
 	// looks every markerPollInterval whether it has.
 	markerTimeout      = time.Millisecond
@@ -36,6 +32,27 @@ const (
 
 	// firstCodeSize is more code than one emulated CPU translates before Linux answers.
 	firstCodeSize = 4 * fleet.MiB
+)
+
+// The disk.
+const (
+	// directDelay is how long a disk stays on the served path after a move, so that the switch
+	// does not add to the silence of a pause. A switch that failed is tried again after
+	// directRetryInterval.
+	directDelay         = time.Second
+	directRetryInterval = 30 * time.Second
+
+	// holdLease is how long requests stay held for a switch if the keeper is called away.
+	holdLease = 100 * time.Millisecond
+
+	// A request that failed is tried again after as long as the storage has been failing, but
+	// within these bounds.
+	firstDiskRetry = 10 * time.Millisecond
+	lastDiskRetry  = time.Second
+
+	// maxFallocates is how many discards and writes of zeros the keeper makes for QEMU at
+	// once. QEMU has that many threads for its disk.
+	maxFallocates = 64
 )
 
 // Relaying frames.

@@ -57,6 +57,7 @@ func Costs(fleet.Spec) hypervisor.Costs { return hypervisor.Costs{} }
 
 type driver struct {
 	*hypervisor.Process
+	hypervisor.Diskless
 	conn   *ipc.Conn
 	sent   int
 	stolen *atomic.Int64

@@ -26,7 +26,7 @@ func (j *Job) AddVMsToDrain(v *View) {
 			continue
 		}
 		givenUp := t.State == ferryv1.Refused || t.State == ferryv1.Aborted
-		if t.Over() && !givenUp && t.Attempt == nil && vm.State == ferryv1.Running {
+		if t.Over() && !givenUp && t.Attempt == nil && (vm.State == ferryv1.Running || vm.State == ferryv1.DiskError) {
 			t.SetState(ferryv1.Queued, "") // the VM has been recovered there, or was moved back
 			t.To = ""
 			t.Profiled = t.Profiled && t.VM == vm.Spec

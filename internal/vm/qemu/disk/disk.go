@@ -1,24 +1,26 @@
-// Package disk serves a guest's disk image to its QEMU, from the keeper.
+// Package disk is the keeper's side of a guest's disk. The keeper opens and locks the image
+// and its backing files, with O_DIRECT, so no host caches any of them.
 //
-// QEMU never has the image open. It sends NBD requests over a socket, and this
-// package carries them out with O_DIRECT and O_DSYNC. That keeps storage out of a move:
+// While the guest is not moving, QEMU uses those descriptors itself, and this package does
+// nothing. For the length of a move QEMU sends NBD requests instead, and this package
+// carries them out. That keeps storage out of the move:
 //
-//   - No host caches any of the image, so nothing is stale after a move, and nothing
-//     has to be flushed or dropped.
 //   - QEMU copies what it reads from the socket into the guest's memory itself, so
-//     write tracking sees it. It would not see an O_DIRECT read by QEMU.
+//     write tracking sees it. It could miss an O_DIRECT read by QEMU.
+//   - Every write is durable when it is answered, so nothing has to be flushed.
+//   - Requests that the guest makes just before a pause travel with its device state
+//     (hold.go), and so do a qcow2 image's tables (tables.go).
 //   - All the copies of one VM share the lock on the image, so it is never handed over.
-//   - Requests that the guest makes just before a pause travel with its device state,
-//     so a pause waits for no request.
-//   - The storage sees only the keeper's user, and never QEMU's.
 //
-// Which copy may write is the gate's business: see AllowWrites. The format of the
-// image is QEMU's.
+// A staged copy has the image open only for the moments around a pause, and must first prove
+// that it is the source's (identity.go). Which copy may write is the gate's business: see
+// AllowWrites.
 package disk
 
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"sync"
@@ -27,67 +29,95 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
-// A Disk is one copy's use of an image. It lasts as long as its process.
+// A Disk is one copy's use of an image. It lasts as long as its process. Its exported
+// methods are called one at a time, except for Allocate.
 type Disk struct {
-	image *image
+	dirs   guestfile.Dirs
+	path   string
+	layers []Layer
+
+	checksUsers bool // see ChecksUsers
+
+	verifying, settling *errand // nil unless one is under way
 
 	mu       sync.Mutex
-	changed  sync.Cond // signalled when mode changes, or active reaches zero
+	changed  sync.Cond // signalled when hold or surveying changes, or active reaches zero
+	chain    *chain    // nil while a staged copy rests
+	closesAt time.Time // when a staged copy closes its chain, or never
 	writable bool
-	mode     mode
-	active   int // requests that are at the storage
 
+	hold       *hold // nil unless new requests wait
+	surveying  bool
+	returning  bool // requests go back to QEMU, which keeps them until the guest resumes
+	writeLimit int64
+
+	paused        bool
+	tables        tables // only in a pause
+	waitedInPause time.Duration
+
+	active   int       // requests that are at the storage
 	progress time.Time // when the storage last answered, or was given work while it had none
-	holdEnds time.Time
 }
 
-// A mode says what becomes of a new request.
-type mode int
+var never time.Time
 
-const (
-	serving   mode = iota // it goes to the storage
-	holding               // it waits here
-	returning             // it goes back to QEMU, which keeps it until the guest resumes
-)
-
-// Open opens and locks an image. A copy that is about to boot must be the image's only
-// user. A staged copy shares the lock with its source, and cannot write until AllowWrites.
+// Open opens an image. A copy that is about to boot locks it, and must be its only user. A
+// staged copy only lets its QEMU see the image's size, and must then call Rest.
 func Open(dirs guestfile.Dirs, path string, staged bool) (*Disk, error) {
-	image, err := openImage(dirs, path)
+	c, err := openChain(dirs, path)
 	if err != nil {
 		return nil, err
 	}
-	lock := image.lockAlone
-	if staged {
-		lock = image.lockShared
+	if !staged {
+		if err := c.prepareToBoot(dirs); err != nil {
+			c.close()
+			return nil, err
+		}
 	}
-	if err := lock(); err != nil {
-		image.file.Close()
-		return nil, err
-	}
-	d := &Disk{image: image, writable: !staged}
+	d := &Disk{dirs: dirs, path: path, layers: c.shape(), checksUsers: c.top().checksUsers(), chain: c, writable: !staged, writeLimit: math.MaxInt64}
 	d.changed.L = &d.mu
+	// A goroutine keeps its processor for a while after it blocks in the kernel. Without
+	// processors of their own, the workers could keep the gate waiting for one.
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + workers*len(d.layers))
 	return d, nil
 }
 
-// Format is the image's format, by QEMU's name for it.
-func (d *Disk) Format() Format { return d.image.format }
+func (c *chain) prepareToBoot(dirs guestfile.Dirs) error {
+	if top := c.top(); top.shape.Format == Raw {
+		if err := checkRaw(top.file.Name(), top.header); err != nil {
+			return err
+		}
+	}
+	return c.lockAlone(dirs)
+}
 
-// Serve begins to serve the image, and returns the socket that QEMU is to be given.
-func (d *Disk) Serve() (*os.File, error) {
+// Layers describes the image, and then each backing file in turn.
+func (d *Disk) Layers() []Layer { return d.layers }
+
+// File is a layer of a copy that has run, for its QEMU to use.
+func (d *Disk) File(layer int) *os.File {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.chain.layers[layer].file
+}
+
+// Serve begins to serve a layer, and returns the socket that QEMU is to be given.
+func (d *Disk) Serve(layer int) (*os.File, error) {
 	ours, theirs, err := newSocket()
 	if err != nil {
-		return nil, fmt.Errorf("make a socket for the disk %s: %w", d.image.file.Name(), err)
+		return nil, fmt.Errorf("make a socket for the disk %s: %w", d.path, err)
 	}
 	buffers, err := alignedBuffer(workers * maxRequest)
 	if err != nil {
 		return nil, err
 	}
-	// A goroutine keeps its processor for a while after it blocks in the kernel. Without
-	// processors of their own, the workers could keep the gate waiting for one.
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + workers)
-
-	s := &server{socket: ours, receiving: ours, size: d.image.size, alignment: d.image.alignment, do: d.do}
+	do := func(write bool, data []byte, offset int64) error {
+		if write {
+			return d.write(layer, data, offset)
+		}
+		return d.read(layer, data, offset)
+	}
+	s := &server{socket: ours, receiving: ours, size: d.layers[layer].size, alignment: d.layers[layer].alignment, do: do}
 	go s.serve(buffers)
 	return theirs, nil
 }
@@ -99,127 +129,85 @@ func (d *Disk) AllowWrites() {
 	d.writable = true
 }
 
-// Hold makes new requests wait, while the guest runs on. It waits up to limit for the
-// earlier ones to finish, and returns a Busy error if they have not. The hold ends with
-// Return, or by itself once a further lease has passed.
-func (d *Disk) Hold(limit, lease time.Duration) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	now := time.Now()
-	if d.mode == serving {
-		d.mode = holding
-		d.probe()
-	}
-	deadline := now.Add(limit)
-	d.holdEnds = deadline.Add(lease)
-	time.AfterFunc(limit+lease, d.endLapsedHold)
-
-	timeout := time.AfterFunc(limit, func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.changed.Broadcast()
-	})
-	defer timeout.Stop()
-	for d.active > 0 {
-		if !time.Now().Before(deadline) {
-			return Busy{Path: d.image.file.Name(), For: time.Since(d.progress)}
-		}
-		d.changed.Wait()
-	}
-	return nil
-}
-
-// Busy means that the storage has not yet answered the requests from before a hold.
-type Busy struct {
-	Path string
-	For  time.Duration // since it last answered any
-}
-
-func (b Busy) Error() string {
-	return fmt.Sprintf("the storage of the disk %s has not answered for %v; the guest was not paused", b.Path, b.For.Round(time.Millisecond))
-}
-
-// probe makes a hold depend on the storage of a qcow2 image even if the guest is idle.
-// QEMU reads such an image's tables again to resume after a pause that is called off.
-func (d *Disk) probe() {
-	if d.image.format != Qcow2 {
-		return
-	}
-	d.countActive()
-	go func() {
-		defer d.finish()
-		_, _ = d.image.readHeader() // if this fails, so will the destination, before the commit
-	}()
-}
-
-func (d *Disk) endLapsedHold() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.mode == holding && !time.Now().Before(d.holdEnds) {
-		d.mode = serving
-		d.changed.Broadcast()
-	}
-}
-
-// Return sends held and new requests back to QEMU for as long as stop runs. QEMU does
-// not finish stopping a guest until each of its requests has an answer.
-func (d *Disk) Return(stop func() error) error {
-	d.setMode(returning)
-	defer d.setMode(serving)
-	return stop()
-}
-
-func (d *Disk) setMode(m mode) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.mode = m
-	d.changed.Broadcast()
-}
-
 var (
 	errReturned = errors.New("the request is returned to QEMU")
-	errStaged   = errors.New("a staged copy may not write")
+	errReadOnly = errors.New("a staged copy may not write, and no copy may write a backing file")
+	errClosed   = errors.New("a copy that waits has no disk")
 )
 
-// do carries out one request.
-func (d *Disk) do(write bool, data []byte, offset int64) error {
-	if err := d.begin(write); err != nil {
-		return err
-	}
-	defer d.finish()
-	if write {
-		return d.image.write(data, offset)
-	}
-	return d.image.read(data, offset)
-}
-
-func (d *Disk) begin(write bool) error {
+func (d *Disk) read(layer int, data []byte, offset int64) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for d.mode == holding {
+	for {
+		if err := d.awaitTurn(); err != nil || d.tables.read(layer, data, offset) {
+			return err
+		}
+		from := d.chain.layers[layer]
+		err := d.atStorage(func() error { return from.read(data, offset) })
+		if err == nil || !d.paused {
+			return err
+		}
+		// QEMU may be opening the image again, and would give it up for good.
+		_ = d.atStorage(func() error { time.Sleep(readRetryInterval); return nil })
+	}
+}
+
+func (d *Disk) write(layer int, data []byte, offset int64) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch err := d.awaitTurn(); {
+	case err != nil:
+		return err
+	case !d.writable || layer != 0:
+		return errReadOnly
+	case offset+int64(len(data)) > d.writeLimit:
+		return errReturned
+	}
+	to := d.chain.top()
+	err := d.atStorage(func() error { return to.write(data, offset) })
+	d.tables = d.tables.after(data, offset, err)
+	return err
+}
+
+// awaitTurn waits out a hold, and fails if a request may not go to the storage.
+func (d *Disk) awaitTurn() error {
+	for d.hold != nil {
 		d.changed.Wait()
 	}
 	switch {
-	case d.mode == returning:
+	case d.returning:
 		return errReturned
-	case write && !d.writable:
-		return errStaged
+	case d.chain == nil:
+		return errClosed
 	}
-	d.countActive()
 	return nil
 }
 
+// atStorage gives up the mutex while it carries out a request.
+func (d *Disk) atStorage(request func() error) error {
+	d.countActive()
+	d.mu.Unlock()
+	err := request()
+	d.mu.Lock()
+	d.countFinished()
+	return err
+}
+
 func (d *Disk) countActive() {
-	if d.active++; d.active == 1 {
+	d.active++
+	if d.active == 1 {
 		d.progress = time.Now()
 	}
 }
 
-func (d *Disk) finish() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.progress = time.Now()
-	if d.active--; d.active == 0 {
+func (d *Disk) countFinished() {
+	now := time.Now()
+	if d.paused {
+		d.waitedInPause += now.Sub(d.progress)
+	}
+	d.progress = now
+	d.active--
+	if d.active == 0 {
 		d.changed.Broadcast()
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // This is as much of the NBD protocol as QEMU's client needs: fixed newstyle negotiation,
@@ -31,15 +33,15 @@ const (
 
 	commandRead  = 0
 	commandWrite = 1
-
-	// QEMU is told to keep a request that fails with ENOSPC, and to retry it when the guest
-	// resumes. So a disk that really is full must answer EIO, which the guest sees.
-	errorIO      = 5
-	errorNoSpace = 28
+	commandFlush = 3
 
 	requestSize = 28
 	replySize   = 16
 )
+
+// Returned is the error with which a request is sent back to QEMU, and which no storage
+// gives. QEMU keeps any request that fails, and retries it when the guest resumes.
+const Returned = unix.EOVERFLOW
 
 var be = binary.BigEndian
 
@@ -64,7 +66,7 @@ type request struct {
 }
 
 // serve shares the buffers out among workers. It returns when QEMU hangs up or breaks
-// the protocol, after which the guest gets I/O errors.
+// the protocol, after which its requests fail.
 func (s *server) serve(buffers []byte) {
 	defer s.socket.Close()
 	if s.negotiate() != nil {
@@ -172,16 +174,18 @@ func (s *server) receive(buffer []byte) (request, error) {
 }
 
 func (s *server) reply(q request, outcome error) error {
-	var code uint32
+	var code unix.Errno // NBD's numbers are Linux's
 	switch {
 	case errors.Is(outcome, errReturned):
-		code = errorNoSpace
+		code = Returned
+	case errors.Is(outcome, unix.ENOSPC), errors.Is(outcome, unix.EDQUOT):
+		code = unix.ENOSPC
 	case outcome != nil:
-		code = errorIO
+		code = unix.EIO
 	}
 	s.replying.Lock()
 	defer s.replying.Unlock()
-	header := be.AppendUint64(be.AppendUint32(be.AppendUint32(s.header[:0], replyMagic), code), q.cookie)
+	header := be.AppendUint64(be.AppendUint32(be.AppendUint32(s.header[:0], replyMagic), uint32(code)), q.cookie)
 	if _, err := s.socket.Write(header); err != nil || q.write || outcome != nil {
 		return err
 	}

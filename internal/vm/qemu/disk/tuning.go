@@ -6,7 +6,25 @@ import "time"
 // up. It is a guess: longer than a hiccup, and shorter than an NFS server's failover.
 const StallLimit = 10 * time.Second
 
+// PollTime is how long a call waits for the storage before it returns a Busy error. The guest
+// writes to its memory meanwhile, and a pause may have to carry that, so it is short.
+const PollTime = time.Millisecond
+
 const (
+	// outcomeLifetime is how long the outcome of an errand counts as news. Whoever wants
+	// it asks again within one pass.
+	outcomeLifetime = time.Second
+
+	// maxLayers bounds an image and its backing files, and so ends a chain that is a loop.
+	maxLayers = 8
+
+	// maxTable is the first-level table of a 32 TiB qcow2 image. With maxLayers, it keeps
+	// the device state under a keeper's limit.
+	maxTable = 512 << 10
+
+	// readRetryInterval is how often a read that fails in a pause is tried again.
+	readRetryInterval = 5 * time.Millisecond
+
 	// workers is how many requests are served at once. QEMU's NBD client never has
 	// more than 16 outstanding.
 	workers = 16

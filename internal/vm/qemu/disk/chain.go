@@ -1,0 +1,119 @@
+package disk
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
+)
+
+// A chain is the open files of one disk.
+type chain struct {
+	layers   []layer  // the image that the guest writes, and then each backing file in turn
+	lockFile *os.File // see lock.go; nil until the chain is locked
+	identity Identity // empty until then
+}
+
+type layer struct {
+	*image
+	shape  Layer
+	header []byte
+}
+
+// A Layer is what QEMU is told of an image or of a backing file.
+type Layer struct {
+	Format    Format
+	Device    bool  // a block device, and not a file
+	size      int64 // requests end at or before this offset
+	alignment int64
+}
+
+// Check says why this host cannot serve an image, or returns nil. It takes no lock.
+func Check(dirs guestfile.Dirs, path string) error {
+	checking := startErrand(func() error {
+		opened, err := openChain(dirs, path)
+		if err != nil {
+			return err
+		}
+		defer opened.close()
+		if top := opened.top(); top.isDevice() {
+			_, err = findDeviceLock(dirs, top.image)
+		}
+		return err
+	})
+	if !checking.await(StallLimit) {
+		return Busy{Path: path, For: time.Since(checking.began)}
+	}
+	return checking.err
+}
+
+// openChain opens backing files itself, so that they are confined to dirs as the image is.
+func openChain(dirs guestfile.Dirs, path string) (*chain, error) {
+	c := new(chain)
+	backing, format, err := c.add(dirs, path, formatOf(path), unix.O_RDWR)
+	for err == nil && backing != "" {
+		if len(c.layers) == maxLayers {
+			err = fmt.Errorf("the disk %s has more than %d backing files; merge some with qemu-img rebase", path, maxLayers-1)
+			break
+		}
+		backing, format, err = c.add(dirs, backing, format, unix.O_RDONLY)
+		if err != nil {
+			err = fmt.Errorf("open a backing file of %s: %w", path, err)
+		}
+	}
+	if err != nil {
+		c.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// add opens one more layer, and returns the path of its backing file, if it has one.
+func (c *chain) add(dirs guestfile.Dirs, path string, format Format, access int) (backing string, backingFormat Format, err error) {
+	opened, err := openImage(dirs, path, access)
+	if err != nil {
+		return "", "", err
+	}
+	c.layers = append(c.layers, layer{image: opened})
+	l := &c.layers[len(c.layers)-1]
+	l.shape = Layer{Format: format, Device: l.isDevice(), size: l.roundUp(l.size), alignment: l.alignment}
+	if l.header, err = l.readCopy(0, headerSize); err != nil || format == Raw {
+		return "", "", err
+	}
+
+	h := header(l.header)
+	if err = h.check(); err == nil {
+		backing, backingFormat, err = h.backingFile()
+	}
+	if err != nil {
+		return "", "", fmt.Errorf("the disk %s cannot be used: %w", path, err)
+	}
+	l.shape.size = l.roundUp(l.size + h.growth())
+	if backing != "" && !filepath.IsAbs(backing) {
+		backing = filepath.Dir(path) + "/" + backing
+	}
+	return backing, backingFormat, nil
+}
+
+func (c *chain) top() layer { return c.layers[0] }
+
+func (c *chain) shape() (shape []Layer) {
+	for _, l := range c.layers {
+		shape = append(shape, l.shape)
+	}
+	return shape
+}
+
+// close gives up the locks too.
+func (c *chain) close() {
+	for _, l := range c.layers {
+		l.file.Close()
+	}
+	if c.lockFile != nil {
+		c.lockFile.Close() // which may be the image, and closed already
+	}
+}

@@ -1,0 +1,75 @@
+package qemu
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
+)
+
+// The guest never hears of an error from its storage, since its file systems would give up
+// writes that they had accepted. QEMU stops the guest and keeps the request, and the keeper
+// has it try again for as long as it takes.
+
+// faults is what QEMU has said of the storage's errors.
+type faults struct {
+	halted  bool // a request has failed since the guest last resumed
+	retryAt time.Time
+
+	count        int // of spells, each of which may have many errors
+	what         string
+	since, until time.Time // the first and the last error of the latest spell
+}
+
+func (f *faults) note(e Event) {
+	now := time.Now()
+	f.halted = true
+	if strings.EqualFold(e.Reason, disk.Returned.Error()) {
+		return
+	}
+	if f.current() == "" {
+		f.count++
+		f.since = now
+	}
+	f.what = fmt.Sprintf("a %s failed: %s", e.Operation, e.Reason)
+	f.until = now
+	f.retryAt = now.Add(min(max(now.Sub(f.since), firstDiskRetry), lastDiskRetry))
+}
+
+// current is empty unless the storage has failed so lately that it may be failing still.
+func (f *faults) current() string {
+	if time.Since(f.until) > 2*lastDiskRetry {
+		return ""
+	}
+	return f.what
+}
+
+// EventFd is QEMU's monitor, if there is a disk that QEMU may have news of.
+func (d *driver) EventFd() int {
+	if d.disk == nil {
+		return -1
+	}
+	return int(d.monitor.socket.Fd())
+}
+
+// Tend keeps the disk on its fastest path, and has failed requests tried again.
+func (d *driver) Tend() (next time.Duration) {
+	if d.disk == nil {
+		return fleet.Forever
+	}
+	next = d.tendRoute()
+	d.monitor.HearEvents()
+	// Until QEMU has said STOP, a cont would only cancel the stop, and retry nothing.
+	if !d.faults.halted || d.stopped.IsZero() {
+		return next
+	}
+	if wait := time.Until(d.faults.retryAt); wait > 0 {
+		return min(next, wait)
+	}
+	if d.monitor.Run(Command{Name: "cont"}) != nil {
+		d.faults.retryAt = time.Now().Add(lastDiskRetry)
+	}
+	return 0 // to hear what came with the answer
+}

@@ -1,0 +1,170 @@
+package test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+)
+
+// These tests break what lies under a guest's disk. The guest is the one of linuxdisk_test.go,
+// which says so if a read or a write fails, or if it reads what it did not write.
+
+func TestAWaitingCopyHasNoImageOpen(t *testing.T) {
+	forEachFormat(t, checkDisk, 0o600, func(g *diskGuest) {
+		there := mountImage(g.T, g.image)
+		source, destination := g.launch(g.image, false), g.launch(there.path, true)
+		awaitClosed := func(when string) {
+			g.await("the image is closed "+when, func() bool { return there.opened.Load() == 0 })
+		}
+		awaitClosed("after staging")
+		for _, lease := range []time.Duration{0, time.Millisecond} {
+			must.Do(g, destination.VerifyDisk(g.Context(), must.Get(source.DiskStatus()).Identity, lease))
+			awaitClosed("after a check that no pause follows")
+		}
+
+		g.awaitLines(source, "checked", 8)
+		devices := g.pause(source)
+		must.Do(g, g.verify(source, destination))
+		must.Do(g, g.load(source, destination, devices))
+		must.Do(g, destination.UnloadDevices())
+		awaitClosed("after a pause that was called off")
+
+		if err := g.load(source, destination, devices); err == nil {
+			g.Error("a copy took the devices of a guest whose disk it had not verified")
+		}
+	})
+}
+
+// Each fault strikes a destination that has been staged, and has passed a first check.
+func TestADestinationWithoutTheGuestsOwnWorkingDiskFailsItsCheck(t *testing.T) {
+	forEachFormat(t, checkDisk, 0o600, func(g *diskGuest) {
+		source := g.launch(g.image, false)
+		g.awaitLines(source, "checked", 8)
+		check := func(path, want string, fault func()) {
+			g.Helper()
+			destination := g.launch(path, true)
+			defer destination.Destroy()
+			fault()
+			if err := g.verify(source, destination); err == nil || !strings.Contains(err.Error(), want) {
+				g.Errorf("got %v, want %q", err, want)
+			}
+		}
+		const another = "is not the one that the guest is writing"
+		twin := filepath.Join(g.dir, "twin"+filepath.Ext(g.image))
+		g.qemuImg("convert", "--force-share", "-O", filepath.Ext(g.image)[1:], g.image, twin)
+		check(twin, another, func() {})
+
+		there := mountImage(g.T, g.image)
+		destination := g.launch(there.path, true)
+		must.Do(g, g.verify(source, destination))
+		there.failReads.Store(true) // as NFS does to a descriptor that has lost its lease
+		if err := g.verify(source, destination); err == nil {
+			g.Error("a descriptor that fails every read passed its check")
+		}
+		there.failReads.Store(false)
+		check(there.path, "has not answered", there.stall)
+		there.endStall()
+
+		check(g.image, another, func() { must.Do(g, os.Rename(twin, g.image)) })
+		g.awaitLines(source, "checked", 8)
+		if n := there.written.Load(); n > 0 {
+			g.Errorf("a copy that never ran wrote to the image %d times", n)
+		}
+	})
+}
+
+func TestAGuestWaitsOutItsStoragesErrors(t *testing.T) {
+	forEachFormat(t, checkDisk, 0o600, func(g *diskGuest) {
+		here := mountImage(g.T, g.image)
+		vm := g.launch(here.path, false)
+		g.awaitLines(vm, "checked", 8)
+		faults := map[string]func(bool){"No space left": here.full.Store, "Input/output error": here.failReads.Store}
+		strike := func() {
+			for want, fault := range faults {
+				fault(true)
+				g.await("the keeper reports "+want, func() bool { return strings.Contains(must.Get(vm.DiskStatus()).Fault, want) })
+				fault(false)
+				g.awaitLines(vm, "checked", 8)
+			}
+		}
+		g.awaitDirect(vm)
+		strike()
+		must.Do(g, vm.PrepareTracking(g.Context()))
+		strike()
+		g.awaitLines(g.move(vm, g.image), "checked", 8)
+	})
+}
+
+// A whole move, by the agents.
+func TestAMoveIsRefusedOntoAReplacedImageAndAFullDiskShows(t *testing.T) {
+	l := newLab(t, "fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB}")
+	g := buildDiskGuest(t, filepath.Dir(l.file), "qcow2", checkDisk, 0o600)
+	storage := mountImage(t, g.image)
+	path := filepath.Join(g.dir, "link.qcow2")
+	must.Do(t, os.Symlink(storage.path, path))
+	l.up().ferry("vm", "create", "guest", "--at", "r0h0", "--memory", "128MiB", "--max-silence", "5s", "--accelerator", "tcg",
+		"--disk", path, "--kernel", g.spec.Guest.Kernel, "--initrd", g.spec.Guest.Initrd, "--cmdline", g.spec.Guest.Cmdline)
+	g.await("the guest writes", func() bool { return storage.written.Load() > 0 })
+	l.ferry("move", "guest", "--to", "r1h0")
+
+	shows := func(state string) func() bool {
+		return func() bool { return strings.Contains(l.try("vm", "list").String(), state) }
+	}
+	storage.full.Store(true)
+	g.await("the VM shows its disk's error", shows("disk-error"))
+	storage.full.Store(false)
+	g.await("the VM runs again", shows("running"))
+
+	must.Do(t, os.Remove(path))
+	g.qemuImg("create", "-f", "qcow2", path, "32M")
+	if r := l.try("move", "guest", "--to", "r0h0"); r.code == 0 || !strings.Contains(r.String(), "is not the one that the guest is writing") {
+		t.Errorf("want the move to refuse the other image: %v", r)
+	}
+}
+
+// readBase is a guest's script. It checks its backing file's data, and discards what it writes.
+const readBase = `
+while :; do
+	dd if=/dev/vda count=1 iflag=direct status=none | grep -aq 'from the base' || echo "FAILED to read the base"
+	dd if=/dev/urandom of=/dev/vda bs=1M seek=8 count=1 oflag=direct status=none || echo "FAILED to write"
+	blkdiscard -o 8388608 -l 1048576 /dev/vda || echo "FAILED to discard"
+	echo checked
+done`
+
+func TestAGuestReadsItsBackingFileAndDiscards(t *testing.T) {
+	g := newDiskGuest(t, "qcow2", readBase, 0o600)
+	base := filepath.Join(g.dir, "base.img")
+	contents := append([]byte("from the base"), make([]byte, 1<<20)...)[:1<<20]
+	must.Do(t, os.WriteFile(base, contents, 0o400))
+	g.qemuImg("rebase", "-u", "-F", "raw", "-b", base, g.image)
+	path := mountImage(t, g.image).path
+	awaitDiscard := func(vm *keeper.Copy) {
+		g.awaitDirect(vm)
+		g.awaitLines(vm, "checked", 2)
+		g.await("a discard frees the image's blocks", func() bool {
+			var status unix.Stat_t
+			must.Do(t, unix.Stat(g.image, &status))
+			return status.Blocks*512 < 1<<19
+		})
+	}
+	vm := g.launch(path, false)
+	awaitDiscard(vm)
+	awaitDiscard(g.move(vm, path))
+
+	if out, err := exec.Command("qemu-io", "-f", "raw", "-c", "write 0 1", base).CombinedOutput(); !errors.As(err, new(*exec.ExitError)) {
+		t.Errorf("another program could write the backing file: %s", out)
+	}
+	if !bytes.Equal(must.Get(os.ReadFile(base)), contents) {
+		t.Error("the backing file has changed")
+	}
+}
