@@ -21,7 +21,7 @@ import (
 
 func TestAWaitingCopyHasNoImageOpen(t *testing.T) {
 	forEachFormat(t, checkDisk, 0o600, func(g *diskGuest) {
-		there := mountImage(g.T, g.image)
+		there := mountImage(g, g.image)
 		source, destination := g.launch(g.image, false), g.launch(there.path, true)
 		awaitClosed := func(when string) {
 			g.await("the image is closed "+when, func() bool { return there.opened.Load() == 0 })
@@ -64,7 +64,7 @@ func TestADestinationWithoutTheGuestsOwnWorkingDiskFailsItsCheck(t *testing.T) {
 		g.qemuImg("convert", "--force-share", "-O", filepath.Ext(g.image)[1:], g.image, twin)
 		check(twin, another, func() {})
 
-		there := mountImage(g.T, g.image)
+		there := mountImage(g, g.image)
 		destination := g.launch(there.path, true)
 		must.Do(g, g.verify(source, destination))
 		there.failReads.Store(true) // as NFS does to a descriptor that has lost its lease
@@ -85,7 +85,7 @@ func TestADestinationWithoutTheGuestsOwnWorkingDiskFailsItsCheck(t *testing.T) {
 
 func TestAGuestWaitsOutItsStoragesErrors(t *testing.T) {
 	forEachFormat(t, checkDisk, 0o600, func(g *diskGuest) {
-		here := mountImage(g.T, g.image)
+		here := mountImage(g, g.image)
 		vm := g.launch(here.path, false)
 		g.awaitLines(vm, "checked", 8)
 		faults := map[string]func(bool){"No space left": here.full.Store, "Input/output error": here.failReads.Store}

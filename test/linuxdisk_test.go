@@ -50,7 +50,7 @@ $order -f`
 
 // A diskGuest is a Linux guest that runs a script, and has a disk.
 type diskGuest struct {
-	*testing.T
+	testing.TB
 	dir, image string
 	spec       fleet.Spec
 }
@@ -66,14 +66,20 @@ func newDiskGuest(t *testing.T, format, script string, mode os.FileMode) *diskGu
 func buildDiskGuest(t *testing.T, dir, format, script string, mode os.FileMode) *diskGuest {
 	image, err := linux.Recipe{Ferry: "busybox", Script: script}.Build(filepath.Join(dir, "initrd")) // the script never ends
 	must.Do(t, err)
-	g := &diskGuest{T: t, dir: dir, image: filepath.Join(dir, "disk."+format), spec: fleet.Spec{
-		Name: "linux", NIC: fleet.NIC{MAC: fleet.MAC{2}, IP: netip.MustParseAddr("100.64.0.1")}, Memory: 128 * fleet.MiB,
-		Hypervisor: fleet.QEMU, Guest: image.Guest("linux", fleet.Workload{}),
-	}}
-	g.spec.Guest.Accelerator, g.spec.Guest.CPUs = fleet.TCG, 1
+	g := &diskGuest{TB: t, dir: dir, image: filepath.Join(dir, "disk."+format), spec: diskGuestSpec(image)}
 	g.qemuImg("create", "-f", format, g.image, "32M")
 	must.Do(t, os.Chmod(g.image, mode))
 	return g
+}
+
+func diskGuestSpec(image linux.Image) fleet.Spec {
+	spec := fleet.Spec{
+		Name: "linux", NIC: fleet.NIC{MAC: fleet.MAC{2}, IP: netip.MustParseAddr("100.64.0.1")}, Memory: 128 * fleet.MiB,
+		Hypervisor: fleet.QEMU, Guest: image.Guest("linux", fleet.Workload{}),
+	}
+	spec.Guest.Accelerator = fleet.TCG
+	spec.Guest.CPUs = 1
+	return spec
 }
 
 // forEachFormat runs a test with a raw and with a qcow2 image.
@@ -185,7 +191,7 @@ func (g *diskGuest) awaitDirect(vm *keeper.Copy) {
 func (g *diskGuest) load(source, destination *keeper.Copy, devices []byte) error {
 	g.Helper()
 	must.Do(g, destination.Memory().Clear())
-	must.Do(g, destination.Memory().Fill(0, dump(g.T, source)))
+	must.Do(g, destination.Memory().Fill(0, dump(g, source)))
 	return destination.LoadDevices(devices)
 }
 
@@ -244,7 +250,7 @@ func TestAMovedGuestRebootsAndPowersOff(t *testing.T) {
 
 func TestAGuestWritesToAnImageThatOnlyRootMayWrite(t *testing.T) {
 	forEachFormat(t, checkDisk, 0o600, func(g *diskGuest) {
-		vm := g.launch(mountImage(g.T, g.image).path, false)
+		vm := g.launch(mountImage(g, g.image).path, false)
 		g.awaitDirect(vm)
 		g.awaitLines(vm, "checked", 8)
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", vm.Memory().Pid))
@@ -256,8 +262,8 @@ func TestAGuestWritesToAnImageThatOnlyRootMayWrite(t *testing.T) {
 
 func TestADestinationNeverReadsItsStalePageCache(t *testing.T) {
 	forEachFormat(t, checkDisk, 0o666, func(g *diskGuest) {
-		here, there := mountImage(g.T, g.image), mountImage(g.T, g.image)
-		there.pinInCache(g.T)
+		here, there := mountImage(g, g.image), mountImage(g, g.image)
+		there.pinInCache(g)
 		vm := g.launch(here.path, false)
 		g.awaitLines(vm, "checked 0", 1)
 		g.awaitLines(g.move(vm, there.path), "checked 0", 3)
@@ -266,7 +272,7 @@ func TestADestinationNeverReadsItsStalePageCache(t *testing.T) {
 
 func TestNothingAfterTheCommitWaitsForStorage(t *testing.T) {
 	forEachFormat(t, checkDisk, 0o666, func(g *diskGuest) {
-		here, there := mountImage(g.T, g.image), mountImage(g.T, g.image)
+		here, there := mountImage(g, g.image), mountImage(g, g.image)
 		source, destination := g.launch(here.path, false), g.launch(there.path, true)
 		g.awaitLines(source, "checked", 8)
 		must.Do(g, g.verify(source, destination))
@@ -284,19 +290,19 @@ func TestNothingAfterTheCommitWaitsForStorage(t *testing.T) {
 // resumeDespiteStall returns once the guest's memory shows that it runs.
 func (g *diskGuest) resumeDespiteStall(vm *keeper.Copy) {
 	g.Helper()
-	before := dump(g.T, vm)
+	before := dump(g, vm)
 	resumed := make(chan error, 1)
 	go func() { resumed <- vm.Resume(nil) }()
 	g.await("Resume returns", func() bool { return len(resumed) > 0 })
 	must.Do(g, <-resumed)
-	g.await("the guest runs", func() bool { return !bytes.Equal(before, dump(g.T, vm)) })
+	g.await("the guest runs", func() bool { return !bytes.Equal(before, dump(g, vm)) })
 }
 
 // The storage stalls, or fails, from the start of a pause until the guest runs again. A guest
 // that is filling a qcow2 image has QEMU write its tables in the pause, so this one has filled it.
 func TestAnImageTakesNoPartInAPause(t *testing.T) {
 	forEachImage(t, checkDisk, func(g *diskGuest) {
-		here, there := mountImage(g.T, g.image), mountImage(g.T, g.image)
+		here, there := mountImage(g, g.image), mountImage(g, g.image)
 		source, destination := g.launch(here.path, false), g.launch(there.path, true)
 		defer here.endStall()
 		defer there.endStall()
@@ -343,7 +349,7 @@ func forEachImage(t *testing.T, script string, test func(*diskGuest)) {
 
 func TestAGuestIsNotPausedWhileItsStorageIsStalled(t *testing.T) {
 	forEachFormat(t, checkDisk, 0o666, func(g *diskGuest) {
-		here := mountImage(g.T, g.image)
+		here := mountImage(g, g.image)
 		vm := g.launch(here.path, false)
 		g.awaitLines(vm, "checked", 8)
 		must.Do(g, vm.PrepareTracking(g.Context()))
@@ -357,8 +363,8 @@ func TestAGuestIsNotPausedWhileItsStorageIsStalled(t *testing.T) {
 		if err := vm.Pause(time.Hour); err == nil || !strings.Contains(err.Error(), here.path) {
 			g.Errorf("the pause gave %v, and not an error that names the disk", err)
 		}
-		before := dump(g.T, vm)
-		g.await("the guest runs", func() bool { return !bytes.Equal(before, dump(g.T, vm)) })
+		before := dump(g, vm)
+		g.await("the guest runs", func() bool { return !bytes.Equal(before, dump(g, vm)) })
 		here.endStall()
 		g.awaitLines(g.move(vm, g.image), "checked", 8)
 	})
@@ -400,7 +406,7 @@ func TestAHostWhoseStorageIsStalledRefusesTheGuest(t *testing.T) {
 // Every pause here finds requests that are waiting, and must carry them along.
 func TestABusyDiskLosesNothingThroughMovesAndCalledOffPauses(t *testing.T) {
 	forEachFormat(t, checkDisk, 0o666, func(g *diskGuest) {
-		hosts := []*mount{mountImage(g.T, g.image), mountImage(g.T, g.image)}
+		hosts := []*mount{mountImage(g, g.image), mountImage(g, g.image)}
 		vm := g.launch(hosts[0].path, false)
 		for step := 1; step <= 12; step++ {
 			if step%2 == 0 {

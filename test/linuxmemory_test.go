@@ -140,7 +140,7 @@ func chase(t *testing.T, sender *pages.Sender, want fleet.Bytes) fleet.Rate {
 	return (sender.Sent() - before).Per(time.Since(began))
 }
 
-func dump(t *testing.T, vm *keeper.Copy) []byte {
+func dump(t testing.TB, vm *keeper.Copy) []byte {
 	all := make([]byte, vm.Spec().Memory)
 	must.Do(t, vm.Memory().Read(0, all))
 	return all

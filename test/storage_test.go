@@ -42,7 +42,7 @@ type mount struct {
 	failReads, stallOnlyWrites, full atomic.Bool
 }
 
-func mountImage(t *testing.T, image string) *mount {
+func mountImage(t testing.TB, image string) *mount {
 	file, err := os.OpenFile(image, os.O_RDWR, 0)
 	must.Do(t, err)
 	dir, err := os.MkdirTemp(filepath.Dir(image), "host-")
@@ -121,7 +121,7 @@ func (m *mount) waitToWrite() {
 
 // pinInCache reads the image into this host's page cache, and keeps it mapped, as
 // a backup program might. The kernel does not drop mapped pages when asked to.
-func (m *mount) pinInCache(t *testing.T) {
+func (m *mount) pinInCache(t testing.TB) {
 	contents, err := os.ReadFile(m.path)
 	must.Do(t, err)
 	file, err := os.Open(m.path)

@@ -735,7 +735,9 @@ type Copy struct {
 	// The copy is released, and nobody can say whether the VM ran elsewhere.
 	InDoubt bool `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The move's destination, while the copy is released.
-	To            string `protobuf:"bytes,7,opt,name=to,proto3" json:"to,omitempty"`
+	To string `protobuf:"bytes,7,opt,name=to,proto3" json:"to,omitempty"`
+	// The guest is stopped until its storage takes a request that failed.
+	DiskError     bool `protobuf:"varint,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +819,13 @@ func (x *Copy) GetTo() string {
 		return x.To
 	}
 	return ""
+}
+
+func (x *Copy) GetDiskError() bool {
+	if x != nil {
+		return x.DiskError
+	}
+	return false
 }
 
 type NextHopsRequest struct {
@@ -2281,7 +2290,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\apackets\x18\x05 \x03(\v2+.ferry.agent.v1.StatusResponse.PacketsEntryB\x14\xbaH\x11\x9a\x01\x0e\x10@\"\x04r\x02(@*\x042\x02(\x00R\apackets\x1a:\n" +
 	"\fPacketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb8\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd7\x02\n" +
 	"\x04Copy\x128\n" +
 	"\x02vm\x18\x01 \x01(\tB(\xbaH%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\x02vm\x12)\n" +
 	"\x04gate\x18\x02 \x01(\tB\x15\xbaH\x12r\x102\x0e^[a-z-]{1,32}$R\x04gate\x12#\n" +
@@ -2290,7 +2299,9 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x06memory\x18\x05 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x06memory\x12\x19\n" +
 	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\x12.\n" +
-	"\x02to\x18\a \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\x02to\".\n" +
+	"\x02to\x18\a \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\x02to\x12\x1d\n" +
+	"\n" +
+	"disk_error\x18\b \x01(\bR\tdiskError\".\n" +
 	"\x0fNextHopsRequest\x12\x1b\n" +
 	"\troutes_to\x18\x01 \x03(\tR\broutesTo\"u\n" +
 	"\x10NextHopsResponse\x12&\n" +
