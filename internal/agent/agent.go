@@ -32,6 +32,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/ledger/relay"
+	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
@@ -50,6 +51,9 @@ type Config struct {
 	VCPUs        int // zero for vcpusPerCPU for each of the host's
 	Link, Uplink fleet.Rate
 	Reflectors   []netip.Addr
+
+	// CompressionCores is how many cores all the moves from this host may spend on compressing.
+	CompressionCores float64
 
 	// GuestDirs are the only places from which guests' files are opened.
 	GuestDirs guestfile.Dirs
@@ -101,9 +105,11 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	self := fleet.Host{Name: node.Name, Rack: config.Rack, Addr: node.Addr, Memory: config.Memory, Link: config.Link, Uplink: config.Uplink, Accelerator: qemu.Accelerator()}
 	self.VCPUs = cmp.Or(config.VCPUs, vcpusPerCPU*runtime.NumCPU())
 	metrics, phases, hooks := newMetrics(node.Metrics), startPhaseLog(ctx, node.Log), rehearsal.Start(ctx, config.Rehearsal)
+	compression := compress.NewBudget(config.CompressionCores)
+	measureCompression(node.Metrics, compression)
 	// Nobody is answered before every copy is accounted for: "I hold no such copy" must be true.
 	mover, err := startMover(ctx, node.Identity, storeDialer.HeardFrom, localvm.Config{
-		Self: self, Records: localvm.Records{Ledger: store}, Network: kernelNetwork{kernel}, Routes: routes, Log: node.Log,
+		Self: self, Records: localvm.Records{Ledger: store}, Network: kernelNetwork{kernel}, Routes: routes, Log: node.Log, Compression: compression,
 		Keepers: keeper.Config{Dir: keepersDir, StopNotes: keeper.StopNotes(filepath.Join(node.Data, "stopped")), Witness: hooks.WitnessDir(), GuestDirs: config.GuestDirs}, ExternalsDir: externalsDir,
 		Observe: func(e trace.Event) {
 			metrics.observe(e)

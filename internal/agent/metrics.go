@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
@@ -63,6 +64,11 @@ func measureCopies(registry *prometheus.Registry, vms *localvm.Host) {
 	gauge("ferry_agent_vms_running", "VMs that run on this host.", func(s localvm.State) bool { return s.Gate == fleet.Running })
 	gauge("ferry_agent_vms_disk_error", "Guests here that are stopped because their storage is full or failing.", func(s localvm.State) bool { return s.DiskFault != "" })
 	gauge("ferry_agent_vms_in_doubt", "Paused copies here that wait for an operator.", func(s localvm.State) bool { return s.InDoubt })
+}
+
+func measureCompression(registry *prometheus.Registry, budget *compress.Budget) {
+	opts := prometheus.CounterOpts{Name: "ferry_agent_compression_seconds_total", Help: "CPU time that moves from this host have spent on compressing. Its rate stays within compression-cores."}
+	promauto.With(registry).NewCounterFunc(opts, func() float64 { return budget.Spent().Seconds() })
 }
 
 func measureEndpoint(registry *prometheus.Registry, e *endpoint.Endpoint) {

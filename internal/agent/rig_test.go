@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -191,7 +192,7 @@ func (h *host) startAgent() {
 	ctx, stop := context.WithCancel(context.Background())
 	started, err := startMover(ctx, h.identity, func(pki.Peer, netip.Addr) {}, localvm.Config{
 		Self: h.self, Records: localvm.Records{Ledger: h.rig.ledger}, Network: nowhere{}, Routes: nowhere{},
-		Keepers: keeper.Config{Dir: h.keepers, StopNotes: keeper.StopNotes(h.keepers)}, Log: slog.New(slog.DiscardHandler),
+		Keepers: keeper.Config{Dir: h.keepers, StopNotes: keeper.StopNotes(h.keepers)}, Log: slog.New(slog.DiscardHandler), Compression: compress.NewBudget(1),
 		Observe: func(e trace.Event) {
 			if ctx.Err() == nil {
 				h.rig.observe(e)

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
@@ -30,6 +31,7 @@ func agentCommand() *cobra.Command {
 	flags.Var(rateValue(&config.Link), "link", "the rate of the host's link")
 	flags.Var(rateValue(&config.Uplink), "uplink", "the rate of the rack's uplink, if that can be the bottleneck")
 	flags.Var((*daemon.Addrs)(&config.Reflectors), "reflectors", "the pair of reflectors that serves this host")
+	flags.Float64Var(&config.CompressionCores, "compression-cores", compress.DefaultCores, "how many `cores` the moves from this host may spend on compressing memory; 0 turns compression off")
 	flags.StringVar(&config.Run, "run", "/run/ferry", "a `directory` for runtime state, which must last until the host reboots")
 	flags.StringSliceVar((*[]string)(&config.GuestDirs), "guest-dirs", guestfile.Default, "the only `directories` from which guests' disks, kernels and initrds are opened")
 	flags.StringVar(&config.Rehearsal.Witness, "witness", "", "for rehearsals: a `directory` where hypervisors record when their VMs ran")
@@ -46,6 +48,8 @@ func agentCommand() *cobra.Command {
 			return badInput(config.GuestDirs.Check())
 		case config.VCPUs < 0:
 			return badInput(fmt.Errorf("--vcpus is %d; give a positive number, or leave it out", config.VCPUs))
+		case !(config.CompressionCores >= 0 && config.CompressionCores <= 1024):
+			return badInput(fmt.Errorf("--compression-cores is %v; give a number from 0 to 1024, such as 4 or 0.5", config.CompressionCores))
 		case config.Link <= 0:
 			return badInput(fmt.Errorf("--link is %v; give the host's real rate, such as 10Gbit", config.Link.Bits()))
 		}

@@ -12,9 +12,13 @@ func ProfileOf(p precopy.Profile) *Profile {
 	msg := &Profile{
 		Memory: int64(p.Memory), NonZero: int64(p.NonZero), Channels: int32(p.Channels),
 		Changed: p.Changed, DevicesNs: int64(p.Devices), WarmUpNs: int64(p.WarmUp),
+		CompressionRatio: p.Compression.Ratio, CompressionCores: p.Compression.Cores,
 	}
 	for _, point := range p.Curve {
 		msg.Curve = append(msg.Curve, &Written{WithinNs: int64(point.Within), Bytes: int64(point.Written)})
+	}
+	for _, point := range p.LongCurve {
+		msg.LongCurve = append(msg.LongCurve, &Written{WithinNs: int64(point.Within), Bytes: int64(point.Written)})
 	}
 	if b := p.Bursts; b.Known() {
 		msg.Bursts = &Bursts{
@@ -30,9 +34,13 @@ func (msg *Profile) Precopy() precopy.Profile {
 	p := precopy.Profile{
 		Memory: fleet.Bytes(msg.GetMemory()), NonZero: fleet.Bytes(msg.GetNonZero()), Channels: int(msg.GetChannels()),
 		Changed: msg.GetChanged(), Devices: time.Duration(msg.GetDevicesNs()), WarmUp: time.Duration(msg.GetWarmUpNs()),
+		Compression: precopy.Compression{Ratio: msg.GetCompressionRatio(), Cores: msg.GetCompressionCores()},
 	}
 	for _, point := range msg.GetCurve() {
 		p.Curve = append(p.Curve, precopy.Point{Within: time.Duration(point.WithinNs), Written: fleet.Bytes(point.Bytes)})
+	}
+	for _, point := range msg.GetLongCurve() {
+		p.LongCurve = append(p.LongCurve, precopy.Point{Within: time.Duration(point.WithinNs), Written: fleet.Bytes(point.Bytes)})
 	}
 	b := msg.GetBursts()
 	p.Bursts = precopy.Bursts{

@@ -290,11 +290,13 @@ func (c *Copy) Profile(ctx context.Context) error {
 	})
 }
 
-// KeepProfile adds what the hypervisor costs to a profile of the VM's memory, and keeps
+// KeepProfile adds the VM's long history and what its hypervisor costs to a profile of the VM's memory, and keeps
 // that in the copy's State. A profile that was measured during a move gets the VM's last known rhythm.
 func (c *Copy) KeepProfile(profile precopy.Profile) {
 	costs := keeper.Costs(c.spec)
 	profile.Devices, profile.WarmUp = costs.Devices, costs.WarmUp
+	profile.Compression.Cores = c.host.Compression.Cores()
+	c.historian.addContents(&profile)
 	profile.Bursts = cmp.Or(profile.Bursts, c.State().Label.Bursts)
 	c.update(func(s *State) { s.Profile = profile })
 }

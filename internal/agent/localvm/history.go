@@ -1,22 +1,29 @@
 package localvm
 
 import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
 // A historian keeps the history of how a running VM writes. Only the copy's goroutine uses
 // it, so it protects no page while a move or a profile has the VM's write tracking. The
-// history leaves those times out.
+// history leaves those times out. The contents need no tracking, and are followed all the time.
 type historian struct {
 	history   precopy.History
 	sampler   *pages.Sampler
 	tracker   *memory.Tracker
 	timer     *time.Timer
 	sampledAt time.Time
+
+	contents      atomic.Pointer[pages.Contents] // for any goroutine
+	stopFollowing context.CancelFunc
 }
 
 // start begins sampling, and returns a channel that says when to call sample. The channel
@@ -28,7 +35,32 @@ func (h *historian) start(region memory.Region) <-chan time.Time {
 	}
 	h.tracker, h.sampler, h.timer = tracker, pages.NewHistorySampler(region.Size), time.NewTimer(untilNext(precopy.SamplePeriod))
 	h.history.Grain = h.sampler.Grain()
+	h.followContents(region)
 	return h.timer.C
+}
+
+// followContents samples the VM's contents until stop. Each VM begins at a time of its own,
+// so that a host never reads many at once.
+func (h *historian) followContents(region memory.Region) {
+	var ctx context.Context
+	ctx, h.stopFollowing = context.WithCancel(context.Background())
+	contents := pages.NewContents(region)
+	h.contents.Store(contents)
+	go func() {
+		for rest := rand.N(sampleContentsEvery); wait.For(ctx, rest); rest = sampleContentsEvery {
+			if contents.Sample(time.Now()) != nil {
+				return // the VM has gone
+			}
+		}
+	}()
+}
+
+// addContents adds what the VM's contents show to a profile.
+func (h *historian) addContents(profile *precopy.Profile) {
+	if contents := h.contents.Load(); contents != nil {
+		profile.LongCurve = contents.LongCurve()
+		profile.Compression.Ratio = contents.Ratio()
+	}
 }
 
 // untilNext is the time to the next multiple of an interval, so that all the VMs of a host
@@ -65,6 +97,7 @@ func (h *historian) interrupt() {
 func (h *historian) stop() {
 	if h.tracker != nil {
 		h.timer.Stop()
+		h.stopFollowing()
 		h.tracker.Close()
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"os"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/location"
@@ -33,6 +34,9 @@ type Config struct {
 
 	Keepers      keeper.Config
 	ExternalsDir string // holds a note for each External VM
+
+	// Compression is shared by the moves from this host.
+	Compression *compress.Budget
 
 	// Observe is told of each phase of each move. The move waits for it to return.
 	Observe func(trace.Event)

@@ -47,6 +47,10 @@ const (
 	// that is further off shows that the host stood still. It is a guess.
 	maxSampleError = 100 * time.Millisecond
 
+	// sampleContentsEvery is a third of the shortest time on a long curve. It costs a
+	// ten-thousandth of a core for each VM.
+	sampleContentsEvery = 10 * time.Second
+
 	// A steady VM is sampled for one period in every steadySampleEvery. That takes two scans
 	// instead of seven (journal/bursts.md).
 	steadySampleEvery = 7 * precopy.SamplePeriod

@@ -88,6 +88,7 @@ func (m *Move) newCopier(conns []*stream.Conn) (*copier, error) {
 		region: region, tracker: tracker, link: m.peer.link, conns: conns, sender: pages.NewSender(region, tracker, m.peer.hello.Keys, pageConns),
 		progress: &m.progress, profiler: &m.profiler, stats: &m.stats, reached: m.reached, log: m.log,
 	}
+	c.sender.Compress(m.host.Compression)
 	go c.supervise(m.vm.Keeper().Gone())
 	return c, nil
 }

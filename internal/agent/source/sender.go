@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/recent"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -26,6 +27,8 @@ type Config struct {
 	Self     string // the host's name
 	FindHost func(ctx context.Context, name string) (fleet.Host, error)
 	Dial     func(context.Context, fleet.Host, stream.Hello) (*stream.Conn, error)
+
+	Compression *compress.Budget
 
 	// LearnRoute has this host forward the VM's packets to its new host, without
 	// waiting for the reflectors.

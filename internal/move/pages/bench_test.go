@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -121,9 +122,11 @@ func (f *feeder) pass(share float64) (cpu, clock time.Duration) {
 			for _, i := range index {
 				header = binary.BigEndian.AppendUint64(header, uint64(i)<<32|page)
 			}
-			parts = append(parts, bytes.NewReader(header), bytes.NewReader(data[:len(index)*page]))
+			for _, part := range compress.Plain(header, data[:len(index)*page]) {
+				parts = append(parts, bytes.NewReader(part))
+			}
 		}
-		streams = append(streams, io.MultiReader(append(parts, bytes.NewReader(batchOf()))...))
+		streams = append(streams, io.MultiReader(append(parts, bytes.NewReader(framed(batchOf())))...))
 	}
 
 	cpuBefore, began := cpuTime(), time.Now()

@@ -5,11 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
-	"time"
 
 	"github.com/klauspost/compress/s2"
 	"golang.org/x/sys/unix"
-	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -18,23 +16,17 @@ import (
 type encoding uint16
 
 const (
-	raw        encoding = iota
-	compressed          // with S2
-	delta               // XORed with its last version, and then compressed
-	patched             // only the blocks that differ from its last version: see patch.go
+	raw     encoding = iota
+	delta            // XORed with its last version, and then compressed with S2
+	patched          // only the blocks that differ from its last version: see patch.go
 )
 
 // maxEncodedSize is the most that an encoded page may take. Past that, decoding
 // costs more than the bytes saved.
 const maxEncodedSize = page * 3 / 4
 
-// compressionBudget is shared by all the moves of this host.
-var compressionBudget = rate.NewLimiter(rate.Limit(compressionRate), compressionBurst)
-
-// An encoder makes one channel's pages smaller, where that is cheap.
+// An encoder turns one channel's hot pages into deltas.
 type encoder struct {
-	allowance int // pages, taken from compressionBudget
-
 	// Versions of hot pages as they were last sent. The first to be written get
 	// the slots, and keep them.
 	cache []byte
@@ -56,11 +48,6 @@ func (e *encoder) encode(index uint32, data []byte) (encoding, []byte) {
 			}
 		}
 	}
-	if !looksRandom(data) && e.mayCompress() {
-		if small := s2.Encode(e.out[:], data); len(small) <= maxEncodedSize {
-			return compressed, small
-		}
-	}
 	return raw, data
 }
 
@@ -75,17 +62,6 @@ func (e *encoder) slot(index uint32) (slot []byte, known bool) {
 		e.slots[index] = n
 	}
 	return e.cache[n*page:][:page], known
-}
-
-func (e *encoder) mayCompress() bool {
-	if e.allowance == 0 && compressionBudget.AllowN(time.Now(), compressionGrant*page) {
-		e.allowance = compressionGrant
-	}
-	if e.allowance == 0 {
-		return false
-	}
-	e.allowance--
-	return true
 }
 
 // startCache keeps the cache off Go's heap, so that it is given back at once and

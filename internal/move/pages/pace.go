@@ -34,6 +34,12 @@ func (p *pacer) set(rate fleet.Rate) {
 	p.changed.Tell()
 }
 
+func (p *pacer) get() fleet.Rate {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.rate
+}
+
 func (p *pacer) refill() {
 	now := time.Now()
 	p.credit = min(p.credit+p.rate.In(min(now.Sub(p.at), time.Hour)), p.rate.In(maxPacerCredit))
@@ -42,7 +48,7 @@ func (p *pacer) refill() {
 
 // wait returns when so many bytes may be sent.
 func (p *pacer) wait(ctx context.Context, bytes int) error {
-	if bytes == 0 {
+	if bytes <= unpacedBytes {
 		return ctx.Err()
 	}
 	p.turn.Lock()

@@ -9,8 +9,8 @@
 // The pages travel on a few parallel channels, as in QEMU's multifd. Each channel
 // is a connection with one goroutine at either end, and the memory is dealt to them
 // in stripes. A page always travels on the same channel, so its versions arrive in
-// order and the channels share no state. A channel carries batches, of which an
-// empty one ends a pass:
+// order and the channels share no state. A channel carries batches, inside the
+// frames of package compress. An empty batch ends a pass:
 //
 //	count     uint32
 //	entries   count × (page number uint32, rising; encoding uint16; size uint16)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
@@ -102,6 +104,8 @@ func (p *pair) connect(t *testing.T, receiver *Receiver, keys keyed.Keys) {
 		channels = append(channels, plain{near})
 	}
 	p.sender = NewSender(p.from.Memory(), p.tracker, keys, channels)
+	p.sender.Compress(compress.NewBudget(1))
+	p.sender.Limit(2 * fleet.Gbit)
 }
 
 // move copies the VM, and leaves both copies stopped. It calls paused before the
@@ -220,7 +224,6 @@ func TestEncoder(t *testing.T) {
 		{"a small change to them is a delta", 1, touched, delta},
 		{"a page beyond the cache", 2, random, raw},
 		{"goes whole again", 2, touched, raw},
-		{"text is compressed", 3, bytes.Repeat([]byte("text"), page/4), compressed},
 	} {
 		if got, _ := e.encode(test.index, test.data); got != test.want {
 			t.Errorf("%s: encoding %d, want %d", test.story, got, test.want)
@@ -236,11 +239,13 @@ func batchOf(index ...uint32) []byte {
 	return append(b, bytes.Repeat([]byte{1}, len(index)*page)...)
 }
 
+func framed(batches []byte) []byte { return slices.Concat(compress.Plain(batches)...) }
+
 func serve(r *Receiver, stream []byte) error {
 	return r.Serve(plain{struct {
 		io.Reader
 		io.Writer
-	}{bytes.NewReader(stream), io.Discard}})
+	}{bytes.NewReader(framed(stream)), io.Discard}})
 }
 
 func TestASealedCopyTakesNoMorePages(t *testing.T) {
@@ -249,10 +254,10 @@ func TestASealedCopyTakesNoMorePages(t *testing.T) {
 	near, far := net.Pipe()
 	served := make(chan error)
 	go func() { served <- r.Serve(plain{far}) }()
-	near.Write(batchOf())
+	near.Write(framed(batchOf()))
 	near.Read(make([]byte, 1))
 	must.Get(r.Seal(1))
-	near.Write(batchOf(5))
+	near.Write(framed(batchOf(5)))
 	go io.Copy(io.Discard, near)
 	if <-served == nil || must.Get(region.Allocated()) > 0 {
 		t.Error("a page was stored after the seal")

@@ -109,7 +109,7 @@ func (c *channelSender) addPatches(ctx context.Context, group []uint32) (added i
 	return added, nil
 }
 
-// sizeAsPatches is what addPatches would send for some pages, if nothing were compressed.
+// sizeAsPatches is what addPatches would send for some pages, before compression.
 func (c *channelSender) sizeAsPatches(pages []uint32) (size fleet.Bytes, err error) {
 	held, err := c.askBlockHashes(pages)
 	if err != nil {

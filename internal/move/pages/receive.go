@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -121,16 +122,17 @@ func (r *Receiver) serve(conn Conn, channel int) error {
 	}
 	defer r.unmapLater(view)
 	b := batch{buf: make([]byte, maxBatch*page)}
+	batches := compress.NewReader(conn)
 	check := r.memory.keys.Check.Hasher()
 	var bulk priority.Bulk
 	defer bulk.End()
 	for {
-		if err := b.read(conn, view); err != nil {
+		if err := b.read(batches, view); err != nil {
 			return &PeerError{err}
 		}
 		r.setPriority(&bulk)
 		if b.request != 0 {
-			if err := r.answer(conn, b.request, view); err != nil {
+			if err := r.answer(conn, batches, b.request, view); err != nil {
 				return err
 			}
 			continue
@@ -230,7 +232,7 @@ func (b *batch) readPage(r io.Reader, encoding encoding, size int, into []byte) 
 		}
 		return applyPatch(into, b.scratch[:size])
 	}
-	if encoding != compressed && encoding != delta || size > maxEncodedSize {
+	if encoding != delta || size > maxEncodedSize {
 		return fmt.Errorf("encoding %d cannot have %d bytes", encoding, size)
 	}
 	if _, err := io.ReadFull(r, b.scratch[:size]); err != nil {

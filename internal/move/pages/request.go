@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -17,7 +18,8 @@ import (
 //	numbers   count × uint32
 //
 // The destination answers with a zero byte and the hashes, or as for a batch that it
-// cannot store. No pass may be waiting for its acknowledgement.
+// cannot store. No pass may be waiting for its acknowledgement. A request overtakes the batches
+// that are waiting for their frame to fill, so it must not ask about their pages.
 type request uint32
 
 const (
@@ -38,7 +40,7 @@ func (c *channelSender) ask(kind request, numbers []uint32, answer []byte) error
 	for _, n := range append([]uint32{uint32(kind), uint32(len(numbers))}, numbers...) {
 		text = binary.BigEndian.AppendUint32(text, n)
 	}
-	if err := writeAndFlush(c.conn, text); err != nil {
+	if err := writeAndFlush(c.conn, compress.Plain(text)...); err != nil {
 		return &PeerError{preferPeersReason(c.conn, err)}
 	}
 	err := readAck(c.conn)
@@ -73,8 +75,8 @@ func (c *channelSender) askBlockHashes(pages []uint32) ([][]byte, error) {
 }
 
 // answer reads the rest of a request, and answers it.
-func (r *Receiver) answer(conn Conn, kind request, view memory.View) error {
-	numbers, err := readNumbers(conn, r.memory.region.Pages())
+func (r *Receiver) answer(conn Conn, rest io.Reader, kind request, view memory.View) error {
+	numbers, err := readNumbers(rest, r.memory.region.Pages())
 	if err != nil {
 		return &PeerError{err}
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -25,8 +26,10 @@ type Sender struct {
 	deferred *deferredPages
 	pace     pacer
 	hurry
+	budget *compress.Budget
 
 	sent   atomic.Int64
+	wire   atomic.Int64
 	passes int
 	acked  int // passes that the destination has acknowledged
 }
@@ -46,6 +49,9 @@ func NewSender(region memory.Region, tracker *memory.Tracker, keys keyed.Keys, c
 // Limit caps the rate of every pass but the last. It may be called at any time.
 func (s *Sender) Limit(r fleet.Rate) { s.pace.set(r) }
 
+// Compress lets the sender spend a budget on compression. It must be called before the first pass.
+func (s *Sender) Compress(budget *compress.Budget) { s.budget = budget }
+
 // UseDeltas keeps up to so much of the pages that are sent from now on, so that
 // next time only their changes travel. Close frees them.
 func (s *Sender) UseDeltas(cache fleet.Bytes) {
@@ -64,6 +70,9 @@ func (s *Sender) Close() {
 // Sent counts the memory sent so far, before compression and deltas. Of a patched page
 // it counts only the patch. It may be called at any time.
 func (s *Sender) Sent() fleet.Bytes { return fleet.Bytes(s.sent.Load()) }
+
+// Wire counts the bytes that the passes have put on the connections. It may be called at any time.
+func (s *Sender) Wire() fleet.Bytes { return fleet.Bytes(s.wire.Load()) }
 
 // Passes counts the passes sent so far.
 func (s *Sender) Passes() int { return s.passes }
@@ -169,11 +178,14 @@ type channelSender struct {
 
 	encoder
 	patcher
+	frame compress.Packer // batches that are worth compressing together
 
 	index   []uint32
 	hashes  []uint64
 	entries []byte
 	data    []byte // the pages, encoded; pages are read into the room after them
+
+	compressible int // bytes of data that do not look random
 }
 
 func (c *channelSender) eachStripe(do func(memory.Span) error) error {
@@ -226,8 +238,12 @@ func (c *channelSender) addPage(index uint32, data []byte) {
 	if hash == 0 && c.digest.hashes[index] == 0 {
 		return
 	}
+	random := looksRandom(data)
 	encoding, encoded := c.encode(index, data)
 	encoding, data = c.patchIfSmaller(index, data, encoding, encoded)
+	if !random && encoding != delta {
+		c.compressible += len(data)
+	}
 	c.data = append(c.data, data...) // copies nothing if every page so far was kept raw
 	c.entries = binary.BigEndian.AppendUint32(c.entries, index)
 	c.entries = binary.BigEndian.AppendUint16(c.entries, uint16(encoding))
@@ -235,11 +251,8 @@ func (c *channelSender) addPage(index uint32, data []byte) {
 	c.index, c.hashes = append(c.index, index), append(c.hashes, hash)
 }
 
-// send sends the batch, and after it an empty one if the pass has ended.
+// send passes the batch on, and after it an empty one if the pass has ended.
 func (c *channelSender) send(ended bool) error {
-	if err := c.wait(len(c.data)); err != nil {
-		return err
-	}
 	var parts [][]byte
 	if len(c.index) > 0 {
 		header := binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(c.entries)), uint32(len(c.index)))
@@ -248,12 +261,43 @@ func (c *channelSender) send(ended bool) error {
 	if ended {
 		parts = append(parts, zeros[:4])
 	}
-	if err := writeAndFlush(c.conn, parts...); err != nil {
-		return &PeerError{preferPeersReason(c.conn, err)}
+	if err := c.sendInFrame(parts, ended); err != nil {
+		return err
 	}
 	c.digest.set(c.index, c.hashes)
 	c.sent.Add(int64(len(c.index)*page - c.saved))
 	c.saved = 0
+	c.compressible = 0
 	c.index, c.hashes, c.entries, c.data = c.index[:0], c.hashes[:0], c.entries[:0], c.data[:0]
+	return nil
+}
+
+// sendInFrame gathers batches until they fill a frame, because a batch of patches is too small
+// to compress well. A batch of random bytes goes at once, and is not even copied.
+func (c *channelSender) sendInFrame(batch [][]byte, ended bool) error {
+	link := compress.Link{Rate: c.pace.get(), Channels: len(c.channels)}
+	if float64(c.compressible) <= leastCompressibleShare*float64(len(c.data)) {
+		if err := c.frame.Pack(c.budget, link, c.write); err != nil {
+			return err
+		}
+		return c.write(compress.Plain(batch...))
+	}
+	c.frame.Add(batch...)
+	if ended || c.frame.Len() >= fullFrame {
+		return c.frame.Pack(c.budget, link, c.write)
+	}
+	return nil
+}
+
+// write puts a frame on the connection, at the pace of the pass.
+func (c *channelSender) write(frame [][]byte) error {
+	length := compress.Length(frame)
+	if err := c.wait(length); err != nil {
+		return err
+	}
+	if err := writeAndFlush(c.conn, frame...); err != nil {
+		return &PeerError{preferPeersReason(c.conn, err)}
+	}
+	c.wire.Add(int64(length))
 	return nil
 }

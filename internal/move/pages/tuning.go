@@ -33,6 +33,9 @@ const (
 	// late. It is a guess.
 	maxPacerCredit = 3 * time.Millisecond
 
+	// unpacedBytes is the frame that only ends a pass.
+	unpacedBytes = 8
+
 	// unmapDelay lets a resumed VM find its cores first. Without it, a VM of 32GiB
 	// wrote nothing for 85ms after it resumed.
 	unmapDelay = 50 * time.Millisecond
@@ -51,14 +54,11 @@ const (
 
 // Compression. See journal/encoding.md.
 const (
-	// compressionRate takes about half a core. That is enough for all the pages of a
-	// slow link, and gains a sixth on a fast one.
-	compressionRate = 400 * fleet.MBps
+	// A frame is sent once it holds fullFrame. With one more batch, that must fit compress.MaxFrame.
+	fullFrame = 240 << 10
 
-	// A channel takes compressionGrant pages from the host's budget at a time, and the
-	// budget saves up to compressionBurst bytes. Both are guesses.
-	compressionGrant = 8
-	compressionBurst = 16 * maxBatch * page
+	// A batch is compressed if more than this share of it does not look random. It is a guess.
+	leastCompressibleShare = 1.0 / 8
 
 	// Of 128 random bits, the number that are set lies between these bounds almost
 	// always: they are 3.5 standard deviations from the mean.
@@ -101,3 +101,19 @@ const (
 
 // hurryFor is how long a move counts as near its pause: the default max_silence. It is a guess.
 const hurryFor = 50 * time.Millisecond
+
+// Sampling contents. See journal/forecasts.md.
+const (
+	// Up to contentWindows windows are read, which measures a share of the memory to within three
+	// points, and takes about a millisecond. A small VM gets one for each leastContentStride pages.
+	contentWindows     = 256
+	contentWindowPages = 2
+	leastContentStride = 128
+
+	// mostRatio keeps a VM that now holds next to nothing from being planned as if it always would.
+	mostRatio = 8
+
+	// A long curve has a point for each doubling between these times.
+	firstLongPoint = 30 * time.Second
+	lastLongPoint  = 24 * time.Hour
+)

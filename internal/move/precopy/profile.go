@@ -22,6 +22,12 @@ type Profile struct {
 	// evenly costs it a third of the link.
 	Curve []Point
 
+	// LongCurve is how much of the memory differs after minutes and hours, counted in the blocks
+	// that a patch would carry. It is empty until the VM has run on its host for two minutes.
+	LongCurve []Point
+
+	Compression Compression
+
 	// Bursts is what the VM's history says. Curve may be of a burst or of a quiet spell.
 	Bursts Bursts
 
@@ -67,6 +73,17 @@ func (p Profile) Written(d time.Duration) fleet.Bytes {
 	}
 	memory := float64(p.Memory)
 	return fleet.Bytes(-memory * math.Expm1(-p.writes(d)/memory))
+}
+
+// Stale is how much must be resent to bring a copy of that age up to date. Without a long curve
+// it errs on the high side: a quarter of a second does not show where a working set ends, and a
+// page that has changed only in part is counted whole.
+func (p Profile) Stale(age time.Duration) fleet.Bytes {
+	if len(p.LongCurve) == 0 {
+		return p.Written(age)
+	}
+	reach := max(p.NonZero, p.LongCurve[len(p.LongCurve)-1].Written)
+	return Profile{Memory: reach, Curve: p.LongCurve}.Written(age)
 }
 
 // writes is the amount of evenly spread writing that would dirty as much as the

@@ -212,3 +212,21 @@ const (
 	// progress, up to maxBurstWaits times in one move.
 	maxBurstWaits = 8
 )
+
+// Compression. The figures are those of PostgreSQL, Redis, a JVM and Go, in frames of 256 KiB
+// (journal/encoding.md).
+const (
+	s2Speed        = 550 * fleet.MBps
+	zstdSpeed      = 190 * fleet.MBps
+	unlimitedSpeed = 1e9 * fleet.MBps
+
+	// Zstd shrank their memory 2.3 to 3.2 times, and S2 went this part of the way from 1 to that.
+	usualRatio = 2.5
+	s2Saving   = 0.55
+
+	// readAndSendSpeed is how fast one thread reads, hashes, encrypts and sends pages.
+	readAndSendSpeed = 1500 * fleet.MBps
+
+	// The planner takes no notice of a ratio below leastPayingRatio. It is a guess.
+	leastPayingRatio = 1.1
+)

@@ -1,0 +1,56 @@
+package precopy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+func TestTheCodecSuitsWhateverIsShort(t *testing.T) {
+	tests := []struct {
+		story     string
+		strongest Codec
+		link      fleet.Rate
+		slowness  float64
+		want      Codec
+	}{
+		{"a host's share of a thin uplink", Zstd, 2 * fleet.Gbit, 1, Zstd},
+		{"the same, with few cores to spend", S2, 2 * fleet.Gbit, 1, S2},
+		{"the same, on a crowded host", Zstd, 2 * fleet.Gbit, 3, S2},
+		{"a whole link", Zstd, 10 * fleet.Gbit, 1, S2},
+		{"a whole link, on a crowded host", Zstd, 10 * fleet.Gbit, 3, Uncompressed},
+		{"a link that outruns the threads", Zstd, 50 * fleet.Gbit, 1, Uncompressed},
+	}
+	for _, test := range tests {
+		if got := FastestCodec(test.strongest, test.link, 4, test.slowness); got != test.want {
+			t.Errorf("%s: codec %d, want %d", test.story, got, test.want)
+		}
+	}
+}
+
+func TestMoreWireCarriesMoreMemoryAndGainsLess(t *testing.T) {
+	for _, ratio := range []float64{0, 1, 1.2, 2.5, 50} {
+		c := Compression{Ratio: ratio, Cores: 4}
+		lastGain, lastMemory := max(ratio, 1), fleet.Rate(0)
+		for wire := fleet.MBps; wire < 100*fleet.Gbit; wire *= 1.1 {
+			gain := c.Gain(wire)
+			if memory := wire * fleet.Rate(gain); gain < 1 || gain > lastGain*1.0001 || memory < lastMemory {
+				t.Fatalf("at a ratio of %v and %v, the gain goes from %v to %v", ratio, wire, lastGain, gain)
+			}
+			lastGain, lastMemory = gain, wire*fleet.Rate(gain)
+		}
+	}
+}
+
+// The points are a real PostgreSQL guest's, of which 80% had changed after half an hour.
+func TestALongCurveForecastsWhatAShortOneCannot(t *testing.T) {
+	p := Profile{Memory: 1000 * fleet.MiB, NonZero: 1000 * fleet.MiB, Curve: []Point{{time.Second / 8, fleet.MiB}, {time.Second / 4, fleet.MiB}}}
+	if got := p.Stale(30 * time.Minute); got != p.Written(30*time.Minute) {
+		t.Errorf("with no history, %v goes stale", got)
+	}
+	p.LongCurve = []Point{{time.Minute, 82 * fleet.MiB}, {5 * time.Minute, 350 * fleet.MiB}, {10 * time.Minute, 570 * fleet.MiB}}
+	if got := p.Stale(30 * time.Minute); got < 700*fleet.MiB || got > 950*fleet.MiB {
+		t.Errorf("with ten minutes of history, %v goes stale", got)
+	}
+}
