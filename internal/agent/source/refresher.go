@@ -23,6 +23,7 @@ type preparedCopy interface {
 	Compare(span memory.Span) error
 	Left() (fleet.Bytes, error)
 	Sent() fleet.Bytes
+	Wire() fleet.Bytes
 }
 
 // comparisonBudget is shared by all the moves from this host.
@@ -38,11 +39,12 @@ type refresher struct {
 	stats      *trace.Report
 	comparison *rate.Limiter
 
-	began   time.Time
-	history *refresh.History
-	budget  *refresh.Budget
-	runs    []memory.Span // scratch
-	written []int         // scratch
+	began    time.Time
+	history  *refresh.History
+	budget   *refresh.Budget
+	runs     []memory.Span // scratch
+	written  []int         // scratch
+	sweeping bool
 
 	measureAt time.Time
 
@@ -75,6 +77,10 @@ func (r *refresher) run(nonZero fleet.Bytes) error {
 		if !now.preparing() && now.Grant.Rate > 0 {
 			return nil
 		}
+		if now.Grant.Sweep && !r.sweeping {
+			r.scanAt = time.Now()
+		}
+		r.sweeping = now.Grant.Sweep
 		began := time.Now()
 		due, chore := r.next(now.Grant)
 		timer.Reset(time.Until(due))
@@ -105,6 +111,9 @@ func (r *refresher) next(grant control.Grant) (due time.Time, chore func() error
 }
 
 func (r *refresher) interval() time.Duration {
+	if r.sweeping {
+		return refresh.SweepInterval(r.spec.Memory)
+	}
 	return refresh.Interval(r.spec.Memory, time.Since(r.began))
 }
 
@@ -157,12 +166,16 @@ func (r *refresher) scan(limit fleet.Rate) (err error) {
 func (r *refresher) resend(limit fleet.Rate) error {
 	ctx, stop := r.progress.while(r.ctx, func(p Progress) bool { return p.preparing() && p.Grant.Rate > 0 })
 	defer stop()
-	before, age := r.sender.Sent(), time.Since(r.began)
+	before, age := r.sender.Wire(), time.Since(r.began)
 	bytes, perPage := r.budget.Next(age, limit)
 	mustLast := refresh.MustLast(perPage, age, r.scanAt.Sub(r.scanBegan))
+	if r.sweeping {
+		bytes = limit.In(r.scanAt.Sub(r.scanBegan))
+		mustLast = refresh.SweepMustLast
+	}
 	resent, err := r.sender.Resend(ctx, r.history.Choose(r.sender.Deferred(), bytes, perPage, mustLast))
 	r.stats.Sent = r.sender.Sent()
-	r.budget.Spent(resent, r.stats.Sent-before)
+	r.budget.Spent(resent, r.sender.Wire()-before)
 	return err
 }
 

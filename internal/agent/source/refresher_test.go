@@ -53,6 +53,7 @@ func (vm *rollingVM) Resend(_ context.Context, chosen func(int) bool) (pages int
 func (vm *rollingVM) Deferred() iter.Seq[int]    { return maps.Keys(vm.deferred) }
 func (vm *rollingVM) Compare(memory.Span) error  { return nil }
 func (vm *rollingVM) Left() (fleet.Bytes, error) { return 0, nil }
+func (vm *rollingVM) Wire() fleet.Bytes          { return vm.Sent() }
 func (vm *rollingVM) Sent() fleet.Bytes          { return rollingMemory + vm.sent }
 
 // refreshFor keeps a rollingVM's copy fresh, on a clock that does not make the test wait.
@@ -77,13 +78,16 @@ func TestRefreshingKeepsToItsBudgetAndItsRate(t *testing.T) {
 	tests := []struct {
 		bound string
 		rate  fleet.Rate
+		sweep bool
 		most  fleet.Bytes
 	}{
-		{"its budget", 10 * fleet.Gbit, rollingMemory * 45 / 100},
-		{"its rate", slow, slow.In(wait + 4*time.Second)},
+		{"its budget", 10 * fleet.Gbit, false, rollingMemory * 45 / 100},
+		{"its rate", slow, false, slow.In(wait + 4*time.Second)},
+		{"a sweep's rate", 5 * slow, true, (5 * slow).In(wait + time.Second)},
+		{"all that a sweep finds", 10 * fleet.Gbit, true, rollingMemory * 121 / 100},
 	}
 	for _, test := range tests {
-		vm := refreshFor(t, wait, control.Grant{Mode: control.Prepare, Rate: test.rate})
+		vm := refreshFor(t, wait, control.Grant{Mode: control.Prepare, Rate: test.rate, Sweep: test.sweep})
 		if vm.sent > test.most || vm.sent < test.most/2 {
 			t.Errorf("%v was resent, and %s allows %v", vm.sent, test.bound, test.most)
 		}

@@ -194,7 +194,7 @@ func wireBound(f Fleet, moves []*Move) (bound time.Duration) {
 func lateBlocker(job *Job, v Verdict, shared bool) Blocker {
 	detail := fmt.Sprintf("the job has %v to send, and the bottleneck is %s", v.Bytes, v.Bottleneck)
 	if v.BottleneckRate > 0 {
-		detail += fmt.Sprintf(" at %s; no plan could take less than %v", v.BottleneckRate.Bits(), round(v.WireBound))
+		detail += fmt.Sprintf(" at %s; without compression, no plan could take less than %v", v.BottleneckRate.Bits(), round(v.WireBound))
 	}
 	if shared {
 		detail += "; earlier jobs are using the links too"
@@ -228,10 +228,10 @@ func trimToDeadline(f Fleet, booked, wanted []*Move, whole Verdict) (blockers []
 	}
 	n := newNetwork(f)
 	for _, m := range slices.SortedStableFunc(slices.Values(wanted), func(a, b *Move) int { return cmp.Compare(a.Cost().Bytes(), b.Cost().Bytes()) }) {
-		if path := n.pathOf(m); path.busyFor(m.Cost().Bytes()) > partialFill*job.Deadline.Seconds() {
+		if path := n.pathOf(m); path.busyFor(m.compressed(m.Cost().Bytes())) > partialFill*job.Deadline.Seconds() {
 			leaveOut(m)
 		} else {
-			path.add(m.Cost().Bytes())
+			path.add(m.compressed(m.Cost().Bytes()))
 		}
 	}
 	// The sums above ignore other jobs and gaps in the schedule, so simulate too.

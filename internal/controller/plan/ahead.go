@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
-	"github.com/tallowmere/ferry/internal/move/refresh"
 )
 
 // This file plans the moves of a job that copies ahead of a drain. Such a move gets only the
@@ -56,10 +55,10 @@ func (m *Move) unsent() precopy.Profile {
 func (m *Move) staleAfter(wait time.Duration) fleet.Bytes {
 	// The copy is as stale now as one that was complete this long ago.
 	age := time.Millisecond
-	for age < maxCopyAge && m.profile.Written(age) < m.stale {
+	for age < maxCopyAge && m.profile.Stale(age) < m.stale {
 		age += age / 4
 	}
-	return m.stale + m.profile.Written(age+wait) - m.profile.Written(age)
+	return m.stale + m.profile.Stale(age+wait) - m.profile.Stale(age)
 }
 
 // idle reports whether the move only keeps its copy fresh, until another job takes it over.
@@ -121,7 +120,8 @@ func evictCopies(f Fleet, moves []*Move, blockers []Blocker) []Blocker {
 }
 
 // shareAhead gives the flows that copy ahead what all other flows leave of the links. A fixed
-// part of each link is for refreshing prepared copies, and the rest is for first passes.
+// part of each link is for refreshing prepared copies, and the rest is for first passes. Just
+// before a window, the copies also get what the first passes leave.
 func (s *schedule) shareAhead(flows []*flow) {
 	var refreshing, copying []*flow
 	for _, f := range flows {
@@ -143,8 +143,41 @@ func (s *schedule) shareAhead(flows []*flow) {
 			forRefresh[limit] = limit.rate // the job has no other use for its cap
 		}
 	}
-	s.shareRefresh(refreshing, forRefresh)
 	s.shareFirstPasses(copying, forCopying)
+
+	due := map[*Job]bool{}
+	for _, f := range refreshing {
+		due[f.Job] = due[f.Job] || f.sweepIsDue()
+	}
+	for _, f := range refreshing {
+		f.next.Sweep = due[f.Job]
+	}
+	sweeping := filter(refreshing, func(f *flow) bool { return f.next.Sweep })
+	s.shareRefresh(filter(refreshing, func(f *flow) bool { return !f.next.Sweep }), forRefresh)
+	forSweeping := map[*link]fleet.Rate{}
+	for _, f := range sweeping {
+		for _, l := range s.cappedPath(f.Move) {
+			forSweeping[l] = max(forCopying[l], 0)
+		}
+		limit := s.limit(f.Job)
+		forSweeping[limit] = max(forCopying[limit], forRefresh[limit])
+	}
+	s.shareRefresh(sweeping, forSweeping)
+}
+
+// sweepIsDue reports whether a prepared flow's window is near enough to refresh its copy at full
+// rate. A sweep that has begun goes on, although it shrinks the backlog that made it due.
+func (f *flow) sweepIsDue() bool {
+	if f.Job.UntilWindow <= 0 || f.Job.UntilWindow > longestSweep {
+		return false
+	}
+	return f.Share.Sweep || f.Job.UntilWindow <= sweepTime(f.path.busyFor(0))
+}
+
+// sweepTime is how long before their window copies are swept, if sending all that they lack would
+// take so many seconds without compression.
+func sweepTime(backlog float64) time.Duration {
+	return max(scale(time.Second, min(sweepsPerBacklog*backlog, longestSweep.Seconds())), shortestSweep)
 }
 
 // shareRefresh divides each link's budget among the prepared flows, by how stale they are.
@@ -168,7 +201,7 @@ func (s *schedule) shareRefresh(flows []*flow, budget map[*link]fleet.Rate) {
 	}
 }
 
-// shareFirstPasses gives each link's budget to as few flows as can use it.
+// shareFirstPasses gives each link's budget to as few flows as can use it, and compress it.
 func (s *schedule) shareFirstPasses(flows []*flow, budget map[*link]fleet.Rate) {
 	slices.SortStableFunc(flows, func(a, b *flow) int {
 		return cmp.Or(
@@ -178,9 +211,14 @@ func (s *schedule) shareFirstPasses(flows []*flow, budget map[*link]fleet.Rate) 
 			cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)),
 		)
 	})
+	_, part := spreadParts(flows)
+	atSource := map[*node]fleet.Rate{}
 	for _, f := range flows {
 		path := s.cappedPath(f.Move)
 		offer := f.rate
+		if f.spreads() {
+			offer = min(offer, part(f)-atSource[f.from])
+		}
 		for _, l := range path {
 			offer = min(offer, budget[l])
 		}
@@ -189,6 +227,7 @@ func (s *schedule) shareFirstPasses(flows []*flow, budget map[*link]fleet.Rate) 
 		}
 		f.countCopy()
 		f.next.Rate = offer
+		atSource[f.from] += offer
 		for i, l := range path {
 			if f.LagRate > 0 && i != jobLimit {
 				budget[l] -= min(f.LagRate*overbooking, offer) // others may have what it cannot use
@@ -197,72 +236,4 @@ func (s *schedule) shareFirstPasses(flows []*flow, budget map[*link]fleet.Rate) 
 			}
 		}
 	}
-}
-
-// A Drain is a forecast of the drain that would take over the moves of a job that copies ahead.
-type Drain struct {
-	Time  time.Duration
-	Bytes fleet.Bytes
-}
-
-// DrainNow forecasts a drain that takes over the moves as they are now, with the links to itself.
-func DrainNow(f Fleet, moves []*Move) (d Drain) {
-	job := &Job{Deadline: fleet.Forever}
-	moves = Clone(placed(moves))
-	for _, m := range moves {
-		job.Pace = m.Job.Pace
-		m.Job, m.Share, m.LagRate, m.WholePath = job, Share{}, 0, false
-	}
-	n := newNetwork(f)
-	for i, end := range Simulate(f, moves) {
-		if path := n.pathOf(moves[i]); end < fleet.Forever {
-			d.Time, d.Bytes = max(d.Time, end), d.Bytes+moves[i].toSend(moves[i].costAt(path.rate()))
-		}
-	}
-	return d
-}
-
-// DrainOncePrepared forecasts the same drain for when every move is prepared, and the copies
-// have reached that age. It errs on the slow side: a profile does not show where a VM's working
-// set ends, and a page that has changed only in part is counted whole.
-func DrainOncePrepared(f Fleet, moves []*Move, age time.Duration) Drain {
-	moves = Clone(placed(moves))
-	lag := leastLag(age, func(lag time.Duration) bool { return linksKeepUp(f, moves, lag) })
-	for _, m := range moves {
-		if !m.prepared {
-			own := leastLag(age, func(lag time.Duration) bool { return m.refreshRate(lag) <= refresh.SteadyRate(m.VM.Memory) })
-			m.SetPrepared(m.profile.Written(max(lag, own)))
-		}
-	}
-	return DrainNow(f, moves)
-}
-
-// leastLag is the shortest lag that can be afforded. No copy lags by more than its age.
-func leastLag(age time.Duration, affordable func(lag time.Duration) bool) time.Duration {
-	lag := refresh.SteadyLag
-	for lag < age && !affordable(lag) {
-		lag += lag / 4
-	}
-	return min(lag, age)
-}
-
-// refreshRate is what it takes to keep a copy lacking only the pages that were written within
-// the lag. Pages leave that set as fast as others enter it, and each is sent as it leaves.
-func (m *Move) refreshRate(lag time.Duration) fleet.Rate {
-	return (m.profile.Written(lag+lag/8) - m.profile.Written(lag)).Per(lag / 8)
-}
-
-// linksKeepUp reports whether the part of the links that is for refreshing allows every copy that lag.
-func linksKeepUp(f Fleet, moves []*Move, lag time.Duration) bool {
-	n := newNetwork(f)
-	for _, m := range moves {
-		path := n.cappedPath(m)
-		path.give(m.refreshRate(lag))
-		for i, l := range path {
-			if l.given > l.rate || l.given > refreshFraction*l.rate && i != jobLimit {
-				return false
-			}
-		}
-	}
-	return true
 }

@@ -84,6 +84,8 @@ type Job struct {
 	Pace     float64       // how many handovers a second the reflectors can tell of; zero for any number
 	Paused   bool          // no more of its moves begin to copy
 	Ahead    bool          // its moves only copy ahead of a drain: see ahead.go
+
+	UntilWindow time.Duration // for which it copies ahead; zero if it has no window
 }
 
 // handoverTime is how long the reflectors need for the routes of so many moves.
@@ -154,6 +156,7 @@ const (
 type Share struct {
 	Rate   fleet.Rate // a cap; at zero the move waits
 	Finish bool       // Rate is enough for its hot passes and its pause
+	Sweep  bool       // the move copies ahead, and its window is near
 }
 
 // A Blocker is one reason to refuse.

@@ -30,7 +30,7 @@ func Schedule(hosts Fleet, moves []*Move) (grants []Grant) {
 
 // differs reports whether the change is worth a call to the source.
 func (s Share) differs(from Share) bool {
-	return s.Finish != from.Finish || s.Rate > from.Rate*(1+minShareChange) || s.Rate < from.Rate*(1-minShareChange)
+	return s.Finish != from.Finish || s.Sweep != from.Sweep || s.Rate > from.Rate*(1+minShareChange) || s.Rate < from.Rate*(1-minShareChange)
 }
 
 // A flow is a move on its path.

@@ -125,7 +125,7 @@ func TestShares(t *testing.T) {
 			for i, f := range test.flows {
 				w.drain(w.run(f.kind, 1, f.from))
 				m := w.moves[i]
-				m.To, m.Stage, m.Share, m.LagRate = fmt.Sprint("r1h", i), f.stage, Share{f.was, f.was > 0}, f.lags
+				m.To, m.Stage, m.Share, m.LagRate = fmt.Sprint("r1h", i), f.stage, Share{Rate: f.was, Finish: f.was > 0}, f.lags
 			}
 			// With so much still to come, no host's own link is critical.
 			for _, m := range w.run(web, 12, hostsOf("r0", 4)...) {

@@ -82,6 +82,10 @@ func (s *schedule) shareAmong(flows []*flow) {
 
 	classify(flows)
 	slices.SortStableFunc(flows, byUrgency)
+	spreading, part := spreadParts(flows)
+	for _, f := range spreading {
+		f.topUpTo(part(f), f.path.free())
+	}
 	for _, f := range flows {
 		f.topUp(f.path.free())
 		if f.critical && f.taken > 0 {
@@ -92,6 +96,9 @@ func (s *schedule) shareAmong(flows []*flow) {
 	}
 	// Overbooking comes last. What one link cannot really carry would otherwise
 	// be counted on the next, and leave that part empty.
+	for _, f := range spreading {
+		f.topUpTo(part(f)*overbooking, f.path.spare())
+	}
 	for _, f := range flows {
 		f.topUp(f.path.spare())
 	}

@@ -28,6 +28,7 @@ func Simulate(f Fleet, moves []*Move) []time.Duration {
 type simulation struct {
 	*schedule
 	now    time.Duration
+	wire   fleet.Bytes // that all the moves have sent
 	active []*run
 	runs   map[*flow]*run
 	ends   map[*Move]time.Duration
@@ -62,7 +63,8 @@ type run struct {
 	*flow
 	bytes fleet.Bytes
 	wait  time.Duration
-	speed fleet.Rate
+	speed fleet.Rate // through its memory
+	wire  fleet.Rate
 	began time.Duration // when its first pass began
 }
 
@@ -132,8 +134,10 @@ func (s *simulation) setSpeeds() {
 			more = max(min(more, l.rate-l.given), 0)
 		}
 		r.speed += more
+		r.wire = r.speed
 		r.path.give(more)
 	}
+	compressSpeeds(sending)
 }
 
 // timeLeft is how long the run's stage will last, if nothing else changes.
@@ -152,6 +156,7 @@ func (s *simulation) advance(r *run, span time.Duration) {
 	r.wait -= span
 	if r.Stage == Copying || r.Stage == Converging {
 		sent := r.speed.In(span)
+		s.wire += r.wire.In(span)
 		r.bytes, r.Left = r.bytes-sent, r.bytes-sent
 		r.Sent = min(r.Sent+sent, r.cost.Bytes())
 	}

@@ -83,6 +83,13 @@ const (
 	// is spent for hours, so it has to be small beside what tenants may need.
 	refreshFraction = 0.1
 
+	// A sweep begins so long before its window that the links could carry what the copies lack
+	// sweepsPerBacklog times, within these bounds. Ten minutes spared a rack of real guests a
+	// sixth of its drain (journal/refreshing.md).
+	sweepsPerBacklog = 2
+	shortestSweep    = 15 * time.Second
+	longestSweep     = 10 * time.Minute
+
 	// Even a copy that lacks nothing is refreshed as if it lacked this part of its memory.
 	minRefreshWeight = 1.0 / 64
 

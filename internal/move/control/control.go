@@ -40,6 +40,10 @@ type Grant struct {
 	Mode Mode
 	Rate fleet.Rate // a cap; at zero the move is set up, and then waits
 
+	// Sweep, in Prepare, means that the drain is near. Refreshing may then use all of Rate,
+	// beyond the budget that bounds it over a long wait.
+	Sweep bool
+
 	// Deadline is when the move is aborted, unless it is seen sooner that it cannot end by
 	// then. No pause begins that could outlast it.
 	Deadline time.Time

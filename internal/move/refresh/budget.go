@@ -76,5 +76,12 @@ func MustLast(perPage fleet.Bytes, age, scanEvery time.Duration) (scans int) {
 // SteadyLag is for how long a page of an old copy must be expected to stay clean, to be resent.
 const SteadyLag = mostScansClean * longestInterval
 
+// SweepInterval takes the place of Interval just before a drain. A sweep has no budget but its rate,
+// and resends any page that is likely to last for SweepMustLast scans.
+func SweepInterval(memory fleet.Bytes) time.Duration { return Interval(memory, 0) }
+
+// SweepMustLast takes the place of MustLast in a sweep.
+const SweepMustLast = leastScansClean
+
 // SteadyRate is the most that is spent on refreshing an old copy of that much memory.
 func SteadyRate(memory fleet.Bytes) fleet.Rate { return memory.Per(steadyAllowanceEvery) }

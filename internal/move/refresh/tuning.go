@@ -42,7 +42,7 @@ const (
 	spendOverScans = 4
 
 	// leastPageCost is about what one changed block takes on the wire.
-	leastPageCost = 256
+	leastPageCost = 128
 )
 
 // How often to look. All are guesses.
@@ -53,6 +53,9 @@ const (
 	// scanRate keeps the scans of a large VM to about a thousandth of a core: a scan
 	// of clean memory was measured at 0.22 ms a GiB (dirty-tracking.md).
 	scanRate = 4000 * fleet.MBps
+
+	// SweptLag is how far behind its VM a sweep leaves a copy, if it has all the rate that it can use.
+	SweptLag = 10 * time.Second
 
 	longestComparisonRest = time.Hour
 )

@@ -1,0 +1,76 @@
+package plan
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+// compressibleRack is forty hosts behind 100 Gb/s, whose VMs shrink 2.5 times.
+func compressibleRack(cores float64) (*world, []*Move) {
+	w := newWorld(3, 40, 256*fleet.GiB, 100*fleet.Gbit)
+	moves := w.run(quiet("web", 16*fleet.GiB), 240, hostsOf("r0", 40)...)
+	for _, m := range moves {
+		p := m.Profile()
+		p.Compression = precopy.Compression{Ratio: 2.5, Cores: cores}
+		m.SetProfile(p)
+	}
+	return w, moves
+}
+
+func TestEverySourcesCoresCompress(t *testing.T) {
+	// With no cores the drain takes its wire bound. Ten sources at a time would take 0.65 of that with four.
+	for cores, most := range map[float64]float64{0: 1.1, 1: 0.72, 4: 0.47} {
+		for _, ahead := range []bool{false, true} {
+			w, moves := compressibleRack(cores)
+			var v Verdict
+			if ahead {
+				v, most = w.prepare(t, moves), most/(1-refreshFraction)
+			} else {
+				w.drain(moves)
+				v = Admit(w.Fleet, nil, moves)
+			}
+			if ratio := v.Estimate.Seconds() / v.WireBound.Seconds(); ratio > most || ratio < most*0.8 {
+				t.Errorf("with %v cores a host, and ahead %v, the job takes %.2f of its wire bound", cores, ahead, ratio)
+			}
+		}
+	}
+}
+
+func TestCopiesAreSweptJustBeforeTheirWindow(t *testing.T) {
+	w, moves := compressibleRack(4)
+	w.prepare(t, moves)
+	setPrepared(moves, 4*fleet.GiB) // which the uplink carries in 86 seconds
+	uplink := 100 * fleet.Gbit
+	for _, step := range []struct {
+		opens  time.Duration
+		left   fleet.Bytes
+		sweeps bool
+	}{
+		{0, 4 * fleet.GiB, false},
+		{5 * time.Minute, 4 * fleet.GiB, false},
+		{2 * time.Minute, 4 * fleet.GiB, true},
+		{time.Minute, fleet.MiB, true},
+		{time.Hour, fleet.MiB, false}, // the window has been put off
+	} {
+		w.job.UntilWindow = step.opens
+		setPrepared(moves, step.left)
+		var sum fleet.Rate
+		for range 2 {
+			for _, grant := range Schedule(w.Fleet, moves) {
+				grant.Move.Share = grant.Share
+			}
+		}
+		for _, m := range moves {
+			sum += m.Share.Rate
+			if m.Share.Sweep != step.sweeps || m.Share.Finish {
+				t.Fatalf("%v before the window, %s has %+v", step.opens, m.VM.Name, m.Share)
+			}
+		}
+		if sum > uplink || (sum > uplink/2) != step.sweeps || !step.sweeps && sum > uplink*refreshFraction {
+			t.Errorf("%v before the window, the shares add up to %v", step.opens, sum.Bits())
+		}
+	}
+}

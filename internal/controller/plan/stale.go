@@ -1,0 +1,103 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/refresh"
+)
+
+// This file forecasts the drain that will take over copies which are made ahead. It takes a
+// copy to lack just what has changed within some time, which it calls the copy's lag.
+
+// A Drain is a forecast of the drain that would take over the moves of a job that copies ahead.
+type Drain struct {
+	Time  time.Duration
+	Bytes fleet.Bytes // on the wire
+}
+
+// DrainNow forecasts a drain that takes over the moves as they are now, with the links to itself.
+func DrainNow(f Fleet, moves []*Move) (d Drain) {
+	job := &Job{Deadline: fleet.Forever}
+	moves = Clone(placed(moves))
+	for _, m := range moves {
+		job.Pace = m.Job.Pace
+		m.Job, m.Share, m.LagRate, m.WholePath = job, Share{}, 0, false
+	}
+	sim := newSimulation(f, moves)
+	for sim.step() {
+	}
+	for _, m := range moves {
+		d.Time = max(d.Time, sim.ends[m])
+	}
+	d.Bytes = sim.wire
+	return d
+}
+
+// DrainOncePrepared forecasts the same drain for when every move is prepared, and the copies
+// have reached that age. It is as good as the VMs' long curves: see precopy.Profile.Stale.
+func DrainOncePrepared(f Fleet, moves []*Move, age time.Duration) Drain {
+	moves = Clone(placed(moves))
+	unprepared := filter(moves, func(m *Move) bool { return !m.prepared })
+	lag := leastLag(refresh.SteadyLag, age, func(lag time.Duration) bool {
+		return linksCarry(f, moves, refreshFraction, func(m *Move) fleet.Rate { return m.refreshRate(lag) })
+	})
+	for _, m := range unprepared {
+		own := leastLag(refresh.SteadyLag, age, func(lag time.Duration) bool { return m.refreshRate(lag) <= refresh.SteadyRate(m.VM.Memory) })
+		m.SetPrepared(m.profile.Stale(max(lag, own)))
+	}
+	if len(moves) > 0 && moves[0].Job.UntilWindow > 0 {
+		sweep(f, moves, age)
+	}
+	return DrainNow(f, moves)
+}
+
+// sweep takes off what the moves of a job lack what their sweep will send.
+func sweep(f Fleet, moves []*Move, age time.Duration) {
+	n := newNetwork(f)
+	var backlog float64
+	for _, m := range moves {
+		path := n.pathOf(m)
+		path.add(m.stale)
+		backlog = max(backlog, path.busyFor(0))
+	}
+	lasts := max(min(sweepTime(backlog), age), time.Second)
+	lag := leastLag(refresh.SweptLag, age, func(lag time.Duration) bool {
+		return linksCarry(f, moves, 1-refreshFraction, func(m *Move) fleet.Rate {
+			return m.refreshRate(lag) + m.compressed(max(m.stale-m.profile.Stale(lag), 0)).Per(lasts)
+		})
+	})
+	for _, m := range moves {
+		m.SetPrepared(min(m.stale, m.profile.Stale(lag)))
+	}
+}
+
+// leastLag is the shortest lag, from the least on, that can be afforded. No copy lags by more than its age.
+func leastLag(least, age time.Duration, affordable func(lag time.Duration) bool) time.Duration {
+	lag := least
+	for lag < age && !affordable(lag) {
+		lag += lag / 8
+	}
+	return min(lag, age)
+}
+
+// refreshRate is what it takes on the wire to hold a copy at a lag. Pages leave the set that it
+// lacks as fast as others enter it, and each is sent as it leaves.
+func (m *Move) refreshRate(lag time.Duration) fleet.Rate {
+	return m.compressed(m.profile.Stale(lag+lag/8) - m.profile.Stale(lag)).Per(lag / 8)
+}
+
+// linksCarry reports whether a part of every link, and all of the job's cap, allows each move its rate.
+func linksCarry(f Fleet, moves []*Move, part fleet.Rate, rate func(*Move) fleet.Rate) bool {
+	n := newNetwork(f)
+	for _, m := range moves {
+		path := n.cappedPath(m)
+		path.give(rate(m))
+		for i, l := range path {
+			if l.given > l.rate || l.given > part*l.rate && i != jobLimit {
+				return false
+			}
+		}
+	}
+	return true
+}
