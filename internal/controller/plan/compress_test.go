@@ -21,8 +21,8 @@ func compressibleRack(cores float64) (*world, []*Move) {
 }
 
 func TestEverySourcesCoresCompress(t *testing.T) {
-	// With no cores the drain takes its wire bound. Ten sources at a time would take 0.65 of that with four.
-	for cores, most := range map[float64]float64{0: 1.1, 1: 0.72, 4: 0.47} {
+	// With no cores the drain takes its wire bound. With four, ten sources at a time would take 0.57 of that.
+	for cores, most := range map[float64]float64{0: 1.1, 1: 0.62, 4: 0.47} {
 		for _, ahead := range []bool{false, true} {
 			w, moves := compressibleRack(cores)
 			var v Verdict

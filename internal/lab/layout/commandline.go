@@ -34,6 +34,7 @@ func (l *Layout) CommandLine(n Node) []string {
 		args = append(args, "--rack", cmp.Or(n.Rack, record.OwnRack), "--memory", fmt.Sprintf("%dKiB", n.memory/fleet.KiB),
 			"--link", megabits(cmp.Or(n.Link, l.Scenario.Fleet.HostLink)), "--reflectors", list(l.Reflectors), "--run", n.RunDir(),
 			"--guest-dirs", strings.Join(guestfile.Anywhere, ","))
+		args = append(args, l.AgentFlags...)
 		if n.Rack != "" {
 			args = append(args, "--uplink", megabits(l.Scenario.Fleet.RackUplink))
 		}

@@ -40,6 +40,7 @@ type Config struct {
 	Scenario       *scenario.Scenario // as it is to be played: scaled, and with its Seed
 	Record         string             // where a run writes its record; empty for a lab that only stays up
 	IsolatedGuests bool               // see linux.Image
+	AgentFlags     []string           // beyond those that the scenario asks for
 
 	// Peers are the machines of a run that is spread over several, and Part is
 	// this one's place among them.

@@ -92,6 +92,34 @@ func findKernel() (kernel, moduleDir string, err error) {
 
 // Build writes the guest's initrd to path.
 func (r Recipe) Build(path string) (Image, error) {
+	return build(path, func(a *Archive, modules string) {
+		a.AddProgram("/bin/ferry", r.Ferry)
+		for _, program := range r.Programs {
+			a.AddProgram("/bin/"+program, program)
+		}
+		a.Add("/init", fmt.Appendf(nil, initScript, modules, r.Script, strings.Join(standin.RuntimeSettings, " ")))
+	})
+}
+
+// diskBootScript takes the modules.
+const diskBootScript = `#!/bin/busybox sh
+/bin/busybox --install -s /bin
+mkdir -p /dev /root
+mount -t devtmpfs devtmpfs /dev
+for module in %s; do insmod $module; done
+ip link set lo up
+ifconfig eth0 $(echo $ip | cut -d: -f1) netmask $(echo $ip | cut -d: -f4) up
+until mount -t ext4 /dev/vda /root; do sleep 1; done
+exec switch_root /root /init
+`
+
+// BuildDiskBoot writes an initrd to path that brings the network up, and runs the /init of the guest's disk.
+func BuildDiskBoot(path string) (Image, error) {
+	return build(path, func(a *Archive, modules string) { a.Add("/init", fmt.Appendf(nil, diskBootScript, modules)) })
+}
+
+// build writes an initrd of BusyBox, the modules, and whatever fill adds.
+func build(path string, fill func(a *Archive, modules string)) (Image, error) {
 	if err := Check(); err != nil {
 		return Image{}, err
 	}
@@ -106,11 +134,8 @@ func (r Recipe) Build(path string) (Image, error) {
 			a.AddFile(name, file)
 		}
 	}
-	a.AddProgram("/bin/ferry", r.Ferry)
-	for _, program := range append([]string{"busybox"}, r.Programs...) {
-		a.AddProgram("/bin/"+program, program)
-	}
-	a.Add("/init", fmt.Appendf(nil, initScript, strings.Join(present, " "), r.Script, strings.Join(standin.RuntimeSettings, " ")))
+	a.AddProgram("/bin/busybox", "busybox")
+	fill(&a, strings.Join(present, " "))
 
 	initrd, err := a.Finish()
 	if err == nil {

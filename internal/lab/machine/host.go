@@ -113,24 +113,27 @@ func (n *node) StartClient(port string, config traffic.Config) error {
 	return n.machine.clients.Start(config, sandbox.Self(traffic.Verb), n.portNamespace(port).Start)
 }
 
-func (n *node) AskVM(port string, vm netip.Addr) error {
+func (n *node) AskVM(port string, vm netip.Addr) (counter uint64, err error) {
 	var conn net.Conn
-	err := n.portNamespace(port).Do(func() (err error) {
+	err = n.portNamespace(port).Do(func() (err error) {
 		conn, err = net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(vm, service.Port)))
 		return err
 	})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer conn.Close()
 	if err := conn.SetDeadline(time.Now().Add(vmAnswerTimeout)); err != nil {
-		return err
+		return 0, err
 	}
 	message := make([]byte, service.Size)
 	service.Request{Op: service.Read}.Put(message)
 	if _, err := conn.Write(message); err != nil {
-		return err
+		return 0, err
 	}
-	_, err = conn.Read(message)
-	return err
+	if _, err := conn.Read(message); err != nil {
+		return 0, err
+	}
+	reply, err := service.ParseReply(message)
+	return reply.Value, err
 }

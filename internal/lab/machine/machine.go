@@ -109,7 +109,7 @@ type Host interface {
 	StartClient(port string, client traffic.Config) error
 
 	// AskVM reads a VM's counter from a port, once. That changes nothing.
-	AskVM(port string, vm netip.Addr) error
+	AskVM(port string, vm netip.Addr) (counter uint64, err error)
 }
 
 // Resources are what the copies of VMs take of a host.

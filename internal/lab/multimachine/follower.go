@@ -249,8 +249,11 @@ func (f *follower) StartClient(q Request, _ *Nothing) error {
 	return f.onNode(q, func(n machine.Node) error { return n.StartClient(q.Port, q.Client) })
 }
 
-func (f *follower) AskVM(q Request, _ *Nothing) error {
-	return f.onNode(q, func(n machine.Node) error { return n.AskVM(q.Port, q.VM) })
+func (f *follower) AskVM(q Request, counter *uint64) error {
+	return f.onNode(q, func(n machine.Node) (err error) {
+		*counter, err = n.AskVM(q.Port, q.VM)
+		return err
+	})
 }
 
 func (f *follower) Lag(q Request, token *int) error {

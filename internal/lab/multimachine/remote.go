@@ -219,6 +219,7 @@ func (n remoteNode) StartClient(port string, config traffic.Config) error {
 	return n.call("StartClient", Request{Port: port, Client: config}, nil)
 }
 
-func (n remoteNode) AskVM(port string, vm netip.Addr) error {
-	return n.call("AskVM", Request{Port: port, VM: vm}, nil)
+func (n remoteNode) AskVM(port string, vm netip.Addr) (counter uint64, err error) {
+	err = n.call("AskVM", Request{Port: port, VM: vm}, &counter)
+	return counter, err
 }

@@ -71,19 +71,38 @@ var healthClient = &http.Client{Timeout: healthTimeout, Transport: &http.Transpo
 
 // CheckHealth asks the daemon once, over the lab's network.
 func (n *Node) CheckHealth(ctx context.Context) error {
-	url := fmt.Sprintf("http://%s/healthz", netip.AddrPortFrom(n.addr, fleet.MetricsPort))
+	_, err := n.get(ctx, "healthz")
+	return err
+}
+
+// ReadMetrics returns the daemon's metrics, by their names and labels as it prints them.
+func (n *Node) ReadMetrics(ctx context.Context) (map[string]float64, error) {
+	text, err := n.get(ctx, "metrics")
+	metrics := map[string]float64{}
+	for line := range strings.Lines(string(text)) {
+		var name string
+		var value float64
+		if _, err := fmt.Sscan(line, &name, &value); err == nil {
+			metrics[name] = value
+		}
+	}
+	return metrics, err
+}
+
+func (n *Node) get(ctx context.Context, page string) ([]byte, error) {
+	url := fmt.Sprintf("http://%s/%s", netip.AddrPortFrom(n.addr, fleet.MetricsPort), page)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	response, err := healthClient.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = errors.New(strings.TrimSpace(string(body)))
 	}
-	return err
+	return body, err
 }

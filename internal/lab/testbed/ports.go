@@ -28,7 +28,10 @@ type Port struct {
 }
 
 // AskVM asks a VM for one answer.
-func (p *Port) AskVM(vm netip.Addr) error { return p.Host.AskVM(p.Spec.Name, vm) }
+func (p *Port) AskVM(vm netip.Addr) error {
+	_, err := p.Host.AskVM(p.Spec.Name, vm)
+	return err
+}
 
 // nextPortSpec numbers the ports, which take their addresses from the top of the
 // tenants' range.

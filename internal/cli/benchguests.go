@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/lab/guestbench"
+	"github.com/tallowmere/ferry/internal/lab/guestbench/load"
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
+)
+
+type guestsRun struct {
+	guestbench.Config
+	JSON bool
+}
+
+func init() {
+	benchmarks = append(benchmarks, benchGuestsCommand)
+	hidden(load.Verb, 2, func(_ *cobra.Command, args []string) error { return load.Run(args[0], args[1]) })
+	sandboxed(guestbench.InsideVerb, func(cmd *cobra.Command, dir string, run guestsRun) error {
+		result, err := guestbench.Inside(cmd.Context(), dir, run.Config)
+		switch {
+		case err != nil:
+			return err
+		case run.JSON:
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), result)
+		return err
+	})
+}
+
+func benchGuestsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "guests",
+		Short: "Drain four guests that run PostgreSQL, a JVM, Redis and a quiet service",
+		Long: `Build four Linux guests from this machine's Debian packages, and boot them in a
+lab. Prepare their drain, wait, and drain them; then drain them again unprepared.
+Report the bytes on the wire, the forecast, and the cores that compression took.
+
+A run takes root, 2 cores, 8GiB of memory, 8GB of disk and about 50 minutes.`,
+		Example: "  ferry bench guests --refresh 1.96Mbit",
+		Args:    cobra.NoArgs,
+	}
+	var run guestsRun
+	cmd.Flags().DurationVar(&run.Age, "age", 10*time.Minute, "how long the guests work first, which gives them a history")
+	cmd.Flags().DurationVar(&run.Wait, "wait", 30*time.Minute, "how long the prepared copies wait")
+	cmd.Flags().Var(rateValue(&run.Refresh), "refresh", "cap refreshing, and do not schedule the drain; 1.96Mbit is these guests' part of a tenth of a real rack's 100Gbit")
+	cmd.Flags().BoolVar(&run.JSON, "json", false, "print the result as JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := errors.Join(guestbench.Check(), os.MkdirAll(client.LabDir(), 0o755)); err != nil {
+			return badInput(err)
+		}
+		dir, err := os.MkdirTemp(client.LabDir(), "guests")
+		if err == nil {
+			dir, err = filepath.Abs(dir)
+		}
+		if err := errors.Join(err, os.Chmod(dir, 0o755)); err != nil { // the database's owner must reach it
+			return err
+		}
+		input, _ := json.Marshal(run) // of plain fields
+		if _, err := sandbox.Start(cmd.Context(), []string{guestbench.InsideVerb, dir}, bytes.NewReader(input)); err != nil {
+			cmd.PrintErrln("the logs are in", dir)
+			return labExit(errors.Join(err, os.RemoveAll(filepath.Join(dir, guestbench.DisksDir))))
+		}
+		return os.RemoveAll(dir)
+	}
+	return cmd
+}

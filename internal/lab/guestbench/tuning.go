@@ -1,0 +1,42 @@
+package guestbench
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// The guests have a sixteenth of a real VM's memory and load. So a host has a sixteenth of
+// 10 Gb/s, of its 2.5 Gb/s share of the uplink, and of its four cores for compression.
+const (
+	fleetFile = `
+name: guests
+fleet: {racks: 3, hosts_per_rack: 4, host_memory: 1200MiB, host_link: 625Mbit, rack_uplink: 625Mbit, store_members: 1, controllers: 1, reflectors: 1}
+`
+	compressionCores = "0.25"
+
+	// hostsShare is one host's part of 100 Gb/s, when forty drain at once.
+	hostsShare = 2.5 * fleet.Gbit
+)
+
+var guests = []struct {
+	role   string
+	memory fleet.Bytes
+}{{"pg", fleet.GiB}, {"jvm", fleet.GiB}, {"quiet", fleet.GiB}, {"redis", 512 * fleet.MiB}}
+
+// An emulated guest's device state alone takes tens of milliseconds on a busy machine.
+var policy = fleet.Policy{MaxSilence: 500 * time.Millisecond, MaxSlowdown: fleet.DefaultPolicy.MaxSlowdown}
+
+const (
+	// leastProse is several frames, so that a piece of it seldom comes twice in one.
+	leastProse = 1 << 20
+
+	// bootTimeout allows for filling a database's caches under emulation.
+	bootTimeout = 20 * time.Minute
+
+	// answerTimeout allows for a guest that has just moved to translate its code again.
+	answerTimeout = 2 * time.Minute
+
+	// A drain's bytes are counted from windowLead before its window, so that none is missed.
+	windowLead = 200 * time.Millisecond
+)
