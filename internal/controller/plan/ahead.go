@@ -145,10 +145,7 @@ func (s *schedule) shareAhead(flows []*flow) {
 	}
 	s.shareFirstPasses(copying, forCopying)
 
-	due := map[*Job]bool{}
-	for _, f := range refreshing {
-		due[f.Job] = due[f.Job] || f.sweepIsDue()
-	}
+	due := s.sweepsDue(refreshing)
 	for _, f := range refreshing {
 		f.next.Sweep = due[f.Job]
 	}
@@ -165,19 +162,33 @@ func (s *schedule) shareAhead(flows []*flow) {
 	s.shareRefresh(sweeping, forSweeping)
 }
 
-// sweepIsDue reports whether a prepared flow's window is near enough to refresh its copy at full
-// rate. A sweep that has begun goes on, although it shrinks the backlog that made it due.
-func (f *flow) sweepIsDue() bool {
-	if f.Job.UntilWindow <= 0 || f.Job.UntilWindow > longestSweep {
-		return false
+// sweepsDue finds the jobs whose window is near enough to refresh their copies at full rate. A sweep
+// that has begun goes on, although it shrinks the backlog that made it due.
+func (s *schedule) sweepsDue(prepared []*flow) map[*Job]bool {
+	due, near := map[*Job]bool{}, map[*Job][]*Move{}
+	for _, f := range prepared {
+		if 0 < f.Job.UntilWindow && f.Job.UntilWindow <= longestSweep {
+			due[f.Job] = due[f.Job] || f.Share.Sweep
+			near[f.Job] = append(near[f.Job], f.Move)
+		}
 	}
-	return f.Share.Sweep || f.Job.UntilWindow <= sweepTime(f.path.busyFor(0))
+	for job, moves := range near { // any order
+		due[job] = due[job] || job.UntilWindow <= s.sweepTime(moves)
+	}
+	return due
 }
 
-// sweepTime is how long before their window copies are swept, if sending all that they lack would
-// take so many seconds without compression.
-func sweepTime(backlog float64) time.Duration {
-	return max(scale(time.Second, min(sweepsPerBacklog*backlog, longestSweep.Seconds())), shortestSweep)
+// sweepTime is how long before their window some prepared moves are swept.
+func (n *network) sweepTime(moves []*Move) time.Duration {
+	backlog := map[*link]fleet.Bytes{}
+	var longest time.Duration
+	for _, m := range moves {
+		for _, l := range n.cappedPath(m) {
+			backlog[l] += m.stale
+			longest = max(longest, min(l.rate.Time(backlog[l]), longestSweep))
+		}
+	}
+	return min(max(sweepsPerBacklog*longest, shortestSweep), longestSweep)
 }
 
 // shareRefresh divides each link's budget among the prepared flows, by how stale they are.

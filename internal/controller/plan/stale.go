@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -35,33 +36,37 @@ func DrainNow(f Fleet, moves []*Move) (d Drain) {
 }
 
 // DrainOncePrepared forecasts the same drain for when every move is prepared, and the copies
-// have reached that age. It is as good as the VMs' long curves: see precopy.Profile.Stale.
+// that are yet to be made have reached that age. It is as good as the VMs' long curves: see precopy.Profile.Stale.
 func DrainOncePrepared(f Fleet, moves []*Move, age time.Duration) Drain {
 	moves = Clone(placed(moves))
-	unprepared := filter(moves, func(m *Move) bool { return !m.prepared })
-	lag := leastLag(refresh.SteadyLag, age, func(lag time.Duration) bool {
+	if len(moves) == 0 {
+		return Drain{}
+	}
+	untilWindow := moves[0].Job.UntilWindow
+	oldest := age
+	if slices.ContainsFunc(moves, (*Move).Prepared) {
+		oldest = max(age, untilWindow)
+	}
+	shared := leastLag(refresh.SteadyLag, oldest, func(lag time.Duration) bool {
 		return linksCarry(f, moves, refreshFraction, func(m *Move) fleet.Rate { return m.refreshRate(lag) })
 	})
-	for _, m := range unprepared {
-		own := leastLag(refresh.SteadyLag, age, func(lag time.Duration) bool { return m.refreshRate(lag) <= refresh.SteadyRate(m.VM.Memory) })
-		m.SetPrepared(m.profile.Stale(max(lag, own)))
+	for _, m := range moves {
+		own := leastLag(refresh.SteadyLag, oldest, func(lag time.Duration) bool { return m.refreshRate(lag) <= refresh.SteadyRate(m.VM.Memory) })
+		if lag := max(shared, own); m.prepared {
+			m.SetPrepared(max(m.stale, m.profile.Stale(min(lag, untilWindow))))
+		} else {
+			m.SetPrepared(m.profile.Stale(min(lag, age)))
+		}
 	}
-	if len(moves) > 0 && moves[0].Job.UntilWindow > 0 {
-		sweep(f, moves, age)
+	if untilWindow > 0 {
+		sweep(f, moves, oldest)
 	}
 	return DrainNow(f, moves)
 }
 
 // sweep takes off what the moves of a job lack what their sweep will send.
 func sweep(f Fleet, moves []*Move, age time.Duration) {
-	n := newNetwork(f)
-	var backlog float64
-	for _, m := range moves {
-		path := n.pathOf(m)
-		path.add(m.stale)
-		backlog = max(backlog, path.busyFor(0))
-	}
-	lasts := max(min(sweepTime(backlog), age), time.Second)
+	lasts := max(min(newNetwork(f).sweepTime(moves), age), time.Second)
 	lag := leastLag(refresh.SweptLag, age, func(lag time.Duration) bool {
 		return linksCarry(f, moves, 1-refreshFraction, func(m *Move) fleet.Rate {
 			return m.refreshRate(lag) + m.compressed(max(m.stale-m.profile.Stale(lag), 0)).Per(lasts)

@@ -79,6 +79,7 @@ func (s *State) updateJobs(t turn) {
 	for _, j := range s.running {
 		j.SampleIfDue(t.view.Fleet, t.now)
 		j.Deadline = j.Due.Sub(t.now)
+		j.UntilWindow = max(j.Opens.Sub(t.now), 0)
 		if j.IsDrain() {
 			j.addNewHosts(t.view)
 		}

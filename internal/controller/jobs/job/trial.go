@@ -45,6 +45,7 @@ func (a *Admission) NewTrial(s *State, v *View, now time.Time) *Trial {
 	running := s.Bookings(v)
 	t := &Trial{draft: a.draft, view: v, at: now, unmovable: s.conflicts(a.draft, v)}
 	a.draft.Deadline = a.draft.AnswerBy().Sub(now)
+	a.draft.UntilWindow = max(a.draft.Opens.Sub(now), 0)
 	if len(t.unmovable) > 0 {
 		return t // no plan could help
 	}
@@ -187,10 +188,8 @@ func (t *Trial) planSchedule() {
 	t.forecastDrain()
 	copied := min(max(j.Opens.Sub(t.at).Seconds(), 0)/max(t.Estimate, 1).Seconds(), 1)
 	then := t.drainNow
-	if t.drainOncePrepared.Time < then.Time {
-		then.Time -= time.Duration(copied * float64(then.Time-t.drainOncePrepared.Time))
-		then.Bytes -= fleet.Bytes(copied * float64(then.Bytes-t.drainOncePrepared.Bytes))
-	}
+	then.Time -= time.Duration(copied * float64(then.Time-t.drainOncePrepared.Time))
+	then.Bytes -= fleet.Bytes(copied * float64(then.Bytes-t.drainOncePrepared.Bytes))
 	if j.Limit > 0 {
 		then.Time = max(then.Time, j.Limit.Time(then.Bytes))
 	}
