@@ -47,13 +47,13 @@ lab. Prepare their drain, wait, and drain them; then drain them again unprepared
 Report the bytes on the wire, the forecast, and the cores that compression took.
 
 A run takes root, 2 cores, 8GiB of memory, 8GB of disk and about 50 minutes.`,
-		Example: "  ferry bench guests --refresh 1.96Mbit",
+		Example: "  ferry bench guests --wait 10m --refresh 17.6Mbit",
 		Args:    cobra.NoArgs,
 	}
-	var run guestsRun
+	run := guestsRun{Config: guestbench.Config{Refresh: guestbench.RacksRefresh}}
 	cmd.Flags().DurationVar(&run.Age, "age", 10*time.Minute, "how long the guests work first, which gives them a history")
 	cmd.Flags().DurationVar(&run.Wait, "wait", 30*time.Minute, "how long the prepared copies wait")
-	cmd.Flags().Var(rateValue(&run.Refresh), "refresh", "cap refreshing, and do not schedule the drain; 1.96Mbit is these guests' part of a tenth of a real rack's 100Gbit")
+	cmd.Flags().Var(rateValue(&run.Refresh), "refresh", "the most that is sent during the wait; the default is these guests' part of a tenth of a real rack's uplink")
 	cmd.Flags().BoolVar(&run.JSON, "json", false, "print the result as JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := errors.Join(guestbench.Check(), os.MkdirAll(client.LabDir(), 0o755)); err != nil {

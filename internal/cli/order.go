@@ -53,6 +53,7 @@ func orderFlags(cmd *cobra.Command) *orderForm {
 func (o *orderForm) windowFlags(cmd *cobra.Command) {
 	o.flags.BoolVar(&o.Prepare, "prepare", false, "only copy the VMs' memory ahead, for the same command to use later, and move nothing")
 	o.flags.StringVar(&o.at, "at", "", "copy ahead, and move the VMs in a window that opens at this `time`: 02:00, \"2030-01-31 02:00\", RFC 3339, or a duration from now such as 8h")
+	o.flags.Var(rateValue((*fleet.Rate)(&o.AheadBandwidth)), "ahead-bandwidth", "with --at: a lower cap that holds only until the window opens")
 	o.flags.DurationVar(&o.keep, "keep", ferryv1.DefaultKeep, "free the copies of --prepare that are still unused this long after they were due")
 	o.flags.BoolVar(&o.Now, "now", false, "begin at once although the place has a schedule, and drop its next one")
 	cmd.MarkFlagsMutuallyExclusive("now", "at")

@@ -40,7 +40,7 @@ the moves begin. They are no longer safe to power off, since memory is copied to
 			order.ReturnTo = args[0]
 			return c.run(ctx, order)
 		}
-		for _, flag := range []string{"dry-run", "prepare", "at", "now", "partial", "bandwidth"} {
+		for _, flag := range []string{"dry-run", "prepare", "at", "now", "partial", "bandwidth", "ahead-bandwidth"} {
 			if cmd.Flags().Changed(flag) {
 				return badInput(fmt.Errorf("--%s needs --return, because undrain moves no VMs without it", flag))
 			}

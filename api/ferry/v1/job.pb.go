@@ -69,9 +69,11 @@ type Order struct {
 	Now bool `protobuf:"varint,16,opt,name=now,proto3" json:"now,omitempty"`
 	// For a move: what it may do to its VMs, this once, in place of their own policies. It
 	// needs a reason, and cannot lift `spread`.
-	Policy        *Policy `protobuf:"bytes,17,opt,name=policy,proto3" json:"policy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Policy *Policy `protobuf:"bytes,17,opt,name=policy,proto3" json:"policy,omitempty"`
+	// For an order with `at`: a lower cap that holds only until the window opens. Zero: none.
+	AheadBandwidth float64 `protobuf:"fixed64,24,opt,name=ahead_bandwidth,json=aheadBandwidth,proto3" json:"ahead_bandwidth,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
@@ -221,6 +223,13 @@ func (x *Order) GetPolicy() *Policy {
 		return x.Policy
 	}
 	return nil
+}
+
+func (x *Order) GetAheadBandwidth() float64 {
+	if x != nil {
+		return x.AheadBandwidth
+	}
+	return 0
 }
 
 // A Job is an order, and what has come of it.
@@ -1843,7 +1852,7 @@ var File_api_ferry_v1_job_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x03\n" +
+	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x96\x04\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x12\n" +
@@ -1862,7 +1871,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\aexclude\x18\x0e \x03(\tR\aexclude\x12\x16\n" +
 	"\x06reason\x18\x0f \x01(\tR\x06reason\x12\x10\n" +
 	"\x03now\x18\x10 \x01(\bR\x03now\x12(\n" +
-	"\x06policy\x18\x11 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\"\xe8\x06\n" +
+	"\x06policy\x18\x11 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\x12'\n" +
+	"\x0fahead_bandwidth\x18\x18 \x01(\x01R\x0eaheadBandwidth\"\xe8\x06\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +

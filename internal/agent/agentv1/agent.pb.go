@@ -1084,9 +1084,14 @@ type Profile struct {
 	WarmUpNs  int64                  `protobuf:"varint,6,opt,name=warm_up_ns,json=warmUpNs,proto3" json:"warm_up_ns,omitempty"`
 	Channels  int32                  `protobuf:"varint,7,opt,name=channels,proto3" json:"channels,omitempty"`
 	// Absent unless the VM's history shows a rhythm.
-	Bursts        *Bursts `protobuf:"bytes,8,opt,name=bursts,proto3" json:"bursts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bursts *Bursts `protobuf:"bytes,8,opt,name=bursts,proto3" json:"bursts,omitempty"`
+	// How much of the memory differs after minutes and hours. Empty for a VM that is new on its host.
+	LongCurve []*Written `protobuf:"bytes,9,rep,name=long_curve,json=longCurve,proto3" json:"long_curve,omitempty"`
+	// How many times zstd shrinks the memory, and how many cores the host may spend on compressing.
+	CompressionRatio float64 `protobuf:"fixed64,10,opt,name=compression_ratio,json=compressionRatio,proto3" json:"compression_ratio,omitempty"`
+	CompressionCores float64 `protobuf:"fixed64,11,opt,name=compression_cores,json=compressionCores,proto3" json:"compression_cores,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Profile) Reset() {
@@ -1173,6 +1178,27 @@ func (x *Profile) GetBursts() *Bursts {
 		return x.Bursts
 	}
 	return nil
+}
+
+func (x *Profile) GetLongCurve() []*Written {
+	if x != nil {
+		return x.LongCurve
+	}
+	return nil
+}
+
+func (x *Profile) GetCompressionRatio() float64 {
+	if x != nil {
+		return x.CompressionRatio
+	}
+	return 0
+}
+
+func (x *Profile) GetCompressionCores() float64 {
+	if x != nil {
+		return x.CompressionCores
+	}
+	return 0
 }
 
 // Bursts is a precopy.Bursts. Rates are in bytes a second.
@@ -1582,7 +1608,9 @@ type Grant struct {
 	// What the path carries with no other move on it, in bytes a second. Zero changes nothing.
 	PathRate float64 `protobuf:"fixed64,6,opt,name=path_rate,json=pathRate,proto3" json:"path_rate,omitempty"`
 	// The profile that the move was planned with. Its absence changes nothing.
-	Profile       *Profile `protobuf:"bytes,7,opt,name=profile,proto3" json:"profile,omitempty"`
+	Profile *Profile `protobuf:"bytes,7,opt,name=profile,proto3" json:"profile,omitempty"`
+	// In MODE_PREPARE: the window is near, so the move may refresh its copy at the whole rate.
+	Sweep         bool `protobuf:"varint,12,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1664,6 +1692,13 @@ func (x *Grant) GetProfile() *Profile {
 		return x.Profile
 	}
 	return nil
+}
+
+func (x *Grant) GetSweep() bool {
+	if x != nil {
+		return x.Sweep
+	}
+	return false
 }
 
 type Window struct {
@@ -2320,7 +2355,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bprofiles\x18\x01 \x03(\v2-.ferry.agent.v1.ProfileResponse.ProfilesEntryB\x0f\xbaH\f\x9a\x01\t\x10\x80 \"\x04r\x02(@R\bprofiles\x1aT\n" +
 	"\rProfilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\x82\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\xd0\x04\n" +
 	"\aProfile\x12(\n" +
 	"\x06memory\x18\x01 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x10(\x80 R\x06memory\x12*\n" +
 	"\bnon_zero\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
@@ -2335,7 +2370,12 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\x12&\n" +
 	"\bchannels\x18\a \x01(\x05B\n" +
 	"\xbaH\a\x1a\x05\x18\x80\b(\x00R\bchannels\x12.\n" +
-	"\x06bursts\x18\b \x01(\v2\x16.ferry.agent.v1.BurstsR\x06bursts\"\x94\x02\n" +
+	"\x06bursts\x18\b \x01(\v2\x16.ferry.agent.v1.BurstsR\x06bursts\x12@\n" +
+	"\n" +
+	"long_curve\x18\t \x03(\v2\x17.ferry.agent.v1.WrittenB\b\xbaH\x05\x92\x01\x02\x10 R\tlongCurve\x12D\n" +
+	"\x11compression_ratio\x18\n" +
+	" \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00\x00\x00\x00\x00 @)\x00\x00\x00\x00\x00\x00\x00\x00R\x10compressionRatio\x12D\n" +
+	"\x11compression_cores\x18\v \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00\x00\x00\x00\x00\x90@)\x00\x00\x00\x00\x00\x00\x00\x00R\x10compressionCores\"\x94\x02\n" +
 	"\x06Bursts\x12&\n" +
 	"\x06for_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\x05forNs\x12*\n" +
@@ -2372,7 +2412,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
 	"\x04move\x18\x04 \x01(\tR\x04move\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\tR\x02to\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\tR\tsignature\"\x92\x02\n" +
+	"\tsignature\x18\x06 \x01(\tR\tsignature\"\xa8\x02\n" +
 	"\x05Grant\x12(\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x14.ferry.agent.v1.ModeR\x04mode\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12\x1f\n" +
@@ -2381,7 +2421,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04turn\x18\x04 \x01(\v2\x16.ferry.agent.v1.WindowR\x04turn\x12.\n" +
 	"\x06policy\x18\x05 \x01(\v2\x16.ferry.agent.v1.PolicyR\x06policy\x12\x1b\n" +
 	"\tpath_rate\x18\x06 \x01(\x01R\bpathRate\x121\n" +
-	"\aprofile\x18\a \x01(\v2\x17.ferry.agent.v1.ProfileR\aprofile\"@\n" +
+	"\aprofile\x18\a \x01(\v2\x17.ferry.agent.v1.ProfileR\aprofile\x12\x14\n" +
+	"\x05sweep\x18\f \x01(\bR\x05sweep\"@\n" +
 	"\x06Window\x12\x19\n" +
 	"\bopens_ns\x18\x01 \x01(\x03R\aopensNs\x12\x1b\n" +
 	"\tcloses_ns\x18\x02 \x01(\x03R\bclosesNs\"Q\n" +
@@ -2518,49 +2559,50 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	40, // 3: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
 	22, // 4: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
 	21, // 5: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	41, // 6: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	26, // 7: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	27, // 8: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
-	0,  // 9: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	28, // 10: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	29, // 11: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
-	20, // 12: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
-	1,  // 13: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	27, // 14: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
-	20, // 15: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	2,  // 16: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	4,  // 17: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	6,  // 18: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
-	8,  // 19: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
-	10, // 20: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
-	12, // 21: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	15, // 22: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	18, // 23: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	23, // 24: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	25, // 25: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	31, // 26: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	33, // 27: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	35, // 28: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	37, // 29: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	3,  // 30: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	5,  // 31: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	7,  // 32: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	9,  // 33: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	11, // 34: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	13, // 35: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	16, // 36: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	19, // 37: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	24, // 38: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	30, // 39: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	32, // 40: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	34, // 41: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	36, // 42: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	38, // 43: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	30, // [30:44] is the sub-list for method output_type
-	16, // [16:30] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	22, // 6: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
+	41, // 7: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	26, // 8: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	27, // 9: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	0,  // 10: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
+	28, // 11: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	29, // 12: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	20, // 13: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	1,  // 14: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
+	27, // 15: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	20, // 16: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	2,  // 17: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	4,  // 18: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	6,  // 19: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
+	8,  // 20: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
+	10, // 21: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
+	12, // 22: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	15, // 23: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	18, // 24: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	23, // 25: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	25, // 26: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	31, // 27: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	33, // 28: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	35, // 29: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	37, // 30: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	3,  // 31: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	5,  // 32: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	7,  // 33: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	9,  // 34: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	11, // 35: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	13, // 36: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	16, // 37: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	19, // 38: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	24, // 39: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	30, // 40: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	32, // 41: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	34, // 42: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	36, // 43: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	38, // 44: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	31, // [31:45] is the sub-list for method output_type
+	17, // [17:31] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }

@@ -112,7 +112,7 @@ func (r *refresher) next(grant control.Grant) (due time.Time, chore func() error
 
 func (r *refresher) interval() time.Duration {
 	if r.sweeping {
-		return refresh.SweepInterval(r.spec.Memory)
+		return refresh.SweepInterval(r.spec.Memory, time.Since(r.began))
 	}
 	return refresh.Interval(r.spec.Memory, time.Since(r.began))
 }
@@ -168,12 +168,10 @@ func (r *refresher) resend(limit fleet.Rate) error {
 	defer stop()
 	before, age := r.sender.Wire(), time.Since(r.began)
 	bytes, perPage := r.budget.Next(age, limit)
-	mustLast := refresh.MustLast(perPage, age, r.scanAt.Sub(r.scanBegan))
 	if r.sweeping {
 		bytes = limit.In(r.scanAt.Sub(r.scanBegan))
-		mustLast = refresh.SweepMustLast
 	}
-	resent, err := r.sender.Resend(ctx, r.history.Choose(r.sender.Deferred(), bytes, perPage, mustLast))
+	resent, err := r.sender.Resend(ctx, r.history.Choose(r.sender.Deferred(), bytes, perPage))
 	r.stats.Sent = r.sender.Sent()
 	r.budget.Spent(resent, r.sender.Wire()-before)
 	return err

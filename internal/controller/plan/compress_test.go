@@ -39,6 +39,27 @@ func TestEverySourcesCoresCompress(t *testing.T) {
 	}
 }
 
+func TestACapForCopyingAheadHoldsInASweepAndNotInTheWindow(t *testing.T) {
+	w, moves := compressibleRack(4)
+	w.prepare(t, moves)
+	w.job.AheadLimit = fleet.Gbit
+	setPrepared(moves, fleet.GiB)
+	granted := func() (sum fleet.Rate) {
+		for _, grant := range Schedule(w.Fleet, moves) {
+			sum += grant.Share.Rate
+		}
+		return sum
+	}
+	w.job.UntilWindow = time.Second
+	if sum := granted(); sum > fleet.Gbit || sum < fleet.Gbit/2 {
+		t.Errorf("the sweep gets %v", sum.Bits())
+	}
+	w.job.Ahead = false
+	if sum := granted(); sum < 90*fleet.Gbit {
+		t.Errorf("the drain gets %v", sum.Bits())
+	}
+}
+
 func TestCopiesAreSweptJustBeforeTheirWindow(t *testing.T) {
 	w, moves := compressibleRack(4)
 	w.prepare(t, moves)

@@ -230,7 +230,11 @@ func (n *network) node(name string) *node {
 // limit is the link that stands for a job's bandwidth cap.
 func (n *network) limit(job *Job) *link {
 	if n.limits[job] == nil {
-		n.limits[job] = n.link("the job", "bandwidth cap", job.Limit, 0)
+		rate := job.Limit
+		if job.Ahead && job.AheadLimit > 0 && (rate == 0 || job.AheadLimit < rate) {
+			rate = job.AheadLimit
+		}
+		n.limits[job] = n.link("the job", "bandwidth cap", rate, 0)
 	}
 	return n.limits[job]
 }

@@ -85,6 +85,7 @@ type Job struct {
 	Paused   bool          // no more of its moves begin to copy
 	Ahead    bool          // its moves only copy ahead of a drain: see ahead.go
 
+	AheadLimit  fleet.Rate    // a cap that holds only while the job copies ahead; zero for none
 	UntilWindow time.Duration // for which it copies ahead; zero if it has no window
 }
 

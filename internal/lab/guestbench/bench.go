@@ -39,8 +39,8 @@ type Config struct {
 	Age  time.Duration // for which the guests work before anything is measured
 	Wait time.Duration // from the end of the preparation until the drain
 
-	// Refresh, unless zero, caps the refreshing of the copies. The drain is then not scheduled, but
-	// given when the wait is over, so it has no sweep, and is forecast only at that moment.
+	// Refresh, unless zero, caps what is sent during the wait. The lab's links are far wider for
+	// their memory than a real rack's, and would keep the copies all but complete.
 	Refresh fleet.Rate
 }
 
@@ -139,8 +139,7 @@ func (r *run) measure(ctx context.Context) (result Result, err error) {
 		return result, err
 	}
 	r.Progress.Printf("preparing the drain")
-	preparation, err := r.order(ctx, &ferryv1.Order{Drain: "r0", Exclude: []string{"r2"}, Prepare: true})
-	if err != nil {
+	if _, err := r.order(ctx, &ferryv1.Order{Drain: "r0", Exclude: []string{"r2"}, Prepare: true}); err != nil {
 		return result, err
 	}
 	began := time.Now()
@@ -149,12 +148,7 @@ func (r *run) measure(ctx context.Context) (result Result, err error) {
 		return result, err
 	}
 	r.Progress.Printf("waiting for %v", r.Wait)
-	if r.Refresh > 0 {
-		result.Prepared, err = r.drainAfterCappedWait(ctx, preparation)
-	} else {
-		result.Prepared, err = r.drainOnSchedule(ctx)
-	}
-	if err != nil {
+	if result.Prepared, err = r.drainOnSchedule(ctx); err != nil {
 		return result, err
 	}
 	after, err := r.countRequests(ctx, answerTimeout)
@@ -184,7 +178,7 @@ func checkJob(job *ferryv1.Job, err error) error {
 	if err != nil {
 		return err
 	}
-	if !slices.Contains([]string{ferryv1.Prepared, ferryv1.Drained, ferryv1.Planned}, job.Outcome) {
+	if !slices.Contains([]string{ferryv1.Prepared, ferryv1.Drained}, job.Outcome) {
 		return fmt.Errorf("the job for %s ended %s: %v", job.Order.Drain, job.Outcome, job)
 	}
 	for _, m := range job.Moves {
@@ -195,38 +189,18 @@ func checkJob(job *ferryv1.Job, err error) error {
 	return nil
 }
 
-func (r *run) drainAfterCappedWait(ctx context.Context, preparation *ferryv1.Job) (Drain, error) {
-	if _, err := r.API.SteerJob(ctx, &ferryv1.SteerJobRequest{Id: preparation.Order.Id, Bandwidth: new(float64(r.Refresh))}); err != nil {
-		return Drain{}, err
-	}
-	prepared, err := r.read(ctx, "r0")
-	if err != nil {
-		return Drain{}, err
-	}
-	wait.For(ctx, r.Wait)
-	now, err := r.API.GetJob(ctx, &ferryv1.GetJobRequest{Id: preparation.Order.Id})
-	if err != nil {
-		return Drain{}, err
-	}
-	waited, err := r.read(ctx, "r0")
-	if err != nil {
-		return Drain{}, err
-	}
-	drain, err := r.drainNow(ctx, &ferryv1.Order{Drain: "r0", Exclude: []string{"r2"}})
-	drain.Refreshed = waited.wire - prepared.wire
-	drain.ForecastWire = fleet.Bytes(now.Job.Preparation.GetDrainBytes())
-	return drain, err
-}
-
 func (r *run) drainOnSchedule(ctx context.Context) (Drain, error) {
 	prepared, err := r.read(ctx, "r0")
 	if err != nil {
 		return Drain{}, err
 	}
 	opens := time.Now().Add(r.Wait)
-	scheduled, err := r.API.Submit(ctx, &ferryv1.Order{Drain: "r0", Exclude: []string{"r2"}, At: timestamppb.New(opens)})
+	scheduled, err := r.API.Submit(ctx, &ferryv1.Order{Drain: "r0", Exclude: []string{"r2"}, At: timestamppb.New(opens), AheadBandwidth: float64(r.Refresh)})
 	if err != nil {
 		return Drain{}, err
+	}
+	if scheduled.Over() {
+		return Drain{}, checkJob(scheduled, nil)
 	}
 	r.Progress.Printf("the drain is forecast to send %v in %v", fleet.Bytes(scheduled.Plan.GetDrainBytes()), scheduled.Plan.GetDrainEstimate().AsDuration())
 	wait.For(ctx, time.Until(opens)-windowLead)

@@ -27,6 +27,9 @@ var guests = []struct {
 // An emulated guest's device state alone takes tens of milliseconds on a busy machine.
 var policy = fleet.Policy{MaxSilence: 500 * time.Millisecond, MaxSlowdown: fleet.DefaultPolicy.MaxSlowdown}
 
+// RacksRefresh is these guests' part of a tenth of 100 Gb/s, among 1,200 VMs of 16 GB.
+const RacksRefresh = 1.96 * fleet.Mbit
+
 const (
 	// leastProse is several frames, so that a piece of it seldom comes twice in one.
 	leastProse = 1 << 20

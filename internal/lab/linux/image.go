@@ -92,7 +92,7 @@ func findKernel() (kernel, moduleDir string, err error) {
 
 // Build writes the guest's initrd to path.
 func (r Recipe) Build(path string) (Image, error) {
-	return build(path, func(a *Archive, modules string) {
+	return build(path, func(a *initramfs.Archive, modules string) {
 		a.AddProgram("/bin/ferry", r.Ferry)
 		for _, program := range r.Programs {
 			a.AddProgram("/bin/"+program, program)
@@ -115,11 +115,11 @@ exec switch_root /root /init
 
 // BuildDiskBoot writes an initrd to path that brings the network up, and runs the /init of the guest's disk.
 func BuildDiskBoot(path string) (Image, error) {
-	return build(path, func(a *Archive, modules string) { a.Add("/init", fmt.Appendf(nil, diskBootScript, modules)) })
+	return build(path, func(a *initramfs.Archive, modules string) { a.Add("/init", fmt.Appendf(nil, diskBootScript, modules)) })
 }
 
 // build writes an initrd of BusyBox, the modules, and whatever fill adds.
-func build(path string, fill func(a *Archive, modules string)) (Image, error) {
+func build(path string, fill func(a *initramfs.Archive, modules string)) (Image, error) {
 	if err := Check(); err != nil {
 		return Image{}, err
 	}

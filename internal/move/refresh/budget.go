@@ -66,22 +66,14 @@ func RestAfterComparing(age time.Duration) time.Duration {
 	return min(max(age/2, shortestInterval), longestComparisonRest)
 }
 
-// MustLast is for how many scans a page must be expected to stay clean, to be worth its
-// bytes. The dearer the page, and the longer the copy has waited, the longer that is.
-func MustLast(perPage fleet.Bytes, age, scanEvery time.Duration) (scans int) {
-	wholePage := float64(max(wholePageLasts, age/lastingsPerAge)) / float64(scanEvery)
-	return max(int(min(wholePage, mostScansClean)*float64(perPage)/fleet.PageSize), leastScansClean)
-}
-
 // SteadyLag is for how long a page of an old copy must be expected to stay clean, to be resent.
-const SteadyLag = mostScansClean * longestInterval
+const SteadyLag = leastScansClean * longestInterval
 
-// SweepInterval takes the place of Interval just before a drain. A sweep has no budget but its rate,
-// and resends any page that is likely to last for SweepMustLast scans.
-func SweepInterval(memory fleet.Bytes) time.Duration { return Interval(memory, 0) }
-
-// SweepMustLast takes the place of MustLast in a sweep.
-const SweepMustLast = leastScansClean
+// SweepInterval takes the place of Interval just before a drain. Faster scans would forget sooner
+// which pages are hot. A sweep has no budget but its rate.
+func SweepInterval(memory fleet.Bytes, age time.Duration) time.Duration {
+	return max(Interval(memory, age)/sweepSpeedUp, Interval(memory, 0))
+}
 
 // SteadyRate is the most that is spent on refreshing an old copy of that much memory.
 func SteadyRate(memory fleet.Bytes) fleet.Rate { return memory.Per(steadyAllowanceEvery) }

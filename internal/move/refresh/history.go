@@ -27,37 +27,26 @@ func NewHistory(pages int) *History {
 	return &History{pieces: make([]*[PiecePages]uint16, (pages+PiecePages-1)/PiecePages)}
 }
 
-// cool takes one part in so many off a heat, and brings it down to zero in the end.
-func cool(heat, parts uint16) uint16 { return heat - (heat+parts-1)/parts }
+// cool takes one scan's part off a heat, and brings it down to zero in the end.
+func cool(heat uint16) uint16 { return heat - (heat+rememberedScans-1)/rememberedScans }
 
 // Scanned notes which pages of a piece were written since its last scan. Pieces
 // are scanned in order.
 func (h *History) Scanned(piece int, written []int) {
 	if piece == len(h.pieces)-1 {
-		h.scans, h.hottest = h.scans+1, cool(h.hottest, rememberedScans)+heatPerWrite
+		h.scans, h.hottest = h.scans+1, cool(h.hottest)+heatPerWrite
 	}
-	heat := h.pieces[piece]
-	switch {
-	case len(written) > 0:
-		if heat == nil {
-			heat = new([PiecePages]uint16)
-		}
+	if h.pieces[piece] == nil && len(written) > 0 {
+		h.pieces[piece] = new([PiecePages]uint16)
+	}
+	if heat := h.pieces[piece]; heat != nil {
 		for i := range heat {
-			heat[i] = cool(heat[i], rememberedScans)
+			heat[i] = cool(heat[i])
 		}
 		for _, page := range written {
 			heat[page%PiecePages] += heatPerWrite
 		}
-	case heat != nil:
-		// The working set has probably left this piece, so its past says little.
-		for i := range heat {
-			heat[i] = cool(heat[i], rememberedQuietScans)
-		}
-		if *heat == [PiecePages]uint16{} {
-			heat = nil
-		}
 	}
-	h.pieces[piece] = heat
 }
 
 // ranks is the rank of the hottest page.
@@ -73,9 +62,9 @@ func (h *History) rank(page int) int {
 
 // Choose picks dirty pages for about so many bytes, at so many bytes each: those that
 // are likely to stay clean the longest. It picks none that is expected to be dirty again
-// within mustLast scans. The result may be called concurrently, until the next scan.
-func (h *History) Choose(dirty iter.Seq[int], bytes, perPage fleet.Bytes, mustLast int) (chosen func(page int) bool) {
-	count := make([]int, ranks/mustLast+1)
+// within leastScansClean scans. The result may be called concurrently, until the next scan.
+func (h *History) Choose(dirty iter.Seq[int], bytes, perPage fleet.Bytes) (chosen func(page int) bool) {
+	count := make([]int, ranks/leastScansClean+1)
 	for page := range dirty {
 		if rank := h.rank(page); rank < len(count) {
 			count[rank]++

@@ -16,19 +16,9 @@ const (
 	heatPerWrite    = 1000
 	rememberedScans = 32
 
-	// rememberedQuietScans applies to a piece in which nothing was written. It left 0.11
-	// of a drifting VM's memory dirty, where rememberedScans left 0.15.
-	rememberedQuietScans = 2
-
-	// To be worth resending, a page must be expected to stay clean for between so many scans.
-	// Of 4, 8 and 16 scans of a second, the last was best for whole pages, and the first for
-	// small patches.
-	leastScansClean, mostScansClean = 4, 16
-
-	// Where scans are slow, fewer will do: those within wholePageLasts, or within a part of
-	// the copy's age. Otherwise a VM of 32GiB would resend nothing for three minutes.
-	wholePageLasts = 16 * time.Second
-	lastingsPerAge = 4
+	// To be worth resending, a page must be expected to stay clean for so many scans. Of 1, 4, 8 and
+	// 16, this left the least of real guests' memory stale.
+	leastScansClean = 4
 )
 
 // The budget. It allows 0.3 of the memory in the first minute, and 1.9 in the first hour.
@@ -55,7 +45,8 @@ const (
 	scanRate = 4000 * fleet.MBps
 
 	// SweptLag is how far behind its VM a sweep leaves a copy, if it has all the rate that it can use.
-	SweptLag = 10 * time.Second
+	SweptLag     = SteadyLag / sweepSpeedUp
+	sweepSpeedUp = 4
 
 	longestComparisonRest = time.Hour
 )

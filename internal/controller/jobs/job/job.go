@@ -73,7 +73,7 @@ type Job struct {
 // New returns a job without tasks or hosts.
 func New(order *ferryv1.Order, user string, started time.Time) *Job {
 	j := &Job{
-		Job:   plan.Job{Partial: order.GetPartial(), Limit: fleet.Rate(order.GetBandwidth())},
+		Job:   plan.Job{Partial: order.GetPartial(), Limit: fleet.Rate(order.GetBandwidth()), AheadLimit: fleet.Rate(order.GetAheadBandwidth())},
 		Order: order, User: user, Started: started, Opens: started,
 		ByVM: map[string]*Task{},
 	}

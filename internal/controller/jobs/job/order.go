@@ -63,7 +63,10 @@ func CheckOrder(order *ferryv1.Order) error {
 		return fmt.Errorf("a deadline of %v is out of range; give a duration such as 20m", order.Deadline.AsDuration())
 	}
 	_, errPolicy := order.Policy.Apply(fleet.DefaultPolicy)
-	return cmp.Or(errPolicy, CheckReason(order.Reason), CheckBandwidth(order.Bandwidth))
+	if order.AheadBandwidth != 0 && order.At == nil {
+		return errors.New("--ahead-bandwidth holds until a window opens, so it needs --at; cap any other job with --bandwidth")
+	}
+	return cmp.Or(errPolicy, CheckReason(order.Reason), CheckBandwidth(order.Bandwidth), CheckBandwidth(order.AheadBandwidth))
 }
 
 // CheckReason says what is wrong with the reason for an order or a cordon.
