@@ -57,6 +57,11 @@ func CallerGrant(ctx context.Context) pki.Grant {
 	return grant
 }
 
+// WithCaller returns the context of a call that the holder of a certificate has made.
+func WithCaller(ctx context.Context, caller pki.Grant) context.Context {
+	return context.WithValue(ctx, callerKey{}, caller)
+}
+
 // Require returns a Connect error unless the caller has one of the roles.
 func Require(ctx context.Context, roles ...pki.Role) error {
 	if caller := Caller(ctx); !slices.Contains(roles, caller.Role) {
@@ -174,7 +179,7 @@ func admit(id *pki.Identity, handler http.Handler) http.Handler {
 			connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodePermissionDenied, err))
 			return
 		}
-		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, pki.GrantOf(*r.TLS))))
+		handler.ServeHTTP(w, r.WithContext(WithCaller(r.Context(), pki.GrantOf(*r.TLS))))
 	})
 }
 

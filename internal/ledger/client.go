@@ -66,6 +66,12 @@ func OpenVia(dial daemon.Dial, id *pki.Identity, members []netip.Addr) *Client {
 	return c
 }
 
+// Over returns a client of members that are not reached through a network, as a simulated store's
+// are. It does not follow their status, so it cannot wait for the next incarnation.
+func Over(members ...ledgerv1.LedgerClient) *Client {
+	return &Client{members: members, http: &http.Client{}, stop: func() {}}
+}
+
 // Afresh opens another client like c. Just after a cut its new connections
 // answer at once, while c's may still be waiting for TCP to try again.
 func (c *Client) Afresh() *Client { return OpenVia(c.dial, c.id, c.addrs) }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/replica"
 	"github.com/tallowmere/ferry/internal/store/roster"
+	"github.com/tallowmere/ferry/internal/store/rules"
 )
 
 // service is a member's side of ledgerv1.
@@ -29,36 +29,15 @@ func (s service) Read(ctx context.Context, req *connect.Request[ledgerv1.ReadReq
 }
 
 func (s service) Write(ctx context.Context, req *connect.Request[ledgerv1.WriteRequest]) (*connect.Response[ledgerv1.WriteResponse], error) {
-	began, changes := time.Now(), req.Msg.Changes
+	began := time.Now()
 	caller := daemon.Caller(ctx)
-	added, err := checkWrite(s.Identity, caller, req.Msg)
+	write, err := rules.Check(s.Identity, caller, req.Msg)
 	if err != nil {
 		s.noteRefusal(caller, err)
 		return nil, err
 	}
-	arrivals := arrivalsOf(daemon.Caller(ctx), req.Msg)
 	found, err := s.attempt(ctx, func(ctx context.Context, r *replica.Replica) (*ledgerv1.ReadResponse, error) {
-		if req.Msg.Incarnation != r.Cluster.Incarnation {
-			return r.Read(ctx, replica.Keys(changes))
-		}
-		if caller.Role == pki.Host {
-			if found, err := checkAgainstRecords(ctx, r.Read, changes[0]); found != nil || err != nil {
-				return found, err
-			}
-		}
-		guards, err := aboveTombstones(ctx, r, added)
-		if err != nil {
-			return nil, err
-		}
-		hosts, err := notOnHeldHosts(ctx, r.Read, arrivals)
-		if err != nil {
-			return nil, err
-		}
-		found, err := r.Write(ctx, slices.Concat(changes, guards, hosts))
-		if found != nil {
-			found.Records = found.Records[:len(changes)]
-		}
-		return found, err
+		return write.Apply(ctx, r, r.Cluster.Incarnation)
 	})
 	s.noteRefusal(caller, err)
 	if err == nil {

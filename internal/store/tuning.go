@@ -19,9 +19,6 @@ var (
 const (
 	// maxUntrustedRequestBytes holds two versions of a VM's record, with a very long command line.
 	maxUntrustedRequestBytes = 256 << 10
-
-	// maxUncheckedBytes is about twice the usual record of a VM. See checkAgainstRecords.
-	maxUncheckedBytes = 2 << 10
 )
 
 // How much a member does for hosts at once. No promise about safety depends on these

@@ -1,4 +1,4 @@
-package store
+package rules
 
 import (
 	"encoding/json"

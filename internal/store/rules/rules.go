@@ -1,4 +1,4 @@
-package store
+package rules
 
 import (
 	"bytes"
@@ -17,12 +17,14 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/pki"
-	"github.com/tallowmere/ferry/internal/store/replica"
 )
 
 // maxNameBytes bounds each text that a host chooses freely, so that it cannot
 // fill the store, or every other host's copy of the list of hosts.
 const maxNameBytes = 64
+
+// maxUncheckedBytes is about twice the usual record of a VM. See checkAgainstRecords.
+const maxUncheckedBytes = 2 << 10
 
 // No host has more than these, and the sum over a fleet of such hosts does not overflow.
 const (
@@ -216,7 +218,7 @@ func checkAgainstRecords(ctx context.Context, read func(context.Context, []strin
 // aboveTombstones checks that each added VM is above the tombstone of its route,
 // and returns conditions that keep it so. That also stops a late duplicate of a
 // VM's creation from bringing it back once it is deleted.
-func aboveTombstones(ctx context.Context, r *replica.Replica, added []newRoute) (guards []*ledgerv1.Change, err error) {
+func aboveTombstones(ctx context.Context, r Records, added []newRoute) (guards []*ledgerv1.Change, err error) {
 	if len(added) == 0 {
 		return nil, nil
 	}
