@@ -168,6 +168,8 @@ func TestEventsReachAWebhookThatStallsAndOutliveTheirLeader(t *testing.T) {
 		}
 	}
 
+	l.until("an event says that r0 is safe", func() bool { return strings.Contains(l.ferry("events", "maintenance.stage"), "r0 [safe]") })
+
 	var ids []string
 	for _, event := range events {
 		ids = append(ids, event.ID)

@@ -9,7 +9,7 @@ import (
 
 // The fields of requests that name what a command acts on, and those that tell nothing about it.
 var (
-	subjectFields = strings.Fields("name names vm host target targets drain move return_to then")
+	subjectFields = strings.Fields("name names vm host target targets drain move return_to also place")
 	ignoredFields = strings.Fields("waited seed input")
 )
 
@@ -26,6 +26,7 @@ var kinds = map[string]string{
 	"RecoverVM":   "vm.recover",
 	"AddHost":     "host.add",
 	"RemoveHost":  "host.remove",
+	"Undrain":     "maintenance.undrain",
 	"AuditRoutes": "routes.audit",
 }
 

@@ -63,7 +63,7 @@ type Log struct {
 	queue    []*batch
 	newest   *batch            // the last to be queued
 	moves    map[string]*owed  // by VM
-	stages   map[string]string // the latest that was recorded, by maintenance
+	stages   map[string]string // the latest that was recorded, by the key of its draft
 }
 
 // A batch is what goes into one write to the ledger.
@@ -120,7 +120,7 @@ func (l *Log) inherit(document ledger.Document, restored bool) {
 	switch {
 	case strings.HasPrefix(key, postedDraft): // collectPosted finds it
 	case strings.HasPrefix(key, stageDraft):
-		l.stages[draft.Subjects[0]] = stageAndReason(draft)
+		l.stages[key] = draft.Outcome
 	case strings.HasPrefix(key, moveDraft):
 		l.inheritMove(draft, restored)
 	default:

@@ -1,32 +1,71 @@
 package events
 
-import ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+)
 
 const stageDraft = "stage/"
 
-// MaintenanceStage is the kind of the event that gives a maintenance's new stage, or why it is at risk.
-const MaintenanceStage = "maintenance.stage"
+// The kinds of event whose outcome is the stage that a maintenance or a job has reached.
+const (
+	MaintenanceStage = "maintenance.stage"
+	JobStage         = "job.stage"
+)
 
-// NoteStage appends a maintenance's event, unless its last one had the same stage and
-// reason. The first subject is the maintenance. A new leader may so note the stage of every
-// maintenance, and only what the last leader had no time to record is added.
-func (l *Log) NoteStage(event *ferryv1.Event, ended bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	name := event.Subjects[0]
-	event.Kind = MaintenanceStage
-	event.Reason = clip(event.Reason)
-	last, known := l.stages[name]
-	switch {
-	case ended && known:
-		l.add(event)
-		l.setDraft(stageDraft+name, nil)
-		delete(l.stages, name)
-	case !ended && last != stageAndReason(event):
-		l.add(event)
-		l.setDraft(stageDraft+name, event)
-		l.stages[name] = stageAndReason(event)
+// NoteStage is given each record of a maintenance or a job that the ledger has, and appends
+// an event if its stage is new. A new leader gives it every record, which adds only what the
+// last leader had no time to.
+func (l *Log) NoteStage(record proto.Message) {
+	switch r := record.(type) {
+	case *ferryv1.Maintenance:
+		if r.Name == "" {
+			return // the record has been deleted
+		}
+		l.noteStage(&ferryv1.Event{
+			Kind: MaintenanceStage, Subjects: []string{r.Name, r.Place}, Outcome: r.Stage,
+			Details: map[string]string{"owner": r.Owner, "job": r.Job, "reason": r.Reason},
+		}, r.Stage == "done" || r.Stage == ferryv1.Cancelled)
+	case *ferryv1.Job:
+		l.noteStage(&ferryv1.Event{
+			Kind: JobStage, Subjects: slices.Concat([]string{r.Order.GetId()}, r.Order.Places()), Outcome: stageOfJob(r),
+			Reason: clip(cmp.Or(r.AtRisk, r.Holdup).GetReason()), Details: map[string]string{"owner": r.User},
+		}, r.Over())
 	}
 }
 
-func stageAndReason(event *ferryv1.Event) string { return event.Outcome + ": " + event.Reason }
+func stageOfJob(j *ferryv1.Job) string {
+	switch {
+	case j.AtRisk != nil:
+		return "at-risk"
+	case j.Outcome != "":
+		return j.Outcome
+	case j.Scheduled():
+		return "scheduled"
+	}
+	return "running"
+}
+
+func (l *Log) noteStage(event *ferryv1.Event, ended bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	event.Author = Ferry
+	key := stageKey(event)
+	last, known := l.stages[key]
+	switch {
+	case ended && known:
+		l.add(event)
+		l.setDraft(key, nil)
+		delete(l.stages, key)
+	case !ended && last != event.Outcome:
+		l.add(event)
+		l.setDraft(key, event)
+		l.stages[key] = event.Outcome
+	}
+}
+
+func stageKey(event *ferryv1.Event) string { return stageDraft + event.Kind + "/" + event.Subjects[0] }

@@ -37,6 +37,7 @@ const (
 type records struct {
 	ledger      *ledger.Client
 	incarnation func() string
+	saved       func(record proto.Message) // is told of each, once the ledger has it
 	wake        chan struct{}
 
 	mu    sync.Mutex
@@ -49,8 +50,8 @@ type write struct {
 	written  chan struct{}
 }
 
-func newRecords(store *ledger.Client, incarnation func() string) *records {
-	return &records{ledger: store, incarnation: incarnation, wake: make(chan struct{}, 1)}
+func newRecords(store *ledger.Client, incarnation func() string, saved func(proto.Message)) *records {
+	return &records{ledger: store, incarnation: incarnation, saved: saved, wake: make(chan struct{}, 1)}
 }
 
 // save writes a job, which may be nil, and maintenances. It returns a channel that is closed
@@ -142,6 +143,9 @@ func (r *records) write(term context.Context, w *write) {
 		if !putDocuments(term, r.ledger, some) {
 			return
 		}
+	}
+	for _, message := range fleet.InOrder(w.messages) {
+		r.saved(message)
 	}
 	close(w.written)
 }

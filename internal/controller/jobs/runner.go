@@ -59,7 +59,7 @@ type Reassigner func(ctx context.Context, vm fleet.VM, to string) error
 // Resume takes over the jobs that the ledger holds. The term must be one of
 // ledger.Client.Lead.
 func Resume(term context.Context, store *ledger.Client, hosts *inventory.Inventory, permits *pki.Authority, eventLog *events.Log, fabric Fabric, reassign Reassigner) (*Runner, error) {
-	r := &Runner{term: term, fleet: hosts, records: newRecords(store, hosts.Incarnation), profiler: newProfiler(hosts), pacer: newPacer(fabric)}
+	r := &Runner{term: term, fleet: hosts, records: newRecords(store, hosts.Incarnation, eventLog.NoteStage), profiler: newProfiler(hosts), pacer: newPacer(fabric)}
 	saved, errJobs := r.records.load(term)
 	maintenances, errMaintenances := r.records.loadMaintenances(term)
 	if err := cmp.Or(errJobs, errMaintenances, hosts.Sync(term)); err != nil {
@@ -67,7 +67,11 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 	}
 	initial := state{health: health.NewTracker(), book: maintenance.Restore(maintenances, hosts.Incarnation()), known: catalog{}}
 	initial.running = job.NewState(initial.book, initial.health, func() string { return randomID(16) })
+	for _, record := range maintenances {
+		eventLog.NoteStage(record)
+	}
 	for _, record := range saved {
+		eventLog.NoteStage(record)
 		j := job.Restore(record, initial.book)
 		close(initial.known.add(j).admitted)
 		if record.Scheduled() && record.Incarnation != hosts.Incarnation() {
