@@ -3,9 +3,11 @@ package controller
 import (
 	"context"
 	"path"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/events"
@@ -35,7 +37,12 @@ func (c *Controller) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
 			return nil, err
 		}
 		command := events.Command{Author: daemon.Caller(ctx).Name, Method: path.Base(request.Spec().Procedure), Request: request.Any().(proto.Message)}
+		received := time.Now()
 		err = t.events.Record(ctx, command, func() (any, error) {
+			if submit, isOrder := request.Any().(*ferryv1.SubmitJobRequest); isOrder {
+				// A slow store must not put off the order's deadline.
+				submit.Waited = durationpb.New(submit.Waited.AsDuration() + time.Since(received))
+			}
 			response, err = next(ctx, request)
 			if err != nil {
 				return nil, err

@@ -68,8 +68,8 @@ func OpenVia(dial daemon.Dial, id *pki.Identity, members []netip.Addr) *Client {
 
 // Over returns a client of members that are not reached through a network, as a simulated store's
 // are. It does not follow their status, so it cannot wait for the next incarnation.
-func Over(members ...ledgerv1.LedgerClient) *Client {
-	return &Client{members: members, http: &http.Client{}, stop: func() {}}
+func Over(id *pki.Identity, members ...ledgerv1.LedgerClient) *Client {
+	return &Client{id: id, members: members, http: &http.Client{}, stop: func() {}}
 }
 
 // Afresh opens another client like c. Just after a cut its new connections

@@ -30,6 +30,13 @@ type Move struct {
 	Ahead bool
 }
 
+func (m Move) kind() string {
+	if m.Ahead {
+		return MovePrepare
+	}
+	return MoveNotice
+}
+
 // An owed is a move that has had its notice, and not yet its last outcome.
 type owed struct {
 	notice  *ferryv1.Event
@@ -46,20 +53,33 @@ func (o *owed) id() string { return o.notice.Details["move"] }
 // ledger has it. It must be called before the source is told to go on, and End after that.
 func (l *Log) Announce(ctx context.Context, m Move) error {
 	notice := &ferryv1.Event{
-		Author: m.Author, Kind: MoveNotice, Subjects: []string{m.VM.Name},
+		Author: m.Author, Kind: m.kind(), Subjects: []string{m.VM.Name},
 		Details: map[string]string{
 			"move": m.ID, "job": m.Job, "from": m.From, "to": m.To,
 			"tenant": m.VM.Tenant, "max_silence": m.VM.Policy.MaxSilence.String(),
 		},
-	}
-	if m.Ahead {
-		notice.Kind = MovePrepare
 	}
 	written, err := l.announce(ctx, notice)
 	if err != nil {
 		return err
 	}
 	return l.await(ctx, written)
+}
+
+// Announced reports whether the ledger has the move's notice.
+func (l *Log) Announced(m Move) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	o := l.moves[m.VM.Name]
+	if o == nil || o.id() != m.ID || o.notice.Kind != m.kind() {
+		return false
+	}
+	select {
+	case <-o.written:
+		return true
+	default:
+		return false
+	}
 }
 
 func (l *Log) announce(ctx context.Context, notice *ferryv1.Event) (<-chan struct{}, error) {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
@@ -46,10 +45,10 @@ func (e *executor) execute(s *state, action job.Action, now time.Time) {
 	switch a := action.(type) {
 	case job.StartMove:
 		record, _ := e.fleet.VM(a.Task.VM.Name) // if it has just been deleted, the source refuses
-		e.follow(a.Task, a.Attempt, startRequest(a, e.permits.PermitToMove(record, a.Attempt.Move)))
+		e.follow(a.Task, a.Attempt, &start{a.Grant, e.permits.PermitToMove(record, a.Attempt.Move)})
 	case job.AttachToMove:
 		slog.Info("attaching to a move", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID())
-		e.follow(a.Task, a.Attempt, attachRequest(a.Task.VM.Name, a.Attempt.ID))
+		e.follow(a.Task, a.Attempt, nil)
 	case job.TakeOverMove:
 		e.followers[a.Attempt].task = a.Task
 		e.fleet.SetCopyingAhead(a.Attempt.ID, a.Task.Parent.Ahead)
@@ -93,15 +92,15 @@ func (e *executor) execute(s *state, action job.Action, now time.Time) {
 	}
 }
 
-// follow sends the request to the attempt's source, and stays in touch until the move has ended.
-func (e *executor) follow(t *job.Task, a *attempt.Attempt, request *agentv1.SendRequest) {
+// follow starts the attempt at its source, or without a start attaches to it, and stays in touch until the move has ended.
+func (e *executor) follow(t *job.Task, a *attempt.Attempt, first *start) {
 	ctx, stop := context.WithCancel(e.term)
-	f := &follower{fleet: e.fleet, events: e.events, state: e.state, task: t, attempt: a, vm: request.Vm, instruct: make(chan struct{}, 1), stop: stop}
+	f := &follower{fleet: e.fleet, events: e.events, state: e.state, task: t, attempt: a, vm: t.VM.Name, instruct: make(chan struct{}, 1), stop: stop}
 	f.pacer = e.pacer
-	f.ticket = e.pacer.join(t.VM, request.To == "", f.instruct)
+	f.ticket = e.pacer.join(t.VM, first == nil, f.instruct)
 	e.followers[a] = f
 	e.fleet.SetCopyingAhead(a.ID, t.Parent.Ahead)
-	e.work.Go(func() { f.receiveReports(ctx, request) })
+	e.work.Go(func() { f.receiveReports(ctx, first) })
 	e.work.Go(func() { f.sendInstructions(ctx) })
 }
 

@@ -23,15 +23,23 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// startRequest is the one request that makes a source begin a move.
-func startRequest(a job.StartMove, permit fleet.Permit) *agentv1.SendRequest {
-	a.Grant.Turn = &control.Window{} // none yet
-	return &agentv1.SendRequest{Vm: a.Task.VM.Name, Move: a.Attempt.ID, To: a.Attempt.To, Permit: agentv1.PermitOf(permit), Grant: agentv1.GrantOf(a.Grant, time.Now())}
+// A start is what makes a source begin a move.
+type start struct {
+	grant  control.Grant
+	permit fleet.Permit
 }
 
-// attachRequest asks a source to report on a move that it has begun. It can start nothing.
-func attachRequest(vm, move string) *agentv1.SendRequest {
-	return &agentv1.SendRequest{Vm: vm, Move: move}
+// request must be made just before it is sent, since a grant's times count from then. Without
+// a start, it asks the source to report on a move that it has begun, and can start nothing.
+func (f *follower) request(s *start) *agentv1.SendRequest {
+	request := &agentv1.SendRequest{Vm: f.vm, Move: f.attempt.ID}
+	if s != nil {
+		s.grant.Turn = &control.Window{} // none yet
+		request.To = f.attempt.To
+		request.Permit = agentv1.PermitOf(s.permit)
+		request.Grant = agentv1.GrantOf(s.grant, time.Now())
+	}
+	return request
 }
 
 // A follower stays in touch with the source of one attempt. One goroutine receives the
@@ -55,12 +63,14 @@ type follower struct {
 
 // receiveReports listens to the source until that has said how the move ended. Whenever
 // contact is lost, it attaches to the move again.
-func (f *follower) receiveReports(ctx context.Context, request *agentv1.SendRequest) {
-	if f.announce(ctx) != nil {
+func (f *follower) receiveReports(ctx context.Context, first *start) {
+	var notice events.Move
+	f.state.with(func(*state, time.Time) { notice = f.notice() })
+	if f.events.Announce(ctx, notice) != nil {
 		return
 	}
 	for {
-		report, err := f.listen(ctx, request)
+		report, err := f.listen(ctx, f.request(first))
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			err = attempt.ErrUnknownMove
 		}
@@ -81,18 +91,14 @@ func (f *follower) receiveReports(ctx context.Context, request *agentv1.SendRequ
 			return
 		}
 		// A source that has restarted must not start the move again under the same id.
-		request = attachRequest(f.vm, f.attempt.ID)
+		first = nil
 	}
 }
 
-// announce returns once the ledger has the notice of what the move's present job may do to the VM.
-func (f *follower) announce(ctx context.Context) error {
-	var move events.Move
-	f.state.with(func(*state, time.Time) {
-		j := f.task.Parent
-		move = events.Move{Move: f.attempt.Move, VM: f.task.VM, Author: j.User, Job: j.ID(), Ahead: j.Ahead}
-	})
-	return f.events.Announce(ctx, move)
+// notice says what the move's present job may do to the VM. It needs the state's lock.
+func (f *follower) notice() events.Move {
+	j := f.task.Parent
+	return events.Move{Move: f.attempt.Move, VM: f.task.VM, Author: j.User, Job: j.ID(), Ahead: j.Ahead}
 }
 
 // listen makes one call of Send, and returns the source's final report or why none came.
@@ -170,15 +176,23 @@ func (f *follower) sendInstructions(ctx context.Context) {
 		}
 		var (
 			grant        control.Grant
+			notice       events.Move
 			cancelReason string
 			ended        bool
 		)
 		f.state.with(func(*state, time.Time) {
 			grant = f.task.Grant()
+			notice = f.notice()
 			cancelReason = f.attempt.CancelReason()
 			ended = f.task.Attempt != f.attempt || f.attempt.HasReport()
 		})
-		if !ended && f.send(ctx, grant, cancelReason) != nil && wait.For(ctx, tick) {
+		switch {
+		case ended:
+		case cancelReason == "" && !f.events.Announced(notice): // as when a drain has taken the move over
+			if f.events.Announce(ctx, notice) == nil {
+				wait.Wake(f.instruct) // the grant may have changed meanwhile
+			}
+		case f.send(ctx, grant, cancelReason) != nil && wait.For(ctx, tick):
 			wait.Wake(f.instruct)
 		}
 	}
@@ -186,9 +200,6 @@ func (f *follower) sendInstructions(ctx context.Context) {
 
 func (f *follower) send(ctx context.Context, grant control.Grant, cancelReason string) error {
 	agent, err := f.fleet.Agent(f.attempt.From)
-	if err == nil && cancelReason == "" {
-		err = f.announce(ctx) // a drain may have taken the move over from a preparation
-	}
 	if err != nil {
 		return err
 	}
