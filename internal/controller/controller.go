@@ -51,7 +51,8 @@ type Controller struct {
 
 	checks atomic.Int32 // how many calls are waiting for a place to be safe to power off
 
-	term atomic.Pointer[term] // nil unless it leads and is ready
+	term       atomic.Pointer[term] // nil unless it leads and is ready
+	lastRunner *jobs.Runner         // of the last term; only lead uses it
 }
 
 // A term is one spell of leading.
@@ -105,6 +106,10 @@ func (c *Controller) lead(ctx context.Context) {
 		slog.Warn("this controller was elected, but could not take over", "error", err)
 		return
 	}
+	if c.lastRunner != nil {
+		runner.InheritRefusals(c.lastRunner)
+	}
+	c.lastRunner = runner
 	background.Go(func() {
 		defer resign()
 		c.reach.YieldIfOutdone(ctx, openJobs{runner, c.fleet, &c.checks})

@@ -171,6 +171,9 @@ func (c *Controller) startVM(ctx context.Context, t *term, name, at string, fenc
 	if record, err = c.assign(ctx, t, record, at); err != nil {
 		return err
 	}
+	if at != "" {
+		t.jobs.ForgetHomes([]string{name})
+	}
 	if err := c.start(ctx, record); err != nil {
 		c.noteFailedBoot(ctx, record, err)
 		return fromAgent("boot "+name, record.Host, err)

@@ -3,6 +3,7 @@ package jobs
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"time"
 
 	"connectrpc.com/connect"
@@ -46,6 +47,19 @@ func (r *Runner) List(vm string, limit int) (list []*ferryv1.Job) {
 		}
 	})
 	return list
+}
+
+// InheritRefusals takes over the refusals of this controller's last term, which the ledger does not have.
+func (r *Runner) InheritRefusals(last *Runner) {
+	var known catalog
+	last.state.with(func(s *state, _ time.Time) {
+		known = maps.Clone(s.known)
+		maps.DeleteFunc(known, func(_ string, j *entry) bool { return j.Outcome != ferryv1.Refused })
+	})
+	r.state.with(func(s *state, _ time.Time) {
+		maps.Copy(known, s.known)
+		s.known = known
+	})
 }
 
 // OpenOrders returns the orders of the jobs that are running or being admitted.

@@ -76,7 +76,7 @@ func (r *Runner) Reserved() (reserved map[string]fleet.Bytes) {
 	return reserved
 }
 
-// ForgetHomes is for names that go to new VMs.
+// ForgetHomes is for new VMs, and for those that an operator starts in a place of their choice.
 func (r *Runner) ForgetHomes(vms []string) {
 	r.state.with(func(s *state, _ time.Time) {
 		for _, name := range vms {
