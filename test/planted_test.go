@@ -165,7 +165,7 @@ func TestPlantedStoreBugsAbortTheMove(t *testing.T) {
 			l := newLab(t, slowMove)
 			l.bin = binary(t, "-overlay", bug.overlay(t))
 			report, ended := l.judged()
-			aborted := slices.ContainsFunc(report.Moves, func(m judge.Move) bool {
+			aborted := slices.ContainsFunc(report.Moves, func(m judge.MoveReport) bool {
 				return m.Outcome == string(trace.Aborted) && strings.Contains(m.Reason, trace.NotIdentical)
 			})
 			if !aborted || report.Promises[judge.NeverLost] != judge.Held {

@@ -64,10 +64,10 @@ func (s *scripted) GetJob(context.Context, *ferryv1.GetJobRequest) (*ferryv1.Get
 }
 
 func (s *scripted) WatchJob(ctx context.Context, _ *ferryv1.WatchJobRequest, stream *connect.ServerStream[ferryv1.WatchJobResponse]) error {
-	stream.Send(&ferryv1.WatchJobResponse{Job: &ferryv1.Job{Moves: []*ferryv1.Move{{Vm: "a", State: ferryv1.Committed}, {Vm: "b", State: ferryv1.Copying}}}})
+	stream.Send(&ferryv1.WatchJobResponse{Job: &ferryv1.Job{Moves: []*ferryv1.Task{{Vm: "a", State: ferryv1.Committed}, {Vm: "b", State: ferryv1.Copying}}}})
 	select {
 	case <-s.finish:
-		return stream.Send(&ferryv1.WatchJobResponse{Job: &ferryv1.Job{Outcome: ferryv1.Drained, Moves: []*ferryv1.Move{{Vm: "b", State: ferryv1.Committed}}}})
+		return stream.Send(&ferryv1.WatchJobResponse{Job: &ferryv1.Job{Outcome: ferryv1.Drained, Moves: []*ferryv1.Task{{Vm: "b", State: ferryv1.Committed}}}})
 	case <-s.deposed:
 		return connect.NewError(connect.CodeUnavailable, errors.New("deposed"))
 	case <-ctx.Done():

@@ -45,7 +45,7 @@ that job.` + namingJobs,
 		if vm == "" {
 			return c.print(apiJSON{job}, func(w io.Writer) { show.ExplainJob(w, job) })
 		}
-		job.Moves = slices.DeleteFunc(job.Moves, func(m *ferryv1.Move) bool { return m.Vm != vm })
+		job.Moves = slices.DeleteFunc(job.Moves, func(m *ferryv1.Task) bool { return m.Vm != vm })
 		if len(job.Moves) == 0 {
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("%s was not part of job %s; see `ferry history %[1]s`", vm, job.Order.Id))
 		}

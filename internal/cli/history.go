@@ -49,7 +49,7 @@ func (c *console) history(ctx context.Context, vm string, limit int32) ([]*ferry
 		if err != nil {
 			return nil, err
 		}
-		whole.Job.Moves = slices.DeleteFunc(whole.Job.Moves, func(m *ferryv1.Move) bool { return m.Vm != vm })
+		whole.Job.Moves = slices.DeleteFunc(whole.Job.Moves, func(m *ferryv1.Task) bool { return m.Vm != vm })
 		list.Jobs[i] = whole.Job
 	}
 	return list.Jobs, nil

@@ -164,7 +164,7 @@ func (c *console) conclude(ctx context.Context, job *ferryv1.Job) error {
 	if result.isUndone() {
 		return fmt.Errorf("job %s has ended, but %s is no longer empty and closed, or holds a copy that no drain can move\n  try: follow the advice above; a new drain needs another --id", job.Order.Id, show.Names(job.Order.Places()))
 	}
-	if slices.ContainsFunc(job.Moves, (*ferryv1.Move).Damaged) {
+	if slices.ContainsFunc(job.Moves, (*ferryv1.Task).Damaged) {
 		return errors.New("a VM's memory was corrupted during its move; see \"The memory check failed\" in the runbook")
 	}
 	switch {

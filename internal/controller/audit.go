@@ -34,7 +34,8 @@ func (c *Controller) AuditRoutes(ctx context.Context, _ *ferryv1.AuditRoutesRequ
 	var hosts []fleet.Host
 	names := make(map[netip.Addr]string)
 	for _, h := range c.fleet.Hosts("") {
-		hosts, names[h.Addr] = append(hosts, h.Host), h.Name
+		hosts = append(hosts, h.Host)
+		names[h.Addr] = h.Name
 	}
 	found, err := c.routes.Audit(ctx, hosts)
 	if err != nil {
@@ -46,7 +47,8 @@ func (c *Controller) AuditRoutes(ctx context.Context, _ *ferryv1.AuditRoutesRequ
 			Subject: cmp.Or(d.VM, cmp.Or(d.Has, d.Want).Key.String()), Endpoints: d.Hosts,
 			Ledger: describeRoute(d.Want, names), Found: describeRoute(d.Has, names),
 		}
-		if wrong.Harmless = d.Want == nil && c.runsOnlyRecordedVMs(names[d.Has.Host]); wrong.Harmless {
+		wrong.Harmless = d.Want == nil && c.runsOnlyRecordedVMs(names[d.Has.Host])
+		if wrong.Harmless {
 			wrong.Remedy = "no VM runs behind this route, and nothing needs to be done"
 		} else {
 			wrong.Remedy, wrong.Repaired = c.repair(ctx, d)

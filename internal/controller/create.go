@@ -38,7 +38,8 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 	}
 	var vms []newVM
 	err = t.jobs.WithRoom(func(room plan.Fleet) error {
-		if vms, err = c.draft(ctx, req.Vms, room); err != nil {
+		vms, err = c.draft(ctx, req.Vms, room)
+		if err != nil {
 			return err
 		}
 		t.jobs.ForgetHomes(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return existing[name].Name != "" }))
@@ -115,8 +116,10 @@ type newVM struct {
 
 // draft gives each VM a host and addresses. If one cannot have them, none is made.
 func (c *Controller) draft(ctx context.Context, wanted []*ferryv1.NewVM, room plan.Fleet) ([]newVM, error) {
-	book, site := c.addresses(wanted), newSite(room)
-	vms, named := make([]newVM, len(wanted)), map[string]bool{}
+	book := c.addresses(wanted)
+	site := newSite(room)
+	vms := make([]newVM, len(wanted))
+	named := map[string]bool{}
 	for i, w := range wanted {
 		spec, err := w.Spec.Fleet()
 		if err != nil {
@@ -126,7 +129,8 @@ func (c *Controller) draft(ctx context.Context, wanted []*ferryv1.NewVM, room pl
 			return nil, errorf(connect.CodeInvalidArgument, "the request names %s twice; give each VM its own name", spec.Name)
 		}
 		named[spec.Name] = true
-		if vms[i].VM, vms[i].existed = c.fleet.VM(spec.Name); !vms[i].existed {
+		vms[i].VM, vms[i].existed = c.fleet.VM(spec.Name)
+		if !vms[i].existed {
 			vms[i].VM, err = c.draftOne(ctx, spec, w.At, site, book)
 		} else if !satisfies(vms[i].Spec, spec) {
 			err = errorf(connect.CodeAlreadyExists, "there is already a different VM named %s, on %s; choose another name, or first delete that VM", spec.Name, vms[i].Host)
@@ -140,7 +144,8 @@ func (c *Controller) draft(ctx context.Context, wanted []*ferryv1.NewVM, room pl
 
 // addresses notes what is taken, as far as it could concern the new VMs.
 func (c *Controller) addresses(wanted []*ferryv1.NewVM) *address.Book {
-	book, tenants := address.NewBook(), map[string]bool{}
+	book := address.NewBook()
+	tenants := map[string]bool{}
 	for _, w := range wanted {
 		tenants[cmp.Or(w.Spec.GetTenant(), ferryv1.DefaultTenant)] = true
 	}

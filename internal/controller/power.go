@@ -163,12 +163,14 @@ func (c *Controller) startVM(ctx context.Context, t *term, name, at string, fenc
 	}
 	record := vm.VM
 	if !record.Stopped {
-		if record, err = c.markStopped(ctx, record); err != nil {
+		record, err = c.markStopped(ctx, record)
+		if err != nil {
 			return err
 		}
 	}
 	defer c.fleet.Booting(name)()
-	if record, err = c.assign(ctx, t, record, at); err != nil {
+	record, err = c.assign(ctx, t, record, at)
+	if err != nil {
 		return err
 	}
 	if at != "" {

@@ -69,7 +69,8 @@ func (o openJobs) Busy() bool { return o.checks.Load() > 0 || len(o.runner.OpenO
 // Needed has the hosts of the VMs that are to move, and any host that an order names
 // as their destination. Other destinations can be replaced.
 func (o openJobs) Needed() map[string]bool {
-	needed, moving := map[string]bool{}, map[string]bool{}
+	needed := map[string]bool{}
+	moving := map[string]bool{}
 	for _, order := range o.runner.OpenOrders() {
 		needed[order.To] = true // a rack's name matches no host
 		for _, name := range order.Move {

@@ -126,7 +126,8 @@ func (c *Controller) recoverByResuming(ctx context.Context, vm fleet.VM, fenced 
 	}
 	c.fleet.Ask(ctx, vm.Host) // or a listing would still say in-doubt
 	resumed := recovered.Msg.Sequence != vm.Sequence || vm.Move.UnderWay()
-	vm.Sequence, vm.Move = recovered.Msg.Sequence, fleet.Move{}
+	vm.Sequence = recovered.Msg.Sequence
+	vm.Move = fleet.Move{}
 	return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm, ferryv1.Running), Resumed: resumed}, nil
 }
 

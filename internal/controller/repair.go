@@ -102,7 +102,8 @@ func (c *Controller) auditCopy(ctx context.Context, vm, hostName string) (*ferry
 	// The host's own claim succeeds if it has the better permit. The ledger says whether it did.
 	if c.reassert(ctx, vm, hostName) == nil {
 		if now, err := c.ledger.VM(ctx, vm); err == nil && now.VM.Host == hostName {
-			wrong.Remedy, wrong.Repaired = hostName+" has claimed it", true
+			wrong.Remedy = hostName + " has claimed it"
+			wrong.Repaired = true
 			return wrong, nil
 		}
 	}
@@ -132,7 +133,9 @@ func (c *Controller) takeFromRevokedHost(ctx context.Context, name string, entry
 		return "", fmt.Errorf("%w, so %s may have changed it; delete the VM and create it again", err, vm.Host)
 	}
 	claimed := min(int64(to.Report.CopyOf(vm.Name).GetSequence()), int64(vm.Sequence)+handover.MaxDrift)
-	vm.Host, vm.Move, vm.Incarnation = to.Name, fleet.Move{}, entry.Incarnation
+	vm.Host = to.Name
+	vm.Move = fleet.Move{}
+	vm.Incarnation = entry.Incarnation
 	return c.rewrite(ctx, entry, vm, uint32(claimed))
 }
 
@@ -155,10 +158,13 @@ func (c *Controller) raise(ctx context.Context, name string, above uint32) (done
 // rewrite replaces a record by vm, with a higher sequence and a new permit, and
 // tells its host.
 func (c *Controller) rewrite(ctx context.Context, old ledger.Entry, vm fleet.VM, above uint32) (done string, err error) {
-	if vm.Sequence, err = audit.Outbid(vm, above); err != nil {
+	vm.Sequence, err = audit.Outbid(vm, above)
+	if err != nil {
 		return "", err
 	}
-	vm.Permit, vm.Reclaimed, vm.AbortPresumed = c.authority.PermitToRun(vm), false, false
+	vm.Permit = c.authority.PermitToRun(vm)
+	vm.Reclaimed = false
+	vm.AbortPresumed = false
 	if _, swapped, err := c.ledger.Swap(ctx, old, vm); err != nil {
 		return "", err
 	} else if !swapped {

@@ -43,7 +43,8 @@ func (s *site) placeAgain(vm fleet.Spec, at, home string) (string, error) {
 	}
 	avoided := s.placesToAvoid(vm)
 	var best *plan.Host
-	there, open := 0, 0
+	there := 0
+	open := 0
 	for i := range s.hosts {
 		h := &s.hosts[i]
 		if !plan.In(h.Host, at) {

@@ -51,7 +51,8 @@ func (c *Controller) describeVM(vm fleet.VM) *ferryv1.VM {
 // vmsNamed finds VMs by name. A name that no VM has is a group's. No names
 // means all.
 func (c *Controller) vmsNamed(names []string) ([]fleet.VM, error) {
-	own, groups := map[string]bool{}, map[string]bool{}
+	own := map[string]bool{}
+	groups := map[string]bool{}
 	for _, name := range names {
 		_, own[name] = c.fleet.VM(name)
 		groups[name] = !own[name] && name != ""
@@ -146,7 +147,8 @@ func (c *Controller) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyReques
 		if latest, exists := c.fleet.VM(vm.Name); exists {
 			vm = latest
 		}
-		if vm, err = c.setPolicy(ctx, ledger.Entry{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()}, req.Policy); err != nil {
+		vm, err = c.setPolicy(ctx, ledger.Entry{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()}, req.Policy)
+		if err != nil {
 			return nil, err
 		}
 		response.Vms = append(response.Vms, c.describeVM(vm))
@@ -190,7 +192,8 @@ func (c *Controller) setPolicy(ctx context.Context, entry ledger.Entry, change *
 		if vm.Move.UnderWay() {
 			return vm, errorf(connect.CodeFailedPrecondition, "%s is moving, and its policy cannot change meanwhile; repeat this command when the move has ended", name)
 		}
-		if vm.Policy, err = change.Apply(vm.Policy); err != nil {
+		vm.Policy, err = change.Apply(vm.Policy)
+		if err != nil {
 			return vm, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 	}

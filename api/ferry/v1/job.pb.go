@@ -253,7 +253,7 @@ type Job struct {
 	Plan     *Plan     `protobuf:"bytes,6,opt,name=plan,proto3" json:"plan,omitempty"`
 	Progress *Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
 	// One for each VM.
-	Moves []*Move `protobuf:"bytes,8,rep,name=moves,proto3" json:"moves,omitempty"`
+	Moves []*Task `protobuf:"bytes,8,rep,name=moves,proto3" json:"moves,omitempty"`
 	// It begins no more moves until it is resumed. Its window does not wait for it.
 	Paused bool `protobuf:"varint,9,opt,name=paused,proto3" json:"paused,omitempty"`
 	// What operators have done to it since it was ordered.
@@ -364,7 +364,7 @@ func (x *Job) GetProgress() *Progress {
 	return nil
 }
 
-func (x *Job) GetMoves() []*Move {
+func (x *Job) GetMoves() []*Task {
 	if x != nil {
 		return x.Moves
 	}
@@ -1256,8 +1256,8 @@ func (x *Progress) GetLeft() *durationpb.Duration {
 	return nil
 }
 
-// A Move is one VM's part in a job.
-type Move struct {
+// A Task is one VM's part in a job: its move, in as many attempts as that takes.
+type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	// Empty if no host has vouched for the VM since the store was restored.
@@ -1293,20 +1293,20 @@ type Move struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Move) Reset() {
-	*x = Move{}
+func (x *Task) Reset() {
+	*x = Task{}
 	mi := &file_api_ferry_v1_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Move) String() string {
+func (x *Task) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Move) ProtoMessage() {}
+func (*Task) ProtoMessage() {}
 
-func (x *Move) ProtoReflect() protoreflect.Message {
+func (x *Task) ProtoReflect() protoreflect.Message {
 	mi := &file_api_ferry_v1_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1318,117 +1318,117 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Move.ProtoReflect.Descriptor instead.
-func (*Move) Descriptor() ([]byte, []int) {
+// Deprecated: Use Task.ProtoReflect.Descriptor instead.
+func (*Task) Descriptor() ([]byte, []int) {
 	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Move) GetVm() string {
+func (x *Task) GetVm() string {
 	if x != nil {
 		return x.Vm
 	}
 	return ""
 }
 
-func (x *Move) GetFrom() string {
+func (x *Task) GetFrom() string {
 	if x != nil {
 		return x.From
 	}
 	return ""
 }
 
-func (x *Move) GetTo() string {
+func (x *Task) GetTo() string {
 	if x != nil {
 		return x.To
 	}
 	return ""
 }
 
-func (x *Move) GetMemory() int64 {
+func (x *Task) GetMemory() int64 {
 	if x != nil {
 		return x.Memory
 	}
 	return 0
 }
 
-func (x *Move) GetState() string {
+func (x *Task) GetState() string {
 	if x != nil {
 		return x.State
 	}
 	return ""
 }
 
-func (x *Move) GetReason() string {
+func (x *Task) GetReason() string {
 	if x != nil {
 		return x.Reason
 	}
 	return ""
 }
 
-func (x *Move) GetForecast() *Forecast {
+func (x *Task) GetForecast() *Forecast {
 	if x != nil {
 		return x.Forecast
 	}
 	return nil
 }
 
-func (x *Move) GetSent() int64 {
+func (x *Task) GetSent() int64 {
 	if x != nil {
 		return x.Sent
 	}
 	return 0
 }
 
-func (x *Move) GetLeft() int64 {
+func (x *Task) GetLeft() int64 {
 	if x != nil {
 		return x.Left
 	}
 	return 0
 }
 
-func (x *Move) GetRound() int32 {
+func (x *Task) GetRound() int32 {
 	if x != nil {
 		return x.Round
 	}
 	return 0
 }
 
-func (x *Move) GetRate() float64 {
+func (x *Task) GetRate() float64 {
 	if x != nil {
 		return x.Rate
 	}
 	return 0
 }
 
-func (x *Move) GetAttempts() []*Attempt {
+func (x *Task) GetAttempts() []*Attempt {
 	if x != nil {
 		return x.Attempts
 	}
 	return nil
 }
 
-func (x *Move) GetStarted() *timestamppb.Timestamp {
+func (x *Task) GetStarted() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Started
 	}
 	return nil
 }
 
-func (x *Move) GetPolicy() *Policy {
+func (x *Task) GetPolicy() *Policy {
 	if x != nil {
 		return x.Policy
 	}
 	return nil
 }
 
-func (x *Move) GetWithin() string {
+func (x *Task) GetWithin() string {
 	if x != nil {
 		return x.Within
 	}
 	return ""
 }
 
-func (x *Move) GetInDoubt() bool {
+func (x *Task) GetInDoubt() bool {
 	if x != nil {
 		return x.InDoubt
 	}
@@ -1881,7 +1881,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\aoutcome\x18\x05 \x01(\tR\aoutcome\x12\"\n" +
 	"\x04plan\x18\x06 \x01(\v2\x0e.ferry.v1.PlanR\x04plan\x12.\n" +
 	"\bprogress\x18\a \x01(\v2\x12.ferry.v1.ProgressR\bprogress\x12$\n" +
-	"\x05moves\x18\b \x03(\v2\x0e.ferry.v1.MoveR\x05moves\x12\x16\n" +
+	"\x05moves\x18\b \x03(\v2\x0e.ferry.v1.TaskR\x05moves\x12\x16\n" +
 	"\x06paused\x18\t \x01(\bR\x06paused\x12<\n" +
 	"\rinterventions\x18\n" +
 	" \x03(\v2\x16.ferry.v1.InterventionR\rinterventions\x12*\n" +
@@ -1971,7 +1971,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04rate\x18\x05 \x01(\x01R\x04rate\x12\x12\n" +
 	"\x04done\x18\x06 \x01(\x01R\x04done\x12-\n" +
 	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\xc4\x03\n" +
-	"\x04Move\x12\x0e\n" +
+	"\x04Task\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x16\n" +
@@ -2052,7 +2052,7 @@ var file_api_ferry_v1_job_proto_goTypes = []any{
 	(*Plan)(nil),                  // 7: ferry.v1.Plan
 	(*Blocker)(nil),               // 8: ferry.v1.Blocker
 	(*Progress)(nil),              // 9: ferry.v1.Progress
-	(*Move)(nil),                  // 10: ferry.v1.Move
+	(*Task)(nil),                  // 10: ferry.v1.Task
 	(*Forecast)(nil),              // 11: ferry.v1.Forecast
 	(*Attempt)(nil),               // 12: ferry.v1.Attempt
 	(*Round)(nil),                 // 13: ferry.v1.Round
@@ -2072,7 +2072,7 @@ var file_api_ferry_v1_job_proto_depIdxs = []int32{
 	17, // 6: ferry.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	7,  // 7: ferry.v1.Job.plan:type_name -> ferry.v1.Plan
 	9,  // 8: ferry.v1.Job.progress:type_name -> ferry.v1.Progress
-	10, // 9: ferry.v1.Job.moves:type_name -> ferry.v1.Move
+	10, // 9: ferry.v1.Job.moves:type_name -> ferry.v1.Task
 	5,  // 10: ferry.v1.Job.interventions:type_name -> ferry.v1.Intervention
 	6,  // 11: ferry.v1.Job.samples:type_name -> ferry.v1.Sample
 	17, // 12: ferry.v1.Job.due:type_name -> google.protobuf.Timestamp
@@ -2100,10 +2100,10 @@ var file_api_ferry_v1_job_proto_depIdxs = []int32{
 	8,  // 34: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
 	16, // 35: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
 	16, // 36: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
-	11, // 37: ferry.v1.Move.forecast:type_name -> ferry.v1.Forecast
-	12, // 38: ferry.v1.Move.attempts:type_name -> ferry.v1.Attempt
-	17, // 39: ferry.v1.Move.started:type_name -> google.protobuf.Timestamp
-	18, // 40: ferry.v1.Move.policy:type_name -> ferry.v1.Policy
+	11, // 37: ferry.v1.Task.forecast:type_name -> ferry.v1.Forecast
+	12, // 38: ferry.v1.Task.attempts:type_name -> ferry.v1.Attempt
+	17, // 39: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
+	18, // 40: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
 	16, // 41: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
 	16, // 42: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
 	17, // 43: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp

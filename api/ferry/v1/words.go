@@ -11,7 +11,7 @@ import (
 // The API's states are strings rather than enums, so that curl, the command
 // line and the logs all show the operator the same words.
 
-// The outcomes of a Job. A Move ends Committed, Refused, Aborted, InDoubt or Lost.
+// The outcomes of a Job. A Task ends Committed, Refused, Aborted, InDoubt or Lost.
 const (
 	Drained   = "drained"
 	Committed = "committed"
@@ -22,7 +22,7 @@ const (
 )
 
 // Prepared is the outcome of a preparation while it holds a copy of every VM, and the state
-// of each Move that has its copy.
+// of each Task that has its copy.
 const Prepared = "prepared"
 
 // A preparation ends with one of these outcomes, or with Cancelled.
@@ -31,11 +31,11 @@ const (
 	Expired   = "expired"
 )
 
-// Skipped is the last state of a Move that is no longer its job's to make. It does not
+// Skipped is the last state of a Task that is no longer its job's to make. It does not
 // count against the job's outcome.
 const Skipped = "skipped"
 
-// The states of a Move that has not ended, besides Prepared.
+// The states of a Task that has not ended, besides Prepared.
 const (
 	Queued  = "queued"
 	Copying = "copying"
@@ -129,13 +129,13 @@ func (j *Job) Over() bool { return j.Answered() && !j.GetPreparation().GetHoldin
 func (j *Job) Answered() bool { return j.GetOutcome() != "" }
 
 // Over reports whether the move has ended, with no more attempts to come.
-func (m *Move) Over() bool { return IsFinal(m.GetState()) }
+func (m *Task) Over() bool { return IsFinal(m.GetState()) }
 
-// IsFinal reports whether a Move in that state has ended.
+// IsFinal reports whether a Task in that state has ended.
 func IsFinal(state string) bool { return state != Queued && state != Copying && state != Prepared }
 
 // Damaged reports whether the VM moved, and then failed the whole-memory check.
-func (m *Move) Damaged() bool {
+func (m *Task) Damaged() bool {
 	a := m.LastAttempt()
 	return a.GetOutcome() == Committed && a.Digest != 0 && a.Frozen != 0 && a.Digest != a.Frozen
 }
@@ -144,7 +144,7 @@ func (m *Move) Damaged() bool {
 func (a *Attempt) NotIdentical() bool { return strings.Contains(a.GetReason(), trace.NotIdentical) }
 
 // LastAttempt is the latest attempt that has ended, or nil.
-func (m *Move) LastAttempt() *Attempt {
+func (m *Task) LastAttempt() *Attempt {
 	if n := len(m.GetAttempts()); n > 0 {
 		return m.Attempts[n-1]
 	}

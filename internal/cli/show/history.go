@@ -101,15 +101,15 @@ func ExplainJob(w io.Writer, job *ferryv1.Job) {
 		drainNow(w, job)
 		atRisk(w, job)
 	}
-	slowest := slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Move) bool { return len(m.Attempts) == 0 })
-	slices.SortStableFunc(slowest, func(a, b *ferryv1.Move) int { return cmp.Compare(attemptsTime(b), attemptsTime(a)) })
+	slowest := slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Task) bool { return len(m.Attempts) == 0 })
+	slices.SortStableFunc(slowest, func(a, b *ferryv1.Task) int { return cmp.Compare(attemptsTime(b), attemptsTime(a)) })
 	for _, m := range slowest[:min(len(slowest), slowestShown)] {
 		fmt.Fprintf(w, "  %s took %s: %s\n", m.Vm, Time(attemptsTime(m)), largestCost(m))
 	}
 }
 
 // ExplainMove says where one move's time went, or why it was refused.
-func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Move) {
+func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Task) {
 	fmt.Fprintf(w, "%s: %s, from %s to %s\n  %s\n", moveState(m), m.Vm, cmp.Or(m.From, "its host"), cmp.Or(m.To, m.Within, "any host"), origin(job))
 	beyondPolicy(w, job)
 	if p := m.Policy; p != nil {
@@ -147,7 +147,7 @@ func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Move) {
 }
 
 // moveState is in-doubt already while the job still waits to hear how the move ends.
-func moveState(m *ferryv1.Move) string {
+func moveState(m *ferryv1.Task) string {
 	if m.InDoubt {
 		return ferryv1.InDoubt
 	}
@@ -200,7 +200,7 @@ func total(rounds []*ferryv1.Round) (sent int64, taken time.Duration) {
 }
 
 // attemptsTime is how long all the attempts at a move took.
-func attemptsTime(m *ferryv1.Move) (d time.Duration) {
+func attemptsTime(m *ferryv1.Task) (d time.Duration) {
 	for _, a := range m.Attempts {
 		d += a.Took.AsDuration()
 	}
@@ -208,7 +208,7 @@ func attemptsTime(m *ferryv1.Move) (d time.Duration) {
 }
 
 // largestCost names what took the largest part of a move's time.
-func largestCost(m *ferryv1.Move) string {
+func largestCost(m *ferryv1.Task) string {
 	type cost struct {
 		took time.Duration
 		what string

@@ -97,7 +97,7 @@ func (m *Meter) status(job *ferryv1.Job, now time.Time) string {
 	p := job.Progress
 	left := p.GetLeft().AsDuration()
 	ahead := fmt.Sprintf("%s left, done at %s", Time(left.Round(time.Second)), now.Add(left).Format(time.TimeOnly))
-	held := slices.IndexFunc(job.Moves, func(m *ferryv1.Move) bool { return !m.Over() && m.Reason != "" })
+	held := slices.IndexFunc(job.Moves, func(m *ferryv1.Task) bool { return !m.Over() && m.Reason != "" })
 	if job.Paused {
 		ahead = "paused until ferry resume " + job.Order.GetId()
 	} else if job.Holdup != nil {
@@ -114,13 +114,13 @@ func (m *Meter) status(job *ferryv1.Job, now time.Time) string {
 // slowest describes the moves that have been copying longest.
 func slowest(job *ferryv1.Job) []string {
 	copying := inState(job, ferryv1.Copying)
-	slices.SortStableFunc(copying, func(a, b *ferryv1.Move) int { return a.Started.AsTime().Compare(b.Started.AsTime()) })
+	slices.SortStableFunc(copying, func(a, b *ferryv1.Task) int { return a.Started.AsTime().Compare(b.Started.AsTime()) })
 	copying = copying[:min(len(copying), slowestShown)]
 	width := 0
 	for _, m := range copying {
 		width = max(width, len(m.Vm))
 	}
-	return each(copying, func(m *ferryv1.Move) string {
+	return each(copying, func(m *ferryv1.Task) string {
 		if m.InDoubt {
 			return fmt.Sprintf("  %-*s  %s → %s  in doubt; see ferry explain %s", width, m.Vm, m.From, m.To, m.Vm)
 		}

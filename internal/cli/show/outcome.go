@@ -95,8 +95,8 @@ func took(job *ferryv1.Job) time.Duration {
 	return job.Ended.AsTime().Sub(job.Started.AsTime())
 }
 
-func inState(job *ferryv1.Job, state string) []*ferryv1.Move {
-	return slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Move) bool { return m.State != state })
+func inState(job *ferryv1.Job, state string) []*ferryv1.Task {
+	return slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Task) bool { return m.State != state })
 }
 
 func headline(job *ferryv1.Job) string {
@@ -131,12 +131,12 @@ func headline(job *ferryv1.Job) string {
 
 // costs says what the job took of the tenants and of the links.
 func costs(w io.Writer, job *ferryv1.Job) {
-	pause := func(m *ferryv1.Move) time.Duration { return longestPause(m).GetTotal().AsDuration() }
-	paused := slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Move) bool { return pause(m) == 0 })
+	pause := func(m *ferryv1.Task) time.Duration { return longestPause(m).GetTotal().AsDuration() }
+	paused := slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Task) bool { return pause(m) == 0 })
 	if len(paused) == 0 {
 		return
 	}
-	slices.SortStableFunc(paused, func(a, b *ferryv1.Move) int { return cmp.Compare(pause(a), pause(b)) })
+	slices.SortStableFunc(paused, func(a, b *ferryv1.Task) int { return cmp.Compare(pause(a), pause(b)) })
 	if longest := paused[len(paused)-1]; len(paused) == 1 {
 		fmt.Fprintf(w, "  %s was silent for %s (%s)\n", longest.Vm, Time(pause(longest)), pauseParts(longestPause(longest)))
 	} else {
@@ -150,7 +150,7 @@ func costs(w io.Writer, job *ferryv1.Job) {
 
 // throttling names the VMs that were stalled. A stall costs a VM at most its share of the
 // time, so only a share up to max_slowdown is known to have been within the policy.
-func throttling(w io.Writer, moves []*ferryv1.Move) {
+func throttling(w io.Writer, moves []*ferryv1.Task) {
 	var within []string
 	for _, m := range moves {
 		stalled := 0.0
@@ -170,7 +170,7 @@ func throttling(w io.Writer, moves []*ferryv1.Move) {
 }
 
 // longestPause looks at every attempt: clients also notice a pause that is called off.
-func longestPause(m *ferryv1.Move) (longest *ferryv1.Pause) {
+func longestPause(m *ferryv1.Task) (longest *ferryv1.Pause) {
 	for _, a := range m.Attempts {
 		for _, pause := range []*ferryv1.Pause{a.Pause, a.CalledOff} {
 			if pause.GetTotal().AsDuration() > longest.GetTotal().AsDuration() {
@@ -196,7 +196,7 @@ func leftBehind(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "  try: ferry recover %s, once %s has rebooted or is powered off\n", m.Vm, m.To)
 	}
 	stayed := slices.Concat(inState(job, ferryv1.Aborted), inState(job, ferryv1.Refused))
-	reason := func(m *ferryv1.Move) string {
+	reason := func(m *ferryv1.Task) string {
 		if rest, named := strings.CutPrefix(m.Reason, m.Vm+" "); named {
 			return "the VM " + rest // so that VMs with the same problem share a line
 		}
@@ -213,25 +213,25 @@ func leftBehind(w io.Writer, job *ferryv1.Job) {
 
 // skipped names the VMs that were no longer the job's to move.
 func skipped(w io.Writer, job *ferryv1.Job) {
-	moves := slices.DeleteFunc(inState(job, ferryv1.Skipped), func(m *ferryv1.Move) bool { return m.Reason == "" })
-	for _, same := range groupBy(moves, (*ferryv1.Move).GetReason, len(moves)) {
-		fmt.Fprintf(w, "  not moved: %s: %s\n", Names(each(same.items, (*ferryv1.Move).GetVm)), same.key)
+	moves := slices.DeleteFunc(inState(job, ferryv1.Skipped), func(m *ferryv1.Task) bool { return m.Reason == "" })
+	for _, same := range groupBy(moves, (*ferryv1.Task).GetReason, len(moves)) {
+		fmt.Fprintf(w, "  not moved: %s: %s\n", Names(each(same.items, (*ferryv1.Task).GetVm)), same.key)
 	}
 }
 
 // staying does not say that they run: their host may be what failed.
-func staying(moves []*ferryv1.Move) string {
+func staying(moves []*ferryv1.Task) string {
 	if len(moves) == 1 {
 		return fmt.Sprintf("%s stays on %s", moves[0].Vm, cmp.Or(moves[0].From, "its host"))
 	}
-	return Names(each(moves, (*ferryv1.Move).GetVm)) + " stay where they were"
+	return Names(each(moves, (*ferryv1.Task).GetVm)) + " stay where they were"
 }
 
-func stillRunning(moves []*ferryv1.Move) string {
+func stillRunning(moves []*ferryv1.Task) string {
 	if len(moves) == 1 {
 		return fmt.Sprintf("%s is still running on %s", moves[0].Vm, cmp.Or(moves[0].From, "its host"))
 	}
-	return Names(each(moves, (*ferryv1.Move).GetVm)) + " are still running where they were"
+	return Names(each(moves, (*ferryv1.Task).GetVm)) + " are still running where they were"
 }
 
 func refusal(w io.Writer, job *ferryv1.Job) {

@@ -89,8 +89,8 @@ func preparationOutcome(w io.Writer, job *ferryv1.Job) {
 	}
 	lacking := slices.Concat(inState(job, ferryv1.Refused), inState(job, ferryv1.Aborted), inState(job, ferryv1.Queued), inState(job, ferryv1.Copying))
 	if job.Outcome == ferryv1.Partial {
-		for _, same := range groupBy(lacking, (*ferryv1.Move).GetReason, blockersShown) {
-			fmt.Fprintf(w, "  no copy of %s: %s\n", Names(each(same.items, (*ferryv1.Move).GetVm)), cmp.Or(same.key, "the copying goes on"))
+		for _, same := range groupBy(lacking, (*ferryv1.Task).GetReason, blockersShown) {
+			fmt.Fprintf(w, "  no copy of %s: %s\n", Names(each(same.items, (*ferryv1.Task).GetVm)), cmp.Or(same.key, "the copying goes on"))
 		}
 	}
 	copiedAhead(w, job)

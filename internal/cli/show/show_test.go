@@ -130,18 +130,18 @@ func TestTime(t *testing.T) {
 
 func TestExplainSaysThatAVMIsInDoubtWhileItsJobStillWaits(t *testing.T) {
 	var out strings.Builder
-	ExplainMove(&out, &ferryv1.Job{Order: &ferryv1.Order{Id: "j", Drain: "r0"}}, &ferryv1.Move{Vm: "db", State: ferryv1.Copying, InDoubt: true, Reason: "r0h0 has released the VM"})
+	ExplainMove(&out, &ferryv1.Job{Order: &ferryv1.Order{Id: "j", Drain: "r0"}}, &ferryv1.Task{Vm: "db", State: ferryv1.Copying, InDoubt: true, Reason: "r0h0 has released the VM"})
 	if text := out.String(); !strings.HasPrefix(text, "in-doubt: db") || !strings.Contains(text, "r0h0 has released the VM") {
 		t.Error(text)
 	}
 }
 
 func TestOnlyAThrottleWithinThePolicyIsCalledSo(t *testing.T) {
-	stalled := func(vm string, share float64) *ferryv1.Move {
-		return &ferryv1.Move{Vm: vm, Policy: ferryv1.PolicyOf(fleet.Policy{MaxSlowdown: 0.3}), Attempts: []*ferryv1.Attempt{{Throttle: share}, {}}}
+	stalled := func(vm string, share float64) *ferryv1.Task {
+		return &ferryv1.Task{Vm: vm, Policy: ferryv1.PolicyOf(fleet.Policy{MaxSlowdown: 0.3}), Attempts: []*ferryv1.Attempt{{Throttle: share}, {}}}
 	}
 	var out strings.Builder
-	throttling(&out, []*ferryv1.Move{stalled("calm", 0), stalled("kept", 0.3), stalled("over", 0.9)})
+	throttling(&out, []*ferryv1.Task{stalled("calm", 0), stalled("kept", 0.3), stalled("over", 0.9)})
 	if text := out.String(); !strings.HasSuffix(text, "within policy: kept\n") || !strings.Contains(text, "over was stalled for up to 90%") || strings.Contains(text, "calm") {
 		t.Errorf("the output is:\n%s", text)
 	}

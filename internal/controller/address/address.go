@@ -35,7 +35,9 @@ func NewBook() *Book { return &Book{map[string]*network{}, map[uint32]string{}} 
 // Note marks an existing VM's addresses as taken.
 func (b *Book) Note(vm fleet.Spec) {
 	n := b.network(vm.Tenant, vm.VNI)
-	b.owners[vm.VNI], n.macs[vm.MAC], n.ips[vm.IP] = vm.Tenant, vm.Name, vm.Name
+	b.owners[vm.VNI] = vm.Tenant
+	n.macs[vm.MAC] = vm.Name
+	n.ips[vm.IP] = vm.Name
 	if n.highest.Less(vm.IP) {
 		n.highest = vm.IP
 	}
@@ -55,7 +57,8 @@ func (b *Book) network(tenant string, vni uint32) *network {
 // Assign fills in what a new VM leaves out of its NIC, checks what it states,
 // and marks it all as taken.
 func (b *Book) Assign(vm *fleet.Spec) (err error) {
-	if vm.VNI, err = b.vni(vm.Tenant, vm.VNI); err != nil {
+	vm.VNI, err = b.vni(vm.Tenant, vm.VNI)
+	if err != nil {
 		return err
 	}
 	n := b.network(vm.Tenant, vm.VNI)

@@ -106,7 +106,8 @@ func (a *Addresses) Add(vm fleet.VM) (other Owner, shared string) {
 	other, shared = a.Find(vm.NIC)
 	mac, ip := addressesOf(vm.NIC)
 	owner := Owner{vm.Name, vm.Host, vm.Sequence}
-	a.owners[mac], a.owners[ip] = owner, owner
+	a.owners[mac] = owner
+	a.owners[ip] = owner
 	return other, shared
 }
 
@@ -128,7 +129,8 @@ const (
 
 // Outbid returns the sequence that puts a VM above the one given.
 func Outbid(vm fleet.VM, above uint32) (uint32, error) {
-	if above = max(above, vm.Sequence); above >= highestOutbid {
+	above = max(above, vm.Sequence)
+	if above >= highestOutbid {
 		return 0, fmt.Errorf("sequence %d is too high to be outbid; %s", above, RemedyForExhaustion(vm.Name))
 	}
 	return above + 2, nil // the next may have been set aside for a destination

@@ -124,7 +124,7 @@ func TestARequestThatNobodyHasDescribedIsRecordedWhole(t *testing.T) {
 
 func TestAMoveHasItsOutcomeUnderTheNextLeader(t *testing.T) {
 	r := newRig(t, capacity)
-	first := Move{Move: fleet.Move{ID: "m1", From: "a", To: "b"}, VM: fleet.Spec{Name: "db"}, Author: "ann", Ahead: true}
+	first := Announcement{Move: fleet.Move{ID: "m1", From: "a", To: "b"}, VM: fleet.Spec{Name: "db"}, Author: "ann", Ahead: true}
 	must.Do(t, r.Announce(t.Context(), first))
 	first.Ahead = false
 	must.Do(t, r.Announce(t.Context(), first))

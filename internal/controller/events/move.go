@@ -20,8 +20,8 @@ const (
 	MoveOutcome = "move.outcome"
 )
 
-// A Move is one attempt to move a VM.
-type Move struct {
+// An Announcement is what is told of one attempt to move a VM.
+type Announcement struct {
 	fleet.Move
 	VM          fleet.Spec
 	Author, Job string
@@ -30,7 +30,7 @@ type Move struct {
 	Ahead bool
 }
 
-func (m Move) kind() string {
+func (m Announcement) kind() string {
 	if m.Ahead {
 		return MovePrepare
 	}
@@ -51,7 +51,7 @@ func (o *owed) id() string { return o.notice.Details["move"] }
 
 // Announce appends a move's notice unless it has had that notice, and returns when the
 // ledger has it. It must be called before the source is told to go on, and End after that.
-func (l *Log) Announce(ctx context.Context, m Move) error {
+func (l *Log) Announce(ctx context.Context, m Announcement) error {
 	notice := &ferryv1.Event{
 		Author: m.Author, Kind: m.kind(), Subjects: []string{m.VM.Name},
 		Details: map[string]string{
@@ -67,7 +67,7 @@ func (l *Log) Announce(ctx context.Context, m Move) error {
 }
 
 // Announced reports whether the ledger has the move's notice.
-func (l *Log) Announced(m Move) bool {
+func (l *Log) Announced(m Announcement) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	o := l.moves[m.VM.Name]

@@ -99,7 +99,8 @@ func (inv *Inventory) due() (names []string) {
 	for _, hosts := range [][]*host{troubled, others} {
 		slices.SortFunc(hosts, func(a, b *host) int { return a.report.Asked.Compare(b.report.Asked) })
 		for _, h := range hosts[:min(len(hosts), int(pollsPerSecond*pollTick/time.Second))] {
-			h.asking, names = true, append(names, h.Name)
+			h.asking = true
+			names = append(names, h.Name)
 		}
 	}
 	return names
@@ -138,7 +139,8 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	if before.Asked.After(asked) {
 		return
 	}
-	h.report.Asked, h.report.Err = asked, err
+	h.report.Asked = asked
+	h.report.Err = err
 	if err == nil {
 		status := response.Msg
 		// An agent names no incarnation whenever it has a record to put right, as
@@ -224,7 +226,8 @@ func (inv *Inventory) Booting(names ...string) (done func()) {
 		inv.mu.Lock()
 		defer inv.mu.Unlock()
 		for _, name := range names {
-			if inv.booting[name] += n; inv.booting[name] == 0 {
+			inv.booting[name] += n
+			if inv.booting[name] == 0 {
 				delete(inv.booting, name)
 			}
 			if vm, known := inv.vms[name]; known {
@@ -254,7 +257,8 @@ func (inv *Inventory) BootingOn(host string) (names []string) {
 func (inv *Inventory) SetCopyingAhead(move string, ahead bool) {
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
-	if inv.ahead[move] = true; !ahead {
+	inv.ahead[move] = true
+	if !ahead {
 		delete(inv.ahead, move)
 	}
 }

@@ -129,7 +129,10 @@ func (inv *Inventory) reset(incarnation string) {
 	clear(inv.underWay)
 	clear(inv.stale)
 	for name, h := range inv.hosts {
-		h.vms, h.used, h.usedVCPUs, h.groups = map[string]time.Time{}, 0, 0, nil
+		h.vms = map[string]time.Time{}
+		h.used = 0
+		h.usedVCPUs = 0
+		h.groups = nil
 		if !h.HasAgent() || !restored && !h.forgotten {
 			delete(inv.hosts, name)
 		} else {
@@ -186,7 +189,8 @@ func (h *host) count(vm fleet.VM, n int) {
 	}
 	groups := map[string]int{}
 	maps.Copy(groups, h.groups)
-	if groups[vm.Group] += n; groups[vm.Group] == 0 {
+	groups[vm.Group] += n
+	if groups[vm.Group] == 0 {
 		delete(groups, vm.Group)
 	}
 	h.groups = groups

@@ -35,7 +35,8 @@ func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Block
 	hops, witnesses, blockers := inv.nextHops(ctx, place)
 	inv.askUnproven(ctx, hops)
 	believed := inv.explainRoutes(ctx, witnesses, hops)
-	unregistered, claimants := maps.Clone(hops), map[string]string{}
+	unregistered := maps.Clone(hops)
+	claimants := map[string]string{}
 	for _, h := range inv.Hosts("") {
 		// A host of the place is a blocker in its own right until it answers.
 		if addr := h.Addr.String(); h.provedItsAddress() || believed[h.Name] || !h.Down && plan.In(h.Host, place) {

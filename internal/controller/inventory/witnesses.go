@@ -27,7 +27,8 @@ func hostsToSample(hosts []Host, place string) (picked []Host) {
 		case plan.In(h.Host, place):
 			picked = append(picked, h)
 		case !racks[h.Rack] && len(racks) < otherRacksSampled:
-			picked, racks[h.Rack] = append(picked, h), true
+			picked = append(picked, h)
+			racks[h.Rack] = true
 		}
 	}
 	return picked

@@ -72,7 +72,7 @@ func (a *admitter) claimID(ctx context.Context, draft *job.Job) (known *entry, i
 		var admitted bool
 		a.state.with(func(s *state, _ time.Time) {
 			known = s.known[draft.ID()]
-			if known != nil && known.Outcome == ferryv1.Refused {
+			if known != nil && known.Outcome == job.JobRefused {
 				known = nil
 			}
 			admitted = known != nil && known.isAdmitted()

@@ -29,7 +29,8 @@ func (r *Runner) WithRoom(use func(plan.Fleet) error) error { return r.admitter.
 func (r *Runner) Get(id string) (described *ferryv1.Job, err error) {
 	r.state.with(func(s *state, now time.Time) {
 		var j *entry
-		if j, err = s.known.find(id); err == nil {
+		j, err = s.known.find(id)
+		if err == nil {
 			described = j.Describe(now)
 		}
 	})
@@ -54,7 +55,7 @@ func (r *Runner) InheritRefusals(last *Runner) {
 	var known catalog
 	last.state.with(func(s *state, _ time.Time) {
 		known = maps.Clone(s.known)
-		maps.DeleteFunc(known, func(_ string, j *entry) bool { return j.Outcome != ferryv1.Refused })
+		maps.DeleteFunc(known, func(_ string, j *entry) bool { return j.Outcome != job.JobRefused })
 	})
 	r.state.with(func(s *state, _ time.Time) {
 		maps.Copy(known, s.known)
@@ -81,7 +82,9 @@ func (r *Runner) Watch(ctx context.Context, id string, send func(*ferryv1.Job) e
 	if err != nil {
 		return err
 	}
-	for version, ticks := 0, time.Tick(tick); ; {
+	version := 0
+	ticks := time.Tick(tick)
+	for {
 		var update *ferryv1.Job
 		r.state.with(func(_ *state, now time.Time) {
 			update = j.ChangesSince(version, now)

@@ -37,7 +37,7 @@ func marshalToFit(record proto.Message) ([]byte, error) {
 	_ = protorange.Range(record.ProtoReflect(), func(path protopath.Values) error { // only this function could fail
 		if message, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
 			switch part := message.Interface().(type) {
-			case *ferryv1.Move:
+			case *ferryv1.Task:
 				part.Reason = shorten(part.Reason)
 				part.Attempts = part.Attempts[max(len(part.Attempts)-abridgedAttempts, 0):]
 			case *ferryv1.Attempt:

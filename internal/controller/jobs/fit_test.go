@@ -16,8 +16,8 @@ import (
 
 func TestWhatHostsSayCannotMakeARecordTooLarge(t *testing.T) {
 	reason := strings.Repeat("é", 1024)
-	retried := &ferryv1.Move{Vm: "a", Attempts: slices.Repeat([]*ferryv1.Attempt{{Reason: reason}}, 5000)}
-	failed := &ferryv1.Job{Moves: slices.Repeat([]*ferryv1.Move{{Vm: "a", Reason: reason}}, 5000)}
+	retried := &ferryv1.Task{Vm: "a", Attempts: slices.Repeat([]*ferryv1.Attempt{{Reason: reason}}, 5000)}
+	failed := &ferryv1.Job{Moves: slices.Repeat([]*ferryv1.Task{{Vm: "a", Reason: reason}}, 5000)}
 	for _, record := range []proto.Message{retried, failed} {
 		if value := must.Get(marshalToFit(record)); len(value) > ledger.MaxDocumentBytes {
 			t.Errorf("a %T takes %d bytes", record, len(value))

@@ -64,7 +64,7 @@ type follower struct {
 // receiveReports listens to the source until that has said how the move ended. Whenever
 // contact is lost, it attaches to the move again.
 func (f *follower) receiveReports(ctx context.Context, first *start) {
-	var notice events.Move
+	var notice events.Announcement
 	f.state.with(func(*state, time.Time) { notice = f.notice() })
 	if f.events.Announce(ctx, notice) != nil {
 		return
@@ -96,9 +96,9 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 }
 
 // notice says what the move's present job may do to the VM. It needs the state's lock.
-func (f *follower) notice() events.Move {
+func (f *follower) notice() events.Announcement {
 	j := f.task.Parent
-	return events.Move{Move: f.attempt.Move, VM: f.task.VM, Author: j.User, Job: j.ID(), Ahead: j.Ahead}
+	return events.Announcement{Move: f.attempt.Move, VM: f.task.VM, Author: j.User, Job: j.ID(), Ahead: j.Ahead}
 }
 
 // listen makes one call of Send, and returns the source's final report or why none came.
@@ -142,7 +142,8 @@ func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*t
 		}
 	}
 	var refusal *connect.Error
-	if err = stream.Err(); !attaching && connect.IsWireError(err) && errors.As(err, &refusal) {
+	err = stream.Err()
+	if !attaching && connect.IsWireError(err) && errors.As(err, &refusal) {
 		return &trace.Report{Outcome: trace.Refused, Reason: refusal.Message()}, nil
 	}
 	return nil, cmp.Or(err, errors.New("the source closed the connection without a report"))
@@ -176,7 +177,7 @@ func (f *follower) sendInstructions(ctx context.Context) {
 		}
 		var (
 			grant        control.Grant
-			notice       events.Move
+			notice       events.Announcement
 			cancelReason string
 			ended        bool
 		)

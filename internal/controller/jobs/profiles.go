@@ -39,7 +39,8 @@ func (p *profiler) fetch(ctx context.Context, vmsByHost map[string][]string) map
 	})
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	profiles, now := map[string]precopy.Profile{}, time.Now()
+	profiles := map[string]precopy.Profile{}
+	now := time.Now()
 	for _, answer := range answers {
 		for vm, message := range answer.Profiles {
 			profiles[vm] = message.Precopy()
@@ -53,7 +54,8 @@ func (p *profiler) fetch(ctx context.Context, vmsByHost map[string][]string) map
 func (p *profiler) cached(maxAge map[string]time.Duration) map[string]precopy.Profile {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	profiles, now := map[string]precopy.Profile{}, time.Now()
+	profiles := map[string]precopy.Profile{}
+	now := time.Now()
 	for vm, limit := range maxAge {
 		if c := p.cache[vm]; now.Sub(c.measured) < limit {
 			c.Bursts.Phase += now.Sub(c.measured)

@@ -192,7 +192,8 @@ func shifted[M proto.Message](record M, by time.Duration) M {
 		if field, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
 			if at, ok := field.Interface().(*timestamppb.Timestamp); ok {
 				later := timestamppb.New(at.AsTime().Add(by))
-				at.Seconds, at.Nanos = later.Seconds, later.Nanos
+				at.Seconds = later.Seconds
+				at.Nanos = later.Nanos
 			}
 		}
 		return nil
@@ -203,10 +204,11 @@ func shifted[M proto.Message](record M, by time.Duration) M {
 // decode joins the documents of jobs and tasks. It skips a damaged document, which must not
 // stop the other jobs.
 func decode(documents []ledger.Document) (jobs []*ferryv1.Job) {
-	tasks := map[string]*ferryv1.Move{}
+	tasks := map[string]*ferryv1.Task{}
 	for _, d := range documents {
 		name := strings.TrimPrefix(d.Key, prefix)
-		record, task := &ferryv1.Job{}, &ferryv1.Move{}
+		record := &ferryv1.Job{}
+		task := &ferryv1.Task{}
 		switch isTask := strings.Contains(name, "/"); {
 		case isTask && proto.Unmarshal(d.Value, task) == nil:
 			tasks[name] = task
@@ -221,7 +223,9 @@ func decode(documents []ledger.Document) (jobs []*ferryv1.Job) {
 			switch task := tasks[record.Order.Id+"/"+m.Vm]; {
 			case task == nil || task.Vm != m.Vm:
 			case record.Over():
-				m.Attempts, m.Forecast, m.Policy = task.Attempts, task.Forecast, task.Policy
+				m.Attempts = task.Attempts
+				m.Forecast = task.Forecast
+				m.Policy = task.Policy
 			default:
 				record.Moves[i] = task
 			}

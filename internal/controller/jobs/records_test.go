@@ -15,8 +15,8 @@ import (
 
 // No document may keep a new leader from taking over.
 func FuzzRestore(f *testing.F) {
-	move := &ferryv1.Move{Vm: "a", From: "r0h0", State: ferryv1.Committed, Attempts: []*ferryv1.Attempt{{To: "r1h0"}}}
-	whole, _ := proto.Marshal(&ferryv1.Job{Order: &ferryv1.Order{Id: "j", Drain: "r0"}, Moves: []*ferryv1.Move{move}})
+	move := &ferryv1.Task{Vm: "a", From: "r0h0", State: ferryv1.Committed, Attempts: []*ferryv1.Attempt{{To: "r1h0"}}}
+	whole, _ := proto.Marshal(&ferryv1.Job{Order: &ferryv1.Order{Id: "j", Drain: "r0"}, Moves: []*ferryv1.Task{move}})
 	task, _ := proto.Marshal(move)
 	f.Add(whole, task)
 	f.Fuzz(func(t *testing.T, whole, task []byte) {

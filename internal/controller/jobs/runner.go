@@ -158,7 +158,8 @@ func (r *Runner) forecast() {
 			asOf = now
 		}
 	})
-	timeLeft, drains := forecast.Simulate(), forecast.Drains()
+	timeLeft := forecast.Simulate()
+	drains := forecast.Drains()
 	r.state.with(func(*state, time.Time) {
 		for j, left := range timeLeft {
 			j.Expect(left, asOf)

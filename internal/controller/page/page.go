@@ -69,14 +69,16 @@ func Save(ctx context.Context, api ferryv1.FerryServiceClient, path string) erro
 	answers := map[string]proto.Message{"ListMaintenances": maintenances, "ListHosts": hosts, "ListLagging": lagging, "ListJobs": jobs}
 	for _, job := range jobs.Jobs {
 		id := job.Order.GetId()
-		if answers["GetJob "+id], err = api.GetJob(ctx, &ferryv1.GetJobRequest{Id: id}); err != nil {
+		answers["GetJob "+id], err = api.GetJob(ctx, &ferryv1.GetJobRequest{Id: id})
+		if err != nil {
 			return err
 		}
 	}
 
 	s := &saved{At: time.Now(), Answers: map[string]json.RawMessage{}}
 	for question, answer := range answers {
-		if s.Answers[question], err = protojson.Marshal(answer); err != nil {
+		s.Answers[question], err = protojson.Marshal(answer)
+		if err != nil {
 			return err
 		}
 	}

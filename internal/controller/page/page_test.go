@@ -83,7 +83,7 @@ func (f *fullSize) drain() *ferryv1.Job {
 		job.Samples = append(job.Samples, &ferryv1.Sample{At: span(time.Duration(turn+1) * each), Carried: (turn + 1) * 1.4e12})
 	}
 	for i := range int32(1200) {
-		m := &ferryv1.Move{Vm: fmt.Sprint("vm-", i), From: fmt.Sprint("r0h", i%40), To: fmt.Sprint("r1h", i%40), Memory: 32 << 30, State: ferryv1.Queued}
+		m := &ferryv1.Task{Vm: fmt.Sprint("vm-", i), From: fmt.Sprint("r0h", i%40), To: fmt.Sprint("r1h", i%40), Memory: 32 << 30, State: ferryv1.Queued}
 		if i/40 < sent {
 			m.State, m.Attempts = ferryv1.Committed, []*ferryv1.Attempt{{
 				From: m.From, To: m.To, Outcome: ferryv1.Committed, Sent: 35e9,

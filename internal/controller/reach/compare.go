@@ -72,7 +72,8 @@ func (e *evidence) noteSilent(silent []string, now time.Time) {
 		}
 	}
 	e.silent = silent
-	if e.leaderLacks = slices.DeleteFunc(e.leaderLacks, answers); len(e.leaderLacks) == 0 {
+	e.leaderLacks = slices.DeleteFunc(e.leaderLacks, answers)
+	if len(e.leaderLacks) == 0 {
 		e.forget()
 	}
 }

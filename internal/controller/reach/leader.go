@@ -22,7 +22,8 @@ func (c *Candidate) YieldIfOutdone(term context.Context, jobs Jobs) {
 		gathered evidence
 	)
 	for wait.For(term, checkInterval) {
-		lacks, began := c.Fleet.Silent(), time.Now()
+		lacks := c.Fleet.Silent()
+		began := time.Now()
 		gathered.noteSilent(lacks, began)
 		confirming := gathered.rounds > 0 && (gathered.rounds < leastRounds || began.Sub(last.ended) >= max(confirmInterval, last.took))
 		if !confirming && !last.due(lacks, len(lacks) > 0 && jobs.Busy(), began) {
@@ -62,7 +63,8 @@ func (c *Candidate) believes(term context.Context, hosts []string) bool {
 // returns the zero finding if none should lead, and how long the last answer took.
 func (c *Candidate) findBetterStandby(term context.Context, lacks []string, jobs Jobs) (found finding, took time.Duration) {
 	mathrand.Shuffle(len(lacks), func(a, b int) { lacks[a], lacks[b] = lacks[b], lacks[a] })
-	q, asked := question{ID: rand.Text(), From: c.Self, Hosts: sample(lacks, jobs.Needed())}, time.Now()
+	q := question{ID: rand.Text(), From: c.Self, Hosts: sample(lacks, jobs.Needed())}
+	asked := time.Now()
 	if c.put(term, questionKey, q) != nil {
 		return finding{}, 0 // the store is away, so the term is about to end
 	}
@@ -77,7 +79,8 @@ func (c *Candidate) findBetterStandby(term context.Context, lacks []string, jobs
 			if a.Question != q.ID || heard[a.From] {
 				continue
 			}
-			heard[a.From], took = true, time.Since(asked)
+			heard[a.From] = true
+			took = time.Since(asked)
 			if a.Willing && standbyIsBetter(stillLacks(), a.Lacks, jobs.Needed()) {
 				return finding{a.From, stillLacks(), a.Lacks}, took
 			}

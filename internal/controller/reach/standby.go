@@ -29,7 +29,8 @@ func (c *Candidate) answer(ctx context.Context, q question) answer {
 	c.mu.Unlock()
 
 	a := answer{Question: q.ID, From: c.Self}
-	if a.Willing = !heldDown && len(c.Fleet.Probe(ctx, q.Hosts)) < len(q.Hosts); a.Willing {
+	a.Willing = !heldDown && len(c.Fleet.Probe(ctx, q.Hosts)) < len(q.Hosts)
+	if a.Willing {
 		a.Lacks = c.Fleet.Probe(ctx, c.Fleet.Hosts())
 	}
 	return a

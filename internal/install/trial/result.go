@@ -86,7 +86,7 @@ func (r *Result) atRest(p Period) {
 	r.judge("at rest", p)
 }
 
-func (r *Result) moved(from, to string, bandwidth fleet.Rate, m *ferryv1.Move, p Period) {
+func (r *Result) moved(from, to string, bandwidth fleet.Rate, m *ferryv1.Task, p Period) {
 	attempt := m.LastAttempt()
 	r.Moves = append(r.Moves, Move{
 		From: from, To: to, Cap: bandwidth, Sent: fleet.Bytes(attempt.GetSent()), Took: attempt.GetTook().AsDuration(),

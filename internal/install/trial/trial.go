@@ -197,7 +197,7 @@ func (e MoveError) Error() string { return "the guest's move ended " + e.Job.Out
 // move moves the guest, at no more than bandwidth unless that is zero.
 func (t *trial) move(ctx context.Context, from, to string, bandwidth fleet.Rate) (Period, error) {
 	t.Progress("moving the guest to " + to)
-	var moved *ferryv1.Move
+	var moved *ferryv1.Task
 	period, err := t.observe(ctx, func() error {
 		job, err := t.api.Run(ctx, &ferryv1.Order{Move: []string{t.name}, To: to, Bandwidth: float64(bandwidth)}, nil)
 		if err != nil {

@@ -185,8 +185,8 @@ func (m *move) pause() Pause {
 	return Pause{millis(p.Stop), millis(p.Pages), millis(p.Commit), millis(max(p.Total-p.Stop-p.Pages-p.Commit, 0)), millis(p.Total)}
 }
 
-func (m *move) summary(start int64) Move {
-	s := Move{
+func (m *move) summary(start int64) MoveReport {
+	s := MoveReport{
 		VM: m.vm.Name, From: m.From, To: m.To,
 		Outcome:        string(m.outcome()),
 		Sequence:       m.sequence,

@@ -69,8 +69,8 @@ type Report struct {
 	// ClockError is how far times from two machines may disagree. It is zero on one.
 	ClockError Millis `json:"clock_error_ms,omitzero"`
 
-	Packets Packets `json:"packets"`
-	Moves   []Move  `json:"moves"`
+	Packets Packets      `json:"packets"`
+	Moves   []MoveReport `json:"moves"`
 
 	failed map[Check]int
 }
@@ -121,8 +121,8 @@ type Packets struct {
 	Forwarders  map[string]uint64 `json:"forwarders"` // their counters, summed
 }
 
-// A Move is one attempt to move a VM.
-type Move struct {
+// A MoveReport is one attempt to move a VM.
+type MoveReport struct {
 	VM       string  `json:"vm"`
 	From     string  `json:"from"`
 	To       string  `json:"to"`
@@ -167,7 +167,7 @@ func newReport(run *record.Run) *Report {
 		Excuses:    []*Excuse{},
 		Steps:      []Step{},
 		Packets:    Packets{Forwarders: map[string]uint64{}},
-		Moves:      []Move{},
+		Moves:      []MoveReport{},
 		failed:     map[Check]int{},
 	}
 	for _, h := range run.Hosts {

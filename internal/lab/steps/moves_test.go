@@ -22,7 +22,7 @@ func TestOutcomeOfAMoveStep(t *testing.T) {
 	for _, tt := range tests {
 		job := &ferryv1.Job{Outcome: tt.job}
 		for state := range strings.FieldsSeq(tt.moves) {
-			job.Moves = append(job.Moves, &ferryv1.Move{State: state})
+			job.Moves = append(job.Moves, &ferryv1.Task{State: state})
 		}
 		if got := overallOutcome(resultsOf(job)); got != tt.want {
 			t.Errorf("%s (%s): got %s, want %s", tt.job, tt.moves, got, tt.want)

@@ -69,23 +69,31 @@ func New(move fleet.Move, now time.Time) *Attempt {
 // RecordProgress takes in a report from the source. It says whether the source has
 // sent pages since its last report, and whether instructions are waiting for it.
 func (a *Attempt) RecordProgress(p Progress, now time.Time) (sentPages, instruct bool) {
-	sentPages, instruct = p.Sent > a.Progress.Sent, a.undelivered
+	sentPages = p.Sent > a.Progress.Sent
+	instruct = a.undelivered
 	if sentPages {
 		a.lastSentAt = now
 	}
 	if a.Progress.Stage <= plan.Staging && p.Stage > plan.Staging {
 		// However long the move took to begin, its path is measured only from here on.
-		a.crawlingSince, a.shareRaisedAt = time.Time{}, now
+		a.crawlingSince = time.Time{}
+		a.shareRaisedAt = now
 	}
 	p.Prepared = p.Prepared || a.Progress.Prepared // the later stages do not show it
-	a.Progress, a.heard, a.undelivered, a.lostWith = p, true, false, nil
+	a.Progress = p
+	a.heard = true
+	a.undelivered = false
+	a.lostWith = nil
 	return sentPages, instruct
 }
 
 // RecordEnd takes in the source's final report, or else the error with which
 // contact was lost. The caller's view of the ledger must already include all that
 // the source wrote, or a move that succeeded could be taken for aborted.
-func (a *Attempt) RecordEnd(report *trace.Report, err error) { a.report, a.lostWith = report, err }
+func (a *Attempt) RecordEnd(report *trace.Report, err error) {
+	a.report = report
+	a.lostWith = err
+}
 
 // SentForJob is what has been sent since the attempt's present job has had it.
 func (a *Attempt) SentForJob() fleet.Bytes { return max(a.Progress.Sent-a.Inherited, 0) }
@@ -112,7 +120,8 @@ func (a *Attempt) Cancel(reason string) (instruct bool) {
 	if a.cancelReason != "" {
 		return false
 	}
-	a.cancelReason, a.undelivered = reason, true
+	a.cancelReason = reason
+	a.undelivered = true
 	return true
 }
 

@@ -106,9 +106,12 @@ func (a *Attempt) FinalReport(record fleet.VM, stale bool, now time.Time) trace.
 	switch {
 	case stale:
 	case record.Host == a.To:
-		report.Outcome, report.Reason, report.Sequence = trace.Moved, "", record.Sequence
+		report.Outcome = trace.Moved
+		report.Reason = ""
+		report.Sequence = record.Sequence
 	case report.Outcome == trace.Moved || report.Outcome == trace.InDoubt:
-		report.Outcome, report.Reason = trace.Aborted, fmt.Sprintf("the VM was handed over to %s, and then recovered on its source", a.To)
+		report.Outcome = trace.Aborted
+		report.Reason = fmt.Sprintf("the VM was handed over to %s, and then recovered on its source", a.To)
 	}
 	return report
 }
@@ -120,8 +123,11 @@ func (a *Attempt) Describe(report trace.Report) *ferryv1.Attempt {
 		return ferryv1.AttemptOf(a.Move, report)
 	}
 	ahead := trace.Round{Sent: min(a.Inherited, report.Sent), Took: report.Ahead.Took}
-	report.Started, report.Took, report.Sent = report.Started.Add(ahead.Took), report.Took-ahead.Took, report.Sent-ahead.Sent
-	if report.Waited = min(report.Waited, report.Took); a.Progress.Prepared && len(report.Rounds) > 0 {
+	report.Started = report.Started.Add(ahead.Took)
+	report.Took = report.Took - ahead.Took
+	report.Sent = report.Sent - ahead.Sent
+	report.Waited = min(report.Waited, report.Took)
+	if a.Progress.Prepared && len(report.Rounds) > 0 {
 		report.Rounds = report.Rounds[1:]
 	}
 	described := ferryv1.AttemptOf(a.Move, report)

@@ -18,9 +18,11 @@ func (a *Attempt) Measure(share fleet.Rate, now time.Time) (lagRate fleet.Rate) 
 	firstPass := p.Stage == plan.Staging || p.Stage == plan.Copying
 	measurable := firstPass && share > 0 && now.Sub(a.shareRaisedAt) > rampUpTime
 
-	crawlsBelow, lagsBelow := crawlFraction*share, lagFraction*share
+	crawlsBelow := crawlFraction * share
+	lagsBelow := lagFraction * share
 	if p.Prepared {
-		crawlsBelow, lagsBelow = preparedCrawlFraction*share, preparedCrawlFraction*share
+		crawlsBelow = preparedCrawlFraction * share
+		lagsBelow = preparedCrawlFraction * share
 	}
 	switch crawls := measurable && p.Rate < crawlsBelow; {
 	case crawls && !a.Crawling():
@@ -39,7 +41,8 @@ func (a *Attempt) Crawling() bool { return !a.crawlingSince.IsZero() }
 
 // RestartCrawl counts the move as crawling from now on.
 func (a *Attempt) RestartCrawl(now time.Time) {
-	a.crawlingSince, a.sentBeforeCrawl = now, a.Progress.Sent
+	a.crawlingSince = now
+	a.sentBeforeCrawl = a.Progress.Sent
 }
 
 // CrawlRate is the move's mean rate since it began to crawl.

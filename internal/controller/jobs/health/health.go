@@ -153,7 +153,8 @@ func (t *Tracker) ConfirmSuspects(path Path, rate fleet.Rate, now time.Time) map
 		}
 		return true
 	})
-	if t.suspects[path.From] = left; len(left) == 0 {
+	t.suspects[path.From] = left
+	if len(left) == 0 {
 		delete(t.suspects, path.From)
 	}
 	return confirmed
@@ -200,7 +201,9 @@ func (t *Tracker) Derate(f plan.Fleet) plan.Fleet {
 	for name, link := range t.slow { // any order
 		if f[name] != nil {
 			h := *f[name]
-			h.Link, h.In, h.Out = min(h.Link, link.rate), 0, 0
+			h.Link = min(h.Link, link.rate)
+			h.In = 0
+			h.Out = 0
 			derated[name] = &h
 		}
 	}

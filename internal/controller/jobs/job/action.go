@@ -131,7 +131,7 @@ func (o *outbox) cancel(a *attempt.Attempt, reason string) {
 }
 
 // finish gives the task its final state.
-func (o *outbox) finish(t *Task, state, reason string) {
+func (o *outbox) finish(t *Task, state TaskState, reason string) {
 	t.SetState(state, reason)
 	o.add(SaveTask{t})
 }

@@ -60,7 +60,8 @@ const (
 
 // Next says what to do about a trial that has been planned.
 func (a *Admission) Next(t *Trial, now time.Time) Step {
-	elapsed, left := now.Sub(a.draft.Started), a.draft.Due.Sub(now)
+	elapsed := now.Sub(a.draft.Started)
+	left := a.draft.Due.Sub(now)
 	outOfTime := elapsed > min(admissionTimeout, left)
 	watchedEnough := a.profileRounds >= minProfileRounds && elapsed > burstWatchTime
 
@@ -131,7 +132,7 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 	}
 	for _, b := range t.Blockers {
 		if b.Move != nil {
-			j.ByVM[b.Move.VM.Name].SetState(ferryv1.Refused, b.Reason)
+			j.ByVM[b.Move.VM.Name].SetState(TaskRefused, b.Reason)
 		}
 		j.Plan.Blockers = append(j.Plan.Blockers, describeBlocker(b))
 	}
@@ -141,11 +142,11 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 	switch {
 	case slices.ContainsFunc(t.Blockers, refuses):
 		for _, task := range j.Tasks {
-			task.SetState(ferryv1.Refused, cmp.Or(task.Reason, "the job was refused as a whole"))
+			task.SetState(TaskRefused, cmp.Or(task.Reason, "the job was refused as a whole"))
 		}
-		j.End(ferryv1.Refused, now)
+		j.End(JobRefused, now)
 	case j.Order.DryRun:
-		j.End(ferryv1.Planned, now)
+		j.End(JobPlanned, now)
 	}
 }
 

@@ -27,24 +27,24 @@ func TestWhenTheVerdictIsFirm(t *testing.T) {
 		deadline   time.Duration
 		elapsed    time.Duration
 		want       StepKind
-		outcome    string // of a firm verdict; empty if the job runs
+		outcome    Outcome // of a firm verdict; empty if the job runs
 	}{
 		{name: "an easy move", rounds: 1, want: Decide},
 		{name: "a cached profile admits", want: Decide},
 		{name: "a hot VM may be in a burst", hot: true, rounds: 4, elapsed: second, want: ProfileAgain},
 		{name: "a hot VM has been seen too seldom", hot: true, rounds: 2, elapsed: 3 * second, want: ProfileAgain},
-		{name: "a hot VM stays hot", hot: true, rounds: 4, elapsed: 1300 * time.Millisecond, want: Decide, outcome: ferryv1.Refused},
-		{name: "a hot VM's host gives no more profiles", hot: true, rounds: 1, elapsed: 11 * second, want: Decide, outcome: ferryv1.Refused},
+		{name: "a hot VM stays hot", hot: true, rounds: 4, elapsed: 1300 * time.Millisecond, want: Decide, outcome: JobRefused},
+		{name: "a hot VM's host gives no more profiles", hot: true, rounds: 1, elapsed: 11 * second, want: Decide, outcome: JobRefused},
 		{name: "a cached profile does not refuse a deadline", deadline: second / 2, want: ProfileAgain},
-		{name: "no profile could meet the deadline", rounds: 1, deadline: second / 2, want: Decide, outcome: ferryv1.Refused},
+		{name: "no profile could meet the deadline", rounds: 1, deadline: second / 2, want: Decide, outcome: JobRefused},
 		{name: "a silent host may be restarting", silent: true, rounds: 1, elapsed: 9 * second, want: WaitForHosts},
-		{name: "a silent host stays silent", silent: true, rounds: 1, elapsed: 11 * second, want: Decide, outcome: ferryv1.Refused},
-		{name: "the deadline ends the wait", silent: true, rounds: 1, deadline: 5 * second, elapsed: 3 * second, want: Decide, outcome: ferryv1.Refused},
+		{name: "a silent host stays silent", silent: true, rounds: 1, elapsed: 11 * second, want: Decide, outcome: JobRefused},
+		{name: "the deadline ends the wait", silent: true, rounds: 1, deadline: 5 * second, elapsed: 3 * second, want: Decide, outcome: JobRefused},
 		{name: "a guest's destination is asked", hypervisor: fleet.QEMU, rounds: 1, want: CheckHosts},
 		{name: "and can run it", hypervisor: fleet.QEMU, obstacle: new(""), rounds: 1, want: Decide},
-		{name: "or cannot", hypervisor: fleet.QEMU, obstacle: new("no KVM"), rounds: 1, want: Decide, outcome: ferryv1.Refused},
-		{name: "a lost VM", vmState: ferryv1.Lost, rounds: 1, want: Decide, outcome: ferryv1.Refused},
-		{name: "a VM in doubt", vmState: ferryv1.InDoubt, rounds: 1, want: Decide, outcome: ferryv1.Refused},
+		{name: "or cannot", hypervisor: fleet.QEMU, obstacle: new("no KVM"), rounds: 1, want: Decide, outcome: JobRefused},
+		{name: "a lost VM", vmState: ferryv1.Lost, rounds: 1, want: Decide, outcome: JobRefused},
+		{name: "a VM in doubt", vmState: ferryv1.InDoubt, rounds: 1, want: Decide, outcome: JobRefused},
 	}
 	for _, test := range tests {
 		start := time.Unix(1e9, 0)

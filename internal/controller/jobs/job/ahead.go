@@ -53,33 +53,33 @@ func (s *State) reviewPreparations(t turn) {
 
 // endingOf says how the i-th running job, a preparation, is to end. The outcome is empty if the
 // job goes on.
-func endingOf(j *Job, running []*Job, i int, t turn) (outcome, reason string) {
+func endingOf(j *Job, running []*Job, i int, t turn) (outcome Outcome, reason string) {
 	if cancellation := j.Cancellation(); cancellation != nil {
-		return ferryv1.Cancelled, ferryv1.Cancelled + " by " + cancellation.User
+		return JobCancelled, ferryv1.Cancelled + " by " + cancellation.User
 	}
 	for k, other := range running {
 		// A schedule ends only when an order names it, or says that it is for now.
 		replaces := !j.Scheduled() && (!other.Ahead || k > i)
 		if replaces && other.covers(j) && other.Cancellation() == nil {
-			return ferryv1.TakenOver, ""
+			return JobTakenOver, ""
 		}
 	}
 	switch {
-	case j.Preparation.Ending == ferryv1.TakenOver:
-		return ferryv1.TakenOver, ""
+	case j.Preparation.Ending == JobTakenOver:
+		return JobTakenOver, ""
 	case j.Preparation.Ending != "" || !t.now.After(j.Preparation.Expires):
 	case j.drainsNow(t.now):
-		return ferryv1.Partial, "the window ended before the drain could begin"
+		return JobPartial, "the window ended before the drain could begin"
 	case j.Scheduled():
-		return ferryv1.Expired, "the window ended before the moves could begin"
+		return JobExpired, "the window ended before the moves could begin"
 	default:
-		return ferryv1.Expired, "the preparation has expired"
+		return JobExpired, "the preparation has expired"
 	}
 	return j.Preparation.Ending, "the job has ended"
 }
 
 // windUp ends a preparation's tasks, and frees the copies that no other job has taken over.
-func (s *State) windUp(j *Job, outcome, reason string) {
+func (s *State) windUp(j *Job, outcome Outcome, reason string) {
 	j.Preparation.Ending = outcome
 	for _, task := range j.Tasks {
 		switch {
@@ -87,12 +87,12 @@ func (s *State) windUp(j *Job, outcome, reason string) {
 		case task.Attempt != nil:
 			s.out.cancel(task.Attempt, cmp.Or(reason, "the job that took over the preparation has no use for this copy"))
 			if task.Attempt.SourceIsDone() {
-				task.SetState(ferryv1.Aborted, task.Attempt.CancelReason()) // a source that is gone must not keep the job from ending
+				task.SetState(TaskAborted, task.Attempt.CancelReason()) // a source that is gone must not keep the job from ending
 			}
-		case outcome == ferryv1.TakenOver:
-			task.SetState(ferryv1.TakenOver, "")
+		case outcome == JobTakenOver:
+			task.SetState(TaskTakenOver, "")
 		default:
-			task.SetState(ferryv1.Aborted, reason)
+			task.SetState(TaskAborted, reason)
 		}
 	}
 }
@@ -105,7 +105,7 @@ func (s *State) answerIfDue(j *Job, now time.Time) {
 	for _, task := range j.Tasks {
 		// The copy may belong to a later preparation, of a part of the place.
 		switch holder := s.moving[task.VM.Name]; {
-		case task.State == ferryv1.Committed || task.State == ferryv1.Lost || task.State == ferryv1.Skipped: // the VM is no longer there
+		case task.State == TaskCommitted || task.State == TaskLost || task.State == TaskSkipped: // the VM is no longer there
 		case task.Over():
 			leftOut++
 		case holder != nil && holder.Prepared() && holder.Attempt.CancelReason() == "" && !holder.Attempt.SourceIsDone():
@@ -129,9 +129,9 @@ func (s *State) answerIfDue(j *Job, now time.Time) {
 	}
 	if !p.Answered.IsZero() {
 		// The answer stays true: it falls back to partial while a lost copy is made again.
-		p.Answer = ferryv1.Partial
+		p.Answer = JobPartial
 		if awaited+leftOut == 0 {
-			p.Answer = ferryv1.Prepared
+			p.Answer = JobPrepared
 		}
 	}
 	if changed {

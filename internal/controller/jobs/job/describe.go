@@ -18,7 +18,7 @@ import (
 func (j *Job) Summary(now time.Time) *ferryv1.Job {
 	out := &ferryv1.Job{
 		Order: j.Order, User: j.User, Started: timestamppb.New(j.Started), Opens: timestamppb.New(j.Opens), Due: timestamppb.New(j.Due),
-		Outcome: j.Outcome, Plan: j.Plan, Progress: j.progress(now), Holdup: j.Holdup,
+		Outcome: string(j.Outcome), Plan: j.Plan, Progress: j.progress(now), Holdup: j.Holdup,
 		Bandwidth: float64(j.Limit), Paused: j.Paused && j.Outcome == "", Interventions: slices.Clip(j.Interventions),
 		CopiedAhead: j.copiedAhead, AtRisk: j.atRisk(), Excluded: j.excluded,
 	}
@@ -27,7 +27,7 @@ func (j *Job) Summary(now time.Time) *ferryv1.Job {
 	}
 	if j.Ahead {
 		out.Preparation = j.describePreparation()
-		out.Outcome = cmp.Or(j.Outcome, j.Preparation.Answer)
+		out.Outcome = string(cmp.Or(j.Outcome, j.Preparation.Answer))
 	}
 	if j.Outcome != "" {
 		out.Ended = timestamppb.New(j.Ended)
@@ -55,10 +55,10 @@ func (j *Job) Describe(now time.Time) *ferryv1.Job {
 }
 
 // Describe tells all there is to tell about the task.
-func (t *Task) Describe() *ferryv1.Move {
-	m := &ferryv1.Move{
+func (t *Task) Describe() *ferryv1.Task {
+	m := &ferryv1.Task{
 		Vm: t.VM.Name, From: t.Origin, To: t.To, Memory: int64(t.VM.Memory), Within: t.Within, Policy: ferryv1.PolicyOf(t.VM.Policy),
-		State: t.State, Reason: t.Reason, Forecast: t.forecast, Attempts: slices.Clip(t.attempts),
+		State: string(t.State), Reason: t.Reason, Forecast: t.forecast, Attempts: slices.Clip(t.attempts),
 	}
 	m.To = cmp.Or(m.To, m.LastAttempt().GetTo())
 	if a := t.Attempt; a != nil && !t.Over() {
@@ -77,7 +77,7 @@ func (j *Job) progress(now time.Time) *ferryv1.Progress {
 	var done, all float64
 	for _, t := range j.Tasks {
 		bytes := float64(cmp.Or(t.forecast.GetBytes(), int64(t.VM.Memory)))
-		if t.State != ferryv1.Skipped {
+		if t.State != TaskSkipped {
 			p.Vms++
 			all += bytes
 		}
@@ -88,12 +88,12 @@ func (j *Job) progress(now time.Time) *ferryv1.Progress {
 			p.Sent += int64(t.Attempt.SentForJob())
 		}
 		switch {
-		case j.Ahead && (t.State == ferryv1.Prepared || t.State == ferryv1.TakenOver): // a drain has all of such a move before it
+		case j.Ahead && (t.State == TaskPrepared || t.State == TaskTakenOver): // a drain has all of such a move before it
 			done += bytes
-		case t.State == ferryv1.Committed:
+		case t.State == TaskCommitted:
 			p.Moved++
 			done += bytes
-		case t.State == ferryv1.Copying && t.Attempt != nil:
+		case t.State == TaskCopying && t.Attempt != nil:
 			p.Moving++
 			done += min(float64(t.Sent), maxDoneWhileCopying*bytes)
 			if t.Stage == plan.Copying || t.Stage == plan.Converging {
@@ -142,7 +142,7 @@ func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 		j.restorePreparation(record)
 	}
 	if j.Ahead && len(served) == 0 {
-		j.Preparation.Ending = ferryv1.Cancelled
+		j.Preparation.Ending = JobCancelled
 	}
 	if !j.Paused {
 		j.risk = record.AtRisk
@@ -157,12 +157,12 @@ func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 			t.VM.Policy, _ = m.Policy.Apply(fleet.Policy{}) // only for the report; a move obeys the policy in the ledger
 		}
 		if m.Over() {
-			t.SetState(m.State, m.Reason)
+			t.SetState(TaskState(m.State), m.Reason)
 		}
 	}
 	if record.Over() {
 		j.Holdup = record.Holdup
-		j.End(record.Outcome, record.Ended.AsTime())
+		j.End(Outcome(record.Outcome), record.Ended.AsTime())
 	}
 	return j
 }

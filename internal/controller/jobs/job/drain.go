@@ -25,9 +25,9 @@ func (j *Job) AddVMsToDrain(v *View) {
 			found = append(found, name)
 			continue
 		}
-		givenUp := t.State == ferryv1.Refused || t.State == ferryv1.Aborted
+		givenUp := t.State == TaskRefused || t.State == TaskAborted
 		if t.Over() && !givenUp && t.Attempt == nil && (vm.State == ferryv1.Running || vm.State == ferryv1.DiskError) {
-			t.SetState(ferryv1.Queued, "") // the VM has been recovered there, or was moved back
+			t.SetState(TaskQueued, "") // the VM has been recovered there, or was moved back
 			t.To = ""
 			t.Profiled = t.Profiled && t.VM == vm.Spec
 			t.ClearBlocked()
@@ -58,7 +58,7 @@ func (j *Job) FindHoldup(booked []*Task, v *View) *ferryv1.Blocker {
 		if j.Has(t.To) && !t.Blocked() {
 			return holdup("%s is on its way to %s", t.VM.Name, t.To)
 		}
-		if j.ByVM[t.VM.Name] == t && t.State == ferryv1.Committed {
+		if j.ByVM[t.VM.Name] == t && t.State == TaskCommitted {
 			return holdup("%s", t.UnsettledReason())
 		}
 	}

@@ -46,7 +46,7 @@ type Job struct {
 	Tasks []*Task
 	ByVM  map[string]*Task
 
-	Outcome  string // in the API's words; empty until it has ended
+	Outcome  Outcome // empty until it has ended
 	Ended    time.Time
 	Expected time.Time // its end, as last forecast
 	Version  int       // rises whenever a task changes
@@ -175,30 +175,30 @@ func (j *Job) ownTasks() {
 }
 
 // End gives the job its outcome.
-func (j *Job) End(outcome string, now time.Time) {
+func (j *Job) End(outcome Outcome, now time.Time) {
 	j.Outcome = outcome
 	j.Ended = now
 }
 
 // Result is the outcome of a job whose tasks are all over.
-func (j *Job) Result() string {
-	ended := map[string]int{}
+func (j *Job) Result() Outcome {
+	ended := map[TaskState]int{}
 	for _, t := range j.Tasks {
 		ended[t.State]++
 	}
-	moved := ended[ferryv1.Committed]
-	wanted := len(j.Tasks) - ended[ferryv1.Skipped]
+	moved := ended[TaskCommitted]
+	wanted := len(j.Tasks) - ended[TaskSkipped]
 	switch {
 	case moved == wanted && j.IsDrain():
-		return ferryv1.Drained
+		return JobDrained
 	case moved == wanted:
-		return ferryv1.Committed
+		return JobCommitted
 	case moved > 0 || j.IsDrain():
-		return ferryv1.Partial
-	case ended[ferryv1.Lost] > 0: // "aborted" would say that the VM runs where it was
-		return ferryv1.Lost
-	case ended[ferryv1.InDoubt] > 0:
-		return ferryv1.InDoubt
+		return JobPartial
+	case ended[TaskLost] > 0: // "aborted" would say that the VM runs where it was
+		return JobLost
+	case ended[TaskInDoubt] > 0:
+		return JobInDoubt
 	}
-	return ferryv1.Aborted
+	return JobAborted
 }

@@ -41,7 +41,7 @@ func (s *State) attachToOpenMoves(t turn) {
 		task := next[name]
 		if task == nil || !task.mayEndOn(t.view.Fleet[vm.Move.To]) {
 			task = New(nil, "", t.now).Add(vm.Spec, vm.Move.From)
-			task.SetState(ferryv1.Aborted, "no job asks for this move")
+			task.SetState(TaskAborted, "no job asks for this move")
 		}
 		task.VM = task.Parent.specOf(vm.Spec)
 		if !task.Profiled {
@@ -74,7 +74,8 @@ func (s *State) RecordProgress(t *Task, a *attempt.Attempt, p attempt.Progress, 
 	if instruct {
 		s.out.add(InstructSource{a})
 	}
-	stage, prepared := t.Stage, t.Prepared()
+	stage := t.Stage
+	prepared := t.Prepared()
 	t.Advance(p, sentPages)
 	newStage = t.Stage != stage || t.Prepared() != prepared || t.Bursting != p.Bursting
 	t.Bursting = p.Bursting
@@ -109,7 +110,8 @@ func pathOf(t *Task) health.Path { return health.Path{From: t.From, To: t.To} }
 func (s *State) reviewAttempts(t turn) {
 	next := s.nextTasks()
 	for name, task := range fleet.InOrder(s.moving) {
-		a, vm := task.Attempt, t.view.VMs[name]
+		a := task.Attempt
+		vm := t.view.VMs[name]
 		evidence := attempt.Evidence{Record: vm.VM, Destination: t.view.Destinations[name], Cutoff: task.Parent.Cutoff(), Due: task.Parent.GiveUpAt()}
 		status := a.Review(evidence, t.now)
 		if status == attempt.Closed {
@@ -132,10 +134,10 @@ func (s *State) reviewAttempts(t turn) {
 			s.commit(task) // its memory stays booked, and a drain waits for the ledger
 		case attempt.Overdue:
 			likely := a.LikelyOutcome(vm.VM, vm.State)
-			s.out.finish(task, likely.State, likely.Reason)
+			s.out.finish(task, TaskState(likely.State), likely.Reason)
 		case attempt.Stuck:
 			likely := a.LikelyOutcome(vm.VM, vm.State)
-			s.failIfStuck(task, likely.State, likely.Reason, t)
+			s.failIfStuck(task, TaskState(likely.State), likely.Reason, t)
 		}
 	}
 }
@@ -223,7 +225,7 @@ func (s *State) closeAttempt(t *Task, report trace.Report, now time.Time) {
 	case report.Outcome == trace.Moved:
 		s.commit(t)
 	case report.Outcome == trace.Lost:
-		t.SetState(ferryv1.Lost, report.Reason)
+		t.SetState(TaskLost, report.Reason)
 	default:
 		s.retry(t, a, report, now)
 	}
@@ -235,7 +237,7 @@ func (s *State) commit(t *Task) {
 	if t.Parent.byHand() {
 		s.book.ForgetHome(t.VM.Name)
 	}
-	s.out.finish(t, ferryv1.Committed, "")
+	s.out.finish(t, TaskCommitted, "")
 }
 
 // retry queues a task again after an attempt that aborted, and avoids what caused that.
@@ -246,7 +248,7 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 	} else if !outOfTime && a.CancelReason() == "" {
 		t.LastFailure = report.Reason
 	}
-	t.SetState(ferryv1.Queued, report.Reason)
+	t.SetState(TaskQueued, report.Reason)
 	t.To = ""
 	t.ClearBlocked()
 	s.PlaceAgain()
@@ -255,7 +257,7 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 	}
 	t.Failures++
 	if t.Failures >= maxFailures && t.Parent.byHand() {
-		t.SetState(ferryv1.Aborted, report.Reason)
+		t.SetState(TaskAborted, report.Reason)
 		return
 	}
 	delay := retryDelay(t)

@@ -38,7 +38,8 @@ func (p *placer) place(booked []*Task, t turn) bool {
 		task := byMove[b.Move]
 		task.MarkBlocked(b.Reason, t.now)
 		if b.Kind == plan.Policy && task.Profiled {
-			task.Profiled, task.NotBefore = false, t.now.Add(reprofileDelay) // the VM may be in a burst
+			task.Profiled = false
+			task.NotBefore = t.now.Add(reprofileDelay) // the VM may be in a burst
 		}
 	}
 	p.dueAt = t.now.Add(placementInterval)
@@ -59,7 +60,8 @@ func (p *placer) barred(task *Task, now time.Time) map[string]string {
 // leaves a VM with nowhere to go. Such trouble often passes, while a plan made around it
 // could fill the other hosts in such a way that the last VMs never fit.
 func (p *placer) placePreferringHealthy(booked []*Task, t turn) []plan.Blocker {
-	moves, fallback := Moves(booked), CloneWithoutBackoffs(booked)
+	moves := Moves(booked)
+	fallback := CloneWithoutBackoffs(booked)
 	p.usesUnhealthy = false
 	blockers := plan.Place(t.derated, moves)
 	if len(blockers) == 0 {
@@ -99,7 +101,8 @@ func (p *placer) useUnhealthy(booked []*Task, clones []*plan.Move, t turn) {
 			continue
 		}
 		if notBefore := p.health.Insist(pathOf(task)); notBefore.After(task.NotBefore) && task.To != task.Within {
-			task.NotBefore, task.Held = notBefore, true
+			task.NotBefore = notBefore
+			task.Held = true
 		}
 	}
 }
@@ -112,7 +115,9 @@ func (p *placer) hasAlternative(task *Task, booked []*Task, t turn) bool {
 		return false
 	}
 	moves := plan.Clone(Moves(booked))
-	moves[i].Stage, moves[i].Sent, moves[i].Barred = plan.Queued, 0, p.barred(task, t.now)
+	moves[i].Stage = plan.Queued
+	moves[i].Sent = 0
+	moves[i].Barred = p.barred(task, t.now)
 	moves[i].Barred[task.To] = "the host is slow"
 	plan.Place(t.derated, moves)
 	for k, m := range moves {

@@ -27,8 +27,8 @@ type Preparation struct {
 	Answered time.Time // when it first had an Answer; zero until then
 	Expires  time.Time
 
-	Answer string // Prepared or Partial, in the API's words
-	Ending string // the outcome with which it will end, once it has freed its copies
+	Answer Outcome // JobPrepared or JobPartial
+	Ending Outcome // the outcome with which it will end, once it has freed its copies
 
 	Copies   int         // how many VMs have one
 	Drain    plan.Drain  // if it began now, as last forecast
@@ -105,8 +105,10 @@ func (t *Task) CanTakeOver(earlier *Task, v *View) bool {
 
 // TakeOver moves a preparation's attempt to the task, and accounts for what it has cost so far.
 func (t *Task) TakeOver(earlier *Task, now time.Time) {
-	a, preparation := earlier.Attempt, earlier.Parent
-	before, p := t.Parent.copiedAhead, preparation.Preparation
+	a := earlier.Attempt
+	preparation := earlier.Parent
+	before := t.Parent.copiedAhead
+	p := preparation.Preparation
 	ready := cmp.Or(p.Ready, now)
 	older := preparation.copiedAhead // the preparation may itself have taken over from another
 	copiedFor := older.GetCopiedFor().AsDuration() + max(ready.Sub(p.Begins), 0)
@@ -135,7 +137,7 @@ func (t *Task) TakeOver(earlier *Task, now time.Time) {
 
 	earlier.Attempt = nil
 	earlier.Requeue()
-	earlier.SetState(ferryv1.Queued, "")
+	earlier.SetState(TaskQueued, "")
 }
 
 // Advance brings the task up to date with its source's latest report.
@@ -157,9 +159,9 @@ func (t *Task) Advance(p attempt.Progress, sentPages bool) {
 	switch {
 	case t.Over():
 	case waits && !t.Share.Finish:
-		t.SetState(ferryv1.Prepared, "")
+		t.SetState(TaskPrepared, "")
 	case sentPages:
-		t.SetState(ferryv1.Copying, "")
+		t.SetState(TaskCopying, "")
 		t.MarkChanged()
 	}
 }
@@ -180,7 +182,7 @@ func (j *Job) restorePreparation(record *ferryv1.Job) {
 	}
 	j.Preparation = Preparation{
 		Begins: timeOf(p.GetBegins()), Ready: timeOf(p.GetReady()), Answered: timeOf(p.GetAnswered()), Expires: expires,
-		Answer: record.Outcome, Copies: int(p.GetCopies()), PassedOn: fleet.Bytes(p.GetPassedOn()),
+		Answer: Outcome(record.Outcome), Copies: int(p.GetCopies()), PassedOn: fleet.Bytes(p.GetPassedOn()),
 		Drain: plan.Drain{Time: p.GetDrainEstimate().AsDuration(), Bytes: fleet.Bytes(p.GetDrainBytes())},
 	}
 }

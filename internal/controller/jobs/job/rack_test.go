@@ -260,7 +260,7 @@ func TestARackDrainsThroughTrouble(t *testing.T) {
 				r := newRack(test.destinations, seed)
 				r.drain(test.trouble)
 				t.Logf("%s in %.0f s, with %d copies thrown away and at most %d in flight", r.job.Outcome, r.elapsed.Seconds(), r.aborted, r.mostCopies)
-				if r.job.Outcome != ferryv1.Drained {
+				if r.job.Outcome != JobDrained {
 					t.Errorf("the drain ended %s", r.job.Outcome)
 				}
 			}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -154,9 +153,9 @@ func (s *State) endIfDone(j *Job, booked []*Task, t turn) bool {
 		if t.now.Before(j.Cutoff()) && j.Cancellation() == nil {
 			return false
 		}
-		outcome = ferryv1.Partial
+		outcome = JobPartial
 	}
-	if j.Scheduled() && outcome != ferryv1.Cancelled && outcome != ferryv1.TakenOver {
+	if j.Scheduled() && outcome != JobCancelled && outcome != JobTakenOver {
 		j.Holdup = j.risk
 	}
 	if j.HasPlace() {

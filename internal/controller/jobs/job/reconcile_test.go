@@ -95,7 +95,7 @@ func (s *story) turn(after time.Duration) string {
 		case WarnOfSlowHost:
 			did = append(did, a.Host+" is slow")
 		case JobEnded:
-			did = append(did, "end "+a.Job.Outcome)
+			did = append(did, "end "+string(a.Job.Outcome))
 		}
 	}
 	return strings.Join(slices.Compact(did), ", ")

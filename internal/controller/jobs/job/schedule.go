@@ -62,7 +62,7 @@ func (s *State) NoteRisk(j, draft *Job) {
 		return
 	}
 	var risk *ferryv1.Blocker
-	if draft.Outcome == ferryv1.Refused {
+	if draft.Outcome == JobRefused {
 		risk = draft.refusal()
 	}
 	changed := risk.GetKind() != j.risk.GetKind()
@@ -84,7 +84,7 @@ func (j *Job) refusal() *ferryv1.Blocker {
 // atRisk says why a schedule would not be carried out, or returns nil.
 func (j *Job) atRisk() *ferryv1.Blocker {
 	switch {
-	case !j.waitsForWindow() && j.Outcome != ferryv1.Planned:
+	case !j.waitsForWindow() && j.Outcome != JobPlanned:
 		return nil
 	case !j.Paused:
 		return j.risk
@@ -139,9 +139,9 @@ func (s *State) Replan(j, draft *Job, now time.Time) bool {
 	copies := &Job{Job: j.Job, Tasks: j.Tasks, Preparation: j.Preparation, copiedAhead: j.copiedAhead}
 	copies.ownTasks()
 	for _, t := range copies.Tasks {
-		t.SetState(ferryv1.TakenOver, "")
+		t.SetState(TaskTakenOver, "")
 		if draft.ByVM[t.VM.Name] == nil {
-			draft.Add(t.VM, t.Origin).SetState(ferryv1.Skipped, "")
+			draft.Add(t.VM, t.Origin).SetState(TaskSkipped, "")
 		}
 	}
 	draft.Version = j.Version

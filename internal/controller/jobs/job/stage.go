@@ -60,7 +60,7 @@ func (s *State) reviewMaintenances(now time.Time) {
 // that has failed need not wait for one.
 func noteEnd(j *Job) {
 	for _, m := range j.maintenances {
-		if j.Outcome == ferryv1.Partial && m.Stage() == maintenance.Draining {
+		if j.Outcome == JobPartial && m.Stage() == maintenance.Draining {
 			m.Enter(maintenance.Partial, true)
 		}
 	}
@@ -68,7 +68,7 @@ func noteEnd(j *Job) {
 
 // release takes maintenances away from a job that only copies ahead, or from a return. A
 // preparation or a schedule that is left without any ends with that outcome.
-func (s *State) release(j *Job, from func(*maintenance.Maintenance) bool, outcome string) {
+func (s *State) release(j *Job, from func(*maintenance.Maintenance) bool, outcome Outcome) {
 	if !slices.ContainsFunc(j.maintenances, from) {
 		return
 	}
@@ -100,7 +100,7 @@ func (s *State) Undrain(place string, v *View) (lifted []string, err error) {
 	}
 	for _, j := range s.Live() {
 		if j.Ahead {
-			s.release(j, (*maintenance.Maintenance).Ended, ferryv1.Cancelled)
+			s.release(j, (*maintenance.Maintenance).Ended, JobCancelled)
 		}
 	}
 	return lifted, nil

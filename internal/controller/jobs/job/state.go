@@ -66,7 +66,7 @@ func (s *State) Start(j *Job, now time.Time) {
 	for _, earlier := range s.Live() {
 		replaced := earlier.Ahead || earlier.IsReturn() && j.IsDrain()
 		if replaced && earlier != j && !earlier.Started.After(j.Started) {
-			s.release(earlier, j.serves, ferryv1.TakenOver)
+			s.release(earlier, j.serves, JobTakenOver)
 		}
 	}
 	if j.waitsForWindow() && now.Before(j.Preparation.Begins) {

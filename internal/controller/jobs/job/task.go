@@ -21,7 +21,7 @@ type Task struct {
 	Parent *Job
 	Origin string // where the job found the VM; empty until a host has confirmed that
 
-	State   string // in the API's words; change it with SetState
+	State   TaskState // change it with SetState
 	Reason  string
 	Attempt *attempt.Attempt // the one under way, or nil
 
@@ -46,7 +46,7 @@ type Task struct {
 // Add gives the job a task for a VM that is on that host.
 func (j *Job) Add(vm fleet.Spec, from string) *Task {
 	t := &Task{Move: plan.Move{Job: &j.Job, VM: j.specOf(vm), From: from, Within: j.Order.GetTo()}, Parent: j, Origin: from}
-	t.SetState(ferryv1.Queued, "")
+	t.SetState(TaskQueued, "")
 	j.Tasks = append(j.Tasks, t)
 	j.ByVM[vm.Name] = t
 	return t
@@ -76,7 +76,7 @@ func (t *Task) mayEndOn(h *plan.Host) bool {
 }
 
 // Over reports whether the task has its final state. Its last attempt may still be open.
-func (t *Task) Over() bool { return ferryv1.IsFinal(t.State) }
+func (t *Task) Over() bool { return ferryv1.IsFinal(string(t.State)) }
 
 // SatisfiedBy reports whether the task is done once its VM is on that host.
 func (t *Task) SatisfiedBy(h fleet.Host) bool {
@@ -90,7 +90,7 @@ func (t *Task) SatisfiedBy(h fleet.Host) bool {
 }
 
 // SetState changes the task's state and the reason for it.
-func (t *Task) SetState(state, reason string) {
+func (t *Task) SetState(state TaskState, reason string) {
 	if t.State != state || t.Reason != reason {
 		t.State = state
 		t.Reason = reason

@@ -55,7 +55,7 @@ func (a *Admission) NewTrial(s *State, v *View, now time.Time) *Trial {
 		task.Requeue()
 		task.To = ""
 		task.Barred = task.unsuitable()
-		task.SetState(ferryv1.Queued, "")
+		task.SetState(TaskQueued, "")
 		vm := v.VMs[task.VM.Name]
 		if vm.Stale {
 			task.Origin = "" // the VM may have moved since its record was written
@@ -63,11 +63,11 @@ func (a *Admission) NewTrial(s *State, v *View, now time.Time) *Trial {
 		here := v.Fleet[vm.Host]
 		switch b, unmovable := findUnmovable(task, vm.State); {
 		case s.whyNotHome(task, v) != "":
-			task.SetState(ferryv1.Skipped, s.whyNotHome(task, v))
+			task.SetState(TaskSkipped, s.whyNotHome(task, v))
 		case unmovable:
 			t.unmovable = append(t.unmovable, b)
 		case vm.State == ferryv1.Stopped:
-			task.SetState(ferryv1.Skipped, "the VM has been shut down")
+			task.SetState(TaskSkipped, "the VM has been shut down")
 		case here != nil && !task.SatisfiedBy(here.Host) && !waitsItsTurn(task, v, running):
 			task.From = here.Name
 			t.wanted = append(t.wanted, &task.Move)
@@ -112,7 +112,8 @@ func findUnmovable(t *Task, vmState string) (b plan.Blocker, found bool) {
 // waitsItsTurn reports whether another job will move the task's VM first, so that the
 // task cannot be planned yet.
 func waitsItsTurn(t *Task, v *View, running Bookings) bool {
-	ahead, moving := running.Next[t.VM.Name], running.Moving[t.VM.Name]
+	ahead := running.Next[t.VM.Name]
+	moving := running.Moving[t.VM.Name]
 	queuedBehind := ahead != nil && !t.Parent.Overtakes(ahead.Parent)
 	leftToFinish := moving != nil && !moving.Parent.Ahead && (moving.Stage == plan.Paused || t.Parent.IsDrain() && moving.Sent > 0)
 	if !queuedBehind && !leftToFinish {

@@ -39,23 +39,23 @@ func (s *State) compareWithLedger(task *Task, t turn) {
 	deleted := !exists && len(t.view.Unsure) == 0
 	switch {
 	case deleted && task.Parent.byHand():
-		s.out.finish(task, ferryv1.Lost, "the VM has been deleted")
+		s.out.finish(task, TaskLost, "the VM has been deleted")
 	case deleted:
-		s.out.finish(task, ferryv1.Skipped, "the VM has been deleted")
+		s.out.finish(task, TaskSkipped, "the VM has been deleted")
 	case vm.State == ferryv1.Stopped && task.Parent.byHand():
-		s.out.finish(task, ferryv1.Aborted, "the VM has been shut down")
+		s.out.finish(task, TaskAborted, "the VM has been shut down")
 	case vm.State == ferryv1.Stopped:
-		s.out.finish(task, ferryv1.Skipped, "the VM has been shut down")
+		s.out.finish(task, TaskSkipped, "the VM has been shut down")
 	case !exists || here == nil || vm.Stale && vm.State != ferryv1.Lost:
-		s.failIfStuck(task, ferryv1.Aborted, "no host has confirmed that it runs the VM since the store was restored", t)
+		s.failIfStuck(task, TaskAborted, "no host has confirmed that it runs the VM since the store was restored", t)
 	case vm.State == ferryv1.Lost: // wherever its record says that it is
-		s.failIfStuck(task, ferryv1.Lost, vm.Host+" holds no copy of the VM", t)
+		s.failIfStuck(task, TaskLost, vm.Host+" holds no copy of the VM", t)
 	case task.SatisfiedBy(here.Host):
 		task.Origin = cmp.Or(task.Origin, task.From, vm.Host)
 		task.To = vm.Host
 		s.commit(task)
 	case s.whyNotHome(task, t.view) != "":
-		s.out.finish(task, ferryv1.Skipped, s.whyNotHome(task, t.view))
+		s.out.finish(task, TaskSkipped, s.whyNotHome(task, t.view))
 	default:
 		s.prepare(task, vm, t)
 	}
@@ -77,12 +77,12 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 	task.VM = spec
 	task.Origin = cmp.Or(task.Origin, vm.Host)
 	if seal, sealed := t.view.sealed[task.To]; sealed && task.Within != "" {
-		s.failIfStuck(task, ferryv1.Aborted, fmt.Sprintf("%s is held by %v", task.To, seal), t)
+		s.failIfStuck(task, TaskAborted, fmt.Sprintf("%s is held by %v", task.To, seal), t)
 		return
 	}
 	for _, host := range []string{task.From, task.To} {
 		if h := t.view.Fleet[host]; h != nil && h.Silent {
-			s.failIfStuck(task, ferryv1.Aborted, host+" does not answer", t)
+			s.failIfStuck(task, TaskAborted, host+" does not answer", t)
 			return
 		}
 	}
@@ -90,20 +90,20 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 	if task.To != "" {
 		task.ClearBlocked()
 	} else if task.Blocked() {
-		s.failIfStuck(task, ferryv1.Aborted, task.Reason, t)
+		s.failIfStuck(task, TaskAborted, task.Reason, t)
 	}
 }
 
 // failIfStuck marks a task as blocked, and ends it in that state once it has been blocked
 // for too long. A drain or a return waits until its deadline for a host to come back, but not for a VM
 // that is lost or in doubt, nor for a source that the operator has declared down.
-func (s *State) failIfStuck(task *Task, state, reason string, t turn) {
+func (s *State) failIfStuck(task *Task, state TaskState, reason string, t turn) {
 	task.MarkBlocked(reason, t.now)
-	if from := t.view.Fleet[task.From]; !task.Parent.byHand() && state == ferryv1.Aborted && from != nil && !from.Down {
+	if from := t.view.Fleet[task.From]; !task.Parent.byHand() && state == TaskAborted && from != nil && !from.Down {
 		return
 	}
 	timeout := blockedTimeout
-	if state == ferryv1.Lost {
+	if state == TaskLost {
 		timeout = lostVMTimeout
 	}
 	if t.now.Sub(task.BlockedSince) > timeout {
@@ -130,7 +130,7 @@ func (s *State) failIfTooLate(task *Task, now time.Time) {
 	} else if !task.Profiled && task.From != "" {
 		reason += ", and " + task.From + " has not measured how the VM writes; run ferry doctor there"
 	}
-	s.out.finish(task, ferryv1.Aborted, cmp.Or(task.Reason, reason))
+	s.out.finish(task, TaskAborted, cmp.Or(task.Reason, reason))
 }
 
 // stopIfCancelled ends the tasks of a cancelled job. A task that has an attempt ends with
@@ -145,7 +145,7 @@ func (s *State) stopIfCancelled(j *Job) {
 		if task.Attempt != nil {
 			s.out.cancel(task.Attempt, reason)
 		} else if !task.Over() {
-			task.SetState(ferryv1.Aborted, reason)
+			task.SetState(TaskAborted, reason)
 		}
 	}
 }
