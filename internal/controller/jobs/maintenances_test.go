@@ -244,3 +244,20 @@ func TestAVMThatIsDeletedDoesNotSpoilADrain(t *testing.T) {
 		s.expect("j", ferryv1.Drained)
 	})
 }
+
+func TestAScheduleWaitsForAnOperatorAfterARestore(t *testing.T) {
+	onStage(t, map[string]string{}, func(t *testing.T, s *stage) {
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0", At: in(20 * time.Second)})
+		s.depose()
+		s.store.restart()
+		time.Sleep(time.Second)
+		s.elect()
+		time.Sleep(30 * time.Second)
+		s.expectStages("j:preparing!")
+		if s.cordoned("r0h0") {
+			t.Error("r0 has been closed, though the schedule may have been cancelled")
+		}
+		s.steer(&ferryv1.SteerJobRequest{Id: "j", Paused: new(false)})
+		s.expect("j", ferryv1.Drained)
+	})
+}

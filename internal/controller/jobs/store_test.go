@@ -38,6 +38,14 @@ func (m *memoryStore) wipe() {
 	m.advance()
 }
 
+// restart keeps the records, under a new incarnation.
+func (m *memoryStore) restart() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.incarnation = rand.Text()
+	m.advance()
+}
+
 func (m *memoryStore) advance() {
 	m.revision++
 	close(m.changed)
