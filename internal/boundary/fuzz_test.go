@@ -73,12 +73,12 @@ func planBesideALiar(t *rapid.T) {
 	hosts["liar"].Out = fleet.Rate(status.TenantOut)
 
 	honest := precopy.Profile{Memory: fleet.GiB, NonZero: fleet.GiB, Curve: []precopy.Point{{Within: 1e7, Written: 4096}, {Within: 1e8, Written: 8192}, {Within: 2e8, Written: 8192}}}
-	newMove := func(job *plan.Job, name, from, to string, profile precopy.Profile) *plan.Move {
-		m := &plan.Move{Job: job, From: from, Within: to, VM: fleet.Spec{Name: name, Memory: fleet.GiB, Policy: fleet.DefaultPolicy}}
+	newMove := func(job *plan.Job, name, from, to string, profile precopy.Profile) *plan.Transfer {
+		m := &plan.Transfer{Job: job, From: from, Within: to, VM: fleet.Spec{Name: name, Memory: fleet.GiB, Policy: fleet.DefaultPolicy}}
 		m.SetProfile(profile)
 		return m
 	}
-	var lies []*plan.Move
+	var lies []*plan.Transfer
 	liarsJob := &plan.Job{Deadline: time.Hour}
 	for _, name := range []string{"a", "b", "c"} {
 		answer := &agentv1.ProfileResponse{Profiles: map[string]*agentv1.Profile{name: agentv1.ProfileOf(honest)}}
@@ -99,7 +99,7 @@ func planBesideALiar(t *rapid.T) {
 	}
 
 	drain := newMove(&plan.Job{Deadline: time.Minute}, "db", "source", "destination", honest)
-	if verdict := plan.Admit(hosts, lies, []*plan.Move{drain}); len(verdict.Blockers) > 0 || verdict.Estimate <= 0 || verdict.Estimate > 10*time.Second {
+	if verdict := plan.Admit(hosts, lies, []*plan.Transfer{drain}); len(verdict.Blockers) > 0 || verdict.Estimate <= 0 || verdict.Estimate > 10*time.Second {
 		t.Fatalf("another host's drain got %+v", verdict)
 	}
 }

@@ -27,21 +27,21 @@ type Verdict struct {
 //
 // A new job never takes the room or the time that an earlier one was promised. A job that
 // copies ahead is promised neither, except against another such job.
-func Admit(f Fleet, booked, wanted []*Move) Verdict {
+func Admit(f Fleet, booked, wanted []*Transfer) Verdict {
 	if len(wanted) == 0 {
 		return Verdict{}
 	}
 	job := wanted[0].Job
 	blockers, wanted := dropClosedPlaces(f, wanted)
 	requeueTooHot(f, wanted)
-	promised := map[*Move]bool{}
+	promised := map[*Transfer]bool{}
 	for _, m := range booked {
 		promised[m] = m.To != "" && (mustFinish(m) || job.Ahead)
 	}
 	for _, b := range Place(f, slices.Concat(booked, wanted)) {
-		if b.Move.Job == job {
+		if b.Transfer.Job == job {
 			blockers = append(blockers, b)
-		} else if promised[b.Move] {
+		} else if promised[b.Transfer] {
 			blockers = append(blockers, blocksEarlierJob(b))
 		}
 	}
@@ -61,7 +61,7 @@ func Admit(f Fleet, booked, wanted []*Move) Verdict {
 
 // requeueTooHot has moves that were taken over placed anew, if their paths are too slow for
 // how their VMs write now, or for the new job's cap.
-func requeueTooHot(f Fleet, wanted []*Move) {
+func requeueTooHot(f Fleet, wanted []*Transfer) {
 	n := newNetwork(f)
 	for _, m := range placed(wanted) {
 		if path := n.pathOf(m); !m.fitsAt(path.rate()) {
@@ -74,14 +74,15 @@ func requeueTooHot(f Fleet, wanted []*Move) {
 // whole new job.
 func blocksEarlierJob(b Blocker) Blocker {
 	if b.Kind == Policy {
-		b.Cure = "for " + b.Move.VM.Name + ", " + b.Cure
+		b.Cure = "for " + b.Transfer.VM.Name + ", " + b.Cure
 	}
-	b.Move, b.Reason = nil, "this job would keep an earlier job from finishing: "+b.Reason
+	b.Transfer = nil
+	b.Reason = "this job would keep an earlier job from finishing: " + b.Reason
 	return b
 }
 
 // dropClosedPlaces takes out the moves that name a place which takes no VMs.
-func dropClosedPlaces(f Fleet, wanted []*Move) (blockers []Blocker, rest []*Move) {
+func dropClosedPlaces(f Fleet, wanted []*Transfer) (blockers []Blocker, rest []*Transfer) {
 	p := newPlacer(f)
 	for _, m := range wanted {
 		if hosts := p.candidates(m); !slices.ContainsFunc(hosts, (*node).Open) {
@@ -94,12 +95,12 @@ func dropClosedPlaces(f Fleet, wanted []*Move) (blockers []Blocker, rest []*Move
 }
 
 // placed is the moves that have a destination.
-func placed(moves []*Move) []*Move {
-	return filter(moves, func(m *Move) bool { return m.To != "" })
+func placed(moves []*Transfer) []*Transfer {
+	return filter(moves, func(m *Transfer) bool { return m.To != "" })
 }
 
 // forecast is the verdict, without blockers, on moves that have been placed.
-func forecast(f Fleet, booked, wanted []*Move) (v Verdict) {
+func forecast(f Fleet, booked, wanted []*Transfer) (v Verdict) {
 	if len(wanted) == 0 {
 		return v
 	}
@@ -107,13 +108,15 @@ func forecast(f Fleet, booked, wanted []*Move) (v Verdict) {
 	v.WireBound = wireBound(f, wanted)
 	n := newNetwork(f)
 	for _, m := range wanted {
-		path, bytes := n.cappedPath(m), m.toSend(m.Cost())
+		path := n.cappedPath(m)
+		bytes := m.toSend(m.Cost())
 		path.add(bytes)
 		v.Bytes += bytes
 	}
 	busiest := slices.MaxFunc(n.links, func(a, b *link) int { return cmp.Compare(a.busyFor(0), b.busyFor(0)) })
 	if busiest.wire > 0 {
-		v.Bottleneck, v.BottleneckRate = busiest.String(), busiest.wire
+		v.Bottleneck = busiest.String()
+		v.BottleneckRate = busiest.wire
 	}
 	job := wanted[0].Job
 	if !job.Ahead && job.handoverTime(len(wanted)).Seconds() > busiest.busyFor(0) {
@@ -128,12 +131,12 @@ func forecast(f Fleet, booked, wanted []*Move) (v Verdict) {
 // The smallest goes first, so that one move does not wait behind a whole drain.
 // If that makes a job late, the nearest deadline goes first; and if that does,
 // the oldest job, which was promised its time before the others came.
-func Rank(f Fleet, moves []*Move) (takes map[*Job]time.Duration) {
+func Rank(f Fleet, moves []*Transfer) (takes map[*Job]time.Duration) {
 	jobs := byJob(moves)
-	orders := []func(a, b []*Move) int{
-		func(a, b []*Move) int { return cmp.Compare(size(a), size(b)) },
-		func(a, b []*Move) int { return cmp.Compare(a[0].Job.Deadline, b[0].Job.Deadline) },
-		func(a, b []*Move) int { return 0 },
+	orders := []func(a, b []*Transfer) int{
+		func(a, b []*Transfer) int { return cmp.Compare(size(a), size(b)) },
+		func(a, b []*Transfer) int { return cmp.Compare(a[0].Job.Deadline, b[0].Job.Deadline) },
+		func(a, b []*Transfer) int { return 0 },
 	}
 	for _, order := range orders {
 		for rank, job := range slices.SortedStableFunc(slices.Values(jobs), order) {
@@ -153,7 +156,7 @@ func Rank(f Fleet, moves []*Move) (takes map[*Job]time.Duration) {
 	return takes
 }
 
-func size(moves []*Move) (bytes fleet.Bytes) {
+func size(moves []*Transfer) (bytes fleet.Bytes) {
 	for _, m := range moves {
 		bytes += m.toSend(m.Cost())
 	}
@@ -162,7 +165,7 @@ func size(moves []*Move) (bytes fleet.Bytes) {
 
 // wireBound is the least time in which the moves' non-zero memory could cross the links that
 // no choice of destinations avoids.
-func wireBound(f Fleet, moves []*Move) (bound time.Duration) {
+func wireBound(f Fleet, moves []*Transfer) (bound time.Duration) {
 	n := newNetwork(f)
 	open := map[string]bool{} // racks with a host that takes VMs
 	for _, h := range f {     // any order
@@ -218,16 +221,18 @@ func suggestDeadline(estimate time.Duration) time.Duration {
 
 // trimToDeadline leaves out the moves that do not fit the deadline. It keeps the smallest,
 // so that as many VMs as possible move.
-func trimToDeadline(f Fleet, booked, wanted []*Move, whole Verdict) (blockers []Blocker) {
+func trimToDeadline(f Fleet, booked, wanted []*Transfer, whole Verdict) (blockers []Blocker) {
 	job := wanted[0].Job
-	leaveOut := func(m *Move) {
+	leaveOut := func(m *Transfer) {
 		b := lateBlocker(job, whole, len(booked) > 0)
-		b.Move, b.Reason, m.To = m, m.VM.Name+" was left out to meet the deadline: with all its VMs, "+b.Reason, ""
+		b.Transfer = m
+		b.Reason = m.VM.Name + " was left out to meet the deadline: with all its VMs, " + b.Reason
+		m.To = ""
 		b.Cure = fmt.Sprintf("drain again, or raise --deadline to %v", suggestDeadline(whole.Estimate))
 		blockers = append(blockers, b)
 	}
 	n := newNetwork(f)
-	for _, m := range slices.SortedStableFunc(slices.Values(wanted), func(a, b *Move) int { return cmp.Compare(a.Cost().Bytes(), b.Cost().Bytes()) }) {
+	for _, m := range slices.SortedStableFunc(slices.Values(wanted), func(a, b *Transfer) int { return cmp.Compare(a.Cost().Bytes(), b.Cost().Bytes()) }) {
 		if path := n.pathOf(m); path.busyFor(m.compressed(m.Cost().Bytes())) > partialFill*job.Deadline.Seconds() {
 			leaveOut(m)
 		} else {

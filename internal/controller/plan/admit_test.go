@@ -172,7 +172,7 @@ func TestASecondDrainSharesTheRoom(t *testing.T) {
 		if refused := len(v.Blockers) > 0; refused != test.refused {
 			t.Errorf("with %v spare, refused is %v: %+v", test.spare, refused, v.Blockers)
 		}
-		if slices.ContainsFunc(w.moves, func(m *Move) bool { return m.To != "r2h0" }) {
+		if slices.ContainsFunc(w.moves, func(m *Transfer) bool { return m.To != "r2h0" }) {
 			t.Errorf("with %v spare, the first drain lost its room", test.spare)
 		}
 	}

@@ -14,36 +14,54 @@ import (
 // another job can take it over, and has only to send what the VM has written since.
 
 // Prepared reports whether the move's first pass was completed ahead of time.
-func (m *Move) Prepared() bool { return m.prepared }
+func (m *Transfer) Prepared() bool { return m.prepared }
 
 // SetPrepared notes that the move's first pass was completed ahead of time, and how much the
 // VM has written since. From then on the move is planned as one that is Staged, and whose
 // first pass has only that much to send.
-func (m *Move) SetPrepared(left fleet.Bytes) {
-	m.Stage, m.Sent, m.Left = Staged, 0, left
+func (m *Transfer) SetPrepared(left fleet.Bytes) {
+	m.Stage = Staged
+	m.Sent = 0
+	m.Left = left
 	if change := max(left-m.stale, m.stale-left); !m.prepared || change > scale(m.stale, staleTolerance) {
-		m.prepared, m.stale, m.costs.last = true, left, Cost{}
+		m.prepared = true
+		m.stale = left
+		m.costs.last = Cost{}
 	}
 }
 
 // Requeue forgets how far the move has come.
-func (m *Move) Requeue() {
+func (m *Transfer) Requeue() {
 	if m.prepared {
 		m.costs.last = Cost{}
 	}
-	m.Stage, m.Share, m.Sent, m.Left, m.LagRate, m.prepared, m.Evicted = Queued, Share{}, 0, 0, 0, false, false
+	m.Stage = Queued
+	m.Share = Share{}
+	m.Sent = 0
+	m.Left = 0
+	m.LagRate = 0
+	m.prepared = false
+	m.Evicted = false
 	m.Bursting = false
 }
 
 // TakeOver makes the move go on from where another move of the same VM has come to.
-func (m *Move) TakeOver(other *Move) {
-	m.From, m.To, m.wave, m.Held = other.From, other.To, 0, false
-	m.Stage, m.Share, m.Sent, m.Left = other.Stage, Share{}, other.Sent, other.Left
-	m.prepared, m.stale, m.costs.last = other.prepared, other.stale, Cost{}
+func (m *Transfer) TakeOver(other *Transfer) {
+	m.From = other.From
+	m.To = other.To
+	m.wave = 0
+	m.Held = false
+	m.Stage = other.Stage
+	m.Share = Share{}
+	m.Sent = other.Sent
+	m.Left = other.Left
+	m.prepared = other.prepared
+	m.stale = other.stale
+	m.costs.last = Cost{}
 }
 
 // unsent is the VM's profile, as if it had only the memory that its first pass has to send.
-func (m *Move) unsent() precopy.Profile {
+func (m *Transfer) unsent() precopy.Profile {
 	p := m.profile
 	if m.prepared {
 		p.NonZero = m.stale
@@ -52,7 +70,7 @@ func (m *Move) unsent() precopy.Profile {
 }
 
 // staleAfter is what a prepared move will have to send if its copy is not refreshed for that long.
-func (m *Move) staleAfter(wait time.Duration) fleet.Bytes {
+func (m *Transfer) staleAfter(wait time.Duration) fleet.Bytes {
 	// The copy is as stale now as one that was complete this long ago.
 	age := time.Millisecond
 	for age < maxCopyAge && m.profile.Stale(age) < m.stale {
@@ -62,7 +80,7 @@ func (m *Move) staleAfter(wait time.Duration) fleet.Bytes {
 }
 
 // idle reports whether the move only keeps its copy fresh, until another job takes it over.
-func (m *Move) idle() bool { return m.prepared && m.Job.Ahead }
+func (m *Transfer) idle() bool { return m.prepared && m.Job.Ahead }
 
 // goesLast reports whether a prepared flow should wait for the rest of its job. A VM that rewrites its
 // working set about as fast as that is sent loses nothing by waiting, while other copies grow staler. It
@@ -71,14 +89,14 @@ func (f *flow) goesLast() bool {
 	return f.prepared && !f.begun() && f.demanding() && f.cost.Hot > scale(f.cost.Cold, lastWriterFraction)
 }
 
-func copiesAhead(m *Move) bool { return m.Job.Ahead }
-func mustFinish(m *Move) bool  { return !m.Job.Ahead }
+func copiesAhead(m *Transfer) bool { return m.Job.Ahead }
+func mustFinish(m *Transfer) bool  { return !m.Job.Ahead }
 
 // evictCopies is for a plan that has left a move without room. It places the moves that must
 // finish as if nothing had been copied ahead, and then evicts the copies that are in their way.
 // It changes nothing, and returns the blockers that it was given, if that helps no move.
-func evictCopies(f Fleet, moves []*Move, blockers []Blocker) []Blocker {
-	stuck := filter(blockers, func(b Blocker) bool { return mustFinish(b.Move) })
+func evictCopies(f Fleet, moves []*Transfer, blockers []Blocker) []Blocker {
+	stuck := filter(blockers, func(b Blocker) bool { return mustFinish(b.Transfer) })
 	lacksRoom := func(b Blocker) bool { return b.Kind == Room || b.Kind == Spread }
 	if !slices.ContainsFunc(stuck, lacksRoom) || !slices.ContainsFunc(moves, copiesAhead) {
 		return blockers
@@ -93,7 +111,7 @@ func evictCopies(f Fleet, moves []*Move, blockers []Blocker) []Blocker {
 		m.TakePlanOf(trial[i])
 	}
 	for i, b := range fewer {
-		fewer[i].Move = urgent[slices.Index(trial, b.Move)]
+		fewer[i].Transfer = urgent[slices.Index(trial, b.Transfer)]
 	}
 
 	p := newPlacer(f)
@@ -102,7 +120,7 @@ func evictCopies(f Fleet, moves []*Move, blockers []Blocker) []Blocker {
 	}
 	// The copies that have cost the most are the first to keep their room.
 	ahead := placed(filter(moves, copiesAhead))
-	slices.SortStableFunc(ahead, func(a, b *Move) int {
+	slices.SortStableFunc(ahead, func(a, b *Transfer) int {
 		return cmp.Or(trueFirst(a.prepared, b.prepared), cmp.Compare(b.Sent, a.Sent), cmp.Compare(b.VM.Memory, a.VM.Memory))
 	})
 	for _, m := range ahead {
@@ -116,7 +134,7 @@ func evictCopies(f Fleet, moves []*Move, blockers []Blocker) []Blocker {
 			m.Evicted = true
 		}
 	}
-	return append(fewer, filter(blockers, func(b Blocker) bool { return copiesAhead(b.Move) })...)
+	return append(fewer, filter(blockers, func(b Blocker) bool { return copiesAhead(b.Transfer) })...)
 }
 
 // shareAhead gives the flows that copy ahead what all other flows leave of the links. A fixed
@@ -131,11 +149,13 @@ func (s *schedule) shareAhead(flows []*flow) {
 			copying = append(copying, f)
 		}
 	}
-	forRefresh, forCopying := map[*link]fleet.Rate{}, map[*link]fleet.Rate{}
+	forRefresh := map[*link]fleet.Rate{}
+	forCopying := map[*link]fleet.Rate{}
 	for _, f := range flows {
-		for _, l := range s.cappedPath(f.Move) {
+		for _, l := range s.cappedPath(f.Transfer) {
 			free := max(l.rate-l.given, 0)
-			forRefresh[l], forCopying[l] = min(free, refreshFraction*l.rate), free*(1-refreshFraction)
+			forRefresh[l] = min(free, refreshFraction*l.rate)
+			forCopying[l] = free * (1 - refreshFraction)
 		}
 	}
 	for _, f := range refreshing {
@@ -153,7 +173,7 @@ func (s *schedule) shareAhead(flows []*flow) {
 	s.shareRefresh(filter(refreshing, func(f *flow) bool { return !f.next.Sweep }), forRefresh)
 	forSweeping := map[*link]fleet.Rate{}
 	for _, f := range sweeping {
-		for _, l := range s.cappedPath(f.Move) {
+		for _, l := range s.cappedPath(f.Transfer) {
 			forSweeping[l] = max(forCopying[l], 0)
 		}
 		limit := s.limit(f.Job)
@@ -165,11 +185,12 @@ func (s *schedule) shareAhead(flows []*flow) {
 // sweepsDue finds the jobs whose window is near enough to refresh their copies at full rate. A sweep
 // that has begun goes on, although it shrinks the backlog that made it due.
 func (s *schedule) sweepsDue(prepared []*flow) map[*Job]bool {
-	due, near := map[*Job]bool{}, map[*Job][]*Move{}
+	due := map[*Job]bool{}
+	near := map[*Job][]*Transfer{}
 	for _, f := range prepared {
 		if 0 < f.Job.UntilWindow && f.Job.UntilWindow <= longestSweep {
 			due[f.Job] = due[f.Job] || f.Share.Sweep
-			near[f.Job] = append(near[f.Job], f.Move)
+			near[f.Job] = append(near[f.Job], f.Transfer)
 		}
 	}
 	for job, moves := range near { // any order
@@ -179,7 +200,7 @@ func (s *schedule) sweepsDue(prepared []*flow) map[*Job]bool {
 }
 
 // sweepTime is how long before their window some prepared moves are swept.
-func (n *network) sweepTime(moves []*Move) time.Duration {
+func (n *network) sweepTime(moves []*Transfer) time.Duration {
 	backlog := map[*link]fleet.Bytes{}
 	var longest time.Duration
 	for _, m := range moves {
@@ -196,17 +217,18 @@ func (s *schedule) shareRefresh(flows []*flow, budget map[*link]fleet.Rate) {
 	weight := func(f *flow) fleet.Rate { return fleet.Rate(f.stale + scale(f.VM.Memory, minRefreshWeight) + 1) }
 	total := map[*link]fleet.Rate{}
 	for _, f := range flows {
-		for _, l := range s.cappedPath(f.Move) {
+		for _, l := range s.cappedPath(f.Transfer) {
 			total[l] += weight(f)
 		}
 	}
 	for _, f := range flows {
 		allowed := f.rate
-		for _, l := range s.cappedPath(f.Move) {
+		for _, l := range s.cappedPath(f.Transfer) {
 			allowed = min(allowed, budget[l]*weight(f)/total[l])
 		}
 		// Weights change all the time, and a thousand sources should not hear of each change.
-		if f.next.Rate = f.Share.Rate; f.next.Rate > allowed || f.next.Rate < allowed*(1-2*refreshSlack) {
+		f.next.Rate = f.Share.Rate
+		if f.next.Rate > allowed || f.next.Rate < allowed*(1-2*refreshSlack) {
 			f.next.Rate = allowed * (1 - refreshSlack)
 		}
 	}
@@ -225,7 +247,7 @@ func (s *schedule) shareFirstPasses(flows []*flow, budget map[*link]fleet.Rate) 
 	_, part := spreadParts(flows)
 	atSource := map[*node]fleet.Rate{}
 	for _, f := range flows {
-		path := s.cappedPath(f.Move)
+		path := s.cappedPath(f.Transfer)
 		offer := f.rate
 		if f.spreads() {
 			offer = min(offer, part(f)-atSource[f.from])

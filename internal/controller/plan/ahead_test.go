@@ -9,7 +9,7 @@ import (
 )
 
 // prepare admits a job that copies r0's VMs ahead.
-func (w *world) prepare(t *testing.T, moves []*Move) Verdict {
+func (w *world) prepare(t *testing.T, moves []*Transfer) Verdict {
 	t.Helper()
 	w.job.Ahead = true
 	for _, h := range w.Fleet {
@@ -22,7 +22,7 @@ func (w *world) prepare(t *testing.T, moves []*Move) Verdict {
 	return v
 }
 
-func setPrepared(moves []*Move, left fleet.Bytes) {
+func setPrepared(moves []*Transfer, left fleet.Bytes) {
 	for _, m := range moves {
 		m.SetPrepared(left)
 	}
@@ -40,7 +40,7 @@ func TestAPreparationKeepsToItsCapAndNeverFinishes(t *testing.T) {
 	for done := range len(moves) + 1 {
 		var sum fleet.Rate
 		for _, grant := range Schedule(w.Fleet, moves) {
-			grant.Move.Share, grant.Move.Stage = grant.Share, max(grant.Move.Stage, Staged)
+			grant.Transfer.Share, grant.Transfer.Stage = grant.Share, max(grant.Transfer.Stage, Staged)
 		}
 		for _, m := range moves {
 			if sum += m.Share.Rate; m.Share.Finish || w.Fleet[m.To].Rack == "r0" {
@@ -50,7 +50,7 @@ func TestAPreparationKeepsToItsCapAndNeverFinishes(t *testing.T) {
 		if sum > w.job.Limit || sum < w.job.Limit/2 {
 			t.Fatalf("with %d VMs prepared, the shares add up to %v", done, sum.Bits())
 		}
-		if i := slices.IndexFunc(moves, func(m *Move) bool { return !m.Prepared() && m.Share.Rate > 0 }); i >= 0 {
+		if i := slices.IndexFunc(moves, func(m *Transfer) bool { return !m.Prepared() && m.Share.Rate > 0 }); i >= 0 {
 			moves[i].SetPrepared(10 * fleet.MiB)
 		}
 	}
@@ -64,15 +64,15 @@ func TestAnUrgentMoveTakesAPreparationsLinksAndOnlyTheRoomItNeeds(t *testing.T) 
 	w.prepare(t, ahead)
 	setPrepared(ahead, fleet.MiB)
 
-	if v := Admit(w.Fleet, ahead, []*Move{urgent}); len(v.Blockers) > 0 || v.Estimate > 2*time.Second {
+	if v := Admit(w.Fleet, ahead, []*Transfer{urgent}); len(v.Blockers) > 0 || v.Estimate > 2*time.Second {
 		t.Fatalf("the urgent move gets %+v", v)
 	}
-	evicted := filter(ahead, func(m *Move) bool { return m.Evicted })
+	evicted := filter(ahead, func(m *Transfer) bool { return m.Evicted })
 	if len(evicted) != 1 || evicted[0].To != "r1h1" {
 		t.Fatalf("%d copies were evicted, want one on r1h1", len(evicted))
 	}
 	all := append(ahead, urgent)
-	if slices.ContainsFunc(Schedule(w.Fleet, all), func(g Grant) bool { return g.Move == urgent }) {
+	if slices.ContainsFunc(Schedule(w.Fleet, all), func(g Grant) bool { return g.Transfer == urgent }) {
 		t.Error("the urgent move began before its room was free")
 	}
 	evicted[0].Requeue()
@@ -81,7 +81,7 @@ func TestAnUrgentMoveTakesAPreparationsLinksAndOnlyTheRoomItNeeds(t *testing.T) 
 	}
 	urgent.Stage = Staged
 	for _, grant := range Schedule(w.Fleet, all) {
-		grant.Move.Share = grant.Share
+		grant.Transfer.Share = grant.Share
 	}
 	for _, m := range ahead {
 		if m.To == "r1h1" && m.Share.Rate > 0 || urgent.Share.Rate < 9*fleet.Gbit {

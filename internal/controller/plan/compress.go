@@ -16,7 +16,8 @@ func (f *flow) spreads() bool {
 // should have: an equal part, but no less than its cores can keep up with.
 func spreadParts(flows []*flow) (spreading []*flow, part func(*flow) fleet.Rate) {
 	spreading = filter(flows, (*flow).spreads)
-	counted, sources := map[*node]bool{}, map[*link]fleet.Rate{}
+	counted := map[*node]bool{}
+	sources := map[*link]fleet.Rate{}
 	for _, f := range spreading {
 		if !counted[f.from] {
 			counted[f.from] = true
@@ -53,6 +54,6 @@ func compressSpeeds(sending []*run) {
 }
 
 // compressed is what so much of the VM's memory takes on the wire, if its source has cores to spare.
-func (m *Move) compressed(memory fleet.Bytes) fleet.Bytes {
+func (m *Transfer) compressed(memory fleet.Bytes) fleet.Bytes {
 	return scale(memory, 1/m.profile.Compression.Gain(0))
 }

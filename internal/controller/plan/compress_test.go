@@ -9,7 +9,7 @@ import (
 )
 
 // compressibleRack is forty hosts behind 100 Gb/s, whose VMs shrink 2.5 times.
-func compressibleRack(cores float64) (*world, []*Move) {
+func compressibleRack(cores float64) (*world, []*Transfer) {
 	w := newWorld(3, 40, 256*fleet.GiB, 100*fleet.Gbit)
 	moves := w.run(quiet("web", 16*fleet.GiB), 240, hostsOf("r0", 40)...)
 	for _, m := range moves {
@@ -81,7 +81,7 @@ func TestCopiesAreSweptJustBeforeTheirWindow(t *testing.T) {
 		var sum fleet.Rate
 		for range 2 {
 			for _, grant := range Schedule(w.Fleet, moves) {
-				grant.Move.Share = grant.Share
+				grant.Transfer.Share = grant.Share
 			}
 		}
 		for _, m := range moves {

@@ -29,16 +29,19 @@ type costs struct {
 }
 
 // Profile is how the VM writes, as last set.
-func (m *Move) Profile() precopy.Profile { return m.profile }
+func (m *Transfer) Profile() precopy.Profile { return m.profile }
 
 // SetProfile says how the VM writes.
-func (m *Move) SetProfile(p precopy.Profile) { m.profile, m.costs = p, costs{} }
+func (m *Transfer) SetProfile(p precopy.Profile) {
+	m.profile = p
+	m.costs = costs{}
+}
 
 // Cost is the move's cost on the path that it was last planned for.
-func (m *Move) Cost() Cost { return m.costs.last }
+func (m *Transfer) Cost() Cost { return m.costs.last }
 
 // fitsAt reports whether the move can keep its VM's policy at that rate.
-func (m *Move) fitsAt(rate fleet.Rate) bool {
+func (m *Transfer) fitsAt(rate fleet.Rate) bool {
 	switch c := &m.costs; {
 	case c.fits > 0 && rate >= c.fits:
 		return true
@@ -54,11 +57,11 @@ func (m *Move) fitsAt(rate fleet.Rate) bool {
 }
 
 // TooSlowAt is the highest rate at which the move has been found to break its VM's policy.
-func (m *Move) TooSlowAt() fleet.Rate { return m.costs.fails }
+func (m *Transfer) TooSlowAt() fleet.Rate { return m.costs.fails }
 
 // costAt is the move's cost on a path of that rate. Tenants' traffic keeps changing
 // the rate a little, which is not worth a new forecast.
-func (m *Move) costAt(rate fleet.Rate) Cost {
+func (m *Transfer) costAt(rate fleet.Rate) Cost {
 	if math.Abs(float64(m.costs.last.Path/rate)-1) < forecastTolerance {
 		return m.costs.last
 	}
@@ -75,7 +78,7 @@ func (m *Move) costAt(rate fleet.Rate) Cost {
 
 // doesAsWellAt reports whether the move would do about as well at rate as at best:
 // unthrottled, with few more bytes, and with a pause not much longer.
-func (m *Move) doesAsWellAt(rate fleet.Rate, best Cost) bool {
+func (m *Transfer) doesAsWellAt(rate fleet.Rate, best Cost) bool {
 	f := precopy.Estimate(m.unsent(), fleet.Policy{MaxSilence: m.VM.Policy.MaxSilence}, rate)
 	return f.Fits && f.WaitsOutBursts == best.WaitsOutBursts && float64(f.Cold+f.Hot) <= maxExtraBytes*float64(best.Bytes()) && f.Pause <= scale(best.Pause, maxLongerPause)
 }

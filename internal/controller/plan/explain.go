@@ -12,14 +12,14 @@ import (
 
 // explain says why no host will do for a move, which is one of those that are left. It narrows
 // the hosts down one test at a time, and blames the test that leaves none.
-func (p *placer) explain(m *Move, left []*Move) Blocker {
+func (p *placer) explain(m *Transfer, left []*Transfer) Blocker {
 	hosts := filter(p.candidates(m), func(n *node) bool { return n.Name != m.From && p.mayGoTo(m, n) })
 	if len(hosts) == 0 {
 		return noneOpen(m, p.candidates(m))
 	}
 	able := filter(hosts, func(n *node) bool { return p.allows(m, n) })
 	if len(able) == 0 && slices.ContainsFunc(hosts, func(n *node) bool { return m.Barred[n.Name] == Excluded }) {
-		return Blocker{Kind: Closed, Move: m, Reason: "every host that could take " + m.VM.Name + " is excluded", Cure: "exclude fewer hosts"}
+		return Blocker{Kind: Closed, Transfer: m, Reason: "every host that could take " + m.VM.Name + " is excluded", Cure: "exclude fewer hosts"}
 	}
 	if len(able) == 0 {
 		return Blocker{Hypervisor, m, fmt.Sprintf("%s cannot run on %s", m.VM.Name, wantedPlace(m)),
@@ -36,7 +36,7 @@ func (p *placer) explain(m *Move, left []*Move) Blocker {
 }
 
 // cannotSpread explains a VM whose group is already wherever it could go.
-func cannotSpread(m *Move, hosts int) Blocker {
+func cannotSpread(m *Transfer, hosts int) Blocker {
 	if m.VM.Policy.SpreadRacks {
 		return Blocker{Spread, m, fmt.Sprintf("%s may not share a rack with another VM of %s", m.VM.Name, m.VM.Group),
 			fmt.Sprintf("each of the %d hosts that could take %s is in a rack that already has a VM of that group, or is about to", hosts, m.VM.Name),
@@ -47,7 +47,7 @@ func cannotSpread(m *Move, hosts int) Blocker {
 		"undrain more hosts, or turn off spread for " + m.VM.Group}
 }
 
-// Excluded is the reason in Move.Barred for a host that the operator has ruled out.
+// Excluded is the reason in Transfer.Barred for a host that the operator has ruled out.
 const Excluded = "the order excludes it"
 
 // filter returns a new slice of what keep accepts.
@@ -56,14 +56,14 @@ func filter[T any](all []T, keep func(T) bool) []T {
 }
 
 // wantedPlace names where the move was to go.
-func wantedPlace(m *Move) string {
+func wantedPlace(m *Transfer) string {
 	if m.Within == "" {
 		return "any other host"
 	}
 	return m.Within
 }
 
-func noneOpen(m *Move, hosts []*node) Blocker {
+func noneOpen(m *Transfer, hosts []*node) Blocker {
 	var cordoned, down, silent int
 	for _, n := range hosts {
 		switch {
@@ -76,9 +76,11 @@ func noneOpen(m *Move, hosts []*node) Blocker {
 		}
 	}
 	if len(hosts) == 1 && hosts[0].Name == m.Within {
-		why, cure := "that host does not answer", "start the agent on "+m.Within+", or choose another host"
+		why := "that host does not answer"
+		cure := "start the agent on " + m.Within + ", or choose another host"
 		if down+cordoned > 0 {
-			why, cure = "that host is cordoned, being drained or declared down", "ferry undrain "+m.Within+", or choose another host"
+			why = "that host is cordoned, being drained or declared down"
+			cure = "ferry undrain " + m.Within + ", or choose another host"
 		}
 		return Blocker{Closed, m, fmt.Sprintf("%s cannot go to %s: %s", m.VM.Name, m.Within, why), "", cure}
 	}
@@ -87,7 +89,7 @@ func noneOpen(m *Move, hosts []*node) Blocker {
 		"undrain a rack, or see `ferry host list` for a host that is open"}
 }
 
-func noRoom(m *Move, hosts []*node, left []*Move) Blocker {
+func noRoom(m *Transfer, hosts []*node, left []*Transfer) Blocker {
 	roomiest := slices.MaxFunc(hosts, func(a, b *node) int { return int(a.free - b.free) })
 	if roomiest.free >= m.VM.Memory && !roomiest.hasVCPUsFor(m) {
 		return Blocker{Room, m, fmt.Sprintf("%s needs %d vCPUs, and there is no room for it on %s", m.VM.Name, m.VM.Guest.CPUs, wantedPlace(m)),
@@ -104,17 +106,19 @@ func noRoom(m *Move, hosts []*node, left []*Move) Blocker {
 }
 
 // tooHot explains a VM that writes too fast for even the best of its paths.
-func (p *placer) tooHot(m *Move, hosts []*node) Blocker {
+func (p *placer) tooHot(m *Transfer, hosts []*node) Blocker {
 	var (
 		to   *node
 		best *link
 	)
 	for _, n := range hosts {
 		if path := p.path(p.node(m.From), n, p.finishingLimit(m.Job)); best == nil || path.rate() > best.rate {
-			to, best = n, path.narrowest()
+			to = n
+			best = path.narrowest()
 		}
 	}
-	policy, writes := m.VM.Policy, m.profile.WriteRate()
+	policy := m.VM.Policy
+	writes := m.profile.WriteRate()
 	forecast := precopy.Estimate(m.profile, policy, best.rate)
 	detail := fmt.Sprintf("%s writes %v", m.VM.Name, writes)
 	if policy.MaxSlowdown > 0 {
@@ -134,7 +138,7 @@ func (p *placer) tooHot(m *Move, hosts []*node) Blocker {
 }
 
 // looserPolicy finds the least change of policy with which the move would fit.
-func looserPolicy(m *Move, rate fleet.Rate, now precopy.Forecast) string {
+func looserPolicy(m *Transfer, rate fleet.Rate, now precopy.Forecast) string {
 	cure := ""
 	if m.Within != "" {
 		cure = "omit --to so that ferry picks a host, or "

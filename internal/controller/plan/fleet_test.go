@@ -12,7 +12,7 @@ import (
 // BenchmarkAdmittingBesideTwentyDrains is a dry run in scenarios/whole-fleet.yaml.
 func BenchmarkAdmittingBesideTwentyDrains(b *testing.B) {
 	w := newWorld(100, 40, 192*fleet.MiB, 300*fleet.Mbit)
-	var booked, wanted []*Move
+	var booked, wanted []*Transfer
 	for rack := range 21 {
 		booked = append(booked, wanted...)
 		wanted = nil

@@ -94,7 +94,7 @@ func (n *node) holds(group string) bool { return n.Groups[group]+n.joined[group]
 
 // keepsApart reports whether the move's VM would be as far from the rest of its group, on
 // this host, as its policy asks.
-func (n *node) keepsApart(m *Move) bool {
+func (n *node) keepsApart(m *Transfer) bool {
 	switch {
 	case !m.VM.MustSpread():
 		return true
@@ -109,11 +109,11 @@ func (n *node) keepsApart(m *Move) bool {
 }
 
 // canBook reports whether the move can be booked on the host now.
-func (n *node) canBook(m *Move) bool {
+func (n *node) canBook(m *Transfer) bool {
 	return n.free >= m.VM.Memory && n.hasVCPUsFor(m) && n.keepsApart(m)
 }
 
-func (n *node) hasVCPUsFor(m *Move) bool { return max(n.freeVCPUs, 0) >= m.VM.Guest.CPUs }
+func (n *node) hasVCPUsFor(m *Transfer) bool { return max(n.freeVCPUs, 0) >= m.VM.Guest.CPUs }
 
 // fullness is the share of the host's memory or of its vCPUs that is booked, whichever is greater.
 func (n *node) fullness() float64 {
@@ -269,11 +269,11 @@ func Crosses(f Fleet, job *Job, bottleneck string) func(from, to string) bool {
 }
 
 // pathOf is the path on which a move that has a destination will finish.
-func (n *network) pathOf(m *Move) path {
+func (n *network) pathOf(m *Transfer) path {
 	return n.path(n.node(m.From), n.node(m.To), n.finishingLimit(m.Job))
 }
 
 // cappedPath is pathOf, but under the job's cap even if the move copies ahead.
-func (n *network) cappedPath(m *Move) path {
+func (n *network) cappedPath(m *Transfer) path {
 	return n.path(n.node(m.From), n.node(m.To), n.limit(m.Job))
 }

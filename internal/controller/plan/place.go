@@ -12,14 +12,14 @@ import (
 // returns a blocker for each that no host will do for. Earlier jobs choose
 // first, and keep what they chose unless that leaves a later one without room.
 // Moves that copy ahead give up their room to any other that needs it.
-func Place(f Fleet, moves []*Move) []Blocker {
-	return evictCopies(f, moves, place(f, filter(moves, func(m *Move) bool { return !m.Evicted })))
+func Place(f Fleet, moves []*Transfer) []Blocker {
+	return evictCopies(f, moves, place(f, filter(moves, func(m *Transfer) bool { return !m.Evicted })))
 }
 
-func place(f Fleet, moves []*Move) []Blocker {
+func place(f Fleet, moves []*Transfer) []Blocker {
 	p := newPlacer(f)
 	open := p.keepPlaced(moves, true)
-	var left []*Move
+	var left []*Transfer
 	for _, job := range byJob(open) {
 		left = append(left, p.placeInWaves(job)...)
 	}
@@ -44,12 +44,13 @@ func place(f Fleet, moves []*Move) []Blocker {
 	for i, m := range moves {
 		m.TakePlanOf(trial[i])
 	}
-	return slices.DeleteFunc(blockers, func(b Blocker) bool { return b.Move.To != "" })
+	return slices.DeleteFunc(blockers, func(b Blocker) bool { return b.Transfer.To != "" })
 }
 
 // Clone copies moves and their jobs, so that a plan can be tried on them.
-func Clone(moves []*Move) []*Move {
-	clones, jobs := make([]*Move, len(moves)), map[*Job]*Job{}
+func Clone(moves []*Transfer) []*Transfer {
+	clones := make([]*Transfer, len(moves))
+	jobs := map[*Job]*Job{}
 	for i, m := range moves {
 		if jobs[m.Job] == nil {
 			jobs[m.Job] = new(*m.Job)
@@ -62,7 +63,7 @@ func Clone(moves []*Move) []*Move {
 
 // TakePlanOf takes over what was planned for a clone of the move, unless the move
 // has begun since.
-func (m *Move) TakePlanOf(clone *Move) {
+func (m *Transfer) TakePlanOf(clone *Transfer) {
 	m.Job.Rank = clone.Job.Rank
 	if m.Stage != Queued {
 		return
@@ -70,16 +71,19 @@ func (m *Move) TakePlanOf(clone *Move) {
 	if m.To != clone.To {
 		m.costs.last = Cost{} // that cost was for another path
 	}
-	m.To, m.wave = clone.To, clone.wave
+	m.To = clone.To
+	m.wave = clone.wave
 }
 
 // byJob groups moves by their job, in order of first appearance.
-func byJob(moves []*Move) (jobs [][]*Move) {
+func byJob(moves []*Transfer) (jobs [][]*Transfer) {
 	index := map[*Job]int{}
 	for _, m := range moves {
 		i, known := index[m.Job]
 		if !known {
-			i, index[m.Job], jobs = len(jobs), len(jobs), append(jobs, nil)
+			i = len(jobs)
+			index[m.Job] = len(jobs)
+			jobs = append(jobs, nil)
 		}
 		jobs[i] = append(jobs[i], m)
 	}
@@ -91,7 +95,7 @@ type placer struct {
 	*network
 	hosts   []*node            // by name
 	within  map[string][]*node // the hosts of a place
-	leaving []*Move            // booked, and still counted at their sources
+	leaving []*Transfer        // booked, and still counted at their sources
 	wave    int
 }
 
@@ -105,7 +109,7 @@ func newPlacer(f Fleet) *placer {
 
 // keepPlaced books the moves that have begun and, with alsoQueued, the queued moves whose
 // destination is still good. It returns the others.
-func (p *placer) keepPlaced(moves []*Move, alsoQueued bool) (open []*Move) {
+func (p *placer) keepPlaced(moves []*Transfer, alsoQueued bool) (open []*Transfer) {
 	for _, m := range moves {
 		if m.Stage != Queued {
 			p.book(m, p.node(m.To))
@@ -125,13 +129,13 @@ func (p *placer) keepPlaced(moves []*Move, alsoQueued bool) (open []*Move) {
 }
 
 // stillGood reports whether the move could be booked on the host now.
-func (p *placer) stillGood(m *Move, to *node) bool {
+func (p *placer) stillGood(m *Transfer, to *node) bool {
 	return p.allows(m, to) && to.canBook(m) && p.fastEnough(m, to)
 }
 
 // allows reports whether the host is one that the move could go to, if it had
 // room.
-func (p *placer) allows(m *Move, to *node) bool {
+func (p *placer) allows(m *Transfer, to *node) bool {
 	if to.Name == m.From || !In(to.Host.Host, m.Within) || len(m.Barred) > 0 && m.Barred[to.Name] != "" {
 		return false
 	}
@@ -139,28 +143,29 @@ func (p *placer) allows(m *Move, to *node) bool {
 }
 
 // mayGoTo is Fleet.MayGoTo, but also wants the host to answer, unless the order names it.
-func (p *placer) mayGoTo(m *Move, to *node) bool {
+func (p *placer) mayGoTo(m *Transfer, to *node) bool {
 	if to.DrainPrepared && m.Job.Ahead {
 		return false
 	}
 	return to.Open() || to.Name == m.Within || !to.Silent && p.fleet.MayGoTo(m, to.Name)
 }
 
-func (p *placer) fastEnough(m *Move, to *node) bool {
+func (p *placer) fastEnough(m *Transfer, to *node) bool {
 	path := p.path(p.node(m.From), to, p.finishingLimit(m.Job))
 	return m.fitsAt(path.rate())
 }
 
 // candidates are the hosts in the place that the move must go to.
-func (p *placer) candidates(m *Move) []*node {
+func (p *placer) candidates(m *Transfer) []*node {
 	if _, known := p.within[m.Within]; !known {
 		p.within[m.Within] = filter(p.hosts, func(n *node) bool { return In(n.Host.Host, m.Within) })
 	}
 	return p.within[m.Within]
 }
 
-func (p *placer) book(m *Move, to *node) {
-	m.To, m.wave = to.Name, p.wave
+func (p *placer) book(m *Transfer, to *node) {
+	m.To = to.Name
+	m.wave = p.wave
 	to.book(&m.VM, 1)
 	path := p.pathOf(m)
 	path.add(m.toSend(m.costAt(path.rate())))
@@ -170,7 +175,7 @@ func (p *placer) book(m *Move, to *node) {
 	p.leaving = append(p.leaving, m)
 }
 
-func (p *placer) unbook(m *Move) {
+func (p *placer) unbook(m *Transfer) {
 	p.node(m.To).book(&m.VM, -1)
 	path := p.pathOf(m)
 	path.add(-m.toSend(m.Cost()))
@@ -181,7 +186,7 @@ func (p *placer) unbook(m *Move) {
 }
 
 // toSend is what the move has yet to send, as far as can be told.
-func (m *Move) toSend(c Cost) fleet.Bytes {
+func (m *Transfer) toSend(c Cost) fleet.Bytes {
 	switch {
 	case m.Stage == Paused || m.idle():
 		return 0
@@ -194,7 +199,7 @@ func (m *Move) toSend(c Cost) fleet.Bytes {
 // placeInWaves places what fits now, then what fits once those have left their
 // hosts, and so on. A move thus waits only for earlier waves, and no two can
 // wait for each other. It returns the moves that are left.
-func (p *placer) placeInWaves(moves []*Move) []*Move {
+func (p *placer) placeInWaves(moves []*Transfer) []*Transfer {
 	moves = slices.Clone(moves)
 	slices.SortStableFunc(moves, hardestFirst)
 	for {
@@ -211,7 +216,7 @@ func (p *placer) placeInWaves(moves []*Move) []*Move {
 }
 
 // hardestFirst orders moves by how few hosts are likely to do for them.
-func hardestFirst(a, b *Move) int {
+func hardestFirst(a, b *Transfer) int {
 	return cmp.Or(
 		trueFirst(a.Within != "", b.Within != ""),
 		trueFirst(a.VM.Policy.SpreadRacks, b.VM.Policy.SpreadRacks),
@@ -233,11 +238,11 @@ func trueFirst(a, b bool) int {
 
 // pack places the moves so that the links are evenly used or, if memory is too
 // tight for that, so that they fit. It returns those that are left.
-func (p *placer) pack(moves []*Move) []*Move {
+func (p *placer) pack(moves []*Transfer) []*Transfer {
 	if p.tryBalance(moves) {
 		return nil
 	}
-	var possible, unplaceable []*Move
+	var possible, unplaceable []*Transfer
 	for _, m := range moves {
 		if slices.ContainsFunc(p.candidates(m), func(to *node) bool { return p.stillGood(m, to) }) {
 			possible = append(possible, m)
@@ -252,7 +257,7 @@ func (p *placer) pack(moves []*Move) []*Move {
 }
 
 // tryBalance books all of the moves, or none.
-func (p *placer) tryBalance(moves []*Move) bool {
+func (p *placer) tryBalance(moves []*Transfer) bool {
 	booked := len(p.leaving)
 	if len(p.balance(moves)) == 0 {
 		return true
@@ -266,7 +271,7 @@ func (p *placer) tryBalance(moves []*Move) bool {
 
 // balance books each move on the host that suits it best, and returns those
 // that none suits.
-func (p *placer) balance(moves []*Move) (left []*Move) {
+func (p *placer) balance(moves []*Transfer) (left []*Transfer) {
 	// A source's link carries all its moves wherever they go. Counting them from
 	// the start shows how much a destination can take without becoming the
 	// bottleneck.
@@ -287,7 +292,7 @@ func (p *placer) balance(moves []*Move) (left []*Move) {
 }
 
 // bestHost is the host at which the move adds least to the time of the whole plan.
-func (p *placer) bestHost(m *Move, sources int) (best *node) {
+func (p *placer) bestHost(m *Transfer, sources int) (best *node) {
 	var (
 		from, limit = p.node(m.From), p.finishingLimit(m.Job)
 		bytes       = max(m.profile.NonZero, 1)
@@ -299,13 +304,15 @@ func (p *placer) bestHost(m *Move, sources int) (best *node) {
 			continue
 		}
 		path := p.path(from, to, limit)
-		busy, alone := path.busyFor(bytes), float64(bytes)/float64(path.rate())
+		busy := path.busyFor(bytes)
+		alone := float64(bytes) / float64(path.rate())
 		if best != nil && busy+alone >= least {
 			continue
 		}
 		score := busy + alone*(1+p.penalty(from, to, busy, len(hosts) < scarceHostsPerSource*sources))
 		if (best == nil || score < least) && m.fitsAt(path.rate()) {
-			best, least = to, score
+			best = to
+			least = score
 		}
 	}
 	return best

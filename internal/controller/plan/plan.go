@@ -51,7 +51,7 @@ func (h *Host) Open() bool { return !h.Cordoned && !h.Down && !h.Silent }
 // MayGoTo reports whether the operator lets a move that has been admitted go to the host. A
 // later cordon does not undo an order that named the place: the VM still goes there, and the
 // drain then moves it on.
-func (f Fleet) MayGoTo(m *Move, host string) bool {
+func (f Fleet) MayGoTo(m *Transfer, host string) bool {
 	switch h := f[host]; {
 	case h == nil || h.Down || h.DrainPrepared && m.Job.Ahead:
 		return false
@@ -97,8 +97,8 @@ func (j *Job) handoverTime(moves int) time.Duration {
 	return time.Duration(float64(moves) / j.Pace * float64(time.Second))
 }
 
-// A Move is one VM that has to leave its host.
-type Move struct {
+// A Transfer is a move as the planner sees it: one VM that has to leave its host.
+type Transfer struct {
 	Job    *Job
 	VM     fleet.Spec
 	From   string
@@ -162,11 +162,11 @@ type Share struct {
 
 // A Blocker is one reason to refuse.
 type Blocker struct {
-	Kind   Kind
-	Move   *Move // nil if it concerns the whole job
-	Reason string
-	Detail string // the numbers behind it
-	Cure   string // what the operator can do about it
+	Kind     Kind
+	Transfer *Transfer // nil if it concerns the whole job
+	Reason   string
+	Detail   string // the numbers behind it
+	Cure     string // what the operator can do about it
 }
 
 // A Kind groups blockers that have the same sort of cure.

@@ -13,7 +13,7 @@ import (
 type world struct {
 	Fleet
 	job   *Job
-	moves []*Move
+	moves []*Transfer
 }
 
 func newWorld(racks, hostsPerRack int, memory fleet.Bytes, uplink fleet.Rate) *world {
@@ -57,12 +57,12 @@ func (k kind) profile() precopy.Profile {
 }
 
 // run deals VMs over hosts, and returns a move for each.
-func (w *world) run(k kind, count int, hosts ...string) (moves []*Move) {
+func (w *world) run(k kind, count int, hosts ...string) (moves []*Transfer) {
 	for i := range count {
 		h := w.Fleet[hosts[i%len(hosts)]]
 		h.Used += k.memory
 		h.Groups[k.group]++
-		m := &Move{Job: w.job, From: h.Name, VM: fleet.Spec{Name: fmt.Sprint(k.group, "-", i), Group: k.group, Memory: k.memory, Policy: k.policy}}
+		m := &Transfer{Job: w.job, From: h.Name, VM: fleet.Spec{Name: fmt.Sprint(k.group, "-", i), Group: k.group, Memory: k.memory, Policy: k.policy}}
 		m.SetProfile(k.profile())
 		moves = append(moves, m)
 	}
@@ -70,7 +70,7 @@ func (w *world) run(k kind, count int, hosts ...string) (moves []*Move) {
 }
 
 // move asks for the moves, to a place.
-func (w *world) move(moves []*Move, to string) {
+func (w *world) move(moves []*Transfer, to string) {
 	for _, m := range moves {
 		m.Within = to
 	}
@@ -78,7 +78,7 @@ func (w *world) move(moves []*Move, to string) {
 }
 
 // drain asks for the moves, and cordons their racks.
-func (w *world) drain(moves []*Move) {
+func (w *world) drain(moves []*Transfer) {
 	w.move(moves, "")
 	for _, m := range moves {
 		for _, h := range w.Fleet {

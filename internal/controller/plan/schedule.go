@@ -9,20 +9,20 @@ import (
 
 // A Grant gives a move a new share. One for a queued move also starts it.
 type Grant struct {
-	Move  *Move
-	Share Share
-	Path  fleet.Rate // what its path carries with no other move on it
+	Transfer *Transfer
+	Share    Share
+	Path     fleet.Rate // what its path carries with no other move on it
 }
 
 // Schedule says which moves to start now, and which shares to change. It keeps
 // nothing between calls: whatever really happened, the next call starts from
 // there.
-func Schedule(hosts Fleet, moves []*Move) (grants []Grant) {
+func Schedule(hosts Fleet, moves []*Transfer) (grants []Grant) {
 	s := newSchedule(hosts, moves)
 	s.decide()
 	for _, f := range s.flows {
 		if f.starts || f.Stage != Queued && f.Stage != Paused && f.next.differs(f.Share) {
-			grants = append(grants, Grant{f.Move, f.next, f.rate})
+			grants = append(grants, Grant{f.Transfer, f.next, f.rate})
 		}
 	}
 	return grants
@@ -35,7 +35,7 @@ func (s Share) differs(from Share) bool {
 
 // A flow is a move on its path.
 type flow struct {
-	*Move
+	*Transfer
 	from, to *node
 	path     path
 	rate     fleet.Rate // of the path
@@ -84,13 +84,13 @@ type schedule struct {
 	queues []*sourceQueue // by rank
 }
 
-func newSchedule(hosts Fleet, moves []*Move) *schedule {
+func newSchedule(hosts Fleet, moves []*Transfer) *schedule {
 	s := &schedule{network: newNetwork(hosts)}
 	for _, m := range moves {
 		if m.To == "" {
 			continue
 		}
-		f := &flow{Move: m, from: s.node(m.From), to: s.node(m.To), path: s.pathOf(m)}
+		f := &flow{Transfer: m, from: s.node(m.From), to: s.node(m.To), path: s.pathOf(m)}
 		f.rate = f.path.rate()
 		f.cost = m.costAt(f.rate)
 		if m.Stage != Queued {
@@ -116,7 +116,8 @@ func queuesOf(flows []*flow) (queues []*sourceQueue) {
 		q := known[key{f.from, f.Job}]
 		if q == nil {
 			q = &sourceQueue{from: f.from, job: f.Job}
-			known[key{f.from, f.Job}], queues = q, append(queues, q)
+			known[key{f.from, f.Job}] = q
+			queues = append(queues, q)
 		}
 		q.flows = append(q.flows, f)
 	}
@@ -126,13 +127,18 @@ func queuesOf(flows []*flow) (queues []*sourceQueue) {
 // decide sets every flow's next share, and which of the queued ones start.
 func (s *schedule) decide() {
 	for _, l := range s.links {
-		l.backlog, l.given, l.limit, l.copies = 0, 0, l.rate*overbooking, 0
+		l.backlog = 0
+		l.given = 0
+		l.limit = l.rate * overbooking
+		l.copies = 0
 	}
 	for _, l := range s.limits { // any order
 		l.limit = l.rate // unlike a real link, a cap does not itself hold back the excess
 	}
 	for _, f := range s.flows {
-		f.starts, f.next, f.taken = false, Share{}, 0
+		f.starts = false
+		f.next = Share{}
+		f.taken = 0
 		f.path.add(f.toSend(f.cost))
 	}
 	s.pickStarts()

@@ -132,7 +132,7 @@ func TestShares(t *testing.T) {
 				m.To, m.Held, w.moves = "r1"+m.From[2:], true, append(w.moves, m)
 			}
 			for _, g := range Schedule(w.Fleet, w.moves) {
-				g.Move.Share = g.Share
+				g.Transfer.Share = g.Share
 			}
 			for i, f := range test.flows {
 				got := fmt.Sprintf("%.0f", w.moves[i].Share.Rate/fleet.Gbit)

@@ -10,7 +10,7 @@ import (
 // fit first, with the largest VM first, and backtracks from there.
 type packingSearch struct {
 	*placer
-	moves    []*Move
+	moves    []*Transfer
 	withRoom []*node // hosts that could take the smallest of them
 	chosen   []*node
 	smallest fleet.Bytes
@@ -29,7 +29,7 @@ type state struct {
 }
 
 // searchForPacking books all of the moves, or none.
-func (p *placer) searchForPacking(moves []*Move) bool {
+func (p *placer) searchForPacking(moves []*Transfer) bool {
 	if len(moves) == 0 {
 		return true
 	}
@@ -37,11 +37,12 @@ func (p *placer) searchForPacking(moves []*Move) bool {
 	var total fleet.Bytes
 	var vcpus int
 	for _, m := range moves {
-		s.smallest, total = min(s.smallest, m.VM.Memory), total+m.VM.Memory
+		s.smallest = min(s.smallest, m.VM.Memory)
+		total = total + m.VM.Memory
 		vcpus += m.VM.Guest.CPUs
 	}
 	for _, n := range p.hosts {
-		if n.free >= s.smallest && slices.ContainsFunc(moves, func(m *Move) bool { return p.allows(m, n) }) {
+		if n.free >= s.smallest && slices.ContainsFunc(moves, func(m *Transfer) bool { return p.allows(m, n) }) {
 			s.withRoom = append(s.withRoom, n)
 			s.countsVCPUs = s.countsVCPUs || max(n.freeVCPUs, 0) < vcpus
 		}
@@ -104,7 +105,7 @@ func splitMix64(x uint64) uint64 {
 
 // next is the index of the fullest host that has room for the move and comes after the one
 // last tried, or -1.
-func (s *packingSearch) next(m *Move, last int, interchangeable bool) int {
+func (s *packingSearch) next(m *Transfer, last int, interchangeable bool) int {
 	var tried fleet.Bytes = -1
 	if last >= 0 {
 		tried = s.withRoom[last].free

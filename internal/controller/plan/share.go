@@ -161,7 +161,8 @@ func (f *flow) take(rate fleet.Rate) {
 		f.countCopy()
 	}
 	f.path.give(rate - f.taken)
-	f.next.Rate, f.taken = rate, rate
+	f.next.Rate = rate
+	f.taken = rate
 }
 
 // countCopy adds the flow to the copies in flight at its two hosts.

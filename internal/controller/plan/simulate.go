@@ -9,14 +9,15 @@ import (
 
 // Simulate plays the schedule, and says how long from now each move will end.
 // One that copies ahead ends when it is prepared. One that never can, such as one of a paused job, ends at fleet.Forever.
-func Simulate(f Fleet, moves []*Move) []time.Duration {
+func Simulate(f Fleet, moves []*Transfer) []time.Duration {
 	clones := Clone(moves)
 	sim := newSimulation(f, clones)
 	for sim.step() {
 	}
 	ends := make([]time.Duration, len(moves))
 	for i, m := range clones {
-		if ends[i] = sim.ends[m]; ends[i] == 0 {
+		ends[i] = sim.ends[m]
+		if ends[i] == 0 {
 			ends[i] = fleet.Forever
 		}
 	}
@@ -31,21 +32,22 @@ type simulation struct {
 	wire   fleet.Bytes // that all the moves have sent
 	active []*run
 	runs   map[*flow]*run
-	ends   map[*Move]time.Duration
+	ends   map[*Transfer]time.Duration
 
 	nextTurn time.Duration // when the reflectors can take another handover
 }
 
-func newSimulation(hosts Fleet, moves []*Move) *simulation {
-	sim := &simulation{schedule: newSchedule(hosts, moves), runs: map[*flow]*run{}, ends: map[*Move]time.Duration{}}
+func newSimulation(hosts Fleet, moves []*Transfer) *simulation {
+	sim := &simulation{schedule: newSchedule(hosts, moves), runs: map[*flow]*run{}, ends: map[*Transfer]time.Duration{}}
 	for _, n := range sim.nodes { // any order
 		// Hosts that are silent now are expected back.
 		n.Host = new(*n.Host)
 		n.Silent = false
 	}
 	for _, f := range slices.Clone(sim.flows) {
-		if f.Held = false; f.idle() || f.Evicted {
-			sim.ends[f.Move] = simulationStep
+		f.Held = false
+		if f.idle() || f.Evicted {
+			sim.ends[f.Transfer] = simulationStep
 			sim.remove(f)
 		} else if f.Stage != Queued {
 			sim.enter(f, f.Stage)
@@ -157,7 +159,8 @@ func (s *simulation) advance(r *run, span time.Duration) {
 	if r.Stage == Copying || r.Stage == Converging {
 		sent := r.speed.In(span)
 		s.wire += r.wire.In(span)
-		r.bytes, r.Left = r.bytes-sent, r.bytes-sent
+		r.bytes -= sent
+		r.Left = r.bytes
 		r.Sent = min(r.Sent+sent, r.cost.Bytes())
 	}
 	switch {
@@ -178,13 +181,15 @@ func (s *simulation) enter(f *flow, stage Stage) {
 	r := s.runs[f]
 	if r == nil {
 		r = &run{flow: f, began: s.now}
-		s.runs[f], s.active = r, append(s.active, r)
+		s.runs[f] = r
+		s.active = append(s.active, r)
 	}
 	switch f.Stage = stage; stage {
 	case Staging:
 		r.wait = stagingTime
 	case Copying:
-		if r.began, r.bytes = s.now, f.cost.Cold-f.Sent; f.prepared {
+		r.began, r.bytes = s.now, f.cost.Cold-f.Sent
+		if f.prepared {
 			r.bytes += f.staleAfter(s.now) - f.stale
 		}
 		// The pass leaves out the pages that a burst writes before their turn.
@@ -206,7 +211,7 @@ func (s *simulation) waitForTurn(job *Job) time.Duration {
 }
 
 func (s *simulation) end(r *run) {
-	s.ends[r.Move] = s.now
+	s.ends[r.Transfer] = s.now
 	s.active = slices.DeleteFunc(s.active, func(other *run) bool { return other == r })
 	s.remove(r.flow)
 }

@@ -63,7 +63,7 @@ func (q *sourceQueue) hasEnoughStaged() bool {
 // mayStart reports whether a queued move's destination is ready for it. It may
 // not take the room that a move of an earlier wave is counting on.
 func (s *schedule) mayStart(f *flow) bool {
-	if f.Held || f.to.Silent || !f.to.canBook(f.Move) {
+	if f.Held || f.to.Silent || !f.to.canBook(f.Transfer) {
 		return false
 	}
 	return f.wave == 0 || !slices.ContainsFunc(s.flows, func(other *flow) bool {

@@ -18,12 +18,15 @@ type Drain struct {
 }
 
 // DrainNow forecasts a drain that takes over the moves as they are now, with the links to itself.
-func DrainNow(f Fleet, moves []*Move) (d Drain) {
+func DrainNow(f Fleet, moves []*Transfer) (d Drain) {
 	job := &Job{Deadline: fleet.Forever}
 	moves = Clone(placed(moves))
 	for _, m := range moves {
 		job.Pace = m.Job.Pace
-		m.Job, m.Share, m.LagRate, m.WholePath = job, Share{}, 0, false
+		m.Job = job
+		m.Share = Share{}
+		m.LagRate = 0
+		m.WholePath = false
 	}
 	sim := newSimulation(f, moves)
 	for sim.step() {
@@ -37,18 +40,18 @@ func DrainNow(f Fleet, moves []*Move) (d Drain) {
 
 // DrainOncePrepared forecasts the same drain for when every move is prepared, and the copies
 // that are yet to be made have reached that age. It is as good as the VMs' long curves: see precopy.Profile.Stale.
-func DrainOncePrepared(f Fleet, moves []*Move, age time.Duration) Drain {
+func DrainOncePrepared(f Fleet, moves []*Transfer, age time.Duration) Drain {
 	moves = Clone(placed(moves))
 	if len(moves) == 0 {
 		return Drain{}
 	}
 	untilWindow := moves[0].Job.UntilWindow
 	oldest := age
-	if slices.ContainsFunc(moves, (*Move).Prepared) {
+	if slices.ContainsFunc(moves, (*Transfer).Prepared) {
 		oldest = max(age, untilWindow)
 	}
 	shared := leastLag(refresh.SteadyLag, oldest, func(lag time.Duration) bool {
-		return linksCarry(f, moves, refreshFraction, func(m *Move) fleet.Rate { return m.refreshRate(lag) })
+		return linksCarry(f, moves, refreshFraction, func(m *Transfer) fleet.Rate { return m.refreshRate(lag) })
 	})
 	for _, m := range moves {
 		own := leastLag(refresh.SteadyLag, oldest, func(lag time.Duration) bool { return m.refreshRate(lag) <= refresh.SteadyRate(m.VM.Memory) })
@@ -65,10 +68,10 @@ func DrainOncePrepared(f Fleet, moves []*Move, age time.Duration) Drain {
 }
 
 // sweep takes off what the moves of a job lack what their sweep will send.
-func sweep(f Fleet, moves []*Move, age time.Duration) {
+func sweep(f Fleet, moves []*Transfer, age time.Duration) {
 	lasts := max(min(newNetwork(f).sweepTime(moves), age), time.Second)
 	lag := leastLag(refresh.SweptLag, age, func(lag time.Duration) bool {
-		return linksCarry(f, moves, 1-refreshFraction, func(m *Move) fleet.Rate {
+		return linksCarry(f, moves, 1-refreshFraction, func(m *Transfer) fleet.Rate {
 			return m.refreshRate(lag) + m.compressed(max(m.stale-m.profile.Stale(lag), 0)).Per(lasts)
 		})
 	})
@@ -88,12 +91,12 @@ func leastLag(least, age time.Duration, affordable func(lag time.Duration) bool)
 
 // refreshRate is what it takes on the wire to hold a copy at a lag. Pages leave the set that it
 // lacks as fast as others enter it, and each is sent as it leaves.
-func (m *Move) refreshRate(lag time.Duration) fleet.Rate {
+func (m *Transfer) refreshRate(lag time.Duration) fleet.Rate {
 	return m.compressed(m.profile.Stale(lag+lag/8) - m.profile.Stale(lag)).Per(lag / 8)
 }
 
 // linksCarry reports whether a part of every link, and all of the job's cap, allows each move its rate.
-func linksCarry(f Fleet, moves []*Move, part fleet.Rate, rate func(*Move) fleet.Rate) bool {
+func linksCarry(f Fleet, moves []*Transfer, part fleet.Rate, rate func(*Transfer) fleet.Rate) bool {
 	n := newNetwork(f)
 	for _, m := range moves {
 		path := n.cappedPath(m)

@@ -76,7 +76,7 @@ func PlanPrepared(mean fleet.Bytes, uplink fleet.Rate, set WorkingSet) Drain {
 }
 
 // newRack returns the fleet, and a move of the job for each VM of r0.
-func newRack(mean fleet.Bytes, uplink fleet.Rate, set WorkingSet, job *plan.Job) (f plan.Fleet, moves []*plan.Move) {
+func newRack(mean fleet.Bytes, uplink fleet.Rate, set WorkingSet, job *plan.Job) (f plan.Fleet, moves []*plan.Transfer) {
 	f = plan.Fleet{}
 	for i, size := range mix(mean, hostsPerRack*vmsPerHost) {
 		// Sizes are spread evenly over the hosts, and workloads over the sizes.
@@ -147,9 +147,9 @@ func workloadOf(i int) (w workload) {
 	return w
 }
 
-func move(job *plan.Job, from string, size fleet.Bytes, w workload) *plan.Move {
+func move(job *plan.Job, from string, size fleet.Bytes, w workload) *plan.Transfer {
 	policy := fleet.Policy{MaxSilence: fleet.DefaultPolicy.MaxSilence, MaxSlowdown: w.slowdown}
-	m := &plan.Move{Job: job, From: from, VM: fleet.Spec{Memory: size, Policy: policy}}
+	m := &plan.Transfer{Job: job, From: from, VM: fleet.Spec{Memory: size, Policy: policy}}
 	p := precopy.Profile{Memory: size, NonZero: size}
 	for d := time.Millisecond; d < 4*copyAge; d *= 2 {
 		p.Curve = append(p.Curve, precopy.Point{Within: d, Written: w.written(size, d)})

@@ -82,8 +82,8 @@ func (a *Admission) blockedByWriting(t *Trial, left time.Duration) (tasks []*Tas
 	lateFromWriting := t.WireBound < left && float64(t.Estimate) > writingOverhead*float64(t.WireBound)
 	for _, b := range t.Blockers {
 		switch {
-		case b.Kind == plan.Policy && b.Move != nil:
-			tasks = append(tasks, a.draft.ByVM[b.Move.VM.Name])
+		case b.Kind == plan.Policy && b.Transfer != nil:
+			tasks = append(tasks, a.draft.ByVM[b.Transfer.VM.Name])
 		case b.Kind == plan.Deadline && !a.draft.IsWatched() && (a.profileRounds == 0 || lateFromWriting):
 			return a.draft.Tasks
 		}
@@ -131,14 +131,14 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 		task.Requeue() // the trial only supposed that it had taken over a prepared move
 	}
 	for _, b := range t.Blockers {
-		if b.Move != nil {
-			j.ByVM[b.Move.VM.Name].SetState(TaskRefused, b.Reason)
+		if b.Transfer != nil {
+			j.ByVM[b.Transfer.VM.Name].SetState(TaskRefused, b.Reason)
 		}
 		j.Plan.Blockers = append(j.Plan.Blockers, describeBlocker(b))
 	}
 
 	// A job that is worth doing in part only leaves out the VMs that are blocked.
-	refuses := func(b plan.Blocker) bool { return !j.Partial || b.Move == nil }
+	refuses := func(b plan.Blocker) bool { return !j.Partial || b.Transfer == nil }
 	switch {
 	case slices.ContainsFunc(t.Blockers, refuses):
 		for _, task := range j.Tasks {
@@ -152,8 +152,8 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 
 func describeBlocker(b plan.Blocker) *ferryv1.Blocker {
 	described := &ferryv1.Blocker{Kind: string(b.Kind), Reason: b.Reason, Detail: b.Detail, Cure: b.Cure}
-	if b.Move != nil {
-		described.Subject = b.Move.VM.Name
+	if b.Transfer != nil {
+		described.Subject = b.Transfer.VM.Name
 	}
 	return described
 }

@@ -11,7 +11,7 @@ import (
 // A Forecast is a copy of the booked moves, which can be simulated while the state goes on changing.
 type Forecast struct {
 	hosts plan.Fleet
-	moves []*plan.Move
+	moves []*plan.Transfer
 	jobs  []*Job // of each move
 }
 
@@ -39,7 +39,7 @@ func (f Forecast) Simulate() map[*Job]time.Duration {
 
 // Drains says, for each preparation, what its drain would take if it began now.
 func (f Forecast) Drains() map[*Job]plan.Drain {
-	moves := map[*Job][]*plan.Move{}
+	moves := map[*Job][]*plan.Transfer{}
 	for i, m := range f.moves {
 		if m.Job.Ahead {
 			moves[f.jobs[i]] = append(moves[f.jobs[i]], m)

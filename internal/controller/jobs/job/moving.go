@@ -160,7 +160,7 @@ func (s *State) cancelReason(task, next *Task, t turn) string {
 		return "another job needs the room on " + a.To
 	case task.Parent.Ahead && to != nil && to.DrainPrepared:
 		return "a drain of " + a.To + " is being prepared"
-	case !t.view.Fleet.MayGoTo(&task.Move, a.To):
+	case !t.view.Fleet.MayGoTo(&task.Transfer, a.To):
 		return a.To + " has been cordoned or declared down"
 	case next != nil && next != task && (notBegun || task.Parent.Ahead || !next.mayEndOn(to)):
 		return "job " + next.Parent.ID() + " is moving the VM instead"

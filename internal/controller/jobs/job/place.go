@@ -27,7 +27,7 @@ func (p *placer) place(booked []*Task, t turn) bool {
 		task.Barred = p.barred(task, t.now)
 		if task.To != "" && task.To != task.Within {
 			unhealthy := t.view.Fleet[task.To].Silent || task.Barred[task.To] != ""
-			urgent = urgent || unhealthy && !p.usesUnhealthy || !t.view.Fleet.MayGoTo(&task.Move, task.To)
+			urgent = urgent || unhealthy && !p.usesUnhealthy || !t.view.Fleet.MayGoTo(&task.Transfer, task.To)
 		}
 	}
 	if len(booked) == 0 || !urgent && t.now.Before(p.dueAt) {
@@ -35,7 +35,7 @@ func (p *placer) place(booked []*Task, t turn) bool {
 	}
 	byMove := ByMove(booked)
 	for _, b := range p.placePreferringHealthy(booked, t) {
-		task := byMove[b.Move]
+		task := byMove[b.Transfer]
 		task.MarkBlocked(b.Reason, t.now)
 		if b.Kind == plan.Policy && task.Profiled {
 			task.Profiled = false
@@ -80,14 +80,14 @@ func (p *placer) placePreferringHealthy(booked []*Task, t turn) []plan.Blocker {
 	}
 	p.useUnhealthy(booked, fallback, t)
 	for i, b := range fewer {
-		fewer[i].Move = moves[slices.Index(fallback, b.Move)]
+		fewer[i].Transfer = moves[slices.Index(fallback, b.Transfer)]
 	}
 	return fewer
 }
 
 // useUnhealthy gives the tasks the destinations of their clones, and lifts the marks and
 // backoffs that stand in the way.
-func (p *placer) useUnhealthy(booked []*Task, clones []*plan.Move, t turn) {
+func (p *placer) useUnhealthy(booked []*Task, clones []*plan.Transfer, t turn) {
 	p.usesUnhealthy = true
 	for _, m := range clones {
 		if m.Stage == plan.Queued && p.health.ClearSlow(m.To) {

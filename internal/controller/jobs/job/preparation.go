@@ -100,7 +100,7 @@ func (t *Task) CanTakeOver(earlier *Task, v *View) bool {
 	}
 	a := earlier.Attempt
 	chosenAnother := t.To != "" && t.To != a.To
-	return a.CancelReason() == "" && !chosenAnother && v.Fleet.MayGoTo(&t.Move, a.To) && t.mayEndOn(v.Fleet[a.To])
+	return a.CancelReason() == "" && !chosenAnother && v.Fleet.MayGoTo(&t.Transfer, a.To) && t.mayEndOn(v.Fleet[a.To])
 }
 
 // TakeOver moves a preparation's attempt to the task, and accounts for what it has cost so far.
@@ -130,7 +130,7 @@ func (t *Task) TakeOver(earlier *Task, now time.Time) {
 		t.SetProfile(earlier.Profile())
 		t.Profiled = earlier.Profiled
 	}
-	t.Move.TakeOver(&earlier.Move)
+	t.Transfer.TakeOver(&earlier.Transfer)
 	t.Attempt = a
 	t.Origin = cmp.Or(t.Origin, a.From)
 	t.ClearBlocked()

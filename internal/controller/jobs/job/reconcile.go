@@ -117,7 +117,7 @@ func (s *State) fetchMissingProfiles(booked []*Task, t turn) {
 func (s *State) shareLinks(booked []*Task, t turn) {
 	byMove := ByMove(booked)
 	for _, grant := range plan.Schedule(t.derated, Moves(booked)) {
-		task := byMove[grant.Move]
+		task := byMove[grant.Transfer]
 		if task.Attempt == nil {
 			s.startAttempt(task, grant, t.now)
 			continue

@@ -225,7 +225,7 @@ func TestNoMoveIsGivenUpForWhatItsDestinationOnlySeemsToCarry(t *testing.T) {
 	s.health.MarkSlow("r1h0", fleet.Mbit, s.now)
 	v := s.view()
 	derated := s.health.Derate(v.Fleet)
-	plan.Place(derated, []*plan.Move{&s.task.Move})
+	plan.Place(derated, []*plan.Transfer{&s.task.Transfer})
 	if s.reviewWaitingTasks(turn{v, derated, s.now}); s.task.Over() || s.task.Cost().Time < time.Minute {
 		t.Errorf("the move is %s (%s), and forecast to take %v", s.task.State, s.task.Reason, s.task.Cost().Time)
 	}

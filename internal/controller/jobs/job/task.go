@@ -17,7 +17,7 @@ import (
 
 // A Task is one VM's part in a job. It takes as many attempts as it needs.
 type Task struct {
-	plan.Move
+	plan.Transfer
 	Parent *Job
 	Origin string // where the job found the VM; empty until a host has confirmed that
 
@@ -45,7 +45,7 @@ type Task struct {
 
 // Add gives the job a task for a VM that is on that host.
 func (j *Job) Add(vm fleet.Spec, from string) *Task {
-	t := &Task{Move: plan.Move{Job: &j.Job, VM: j.specOf(vm), From: from, Within: j.Order.GetTo()}, Parent: j, Origin: from}
+	t := &Task{Transfer: plan.Transfer{Job: &j.Job, VM: j.specOf(vm), From: from, Within: j.Order.GetTo()}, Parent: j, Origin: from}
 	t.SetState(TaskQueued, "")
 	j.Tasks = append(j.Tasks, t)
 	j.ByVM[vm.Name] = t
@@ -185,26 +185,26 @@ func (t *Task) UnsettledReason() string {
 }
 
 // Moves returns the tasks' own moves, for package plan to change.
-func Moves(tasks []*Task) []*plan.Move {
-	moves := make([]*plan.Move, len(tasks))
+func Moves(tasks []*Task) []*plan.Transfer {
+	moves := make([]*plan.Transfer, len(tasks))
 	for i, t := range tasks {
-		moves[i] = &t.Move
+		moves[i] = &t.Transfer
 	}
 	return moves
 }
 
 // ByMove leads back from the result of Moves to the tasks.
-func ByMove(tasks []*Task) map[*plan.Move]*Task {
-	byMove := make(map[*plan.Move]*Task, len(tasks))
+func ByMove(tasks []*Task) map[*plan.Transfer]*Task {
+	byMove := make(map[*plan.Transfer]*Task, len(tasks))
 	for _, t := range tasks {
-		byMove[&t.Move] = t
+		byMove[&t.Transfer] = t
 	}
 	return byMove
 }
 
 // CloneWithoutBackoffs copies the tasks' moves. Each copy is barred only from the
 // hosts that cannot run its VM, and not from paths that have lately failed.
-func CloneWithoutBackoffs(tasks []*Task) []*plan.Move {
+func CloneWithoutBackoffs(tasks []*Task) []*plan.Transfer {
 	clones := plan.Clone(Moves(tasks))
 	for i, t := range tasks {
 		clones[i].Barred = t.unsuitable()

@@ -24,14 +24,14 @@ type Trial struct {
 	view  *View
 	at    time.Time
 
-	wanted    []*plan.Move   // the draft's moves that need a destination now
-	unmovable []plan.Blocker // for those that no plan could help, and for the order itself
+	wanted    []*plan.Transfer // the draft's moves that need a destination now
+	unmovable []plan.Blocker   // for those that no plan could help, and for the order itself
 
-	booked []*Task      // of the running jobs
-	clones []*plan.Move // of booked, as they would be beside the new job
+	booked []*Task          // of the running jobs
+	clones []*plan.Transfer // of booked, as they would be beside the new job
 
 	blockedBySilentHost bool
-	tooSlow             map[*plan.Move]fleet.Rate // the best path of each move that its policy blocks
+	tooSlow             map[*plan.Transfer]fleet.Rate // the best path of each move that its policy blocks
 
 	drainNow, drainOncePrepared plan.Drain       // if the draft copies ahead
 	risk                        *ferryv1.Blocker // of a schedule that is accepted all the same
@@ -70,10 +70,10 @@ func (a *Admission) NewTrial(s *State, v *View, now time.Time) *Trial {
 			task.SetState(TaskSkipped, "the VM has been shut down")
 		case here != nil && !task.SatisfiedBy(here.Host) && !waitsItsTurn(task, v, running):
 			task.From = here.Name
-			t.wanted = append(t.wanted, &task.Move)
+			t.wanted = append(t.wanted, &task.Transfer)
 			takenOver[task.VM.Name] = true
 			if earlier := running.Moving[task.VM.Name]; task.CanTakeOver(earlier, v) {
-				task.Move.TakeOver(&earlier.Move)
+				task.Transfer.TakeOver(&earlier.Transfer)
 			}
 		}
 	}
@@ -89,7 +89,7 @@ func (a *Admission) NewTrial(s *State, v *View, now time.Time) *Trial {
 
 // findUnmovable returns the blocker of a VM that no plan could move.
 func findUnmovable(t *Task, vmState string) (b plan.Blocker, found bool) {
-	b = plan.Blocker{Kind: busy, Move: &t.Move}
+	b = plan.Blocker{Kind: busy, Transfer: &t.Transfer}
 	name := t.VM.Name
 	switch {
 	case t.VM.Hypervisor == fleet.External:
@@ -141,16 +141,16 @@ func (t *Trial) Plan() {
 	if t.draft.Ahead && !t.draft.Scheduled() {
 		t.forecastDrain()
 	}
-	t.tooSlow = map[*plan.Move]fleet.Rate{}
+	t.tooSlow = map[*plan.Transfer]fleet.Rate{}
 	for _, b := range t.Blockers {
-		if b.Kind == plan.Policy && b.Move != nil {
-			t.tooSlow[b.Move] = b.Move.TooSlowAt()
+		if b.Kind == plan.Policy && b.Transfer != nil {
+			t.tooSlow[b.Transfer] = b.Transfer.TooSlowAt()
 		}
 	}
 	t.Blockers = append(t.unmovable, t.Blockers...)
 
 	// The job also lasts as long as the other jobs that are moving its VMs for it.
-	ours := func(m *plan.Move) bool { return t.draft.ByVM[m.VM.Name] != nil }
+	ours := func(m *plan.Transfer) bool { return t.draft.ByVM[m.VM.Name] != nil }
 	if slices.ContainsFunc(t.clones, ours) {
 		ends := plan.Simulate(hosts, slices.Concat(t.clones, t.wanted))
 		for i, m := range t.clones {
