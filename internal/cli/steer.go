@@ -151,8 +151,10 @@ func (c *console) findJobToSteer(ctx context.Context, name string) (*ferryv1.Job
 			return c.findJob(ctx, m.Job)
 		}
 	}
-	if name == "" && job.Scheduled() {
-		return nil, badInput(fmt.Errorf("no job is moving VMs, and a schedule must be named; job %s is to %s", job.Order.Id, show.Subject(job.Order)))
+	// While a place is closed, its name means that maintenance, and never next week's.
+	closedByAnother := func(m *ferryv1.Maintenance) bool { return m.Place == name && m.Held && m.Job != job.Order.Id }
+	if job.Scheduled() && (name == "" || slices.ContainsFunc(list.Maintenances, closedByAnother)) {
+		return nil, badInput(fmt.Errorf("no job is moving VMs there, and a schedule must be named by its id; job %s is to %s\n  try: ferry status", job.Order.Id, show.Subject(job.Order)))
 	}
 	return job, err
 }

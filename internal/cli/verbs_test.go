@@ -236,7 +236,7 @@ func TestAScheduleIsNamedToBeChanged(t *testing.T) {
 	r := newRig(t)
 	r.expect(0, "vm create db --at r0h0")
 	r.expect(0, "drain r0 --at 8h --detach --id night", "accepted", "the window:")
-	r.expect(3, "drain r0", "is scheduled to be drained", "--now", "nothing was changed")
+	r.expect(3, "drain r0", "ann has scheduled r0 to be drained", "--now", "nothing was changed")
 	r.expect(2, "drain r0 --id night", "--at")
 	r.expect(2, "cancel", "must be named")
 	r.expect(0, "drain r0 --at 2090-01-31T02:00:00Z --detach --id night", "2090-01-3")
@@ -256,4 +256,16 @@ func TestAReturnOfNoVMsStillReopensItsHosts(t *testing.T) {
 	if out := r.expect(0, "host list r0"); strings.Contains(out, "down") || strings.Contains(out, "cordoned") {
 		t.Errorf("after the return, the hosts are:\n%s", out)
 	}
+}
+
+func TestOneRackLeavesAScheduleOfTwo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "drain r0 r1 --at 8h --detach --id both")
+	r.expect(0, "drain r1 --at 168h --detach --id week")
+	r.expect(0, "drain r1 --now", "takes the place of the schedule both for r1", "r1 is safe")
+	r.expect(0, "explain both", "drain r0 at")
+	r.expect(2, "cancel r1", "must be named by its id", "week")
+	r.expect(0, "cancel r0", "called off")
+	r.expect(0, "status", "week", "scheduled", "safe")
 }

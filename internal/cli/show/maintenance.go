@@ -118,6 +118,7 @@ func StillToCome(w io.Writer, place string, maintenances []*ferryv1.Maintenance)
 // Accepted says what a job is going to do, for an operator who does not wait for it.
 func Accepted(w io.Writer, job *ferryv1.Job) {
 	fmt.Fprintf(w, "accepted: %s (job %s)\n", planLine(job), job.Order.Id)
+	replaced(w, job)
 	plannedDrain(w, job)
 	reasons(w, job.Plan.GetBlockers())
 	fmt.Fprintf(w, "  next: ferry status; ferry attach %s; or ferry cancel %[1]s\n", job.Order.Id)
@@ -128,5 +129,11 @@ func atRisk(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "  AT RISK: %s\n", b.Reason)
 		indented(w, "    ", b.Detail)
 		cures(w, []*ferryv1.Blocker{b})
+	}
+}
+
+func replaced(w io.Writer, job *ferryv1.Job) {
+	for _, id := range job.Replaces {
+		fmt.Fprintf(w, "  this takes the place of the schedule %s for %s\n", id, Names(job.Order.Places()))
 	}
 }

@@ -31,6 +31,7 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 				fmt.Fprintf(w, "  %s FAILED its memory check: it runs on %s without a write that it made on %s; ask its tenant to restart it\n", m.Vm, m.To, m.From)
 			}
 		}
+		replaced(w, job)
 		beyondPolicy(w, job)
 		costs(w, job)
 		copiedAhead(w, job)
@@ -296,6 +297,7 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 		}
 		t.Flush()
 	}
+	replaced(w, job)
 	plannedDrain(w, job)
 	skipped(w, job)
 	reasons(w, job.Plan.GetBlockers())

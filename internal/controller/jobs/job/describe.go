@@ -20,7 +20,7 @@ func (j *Job) Summary(now time.Time) *ferryv1.Job {
 		Order: j.Order, User: j.User, Started: timestamppb.New(j.Started), Opens: timestamppb.New(j.Opens), Due: timestamppb.New(j.Due),
 		Outcome: string(j.Outcome), Plan: j.Plan, Progress: j.progress(now), Holdup: j.Holdup,
 		Bandwidth: float64(j.Limit), Paused: j.Paused && j.Outcome == "", Interventions: slices.Clip(j.Interventions),
-		CopiedAhead: j.copiedAhead, AtRisk: j.atRisk(), Excluded: j.excluded,
+		CopiedAhead: j.copiedAhead, AtRisk: j.atRisk(), Excluded: j.excluded, Replaces: j.replaces,
 	}
 	for _, m := range j.maintenances {
 		out.Maintenances = append(out.Maintenances, m.Name)
@@ -124,6 +124,7 @@ func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 	j.Paused = record.Paused
 	j.Limit = fleet.Rate(record.Bandwidth)
 	j.excluded = record.Excluded
+	j.replaces = record.Replaces
 	j.copiedAhead = record.CopiedAhead
 	j.fractionDone = record.Progress.GetDone()
 	j.samples = record.Samples

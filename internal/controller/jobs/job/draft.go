@@ -37,8 +37,14 @@ func (s *State) Assign(draft *Job, hostsOf map[string][]string, v *View) {
 		draft.excluded = append(draft.excluded, hostsOf[place]...)
 	}
 	for _, earlier := range s.Live() {
-		if len(draft.Order.Exclude) == 0 && draft.HasPlace() && earlier.Ahead && slices.ContainsFunc(all, earlier.serves) {
+		if !earlier.Ahead || !slices.ContainsFunc(all, earlier.serves) {
+			continue
+		}
+		if len(draft.Order.Exclude) == 0 && draft.HasPlace() {
 			draft.excluded = append(draft.excluded, earlier.excluded...)
+		}
+		if earlier.waitsForWindow() && earlier.ID() != draft.ID() {
+			draft.replaces = append(draft.replaces, earlier.ID())
 		}
 	}
 }
@@ -160,13 +166,16 @@ func overrides(draft, schedule *Job) bool {
 func hasSchedule(draft, schedule *Job) plan.Blocker {
 	what := "be drained"
 	if schedule.IsReturn() {
-		what = "get its VMs back"
+		what = "get the VMs back"
 	}
 	b := plan.Blocker{
 		Kind:   onSchedule,
-		Reason: fmt.Sprintf("%s is scheduled to %s at %s, by %s (job %s)", strings.Join(schedule.Places(), ", "), what, instant(schedule.Opens), schedule.User, schedule.ID()),
+		Reason: fmt.Sprintf("%s has scheduled %s to %s at %s (job %s)", schedule.User, strings.Join(schedule.Places(), " and "), what, instant(schedule.Opens), schedule.ID()),
 		Detail: schedule.Order.Reason,
 		Cure:   fmt.Sprintf("add --now to go ahead at once; or change the time with --id %s --at TIME; or ferry cancel %[1]s", schedule.ID()),
+	}
+	if draft.Scheduled() && !draft.IsReturn() {
+		b.Reason += ", and the two windows overlap"
 	}
 	if draft.Ahead {
 		b.Cure = fmt.Sprintf("change that schedule with --id %s --at TIME; or ferry cancel %[1]s", schedule.ID())

@@ -40,6 +40,7 @@ type Job struct {
 	maintenances []*maintenance.Maintenance // none for a move
 	hosts        []string                   // of its places, in order
 	hostsByPlace map[string][]string        // of a draft: those that its maintenances are to get
+	replaces     []string                   // the schedules that it drops, by id
 	isRedraft    bool                       // it stands for an order that was accepted earlier
 	excluded     []string                   // hosts to which no VM may go
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -73,10 +74,27 @@ func (s *State) release(j *Job, from func(*maintenance.Maintenance) bool, outcom
 		return
 	}
 	j.serve(slices.DeleteFunc(slices.Clone(j.maintenances), from))
-	if j.Ahead && len(j.maintenances) == 0 {
+	switch {
+	case j.Ahead && len(j.maintenances) == 0:
 		j.Preparation.Ending = outcome
+	case j.HasPlace():
+		j.narrowToPlaces()
 	}
 	s.out.add(SaveJob{j})
+}
+
+// narrowToPlaces is for a drain that has lost some of its places. Its order must not name them
+// any more, or its outcome would be taken to hold for them too.
+func (j *Job) narrowToPlaces() {
+	places := j.Places()
+	j.Order = proto.CloneOf(j.Order)
+	j.Order.Drain = places[0]
+	j.Order.Also = places[1:]
+	for _, t := range j.Tasks {
+		if t.Attempt == nil && !t.Over() && !j.Has(t.From) {
+			t.SetState(TaskSkipped, "")
+		}
+	}
 }
 
 // Undrain lifts the holds of the place's maintenances, and names those. Each ends, unless its
