@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -120,7 +121,7 @@ func forecast(f Fleet, booked, wanted []*Transfer) (v Verdict) {
 	}
 	job := wanted[0].Job
 	if !job.Ahead && job.handoverTime(len(wanted)).Seconds() > busiest.busyFor(0) {
-		v.Bottleneck = fmt.Sprintf("the reflectors' network, which carries the routes of %.3g moves a second", job.Pace)
+		v.Bottleneck = fmt.Sprintf("the reflectors' network, which carries the routes of %.0f moves a second", math.Ceil(job.Pace))
 		v.BottleneckRate = 0
 	}
 	return v
