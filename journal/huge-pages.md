@@ -32,7 +32,7 @@ The self-test runs in each QEMU's keeper, before QEMU starts. It takes a few mil
 
 `UFFDIO_COPY` fills a staged copy with small pages, and a move or a profile leaves page tables behind. Three seconds after either, the copy's goroutine sweeps
 the memory, 16 MiB at a time. It unregisters each block, and calls `MADV_COLLAPSE` on those that are at least half in use. That call ignores
-`shmem_enabled=never`, which is Debian's default, so no host needs a setting; `deny` forbids it. The sweep is repeated every five minutes, for blocks that the guest has filled since.
+`shmem_enabled=never`, which is Debian's default, so no host needs a setting; `deny` forbids it. The sweep is repeated, ever more seldom, for blocks that the guest has filled since.
 
 We considered filling a staged copy through a mapping of huge pages, which takes 175 ms of CPU for each GiB against 430. It needs `shmem_enabled=advise`, and was not built.
 
@@ -40,3 +40,26 @@ We considered filling a staged copy through a mapping of huge pages, which takes
 contents of the sampled pages would need no registration, but would read 16 MiB four times a second for a VM of 64 GiB, where the scans take 80 µs.
 
 Stand-ins stay on small pages, so that their zero pages stay holes.
+
+## A guest's faults under KVM
+
+`BenchmarkKVMFaults` reads KVM's own counts, on an emulated Debian host with 6.12.124, where counts hold and times do not. Its guest reads 16,384 pages
+again and again, and writes 1,024 of them, which lie together or are every sixteenth. Each figure is one run of three passes.
+
+| Faults (`pf_taken`) | Together | Scattered |
+| --- | --- | --- |
+| In a sweep between moves | 0 | 0 |
+| As tracking begins | 17,411 | 17,411 |
+| In each pass, harvesting whole stripes | 17,461 | 17,413 |
+| **In each pass, looking first and protecting only clusters of written pages** | **2,092** | **16,933** |
+| In each pass of QEMU's own dirty log | 989 | 1,038 |
+| To get back on huge pages | 496 | 501 |
+
+KVM mapped the 64 MiB by 32 huge pages both before the tracking and after it.
+
+We had believed that tracking costs one fault for each written page, as it does a process. But a scan that protects tells KVM that its whole range has changed, and KVM drops
+every mapping there. The last passes of a move come a millisecond apart, so a guest would have faulted on nearly every access. A harvest under KVM now protects only where
+it has just found writes. That leaves two faults for a page that is read and then written, against QEMU's one.
+
+Writes that are scattered densely still cost 16 times what QEMU's log does. A call for each page would cure that, but each call interrupts every vCPU. The gap of 32 pages at which a call
+pays is a guess, and needs real hardware.

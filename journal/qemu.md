@@ -18,7 +18,8 @@ instruction, takes the descriptor, has it run `close`, and lets go. That is 80 l
 
 A source QEMU resumes by itself when its migration fails, but only if the guest was running when the migration stopped it.
 Our first design, `pause-before-switchover`, has that trap. Ferry sends `stop` first, and begins a migration only then,
-with `x-ignore-shared`. One test makes that migration fail, and finds the guest still stopped.
+with `x-ignore-shared`. One test makes that migration fail, and finds the guest still stopped. (The migration now
+[begins earlier, and waits](guest-pause.md).)
 
 The price is that the migration's set-up and the ROMs are inside the pause: 347 kB in all. On a busy machine, saving took
 5.5 ms and loading 6.0 ms. We suspected the machine type, SMM, the HPET and QEMU's JSON description of its state, and none made a

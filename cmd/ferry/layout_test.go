@@ -24,6 +24,7 @@ var pure = []string{
 	"internal/controller/plan",
 	"internal/controller/jobs/turns",
 	"internal/fleet",
+	"internal/move/allowance",
 	"internal/move/control",
 	"internal/move/handover",
 	"internal/move/precopy",

@@ -92,6 +92,7 @@ func (a *api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (
 	}
 	in, out := a.metrics.traffic()
 	status := &agentv1.StatusResponse{Incarnation: a.registration.incarnation(), Packets: packets, TenantIn: float64(in), TenantOut: float64(out)}
+	status.Allowances = agentv1.AllowancesOf(a.vms.Allowances())
 	unadopted := a.vms.Unadopted() // first, so that a copy that is adopted meanwhile is not missed
 	for _, vm := range a.vms.All() {
 		now := vm.State()

@@ -45,6 +45,8 @@ type rig struct {
 	dead   map[string]bool                     // hosts that do not answer
 	boots  []string                            // "vm@host", in order
 
+	allowances map[string]map[string]*agentv1.Allowance // what each host has learnt
+
 	wrongRoutes []reflector.Difference // what an audit finds
 }
 
@@ -187,7 +189,9 @@ func (a listAgent) Status(context.Context, *connect.Request[agentv1.StatusReques
 	if a.isContradicted() {
 		incarnation = ""
 	}
-	status := proto.CloneOf(&agentv1.StatusResponse{Incarnation: incarnation, Copies: copies})
+	a.rig.mu.Lock()
+	defer a.rig.mu.Unlock()
+	status := proto.CloneOf(&agentv1.StatusResponse{Incarnation: incarnation, Copies: copies, Allowances: a.rig.allowances[a.host]})
 	return connect.NewResponse(status), errors.Join(err, errStore, boundary.CheckAnswer(nil, status))
 }
 

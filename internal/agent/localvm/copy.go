@@ -35,6 +35,8 @@ type Copy struct {
 	host   *Config
 	log    *slog.Logger
 
+	allowances *allowances // the host's
+
 	// opening is the swap that opens the copy's move, until the store has answered it.
 	opening *handover.Swap
 
@@ -95,7 +97,7 @@ func (l Label) bytes() []byte {
 
 func (h *Host) newCopy(spec fleet.Spec, held holder, port Port, gate fleet.Gate, label Label) *Copy {
 	return &Copy{
-		spec: spec, holder: held, port: port, host: &h.config, log: h.config.Log.With("vm", spec.Name),
+		spec: spec, holder: held, port: port, host: &h.config, allowances: &h.allowances, log: h.config.Log.With("vm", spec.Name),
 		tasks: make(chan func()), recheck: make(chan struct{}, 1), removed: make(chan struct{}),
 		state: State{Gate: gate, Label: label},
 	}
@@ -293,7 +295,7 @@ func (c *Copy) Profile(ctx context.Context) error {
 // KeepProfile adds the VM's long history and what its hypervisor costs to a profile of the VM's memory, and keeps
 // that in the copy's State. A profile that was measured during a move gets the VM's last known rhythm.
 func (c *Copy) KeepProfile(profile precopy.Profile) {
-	costs := keeper.Costs(c.spec)
+	costs := c.Allowance()
 	profile.Devices, profile.WarmUp = costs.Devices, costs.WarmUp
 	profile.Compression.Cores = c.host.Compression.Cores()
 	c.historian.addContents(&profile)

@@ -78,6 +78,8 @@ type Host struct {
 	config Config
 	room   *room
 
+	allowances allowances
+
 	routineTurn chan struct{} // holds a token while a copy makes a routine claim
 	keeperEnded chan struct{} // the keeper may have left a note that its VM has shut down
 }
@@ -182,6 +184,7 @@ func (h *Host) Start(c *Copy, finishMove func()) (err error) {
 	go func() {
 		if finishMove != nil {
 			finishMove()
+			go c.learnWarmUp(h.ctx)
 		}
 		c.serve(h.ctx, finishMove != nil, h.routineTurn)
 		if h.ctx.Err() == nil {

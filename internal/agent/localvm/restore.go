@@ -3,6 +3,7 @@ package localvm
 import (
 	"time"
 
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -12,12 +13,13 @@ import (
 type restorer struct {
 	region memory.Region
 	timer  *time.Timer
-	next   int // the page at which the sweep goes on
+	next   int          // the page at which the sweep goes on
+	rest   wait.Backoff // between sweeps
 }
 
 // newRestorer returns a restorer whose first sweep is due soon.
 func newRestorer(region memory.Region) *restorer {
-	return &restorer{region: region, timer: time.NewTimer(restoreAfter)}
+	return &restorer{region: region, timer: time.NewTimer(restoreAfter), rest: wait.Backoff{First: firstCollapseRest, Last: lastCollapseRest}}
 }
 
 // due says when to call step. For a nil restorer that is never.
@@ -47,7 +49,7 @@ func (r *restorer) step(sampler *memory.Tracker) error {
 	case r.next > 0:
 		r.timer.Reset(restorePieceEvery)
 	case r.region.HugePages: // the guest may fill more blocks
-		r.timer.Reset(collapseAgainAfter)
+		r.timer.Reset(r.rest.Next())
 	}
 	return nil
 }

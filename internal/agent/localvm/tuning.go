@@ -75,11 +75,14 @@ const (
 	restorePiecePages = int(16 * fleet.MiB / fleet.PageSize)
 	restorePieceEvery = 20 * time.Millisecond
 
-	// collapseAgainAfter is the time between sweeps that only look for blocks which the
-	// guest has filled since. It is a guess.
-	collapseAgainAfter = 5 * time.Minute
+	// Later sweeps look for blocks that the guest has filled since, as it does while it boots. The
+	// rest between them doubles. Both ends are guesses.
+	firstCollapseRest, lastCollapseRest = 10 * time.Second, 10 * time.Minute
 )
 
 // diskWatchInterval is how often a keeper is asked about its VM's storage. A keeper speaks of
 // an error for two seconds after the last, so none is missed.
 const diskWatchInterval = time.Second
+
+// A keeper is asked for its guest's warm-up every warmUpInterval, until it has had a second to measure that.
+const warmUpInterval, warmUpTries = 150 * time.Millisecond, 8

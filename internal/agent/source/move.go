@@ -10,10 +10,12 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/allowance"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
@@ -99,6 +101,9 @@ func (m *Move) run() (trace.Outcome, error) {
 		// Past the release inside handOver, the VM may resume here only on proof that
 		// the other copy will never run from this pause.
 		outcome, err := m.handOver(handover.NewSource(opened, m.stats.Pauses), last)
+		if outcome == trace.Moved {
+			m.vm.NoteMeasured(allowance.Allowance{Devices: precopy.DevicesIn(m.stats.Pause.Total, copier.lastPagesTook, copier.planned)})
+		}
 		if !errors.Is(err, errPauseRanLate) {
 			return outcome, err
 		}

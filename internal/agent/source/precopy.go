@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,8 @@ type copier struct {
 	stopSteering func() // nil unless the VM is being throttled now
 	endWatch     func() // nil unless the VM is being watched for bursts now
 
-	expectedPauseAt time.Time // when expectPause last acted
+	expectedPauseAt time.Time     // when expectPause last acted
+	lastPagesTook   time.Duration // in the latest pause
 }
 
 // A lastPass is what the handover needs to know of the pause.
@@ -127,7 +129,7 @@ func (c *copier) policy() fleet.Policy { return c.progress.grant().PolicyFor(c.s
 func (c *copier) planConvergence() {
 	grant := c.progress.grant()
 	c.planned = grant.PolicyFor(c.spec.Policy)
-	c.rule = precopy.NewStopRule(c.planned, keeper.Costs(c.spec).Devices, grant.Path.Time(c.spec.Memory))
+	c.rule = precopy.NewStopRule(c.planned, cmp.Or(grant.Profile.Devices, keeper.Allowance(c.spec).Devices), grant.Path.Time(c.spec.Memory))
 	c.forecast = precopy.Estimate(grant.Profile, c.planned, grant.Path*precopy.Goodput)
 	c.mustThrottle = c.forecast.Slowdown > 0
 	if c.mustThrottle {
@@ -330,7 +332,9 @@ func (c *copier) sendLastPages() (devices []byte, err error) {
 	var saving sync.WaitGroup
 	var unsaved error
 	saving.Go(func() { devices, unsaved = c.vm.SaveDevices() })
+	began := time.Now()
 	err = c.sender.Last(c.ctx)
+	c.lastPagesTook = time.Since(began)
 	saving.Wait()
 	switch {
 	case err != nil:

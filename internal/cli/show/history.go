@@ -43,14 +43,14 @@ func History(w io.Writer, jobs []*ferryv1.Job) {
 
 // MovesOfVM lists the moves of jobs in a table.
 func MovesOfVM(w io.Writer, jobs []*ferryv1.Job) {
-	t := newTable(w, "JOB", "STARTED", "USER", "ORDER", "VM", "FROM", "TO", "STATE", "SILENCE")
+	t := newTable(w, "JOB", "STARTED", "USER", "ORDER", "VM", "FROM", "TO", "STATE", "PAUSE")
 	for _, job := range jobs {
 		for _, m := range job.Moves {
-			last, silence := m.LastAttempt(), "-"
+			last, paused := m.LastAttempt(), "-"
 			if pause := longestPause(m); pause != nil {
-				silence = span(pause.Total)
+				paused = span(pause.Total)
 			}
-			t.row(job.Order.GetId(), Date(cmp.Or(last.GetStarted(), job.Started)), job.User, Subject(job.Order), m.Vm, cmp.Or(m.From, "-"), cmp.Or(m.To, "-"), m.State, silence)
+			t.row(job.Order.GetId(), Date(cmp.Or(last.GetStarted(), job.Started)), job.User, Subject(job.Order), m.Vm, cmp.Or(m.From, "-"), cmp.Or(m.To, "-"), m.State, paused)
 		}
 	}
 	t.Flush()

@@ -139,9 +139,9 @@ func costs(w io.Writer, job *ferryv1.Job) {
 	}
 	slices.SortStableFunc(paused, func(a, b *ferryv1.Task) int { return cmp.Compare(pause(a), pause(b)) })
 	if longest := paused[len(paused)-1]; len(paused) == 1 {
-		fmt.Fprintf(w, "  %s was silent for %s (%s)\n", longest.Vm, Time(pause(longest)), pauseParts(longestPause(longest)))
+		fmt.Fprintf(w, "  %s was paused for %s (%s)\n", longest.Vm, Time(pause(longest)), pauseParts(longestPause(longest)))
 	} else {
-		fmt.Fprintf(w, "  the median VM was silent for %s, and the worst, %s, for %s\n", Time(pause(paused[(len(paused)-1)/2])), longest.Vm, Time(pause(longest)))
+		fmt.Fprintf(w, "  the median VM was paused for %s, and the worst, %s, for %s\n", Time(pause(paused[(len(paused)-1)/2])), longest.Vm, Time(pause(longest)))
 	}
 
 	throttling(w, paused)

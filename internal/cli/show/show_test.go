@@ -30,13 +30,13 @@ func repeat(n int, format string) (text string) {
 
 func TestOutcome(t *testing.T) {
 	tests := []struct{ name, job, want string }{
-		{"a move says where the VM is and how long it was silent", `
+		{"a move says where the VM is and how long it was paused", `
 			order {move: "db-0"} outcome: "committed" started {} ended {seconds: 2}
 			plan {estimate {seconds: 3} wire_bound {seconds: 1}} progress {sent: 1073741824}
 			moves {vm: "db-0" from: "r0h0" to: "r1h0" state: "committed" attempts {outcome: "aborted"}
 				policy {max_slowdown: 0.5} attempts {throttle: 0.3 pause {total {nanos: 6000000} pages {nanos: 1500000} commit {nanos: 2000000}}}}`, `
 committed: db-0 moved from r0h0 to r1h0 in 2s
-  db-0 was silent for 6ms (stop 0s, last pages 1.5ms, commit 2ms, resume 2.5ms)
+  db-0 was paused for 6ms (stop 0s, last pages 1.5ms, commit 2ms, resume 2.5ms)
   throttled during the copy, within policy: db-0
   sent 1GiB; the estimate was 3s, and the wire bound 1s
 `},

@@ -27,6 +27,7 @@ type Report struct {
 	Copies              []*agentv1.Copy
 	Incarnation         string // under which the ledger agrees with them
 	TenantIn, TenantOut fleet.Rate
+	Allowances          map[string]*agentv1.Allowance // by kind of guest
 }
 
 // Silent reports whether the agent failed to answer.
@@ -151,6 +152,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 			// Plans add up the hosts' traffic, and no host may count for more than its link.
 			TenantIn: min(fleet.Rate(status.TenantIn), record.Link), TenantOut: min(fleet.Rate(status.TenantOut), record.Link),
 		}
+		h.report.Allowances = status.Allowances
 	} else if !before.Silent() {
 		h.report.Failing = time.Now()
 	}

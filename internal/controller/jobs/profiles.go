@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/move/allowance"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
@@ -37,17 +39,31 @@ func (p *profiler) fetch(ctx context.Context, vmsByHost map[string][]string) map
 	answers := askAll(ctx, p.fleet, vmsByHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.ProfileResponse], error) {
 		return agent.Profile(ctx, connect.NewRequest(&agentv1.ProfileRequest{Vms: vms}))
 	})
+	agreed := map[allowance.Kind]allowance.Allowance{}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	profiles := map[string]precopy.Profile{}
 	now := time.Now()
 	for _, answer := range answers {
 		for vm, message := range answer.Profiles {
-			profiles[vm] = message.Precopy()
+			profiles[vm] = p.withAllowance(vm, message.Precopy(), agreed)
 			p.cache[vm] = cachedProfile{profiles[vm], now}
 		}
 	}
 	return profiles
+}
+
+// withAllowance prefers what the fleet has learnt of the VM's kind to what the VM's own host
+// expects. It keeps that in agreed, since working it out visits every host.
+func (p *profiler) withAllowance(vm string, profile precopy.Profile, agreed map[allowance.Kind]allowance.Allowance) precopy.Profile {
+	record, _ := p.fleet.VM(vm)
+	kind := allowance.KindOf(record.Spec)
+	if _, known := agreed[kind]; !known {
+		agreed[kind] = p.fleet.Allowance(kind)
+	}
+	profile.Devices = cmp.Or(agreed[kind].Devices, profile.Devices)
+	profile.WarmUp = cmp.Or(agreed[kind].WarmUp, profile.WarmUp)
+	return profile
 }
 
 // cached returns the profiles that it has of those VMs, if they are younger than the age given for each.

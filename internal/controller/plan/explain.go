@@ -127,6 +127,9 @@ func (p *placer) tooHot(m *Transfer, hosts []*node) Blocker {
 	if b := m.profile.Bursts; b.Known() {
 		detail += fmt.Sprintf(", and about %v between its bursts, which leave it only %v at a time", b.QuietRate, round(b.Quiet))
 	}
+	if p := m.profile; p.Devices+p.WarmUp > 0 {
+		detail += fmt.Sprintf("; guests of its kind add %v to the pause, and take %v to answer after it", round(p.Devices), round(p.WarmUp))
+	}
 	cure := looserPolicy(m, best.rate, forecast)
 	if best == p.limit(m.Job) {
 		cure = "raise --bandwidth"

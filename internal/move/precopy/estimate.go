@@ -82,6 +82,16 @@ func (p Profile) pauseFor(dirty fleet.Bytes, rate fleet.Rate) time.Duration {
 	return handoverCost + p.Devices + scale(scanCostPerGiB, perChannel) + rate.Time(dirty)
 }
 
+// DevicesIn is the Devices with which pauseFor would have predicted a pause that has taken place,
+// given what finding and sending its last pages took. It is zero for a pause that outlasted the
+// watchdog: that is the work of a fault, since a slow hypervisor has its pause called off.
+func DevicesIn(pause, lastPages time.Duration, policy fleet.Policy) time.Duration {
+	if pause > Watchdog(policy) {
+		return 0
+	}
+	return max(pause-handoverCost-lastPages, 0)
+}
+
 // simulate plays the copy engine's sweep over memory cut into a few parts. A
 // part is dirty with whatever was written since the sweep last came by.
 func simulate(p Profile, policy fleet.Policy, rate fleet.Rate, slowdown float64) Forecast {

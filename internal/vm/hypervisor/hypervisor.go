@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/allowance"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -25,16 +26,11 @@ type Backend struct {
 	// Admit says why this host cannot run a VM, or returns nil. It starts nothing.
 	Admit func(fleet.Spec, guestfile.Dirs) error
 
-	Costs func(fleet.Spec) Costs
+	// Allowance is what the hypervisor is expected to add to a move's silence, until that has been measured.
+	Allowance func(fleet.Spec) allowance.Allowance
 
 	// Start starts one copy of a VM, with its guest stopped.
 	Start func(Machine) (Driver, error)
-}
-
-// Costs are estimates of what a hypervisor adds to the silence of a VM's move.
-type Costs struct {
-	Devices time.Duration // for SaveDevices and LoadDevices together
-	WarmUp  time.Duration // from resuming on a new host until the guest answers
 }
 
 // A Machine is what a backend is given to start one copy of a VM.
@@ -122,6 +118,9 @@ type Transfer interface {
 	// contents, but another process may map it afterwards. After an error the copy is
 	// of no more use.
 	UnloadDevices() error
+
+	// WarmUp is how long the guest took to answer after it first resumed here, or zero if that is not known.
+	WarmUp() time.Duration
 }
 
 // ErrNoDevices is how Resume refuses a staged copy that still needs LoadDevices. After

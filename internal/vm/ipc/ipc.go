@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -193,22 +194,29 @@ func Poll(fds []unix.PollFd, timeout time.Duration) {
 func Readable(fd int) unix.PollFd { return unix.PollFd{Fd: int32(fd), Events: unix.POLLIN} }
 
 // Await waits for input on fd, and reports whether it came before the deadline.
-func Await(fd int, deadline time.Time) bool {
-	for fds := []unix.PollFd{Readable(fd)}; ; {
+func Await(fd int, deadline time.Time) bool { return pollUntil([]unix.PollFd{Readable(fd)}, deadline) }
+
+func pollUntil(fds []unix.PollFd, deadline time.Time) bool {
+	for {
 		left := time.Until(deadline)
 		Poll(fds, left)
-		if fds[0].Revents != 0 || left <= 0 {
-			return fds[0].Revents != 0
+		ready := slices.ContainsFunc(fds, func(fd unix.PollFd) bool { return fd.Revents != 0 })
+		if ready || left <= 0 {
+			return ready
 		}
 	}
 }
 
 // AwaitFor waits for input on fd, and reports whether it came within the timeout.
-// That is counted in slices, so that time in which the caller was frozen too is
-// not held against its peer.
 func AwaitFor(fd int, timeout time.Duration) bool {
+	return PollFor([]unix.PollFd{Readable(fd)}, timeout)
+}
+
+// PollFor reports whether one of fds became ready within the timeout. That is counted in
+// slices, so that time in which the caller was frozen too is not held against its peer.
+func PollFor(fds []unix.PollFd, timeout time.Duration) bool {
 	for range timeoutSlices {
-		if Await(fd, time.Now().Add(timeout/timeoutSlices)) {
+		if pollUntil(fds, time.Now().Add(timeout/timeoutSlices)) {
 			return true
 		}
 	}

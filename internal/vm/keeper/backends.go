@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/allowance"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
@@ -12,8 +13,8 @@ import (
 
 // backends is all that this package knows of the kinds of VM.
 var backends = map[fleet.Hypervisor]hypervisor.Backend{
-	fleet.QEMU:    {Admit: qemu.Admit, Costs: qemu.Costs, Start: qemu.Start},
-	fleet.Standin: {Admit: standin.Admit, Costs: standin.Costs, Start: standin.Start},
+	fleet.QEMU:    {Admit: qemu.Admit, Allowance: qemu.Allowance, Start: qemu.Start},
+	fleet.Standin: {Admit: standin.Admit, Allowance: standin.Allowance, Start: standin.Start},
 }
 
 // Admit says why this host cannot run a VM, or returns nil. It starts nothing.
@@ -28,5 +29,5 @@ func Admit(spec fleet.Spec, dirs guestfile.Dirs) error {
 	return backend.Admit(spec, dirs)
 }
 
-// Costs are what the hypervisor of an admitted VM adds to the silence of a move.
-func Costs(spec fleet.Spec) hypervisor.Costs { return backends[spec.Hypervisor].Costs(spec) }
+// Allowance is what the hypervisor of an admitted VM is expected to add to the silence of a move.
+func Allowance(spec fleet.Spec) allowance.Allowance { return backends[spec.Hypervisor].Allowance(spec) }

@@ -75,10 +75,16 @@ func (c *Copy) State() (gate fleet.Gate, label []byte, err error) {
 	return r.Gate, r.Label, err
 }
 
-// PreparePause reports whether Pause would now stop the VM without waiting for its
-// disk. Call it between passes until it says so. The VM runs meanwhile, and its new
-// disk requests wait, until the pause or the end of the lease. An error means that
-// the storage has stalled for too long.
+// WarmUp is how long a guest that has moved here took to answer, or zero if that is not known yet.
+func (c *Copy) WarmUp() (time.Duration, error) {
+	r, _, err := c.call(request{Op: opState})
+	return r.WarmUp, err
+}
+
+// PreparePause reports whether Pause would now stop the VM without waiting for its disk, or
+// for its hypervisor to get ready. Call it between passes until it says so. The VM runs
+// meanwhile, and its new disk requests wait, until the pause or the end of the lease. An
+// error means that the storage has stalled for too long.
 func (c *Copy) PreparePause(lease time.Duration) (ready bool, err error) {
 	switch err = c.do(request{Op: opPrepare, For: lease}); {
 	case errors.Is(err, errNotReady):

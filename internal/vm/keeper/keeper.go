@@ -129,6 +129,7 @@ func (k *keeper) handleRequest() {
 	r := reply{Gate: k.gate.state, Starting: k.resumePending && !k.hasRun}
 	if q.Op == opState {
 		r.Label = k.gate.label
+		r.WarmUp = k.driver.WarmUp()
 	} else if q.Op == opConsole {
 		r.Console, err = k.console(q)
 	}
@@ -163,7 +164,7 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 			k.throttle.set(q.Share, time.Now().Add(q.For))
 		}
 	case opPrepare:
-		err = unlessReady(k.driver.PreparePause(q.For))
+		err = k.preparePause(q.For)
 	case opPause:
 		err = k.pause(q.For)
 	case opSave:
@@ -186,6 +187,22 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 		err = errTooOld
 	}
 	return result, err
+}
+
+func (k *keeper) preparePause(lease time.Duration) error {
+	if k.gate.state != fleet.Running {
+		return fmt.Errorf("the copy is already %s", k.gate.state)
+	}
+	k.cutStallShort()
+	return unlessReady(k.driver.PreparePause(lease))
+}
+
+// cutStallShort comes before a command to the hypervisor, which cannot answer while it is stalled.
+func (k *keeper) cutStallShort() {
+	if k.throttle.stalled {
+		k.throttle.flip(time.Now())
+		k.driver.Unstall(k.throttle.stall)
+	}
 }
 
 func unlessReady(ready bool, err error) error {

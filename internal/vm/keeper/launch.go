@@ -178,7 +178,7 @@ func greet(conn *ipc.Conn) (*Copy, error) {
 		gone:   make(chan struct{}),
 		conn:   conn,
 	}
-	c.memory.Store(&memory.Region{File: files[0], Faults: files[1], Pid: g.Pid, Base: g.Base, Size: g.Spec.Memory, HugePages: g.HugePages})
+	c.memory.Store(&memory.Region{File: files[0], Faults: files[1], Pid: g.Pid, Base: g.Base, Size: g.Spec.Memory, HugePages: g.HugePages, KVM: g.Spec.Guest.Accelerator == fleet.KVM})
 	go func() {
 		if awaitExit(c.keeper) {
 			close(c.gone)

@@ -79,6 +79,7 @@ type reply struct {
 	Base     uintptr `json:",omitempty"`
 	Died     string  `json:",omitempty"` // how; this reply answers no request, and is the last
 
+	WarmUp  time.Duration            `json:",omitempty"`
 	Console hypervisor.ConsoleOutput `json:",omitzero"`
 	Disk    hypervisor.DiskStatus    `json:",omitzero"`
 }

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -222,28 +220,107 @@ func TestAnImageHasOneVMAtATime(t *testing.T) {
 func TestQEMUStaysPausedWhenItsMigrationFails(t *testing.T) {
 	r := start(t, counting(t), false)
 	r.wantCounting()
+	r.beginMigration(time.Hour)
 	must.Do(t, r.Pause(time.Hour))
-	r.leaveNoRoomForDevices()
+	r.breakMigration()
 	if _, err := r.SaveDevices(); err == nil || !strings.Contains(err.Error(), "has failed") {
-		t.Fatalf("with no room for its stream, the migration gave %v", err)
+		t.Fatalf("with its stream broken, the migration gave %v", err)
 	}
 	r.wantStill()
 	must.Do(t, r.Resume(nil))
 	r.wantCounting()
 }
 
-// leaveNoRoomForDevices moves QEMU's stream to near the end of the largest file.
-func (r *rig) leaveNoRoomForDevices() {
-	process, err := unix.PidfdOpen(r.Memory().Pid, 0)
-	must.Do(r, err)
-	defer unix.Close(process)
-	for fd := range 100 {
-		if name, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", r.Memory().Pid, fd)); strings.Contains(name, "memfd:devices") {
-			stream, err := unix.PidfdGetfd(process, fd, 0)
-			must.Do(r, err)
-			unix.Seek(stream, math.MaxInt64-100<<10, io.SeekStart)
-			unix.Close(stream)
+// beginMigration returns once QEMU has set up its migration, ahead of a pause.
+func (r *rig) beginMigration(lease time.Duration) {
+	r.Helper()
+	must.Do(r, r.PrepareTracking(r.Context()))
+	r.eventually("the VM is ready to pause", func() bool { return must.Get(r.PreparePause(lease)) })
+}
+
+// migrationStream waits until QEMU has filled its migration's socket, and returns that socket.
+func (r *rig) migrationStream() (stream *os.File) {
+	r.Helper()
+	r.eventually("QEMU waits for its stream to be read", func() bool {
+		_, _ = r.PreparePause(time.Hour) // begins another migration if one has failed, unless the VM is paused
+		for fd := 3; fd < 100 && stream == nil; fd++ {
+			file := r.borrowFromQEMU(fd)
+			if unread, _ := unix.IoctlGetInt(ipc.Descriptor(file), unix.SIOCOUTQ); unread > 32<<10 {
+				stream = file
+			} else {
+				file.Close()
+			}
 		}
+		return stream != nil
+	})
+	return stream
+}
+
+func (r *rig) breakMigration() {
+	stream := r.migrationStream()
+	defer stream.Close()
+	must.Do(r, unix.Shutdown(ipc.Descriptor(stream), unix.SHUT_RDWR))
+}
+
+// borrowFromQEMU returns a copy of one of QEMU's descriptors, or nil if it has no such one.
+func (r *rig) borrowFromQEMU(fd int) *os.File {
+	process := must.Get(unix.PidfdOpen(r.Memory().Pid, 0))
+	defer unix.Close(process)
+	copied, _ := unix.PidfdGetfd(process, fd, 0)
+	return os.NewFile(uintptr(copied), "borrowed")
+}
+
+// A migration begins while the guest runs. Whatever then becomes of it, QEMU neither stops nor
+// resumes the guest by itself, and a later pause still hands over the guest as it is then.
+func TestQEMUsEarlyMigrationNeverTouchesTheGate(t *testing.T) {
+	stories := map[string]func(r *rig){
+		"the pause follows late": func(r *rig) { r.migrationStream().Close() },
+		"the lease runs out": func(r *rig) {
+			must.Get(r.PreparePause(0))
+			time.Sleep(aWhile)
+		},
+		"the migration fails": func(r *rig) {
+			r.breakMigration()
+			r.migrationStream().Close()
+		},
+		"the guest is throttled": func(r *rig) {
+			must.Do(r, r.Throttle(0.9, time.Hour))
+			for range 20 {
+				must.Get(r.PreparePause(0))
+			}
+			must.Do(r, r.Throttle(0, 0))
+		},
+		"a pause is called off before its devices are saved": func(r *rig) {
+			must.Do(r, r.Pause(time.Hour))
+			r.wantStill()
+			must.Do(r, r.Resume(nil))
+		},
+		"a pause is called off afterwards": func(r *rig) {
+			must.Do(r, r.Pause(time.Hour))
+			must.Get(r.SaveDevices())
+			r.wantStill()
+			must.Do(r, r.Resume(nil))
+		},
+	}
+	for story, happen := range stories {
+		t.Run(story, func(t *testing.T) {
+			spec := counting(t)
+			source, destination := start(t, spec, false), start(t, spec, true)
+			source.wantCounting()
+			source.beginMigration(time.Hour)
+			happen(source)
+			source.wantCounting()
+
+			source.beginMigration(time.Hour)
+			must.Do(t, destination.LoadDevices(handOver(source, destination)))
+			reached := source.count()
+			must.Do(t, destination.Resume(nil))
+			destination.wantCounting()
+			if now := destination.count(); now < reached {
+				t.Errorf("the guest's count went back from %d to %d", reached, now)
+			}
+			source.wantStill()
+		})
 	}
 }
 
@@ -283,8 +360,7 @@ func TestAGuestLosesItsHeadStart(t *testing.T) {
 func TestTheAgentHearsWhyQEMUDied(t *testing.T) {
 	r := start(t, counting(t), false)
 	for fd, line := range map[int]string{1: "Kernel panic\r\n", 2: "assertion failed\n"} {
-		log, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/%d", r.Memory().Pid, fd), os.O_WRONLY, 0)
-		must.Do(t, err)
+		log := r.borrowFromQEMU(fd)
 		log.WriteString(line)
 		log.Close()
 	}
@@ -392,6 +468,7 @@ func BenchmarkQEMUHandover(b *testing.B) {
 		var devices []byte
 		s.time("launch", func() { destination = start(b, spec, true) })
 		source.wantCounting()
+		s.time("prepare", func() { source.beginMigration(time.Hour) })
 		s.time("pause", func() { must.Do(b, source.Pause(time.Hour)) })
 		s.time("save", func() { devices, _ = source.SaveDevices() })
 		must.Do(b, errors.Join(destination.Memory().Clear(), destination.Memory().Fill(0, source.dump())))

@@ -75,6 +75,7 @@ func (k *keeper) continueShutdown(now time.Time) {
 	case k.shutdownWait(now) > 0:
 	case now.Before(k.shutdown.cutAt):
 		k.shutdown.pressAt = now.Add(pressAgainAfter)
+		k.cutStallShort()
 		_ = k.driver.PressPowerButton() // the button is pressed again, and in the end the power is cut
 	default:
 		k.shutdown.cut = true

@@ -67,6 +67,7 @@ func TestNoOrderOfEventsLosesAWriteToAHugePage(t *testing.T) {
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		g := newGuestOnHugePages(t, 3)
+		g.KVM = seed%2 == 0
 		tracker, copied := track(t, g.Region), View(make([]byte, g.Size))
 		harvest := func(s Span) (pages int) {
 			for _, run := range must.Get(tracker.Harvest(s, nil)) {

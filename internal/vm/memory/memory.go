@@ -28,6 +28,9 @@ type Region struct {
 	// HugePages means that the hypervisor may map the memory by huge pages, because
 	// [TestHugePages] has passed.
 	HugePages bool
+
+	// KVM means that the kernel maps the memory a second time, for a guest. Only speed depends on it.
+	KVM bool
 }
 
 // Pages is the size of the region in pages.

@@ -109,7 +109,33 @@ func (t *Tracker) Written(s Span, runs []Span) ([]Span, error) { return t.scan(s
 // Harvest appends the span's written pages to runs, and protects them in the
 // same step. Whoever reads such a page afterwards either sees a write or will
 // find the page written again, so no write is missed.
-func (t *Tracker) Harvest(s Span, runs []Span) ([]Span, error) { return t.scan(s, scanProtect, runs) }
+func (t *Tracker) Harvest(s Span, runs []Span) ([]Span, error) {
+	if !t.region.KVM {
+		return t.scan(s, scanProtect, runs)
+	}
+	// KVM drops its mapping of every page in a range that is protected, written or not, and the
+	// guest then faults even on those that it only reads. So look first, and protect less.
+	written, err := t.scan(s, 0, nil)
+	for _, cluster := range clusters(written) {
+		if err == nil {
+			runs, err = t.scan(cluster, scanProtect, runs)
+		}
+	}
+	return runs, err
+}
+
+// clusters joins runs that are too near each other to be worth a system call each. It reuses their memory.
+func clusters(runs []Span) []Span {
+	joined := runs[:0]
+	for _, run := range runs {
+		if last := len(joined) - 1; last >= 0 && run.First-joined[last].End < smallestGapSkipped {
+			joined[last].End = run.End
+		} else {
+			joined = append(joined, run)
+		}
+	}
+	return joined
+}
 
 func (t *Tracker) scan(s Span, flags uint64, runs []Span) ([]Span, error) {
 	if err := t.watch(s, false); err != nil {

@@ -88,7 +88,13 @@ func TestMoreRunsThanOneScanReturnsAreAllFound(t *testing.T) {
 
 // This is pre-copy in small: the copy must be whole however writes and scans interleave.
 func TestACopyMadeBesideAWriterMissesNoWrite(t *testing.T) {
-	g := newGuest(t, 256)
+	copyBesideAWriter(t, newGuest(t, 256))
+	underKVM := newGuest(t, 4096)
+	underKVM.KVM = true
+	copyBesideAWriter(t, underKVM)
+}
+
+func copyBesideAWriter(t *testing.T, g guest) {
 	tracker, copied := track(t, g.Region), View(make([]byte, g.Size))
 	pass := func() {
 		for _, run := range must.Get(tracker.Harvest(g.all(), nil)) {

@@ -13,6 +13,10 @@ const (
 	// collapseTries is how often the self-test asks for a huge page, while the kernel says to try again.
 	collapseTries = 10
 
+	// smallestGapSkipped is how many clean pages a harvest under KVM must spare, to pay for one
+	// more system call, which interrupts every vCPU.
+	smallestGapSkipped = 32
+
 	// unmapPiece is how much of a View is unmapped at a time.
 	unmapPiece = 8 * fleet.MiB
 )

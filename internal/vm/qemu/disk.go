@@ -89,10 +89,10 @@ func (d *driver) DiskStatus() hypervisor.DiskStatus {
 	return hypervisor.DiskStatus{Identity: identity, Fault: d.faults.current(), Faults: d.faults.count, WaitedInPause: d.disk.WaitedInPause()}
 }
 
-// PreparePause holds the guest's new disk requests, and reports whether its earlier ones
+// prepareDisk holds the guest's new disk requests, and reports whether its earlier ones
 // have finished. QEMU would wait for those with the guest already stopped, and likewise for
 // its own changes to a qcow2 image's tables.
-func (d *driver) PreparePause(lease time.Duration) (ready bool, err error) {
+func (d *driver) prepareDisk(lease time.Duration) (ready bool, err error) {
 	if d.disk == nil {
 		return true, nil
 	}

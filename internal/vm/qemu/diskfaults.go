@@ -54,8 +54,8 @@ func (d *driver) EventFd() int {
 	return int(d.monitor.socket.Fd())
 }
 
-// Tend keeps the disk on its fastest path, and has failed requests tried again.
-func (d *driver) Tend() (next time.Duration) {
+// tendDisk keeps the disk on its fastest path, and has failed requests tried again.
+func (d *driver) tendDisk() (next time.Duration) {
 	if d.disk == nil {
 		return fleet.Forever
 	}

@@ -1,15 +1,14 @@
 // Package qemu runs real guests, under an unmodified QEMU.
 //
 // Ferry copies a guest's memory from outside, as it does a stand-in's. QEMU's
-// own migration carries only device state, and only ever begins with the guest
-// already stopped. That is why QEMU never resumes a guest by itself: after a
-// failure it goes back to the state that it began in.
+// own migration carries only device state, and only ever reaches its last stage with
+// the guest already stopped. That is why QEMU never resumes a guest by itself: after
+// a failure it goes back to the state in which that stage began.
 package qemu
 
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"time"
 
@@ -32,13 +31,17 @@ type driver struct {
 	serial  *os.File // the console's other end: QEMU's standard input and output
 	stderr  *os.File
 
-	stream        *os.File    // which QEMU holds for its next migration; nil once that has begun
+	stream       *os.File // the keeper's end of the socket of QEMU's latest migration, or nil
+	streamBuffer [64 << 10]byte
+	leaseEnds    time.Time // when to cancel a migration that has begun ahead of a pause
+
 	empty         bool        // staged, and waiting for its devices
 	headStartEnds *time.Timer // ends the head start that the last resume gave
 
 	// What QEMU's events have said.
 	stopped    time.Time // zero while the guest runs
 	migration  string
+	migrated   bool // a migration has completed since the guest last resumed
 	poweredOff bool
 }
 
@@ -49,16 +52,30 @@ func (d *driver) handleEvent(e Event) {
 		d.stopped = e.At
 	case "RESUME":
 		d.stopped = time.Time{}
+		d.migrated = false
 		d.faults.halted = false
 		d.witness.Resumed(e.At)
 	case "BLOCK_IO_ERROR":
 		d.faults.note(e)
 	case "MIGRATION":
 		d.migration = e.Status
+		d.migrated = d.migrated || e.Status == "completed"
 	case "SHUTDOWN":
 		d.poweredOff = e.Reason == "guest-shutdown"
 	}
 }
+
+// PreparePause sets QEMU's migration up first, since the guest's disk requests wait from the
+// moment that the disk is prepared.
+func (d *driver) PreparePause(lease time.Duration) (ready bool, err error) {
+	if !d.prepareMigration(lease) {
+		return false, nil
+	}
+	return d.prepareDisk(lease)
+}
+
+// Tend cancels a migration whose pause has not come, and looks after the disk.
+func (d *driver) Tend() (next time.Duration) { return min(d.tendMigration(), d.tendDisk()) }
 
 func (d *driver) Pause() error {
 	if err := d.awaitIdleDisk(); err != nil {
@@ -83,11 +100,8 @@ func (d *driver) Resume() error {
 		// QEMU would accept this, and start the guest whenever its devices came.
 		return hypervisor.ErrNoDevices
 	}
-	// A migration that outlasted hypervisor.AnswerTimeout would stop the guest as it ended.
-	if d.migrating() {
-		if err := errors.Join(d.monitor.Run(Command{Name: "migrate_cancel"}), d.awaitMigration()); err != nil {
-			return err
-		}
+	if err := d.endMigration(); err != nil {
+		return err
 	}
 	if d.disk != nil {
 		d.disk.AllowWrites()
@@ -100,7 +114,6 @@ func (d *driver) Resume() error {
 		d.disk.Resumed()
 		d.route.due = time.Now().Add(directDelay)
 	}
-	_ = d.prepareStream() // the guest runs, whatever comes of this; SaveDevices tries again
 	return nil
 }
 
@@ -113,91 +126,41 @@ func (d *driver) cont() error {
 	}
 }
 
-// prepareStream gives QEMU the file for its next migration now, and not in a pause.
-func (d *driver) prepareStream() error {
-	if d.stream != nil {
-		return nil
-	}
-	stream, err := hypervisor.NewStateFile()
-	if err != nil {
-		return err
-	}
-	if err := d.monitor.Run(Command{Name: "getfd", Arguments: Object{"fdname": "devices"}, File: stream}); err != nil {
-		stream.Close()
-		return err
-	}
-	d.stream = stream
-	return nil
-}
-
 // SaveDevices returns the frames that the guest had yet to take, QEMU's migration
 // stream, and the disk's tables.
 func (d *driver) SaveDevices() (*os.File, error) {
-	if err := d.prepareStream(); err != nil {
+	state, err := hypervisor.NewStateFile()
+	if err != nil {
 		return nil, err
 	}
-	stream := d.stream
-	d.stream = nil
-	_, err := stream.Write(appendFrames(nil, d.relay.held))
+	_, err = state.Write(appendFrames(nil, d.relay.held))
 	if err == nil {
-		err = d.migrate("migrate")
+		err = d.saveMigration(state)
 	}
 	if err == nil {
-		err = d.appendTables(stream)
+		err = d.appendTables(state)
 	}
 	if err != nil {
-		stream.Close()
+		state.Close()
 		return nil, err
 	}
-	return stream, nil
+	return state, nil
 }
 
 func (d *driver) LoadDevices(from *os.File) (err error) {
-	stream := d.stream
-	d.stream = nil
-	if stream == nil {
+	if !d.empty || !d.migrating() {
 		return errors.New("the copy's device state has been loaded already")
 	}
-	defer stream.Close()
-	if d.relay.held, err = readFrames(from); err == nil {
-		_, err = io.Copy(io.NewOffsetWriter(stream, 0), from)
-	}
-	if err != nil {
+	if d.relay.held, err = readFrames(from); err != nil {
 		return fmt.Errorf("read device state: %w", err)
 	}
 	if err := d.loadTables(from); err != nil {
 		return err
 	}
-	if err = d.migrate("migrate-incoming"); err == nil {
+	if err = d.loadMigration(from); err == nil {
 		err = d.checkDiskLoaded()
 	}
 	d.empty = err != nil
+	d.relay.arriving = true
 	return err
-}
-
-func (d *driver) migrate(verb string) error {
-	d.migration = "setup"
-	err := d.monitor.Run(Command{Name: verb, Arguments: Object{"uri": "fd:devices"}})
-	if errors.As(err, new(Refusal)) {
-		d.migration = "failed"
-	}
-	if err == nil {
-		err = d.awaitMigration()
-	}
-	if err == nil && d.migration != "completed" {
-		err = fmt.Errorf("QEMU's migration of device state has %s", d.migration)
-	}
-	return err
-}
-
-func (d *driver) migrating() bool {
-	switch d.migration {
-	case "", "completed", "failed", "cancelled":
-		return false
-	}
-	return true
-}
-
-func (d *driver) awaitMigration() error {
-	return d.monitor.Await(func() bool { return !d.migrating() })
 }

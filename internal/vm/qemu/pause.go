@@ -27,6 +27,7 @@ func (r *relay) stop(halt, settle func() error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.open = false
+	r.warmUp.end()
 	r.held = append(r.takeBack(), r.held...)
 	last := slices.Clone(r.recent[(r.sent+maxHeld-1)%maxHeld])
 
@@ -90,6 +91,10 @@ func (r *relay) start(resume func() error) error {
 		return err
 	}
 	r.open = true
+	if r.arriving {
+		r.arriving = false
+		r.warmUp.begin(time.Now())
+	}
 	r.feed()
 	_, err := unix.Write(r.wakeup, binary.NativeEndian.AppendUint64(nil, 1))
 	return err

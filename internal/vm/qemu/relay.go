@@ -39,6 +39,9 @@ type relay struct {
 
 	sent   int             // frames that QEMU has taken, or that wait in its socket
 	recent [maxHeld][]byte // the last of them, by their number
+
+	arriving bool // the guest's next resume is its first on this host
+	warmUp   warmUp
 }
 
 func newRelay(tap int, w *witness.Writer) (*relay, error) {
@@ -61,7 +64,9 @@ func (r *relay) run() {
 		r.mu.Lock()
 		r.flush()
 		if r.open {
-			r.witness.Beat(time.Now())
+			now := time.Now()
+			r.witness.Beat(now)
+			r.warmUp.look(now)
 			wait = witnessInterval
 			if r.feed() {
 				fds[2] = ipc.Readable(r.tap)
@@ -109,6 +114,9 @@ func (r *relay) send(frame []byte) bool {
 	slot := &r.recent[r.sent%maxHeld]
 	*slot = append((*slot)[:0], frame...)
 	r.sent++
+	if r.warmUp.underWay() {
+		r.warmUp.guestReceives(time.Now())
+	}
 	return true
 }
 
@@ -119,7 +127,9 @@ func (r *relay) flush() {
 		if err != nil {
 			return
 		}
-		r.witness.Beat(time.Now())            // whatever the gate says
+		now := time.Now()
+		r.warmUp.guestSends(now)
+		r.witness.Beat(now)                   // whatever the gate says
 		_, _ = unix.Write(r.tap, r.frame[:n]) // like a wire, the TAP may drop a frame
 	}
 }

@@ -1,7 +1,6 @@
 package qemu
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -76,6 +75,7 @@ func (d *driver) UnloadDevices() error {
 	used.Kill()
 	used.Wait()
 	d.monitor.socket.Close()
+	d.closeStream()
 	d.empty, d.migration, d.stopped = true, "", time.Time{}
 	if err := d.start(used.Memory()); err != nil {
 		d.Process.Kill()
@@ -111,8 +111,13 @@ func (d *driver) start(ram memory.Region) error {
 		// The guest's place is announced by its route, so QEMU need not broadcast it.
 		// This is safe only beside guest_announce=off: see NewCommandLine.
 		Command{Name: "migrate-set-parameters", Arguments: Object{"announce-rounds": 0, "max-bandwidth": 1 << 40}},
+		// With any other limit QEMU might stop the guest at once, and send the ROMs afterwards.
+		Command{Name: "migrate-set-parameters", Arguments: Object{"downtime-limit": 0}},
 	)
-	if err := cmp.Or(err, d.prepareStream()); err != nil {
+	if err == nil && m.Staged {
+		err = d.beginMigration("migrate-incoming") // which waits for LoadDevices
+	}
+	if err != nil {
 		return err
 	}
 	d.restDisk()

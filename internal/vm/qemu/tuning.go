@@ -9,7 +9,7 @@ import (
 // No promise about safety depends on these numbers. The measurements are in
 // journal/qemu.md, and a number without one is a guess that has held up in the lab.
 
-// What QEMU adds to a move's silence.
+// What QEMU is expected to add to a move's silence, until package allowance knows better.
 const (
 	// deviceTime was measured by BenchmarkQEMUHandover, in package keeper.
 	deviceTime = 8 * time.Millisecond
@@ -17,6 +17,27 @@ const (
 	// emulatedWarmUp is how long the emulator was measured to take to translate all of
 	// Linux's code between a request and its reply.
 	emulatedWarmUp = 30 * time.Millisecond
+)
+
+// Measuring a warm-up. A guest must give promptAnswersNeeded answers within longestWarmUp of
+// its arrival, each within promptAnswer.
+const (
+	longestWarmUp       = time.Second
+	promptAnswer        = 5 * time.Millisecond
+	promptAnswersNeeded = 16
+)
+
+// QEMU's own migration.
+const (
+	// outgoingBuffer, which the kernel doubles, holds the head of a migration and a quarter of
+	// the smallest ROMs. QEMU waits for the pause only if the ROMs do not fit.
+	outgoingBuffer = 32 << 10
+
+	// incomingBuffer holds the whole of an ordinary guest's state.
+	incomingBuffer = 1 << 20
+
+	// setupPollTime is how long one PreparePause waits for QEMU to set its migration up.
+	setupPollTime = 500 * time.Microsecond
 )
 
 // Pausing and resuming.

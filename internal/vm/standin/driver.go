@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/allowance"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
@@ -52,8 +53,8 @@ func Admit(spec fleet.Spec, _ guestfile.Dirs) error {
 	return nil
 }
 
-// Costs are none: a stand-in has no devices, and answers as soon as it resumes.
-func Costs(fleet.Spec) hypervisor.Costs { return hypervisor.Costs{} }
+// Allowance is none: a stand-in has no devices, and answers as soon as it resumes.
+func Allowance(fleet.Spec) allowance.Allowance { return allowance.Allowance{} }
 
 type driver struct {
 	*hypervisor.Process
@@ -119,6 +120,7 @@ func (d *driver) Resume() error                  { return d.setRunning(true) }
 func (d *driver) SaveDevices() (*os.File, error) { return hypervisor.NewStateFile() }
 func (d *driver) LoadDevices(*os.File) error     { return nil }
 func (d *driver) UnloadDevices() error           { return nil }
+func (d *driver) WarmUp() time.Duration          { return 0 }
 func (d *driver) ExitDetails() []string          { return nil }
 
 func (d *driver) Console() *hypervisor.Console { return d.console }

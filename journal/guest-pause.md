@@ -1,0 +1,55 @@
+# A guest's pause, and its allowance
+
+**Decision.** QEMU's migration of device state begins while the guest runs, and waits on a socket that the keeper does not read until it has stopped
+the guest. What a hypervisor adds to a move's silence is learnt, for each kind of guest, from earlier moves.
+
+## Where the pause went
+
+QEMU's own trace, for an emulated guest of 32 GiB with two vCPUs, in ms:
+
+| | |
+| --- | --- |
+| Source: setting the migration up, starting the dirty log and the first sync, and the ROMs | 1.6 |
+| Source: the second sync, and the devices | 1.8 |
+| Destination: the command and the ROMs | 0.7 to 1.0 |
+| Destination: the devices, nearly all of it eleven rebuildings of the memory map | 3.2 to 3.4 |
+
+Under KVM the first row also write-protects all of the guest's memory, which we could not time.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| `pause-before-switchover` | QEMU stops the guest itself, and so [resumes it by itself](qemu.md#a-gate-that-qemu-cannot-open) after a failure. |
+| `xen-save-devices-state` | Considered again. It has no dirty log at all, but no ROMs either, so we would have to splice QEMU's streams. |
+| Loading an early state, and the last one over it | Considered. The map would not change in the pause, but a device would keep whatever the second state leaves out. |
+| **Begin early, and hold QEMU on a full socket** | Built. The ROMs take 280 kB and the socket 64, so QEMU waits with its log running. It notes whether the guest ran only in its last stage, by when the keeper has stopped it. |
+| **`migrate-incoming` as QEMU starts, and no `getfd` in the resume** | Built. |
+| Tuning glibc's `malloc` (huge pages, padding, one arena) | A load takes 518 page faults, a third of its time. No setting changed that. |
+| Growing QEMU's heap beforehand with a large query | 102 faults, but 20 MB more for each guest, and no gain that we could measure on a busy machine. |
+
+If QEMU ever did not wait, it would stop the guest early and leave it stopped, and the keeper would resume it when the lease ends. `TestQEMUsEarlyMigrationNeverTouchesTheGate`
+breaks, cancels, throttles and outlasts the early migration. It also passed by hand under KVM.
+
+## Results
+
+These are three alternating runs on a quiet machine with 32 AMD vCPUs, itself a VM. Each moved an emulated Linux guest of 512 MiB seven times, and one of 32 GiB, nearly all
+untouched, three times. Both wrote 20 MB/s and answered 1,000 requests a second.
+
+| Pause in ms: each run's median (worst of all) | Before | After | Target |
+| --- | --- | --- | --- |
+| 512 MiB | 17.7, 18.5, 19.4 (26.6) | 12.8, 18.1, 14.2 (23.9) | 8: **missed** |
+| 32 GiB | 33.4, 23.6, 38.4 (44.1) | 15.2, 18.6, 19.1 (41.3) | 12: **missed** |
+
+## Learning the allowance
+
+Forecasts added 8 ms for devices and 30 for an emulator, whatever the guest. Guests with the default 50 ms were admitted, and then silent for 58.
+
+- **The source** measures the pause, less its last pages. It leaves out a pause that outlasted the watchdog, which is the work of a fault.
+- **The destination's keeper** measures the warm-up, as the longest wait from a frame to the guest until a frame from it. It cannot tell which frames ask for an
+  answer, so the figure counts only if sixteen prompt answers follow. We considered sending the guest a probe of our own, but that would time its kernel and not its service.
+- **Each host** takes the upper quartile of its last sixteen. The worst would let one stall refuse a kind for a week, and a kind that is refused teaches nothing more.
+- **The controller** takes the lower median of at least two hosts, from their status reports. One lying host therefore cannot have a drain refused, and a new leader
+  needs no record. A kind includes the tenant, because a guest can be slow on purpose.
+
+A move can still break its policy: one in four is slower than the allowance, and the first moves of a kind go by the old constants.
