@@ -186,7 +186,7 @@ func (c *checker) checkWindow(s step) {
 	if s.In == 0 {
 		return
 	}
-	early := span{s.from, s.answer.Opens.UnixNano() - int64(c.ClockError)}
+	early := span{s.from, s.window.from - int64(c.ClockError)}
 	for _, v := range s.vms {
 		for _, m := range v.moves {
 			if slices.ContainsFunc(m.paused, early.holds) && !c.anotherStepMayMove(v, s) {
