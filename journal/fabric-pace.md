@@ -23,6 +23,9 @@ A dead or frozen endpoint therefore slows nobody. Asking each endpoint to confir
 
 A peer that falls further behind than the log reaches used to lose its session. It now compares its table again within the session.
 
+The link's speed is measured from the same acknowledgements. Only bytes that had a queue behind them show the link's limit. Otherwise the reflector's own
+processors set the speed, and batching makes those cheaper, so the link is believed to be up to four times as fast as what was seen.
+
 ## Who waits, and where
 
 | Option | Verdict |
@@ -57,6 +60,8 @@ The aim for a sweep was then lowered from 200 to 150 ms.
   the endpoints have nothing but their standby, and the rule made them late. Both are deleted: a sweep now sends every peer the newest routes, so two reflectors serve each endpoint in alternation.
 - *Each worker can keep its own window.* At 2 Mb/s a worker waited over 100 ms behind the others' packets, took its peers for dead, and sent more. Routes then never
   arrived at all. With one window, any acknowledgement shows that the link is alive, and the estimate came within 2%.
+- *Whatever slows a sweep is the link.* On eight overloaded cores a sweep took 300 ms for want of processors, and the pace fell to four moves a second, although a sweep costs
+  as much for one route as for a hundred.
 - *One probe measures the link.* A shaper lets the first 128 KiB through at once, which made 50 Mb/s look like 60.
 
 ## What is left

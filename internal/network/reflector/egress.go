@@ -12,17 +12,7 @@ import (
 type egress struct {
 	mu       sync.Mutex
 	window   window
-	speed    speedometer
-	sweeping int // workers
-}
-
-func (e *egress) beginSweep() {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.sweeping == 0 {
-		e.speed.resume(time.Now())
-	}
-	e.sweeping++
+	lastUsed time.Time
 }
 
 // serve offers a peer what it is owed, once the network has room.
@@ -42,36 +32,29 @@ func (e *egress) serve(p *peer) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	now := time.Now()
-	e.speed.add(sent+writeOverhead, now)
+	e.lastUsed = time.Now()
 	if responsive {
-		e.window.add(p, sent+writeOverhead, now)
+		e.window.add(p, sent+writeOverhead, e.lastUsed)
 	}
 }
 
 func (e *egress) hasRoom() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.window.hasRoom(e.speed.rate(), time.Now())
+	return e.window.hasRoom(time.Now())
 }
 
-// endSweep has the last worker count the time that the end of its sweep takes to arrive, unless
-// there is more to send. Without that, a thin link would seem faster by all that fits in its queue.
-func (e *egress) endSweep(moreToSend func() bool) {
+// hasTail reports whether the end of a sweep is still on its way. Watching that arrive measures
+// a link whose sweeps are too small to fill the window.
+func (e *egress) hasTail() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	for e.sweeping == 1 && !moreToSend() && e.window.hasTail(time.Now()) {
-		e.mu.Unlock()
-		time.Sleep(windowPoll)
-		e.mu.Lock()
-		e.speed.add(0, time.Now())
-	}
-	e.sweeping--
+	return e.window.hasTail(time.Now())
 }
 
 // measured returns the link's speed, and when it was last in use.
 func (e *egress) measured() (fleet.Rate, time.Time) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.speed.rate(), e.speed.at
+	return e.window.speed.rate(), e.lastUsed
 }

@@ -15,21 +15,23 @@ import (
 // This file measures how many moves a second the reflector can tell all its peers of. The
 // controller lets no more VMs than that be handed over.
 
-// A speedometer measures how fast bytes are sent while there are any to send. It forgets
-// as time passes, so a new sweep outweighs those of a moment ago.
+// A speedometer measures a link. It forgets as time passes, so a new sweep outweighs those of
+// a moment ago.
 type speedometer struct {
 	bytes, seconds float64
-	at             time.Time // of the last call of add
-	resumed        time.Time
+	at             time.Time
 }
 
-// resume ends a time in which there was nothing to send.
-func (s *speedometer) resume(now time.Time) { s.resumed = now }
-
-func (s *speedometer) add(bytes fleet.Bytes, now time.Time) {
+// add takes in bytes that have arrived. If no queue stood behind them, then the sender and not
+// the link set their speed. The link is then believed to be as fast as it was, up to
+// maxUnprovenSpeed times what has been seen.
+func (s *speedometer) add(bytes fleet.Bytes, took time.Duration, queued bool, now time.Time) {
+	if !queued {
+		took = max(min(took, s.rate().Time(bytes)), took/maxUnprovenSpeed)
+	}
 	kept := math.Exp(-now.Sub(s.at).Seconds() / speedMemory.Seconds())
 	s.bytes = kept*s.bytes + float64(bytes)
-	s.seconds = kept*s.seconds + min(now.Sub(s.at), now.Sub(s.resumed)).Seconds()
+	s.seconds = kept*s.seconds + took.Seconds()
 	s.at = now
 }
 

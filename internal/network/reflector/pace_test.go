@@ -40,10 +40,11 @@ func TestAWindowFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 		start := time.Unix(1e9, 0)
 		now, linkFree := start, start
 		for peer := range writes {
-			for !w.hasRoom(test.link, now) {
+			for !w.hasRoom(now) {
 				now = now.Add(windowPoll)
 			}
-			if queue := linkFree.Sub(now); queue > 45*time.Millisecond {
+			// The first window is sent before the link's speed is known.
+			if queue := linkFree.Sub(now); queue > 45*time.Millisecond && fleet.Bytes(peer)*test.bytes > 2*maxHeadroom {
 				t.Fatalf("%s: the queue has grown to %v", test.name, queue)
 			}
 			linkFree = now.Add(max(linkFree.Sub(now), 0) + test.link.Time(test.bytes))
@@ -55,6 +56,9 @@ func TestAWindowFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 		}
 		if idle := linkFree.Sub(start) - writes*test.link.Time(test.bytes); idle > test.within {
 			t.Errorf("%s: the link was idle for %v", test.name, idle)
+		}
+		if got := w.speed.rate(); test.link < fleet.Gbit && (got < 0.95*test.link || got > 1.05*test.link) {
+			t.Errorf("%s: the link was measured at %s", test.name, got.Bits())
 		}
 	}
 }
@@ -71,15 +75,15 @@ func TestThePaceThatALinkAllows(t *testing.T) {
 	}
 }
 
-func TestASpeedometerForgetsALinkThatWasFaster(t *testing.T) {
-	var s speedometer
-	now := time.Unix(1e9, 0)
-	s.resume(now.Add(-time.Second))
-	s.add(fleet.GiB, now)
-	s.resume(now.Add(2 * probeAfter))
-	s.add(1000, now.Add(2*probeAfter+time.Second/10))
-	if got := s.rate(); got < 9000 || got > 11000 {
-		t.Errorf("the rate is %v, want 10kB/s", got)
+func TestOnlyAQueueShowsALinksLimit(t *testing.T) {
+	for queued, want := range map[bool]fleet.Rate{true: 10_000, false: maxUnprovenSpeed * 10_000} {
+		var s speedometer
+		now := time.Unix(1e9, 0)
+		s.add(1e6, time.Millisecond, false, now)
+		s.add(1000, time.Second/10, queued, now.Add(2*probeAfter))
+		if got := s.rate(); got < 0.9*want || got > 1.1*want {
+			t.Errorf("queued is %v, and the rate %v; want %v", queued, got, want)
+		}
 	}
 }
 

@@ -49,6 +49,8 @@ func (r *Reflector) lookUp(ctx context.Context, names []string) {
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		r.config.Log.Debug("parked routes must wait for the mirror", "error", err)
+		r.config.Log.Debug("the store did not answer for parked routes, and will be asked again", "error", err)
+		wait.For(ctx, retryInterval)
+		wait.Wake(r.routesParked)
 	}
 }

@@ -46,6 +46,13 @@ const (
 	// fill a window.
 	minWindowWrites = 16
 
+	// A write that is unacknowledged after minQueue is taken to wait in the link's queue.
+	minQueue = 5 * time.Millisecond
+
+	// Without a queue to show a link's limit, the link is taken to be at most this many times
+	// as fast as the reflector has lately sent. More moves make larger batches, so the pace rises.
+	maxUnprovenSpeed = 4
+
 	windowPoll    = time.Millisecond
 	windowTimeout = 100 * time.Millisecond
 

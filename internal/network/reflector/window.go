@@ -16,6 +16,7 @@ import (
 // the log, where it joins later updates in one packet.
 type window struct {
 	inFlight []write // oldest first
+	speed    speedometer
 	arrived  []write // within the last targetQueue, by when that was noticed
 
 	inFlightBytes, arrivedBytes fleet.Bytes
@@ -36,38 +37,55 @@ func (w *window) add(to interface{ Delivered() bool }, bytes fleet.Bytes, now ti
 	w.lastProgress = now
 }
 
-// hasRoom reports whether another write may follow those in flight, on a link that has lately
-// had that speed.
-func (w *window) hasRoom(speed fleet.Rate, now time.Time) bool {
+// hasRoom reports whether another write may follow those in flight.
+func (w *window) hasRoom(now time.Time) bool {
 	for len(w.arrived) > 0 && now.Sub(w.arrived[0].at) > targetQueue {
 		w.arrivedBytes -= w.arrived[0].bytes
 		w.arrived = w.arrived[1:]
 	}
-	if w.isFull(speed) && now.Sub(w.lastLook) >= windowPoll/4 {
-		w.lastLook = now
-		w.retire(w.countArrived(now), now)
+	if w.isFull() {
+		w.look(now)
 	}
-	return !w.isFull(speed)
+	return !w.isFull()
 }
 
 // hasTail reports whether enough is still on its way to say anything about the link.
 func (w *window) hasTail(now time.Time) bool {
-	w.retire(w.countArrived(now), now)
+	w.look(now)
 	return len(w.inFlight) >= minWindowWrites
 }
 
-func (w *window) isFull(speed fleet.Rate) bool {
-	headroom := min(speed.In(headroomTime), maxHeadroom)
+func (w *window) isFull() bool {
+	headroom := maxHeadroom
+	if speed := w.speed.rate(); speed > 0 {
+		headroom = min(speed.In(headroomTime), maxHeadroom)
+	}
 	return len(w.inFlight) >= minWindowWrites && w.inFlightBytes >= w.arrivedBytes+headroom
+}
+
+// look takes the writes that have arrived out of the window. If none does for a long while,
+// they were all to peers that are gone.
+func (w *window) look(now time.Time) {
+	if now.Sub(w.lastLook) < windowPoll/4 || len(w.inFlight) == 0 {
+		return
+	}
+	w.lastLook = now
+	arrived := w.countArrived()
+	switch {
+	case arrived > 0:
+		took := min(now.Sub(w.inFlight[0].at), now.Sub(w.speed.at))
+		bytes := w.retire(arrived, now)
+		queued := len(w.inFlight) >= minWindowWrites/2 && now.Sub(w.inFlight[0].at) >= minQueue
+		w.speed.add(bytes, took, queued, now)
+	case now.Sub(w.lastProgress) > windowTimeout:
+		w.retire(len(w.inFlight), now)
+	}
 }
 
 // countArrived is how many of the writes in flight have left the link. The link keeps their
 // order, so one acknowledgement vouches for all the writes before it, whatever became of
-// their peers. If none comes for a long while, they were all to peers that are gone.
-func (w *window) countArrived(now time.Time) int {
-	if now.Sub(w.lastProgress) > windowTimeout {
-		return len(w.inFlight)
-	}
+// their peers.
+func (w *window) countArrived() int {
 	for i, write := range slices.Backward(w.inFlight) {
 		if write.to.Delivered() {
 			return i + 1
@@ -76,11 +94,7 @@ func (w *window) countArrived(now time.Time) int {
 	return 0
 }
 
-func (w *window) retire(writes int, now time.Time) {
-	if writes == 0 {
-		return
-	}
-	var bytes fleet.Bytes
+func (w *window) retire(writes int, now time.Time) (bytes fleet.Bytes) {
 	for _, write := range w.inFlight[:writes] {
 		bytes += write.bytes
 	}
@@ -89,4 +103,5 @@ func (w *window) retire(writes int, now time.Time) {
 	w.arrived = append(w.arrived, write{bytes: bytes, at: now})
 	w.arrivedBytes += bytes
 	w.lastProgress = now
+	return bytes
 }

@@ -51,11 +51,12 @@ func (r *Reflector) sweep(ctx context.Context, w *sendWorker) {
 		w.mu.Unlock()
 
 		place := r.log.Load().end()
-		r.egress.beginSweep()
 		for _, p := range peers {
 			r.egress.serve(p)
 		}
-		r.egress.endSweep(func() bool { return len(w.wake) > 0 })
+		for len(w.wake) == 0 && r.egress.hasTail() {
+			time.Sleep(windowPoll)
+		}
 		w.swept.Store(place)
 	}
 }
