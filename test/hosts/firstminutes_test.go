@@ -47,37 +47,48 @@ func (c *cluster) leftovers() string {
 func TestDoctorAndATrialFindEachMistake(t *testing.T) {
 	c := newCluster(t, "r0h0", "r1h0")
 	host, other := addressOf["r0h0"], addressOf["r1h0"]
-	const mount = "umount " + rig.Guests + "; mount "
+	remount := func(what string) { c.on(host, "umount %s; mount %s %[1]s", rig.Guests, what) }
 	c.on(host, "systemctl stop var-lib-ferry-guests.automount; mount %s:%s %s", rig.Storage, rig.Export, rig.Guests)
 	c.on(rig.Storage, "mkdir %s/other", rig.Export)
 
 	c.expectDoctor(host, `ok +write tracking`, `ok +QEMU`, `ok .*: disks`, `ok .*: mount .*mounted hard`, `ok .*: shared +also seen by r1h0`,
 		`ok +agent: MTU to other hosts .*10.0.2.1`, `warn +KVM .*requested feature`) // see rig.GuestCPU
 
-	for _, mistake := range []struct{ on, make, doctor, trial, undo string }{
-		{on: host, make: "chmod 600 /dev/kvm", doctor: `warn +KVM +guests will be emulated`, undo: "chmod 660 /dev/kvm"},
-		{on: host, make: "chmod -x /usr/bin/qemu-system-x86_64", doctor: `warn +QEMU .*install qemu-system-x86`, undo: "chmod +x /usr/bin/qemu-system-x86_64"},
-		{on: other, make: "ip link set eth0 mtu 1500", doctor: `FAIL +agent: MTU to other hosts +10.0.2.1: small packets arrive`, trial: "raise the MTU", undo: "ip link set eth0 mtu 1600"},
-		{on: host, make: mount + "-o soft,nosharecache 10.0.0.1:/srv/shared " + rig.Guests, doctor: `FAIL .*: mount .*mounted soft`},
-		{on: host, make: mount + "-o local_lock=all,nosharecache 10.0.0.1:/srv/shared " + rig.Guests, doctor: `FAIL .*: mount .*locks that other hosts cannot see`},
-		{on: host, make: mount + "-o ro,nosharecache 10.0.0.1:/srv/shared " + rig.Guests, doctor: `warn .*: disks .*read-only`},
-		{on: host, make: mount + "10.0.0.1:/srv/shared/other " + rig.Guests, doctor: `warn .*: shared +no other host`, trial: "do not share their storage"},
-		{on: host, make: "umount " + rig.Guests, doctor: `warn .*: shared .*this host's own ext4`},
-		{on: host, make: "rm -r " + rig.Guests, doctor: `warn .*does not exist`, trial: "mount the guests' shared storage"},
-	} {
-		c.on(mistake.on, "%s", mistake.make)
-		c.expectDoctor(host, mistake.doctor)
-		if mistake.trial != "" {
-			if _, err := c.try(trialCommand); err == nil || !strings.Contains(err.Error(), mistake.trial) {
-				t.Errorf("after `%s` a trial must fail with %q, and it ended with: %v", mistake.make, mistake.trial, err)
-			}
-		}
-		if mistake.undo != "" {
-			c.on(mistake.on, "%s", mistake.undo)
-		}
-	}
+	c.on(host, "chmod 600 /dev/kvm")
+	c.expectDoctor(host, `warn +KVM +guests will be emulated`)
+	c.on(host, "chmod -x /usr/bin/qemu-system-x86_64")
+	c.expectDoctor(host, `warn +QEMU .*install qemu-system-x86`)
+
+	c.run("ip link set %s mtu 1500", rig.Port(other)) // on the switch, where neither host can see it
+	c.expectDoctor(host, `FAIL +agent: MTU to other hosts +10.0.2.1: small packets arrive`)
+	c.expectTrialToFail("raise the MTU")
+	c.run("ip link set %s mtu 1600", rig.Port(other))
+
+	remount("-o nosharecache,soft 10.0.0.1:/srv/shared")
+	c.expectDoctor(host, `FAIL .*: mount .*mounted soft`)
+	remount("-o vers=3,nolock 10.0.0.1:/srv/shared")
+	c.expectDoctor(host, `FAIL .*: mount .*locks that other hosts cannot see`)
+	remount("-o nosharecache,ro 10.0.0.1:/srv/shared")
+	c.expectDoctor(host, `warn .*: disks .*read-only`)
+	remount("10.0.0.1:/srv/shared/other")
+	c.expectDoctor(host, `warn .*: shared +no other host`)
+	c.expectTrialToFail("do not share their storage")
+
+	c.on(host, "umount %s", rig.Guests)
+	c.expectDoctor(host, `warn .*: shared .*this host's own ext4`)
+	c.on(host, "rm -r %s", rig.Guests)
+	c.expectDoctor(host, `warn .*does not exist`)
+	c.expectTrialToFail("mount the guests' shared storage")
+
 	if left := c.on(rig.Storage, "find %s -name 'trial-*' -o -name '.ferry-doctor-*'", rig.Export); left != "" {
 		t.Errorf("these were left on the storage:\n%s", left)
+	}
+}
+
+func (c *cluster) expectTrialToFail(message string) {
+	c.t.Helper()
+	if _, err := c.try(trialCommand); err == nil || !strings.Contains(err.Error(), message) {
+		c.t.Errorf("a trial must fail with %q, and it ended with: %v", message, err)
 	}
 }
 

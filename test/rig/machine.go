@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -64,7 +65,7 @@ func (r *Rig) powerOn(ctx context.Context, address string) (*machine, error) {
 		return nil, fmt.Errorf("a machine needs an address in 10.0.0.0/16, and %q is not one", address)
 	}
 	octets := ip.As4()
-	name := fmt.Sprintf("m%d-%d", octets[2], octets[3]) // of the machine, and of its port on the switch
+	name := Port(address)
 	if _, err := os.Stat(r.Disk(address)); err != nil {
 		_, err := r.Run(ctx, fmt.Sprintf(`
 			qemu-img create -q -f qcow2 -F raw -b '%s' '%s'
@@ -150,6 +151,11 @@ func (r *Rig) Addresses() []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Sorted(maps.Keys(r.machines))
+}
+
+// Port is the workstation's interface that is a machine's port on the switch. It is also the machine's hostname.
+func Port(address string) string {
+	return "m" + strings.ReplaceAll(strings.TrimPrefix(address, "10.0."), ".", "-")
 }
 
 // Console is the path of what a machine has written to its serial port.
