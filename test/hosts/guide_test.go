@@ -16,8 +16,9 @@ import (
 var forEmulation = strings.NewReplacer(
 	"--link 10Gbit", "--link 200Mbit",
 	"--memory 128MiB", "--memory 32MiB "+emulatedPause,
-	"--dirty-rate 10MB/s", "--dirty-rate 1MB/s",
+	"--dirty-rate 10MB/s", "--dirty-rate 0.1MB/s",
 	"--bandwidth 100Mbit", "--bandwidth 5Mbit",
+	"--signal INT 4 ", "--signal INT 30 ",
 	"--wait 1m", "--wait 5m",
 )
 

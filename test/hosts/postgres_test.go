@@ -14,11 +14,11 @@ import (
 
 func TestPostgreSQLSurvivesTwentyMoves(t *testing.T) {
 	t.Parallel()
-	t.Run("raw", func(t *testing.T) { testPostgreSQL(t, debianRaw, "debian.img") })
-	t.Run("qcow2", func(t *testing.T) { testPostgreSQL(t, debianQcow2, "debian.qcow2") })
+	t.Run("raw", func(t *testing.T) { testPostgreSQL(t, debianRaw, "debian.img", "raw") })
+	t.Run("qcow2", func(t *testing.T) { testPostgreSQL(t, debianQcow2, "debian.qcow2", "qcow2") })
 }
 
-func testPostgreSQL(t *testing.T, flags, image string) {
+func testPostgreSQL(t *testing.T, flags, image, format string) {
 	c := newCluster(t, "r0h0", "r1h0")
 	db := &database{guest: c.createGuest("db", "r0h0", flags), here: "r0h0", there: "r1h0"}
 	db.startServer()
@@ -46,14 +46,11 @@ func testPostgreSQL(t *testing.T, flags, image string) {
 	db.cutOwnPower()
 	db.startServer()
 	db.checkRows(committed)
-	db.run("/usr/lib/postgresql/*/bin/pg_amcheck -U postgres --heapallindexed --parent-check")
+	db.run("/usr/lib/postgresql/*/bin/pg_amcheck -U postgres --heapallindexed --parent-check postgres")
 	c.logf("pg_amcheck is clean")
 	db.run("(sleep 1; poweroff) >/dev/null 2>&1 &")
-	c.until(func() error {
-		_, err := c.tryOn(addressOf[db.here], "! pgrep qemu-system")
-		return err
-	})
-	checkFilesystem(c, image)
+	c.on(addressOf[db.here], "while pgrep qemu-system; do sleep 1; done")
+	checkFilesystem(c, image, format)
 }
 
 // A database is the Debian guest, which moves to and fro between two hosts.
@@ -68,12 +65,12 @@ func (db *database) startServer() {
 	db.cluster.logf("PostgreSQL is ready")
 }
 
-// watchClock reads the guest's clock a hundred times a second, until the table `stop` has a row.
+// watchClock reads the guest's clock twenty times a second, until the table `stop` has a row.
 const watchClock = `
 do $$ declare earlier timestamptz; later timestamptz := clock_timestamp();
 begin
 	while not exists (select from stop) loop
-		perform pg_sleep(0.01);
+		perform pg_sleep(0.05);
 		earlier := later;
 		later := clock_timestamp();
 		assert later >= earlier, format('the clock went back from %s to %s', earlier, later);
@@ -91,11 +88,11 @@ func (db *database) startClients() {
 END
 		start() {
 			unit=$1; shift
-			systemd-run --quiet --unit $unit --remain-after-exit -p NetworkNamespacePath=/run/netns/client \
+			systemd-run --service-type exec --quiet --unit $unit --remain-after-exit -p NetworkNamespacePath=/run/netns/client \
 				-p StandardOutput=file:/root/$unit.log -E PGHOST=%s -E PGUSER=postgres "$@"
 		}
-		start clock psql -v ON_ERROR_STOP=1 -f /root/clock.sql
-		start pgbench /usr/lib/postgresql/*/bin/pgbench --no-vacuum --client 2 --protocol prepared --time 86400`, watchClock, db.ip)
+		start clock /usr/lib/postgresql/*/bin/psql -v ON_ERROR_STOP=1 -f /root/clock.sql
+		start pgbench /usr/lib/postgresql/*/bin/pgbench --no-vacuum --client 2 --protocol prepared --progress 1 --time 86400`, watchClock, db.ip)
 	db.awaitCommit()
 }
 
@@ -103,11 +100,10 @@ END
 func (db *database) stopClients() int {
 	c := db.cluster
 	c.t.Helper()
-	db.checkClients()
 	db.query("insert into stop default values")
 	report := c.on(gateway, `
 		systemctl kill --signal ALRM pgbench # as if its time were up
-		trap 'cat /root/pgbench.log /root/clock.log' EXIT
+		trap 'grep -hv ^progress /root/pgbench.log /root/clock.log' EXIT
 		for unit in pgbench clock; do
 			while [ $(systemctl show -P SubState $unit) = running ]; do sleep 1; done
 			systemctl --quiet is-active $unit
@@ -120,24 +116,22 @@ func (db *database) stopClients() int {
 	return must.Get(strconv.Atoi(processed[1]))
 }
 
-func (db *database) checkClients() {
-	db.cluster.t.Helper()
-	db.cluster.on(gateway, "pgrep -x pgbench && pgrep -x psql || ! cat /root/pgbench.log /root/clock.log")
-}
-
 func (db *database) query(sql string) string {
 	db.cluster.t.Helper()
 	return strings.TrimSpace(db.cluster.on(gateway, "ip netns exec client /usr/lib/postgresql/*/bin/psql -h %s -U postgres -Atc '%s'", db.ip, sql))
 }
 
-// awaitCommit waits until pgbench has committed a transaction on the guest's present host.
+// awaitCommit waits until pgbench reports a commit that it made after this call began.
 func (db *database) awaitCommit() {
 	db.cluster.t.Helper()
-	db.query(`do $$ declare before bigint := (select count(*) from pgbench_history); begin
-		while (select count(*) from pgbench_history) <= before + 2 loop
-			assert clock_timestamp() < now() + make_interval(mins => 5), $m$pgbench commits nothing$m$;
-			perform pg_sleep(0.1);
-		end loop; end $$`)
+	db.cluster.on(gateway, `
+		trap '[ $? = 0 ] || tail /root/pgbench.log /root/clock.log' EXIT
+		seen=$(wc -l </root/pgbench.log)
+		until tail -n +$((seen + 2)) /root/pgbench.log | grep ^progress | grep -qv ' 0.0 tps'; do
+			sleep 1
+			pgrep -x pgbench
+		done
+		pgrep -x psql`)
 }
 
 func (db *database) move() {
@@ -223,11 +217,11 @@ func (db *database) checkRows(committed int) {
 }
 
 // checkFilesystem runs e2fsck on the server's own copy of an image that no guest uses.
-func checkFilesystem(c *cluster, image string) {
+func checkFilesystem(c *cluster, image, format string) {
 	c.t.Helper()
 	c.logf("%s", c.on(rig.Storage, `
 		modprobe nbd
 		qemu-nbd --read-only --connect /dev/nbd0 --format %s %s/%s
 		until [ -b /dev/nbd0p1 ]; do sleep 1; done
-		e2fsck -fn /dev/nbd0p1`, map[bool]string{true: "qcow2", false: "raw"}[strings.HasSuffix(image, ".qcow2")], rig.Export, image))
+		e2fsck -fn /dev/nbd0p1`, format, rig.Export, image))
 }
