@@ -85,6 +85,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Blind spots](blind-spots.md) | The soaks and audits shared four assumptions, and so missed thirteen defects. |
 | [Tests that failed by chance](chance-failures.md) | Tests must pass on a machine that stalls. |
 | [Three sets of tests](test-sets.md) | `make check`, `make test` and `make test-all` divide the tests by two lists. |
+| [Real hosts](real-hosts.md) | Tests run on emulated Debian hosts with systemd, KVM and NFS, and two commands check an operator's own. |
 | [The stand-in](stand-in.md) | The lab's VM is a process whose threads avoid Go's scheduler. |
 | [The lab's sandbox](lab-sandbox.md) | The whole lab runs inside namespaces, so that it cannot leak. |
 | [One interface to every machine](lab-machines.md) | The lab does the same things to this computer and to any other. |

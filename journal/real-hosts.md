@@ -1,0 +1,76 @@
+# Real hosts
+
+`make test-all` boots Debian machines under QEMU's emulator, and runs Ferry on them with systemd, ssh, KVM and NFS. `ferry doctor`
+and `ferry trial` check the same things on an operator's own hardware.
+
+## The problem
+
+A lab is namespaces on one kernel. It has no systemd, its guests are emulated, its "shared storage" is a local directory or FUSE, and
+its power cuts kill processes. A review that ran Ferry on Debian hosts found seven ways to lose a guest's disk that no lab could show.
+That review used a script outside the project, so nothing kept those ways closed.
+
+The build machines have no usable KVM. QEMU's emulator provides AMD's virtualisation extensions, so a kernel inside it has a working
+`/dev/kvm`. The price is speed: everything is some twenty times slower, and a guest inside such a host slower again. The work was
+therefore to make the tests cheap enough to run, and steady enough to trust.
+
+## What made them cheap
+
+The figures are single runs on a 32-vCPU machine with a load of 50 to 900, so they show only large differences.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The Debian guest boots with BusyBox's init, and not systemd | 146 s to a shell, of which 68 s in systemd | 78 to 89 s |
+| The guest has 128 MiB, and not 256 | a forecast of 314 MiB for each move | 110 MiB sent |
+| The hosts join with `--link 10Gbit`, and not `200Mbit` | 30 to 43 s for a move | 13 to 16 s |
+| TLS uses ChaCha20 with SSSE3 | 22 MB/s in plain Go; 12 MB/s with emulated AES | 47 MB/s |
+| PostgreSQL's tables are made when the image is built | not measured | |
+
+**Wrong guess: a slow host should declare a slow link.** A move's window is its share of the link times the path's shortest round
+trip, and closes when round trips grow ([plain switches](plain-switches.md)). A busy emulated CPU answers tens of milliseconds late, which
+looks like a queue, so with a small share the window stayed at its least, 32 KiB. One copy ran at 1.6 MB/s on a link that `ferry trial`
+measured at 110 MB/s. We had first blamed the cipher, and then Go's timers. The hosts still boot with `highres=off` for that
+second reason, and its gain was not measured.
+
+The Debian guest no longer runs systemd. The hosts do, and they are where Ferry runs.
+
+## What made them steady
+
+- **The emulator crashed a kernel**, once in some twenty boots, in `kmem_cache_alloc`. The saved flags were `4b17faea`, which is part
+  of a pointer, and the instruction before was `cmpxchg16b`. We take it that QEMU 7.2 computes the flags from stale state there; we did not
+  confirm that in its source. The hosts now boot with `clearcpuid=cx16`, and guests do without that feature too. A test also fails with the
+  kernel's own report, if there is one on a console.
+- **The controller lost its lease**, which lasts 1.5 s, six times in five minutes when the store, the controller and pgbench shared one
+  emulated CPU, and `ferry move` gave up on it. The tests of hosts now run the control plane natively, in the same network namespace.
+  Only the installation guide's test emulates it.
+- **A starved guest dropped replies.** A trial lost 3 of 3,351 requests while its guest was silent for 19 and 32 s. We suspect that the
+  guest gave up on ARP, so it now has a fixed entry for its client.
+- **The tests do not run beside the labs.** Each set shares out all the cores, so together they would overload the machine, and the labs
+  would pay for that.
+
+## Doctor
+
+- **A warning is not a failure.** A host without QEMU, KVM or shared storage still runs stand-ins and gateways. What can lose data or
+  packets fails: a `soft` mount, local locks, a small MTU.
+- **Shared storage is shown by marks.** Each host's doctor leaves an empty file, and looks for those of others. The type of the filesystem
+  would pass two hosts that mount different exports at one path. We also considered having each agent hold a lock there, which would prove that
+  locks work too, but then a stalled server would stall the agent, and the storage could never be unmounted.
+- **The other hosts come from the forwarder's table.** The first version listed them from the store, which hosts may not do.
+- **Wrong guess: a ping shows the other end's MTU.** A host with an MTU of 1500 still received 1550 bytes, and answered in fragments. The
+  ping finds a switch that is too small; the other host's own doctor finds its interface.
+- **Wrong guess: `local_lock` is a risk on every NFS.** Version 4 ignores the option, and doctor reads what the kernel really does.
+
+## The trial
+
+The trial needs work on the hosts: files on the shared storage, a client on the tenant's network, and a flood to measure the link. We
+considered three places for it, and built the last.
+
+| Where | Why not, or why |
+| --- | --- |
+| New calls to the agent, through the controller | Every agent would keep, for good, the power to write files and flood links. |
+| A command that runs on one of the hosts | The operator's key would have to be copied to a host. |
+| A process that ssh starts on each host | The installation already needs ssh. Nothing stays behind, and the guest is moved through the public API like any other. |
+
+The guest is the host's own kernel with Ferry as its only process, so there is no image to fetch. It times the first store to each page
+that it rewrites. During a move, those stores fall into two groups: pages that the copy has protected, and the rest. The cost of tracking is
+the median of the slow group. Under nested emulation that was 204 µs against 5 µs, which says nothing about real hardware. That is why
+the command exists.
