@@ -1,13 +1,11 @@
 package hosts
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -15,8 +13,13 @@ import (
 	"github.com/tallowmere/ferry/test/rig"
 )
 
-// gateway is a host without VMs. Its network namespace "client" is on the default tenant's network.
-const gateway = "10.0.9.1"
+const (
+	// control runs the store, the controller and the reflector.
+	control = "10.0.0.2"
+
+	// gateway is a host without VMs. Its network namespace "client" is on the default tenant's network.
+	gateway = "10.0.9.1"
+)
 
 // addressOf gives the address of each host that a cluster can have. Each is in a rack of its own.
 var addressOf = map[string]string{"r0h0": "10.0.1.1", "r1h0": "10.0.2.1", "r2h0": "10.0.3.1"}
@@ -34,7 +37,7 @@ const (
 	debianQcow2 = "--memory 128MiB --disk " + rig.Guests + "/debian.qcow2"
 )
 
-// A cluster is a site with Ferry installed: rig.Storage, gateway and some hosts.
+// A cluster is a site with Ferry installed: rig.Storage, control, gateway and some hosts.
 type cluster struct {
 	*site
 	guests int // created so far
@@ -50,16 +53,27 @@ func newCluster(t *testing.T, hosts ...string) *cluster {
 		flagsOf[addressOf[host]] = fmt.Sprintf("--name %s --rack %.2[1]s --memory 1GiB --link 10Gbit", host)
 	}
 	agents := slices.Sorted(maps.Keys(flagsOf))
-	c := &cluster{site: newSite(t, append(agents, rig.Storage)...)}
+	c := &cluster{site: newSite(t, append(agents, control, rig.Storage)...)}
 
-	c.startControlPlane()
+	must.Do(t, wait.Each(append(agents, control), func(address string) error {
+		_, err := c.try(`scp "$(command -v ferry)" root@%s:/usr/local/bin/`, address)
+		return err
+	}))
+	c.run(`
+		ferry init cluster --store %s --controllers %[1]s --reflectors %[1]s
+		mkdir .config
+		cp -r cluster/operator .config/ferry
+		scp -r cluster/%[1]s root@%[1]s:/etc/ferry
+		ssh root@%[1]s 'systemctl enable --no-reload --now /etc/ferry/*.service; ferry doctor --wait 2m'`, control)
+	c.until(func() error {
+		_, err := c.try("ferry host list") // a controller leads
+		return err
+	})
+
 	token := strings.TrimSpace(c.run("ferry token"))
 	must.Do(t, wait.Each(agents, func(address string) error {
-		if _, err := c.try(`scp "$(command -v ferry)" root@%s:/usr/local/bin/`, address); err != nil {
-			return err
-		}
 		// An operator's machine would have been up for longer than it takes to write its files out.
-		_, err := c.tryOn(address, "ferry join %s %s; systemctl enable --no-reload --now /etc/ferry/ferry-agent.service; sync; ferry doctor --wait 5m", token, flagsOf[address])
+		_, err := c.tryOn(address, "ferry join %s %s; systemctl enable --no-reload --now /etc/ferry/ferry-agent.service; sync; ferry doctor --wait 2m", token, flagsOf[address])
 		return err
 	}))
 
@@ -71,32 +85,6 @@ func newCluster(t *testing.T, hosts ...string) *cluster {
 	c.run("ferry vm create client --interface client --mac 02:00:00:00:00:01 --ip 100.64.0.1 --at gateway")
 	c.logf("installed Ferry")
 	return c
-}
-
-// startControlPlane runs the store, the controller and the reflector on the workstation, with
-// their logs in its home. On an emulated CPU the controller often misses its lease, and tests
-// of hosts would spend their time waiting for it. The installation guide's test does run them there.
-func (c *cluster) startControlPlane() {
-	c.t.Helper()
-	c.run(`
-		ferry init cluster --store %s --controllers %[1]s --reflectors %[1]s
-		mkdir .config
-		cp -r cluster/operator .config/ferry`, rig.Workstation)
-	ctx, stop := context.WithCancel(context.Background())
-	var daemons sync.WaitGroup
-	c.t.Cleanup(func() {
-		stop()
-		daemons.Wait()
-	})
-	for _, daemon := range []string{"store", "controller", "reflector"} {
-		daemons.Go(func() {
-			c.Run(ctx, fmt.Sprintf("exec ferry %s --config cluster/%s/%[1]s.yaml --certs cluster/%[2]s/%[1]s --data data/%[1]s 2>%[1]s.log", daemon, rig.Workstation))
-		})
-	}
-	c.until(func() error {
-		_, err := c.try("ferry host list")
-		return err
-	})
 }
 
 // A listedVM is an item of `ferry vm list --json`.

@@ -19,7 +19,7 @@ var forEmulation = strings.NewReplacer(
 	"--dirty-rate 10MB/s", "--dirty-rate 0.1MB/s",
 	"--bandwidth 100Mbit", "--bandwidth 5Mbit",
 	"--signal INT 4 ", "--signal INT 30 ",
-	"--wait 1m", "--wait 5m",
+	"--wait 1m", "--wait 3m",
 )
 
 // afterGuide waits for more pings, so that none can have been lost at the very end unseen.

@@ -48,8 +48,8 @@ func testPostgreSQL(t *testing.T, flags, image, format string) {
 	db.checkRows(committed)
 	db.run("/usr/lib/postgresql/*/bin/pg_amcheck -U postgres --heapallindexed --parent-check postgres")
 	c.logf("pg_amcheck is clean")
-	db.run("(sleep 1; poweroff) >/dev/null 2>&1 &")
-	c.on(addressOf[db.here], "while pgrep qemu-system; do sleep 1; done")
+	db.run("(sleep 0.2; poweroff) >/dev/null 2>&1 &")
+	c.on(addressOf[db.here], "while pgrep qemu-system; do sleep 0.2; done")
 	checkFilesystem(c, image, format)
 }
 
@@ -105,7 +105,7 @@ func (db *database) stopClients() int {
 		systemctl kill --signal ALRM pgbench # as if its time were up
 		trap 'grep -hv ^progress /root/pgbench.log /root/clock.log' EXIT
 		for unit in pgbench clock; do
-			while [ $(systemctl show -P SubState $unit) = running ]; do sleep 1; done
+			while [ $(systemctl show -P SubState $unit) = running ]; do sleep 0.2; done
 			systemctl --quiet is-active $unit
 		done`)
 	c.logf("%s", report)
@@ -121,14 +121,14 @@ func (db *database) query(sql string) string {
 	return strings.TrimSpace(db.cluster.on(gateway, "ip netns exec client /usr/lib/postgresql/*/bin/psql -h %s -U postgres -Atc '%s'", db.ip, sql))
 }
 
-// awaitCommit waits until pgbench reports a commit that it made after this call began.
+// awaitCommit waits until pgbench next reports that it has made commits.
 func (db *database) awaitCommit() {
 	db.cluster.t.Helper()
 	db.cluster.on(gateway, `
 		trap '[ $? = 0 ] || tail /root/pgbench.log /root/clock.log' EXIT
 		seen=$(wc -l </root/pgbench.log)
-		until tail -n +$((seen + 2)) /root/pgbench.log | grep ^progress | grep -qv ' 0.0 tps'; do
-			sleep 1
+		until tail -n +$((seen + 1)) /root/pgbench.log | grep ^progress | grep -qv ' 0.0 tps'; do
+			sleep 0.2
 			pgrep -x pgbench
 		done
 		pgrep -x psql`)
@@ -181,7 +181,7 @@ func (db *database) cutOwnPower() {
 func (db *database) powerOn(host string) {
 	db.cluster.t.Helper()
 	db.cluster.boot(addressOf[host])
-	db.cluster.on(addressOf[host], "ferry doctor --wait 5m")
+	db.cluster.on(addressOf[host], "ferry doctor --wait 2m")
 }
 
 // upgradeAgents does as the installation guide says, with a new file of the same version. The
@@ -196,7 +196,7 @@ func (db *database) upgradeAgents() {
 			mv ferry.new ferry
 			sync
 			systemctl restart ferry-agent
-			ferry doctor --wait 5m`)
+			ferry doctor --wait 2m`)
 		return err
 	}))
 	c.logf("upgraded the agents")
@@ -222,6 +222,6 @@ func checkFilesystem(c *cluster, image, format string) {
 	c.logf("%s", c.on(rig.Storage, `
 		modprobe nbd
 		qemu-nbd --read-only --connect /dev/nbd0 --format %s %s/%s
-		until [ -b /dev/nbd0p1 ]; do sleep 1; done
+		until [ -b /dev/nbd0p1 ]; do sleep 0.2; done
 		e2fsck -fn /dev/nbd0p1`, format, rig.Export, image))
 }

@@ -23,7 +23,7 @@ const (
 
 	// kernelOptions allow for a CPU that is slow, and that stands still at times.
 	kernelOptions = "root=/dev/vda rw console=ttyS0 loglevel=5 net.ifnames=0 mitigations=off tsc=reliable no_timer_check " +
-		"cryptomgr.notests init_on_alloc=0 audit=0 systemd.show_status=0 " + coarseTimers + " " + quickCipher + " " + withoutCMPXCHG16B
+		"cryptomgr.notests init_on_alloc=0 audit=0 systemd.show_status=0 " + slowClock + " " + coarseTimers + " " + quickCipher + " " + withoutCMPXCHG16B
 
 	// With precise timers, Go's runtime looks for threads that are stuck in a system call every
 	// 20µs, which is about as long as it takes to emulate that look.
@@ -31,6 +31,11 @@ const (
 
 	// This makes TLS choose ChaCha20 with SSSE3, which ran at 47MB/s. AES ran at 12.
 	quickCipher = "systemd.setenv=GODEBUG=cpu.aes=off,cpu.pclmulqdq=off,cpu.avx=off,cpu.avx2=off"
+
+	// A kernel that takes its CPU's cycle counter for one of 10 GHz keeps time too slowly. Every
+	// timeout is then longer, and every tick rarer. At real time, a store of three members never
+	// stops holding elections.
+	slowClock = "tsc_early_khz=10000000"
 
 	// QEMU 7.2 can leave garbage in the flags after it has emulated CMPXCHG16B. If an interrupt
 	// comes just then, the kernel panics, as it did once in some twenty boots.
@@ -81,12 +86,13 @@ func (r *Rig) powerOn(ctx context.Context, address string) (*machine, error) {
 	}
 	defer console.Close()
 
+	options := fmt.Sprintf("%s rig.address=%s systemd.hostname=%s", kernelOptions, address, name)
 	power, cutPower := context.WithCancel(context.Background())
 	// With more than one CPU, QEMU 7.2's emulator crashes the kernel as nested guests come and go.
 	qemu := r.Command(power, "qemu-system-x86_64", "-name", address, "-nodefaults", "-display", "none",
 		"-machine", "q35,sata=off,smbus=off,i8042=off", "-accel", "tcg,tb-size=256", "-cpu", "EPYC,+svm,+npt,check=off", "-smp", "1", "-m", fmt.Sprint(memoryMiB),
 		"-kernel", r.image.file("vmlinuz"), "-initrd", r.image.file("initrd"),
-		"-append", fmt.Sprintf("%s rig.address=%s systemd.hostname=%s", kernelOptions, address, name),
+		"-append", options,
 		"-drive", "if=virtio,cache=unsafe,file="+r.Disk(address), "-device", "virtio-rng-pci",
 		"-netdev", "tap,id=net,script=no,downscript=no,ifname="+name,
 		"-device", fmt.Sprintf("virtio-net-pci,netdev=net,mac=52:54:00:00:%02x:%02x", octets[2], octets[3]),

@@ -1,9 +1,11 @@
 // Package rig boots real hosts for tests: Debian machines with systemd, ssh, KVM and NFS.
 //
 // QEMU emulates each machine, down to a CPU with AMD's virtualisation extensions, so the
-// rig needs no KVM itself. It shows behaviour and counts, never milliseconds. The machines
-// and a "workstation" share one network namespace, which has no way out and ends with the
-// process that made it. Installing Ferry is left to the caller; test/hosts does that.
+// rig needs no KVM itself. It shows behaviour and counts, never milliseconds: the machines'
+// clocks run at about a quarter of real time, so that their CPUs seem less slow to them.
+//
+// The machines and a "workstation" share one network namespace, which has no way out and
+// ends with the process that made it. Installing Ferry is left to the caller.
 package rig
 
 import (
@@ -25,9 +27,6 @@ import (
 const (
 	// GuestCPU is the CPU model that the machines' KVM can give to a guest.
 	GuestCPU = "Nehalem,-vme,-cx16"
-
-	// Workstation is the address of the real machine's side of the network.
-	Workstation = "10.0.255.254"
 
 	// Storage is the address of the machine that serves the guests' files by NFS, if it is
 	// among those booted.
@@ -104,7 +103,7 @@ func (r *Rig) makeWorkstation() error {
 		ip link set lo up
 		ip link add br0 mtu 1600 up type bridge mcast_snooping 0
 		ip link set br0 address 52:54:00:00:ff:fe
-		ip address add `+Workstation+`/16 dev br0`)
+		ip address add 10.0.255.254/16 dev br0`)
 	return err
 }
 
