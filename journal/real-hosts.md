@@ -39,9 +39,12 @@ The Debian guest no longer runs systemd. The hosts do, and they are where Ferry 
   of a pointer, and the instruction before was `cmpxchg16b`. We take it that QEMU 7.2 computes the flags from stale state there; we did not
   confirm that in its source. The hosts now boot with `clearcpuid=cx16`, and guests do without that feature too. A test also fails with the
   kernel's own report, if there is one on a console.
-- **The controller lost its lease**, which lasts 1.5 s, six times in five minutes when the store, the controller and pgbench shared one
-  emulated CPU, and `ferry move` gave up on it. The tests of hosts now run the control plane natively, in the same network namespace.
-  Only the installation guide's test emulates it.
+- **Ferry's timeouts are too short for an emulated CPU**, and we did not lengthen them. With one member, the store took a third of its CPU at
+  rest, and the controller lost its 1.5 s lease six times in five minutes. With three members, which hold an election after 300 ms of
+  silence, `ferry vm create` failed. QEMU also took longer to start than the 10 s for which a keeper waits. Our first cure ran the control
+  plane natively, which helped neither the guide's test nor QEMU. The cure for the whole class is to slow the machines' clocks: with
+  `tsc_early_khz=10000000` a kernel takes a 2.6 GHz counter for one of 10 GHz. Every timeout is then nearly four times as long, and
+  every periodic task, such as a nested guest's timer tick, runs a quarter as often.
 - **A starved guest dropped replies.** A trial lost 3 of 3,351 requests while its guest was silent for 19 and 32 s. We suspect that the
   guest gave up on ARP, so it now has a fixed entry for its client.
 - **The tests do not run beside the labs.** Each set shares out all the cores, so together they would overload the machine, and the labs
