@@ -102,7 +102,7 @@ func (WarnOfSlowHost) action() {}
 func (t *Task) Grant() control.Grant {
 	g := control.Grant{Mode: control.Copy, Rate: t.Share.Rate, Sweep: t.Share.Sweep, Deadline: t.Parent.Cutoff(), Path: t.Cost().Path}
 	switch {
-	case t.Parent.Ahead:
+	case t.Parent.Ahead || t.Parent.UntilWindow > 0: // the clock may have been put back since the moves began
 		g.Mode = control.Prepare
 	case t.Share.Finish:
 		g.Mode = control.Finish

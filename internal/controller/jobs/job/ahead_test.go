@@ -145,3 +145,15 @@ func TestAPreparationTriesAHopelessVMEverMoreSeldom(t *testing.T) {
 		t.Errorf("the VM was copied %d times in an hour", tries)
 	}
 }
+
+func TestNoVMIsPausedOnceTheClockIsPutBackBeforeTheWindow(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0", At: timestamppb.New(time.Unix(1e9, 0))})
+	s.job.Ahead = false // its window has opened, and it has been admitted
+	s.expect(t, 0, "start to r1h0", "")
+	s.turn(-time.Minute)
+	early := s.task.Grant().Mode
+	s.turn(time.Minute)
+	if onTime := s.task.Grant().Mode; early == control.Finish || onTime != control.Finish {
+		t.Errorf("the source has the mode %v before the window, and %v in it", early, onTime)
+	}
+}
