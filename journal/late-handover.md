@@ -24,7 +24,7 @@ Only the first was built. The second was weighed on paper.
 | The controller | is unchanged | must choose the same destination, though it has just failed |
 
 We chose numbered pauses. The late attempts that we had seen were delays within a pause, which they cover with no new state
-outside a move. **A connection that is reset, or silent for 1.5 s during a drain, still loses the copy.**
+outside a move. **A connection that is reset, or silent for 1.5 s during a drain, still lost the copy.** The second design was [built later](spares.md), beside the first.
 
 ## What makes it safe
 

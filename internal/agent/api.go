@@ -110,6 +110,7 @@ func (a *api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (
 		}
 		status.Copies = append(status.Copies, describeCopy(vm.Spec, localvm.State{Gate: fleet.GateUnknown}))
 	}
+	status.Spares = a.vms.Spares()
 	return reply(status, nil)
 }
 
@@ -267,7 +268,11 @@ func (a *api) Cancel(_ context.Context, req *connect.Request[agentv1.CancelReque
 	if move == nil {
 		return nil, a.notHere("move " + req.Msg.Move)
 	}
-	move.Cancel(errors.New(req.Msg.Reason))
+	if req.Msg.Postpone {
+		move.Postpone(errors.New(req.Msg.Reason))
+	} else {
+		move.Cancel(errors.New(req.Msg.Reason))
+	}
 	return reply(&agentv1.CancelResponse{}, nil)
 }
 

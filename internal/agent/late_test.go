@@ -147,14 +147,15 @@ func TestAPauseEndsOnceTheStoreIsBackThoughTheLinkIsNot(t *testing.T) {
 				r.ledger.edit(func() { r.ledger.failures = math.MaxInt })
 				r.b.inbound.Lock()
 			})
-			defer r.b.inbound.Unlock()
 			r.awaitSourceGate(func(gate fleet.Gate) bool { return gate != fleet.Paused })
 			r.b.outbound.Lock()
-			defer r.b.outbound.Unlock()
 			strike(r)
 
 			time.Sleep(500 * time.Millisecond) // the outage, whose length changes nothing
 			r.ledger.edit(func() { r.ledger.failures = 0 })
+			r.await("the VM to run on its source", func() bool { return r.a.copy().State().Gate == fleet.Running })
+			r.b.inbound.Unlock()
+			r.b.outbound.Unlock()
 			if owner := r.awaitRest(); owner != "A" {
 				t.Errorf("the VM runs on %q after %v", owner, r.passed())
 			}

@@ -90,14 +90,15 @@ const (
 	Stage_STAGE_STAGING     Stage = 1
 	Stage_STAGE_STAGED      Stage = 2
 	Stage_STAGE_COPYING     Stage = 3
-	Stage_STAGE_PREPARED    Stage = 4
-	Stage_STAGE_CATCHING_UP Stage = 5
-	Stage_STAGE_COPIED      Stage = 6
-	Stage_STAGE_CONVERGING  Stage = 7
-	Stage_STAGE_READY       Stage = 8
-	Stage_STAGE_PAUSED      Stage = 9
-	Stage_STAGE_RESUMED     Stage = 10
-	Stage_STAGE_ENDED       Stage = 11
+	Stage_STAGE_COMPARING   Stage = 4
+	Stage_STAGE_PREPARED    Stage = 5
+	Stage_STAGE_CATCHING_UP Stage = 6
+	Stage_STAGE_COPIED      Stage = 7
+	Stage_STAGE_CONVERGING  Stage = 8
+	Stage_STAGE_READY       Stage = 9
+	Stage_STAGE_PAUSED      Stage = 10
+	Stage_STAGE_RESUMED     Stage = 11
+	Stage_STAGE_ENDED       Stage = 12
 )
 
 // Enum value maps for Stage.
@@ -107,28 +108,30 @@ var (
 		1:  "STAGE_STAGING",
 		2:  "STAGE_STAGED",
 		3:  "STAGE_COPYING",
-		4:  "STAGE_PREPARED",
-		5:  "STAGE_CATCHING_UP",
-		6:  "STAGE_COPIED",
-		7:  "STAGE_CONVERGING",
-		8:  "STAGE_READY",
-		9:  "STAGE_PAUSED",
-		10: "STAGE_RESUMED",
-		11: "STAGE_ENDED",
+		4:  "STAGE_COMPARING",
+		5:  "STAGE_PREPARED",
+		6:  "STAGE_CATCHING_UP",
+		7:  "STAGE_COPIED",
+		8:  "STAGE_CONVERGING",
+		9:  "STAGE_READY",
+		10: "STAGE_PAUSED",
+		11: "STAGE_RESUMED",
+		12: "STAGE_ENDED",
 	}
 	Stage_value = map[string]int32{
 		"STAGE_UNSPECIFIED": 0,
 		"STAGE_STAGING":     1,
 		"STAGE_STAGED":      2,
 		"STAGE_COPYING":     3,
-		"STAGE_PREPARED":    4,
-		"STAGE_CATCHING_UP": 5,
-		"STAGE_COPIED":      6,
-		"STAGE_CONVERGING":  7,
-		"STAGE_READY":       8,
-		"STAGE_PAUSED":      9,
-		"STAGE_RESUMED":     10,
-		"STAGE_ENDED":       11,
+		"STAGE_COMPARING":   4,
+		"STAGE_PREPARED":    5,
+		"STAGE_CATCHING_UP": 6,
+		"STAGE_COPIED":      7,
+		"STAGE_CONVERGING":  8,
+		"STAGE_READY":       9,
+		"STAGE_PAUSED":      10,
+		"STAGE_RESUMED":     11,
+		"STAGE_ENDED":       12,
 	}
 )
 
@@ -656,6 +659,9 @@ type StatusResponse struct {
 	TenantOut float64 `protobuf:"fixed64,4,opt,name=tenant_out,json=tenantOut,proto3" json:"tenant_out,omitempty"`
 	// The forwarder's counts, by name: redirected, and every reason for a drop.
 	Packets map[string]uint64 `protobuf:"bytes,5,rep,name=packets,proto3" json:"packets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The VMs whose memory the host has kept from a move that was aborted. A spare takes no room
+	// that is wanted, and can never run.
+	Spares []string `protobuf:"bytes,10,rep,name=spares,proto3" json:"spares,omitempty"`
 	// What the host has learnt from its moves, by kind of guest: see package allowance.
 	Allowances    map[string]*Allowance `protobuf:"bytes,15,rep,name=allowances,proto3" json:"allowances,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -723,6 +729,13 @@ func (x *StatusResponse) GetTenantOut() float64 {
 func (x *StatusResponse) GetPackets() map[string]uint64 {
 	if x != nil {
 		return x.Packets
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetSpares() []string {
+	if x != nil {
+		return x.Spares
 	}
 	return nil
 }
@@ -2070,10 +2083,12 @@ func (*GrantResponse) Descriptor() ([]byte, []int) {
 }
 
 type CancelRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	Move          string                 `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Vm     string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	Move   string                 `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
+	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The move may well be asked for again, so its destination should keep what was sent.
+	Postpone      bool `protobuf:"varint,4,opt,name=postpone,proto3" json:"postpone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2127,6 +2142,13 @@ func (x *CancelRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *CancelRequest) GetPostpone() bool {
+	if x != nil {
+		return x.Postpone
+	}
+	return false
 }
 
 type CancelResponse struct {
@@ -2376,14 +2398,16 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x0fConsoleResponse\x12!\n" +
 	"\x06output\x18\x01 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80\x04R\x06output\x12$\n" +
 	"\x04next\x18\x02 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x04next\"\x0f\n" +
-	"\rStatusRequest\"\xcc\x04\n" +
+	"\rStatusRequest\"\xf5\x04\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
 	"\ttenant_in\x18\x03 \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00@\xe5\x9c0\xa2B)\x00\x00\x00\x00\x00\x00\x00\x00R\btenantIn\x126\n" +
 	"\n" +
 	"tenant_out\x18\x04 \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00@\xe5\x9c0\xa2B)\x00\x00\x00\x00\x00\x00\x00\x00R\ttenantOut\x12[\n" +
-	"\apackets\x18\x05 \x03(\v2+.ferry.agent.v1.StatusResponse.PacketsEntryB\x14\xbaH\x11\x9a\x01\x0e\x10@\"\x04r\x02(@*\x042\x02(\x00R\apackets\x12^\n" +
+	"\apackets\x18\x05 \x03(\v2+.ferry.agent.v1.StatusResponse.PacketsEntryB\x14\xbaH\x11\x9a\x01\x0e\x10@\"\x04r\x02(@*\x042\x02(\x00R\apackets\x12'\n" +
+	"\x06spares\x18\n" +
+	" \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80 \"\x04r\x02(?R\x06spares\x12^\n" +
 	"\n" +
 	"allowances\x18\x0f \x03(\v2..ferry.agent.v1.StatusResponse.AllowancesEntryB\x0e\xbaH\v\x9a\x01\b\x10@\"\x04r\x02(\x10R\n" +
 	"allowances\x1a:\n" +
@@ -2518,11 +2542,12 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12+\n" +
 	"\x05grant\x18\a \x01(\v2\x15.ferry.agent.v1.GrantR\x05grantJ\x04\b\x03\x10\a\"\x0f\n" +
-	"\rGrantResponse\"K\n" +
+	"\rGrantResponse\"g\n" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x10\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1a\n" +
+	"\bpostpone\x18\x04 \x01(\bR\bpostpone\"\x10\n" +
 	"\x0eCancelResponse\"8\n" +
 	"\x0eRecoverRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x16\n" +
@@ -2537,21 +2562,22 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tMODE_COPY\x10\x01\x12\x10\n" +
 	"\fMODE_PREPARE\x10\x02\x12\x0f\n" +
-	"\vMODE_FINISH\x10\x03*\xf0\x01\n" +
+	"\vMODE_FINISH\x10\x03*\x85\x02\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTAGE_STAGING\x10\x01\x12\x10\n" +
 	"\fSTAGE_STAGED\x10\x02\x12\x11\n" +
-	"\rSTAGE_COPYING\x10\x03\x12\x12\n" +
-	"\x0eSTAGE_PREPARED\x10\x04\x12\x15\n" +
-	"\x11STAGE_CATCHING_UP\x10\x05\x12\x10\n" +
-	"\fSTAGE_COPIED\x10\x06\x12\x14\n" +
-	"\x10STAGE_CONVERGING\x10\a\x12\x0f\n" +
-	"\vSTAGE_READY\x10\b\x12\x10\n" +
-	"\fSTAGE_PAUSED\x10\t\x12\x11\n" +
-	"\rSTAGE_RESUMED\x10\n" +
-	"\x12\x0f\n" +
-	"\vSTAGE_ENDED\x10\v2\xa5\b\n" +
+	"\rSTAGE_COPYING\x10\x03\x12\x13\n" +
+	"\x0fSTAGE_COMPARING\x10\x04\x12\x12\n" +
+	"\x0eSTAGE_PREPARED\x10\x05\x12\x15\n" +
+	"\x11STAGE_CATCHING_UP\x10\x06\x12\x10\n" +
+	"\fSTAGE_COPIED\x10\a\x12\x14\n" +
+	"\x10STAGE_CONVERGING\x10\b\x12\x0f\n" +
+	"\vSTAGE_READY\x10\t\x12\x10\n" +
+	"\fSTAGE_PAUSED\x10\n" +
+	"\x12\x11\n" +
+	"\rSTAGE_RESUMED\x10\v\x12\x0f\n" +
+	"\vSTAGE_ENDED\x10\f2\xa5\b\n" +
 	"\fAgentService\x12D\n" +
 	"\x05Start\x12\x1c.ferry.agent.v1.StartRequest\x1a\x1d.ferry.agent.v1.StartResponse\x12A\n" +
 	"\x04Stop\x12\x1b.ferry.agent.v1.StopRequest\x1a\x1c.ferry.agent.v1.StopResponse\x12M\n" +

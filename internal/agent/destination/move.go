@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,10 @@ type move struct {
 	vm      *localvm.Copy
 	pages   *pages.Receiver // nil if the copy was adopted
 	log     *slog.Logger
+
+	reused   bool         // the copy began as a spare
+	unwanted atomic.Bool  // no other move of the VM is expected, so its memory is not worth keeping
+	storing  sync.RWMutex // held for reading by each connection that may store pages
 
 	// checker belongs to the goroutines of check.go, which run one after another.
 	checker checker
@@ -64,7 +69,7 @@ func newMove(ctx context.Context, vm *localvm.Copy, machine handover.Destination
 // instead, which skips the rest. A pause that runs late leads back to the first
 // phase. After a resume, the copy's own goroutine settles the move in the ledger.
 func (m *move) run() {
-	defer close(m.inbox.Closed)
+	defer m.endConnections()
 	defer m.overdue.Stop()
 	for m.machine.Stage() < handover.DestinationResumed {
 		for _, phase := range []func() error{m.receivePages, m.verifyMemory, m.commitOnRelease, m.reopenAfterLatePause, m.decideAfterRestart, m.recordAbort} {
@@ -75,6 +80,16 @@ func (m *move) run() {
 				return
 			}
 		}
+	}
+}
+
+// endConnections tells the source's connections that the move is over. If the copy has been
+// discarded, it returns only when none can store a page any more: another move may get the memory.
+func (m *move) endConnections() {
+	close(m.inbox.Closed)
+	if m.machine.Stage() == handover.DestinationAborted {
+		m.storing.Lock()
+		defer m.storing.Unlock()
 	}
 }
 
@@ -160,6 +175,8 @@ func (m *move) do(action handover.Action) error {
 		go m.reopenCopy(m.stopChecking)
 		m.stopChecking = nil
 		return nil
+	case handover.Destroy:
+		return m.discard()
 	case handover.Tell:
 		m.tell(action.Word)
 		if action.Word == handover.Resumed {
@@ -175,10 +192,21 @@ func (m *move) do(action handover.Action) error {
 		m.reached(trace.Event{Phase: trace.Committed})
 	case handover.Advertise:
 		m.reached(trace.Event{Phase: trace.Advertised})
-	case handover.Destroy:
-		m.noteDiscarded(m.move.ID)
-		go m.log.Info("the staged copy is discarded", "reason", m.reason()) // the source is waiting to be told
 	}
+	return nil
+}
+
+// discard destroys the copy. Its memory is kept for the VM's next move, unless it is suspect.
+func (m *move) discard() error {
+	destroy := m.vm.DestroyButKeepMemory
+	if err := m.firstError.Load(); m.unwanted.Load() || err != nil && errors.Is(*err, pages.ErrNotIdentical) {
+		destroy = m.vm.Destroy
+	}
+	if err := destroy(); err != nil {
+		return err
+	}
+	m.noteDiscarded(m.move.ID)
+	go m.log.Info("the staged copy is discarded", "reason", m.reason()) // the source is waiting to be told
 	return nil
 }
 
@@ -225,6 +253,13 @@ func (m *move) deliver(said stream.Message, link *stream.Link) bool {
 
 // storePages stores the pages that one connection carries.
 func (m *move) storePages(conn *stream.Conn) {
+	m.storing.RLock()
+	defer m.storing.RUnlock()
+	select {
+	case <-m.inbox.Closed:
+		return
+	default:
+	}
 	if m.pages == nil {
 		return
 	}

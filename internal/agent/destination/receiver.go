@@ -1,6 +1,6 @@
 // Package destination is the side of a move that takes the VM.
 //
-// To follow a move, start at [Receiver.stage], which makes an empty copy, and go
+// To follow a move, start at [Receiver.stage], which makes a copy, and go
 // on to run in move.go, which lists the phases. Package handover decides when the
 // copy may run; this package does what it decides.
 //
@@ -27,6 +27,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/priority"
+	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
 // Config is what a destination needs of its host.
@@ -44,7 +45,7 @@ type Config struct {
 
 // VMs is the copies on the host. See [localvm.Host].
 type VMs interface {
-	Stage(context.Context, fleet.Spec, handover.Label) (*localvm.Copy, error)
+	Stage(context.Context, fleet.Spec, handover.Label) (c *localvm.Copy, reused bool, err error)
 	Start(c *localvm.Copy, finishMove func()) error
 
 	// Find fails if the host has a copy whose keeper has not yet answered this agent.
@@ -101,10 +102,16 @@ func (r *Receiver) serveConn(socket net.Conn) {
 			link.Send(stream.Message{Reason: err.Error()})
 		} else {
 			defer m.sourceHungUp()
-			link.Send(stream.Message{Ready: true})
+			link.Send(stream.Message{Ready: true, Reused: m.reused})
 		}
 	}
 	for message := range link.In {
+		if message.Withdrawn {
+			if m := r.find(hello.VM, hello.Move, from); m != nil {
+				m.unwanted.Store(true)
+			}
+			return
+		}
 		if message.PauseIsNear {
 			if m := r.find(hello.VM, hello.Move, from); m != nil && m.pages != nil {
 				m.pages.ExpectPause()
@@ -127,7 +134,7 @@ func (r *Receiver) serveConn(socket net.Conn) {
 	}
 }
 
-// stage makes an empty copy for a move, if the ledger names that move.
+// stage makes a copy for a move, if the ledger names that move.
 func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, fromAddr netip.Addr) (*move, error) {
 	opened, err := r.config.ReadRecord(ctx, offer.VM)
 	for errors.Is(err, localvm.ErrStoreUnavailable) && ctx.Err() == nil {
@@ -151,21 +158,44 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 	}
 
 	machine := handover.NewDestination(opened)
-	vm, err := r.config.VMs.Stage(ctx, spec, machine.Label())
+	r.endEarlierMove(offer)
+	vm, reused, err := r.config.VMs.Stage(ctx, spec, machine.Label())
 	if err != nil {
 		return nil, err
 	}
 	vm.InheritBursts(offer.Bursts)
-	region := vm.Keeper().Memory()
-	received := pages.NewReceiver(region, offer.Keys, offer.Channels)
+	received, err := newPageReceiver(vm.Keeper().Memory(), reused, offer)
 	m := r.add(vm, machine, received)
+	m.reused = reused
 	m.reached(trace.Event{Phase: trace.Staging})
 	// Packets that the source redirects must have somewhere to wait until the resume.
-	err = errors.Join(region.Clear(), vm.Port().Expect(fromAddr), vm.RehearseCommit(), r.config.VMs.Start(vm, m.run))
+	err = errors.Join(err, vm.Port().Expect(fromAddr), vm.RehearseCommit(), r.config.VMs.Start(vm, m.run))
 	if err != nil {
 		m.sourceHungUp()
 	}
 	return m, err
+}
+
+// endEarlierMove gives up the VM's move before this one, whose link may not have timed out yet.
+func (r *Receiver) endEarlierMove(offer stream.Hello) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m := r.moves[offer.VM]; m != nil && m.move.ID != offer.Move && m.pages != nil {
+		go m.sourceHungUp()
+	}
+}
+
+// newPageReceiver returns a receiver even with an error, for the move to fail with.
+func newPageReceiver(region memory.Region, reused bool, offer stream.Hello) (*pages.Receiver, error) {
+	if !reused {
+		return pages.NewReceiver(region, offer.Keys, offer.Channels), region.Clear()
+	}
+	received, err := pages.ReuseReceiver(region, offer.Keys, offer.Channels)
+	if err != nil {
+		return pages.NewReceiver(region, offer.Keys, offer.Channels), err
+	}
+	go func() { _ = region.MapAllocated() }() // or the guest maps each page as it first touches it
+	return received, nil
 }
 
 // Adopt takes over the move of a copy that an earlier agent had staged. The copy's

@@ -40,6 +40,8 @@ type Copy struct {
 	// opening is the swap that opens the copy's move, until the store has answered it.
 	opening *handover.Swap
 
+	leavesSpare bool // see DestroyButKeepMemory
+
 	historian     historian
 	rhythmNotedAt time.Time
 

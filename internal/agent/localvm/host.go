@@ -106,7 +106,7 @@ func (h *Host) Boot(ctx context.Context, name string) error {
 		return err
 	}
 	spec := record.VM.Spec
-	if err := h.reserve(ctx, spec, false); err != nil {
+	if _, err := h.reserve(ctx, spec, ""); err != nil {
 		return err
 	}
 	// Only this second reading counts: with the room reserved, no copy can have
@@ -119,37 +119,45 @@ func (h *Host) Boot(ctx context.Context, name string) error {
 		h.room.vacate(spec)()
 		return err
 	}
-	c, err := h.launch(ctx, spec, fleet.Running, Label{Label: handover.Label{}.Agree(record)})
+	c, err := h.launch(ctx, spec, fleet.Running, Label{Label: handover.Label{}.Agree(record)}, nil)
 	if err != nil {
 		return err
 	}
 	return h.Start(c, nil)
 }
 
-// Stage reserves room for a VM that is to move here, and launches an empty copy.
-// The caller must then pass the copy to Start.
-func (h *Host) Stage(ctx context.Context, spec fleet.Spec, label handover.Label) (*Copy, error) {
-	if err := h.reserve(ctx, spec, true); err != nil {
-		return nil, err
-	}
-	c, err := h.launch(ctx, spec, fleet.Staged, Label{Label: label})
+// Stage reserves room for a VM that is to move here, and launches a copy. That is empty,
+// unless it has reused a spare. The caller must then pass the copy to Start.
+func (h *Host) Stage(ctx context.Context, spec fleet.Spec, label handover.Label) (c *Copy, reused bool, err error) {
+	spare, err := h.reserve(ctx, spec, label.Move.From)
 	if err != nil {
-		return nil, fmt.Errorf("%s cannot run %s: %w", h.config.Self.Name, spec.Name, err)
+		return nil, false, err
 	}
-	return c, nil
+	var memory *os.File
+	if spare != nil {
+		memory = spare.memory.File
+		defer memory.Close()
+	}
+	c, err = h.launch(ctx, spec, fleet.Staged, Label{Label: label}, memory)
+	if err != nil {
+		return nil, false, fmt.Errorf("%s cannot run %s: %w", h.config.Self.Name, spec.Name, err)
+	}
+	return c, spare != nil, nil
 }
 
-func (h *Host) reserve(ctx context.Context, spec fleet.Spec, moving bool) error {
+func (h *Host) reserve(ctx context.Context, spec fleet.Spec, from string) (*spare, error) {
 	ctx, cancel := context.WithTimeout(ctx, roomTimeout)
 	defer cancel()
-	if err := h.room.reserve(ctx, spec, moving); err != nil {
-		return fmt.Errorf("%s has no room: %w", h.config.Self.Name, err)
+	spare, err := h.room.reserve(ctx, spec, from)
+	if err != nil {
+		return nil, fmt.Errorf("%s has no room: %w", h.config.Self.Name, err)
 	}
-	return nil
+	return spare, nil
 }
 
-// launch makes a copy in the room reserved for it, and gives the room up if it cannot.
-func (h *Host) launch(ctx context.Context, spec fleet.Spec, gate fleet.Gate, label Label) (c *Copy, err error) {
+// launch makes a copy in the room reserved for it, and gives the room up if it cannot. The
+// copy's memory is new, unless one is given.
+func (h *Host) launch(ctx context.Context, spec fleet.Spec, gate fleet.Gate, label Label, memory *os.File) (c *Copy, err error) {
 	defer func() {
 		if err != nil {
 			h.room.vacate(spec)()
@@ -163,7 +171,7 @@ func (h *Host) launch(ctx context.Context, spec fleet.Spec, gate fleet.Gate, lab
 		return nil, err
 	}
 	defer tap.Close()
-	kept, err := keeper.Launch(ctx, h.config.Keepers, spec, label.bytes(), tap, gate == fleet.Staged)
+	kept, err := keeper.LaunchOn(ctx, h.config.Keepers, spec, label.bytes(), tap, gate == fleet.Staged, memory)
 	if err != nil {
 		port.Close()
 		return nil, err
@@ -201,7 +209,10 @@ func (h *Host) remove(c *Copy) {
 	if err := c.port.Close(); err != nil {
 		c.log.Warn("cannot close the VM's port", "error", err)
 	}
-	freed := h.room.vacate(c.spec)
+	freed := func() {}
+	if !c.leavesSpare || !h.keepSpare(c) {
+		freed = h.room.vacate(c.spec)
+	}
 	close(c.removed)
 	select {
 	case <-c.holder.Gone():

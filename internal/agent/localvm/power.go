@@ -70,7 +70,7 @@ func (h *Host) whileAbsent(ctx context.Context, vm string, do func() error) erro
 	ctx, cancel := context.WithTimeout(ctx, roomTimeout)
 	defer cancel()
 	name := fleet.Spec{Name: vm}
-	if err := h.room.reserve(ctx, name, false); err != nil {
+	if _, err := h.room.reserve(ctx, name, ""); err != nil {
 		return err
 	}
 	defer func() { h.room.vacate(name)() }()

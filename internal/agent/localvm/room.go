@@ -18,7 +18,8 @@ type room struct {
 	mu           sync.Mutex
 	reservations map[string]*reservation // by VM
 	unadopted    []*Unadopted            // a VM can have two, if one was destroyed and has not ended yet
-	used         fleet.Bytes             // by both, and by copies whose memory is still being freed
+	spares       []*spare                // the oldest first
+	used         fleet.Bytes             // by all those, and by copies whose memory is still being freed
 	freeing      fleet.Bytes             // of used, the latter
 	changed      wait.News               // when room may have come free
 }
@@ -34,29 +35,45 @@ func newRoom(capacity fleet.Bytes) *room {
 }
 
 // reserve holds room for a new copy. It waits for copies that are on their way
-// out, as when a VM comes straight back, and otherwise refuses at once.
-func (r *room) reserve(ctx context.Context, spec fleet.Spec, moving bool) error {
+// out, as when a VM comes straight back, and otherwise refuses at once. A VM that
+// moves here from some host may get a spare, which the caller then owns.
+func (r *room) reserve(ctx context.Context, spec fleet.Spec, from string) (*spare, error) {
 	for {
 		r.mu.Lock()
-		temporary, obstacle := r.obstacle(spec, moving)
-		if obstacle == nil {
-			r.add(spec)
-		}
+		own, temporary, obstacle := r.tryReserve(spec, from)
 		changed := r.changed.Next()
 		r.mu.Unlock()
 		if obstacle == nil || !temporary {
-			return obstacle
+			return own, obstacle
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return obstacle
+			return nil, obstacle
 		}
 	}
 }
 
+// tryReserve needs the lock.
+func (r *room) tryReserve(spec fleet.Spec, from string) (own *spare, temporary bool, obstacle error) {
+	own = r.makeRoomAmongSpares(spec, from)
+	needs := spec.Memory
+	if own != nil {
+		needs = 0
+	}
+	temporary, obstacle = r.obstacle(spec, needs, from != "")
+	if obstacle != nil {
+		return nil, temporary, obstacle
+	}
+	if r.removeSpare(own) {
+		r.used -= spec.Memory
+	}
+	r.add(spec)
+	return own, false, nil
+}
+
 // obstacle says why there is no room for the VM, and whether that may pass by itself.
-func (r *room) obstacle(spec fleet.Spec, moving bool) (temporary bool, err error) {
+func (r *room) obstacle(spec fleet.Spec, needs fleet.Bytes, moving bool) (temporary bool, err error) {
 	if _, taken := r.reservations[spec.Name]; taken {
 		return true, fmt.Errorf("the host still holds another copy of %s", spec.Name)
 	}
@@ -78,9 +95,9 @@ func (r *room) obstacle(spec fleet.Spec, moving bool) (temporary bool, err error
 			return gate == fleet.Staged, fmt.Errorf("the host holds %s, and the VMs of %s are to be spread", other.spec.Name, spec.Group)
 		}
 	}
-	if spec.Memory > 0 && r.used+spec.Memory > r.capacity {
+	if needs > 0 && r.used+needs > r.capacity {
 		free := max(r.capacity-r.used, 0)
-		return staying+spec.Memory <= r.capacity, fmt.Errorf("%s needs %v, and the host has %v free of %v", spec.Name, spec.Memory, free, r.capacity)
+		return staying+needs <= r.capacity, fmt.Errorf("%s needs %v, and the host has %v free of %v", spec.Name, spec.Memory, free, r.capacity)
 	}
 	return false, nil
 }
@@ -114,12 +131,14 @@ func (r *room) vacate(spec fleet.Spec) (freed func()) {
 		delete(r.reservations, spec.Name)
 		r.freeing += spec.Memory
 	})
-	return func() {
-		r.change(func() {
-			r.freeing -= spec.Memory
-			r.used -= spec.Memory
-		})
-	}
+	return func() { r.noteFreed(spec.Memory) }
+}
+
+func (r *room) noteFreed(memory fleet.Bytes) {
+	r.change(func() {
+		r.freeing -= memory
+		r.used -= memory
+	})
 }
 
 func (r *room) change(edit func()) {

@@ -29,7 +29,7 @@ func TestWhoIsGivenRoom(t *testing.T) {
 		r := newRoom(4 * fleet.GiB)
 		r.occupy(&Copy{spec: vm("db-0", 3), state: State{Gate: test.gate}})
 		got := "room"
-		if temporary, err := r.obstacle(test.comes, true); temporary {
+		if temporary, err := r.obstacle(test.comes, test.comes.Memory, true); temporary {
 			got = "wait"
 		} else if err != nil {
 			got = "refused"
@@ -45,11 +45,11 @@ func TestMemoryCountsUntilItIsFreed(t *testing.T) {
 	old, next := fleet.Spec{Name: "old", Memory: fleet.GiB}, fleet.Spec{Name: "next", Memory: fleet.GiB}
 	r.occupy(&Copy{spec: old})
 	freed := r.vacate(old)
-	if _, err := r.obstacle(next, false); err == nil {
+	if _, err := r.obstacle(next, next.Memory, false); err == nil {
 		t.Error("memory that was still being freed was given away")
 	}
 	go freed()
-	if err := r.reserve(t.Context(), next, false); err != nil {
+	if _, err := r.reserve(t.Context(), next, ""); err != nil {
 		t.Error(err)
 	}
 }

@@ -86,3 +86,18 @@ const diskWatchInterval = time.Second
 
 // A keeper is asked for its guest's warm-up every warmUpInterval, until it has had a second to measure that.
 const warmUpInterval, warmUpTries = 150 * time.Millisecond, 8
+
+// Spares. These are guesses.
+const (
+	// A copy that holds less than smallestSpare is not worth keeping, nor worth a move's returning to it.
+	smallestSpare = fleet.MiB
+
+	// The more a spare holds, the more it can save, and the longer it is kept: 17 minutes for
+	// 4 GB, which gives an operator time to order a drain again.
+	shortestSpareLife = 5 * time.Second
+	spareLifeRate     = 4 * fleet.MBps
+	longestSpareLife  = time.Hour
+
+	// How often the ledger is asked whether a spare's VM has gone elsewhere. Each wait is twice the last.
+	firstSpareCheck, lastSpareCheck = time.Second, 15 * time.Second
+)

@@ -16,12 +16,8 @@ import (
 // of its first pass until the drain gives it a share of the path. That may be hours.
 
 // waitForDrain keeps the copy fresh and checked until a drain takes the move over, and
-// then sends the cold pages that have changed. It does nothing for a move that has not
-// been told to copy ahead.
+// then sends the cold pages that have changed.
 func (c *copier) waitForDrain() error {
-	if now, _ := c.progress.read(); !now.aheadOfItsTurn() {
-		return nil
-	}
 	c.unthrottle()
 	if err := c.sender.WaitAcked(0); err != nil {
 		return err

@@ -87,10 +87,7 @@ func (m *Move) run() (trace.Outcome, error) {
 		return m.abort(err)
 	}
 	defer copier.close()
-	if err := copier.copyColdPages(); err != nil {
-		return m.abort(err)
-	}
-	if err := copier.waitForDrain(); err != nil { // only a move that prepares a later drain waits here
+	if err := copier.copyColdPages(m.peer.reused); err != nil {
 		return m.abort(err)
 	}
 	for {
@@ -195,7 +192,10 @@ func (m *Move) abort(err error) (trace.Outcome, error) {
 		m.vm.NoteMissedWrite()
 	}
 	err = m.rootCause(err)
-	m.peer.hangUp() // a destination that is still receiving discards its copy
+	if errors.As(err, new(cancellation)) || errors.Is(err, pages.ErrNotIdentical) {
+		m.peer.withdraw()
+	}
+	m.peer.hangUp()
 	if m.ctx.Err() != nil {
 		return trace.Aborted, err
 	}
@@ -275,7 +275,13 @@ func (m *Move) reached(e trace.Event) { m.vm.Reached(m.move, e) }
 
 // Cancel aborts the move. A pause whose last pages have been sent is left to run its
 // course, and the move is aborted only if that pause is called off.
-func (m *Move) Cancel(reason error) {
+func (m *Move) Cancel(reason error) { m.Postpone(cancellation{reason}) }
+
+// A cancellation is why a move is not wanted any more.
+type cancellation struct{ error }
+
+// Postpone is Cancel for a move that may well be asked for again. Its destination keeps what was sent.
+func (m *Move) Postpone(reason error) {
 	m.progress.update(func(p *Progress) { p.cancelled = reason })
 	m.giveUpIfCancelled()
 }

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,8 @@ type peer struct {
 	to    fleet.Host // only its name is known in a move that was adopted
 	hello stream.Hello
 	link  *stream.Link // the latest; nil before the first call
+
+	reused bool // the destination's copy holds what an earlier move had sent
 }
 
 // call opens a new link to the destination, without waiting for it to connect.
@@ -49,6 +52,7 @@ func (p *peer) awaitStaged(ctx context.Context) error {
 	select {
 	case answer, ok := <-p.link.In:
 		if ok && answer.Ready {
+			p.reused = answer.Reused
 			return nil
 		}
 		if ok {
@@ -76,6 +80,16 @@ func (p *peer) dialPageConns(ctx context.Context) ([]*stream.Conn, error) {
 	return conns, dialing.Wait()
 }
 
+// withdraw is hangUp, but has the destination free the VM's memory too.
+func (p *peer) withdraw() {
+	if p.link != nil {
+		p.link.Send(stream.Message{Withdrawn: true})
+		time.AfterFunc(withdrawalTimeout, p.link.Close) // the destination hangs up as soon as it hears
+		p.link = nil
+	}
+}
+
+// hangUp has a destination that is still receiving discard its copy, and keep only its memory.
 func (p *peer) hangUp() {
 	if p.link != nil {
 		p.link.Close()

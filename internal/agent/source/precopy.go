@@ -102,8 +102,9 @@ func (c *copier) close() {
 	c.tracker.Close()
 }
 
-// copyColdPages is the first pass, which leaves out the pages that the VM is writing.
-func (c *copier) copyColdPages() error {
+// copyColdPages is the first pass, which leaves out the pages that the VM is writing. A move that
+// copies ahead then waits here for its drain.
+func (c *copier) copyColdPages(reused bool) error {
 	if now, _ := c.progress.read(); now.aheadOfItsTurn() {
 		c.profiler.lend(c.sender.Profile)
 	}
@@ -111,15 +112,35 @@ func (c *copier) copyColdPages() error {
 	if err := c.awaitGrant(control.Staged, func(p Progress) bool { return p.Grant.Rate > 0 }); err != nil {
 		return err
 	}
-	c.progress.enter(control.Copying)
 	c.tune(stream.Bulk)
+	if reused {
+		return c.reuseEarlierCopy()
+	}
+	c.progress.enter(control.Copying)
 	_, err := c.round(func(ctx context.Context) error {
 		return c.sender.Cold(ctx, func() { c.reached(trace.Event{Phase: trace.Copying}) })
 	})
 	if err != nil {
 		return err
 	}
-	return c.sender.WaitAcked(0) // or hot pages would overtake these
+	if err := c.sender.WaitAcked(0); err != nil { // or hot pages would overtake these
+		return err
+	}
+	if now, _ := c.progress.read(); now.aheadOfItsTurn() {
+		return c.waitForDrain()
+	}
+	return nil
+}
+
+// reuseEarlierCopy takes the place of the first pass, if the destination has kept what an earlier
+// move had sent. Once the two memories have been compared, that is as good as a prepared copy.
+func (c *copier) reuseEarlierCopy() error {
+	c.progress.enter(control.Comparing)
+	c.reached(trace.Event{Phase: trace.Copying})
+	if err := c.sender.Rejoin(c.ctx); err != nil {
+		return err
+	}
+	return c.waitForDrain()
 }
 
 // policy is the one that the move must obey now.

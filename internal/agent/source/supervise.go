@@ -88,7 +88,7 @@ type deadlineWatch struct {
 // check takes each new measurement of the progress. A move that copies ahead has no end
 // to meet: its deadline is when it expires.
 func (w *deadlineWatch) check(now Progress, policy fleet.Policy) error {
-	if now.preparing() || now.Stage >= control.Paused {
+	if now.preparing() || now.Stage == control.Comparing || now.Stage >= control.Paused {
 		w.outlook = nil
 		return nil
 	}

@@ -15,6 +15,9 @@ const (
 	// openTimeout is how long a move waits for the store before it is aborted: two
 	// calls, each of which outlasts an election.
 	openTimeout = 2 * localvm.StoreTimeout
+
+	// withdrawalTimeout is how long a link stays open to tell the destination that its memory is not wanted.
+	withdrawalTimeout = time.Second
 )
 
 // Copying.

@@ -25,7 +25,8 @@ type Report struct {
 
 	Addr                netip.Addr // at which it answered, and so proved the address to be its own
 	Copies              []*agentv1.Copy
-	Incarnation         string // under which the ledger agrees with them
+	Spares              []string // the VMs whose memory it has kept from an aborted move
+	Incarnation         string   // under which the ledger agrees with them
 	TenantIn, TenantOut fleet.Rate
 	Allowances          map[string]*agentv1.Allowance // by kind of guest
 }
@@ -148,7 +149,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		// after any abort. That does not take back what it has vouched for.
 		vouched := cmp.Or(status.Incarnation, before.Incarnation)
 		h.report = Report{
-			Asked: asked, Addr: record.Addr, Copies: status.Copies, Incarnation: vouched,
+			Asked: asked, Addr: record.Addr, Copies: status.Copies, Spares: status.Spares, Incarnation: vouched,
 			// Plans add up the hosts' traffic, and no host may count for more than its link.
 			TenantIn: min(fleet.Rate(status.TenantIn), record.Link), TenantOut: min(fleet.Rate(status.TenantOut), record.Link),
 		}

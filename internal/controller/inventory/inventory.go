@@ -306,6 +306,8 @@ type VM struct {
 	fleet.VM
 	State string
 	Stale bool // its host has not vouched for it since the store was restored
+
+	SpareAt string // the host that has kept the memory of its last move, if one has
 }
 
 // Describe returns a VM's record and its state, as they are at one instant.
@@ -317,7 +319,12 @@ func (inv *Inventory) Describe(name string) (VM, bool) {
 }
 
 func (inv *Inventory) describe(vm fleet.VM) VM {
-	return VM{vm, inv.state(vm), vm.Incarnation != inv.incarnation}
+	described := VM{VM: vm, State: inv.state(vm), Stale: vm.Incarnation != inv.incarnation}
+	// A host's word counts only for a VM that was bound for it.
+	if to := inv.hosts[vm.Move.To]; to != nil && vm.Move.State == fleet.Aborted && slices.Contains(to.report.Spares, vm.Name) {
+		described.SpareAt = vm.Move.To
+	}
+	return described
 }
 
 // Snapshot holds the hosts in the places, and every other host that offers memory

@@ -151,7 +151,8 @@ func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*t
 
 // plannedStages is each of a source's stages as the planner sees it.
 var plannedStages = map[control.Stage]plan.Stage{
-	control.Staged: plan.Staged, control.Copying: plan.Copying, control.Prepared: plan.Copying, control.CatchingUp: plan.Copying,
+	control.Staged: plan.Staged, control.Copying: plan.Copying, control.Comparing: plan.Copying,
+	control.Prepared: plan.Copying, control.CatchingUp: plan.Copying,
 	control.Copied: plan.Copied, control.Converging: plan.Converging, control.Ready: plan.Converging,
 	control.Paused: plan.Paused, control.Resumed: plan.Paused,
 }
@@ -161,7 +162,7 @@ func progressOf(p *agentv1.Progress) attempt.Progress {
 	return attempt.Progress{
 		Stage: cmp.Or(plannedStages[stage], plan.Staging), Round: p.Round, Sent: fleet.Bytes(p.Sent), Left: fleet.Bytes(p.Left), Rate: fleet.Rate(p.Rate),
 		Resumed: stage == control.Resumed, Prepared: stage == control.Prepared || stage == control.CatchingUp,
-		SentAhead: fleet.Bytes(p.SentAhead), Bursting: p.Bursting,
+		SentAhead: fleet.Bytes(p.SentAhead), Bursting: p.Bursting, Comparing: stage == control.Comparing,
 	}
 }
 
@@ -207,7 +208,7 @@ func (f *follower) send(ctx context.Context, grant control.Grant, cancelReason s
 	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
 	if cancelReason != "" {
-		_, err = agent.Cancel(ctx, connect.NewRequest(&agentv1.CancelRequest{Vm: f.vm, Move: f.attempt.ID, Reason: cancelReason}))
+		_, err = agent.Cancel(ctx, connect.NewRequest(&agentv1.CancelRequest{Vm: f.vm, Move: f.attempt.ID, Reason: cancelReason, Postpone: time.Now().After(grant.Deadline)}))
 	} else {
 		grant.Turn = f.pacer.turnOf(f.ticket)
 		_, err = agent.Grant(ctx, connect.NewRequest(&agentv1.GrantRequest{Vm: f.vm, Move: f.attempt.ID, Grant: agentv1.GrantOf(grant, time.Now())}))

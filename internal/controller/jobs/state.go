@@ -104,7 +104,7 @@ func observe(hosts *inventory.Inventory, scope job.Scope) *job.View {
 		Destinations: map[string]attempt.Destination{}, SilentSince: map[string]time.Time{}, Unsure: map[string]*ferryv1.Blocker{},
 	}
 	for name, vm := range snapshot.VMs {
-		v.VMs[name] = job.VM{VM: vm.VM, State: vm.State, Stale: vm.Stale}
+		v.VMs[name] = job.VM{VM: vm.VM, State: vm.State, Stale: vm.Stale, SpareAt: vm.SpareAt}
 	}
 	for name := range snapshot.Unsure {
 		v.Unsure[name] = inventory.Unheard(name)

@@ -85,8 +85,11 @@ func (m *Transfer) idle() bool { return m.prepared && m.Job.Ahead }
 // goesLast reports whether a prepared flow should wait for the rest of its job. A VM that rewrites its
 // working set about as fast as that is sent loses nothing by waiting, while other copies grow staler. It
 // also needs its path and its host's processors to itself, and has both once the others have left.
+//
+// But such a move is also the likeliest to fail. So it waits only if it could then be tried again in time.
 func (f *flow) goesLast() bool {
-	return f.prepared && !f.begun() && f.demanding() && f.cost.Hot > scale(f.cost.Cold, lastWriterFraction)
+	heavyWriter := f.prepared && !f.begun() && f.demanding() && f.cost.Hot > scale(f.cost.Cold, lastWriterFraction)
+	return heavyWriter && f.path.busyFor(f.VM.Memory)+f.cost.Time.Seconds() < f.Job.Deadline.Seconds()
 }
 
 func copiesAhead(m *Transfer) bool { return m.Job.Ahead }

@@ -132,4 +132,10 @@ func TestAPreparedDrainTakesItsHeavyWritersLast(t *testing.T) {
 	if last := ends[len(ends)-1]; last == fleet.Forever || last < slices.Max(ends)*9/10 {
 		t.Errorf("the writer ends after %v, and the drain after %v", last, slices.Max(ends))
 	}
+
+	w.job.Deadline = slices.Max(ends)
+	ends = Simulate(w.Fleet, moves)
+	if last := ends[len(ends)-1]; last > slices.Max(ends)/2 {
+		t.Errorf("with no time to try again, the writer ends after %v, and the drain after %v", last, slices.Max(ends))
+	}
 }

@@ -108,7 +108,7 @@ func newPlacer(f Fleet) *placer {
 }
 
 // keepPlaced books the moves that have begun and, with alsoQueued, the queued moves whose
-// destination is still good. It returns the others.
+// destination is still good, or that can go to their spare. It returns the others.
 func (p *placer) keepPlaced(moves []*Transfer, alsoQueued bool) (open []*Transfer) {
 	for _, m := range moves {
 		if m.Stage != Queued {
@@ -118,6 +118,8 @@ func (p *placer) keepPlaced(moves []*Transfer, alsoQueued bool) (open []*Transfe
 	for _, m := range moves {
 		switch to := p.nodes[m.To]; {
 		case m.Stage != Queued:
+		case alsoQueued && p.nodes[m.SpareAt] != nil && p.stillGood(m, p.nodes[m.SpareAt]):
+			p.book(m, p.nodes[m.SpareAt])
 		case alsoQueued && to != nil && p.stillGood(m, to):
 			p.book(m, to)
 		default:

@@ -105,6 +105,9 @@ type Transfer struct {
 	Within string            // the host or rack that it must go to; empty for any
 	Barred map[string]string // hosts that it may not go to, and why
 
+	// SpareAt is a host that holds most of the VM's memory already, and so is the best destination.
+	SpareAt string
+
 	// WholePath gives the move all of its path, whatever its profile says.
 	WholePath bool
 	// Held keeps the move queued, with memory booked at its destination.

@@ -40,6 +40,7 @@ type snapshot struct {
 // hostContents is what is on one host.
 type hostContents struct {
 	copies []*agentv1.Copy
+	spares int // memories that its agent keeps for a while, and will give up for any other use
 	ports  []string
 	machine.Resources
 }
@@ -123,6 +124,7 @@ func readContents(ctx context.Context, host *testbed.Node) (contents hostContent
 			contents.copies = append(contents.copies, c)
 		}
 	}
+	contents.spares = len(status.Spares)
 	contents.Resources, err = host.ReadResources()
 	return contents, err
 }
@@ -139,7 +141,7 @@ func (s snapshot) leaks() (leaks []string) {
 		if held.TAPs != len(held.copies) {
 			leaks = append(leaks, fmt.Sprintf("%s has %d TAPs for %d copies", host, held.TAPs, len(held.copies)))
 		}
-		if len(held.Memories) > len(held.copies) {
+		if len(held.Memories) > len(held.copies)+held.spares {
 			leaks = append(leaks, fmt.Sprintf("%s has not freed a guest's memory: it holds %v for %d copies", host, held.Memories, len(held.copies)))
 		}
 		for _, c := range held.copies {

@@ -4,10 +4,10 @@
 // reports a [Stage], which says how far it has come. Nothing else steers a move:
 //
 //	Staging ──► Staged ──► Copying ──────────────────► Copied ◄──► Converging ──► Paused ──► Resumed ──► Ended
-//	                        │                           ▲  │           │            ▲
-//	                        │           CatchingUp ─────┘  │           └─► Ready ───┘
-//	                        │               ▲              │
-//	                        └─────────► Prepared ◄─────────┘
+//	              │         │                           ▲  │           │            ▲
+//	              │         │           CatchingUp ─────┘  │           └─► Ready ───┘
+//	              ▼         │               ▲              │
+//	          Comparing ────┴─────────► Prepared ◄─────────┘
 //
 // A move can also end at any stage. docs/architecture.md gives the condition of each arrow.
 package control
@@ -86,7 +86,8 @@ const (
 	Staging    Stage = iota // the hosts are setting the move up
 	Staged                  // the move has sent nothing, and waits for a rate
 	Copying                 // the first pass, which sends the cold pages
-	Prepared                // the first pass was made ahead of a drain, and the copy is being kept fresh
+	Comparing               // in its place, if the destination has kept an earlier move's copy: the hosts find what differs
+	Prepared                // the copy was made ahead of its turn, and is being kept fresh
 	CatchingUp              // the cold pages that have changed since they were copied ahead
 	Copied                  // the move waits until it may finish, and its VM is in no burst
 	Converging              // the hot passes, and the pause as far as its last page
@@ -96,7 +97,7 @@ const (
 	Ended
 )
 
-var stageNames = [...]string{"staging", "staged", "copying", "prepared", "catching up", "copied", "converging", "ready", "paused", "resumed", "ended"}
+var stageNames = [...]string{"staging", "staged", "copying", "comparing", "prepared", "catching up", "copied", "converging", "ready", "paused", "resumed", "ended"}
 
 func (s Stage) String() string {
 	if s < Staging || s > Ended {

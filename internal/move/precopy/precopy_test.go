@@ -128,6 +128,21 @@ func TestALongCopyIsNotGivenUpForAShortSpell(t *testing.T) {
 	}
 }
 
+// The last VM of a full rack was given up although one of its passes had been short enough.
+func TestAMoveThatHasBeenStuckTakesTheFirstChanceToPause(t *testing.T) {
+	rule := NewStopRule(policy(0), 0, 0)
+	for rule.After(40*time.Millisecond) != Wait {
+	}
+	for _, ms := range []time.Duration{300, 90, 45, 30} {
+		if verdict := rule.After(ms * time.Millisecond); verdict != Again {
+			t.Fatalf("after a pass of %dms the verdict is %v", ms, verdict)
+		}
+	}
+	if verdict := rule.After(18 * time.Millisecond); verdict != Pause {
+		t.Errorf("the verdict is %v", verdict)
+	}
+}
+
 func TestMoreChannelsLetALargerVMFit(t *testing.T) {
 	p := even(256*fleet.GiB, fleet.GiB, 0)
 	for channels, fits := range map[int]bool{0: false, 4: false, 16: true} {

@@ -41,6 +41,7 @@ type StopRule struct {
 
 	rest time.Duration // between passes, while the move waits for its turn to pause
 
+	latest    time.Duration // pass
 	best      time.Duration // the shortest pass so far
 	sinceBest time.Duration // spent on passes that came no closer
 	stale     int           // how many of them
@@ -54,6 +55,9 @@ func NewStopRule(policy fleet.Policy, devices, copyTime time.Duration) *StopRule
 
 // After takes the time of one more pass.
 func (r *StopRule) After(took time.Duration) Verdict {
+	// A move that has been stuck may get no other chance, unless its passes are shrinking fast.
+	lastChance := r.waited && took > scale(r.best, fastProgressRatio)
+	r.latest = took
 	if took < scale(r.best, progressRatio) {
 		r.best, r.sinceBest, r.stale = took, 0, 0
 	} else {
@@ -70,7 +74,7 @@ func (r *StopRule) After(took time.Duration) Verdict {
 	switch {
 	case r.calledOff >= maxLatePauses:
 		return GiveUp
-	case predicted <= pauseLimit(r.policy) && (took <= shortEnough || r.atFloor(took)):
+	case predicted <= pauseLimit(r.policy) && (took <= shortEnough || r.atFloor(took) || lastChance):
 		return Pause
 	case r.burstWaits > 0 && r.stale > 0 && r.fixed+took > pauseLimit(r.policy):
 		r.burstWaits--
@@ -146,5 +150,5 @@ func (r *StopRule) Reason() error {
 		return fmt.Errorf("%d pauses in a row could not hand the VM over within %v, and were called off", r.calledOff, Watchdog(r.policy))
 	}
 	return fmt.Errorf("the VM writes as fast as the path carries: the pause would have taken %v, and its max_silence of %v allows %v",
-		(r.fixed + r.best).Round(time.Millisecond), r.policy.MaxSilence, pauseLimit(r.policy))
+		(r.fixed + r.latest).Round(time.Millisecond), r.policy.MaxSilence, pauseLimit(r.policy))
 }

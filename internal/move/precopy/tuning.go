@@ -85,6 +85,9 @@ const (
 	progressRatio = 0.9
 	floorPasses   = 2
 
+	// Passes shrink fast while each takes less than fastProgressRatio of the best so far. It is a guess.
+	fastProgressRatio = 0.5
+
 	// A floor above highFloor needs highFloorPasses. With only floorPasses, a VM at 85%
 	// of its link sent its last pages in 7.8 ms instead of 0.6, at p90 (heuristics.md).
 	highFloor       = 3 * time.Millisecond

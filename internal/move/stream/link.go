@@ -25,6 +25,12 @@ type Message struct {
 	Pause  int           `json:"pause,omitzero"`  // the number of the pause at which the sender of Word stood
 	Reason string        `json:"reason,omitzero"` // for a refusal, or for Discarded
 
+	// Reused, with Ready, means that the copy holds what an earlier move of the VM had sent.
+	Reused bool `json:"reused,omitzero"`
+
+	// Withdrawn means that the source has given the move up, and that no other is expected to follow.
+	Withdrawn bool `json:"withdrawn,omitzero"`
+
 	// Patient, unless nil, tells the other host what SetPatient was told.
 	Patient *bool `json:"patient,omitzero"`
 
@@ -177,7 +183,7 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 		case m.Patient != nil:
 			l.retime(*m.Patient)
 			continue
-		case !m.Ready && !m.PauseIsNear && m.Disk == nil && m.Word == "" && m.Reason == "":
+		case !m.Ready && !m.Withdrawn && !m.PauseIsNear && m.Disk == nil && m.Word == "" && m.Reason == "":
 			continue
 		case m.Word != "" && m.Word == latest.Word && m.Pause == latest.Pause && len(in) > 0:
 			// The same word is still waiting to be read. Repeats could fill the queue, and

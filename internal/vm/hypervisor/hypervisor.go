@@ -46,6 +46,17 @@ type Machine struct {
 	GuestDirs guestfile.Dirs
 
 	TAP *os.File `json:"-"`
+
+	// Memory, unless nil, is that of an earlier staged copy, whose hypervisor has ended.
+	Memory *os.File `json:"-"`
+}
+
+// OpenMemory returns the memory that the copy is to run on.
+func (m Machine) OpenMemory() (memory.Region, error) {
+	if m.Memory != nil {
+		return memory.Region{File: m.Memory, Size: m.Spec.Memory}, nil
+	}
+	return NewMemory(m.Spec.Memory)
 }
 
 // A Driver controls one copy of a VM. Its methods are called one at a time, and

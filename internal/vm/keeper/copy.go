@@ -184,8 +184,16 @@ func (c *Copy) UnloadDevices() error {
 
 // Destroy returns once the copy can never run, which is no error if it had
 // ended already. Its memory is freed afterwards, and reads as zeros: see Gone.
-func (c *Copy) Destroy() error {
-	err := c.do(request{Op: opDestroy})
+func (c *Copy) Destroy() error { return c.destroy(request{Op: opDestroy}) }
+
+// DestroyButKeepMemory is Destroy for a staged copy, whose memory then lasts as long as
+// the agent holds it. An older keeper frees it all the same.
+func (c *Copy) DestroyButKeepMemory() error {
+	return c.destroy(request{Op: opDestroy, KeepMemory: true})
+}
+
+func (c *Copy) destroy(q request) error {
+	err := c.do(q)
 	if errors.Is(err, ErrGone) {
 		select {
 		case <-c.gone:

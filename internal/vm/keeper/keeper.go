@@ -31,6 +31,7 @@ type keeper struct {
 	resumePending bool // the gate is open, and the hypervisor has yet to follow
 	hasRun        bool
 	destroyed     bool
+	keepsMemory   bool // for the agent, although the copy is destroyed
 }
 
 // serve returns when the copy has been destroyed or its hypervisor has died.
@@ -182,6 +183,7 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 	case opRelabel:
 		k.gate.label = q.Label
 	case opDestroy:
+		k.keepsMemory = q.KeepMemory && k.gate.state == fleet.Staged
 		k.destroy()
 	default:
 		err = errTooOld

@@ -36,6 +36,12 @@ type Config struct {
 // for memory; any other has booted and is running. The caller still owns tap.
 // If ctx ends first, the copy is killed.
 func Launch(ctx context.Context, config Config, spec fleet.Spec, label []byte, tap *os.File, staged bool) (*Copy, error) {
+	return LaunchOn(ctx, config, spec, label, tap, staged, nil)
+}
+
+// LaunchOn is Launch, but can give a staged copy the memory that DestroyButKeepMemory has left
+// of an earlier one. The caller still owns that file too.
+func LaunchOn(ctx context.Context, config Config, spec fleet.Spec, label []byte, tap *os.File, staged bool, memory *os.File) (*Copy, error) {
 	if err := Admit(spec, config.GuestDirs); err != nil {
 		return nil, err
 	}
@@ -44,7 +50,7 @@ func Launch(ctx context.Context, config Config, spec fleet.Spec, label []byte, t
 	}
 	socket := filepath.Join(config.Dir, rand.Text()[:10]+socketSuffix)
 	c, err := launch(ctx, tap, order{
-		Machine:   hypervisor.Machine{Spec: spec, Staged: staged, Witness: config.Witness, Dir: config.Dir, GuestDirs: config.GuestDirs},
+		Machine:   hypervisor.Machine{Spec: spec, Staged: staged, Memory: memory, Witness: config.Witness, Dir: config.Dir, GuestDirs: config.GuestDirs},
 		Label:     label,
 		Socket:    socket,
 		StopNotes: config.StopNotes,
@@ -114,8 +120,12 @@ func spawn(ctx context.Context, o order, tap, listener *os.File) (*os.Process, e
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
+	files := []*os.File{tap, listener}
+	if o.Machine.Memory != nil {
+		files = append(files, o.Machine.Memory)
+	}
 	if err = detach(ctx, o.Machine.Spec.Name, cmd.Process.Pid); err == nil {
-		err = orders.Send(o, tap, listener)
+		err = orders.Send(o, files...)
 	}
 	if err != nil {
 		cmd.Process.Kill()

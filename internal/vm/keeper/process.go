@@ -27,13 +27,16 @@ func init() {
 func keep() {
 	var o order
 	files, err := ipc.New(os.Stdin).Receive(&o)
-	if err != nil || len(files) != 2 {
+	if err != nil || len(files) < 2 {
 		return
 	}
 	defer removeFiles(o.Socket)
 
 	k := &keeper{machine: o.Machine, listener: files[1], gate: gate{state: fleet.Staged, label: o.Label}}
 	k.machine.TAP = files[0]
+	if len(files) > 2 {
+		k.machine.Memory = files[2]
+	}
 	if err := k.start(); err != nil {
 		if agent, gone := ipc.Accept(k.listener); gone == nil {
 			_ = agent.Send(greeting{Error: err.Error()}) // the agent may have gone
@@ -50,6 +53,9 @@ func keep() {
 	}
 
 	how := k.driver.Wait()
+	if k.keepsMemory {
+		return
+	}
 	if k.destroyed {
 		_ = k.driver.Memory().Clear() // frees it here and now, whoever still holds the file
 		return

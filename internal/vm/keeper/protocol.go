@@ -11,7 +11,7 @@ import (
 // A keeper starts with an order. It answers each connection with a greeting,
 // and then each request with a reply:
 //
-//	order, with the TAP and the listening socket  →
+//	order, with TAP, listener and perhaps a memfd →
 //	                                              ←  greeting, with memfd, userfaultfd, TAP and its own pidfd
 //	request                                       →
 //	                                              ←  reply
@@ -65,9 +65,10 @@ type request struct {
 	For   time.Duration `json:",omitempty"` // the watchdog, the lease, or the grace
 	Share float64       `json:",omitempty"`
 
-	Offset   int64  `json:",omitempty"` // in the console's output
-	Input    []byte `json:",omitempty"`
-	Identity []byte `json:",omitempty"` // of the source's disk
+	Offset     int64  `json:",omitempty"` // in the console's output
+	Input      []byte `json:",omitempty"`
+	Identity   []byte `json:",omitempty"` // of the source's disk
+	KeepMemory bool   `json:",omitempty"` // with opDestroy
 }
 
 type reply struct {

@@ -36,6 +36,19 @@ type Region struct {
 // Pages is the size of the region in pages.
 func (r Region) Pages() int { return int(r.Size / fleet.PageSize) }
 
+// Detached returns the same memory, apart from any hypervisor. The caller must close its file.
+func (r Region) Detached() (Region, error) {
+	var copied int
+	err := whileOpen(r.File, func(fd uintptr) (err error) {
+		copied, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
+		return err
+	})
+	if err != nil {
+		return Region{}, fmt.Errorf("keep the VM's memory open: %w", err)
+	}
+	return Region{File: os.NewFile(uintptr(copied), r.File.Name()), Size: r.Size}, nil
+}
+
 // Whole is the span of all the region's pages.
 func (r Region) Whole() Span { return Span{End: r.Pages()} }
 

@@ -42,7 +42,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if d.stderr, err = newLog("errors"); err != nil {
 		return nil, err
 	}
-	ram, err := hypervisor.NewMemory(m.Spec.Memory)
+	ram, err := m.OpenMemory()
 	if err != nil {
 		return nil, err
 	}

@@ -69,7 +69,7 @@ type driver struct {
 
 // Start returns once the stand-in has filled its memory, unless it is staged.
 func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
-	ram, err := hypervisor.NewMemory(m.Spec.Memory)
+	ram, err := m.OpenMemory()
 	if err != nil {
 		return nil, err
 	}

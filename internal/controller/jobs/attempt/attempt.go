@@ -29,7 +29,8 @@ type Progress struct {
 	Rate    fleet.Rate  // lately achieved
 	Resumed bool        // the destination has told the source that the VM runs there
 
-	Bursting bool // the VM is in a burst of writes, which the move waits out
+	Comparing bool // the hosts are finding out what an earlier attempt has left to send
+	Bursting  bool // the VM is in a burst of writes, which the move waits out
 
 	Prepared  bool        // the move's first pass was completed while it copied ahead
 	SentAhead fleet.Bytes // the part of Sent that was sent while it copied ahead

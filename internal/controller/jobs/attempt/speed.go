@@ -15,7 +15,7 @@ import (
 func (a *Attempt) Measure(share fleet.Rate, now time.Time) (lagRate fleet.Rate) {
 	p := a.Progress
 	// Only the first pass always has pages to send, so only its rate says anything about the path.
-	firstPass := p.Stage == plan.Staging || p.Stage == plan.Copying
+	firstPass := p.Stage == plan.Staging || p.Stage == plan.Copying && !p.Comparing
 	measurable := firstPass && share > 0 && now.Sub(a.shareRaisedAt) > rampUpTime
 
 	crawlsBelow := crawlFraction * share
@@ -27,7 +27,7 @@ func (a *Attempt) Measure(share fleet.Rate, now time.Time) (lagRate fleet.Rate) 
 	switch crawls := measurable && p.Rate < crawlsBelow; {
 	case crawls && !a.Crawling():
 		a.RestartCrawl(now)
-	case !crawls && (measurable || p.Stage > plan.Copying || share == 0):
+	case !crawls && (measurable || p.Stage > plan.Copying || p.Comparing || share == 0):
 		a.crawlingSince = time.Time{}
 	}
 	if measurable && p.Rate < lagsBelow {

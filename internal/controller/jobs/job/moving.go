@@ -250,6 +250,7 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 	}
 	t.SetState(TaskQueued, report.Reason)
 	t.To = ""
+	t.SpareAt = ""
 	t.ClearBlocked()
 	s.PlaceAgain()
 	if a.CancelReason() != "" {
@@ -261,7 +262,13 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 		return
 	}
 	delay := retryDelay(t)
+	// The destination keeps what was sent. If that is much, even one that has failed gets a second chance.
+	if !report.DestinationFailed || t.Failures == 1 && t.Cost().Path.Time(report.Sent) > worthSecondChance {
+		t.SpareAt = a.To
+	}
 	switch {
+	case report.DestinationFailed && t.SpareAt != "":
+		delay = secondChanceDelay
 	case report.DestinationFailed && a.To != t.Within:
 		s.health.BackOffPath(health.Path{From: a.From, To: a.To}, "the last move to "+a.To+" failed: "+report.Reason, now)
 		delay = 0 // there are other destinations to try

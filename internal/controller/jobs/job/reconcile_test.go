@@ -130,10 +130,13 @@ func TestStories(t *testing.T) {
 		drain = func() *ferryv1.Order { return &ferryv1.Order{Drain: "r0"} }
 		named = func() *ferryv1.Order { return &ferryv1.Order{Move: []string{"a"}, To: "r1h0"} }
 
-		starts   = step{want: "start to r1h0"}
-		commits  = func(s *story) { s.ends(trace.Report{Outcome: trace.Moved}) }
-		aborts   = func(s *story) { s.ends(trace.Report{Outcome: trace.Aborted, Sent: 1}) }
-		breaks   = func(s *story) { s.ends(trace.Report{Outcome: trace.Aborted, DestinationFailed: true}) }
+		starts     = step{want: "start to r1h0"}
+		commits    = func(s *story) { s.ends(trace.Report{Outcome: trace.Moved}) }
+		aborts     = func(s *story) { s.ends(trace.Report{Outcome: trace.Aborted, Sent: 1}) }
+		breaks     = func(s *story) { s.ends(trace.Report{Outcome: trace.Aborted, DestinationFailed: true}) }
+		breaksLate = func(s *story) {
+			s.ends(trace.Report{Outcome: trace.Aborted, DestinationFailed: true, Sent: 8 * fleet.GiB})
+		}
 		crawls   = func(s *story) { s.sends(100*fleet.Mbit, 2*time.Second) }
 		runsFast = func(s *story) { s.sends(9*fleet.Gbit, 300*time.Millisecond) }
 		silent   = func(host string) func(*story) { return func(s *story) { s.hosts[host].Silent = true } }
@@ -149,6 +152,12 @@ func TestStories(t *testing.T) {
 	}{
 		{"a drain", drain(), []step{starts, {}, {change: commits, want: "end drained"}}},
 		{"a failed destination is replaced at once", drain(), []step{starts, {change: breaks, want: "start to r2h0"}}},
+		{"unless it has kept much that was sent, and has not failed before", drain(), []step{
+			starts, {change: breaksLate}, {after: secondChanceDelay, want: "start to r1h0"}, {change: breaksLate, want: "start to r2h0"},
+		}},
+		{"a move that failed for its VM's sake returns to its copy", drain(), []step{
+			starts, {change: func(s *story) { s.hosts["r2h0"].Memory *= 8 }}, {change: aborts}, {after: firstRetryDelay, want: "start to r1h0"},
+		}},
 		{"a named destination is retried after a delay", named(), []step{starts, {change: breaks}, {after: firstRetryDelay, want: "start to r1h0"}}},
 		{"after two aborts the VM is profiled again", named(), []step{
 			starts, {change: aborts}, {after: time.Second, want: "start to r1h0"}, {change: aborts}, {after: time.Second, want: "profile"},

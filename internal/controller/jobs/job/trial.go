@@ -57,6 +57,7 @@ func (a *Admission) NewTrial(s *State, v *View, now time.Time) *Trial {
 		task.Barred = task.unsuitable()
 		task.SetState(TaskQueued, "")
 		vm := v.VMs[task.VM.Name]
+		task.SpareAt = vm.SpareAt
 		if vm.Stale {
 			task.Origin = "" // the VM may have moved since its record was written
 		}

@@ -47,6 +47,11 @@ const (
 	maxRetryDelay      = 5 * time.Second
 	maxAheadRetryDelay = 5 * time.Minute
 
+	// A destination that has failed is tried once more, after secondChanceDelay, if sending again what
+	// it has kept would take longer than worthSecondChance. The delay lets its agent restart.
+	worthSecondChance = 3 * time.Second
+	secondChanceDelay = 1500 * time.Millisecond
+
 	// blockedTimeout is how long a task waits for a host to come back, or for room. It
 	// should be enough for an agent to restart.
 	blockedTimeout = 10 * time.Second

@@ -50,6 +50,8 @@ type VM struct {
 	fleet.VM
 	State string // in the API's words
 	Stale bool   // its host has not confirmed the record since the store was restored
+
+	SpareAt string // the host that has kept the memory of its last move, if one has
 }
 
 // AssumeAnswering returns the fleet as it would be if the silent hosts that are
