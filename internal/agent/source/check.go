@@ -36,7 +36,7 @@ func (c memoryCheck) runSoon() {
 }
 
 func (m *Move) checkMemory(ctx context.Context, sent uint64) (uint64, error) {
-	frozen, err := reread.Digest(ctx, m.spec.Name, m.vm.Keeper().Memory(), m.peer.hello.Keys.Check, m.peer.hello.Channels)
+	frozen, err := reread.Digest(ctx, m.log, m.spec.Name, m.vm.Keeper().Memory(), m.peer.hello.Keys.Check, m.peer.hello.Channels)
 	if err != nil {
 		if ctx.Err() == nil {
 			m.log.Error("cannot make the whole-memory check", "error", err)

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"time"
 
@@ -43,11 +44,12 @@ type answer struct {
 }
 
 // Digest is pages.Digest. If the other process fails, the caller's does the work.
-func Digest(ctx context.Context, vm string, region memory.Region, key keyed.Key, threads int) (uint64, error) {
+func Digest(ctx context.Context, log *slog.Logger, vm string, region memory.Region, key keyed.Key, threads int) (uint64, error) {
 	digest, err := delegate(ctx, vm, region.File, order{region.Size, key, threads})
 	if err == nil || ctx.Err() != nil {
 		return digest, errors.Join(err, ctx.Err())
 	}
+	log.Warn("cannot check the VM's memory in another process, so the agent does it", "error", err)
 	return pages.Digest(ctx, region, key, threads)
 }
 
@@ -73,7 +75,10 @@ func delegate(ctx context.Context, vm string, file *os.File, o order) (uint64, e
 
 	detaching, cancel := context.WithTimeout(ctx, detachTimeout)
 	defer cancel()
-	group := cgroup.Group{Name: fmt.Sprint(processName, "-", cmd.Process.Pid), Description: "Ferry's check of " + vm, Pids: []int{cmd.Process.Pid}}
+	group := cgroup.Group{
+		Name: fmt.Sprint(processName, "-", cmd.Process.Pid), Description: "Ferry's check of " + vm, Pids: []int{cmd.Process.Pid},
+		Stop: cgroup.Stop{Signal: unix.SIGKILL, Timeout: detachTimeout},
+	}
 	if err := cgroup.Detach(detaching, group); err != nil {
 		return 0, err
 	}
