@@ -98,11 +98,16 @@ func (w *deadlineWatch) check(now Progress, policy fleet.Policy) error {
 		w.outlook, w.goal = precopy.NewOutlook(toSend, policy, now.Grant.Path), now.goal
 	}
 	var granted fleet.Rate
-	if now.Stage.Sending() {
+	if now.Stage == control.Copying || now.Stage == control.CatchingUp { // a hot pass may have nothing to send
 		granted = now.Grant.Rate
 	}
-	if needs, has := w.outlook.Needs(now.NewsEvery(), now.Sent, granted), time.Until(now.Grant.Deadline); needs > has {
-		return fmt.Errorf("the move needs at least %v more, and %s %v", needs.Round(time.Millisecond), trace.TooLate, has.Round(time.Millisecond))
+	needs := w.outlook.Needs(now.NewsEvery(), now.Sent, granted)
+	has := time.Until(now.Grant.Deadline)
+	switch {
+	case needs <= has:
+		return nil
+	case needs >= fleet.Forever:
+		return fmt.Errorf("the move's path has stopped carrying its pages, and %s %v", trace.TooLate, has.Round(time.Millisecond))
 	}
-	return nil
+	return fmt.Errorf("the move needs at least %v more, and %s %v", needs.Round(time.Millisecond), trace.TooLate, has.Round(time.Millisecond))
 }
