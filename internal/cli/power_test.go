@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -153,4 +154,29 @@ func TestADrainReassignsStoppedVMsWithoutStartingThem(t *testing.T) {
 	if _, swapped, err := r.ledger.Swap(t.Context(), entry, back); swapped || err == nil {
 		t.Error("the store let a stopped VM start on a host that is safe to power off")
 	}
+}
+
+// A backup may say that a VM is stopped, or on a host that lacks it, although the VM has since
+// been started on a host that is now cut off.
+func TestARestoredRecordStartsNoVMBesideAHostThatWasDeclaredDown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --count 2 --at r0h0")
+	r.expect(0, "vm stop web-0")
+	r.hold("r0h0", "web-1", nil)
+	r.register(fleet.Host{Name: contradictedHost, Rack: "r2", Addr: netip.MustParseAddr("127.0.0.99")})
+	r.setDead(contradictedHost, true)
+	r.expect(0, "host down "+contradictedHost)
+	for _, name := range []string{"web-0", "web-1"} {
+		r.editRecord(name, func(vm *fleet.VM) { vm.Incarnation = "before the restore" })
+		r.expect(3, "vm start "+name, contradictedHost, "--fenced")
+	}
+	r.expect(3, "vm create web --count 2 --at r0h0", "--fenced")
+	r.expect(3, "recover web-1 --boot", "--fenced")
+	r.expect(0, "recover web-1 --boot --fenced")
+	r.expect(0, "vm stop web-1")
+
+	r.expect(0, "drain r0h0") // which must not pass the record off as current
+	r.expect(3, "vm start web-0", "--fenced")
+	r.expect(0, "vm start web-0 --fenced", "running")
 }

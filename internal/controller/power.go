@@ -216,6 +216,15 @@ func (c *Controller) checkNoCopyRuns(vm inventory.VM, fenced bool) error {
 	if c.fleet.MayBeElsewhere(vm.VM) {
 		return errorf(connect.CodeFailedPrecondition, "the store has been restored, and %s may run on a host that has not reported since\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", vm.Name)
 	}
+	return c.checkDownHostsAreOff(vm, fenced)
+}
+
+// checkDownHostsAreOff must pass before any VM is booted afresh. A restored record does not show
+// where its VM has been started or moved since, and a host that is declared down may only be cut off.
+func (c *Controller) checkDownHostsAreOff(vm inventory.VM, fenced bool) error {
+	if host := c.fleet.DownHostThatMayRun(vm.VM); host != "" && !fenced {
+		return errorf(connect.CodeFailedPrecondition, "the store has been restored, and %s may run on %s, which is declared down and has not reported since\n  try: confirm that every host that is declared down is powered off, and then run ferry vm start %[1]s --fenced", vm.Name, host)
+	}
 	return nil
 }
 

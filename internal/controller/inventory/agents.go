@@ -222,6 +222,26 @@ func (inv *Inventory) mayBeElsewhere(vm fleet.VM) bool {
 	return false
 }
 
+// DownHostThatMayRun names a host that may be running a VM whose record is from before a restore, or
+// returns "". The host has not reported since, and only the operator's word says that it is off.
+func (inv *Inventory) DownHostThatMayRun(vm fleet.VM) string {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.downHostThatMayRun(vm)
+}
+
+func (inv *Inventory) downHostThatMayRun(vm fleet.VM) (first string) {
+	if !inv.stale[vm.Name] {
+		return ""
+	}
+	for name, h := range inv.hosts {
+		if h.HasAgent() && h.Down && h.report.Incarnation != inv.incarnation && (first == "" || name < first) {
+			first = name
+		}
+	}
+	return first
+}
+
 // Booting says that VMs are being started or deleted, until done is called. Their
 // records outlast their copies, and they must not be taken for lost meanwhile.
 func (inv *Inventory) Booting(names ...string) (done func()) {
@@ -283,7 +303,7 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.InDoubt
 	case inv.booting[vm.Name] > 0:
 		return ferryv1.Unknown
-	case vm.Stopped && inv.mayBeElsewhere(vm):
+	case vm.Stopped && (inv.mayBeElsewhere(vm) || inv.downHostThatMayRun(vm) != ""):
 		return ferryv1.Unknown
 	case vm.Stopped && (!inv.hasFreshReport(h, vm) || inv.lacks(h, vm)):
 		return ferryv1.Stopped
