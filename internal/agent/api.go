@@ -249,7 +249,9 @@ func describeProgress(now source.Progress) *agentv1.Progress {
 	}
 	if now.Report != nil {
 		p.Sent, p.Left = int64(now.Report.Sent), 0
-		p.Report, _ = json.Marshal(now.Report) // of plain fields, so it cannot fail
+		report := *now.Report
+		report.Reason = report.Reason[:min(len(report.Reason), maxReasonBytes)]
+		p.Report, _ = json.Marshal(report) // of plain fields, so it cannot fail
 	}
 	return p
 }

@@ -39,3 +39,7 @@ const compressFrom = 64 << 10
 // vcpusPerCPU is how far a host's CPUs are shared out, unless its operator says otherwise. It is
 // generous, because placement prefers the emptier host anyway, and a limit can stop a drain.
 const vcpusPerCPU = 16
+
+// maxReasonBytes keeps a move's report within what a controller accepts. A reason may quote the
+// move's destination, which chooses its own words.
+const maxReasonBytes = 4096

@@ -20,7 +20,7 @@ func ProfileOf(p precopy.Profile) *Profile {
 	for _, point := range p.LongCurve {
 		msg.LongCurve = append(msg.LongCurve, &Written{WithinNs: int64(point.Within), Bytes: int64(point.Written)})
 	}
-	if b := p.Bursts; b.Known() {
+	if b := p.Bursts; b.Known() && b.Possible() {
 		msg.Bursts = &Bursts{
 			ForNs: int64(b.For), QuietNs: int64(b.Quiet), PhaseNs: int64(b.Phase),
 			Rate: float64(b.Rate), QuietRate: float64(b.QuietRate), Reach: int64(b.Reach),

@@ -60,6 +60,8 @@ type Receiver struct {
 	// discarded holds the moves whose copy was destroyed here without having run.
 	discarded recent.Moves[bool]
 
+	callers callers
+
 	mu    sync.Mutex
 	moves map[string]*move // by VM, from staging until the move has settled or its copy is removed
 }
@@ -96,11 +98,24 @@ func (r *Receiver) serveConn(socket net.Conn) {
 		return
 	}
 
+	caller := r.callers.named(from)
+	giveSlotBack, ok := caller.takeSlot()
+	if !ok {
+		return
+	}
+	defer giveSlotBack()
+
 	link := stream.NewLink(r.ctx, func(context.Context) (*stream.Conn, error) { return conn, nil })
+	defer link.Close()
 	if hello.Purpose == stream.Offer {
-		if m, err := r.stage(link.Broken(), hello, from, conn.Peer()); err != nil {
+		if !caller.mayOffer() {
+			link.Send(stream.Message{Reason: fmt.Sprintf("too many offers from %s have failed, so %s takes none for a while", from, r.config.Self)})
+		} else if m, err := r.stage(link.Broken(), hello, from, conn.Peer()); err != nil {
+			caller.noteFailedOffer()
 			link.Send(stream.Message{Reason: err.Error()})
 		} else {
+			giveSlotBack()
+			conn.ExpectDevices()
 			defer m.sourceHungUp()
 			link.Send(stream.Message{Ready: true, Reused: m.reused})
 		}
@@ -115,8 +130,8 @@ func (r *Receiver) serveConn(socket net.Conn) {
 		if message.PauseIsNear {
 			if m := r.find(hello.VM, hello.Move, from); m != nil && m.pages != nil {
 				m.pages.ExpectPause()
+				go priority.SetRealtimeBriefly() // which can take milliseconds, and Paused may be next
 			}
-			go priority.SetRealtimeBriefly() // which can take milliseconds, and Paused may be next
 			continue
 		}
 		if message.Disk != nil {

@@ -15,3 +15,13 @@ const (
 
 // maxDiskLease bounds how long a source can have a staged copy keep its disk open.
 const maxDiskLease = time.Minute
+
+// The quota of each other host. Both are guesses, at several times the VMs that a host runs.
+const (
+	// maxUnstagedLinks take about 50 MiB at worst.
+	maxUnstagedLinks = 256
+
+	// A host that made failing offers to 4,000 others would then cause 2,000 reads of the store a second.
+	failedOfferBurst      = 128
+	failedOffersPerSecond = 0.5
+)

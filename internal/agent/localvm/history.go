@@ -129,7 +129,8 @@ func (c *Copy) noteRhythm() {
 // that an earlier agent or an earlier host had found.
 func (c *Copy) bursts() precopy.Bursts {
 	own, inherited := c.historian.history.Bursts(), c.State().Label.Bursts
-	if !own.Known() && c.historian.history.Length() < inheritedCycles*inherited.Cycle() {
+	tooShort := !c.historian.history.Full() && c.historian.history.Length() < inheritedCycles*inherited.Cycle()
+	if !own.Known() && tooShort {
 		return inherited
 	}
 	return own
@@ -138,5 +139,7 @@ func (c *Copy) bursts() precopy.Bursts {
 // InheritBursts gives a staged copy the rhythm that the VM has shown on its source. It must
 // be called before the copy is started.
 func (c *Copy) InheritBursts(bursts precopy.Bursts) {
-	c.update(func(s *State) { s.Label.Bursts = bursts })
+	if bursts.Possible() {
+		c.update(func(s *State) { s.Label.Bursts = bursts })
+	}
 }

@@ -22,6 +22,13 @@ type Bursts struct {
 // Known reports whether there is a rhythm.
 func (b Bursts) Known() bool { return min(b.For, b.Quiet, b.Cycle()) >= SamplePeriod-partlyBusy }
 
+// Possible reports whether a VM could have the rhythm. One that another host has passed on may be invented.
+func (b Bursts) Possible() bool {
+	return max(b.For, b.Quiet, b.Phase) <= longestSpell && min(b.For, b.Quiet, b.Phase) >= 0 &&
+		max(b.Rate, b.QuietRate) <= fastestBurst && min(b.Rate, b.QuietRate) >= 0 &&
+		b.Reach <= widestReach && b.Reach >= 0
+}
+
 // Cycle is the time from one burst to the next.
 func (b Bursts) Cycle() time.Duration { return b.For + b.Quiet }
 

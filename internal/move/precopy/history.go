@@ -41,6 +41,9 @@ func (h *History) Skip(periods int) {
 // Length is the time that the history covers.
 func (h *History) Length() time.Duration { return periods(len(h.written)) }
 
+// Full reports whether the history covers as long a time as it ever will.
+func (h *History) Full() bool { return len(h.written) == historyLength }
+
 func periods(n int) time.Duration { return time.Duration(n) * SamplePeriod }
 
 // Contradicts reports whether a profile is much calmer than all the latest periods. The

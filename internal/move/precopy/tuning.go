@@ -233,3 +233,10 @@ const (
 	// The planner takes no notice of a ratio below leastPayingRatio. It is a guess.
 	leastPayingRatio = 1.1
 )
+
+// No VM's rhythm is beyond these, and a controller refuses a host's profiles if one is.
+const (
+	longestSpell            = 24 * time.Hour
+	fastestBurst fleet.Rate = 1e13
+	widestReach             = 64 * fleet.TiB
+)

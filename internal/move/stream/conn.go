@@ -45,6 +45,9 @@ type Hello struct {
 	Bursts precopy.Bursts `json:"bursts,omitzero"`
 }
 
+// maxNameBytes is the most that a controller puts in the name of a VM or a move.
+const maxNameBytes = 64
+
 // A Purpose is a kind of connection.
 type Purpose string
 
@@ -59,6 +62,8 @@ const (
 type Conn struct {
 	tls    *tls.Conn
 	socket *buffered
+
+	takesDevices atomic.Bool
 
 	// Only a channel's source uses these.
 	window     window
@@ -96,12 +101,14 @@ func sendHello(ctx context.Context, socket net.Conn, id *pki.Identity, host stri
 func Accept(socket net.Conn, id *pki.Identity) (c *Conn, from string, hello Hello, err error) {
 	c = newConn(socket, tls.Server, id.ServerTLS())
 	socket.SetDeadline(time.Now().Add(helloTimeout))
-	_, err = readFrame(c, &hello)
+	_, err = readFrame(c, &hello, c.takesDevices.Load)
 	peer := pki.PeerOf(c.tls.ConnectionState())
 	switch {
 	case err != nil:
 	case peer.Role != pki.Host:
 		err = fmt.Errorf("%v is not a host", peer)
+	case max(len(hello.VM), len(hello.Move)) > maxNameBytes:
+		err = fmt.Errorf("%s names a VM or a move with more than %d bytes", peer.Name, maxNameBytes)
 	case hello.Protocol != daemon.Protocol:
 		err = fmt.Errorf("%s speaks protocol %q and %s speaks %q; upgrade the older one", peer.Name, hello.Protocol, id.Name, daemon.Protocol)
 		err = errors.Join(err, c.send(Message{Reason: err.Error()}, nil))
@@ -122,6 +129,10 @@ func newConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config
 	c.outlastCuts()
 	return c
 }
+
+// ExpectDevices lets the other host send device state, which is large. Only the source of a
+// move that has been staged may, or any host could fill this one's memory.
+func (c *Conn) ExpectDevices() { c.takesDevices.Store(true) }
 
 func (c *Conn) Read(p []byte) (int, error) { return c.tls.Read(p) }
 

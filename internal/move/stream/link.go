@@ -167,7 +167,8 @@ func (l *Link) frameOf(m Message) frame {
 }
 
 func (l *Link) read(c *Conn, in chan<- Message) error {
-	var latest Message // of those that were put into in
+	var latest Message    // of those that were put into in
+	var queuedDevices int // bytes that were put into in since it was last seen empty
 	var peer peerclock.Estimate
 	for {
 		l.expectHeartbeat(c)
@@ -190,6 +191,13 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 			// then nothing here would notice that the other host has gone.
 			continue
 		}
+		if len(in) == 0 {
+			queuedDevices = 0
+		}
+		queuedDevices += len(m.Devices)
+		if queuedDevices > 2*maxRaw {
+			return fmt.Errorf("the host at %v sends device state faster than a VM can be paused", c.socket.RemoteAddr())
+		}
 		latest = m
 		select {
 		case in <- m:
@@ -201,7 +209,7 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 
 func readMessage(c *Conn, peer *peerclock.Estimate) (Message, error) {
 	var f frame
-	devices, err := readFrame(c, &f)
+	devices, err := readFrame(c, &f, c.takesDevices.Load)
 	if err != nil {
 		return Message{}, err
 	}
@@ -243,13 +251,14 @@ func writeFrame(w io.Writer, v any, raw []byte) error {
 	return err
 }
 
-func readFrame(r io.Reader, v any) (raw []byte, err error) {
+// readFrame refuses raw bytes unless takesRaw allows them, which it asks once they are announced.
+func readFrame(r io.Reader, v any, takesRaw func() bool) (raw []byte, err error) {
 	var lengths [8]byte
 	if _, err := io.ReadFull(r, lengths[:]); err != nil {
 		return nil, err
 	}
 	textLen, rawLen := binary.BigEndian.Uint32(lengths[:]), binary.BigEndian.Uint32(lengths[4:])
-	if textLen > maxJSON || rawLen > maxRaw {
+	if textLen > maxJSON || rawLen > maxRaw || rawLen > 0 && !takesRaw() {
 		return nil, fmt.Errorf("a frame of %d and %d bytes is too long", textLen, rawLen)
 	}
 	frame := make([]byte, textLen+rawLen)

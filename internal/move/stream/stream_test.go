@@ -65,6 +65,7 @@ func TestALinkCarriesWordsAndNoticesSilence(t *testing.T) {
 		}
 		defer near.Close()
 		link := NewLink(t.Context(), func(context.Context) (*Conn, error) { return far.conn, nil })
+		far.conn.ExpectDevices()
 		release := Message{Word: handover.Released, Passes: 3, Digest: 1<<64 - 1, Devices: bytes.Repeat([]byte{7}, 300_000)}
 		if err := near.send(release, release.Devices); err != nil {
 			t.Fatal(err)
@@ -164,8 +165,8 @@ func FuzzFrame(f *testing.F) {
 	f.Add(seed.Bytes())
 	f.Add([]byte{255, 255, 255, 255, 0, 0, 0, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		readFrame(bytes.NewReader(data), new(Hello))
-		if raw, err := readFrame(bytes.NewReader(data), new(frame)); err == nil && len(raw) > len(data) {
+		readFrame(bytes.NewReader(data), new(Hello), func() bool { return false })
+		if raw, err := readFrame(bytes.NewReader(data), new(frame), func() bool { return true }); err == nil && len(raw) > len(data) {
 			t.Errorf("%d bytes came out of %d", len(raw), len(data))
 		}
 	})
