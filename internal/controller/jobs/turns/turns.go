@@ -31,6 +31,7 @@ type Ticket struct {
 	maxSilence time.Duration
 
 	turn      control.Window // the latest that it was given
+	paced     bool           // it has had a turn, and its route is counted against the pace
 	heldUntil time.Time      // its VM may be paused until then, for all that is known
 }
 
@@ -108,14 +109,21 @@ func (q *Queue) Decide(now time.Time) (given []*Ticket, again time.Time) {
 	if now.Sub(q.measuredAt) > paceLifetime {
 		return nil, again
 	}
+	// A move must not overtake another of its group, or it could keep the group to itself by
+	// letting one turn after another run out.
+	heldUp := map[string]bool{}
 	for _, t := range slices.Clone(q.waiting) {
-		if q.groupIsBusy(t, now) {
+		if heldUp[t.group] || q.groupIsBusy(t, now) {
+			heldUp[t.group] = true
 			continue
 		}
 		if due := q.nextTurn.Add(-burst); due.After(now) {
 			return given, earlier(again, due)
 		}
-		q.nextTurn = later(q.nextTurn, now).Add(q.spacing())
+		if !t.paced {
+			q.nextTurn = later(q.nextTurn, now).Add(q.spacing())
+			t.paced = true
+		}
 		q.waiting = without(q.waiting, t)
 		t.giveTurn(now)
 		given = append(given, t)

@@ -141,3 +141,35 @@ func TestNoTwoReplicasMayPauseAtOnce(t *testing.T) {
 		}
 	})
 }
+
+// runBesideAnIdler has one move ask for turn after turn, and never pause. It counts each move's turns.
+func (q *Queue) runBesideAnIdler(idler *Ticket, vm fleet.Spec, length time.Duration) map[*Ticket]int {
+	turns := map[*Ticket]int{}
+	for now := start; now.Before(start.Add(length)); now = now.Add(10 * time.Millisecond) {
+		q.SetPace(q.pace, now)
+		q.Report(idler, vm, control.Ready, now)
+		given, _ := q.Decide(now)
+		for _, ticket := range given {
+			turns[ticket]++
+		}
+	}
+	return turns
+}
+
+func TestAMoveThatNeverUsesItsTurnsCannotStarveItsGroup(t *testing.T) {
+	q := newQueue(0)
+	replicas := q.ready(db, 3)
+	turns := q.runBesideAnIdler(replicas[0], db, 10*time.Second)
+	if turns[replicas[1]] != 1 || turns[replicas[2]] != 1 {
+		t.Errorf("the idler had %d turns, and the others %d and %d", turns[replicas[0]], turns[replicas[1]], turns[replicas[2]])
+	}
+}
+
+func TestAMoveUsesUpThePaceOnlyOnce(t *testing.T) {
+	q := newQueue(0.5)
+	idler := q.ready(db, 1)[0]
+	q.runBesideAnIdler(idler, db, 10*time.Second)
+	if q.nextTurn.After(start.Add(q.spacing())) {
+		t.Errorf("one move has put the others off for %v", q.nextTurn.Sub(start))
+	}
+}
