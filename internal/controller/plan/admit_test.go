@@ -88,6 +88,16 @@ func TestAdmit(t *testing.T) {
 			w.job.Deadline = 10 * time.Second
 			w.drain(w.run(quiet("web", gib), 2, "r0h0"))
 		}, blocked: "deadline", says: "r0's uplink at 1Gbit"},
+		{name: "one host cannot understate its rack's uplink", world: newWorld(2, 3, 8*gib, 10*fleet.Gbit), ask: func(w *world) {
+			w.Fleet["r0h0"].Uplink = fleet.Mbit
+			w.drain(w.run(quiet("web", gib), 3, "r0h0", "r0h1", "r0h2"))
+		}},
+		{name: "nor hide it", world: newWorld(2, 3, 8*gib, fleet.Mbit), ask: func(w *world) {
+			w.Fleet["r0h0"].Uplink = 0
+			w.Fleet["r1h0"].Uplink = 0
+			w.drain(w.run(kind{"idle", gib, 1, 0.3, fleet.DefaultPolicy}, 1, "r0h0"))
+			w.moves[0].Barred = map[string]string{"r1h1": "no QEMU", "r1h2": "no QEMU"}
+		}, blocked: "deadline", says: "uplink at 1Mbit"},
 		{name: "in part, as many VMs as fit it", world: newWorld(2, 1, 8*gib, fleet.Gbit), ask: func(w *world) {
 			w.job.Deadline, w.job.Partial = 10*time.Second, true
 			w.drain(w.run(quiet("big", gib), 1, "r0h0"))

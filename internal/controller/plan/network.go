@@ -168,6 +168,28 @@ func (r *rack) count(group string) int {
 	return r.groups[group]
 }
 
+// uplink is the median of what the rack's hosts say of it, so that no single host decides. Of
+// two in the middle it is the faster, and zero, which is no limit, counts as the fastest. A host
+// that takes no VMs has no say.
+func (r *rack) uplink() fleet.Rate {
+	var limits []fleet.Rate
+	hosts := 0
+	for _, h := range r.hosts { // any order
+		if h.Memory == 0 && h.Used == 0 {
+			continue
+		}
+		hosts++
+		if h.Uplink > 0 {
+			limits = append(limits, h.Uplink)
+		}
+	}
+	if hosts/2 >= len(limits) {
+		return 0
+	}
+	slices.Sort(limits)
+	return limits[hosts/2]
+}
+
 type traffic struct{ in, out fleet.Rate }
 
 // A network is a fleet's links. Each is made when it is first asked for, since most
@@ -217,8 +239,9 @@ func (n *network) node(name string) *node {
 		// Hosts do not say where their tenants' traffic goes. No more of it can cross the
 		// uplink than the rest of the fleet sends or receives. Perhaps none does, so the
 		// guess is also capped.
-		r.in = n.link(h.Rack, "uplink", h.Uplink, min(r.tenants.in, n.tenants.out-r.tenants.out, maxTenantFraction*h.Uplink))
-		r.out = n.link(h.Rack, "uplink", h.Uplink, min(r.tenants.out, n.tenants.in-r.tenants.in, maxTenantFraction*h.Uplink))
+		uplink := r.uplink()
+		r.in = n.link(h.Rack, "uplink", uplink, min(r.tenants.in, n.tenants.out-r.tenants.out, maxTenantFraction*uplink))
+		r.out = n.link(h.Rack, "uplink", uplink, min(r.tenants.out, n.tenants.in-r.tenants.in, maxTenantFraction*uplink))
 	}
 	n.nodes[name] = &node{
 		Host: h, rack: r, free: h.Memory - h.Used, freeVCPUs: h.FreeVCPUs(),
