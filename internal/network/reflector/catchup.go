@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -48,9 +49,13 @@ func hasMostOf(table *location.Digest, buckets []int) bool {
 // has it compare again. That is far less than their buckets, and so needs no turn.
 func (p *peer) sendLatest(buckets []int) {
 	p.waitOutLag()
+	if !p.waitForQuota() {
+		return
+	}
 	p.r.mu.Lock()
 	updates := p.r.routes.latestIn(buckets)
 	p.r.mu.Unlock()
+	p.r.quota.charge(p.Addr, fleet.Bytes(len(updates)), time.Now())
 
 	p.sending.Lock()
 	p.send(evpn.AppendRecompare(updates))
@@ -64,8 +69,21 @@ func (p *peer) waitOutLag() {
 	}
 }
 
+// waitForQuota reports false if the session ends first.
+func (p *peer) waitForQuota() bool {
+	select {
+	case <-time.After(p.r.quota.delay(p.Addr, time.Now())):
+		return true
+	case <-p.Done():
+		return false
+	}
+}
+
 func (p *peer) download(buckets []int) {
 	p.waitOutLag()
+	if !p.waitForQuota() {
+		return
+	}
 	for len(buckets) > fewBuckets && p.Err() == nil {
 		select {
 		case p.r.downloads <- struct{}{}:
@@ -134,6 +152,7 @@ func (p *peer) sendBuckets(buffer []byte, buckets []int) ([]byte, []int) {
 		buffer = append(buffer, p.r.routes.encoded(buckets[0])...)
 	}
 	p.r.mu.Unlock()
+	p.r.quota.charge(p.Addr, fleet.Bytes(len(buffer)), time.Now())
 
 	if p.sendLog(p.sendUpdates) {
 		p.sendUpdates(buffer)

@@ -79,6 +79,7 @@ type Reflector struct {
 	wanted   atomic.Uint64 // the place in the log that peers are to confirm
 
 	egress        egress
+	quota         downloadQuota
 	workers       []*sendWorker
 	downloads     chan struct{} // a token for each that is under way
 	slowDownloads chan struct{} // a token for each more that has made way for another

@@ -88,6 +88,11 @@ const (
 	// 400 endpoints downloaded, a new route took at most 115ms to reach the others.
 	maxDownloads = 12
 
+	// After downloadBurst, which is four tables of 120,000 routes, one endpoint is sent the
+	// table no faster than downloadRate on average. It gets new routes meanwhile.
+	downloadBurst            = 64 * fleet.MiB
+	downloadRate  fleet.Rate = 256 << 10
+
 	// A download of fewBuckets is about one write, and need not wait for its turn.
 	fewBuckets = 10
 
