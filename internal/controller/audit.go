@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -41,7 +42,7 @@ func (c *Controller) AuditRoutes(ctx context.Context, _ *ferryv1.AuditRoutesRequ
 	if err != nil {
 		return nil, connect.NewError(connect.CodeAborted, err)
 	}
-	response := &ferryv1.AuditRoutesResponse{Endpoints: int32(found.Audited), Unanswered: found.Unanswered, WrongRecords: append(misplaced, contradictory...)}
+	response := &ferryv1.AuditRoutesResponse{Endpoints: int32(found.Audited), Unanswered: c.withSilentAgents(found.Unanswered), WrongRecords: append(misplaced, contradictory...)}
 	for _, d := range found.Differences {
 		wrong := &ferryv1.WrongRoute{
 			Subject: cmp.Or(d.VM, cmp.Or(d.Has, d.Want).Key.String()), Endpoints: d.Hosts,
@@ -56,6 +57,18 @@ func (c *Controller) AuditRoutes(ctx context.Context, _ *ferryv1.AuditRoutesRequ
 		response.Wrong = append(response.Wrong, wrong)
 	}
 	return response, nil
+}
+
+// withSilentAgents adds the hosts whose copies could not be checked. An agent whose answer is
+// refused may still answer the reflectors, and must not pass for clean.
+func (c *Controller) withSilentAgents(unanswered []string) []string {
+	for _, h := range c.fleet.Hosts("") {
+		if h.HasAgent() && !h.Down && h.Report.Silent() {
+			unanswered = append(unanswered, h.Name)
+		}
+	}
+	slices.Sort(unanswered)
+	return slices.Compact(unanswered)
 }
 
 // runsOnlyRecordedVMs reports whether the host's agent has claimed all its VMs since the store
