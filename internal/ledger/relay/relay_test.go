@@ -132,7 +132,7 @@ func TestOneHostCannotTakeAllOfARelay(t *testing.T) {
 			break
 		}
 		defer conn.Close()
-		if open > maxRelayed/4 {
+		if open > 20 {
 			t.Fatalf("one host holds %d connections", open)
 		}
 	}
