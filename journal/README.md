@@ -73,6 +73,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Certificates](certificates.md) | Controllers issue certificates, and revoke them by generation. |
 | [The whole fleet](whole-fleet.md) | Hosts hear of each other from the reflectors, and the store queues what they all do at once. |
 | [What a host may say](boundary.md) | Every field that a host fills in has a declared rule, every caller a quota, and a leader yields only on lasting evidence. |
+| [An adversary's review](adversary.md) | An independent review of those fixes found one way to run a VM twice, and that nothing bounded what one host says to another. |
 | [What a host may write](permits.md) | Controllers sign permits, and the store holds hosts to the handover's own steps. |
 
 ## The lab, and testing

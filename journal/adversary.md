@@ -1,0 +1,47 @@
+# An adversary's review
+
+An independent review attacked the fixes for [keyed hashes](keyed-hashes.md), [pauses](every-pause-ends.md) and [what a host may say](boundary.md), at d0909d3. The ten
+original defects stayed fixed, as far as reading shows, but it found eight others, one of which broke a promise.
+
+## What it found
+
+The worst is first. All eight are fixed. Those marked *reproduced* had a test that failed first.
+
+| Finding | Its class | The fix |
+| --- | --- | --- |
+| After a restore, `ferry vm start`, `vm create` and `recover --boot` booted a VM without `--fenced`, though a host that was declared down could be running it. *Reproduced.* | A restored record's "stopped" was taken for proof. | Every fresh boot of such a record needs `--fenced`, while a host that is down has not reported. A drain leaves the record alone, since renewing it would hide its age. |
+| Any host could hold links to any agent without end, each with frames of 64 MiB. *Reproduced.* It could also use up the agent's real-time priority. | The boundary left out what hosts say to each other. | Each host has a quota at the port for moves. Only a staged copy's source may send device state, or raise the priority. |
+| Each invented offer made its victim read the store, under the victim's quota. *Reproduced.* | The same. | The same quota counts offers that fail. |
+| A source that stayed ready got all ten turns of its spread group in 10 s, and each counted against the fleet's pace. *Reproduced.* | A queue could be overtaken. | A group's turns go in order, and a move counts against the pace once. |
+| A source's rhythm, or a destination's long reason, made the controller refuse the *other* host's answers. The rhythm did so for all of that host's profiles, and never expired. *Reproduced.* | An honest host repeated a peer's words unchecked. | An agent drops an impossible rhythm, forgets an inherited one within half an hour, and shortens a reason. |
+| `ferry audit` exited 0 for a host whose answer was refused. *Reproduced.* | "Refused" became "silent", and silent was not reported. | The audit names such a host. |
+| The first host that the planner met decided its rack's uplink. | One host spoke for many. | The planner takes the median. |
+| An endpoint could download the table without end, by reconnecting. Downloads bypass the window, so that would slow the pace and all routes. | A quota was missing. | Each endpoint has one. |
+
+For failing offers we also considered putting the permit in the offer, which would need no read and no state. It changes the protocol, and
+a quota was needed for the links anyway.
+
+## What it left open
+
+[The threat model](../docs/threat-model.md#root-on-a-host) now lists each of these.
+
+- **A source that says "paused" holds up its spread group.** An honest source whose VM is in doubt says the same, and then the group must wait.
+- **A witness can invent a forgotten host.** Routes carry no signature, so a lone true witness and a liar look alike. Closing this would also gain little:
+  the same host can block the power-off by not confirming routes.
+- **A source can have honest destinations marked slow,** for 10 s at a time. That costs time, and never refuses a job.
+
+## What held
+
+These were read, and not attacked by experiment:
+
+- **The hashes.** A hash covers its place and length, the two keys are independent, and no key reaches a log or a command line. A tenant cannot make a frame outgrow its bound.
+- **Tracking.** Every block gets a page table before its first scan.
+- **The forwarder.** No program keeps a pointer into a table of routes, ports or guests.
+- **The handover.** A pause's deadline is by the source's clock, and a destination repeats its abort until the ledger has it. No live move is forgotten.
+- **The reflector's window.** One peer that stops acknowledging cannot fill it, because a later acknowledgement vouches for its writes.
+- **Stopping and starting.** Only a VM's owner can mark it stopped, and only while no move is open.
+
+## Tests that had been loosened
+
+`TestOneHostCannotTakeAllOfARelay` had gone from 20 connections to 750, with a quota of 16. `TestAHostCannotPutACommandIntoTheAdvice` had come to expect a clean
+audit, which is how the sixth finding showed. Both are as strict as before again. The two tests that moved to package `boundary` had lost nothing.
