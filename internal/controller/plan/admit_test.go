@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
 const gib = fleet.GiB
@@ -300,4 +301,40 @@ func TestEveryPlanCanBeCarriedOut(t *testing.T) {
 			t.Fatalf("%s from %s never gets to %s", f.VM.Name, f.From, f.To)
 		}
 	})
+}
+
+// Bursts that overlap leave a simulation no quiet spell to jump through.
+func TestASimulationOfAHostsLiesEndsSoon(t *testing.T) {
+	for name, lie := range map[string]func(*world, *Transfer){
+		"a huge memory": func(_ *world, m *Transfer) {
+			huge := m.profile
+			huge.Memory = 64 * fleet.TiB
+			huge.NonZero = 64 * fleet.TiB
+			m.SetProfile(huge)
+		},
+		"a very stale copy": func(_ *world, m *Transfer) { m.SetPrepared(4096 * fleet.TiB) },
+		"a very slow link": func(w *world, m *Transfer) {
+			w.Fleet["r0h0"].Link = fleet.Mbit / 100
+			m.profile.Bursts.Reach = 4 * fleet.KiB
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(2, 2, 1024*gib, 0)
+			w.drain(w.run(kind{"liar", 16 * gib, 1, 0.3, unthrottled}, 8, "r0h0"))
+			for i, m := range w.moves {
+				profile := m.profile
+				profile.Bursts = precopy.Bursts{For: time.Second, Quiet: 5 * time.Second, Rate: 1e12, Reach: gib, Phase: time.Duration(i) * 750 * time.Millisecond}
+				m.SetProfile(profile)
+				m.To = "r1h0"
+				lie(w, m)
+				m.Stage = Copying
+			}
+			sim := newSimulation(w.Fleet, Clone(w.moves))
+			for steps := 0; sim.step(); steps++ {
+				if steps > 5000 {
+					t.Fatalf("the simulation has only reached %v", sim.now)
+				}
+			}
+		})
+	}
 }

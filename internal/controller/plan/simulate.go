@@ -25,7 +25,8 @@ func Simulate(f Fleet, moves []*Transfer) []time.Duration {
 }
 
 // A simulation treats pages as a fluid, and jumps from one change of stage to
-// the next.
+// the next. Each step ends a stage or a burst, and a move has only so many of either. So no
+// size or rate that a host invents can keep a simulation going.
 type simulation struct {
 	*schedule
 	now    time.Duration
@@ -68,12 +69,14 @@ type run struct {
 	speed fleet.Rate // through its memory
 	wire  fleet.Rate
 	began time.Duration // when its first pass began
+
+	burstsEnded int // while it was sending
 }
 
 // step goes on to the next change of stage, and reports whether there was one.
 func (s *simulation) step() bool {
 	for _, r := range s.active {
-		r.Bursting = r.burstLeft(s.now) > 0
+		r.Bursting = r.burstLeft(s.now) > 0 && r.burstsEnded < maxSimulatedBursts
 	}
 	s.decide()
 	for _, f := range s.flows {
@@ -98,6 +101,11 @@ func (s *simulation) step() bool {
 	}
 	if span == fleet.Forever {
 		return false
+	}
+	for _, r := range s.active {
+		if r.Bursting && r.Stage > Staged && r.burstLeft(s.now) == span {
+			r.burstsEnded++
+		}
 	}
 	s.now += span
 	for _, r := range slices.Clone(s.active) {

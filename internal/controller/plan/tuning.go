@@ -142,6 +142,10 @@ const (
 	// In the simulator, stages that end within this time of each other end together.
 	simulationStep = time.Millisecond
 
+	// After so many of a VM's bursts, the simulator takes it for quiet. That is 20 minutes of
+	// a burst every 6 s, and so more than a move that meets the usual deadline sees.
+	maxSimulatedBursts = 200
+
 	// A partial job fills no link for more than this part of its deadline.
 	partialFill = 0.9
 
