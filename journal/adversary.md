@@ -1,20 +1,22 @@
 # An adversary's review
 
 An independent review attacked the fixes for [keyed hashes](keyed-hashes.md), [pauses](every-pause-ends.md) and [what a host may say](boundary.md), at d0909d3. The ten
-original defects stayed fixed, as far as reading shows, but it found eight others, one of which broke a promise.
+original defects stayed fixed, as far as their tests and reading show, but it found ten others, one of which broke a promise.
 
 ## What it found
 
-The worst is first. All eight are fixed. Those marked *reproduced* had a test that failed first.
+The worst is first. All ten are fixed. Those marked *reproduced* had a test that failed first.
 
 | Finding | Its class | The fix |
 | --- | --- | --- |
 | After a restore, `ferry vm start`, `vm create` and `recover --boot` booted a VM without `--fenced`, though a host that was declared down could be running it. *Reproduced.* | A restored record's "stopped" was taken for proof. | Every fresh boot of such a record needs `--fenced`, while a host that is down has not reported. A drain leaves the record alone, since renewing it would hide its age. |
+| The planner could be hung again, by eight VMs with overlapping bursts and either a very stale copy or a very slow link. Each lie passes the boundary. *Reproduced:* 50,000 steps covered only 10 hours of a forecast of weeks. | The simulator's work grew with the time that it simulated. The fuzz test had three VMs, none prepared, and honest links. | The simulator follows at most 200 bursts of each VM. |
 | Any host could hold links to any agent without end, each with frames of 64 MiB. *Reproduced.* It could also use up the agent's real-time priority. | The boundary left out what hosts say to each other. | Each host has a quota at the port for moves. Only a staged copy's source may send device state, or raise the priority. |
 | Each invented offer made its victim read the store, under the victim's quota. *Reproduced.* | The same. | The same quota counts offers that fail. |
 | A source that stayed ready got all ten turns of its spread group in 10 s, and each counted against the fleet's pace. *Reproduced.* | A queue could be overtaken. | A group's turns go in order, and a move counts against the pace once. |
 | A source's rhythm, or a destination's long reason, made the controller refuse the *other* host's answers. The rhythm did so for all of that host's profiles, and never expired. *Reproduced.* | An honest host repeated a peer's words unchecked. | An agent drops an impossible rhythm, forgets an inherited one within half an hour, and shortens a reason. |
 | `ferry audit` exited 0 for a host whose answer was refused. *Reproduced.* | "Refused" became "silent", and silent was not reported. | The audit names such a host. |
+| An endpoint could fill an audit's list with 1,000 invented routes, and so hide another's wrong one. *Reproduced.* | A bound was for all callers together. | Each endpoint can always add four. |
 | The first host that the planner met decided its rack's uplink. | One host spoke for many. | The planner takes the median. |
 | An endpoint could download the table without end, by reconnecting. Downloads bypass the window, so that would slow the pace and all routes. | A quota was missing. | Each endpoint has one. |
 
@@ -44,4 +46,4 @@ These were read, and not attacked by experiment:
 ## Tests that had been loosened
 
 `TestOneHostCannotTakeAllOfARelay` had gone from 20 connections to 750, with a quota of 16. `TestAHostCannotPutACommandIntoTheAdvice` had come to expect a clean
-audit, which is how the sixth finding showed. Both are as strict as before again. The two tests that moved to package `boundary` had lost nothing.
+audit, which is how that defect showed. Both are as strict as before again. The two tests that moved to package `boundary` had lost nothing.

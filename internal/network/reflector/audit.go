@@ -180,9 +180,10 @@ func (pa *peerAudit) finish(endpoint netip.Addr) {
 	pa.mu.Lock()
 	defer pa.mu.Unlock()
 	pa.answered = append(pa.answered, endpoint)
+	limit := max(maxDifferences, len(pa.audit.found)+differencesPerEndpoint)
 	for key, has := range pa.found {
 		d := difference{key, has}
-		if endpoints, known := pa.audit.found[d]; known || len(pa.audit.found) < maxDifferences {
+		if endpoints, known := pa.audit.found[d]; known || len(pa.audit.found) < limit {
 			pa.audit.found[d] = append(endpoints, endpoint)
 		}
 	}

@@ -2,6 +2,7 @@ package reflector
 
 import (
 	"io"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -48,4 +49,20 @@ func TestAnEndpointCannotDownloadTheTableWithoutEnd(t *testing.T) {
 		t.Error("an endpoint that is over its quota was sent the table")
 	}
 	r.host("other", s).awaits(last)
+}
+
+func TestAnEndpointCannotCrowdAnothersWrongRouteOutOfAnAudit(t *testing.T) {
+	a := &audit{found: map[difference][]netip.Addr{}}
+	answer := func(endpoint string, vni uint32, routes int) {
+		pa := &peerAudit{audit: a, done: make(chan struct{}), found: map[location.Key]location.Route{}}
+		for i := range routes {
+			pa.note(location.Key{VNI: vni, MAC: fleet.MAC{2, byte(i >> 8), byte(i)}}, location.Route{})
+		}
+		pa.finish(addrNamed(endpoint))
+	}
+	answer("A", 1, 2*maxDifferences)
+	answer("B", 2, 1)
+	if found := a.found[difference{key: location.Key{VNI: 2, MAC: fleet.MAC{2}}}]; len(found) != 1 || len(a.found) > maxDifferences+1 {
+		t.Errorf("of %d differences, the true one is held by %v", len(a.found), found)
+	}
 }

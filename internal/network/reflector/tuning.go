@@ -143,6 +143,10 @@ const (
 	// maxDifferences is more than anybody will read. The next audit finds the rest.
 	maxDifferences = 1000
 
+	// Each endpoint may add differencesPerEndpoint even then, so that one which invents
+	// harmless differences cannot hide another's.
+	differencesPerEndpoint = 4
+
 	// confirmTick is how often Confirm looks for newly confirmed endpoints.
 	confirmTick = 10 * time.Millisecond
 
