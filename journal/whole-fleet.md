@@ -98,7 +98,9 @@ of those records as an agent would. The store kept its leader, the controller ke
 - **Every claim raises its VM's sequence**, so every host needs 120,000 new routes. Each reflector sent over 34 GB, and ended about 3,000 sessions in the middle of catching up, though
   some of those agents were killed. Routes of moves took up to 209 s, and the run ended before all had arrived. The old hosts redirected 1.4 million packets meanwhile. No safety promise broke.
 
-The cure is in the handover: a claim that finds the record already true should keep its sequence. That needs the exploration to be extended, and is not done.
+The cure is in the handover: a claim that finds the record already true should keep its sequence. That has since been done. The owner *confirms* a record
+that has its own sequence and permit and no open move, and no route changes. The exploration restarts the store in every state, and fails if that raises such a sequence.
+Each claim is still a write of its own, so the 62 s remain.
 
 ## What breaks next
 

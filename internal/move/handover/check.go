@@ -48,6 +48,7 @@ func checkUnderSamePermit(host string, r Record, next fleet.VM) error {
 		isSource && (next == aborted(vm) || next == recovered(vm)),
 		isDestination && (next == aborted(vm) || next == settled(vm) && !r.stale()),
 		isDestination && next.Move.Declined > vm.Move.Declined && next == declined(vm, next.Move.Declined),
+		r.mayBeConfirmedBy(host) && next == confirmed(vm, r.Incarnation),
 		r.mayBeReclaimedBy(host) && reclaims(host, r, vm, next):
 		return nil
 	}

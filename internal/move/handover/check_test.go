@@ -51,6 +51,8 @@ func TestWhatAHostMayWrite(t *testing.T) {
 		{"a host invents an open move", "A", wiped, open, false},
 		{"a stranger takes a VM", "C", now(atRest), with(atRest, func(vm *fleet.VM) { vm.Host, vm.Sequence = "C", 6 }), false},
 		{"a stranger uses a permit that it read in the ledger", "C", wiped, claim("C", toB, 5), false},
+		{"the owner confirms a restored record", "A", restored(atRest), confirmed(atRest, "now"), true},
+		{"a stranger confirms it", "C", restored(atRest), confirmed(atRest, "now"), false},
 		{"a stranger claims a restored record", "C", restored(atRest), reclaimed(atRest, "C", "now", 5), false},
 		{"a stranger settles a move", "C", now(open), settled(open), false},
 		{"a stranger aborts a move", "C", now(open), aborted(open), false},

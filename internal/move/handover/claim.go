@@ -39,6 +39,9 @@ func Claim(r Record, spec fleet.Spec, label Label, host string) (fleet.VM, error
 		return vm, errors.New("the store has lost its record, and the VM is older than permits; restore a backup of the store")
 	case vm.NIC != spec.NIC:
 		return vm, fmt.Errorf("the ledger has another VM of that name, on %s", vm.Host)
+	case r.mayBeConfirmedBy(host) && label.Sequence == vm.Sequence && label.Permit == vm.Permit:
+		// The store has forgotten nothing about this VM, so its route can stay as it is.
+		return confirmed(vm, r.Incarnation), nil
 	case r.mayBeReclaimedBy(host) && (vm.Host == host || label.Move.ID == vm.Move.ID):
 		// A destination claims only for the copy that the move brought, not for a stray one.
 		return reclaimed(vm, host, r.Incarnation, max(vm.Sequence, label.Sequence)), nil
@@ -96,6 +99,12 @@ func (r Record) yieldsTo(permit fleet.Permit) bool {
 	return (r.stale() || r.VM.Reclaimed) && permit.Serial > r.VM.Permit.Serial
 }
 
+// mayBeConfirmedBy reports whether the record is from before the store began again, and has the
+// VM running on host and in no move.
+func (r Record) mayBeConfirmedBy(host string) bool {
+	return r.Exists && r.stale() && r.VM.Host == host && !r.VM.Move.UnderWay() && !r.VM.Stopped
+}
+
 // mayBeReclaimedBy reports whether, for all that the record shows, the VM may run
 // on host because of something that a restored store has forgotten.
 func (r Record) mayBeReclaimedBy(host string) bool {
@@ -136,6 +145,14 @@ func recovered(vm fleet.VM) fleet.VM {
 // caller sets its sequence and incarnation.
 func rebuilt(spec fleet.Spec, permit fleet.Permit) fleet.VM {
 	return fleet.VM{Spec: spec, Host: permit.Host, Move: permit.Move(), Permit: permit}
+}
+
+// confirmed is a record that its host has found to be still true. The host may be lying, so the
+// record counts as Reclaimed, and yields to the holder of a newer permit.
+func confirmed(vm fleet.VM, incarnation string) fleet.VM {
+	vm.Incarnation = incarnation
+	vm.Reclaimed = true
+	return vm
 }
 
 // reclaimed gives the VM to host after a restore, at a sequence that no other

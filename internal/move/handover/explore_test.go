@@ -422,9 +422,29 @@ func (s *stepper) faults() {
 	if !s.bounds.restores {
 		return
 	}
+	fault(store, "RESTARTED", func(w *world) {
+		before := w.ledger.value()
+		restore(w, before)
+		w.requireRestartKeepsSequence(before)
+	})
 	if s.from.backup == 0 {
 		s.step(disturbance, store, "is backed up", func(w *world) { w.backup = w.ledger })
 	} else {
 		fault(store, "RESTORED", func(w *world) { restore(w, w.backup.value()) })
+	}
+}
+
+// requireRestartKeepsSequence fails if a host that agreed with the record before the store
+// restarted would now change its VM's route.
+func (w *world) requireRestartKeepsSequence(before Record) {
+	for i, h := range w.hosts {
+		label := h.label.value()
+		agreed := h.gate == fleet.Running && !before.stale() && before.VM.Host == hostNames[i] && !before.VM.Move.UnderWay() && label == label.Agree(before)
+		if !agreed {
+			continue
+		}
+		if claimed, _ := Claim(w.ledger.value(), spec, label, hostNames[i]); claimed.Sequence != before.VM.Sequence {
+			w.fail("a restart of the store raised the sequence from %d to %d", before.VM.Sequence, claimed.Sequence)
+		}
 	}
 }
