@@ -93,7 +93,7 @@ func (c *Client) atLeader(ctx context.Context, call func(ctx context.Context, an
 // answered reports whether err is the last word of a leading controller.
 func answered(err error) bool {
 	code := connect.CodeOf(err)
-	return err == nil || errors.Is(err, errJobLost) || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeCanceled
+	return err == nil || errors.Is(err, ErrJobLost) || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeCanceled
 }
 
 // whileLeading makes call at the leader, and gives it up if another controller

@@ -45,7 +45,7 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 		}
 		return f.watch(ctx, c.direct, order.Id, answering)
 	})
-	if errors.Is(err, errJobLost) {
+	if errors.Is(err, ErrJobLost) {
 		return nil, err
 	}
 	return f.job, err
@@ -68,7 +68,8 @@ func (c *Client) submit(ctx context.Context, order *ferryv1.Order, given time.Ti
 	return response.GetJob(), err
 }
 
-var errJobLost = errors.New("the store was restored, and has lost this job; some VMs may have moved\n  try: check `ferry vm list`, and repeat the command")
+// ErrJobLost is returned by Run when the store has forgotten a job that cannot safely be submitted again.
+var ErrJobLost = errors.New("the store was restored, and has lost this job; some VMs may have moved\n  try: check `ferry vm list`, and repeat the command")
 
 // resubmit finds a job at a new leader, which nearly always has it. It does not
 // if the store was put back to an older state. Then the job starts again with
@@ -80,7 +81,7 @@ func (c *Client) resubmit(ctx context.Context, order *ferryv1.Order, given time.
 		return known.GetJob(), err
 	}
 	if order.At != nil {
-		return nil, errJobLost
+		return nil, ErrJobLost
 	}
 	due := given.Add(order.WindowLength())
 	for began := time.Now(); ; wait.For(ctx, leaderPollInterval) {
@@ -89,7 +90,7 @@ func (c *Client) resubmit(ctx context.Context, order *ferryv1.Order, given time.
 			return job, err
 		}
 		if time.Now().After(due) || time.Since(began) > hostsReportTimeout {
-			return nil, errJobLost
+			return nil, ErrJobLost
 		}
 	}
 }

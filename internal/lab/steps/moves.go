@@ -3,6 +3,7 @@ package steps
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/tallowmere/ferry/api/client"
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/lab/record"
@@ -26,7 +28,7 @@ func (p Player) runJob(ctx context.Context, played *record.Step, step scenario.S
 		order.At = timestamppb.New(played.Opens)
 		defer time.AfterFunc(step.In, p.Recorder.LogLinks).Stop()
 	}
-	job, err := p.Bed.API.Run(ctx, order, p.Bed.Progress.Meter())
+	job, err := p.runAttended(ctx, order)
 	if err != nil {
 		return err
 	}
@@ -41,6 +43,25 @@ func (p Player) runJob(ctx context.Context, played *record.Step, step scenario.S
 		played.Reason = describe(job)
 	}
 	return nil
+}
+
+// runAttended follows a job as an operator who is watching it would. After the store has begun
+// again, a schedule waits to be resumed, or has to be given again.
+func (p Player) runAttended(ctx context.Context, order *ferryv1.Order) (*ferryv1.Job, error) {
+	meter := p.Bed.Progress.Meter()
+	watch := func(job *ferryv1.Job) {
+		meter(job)
+		if job.Paused && order.At != nil {
+			// If this fails, the job is still paused when it is next seen.
+			_, _ = p.Bed.API.SteerJob(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Paused: new(false)})
+		}
+	}
+	for {
+		job, err := p.Bed.API.Run(ctx, order, watch)
+		if order.At == nil || !errors.Is(err, client.ErrJobLost) || !wait.For(ctx, rescheduleDelay) {
+			return job, err
+		}
+	}
 }
 
 // describe is what the command would print of a job that has ended.

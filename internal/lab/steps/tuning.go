@@ -20,5 +20,8 @@ const (
 	// fault would see all the rest of a bounce refused.
 	bounceRetryDelay = 200 * time.Millisecond
 
+	// rescheduleDelay lets the hosts tell a wiped store of their VMs, before a schedule is given again.
+	rescheduleDelay = 2 * time.Second
+
 	bounceProgressInterval = 2 * time.Second
 )
