@@ -63,6 +63,23 @@ func TestAWindowFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 	}
 }
 
+// The last writes of each sweep are found to have arrived only when the next sweep looks.
+func TestTheTimeBetweenSweepsIsNotTakenForASlowLink(t *testing.T) {
+	const peers = 10
+	var w window
+	now := time.Unix(1e9, 0)
+	for range 5 {
+		now = now.Add(time.Second)
+		for range peers {
+			w.add(arrival{now.Add(time.Millisecond), &now}, 212, now)
+		}
+		w.hasTail(now)
+	}
+	if pace := movesPerSecond(w.speed.rate(), peers); pace < 300 {
+		t.Errorf("an idle network of %d peers carries %.1f moves a second", peers, pace)
+	}
+}
+
 func TestThePaceThatALinkAllows(t *testing.T) {
 	route := location.Route{IP: netip.MustParseAddr("100.64.0.1"), Host: addrNamed("A"), Sequence: 2}
 	if size := len(evpn.AppendRoutes(nil, []location.Route{route}, addrNamed("B"))); size != updateSize {

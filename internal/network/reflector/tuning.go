@@ -49,6 +49,9 @@ const (
 	// A write that is unacknowledged after minQueue is taken to wait in the link's queue.
 	minQueue = 5 * time.Millisecond
 
+	// A longer gap between two writes is idleness or a stall, and says nothing about speed.
+	maxWriteTime = time.Millisecond
+
 	// Without a queue to show a link's limit, the link is taken to be at most this many times
 	// as fast as the reflector has lately sent. More moves make larger batches, so the pace rises.
 	maxUnprovenSpeed = 4

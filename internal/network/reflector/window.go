@@ -20,6 +20,7 @@ type window struct {
 	arrived  []write // within the last targetQueue, by when that was noticed
 
 	inFlightBytes, arrivedBytes fleet.Bytes
+	lastWrite                   time.Time
 	lastProgress                time.Time
 	lastLook                    time.Time // at the writes in flight, which takes a system call for each
 }
@@ -29,10 +30,12 @@ type write struct {
 	to    interface{ Delivered() bool }
 	bytes fleet.Bytes
 	at    time.Time
+	took  time.Duration // to make, as far as is known
 }
 
 func (w *window) add(to interface{ Delivered() bool }, bytes fleet.Bytes, now time.Time) {
-	w.inFlight = append(w.inFlight, write{to, bytes, now})
+	w.inFlight = append(w.inFlight, write{to, bytes, now, min(now.Sub(w.lastWrite), maxWriteTime)})
+	w.lastWrite = now
 	w.inFlightBytes += bytes
 	w.lastProgress = now
 }
@@ -73,13 +76,19 @@ func (w *window) look(now time.Time) {
 	arrived := w.countArrived()
 	switch {
 	case arrived > 0:
-		took := min(now.Sub(w.inFlight[0].at), now.Sub(w.speed.at))
-		bytes := w.retire(arrived, now)
-		queued := len(w.inFlight) >= minWindowWrites/2 && now.Sub(w.inFlight[0].at) >= minQueue
-		w.speed.add(bytes, took, queued, now)
+		w.measure(w.retire(arrived, now), now)
 	case now.Sub(w.lastProgress) > windowTimeout:
 		w.retire(len(w.inFlight), now)
 	}
+}
+
+// measure takes in writes that have just been found to have arrived.
+func (w *window) measure(arrived write, now time.Time) {
+	queued := len(w.inFlight) >= minWindowWrites/2 && now.Sub(w.inFlight[0].at) >= minQueue
+	if queued {
+		arrived.took = min(now.Sub(w.inFlight[0].at), now.Sub(w.speed.at))
+	}
+	w.speed.add(arrived.bytes, arrived.took, queued, now)
 }
 
 // countArrived is how many of the writes in flight have left the link. The link keeps their
@@ -94,14 +103,17 @@ func (w *window) countArrived() int {
 	return 0
 }
 
-func (w *window) retire(writes int, now time.Time) (bytes fleet.Bytes) {
+// retire takes the oldest writes out of the window, and returns their sum.
+func (w *window) retire(writes int, now time.Time) write {
+	sum := write{at: now}
 	for _, write := range w.inFlight[:writes] {
-		bytes += write.bytes
+		sum.bytes += write.bytes
+		sum.took += write.took
 	}
 	w.inFlight = slices.Delete(w.inFlight, 0, writes)
-	w.inFlightBytes -= bytes
-	w.arrived = append(w.arrived, write{bytes: bytes, at: now})
-	w.arrivedBytes += bytes
+	w.inFlightBytes -= sum.bytes
+	w.arrived = append(w.arrived, sum)
+	w.arrivedBytes += sum.bytes
 	w.lastProgress = now
-	return bytes
+	return sum
 }
