@@ -75,7 +75,7 @@ func (c *Controller) ensureRunning(ctx context.Context, t *term, vm inventory.VM
 	switch host, _ := c.fleet.Host(vm.Host); {
 	case vm.State == ferryv1.InDoubt:
 		return nil, errorf(connect.CodeFailedPrecondition, "%s exists, and is in doubt: the destination of its move vanished\n  try: ferry recover %[1]s", vm.Name)
-	case vm.State == ferryv1.Running, vm.State == ferryv1.DiskError, vm.State == ferryv1.Moving && !host.Report.Silent():
+	case ferryv1.Runs(vm.State), vm.State == ferryv1.Moving && !host.Report.Silent():
 		return ferryv1.VMOf(vm.VM, vm.State), nil
 	case vm.Stopped:
 		err := c.startVM(ctx, t, vm.Name, "", false)

@@ -153,7 +153,7 @@ func (c *Controller) startVM(ctx context.Context, t *term, name, at string, fenc
 		return err
 	}
 	host, _ := c.fleet.Host(vm.Host)
-	if runs := vm.State == ferryv1.Running || vm.State == ferryv1.Moving && !host.Report.Silent(); runs && plan.In(host.Host, at) {
+	if runs := ferryv1.Runs(vm.State) || vm.State == ferryv1.Moving && !host.Report.Silent(); runs && plan.In(host.Host, at) {
 		return nil
 	} else if runs {
 		return errorf(connect.CodeFailedPrecondition, "%s is already running, on %s\n  try: ferry move %[1]s --to %[3]s", name, vm.Host, at)

@@ -30,7 +30,7 @@ func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMReques
 	switch {
 	case !known:
 		return nil, errorf(connect.CodeNotFound, "no VM is named %q; see `ferry vm list`", req.Name)
-	case vm.State == ferryv1.Running, vm.State == ferryv1.DiskError:
+	case ferryv1.Runs(vm.State):
 		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm.VM, vm.State)}, nil
 	case vm.State == ferryv1.Stopped:
 		return nil, errorf(connect.CodeFailedPrecondition, "%s was shut down, and needs no recovery\n  try: ferry vm start %[1]s", vm.Name)

@@ -64,6 +64,9 @@ const DefaultGrace = time.Minute
 // MaxConsoleInput is the most bytes that one UseConsole types.
 const MaxConsoleInput = 4096
 
+// Runs reports whether a VM in that state is alive on its host, and in no move.
+func Runs(state string) bool { return state == Running || state == DiskError }
+
 // The kinds of Blocker that keep a host from being powered off. Those of a plan
 // are listed in job.proto.
 const (

@@ -26,7 +26,7 @@ func (j *Job) AddVMsToDrain(v *View) {
 			continue
 		}
 		givenUp := t.State == TaskRefused || t.State == TaskAborted
-		if t.Over() && !givenUp && t.Attempt == nil && (vm.State == ferryv1.Running || vm.State == ferryv1.DiskError) {
+		if t.Over() && !givenUp && t.Attempt == nil && ferryv1.Runs(vm.State) {
 			t.SetState(TaskQueued, "") // the VM has been recovered there, or was moved back
 			t.To = ""
 			t.Profiled = t.Profiled && t.VM == vm.Spec
