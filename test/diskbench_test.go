@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -18,8 +20,9 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/qemu"
 )
 
-// BenchmarkDisk gives the figures in journal/disks.md. One emulated guest runs each load, under
-// plain QEMU with cache=none and under Ferry. For alternating runs, use -benchtime 1x and repeat it.
+// BenchmarkDisk gives the figures in journal/disks.md; run it with -benchtime 1x. The same
+// emulated guest runs each load under Ferry and under plain QEMU with cache=none. They take
+// turns of a second, so that they meet the same noise.
 func BenchmarkDisk(b *testing.B) {
 	dir := must.Get(os.MkdirTemp(workDir, "disk-"))
 	defer os.RemoveAll(dir)
@@ -33,33 +36,13 @@ func BenchmarkDisk(b *testing.B) {
 		{"allocating writes", "write 16 65536", "qcow2", "64G", "off", 0},
 		{"allocating writes to 4ms storage", "write 16 65536", "qcow2", "64G", "off", 4 * time.Millisecond},
 	} {
-		recipe := linux.Recipe{Ferry: filepath.Join(dir, "diskload"), Script: "until [ -b /dev/vda ]; do sleep 1; done; ferry " + load.arguments}
-		image := must.Get(recipe.Build(filepath.Join(dir, "initrd")))
-		g := &diskGuest{TB: b, dir: dir, image: filepath.Join(dir, "disk."+load.format), spec: diskGuestSpec(image)}
-		g.spec.Memory = 256 * fleet.MiB
-		run := func(contender string, measure func(b *testing.B, path string)) {
-			b.Run(load.name+"/"+contender, func(b *testing.B) {
-				g.TB = b
-				g.qemuImg("create", "-f", load.format, "-o", "preallocation="+load.preallocation, g.image, load.size)
-				defer os.Remove(g.image)
-				path := g.image
-				if load.latency > 0 {
-					storage := mountImage(b, g.image)
-					storage.latency.Store(int64(load.latency))
-					path = storage.path
-				}
-				measure(b, path)
-				b.ReportMetric(0, "ns/op")
-			})
-		}
-		run("plain", func(b *testing.B, path string) {
-			g.measurePlain(b, fmt.Sprintf("if=none,id=disk,cache=none,format=%s,file=%s", load.format, path))
+		b.Run(load.name, func(b *testing.B) {
+			recipe := linux.Recipe{Ferry: filepath.Join(dir, "diskload"), Script: "until [ -b /dev/vda ]; do sleep 1; done; ferry " + load.arguments}
+			g := &diskGuest{TB: b, dir: dir, spec: diskGuestSpec(must.Get(recipe.Build(filepath.Join(dir, "initrd"))))}
+			g.spec.Memory = 256 * fleet.MiB
+			load.measure(b, g)
+			b.ReportMetric(0, "ns/op")
 		})
-		// The quorum driver reads into its own buffer, and so would keep tracking true for life.
-		run("quorum", func(b *testing.B, path string) {
-			g.measurePlain(b, fmt.Sprintf("if=none,id=disk,cache=none,driver=quorum,vote-threshold=1,children.0.driver=%s,children.0.file.filename=%s", load.format, path))
-		})
-		run("ferry", g.measureFerry)
 	}
 }
 
@@ -69,71 +52,99 @@ type diskLoad struct {
 	latency                     time.Duration
 }
 
-var diskLoadLine = regexp.MustCompile(`rate (\d+) gap ([\d.]+)\s`)
+func (l diskLoad) measure(b *testing.B, g *diskGuest) {
+	vm := g.launch(l.newImage(g, "ferry"), false)
+	ferry := loadedGuest{vm.Memory().Pid, func() string { return g.console(vm) }}
+	contenders := map[string]loadedGuest{
+		"ferry": ferry,
+		"plain": g.startPlain(fmt.Sprintf("format=%s,file=%s", l.format, l.newImage(g, "plain"))),
+		// The quorum driver reads into its own buffer, and so would keep tracking true for life.
+		"quorum": g.startPlain(fmt.Sprintf("driver=quorum,vote-threshold=1,children.0.driver=%s,children.0.file.filename=%s", l.format, l.newImage(g, "quorum"))),
+	}
+	g.awaitDirect(vm)
+	for _, c := range contenders {
+		c.watch(1, func() {})
+		c.signal(unix.SIGSTOP)
+	}
+	rates := map[string][]float64{}
+	for range 12 {
+		for name, c := range contenders {
+			reports := c.watch(3, func() { c.signal(unix.SIGCONT) })
+			c.signal(unix.SIGSTOP)
+			rates[name] = append(rates[name], reports.rates[1:]...) // the first spans the time that it was stopped
+		}
+	}
+	for name := range contenders {
+		b.ReportMetric(median(rates[name]), name+"-IOPS")
+	}
 
-// watchLoad does something, and returns the median rate and the longest gap, in milliseconds,
-// from then until the guest has printed so many more lines.
-func (g *diskGuest) watchLoad(console func() string, lines int, do func()) (rate, gap float64) {
-	printed := func() [][]string { return diskLoadLine.FindAllStringSubmatch(console(), -1) }
-	first := len(printed())
-	do()
-	for end := len(printed()) + lines; len(printed()) < end; {
-		time.Sleep(100 * time.Millisecond)
-	}
-	var rates []float64
-	for _, line := range printed()[first:] {
-		rates = append(rates, must.Get(strconv.ParseFloat(line[1], 64)))
-		gap = max(gap, must.Get(strconv.ParseFloat(line[2], 64)))
-	}
-	slices.Sort(rates)
-	return rates[len(rates)/2], gap
+	ferry.watch(1, func() { ferry.signal(unix.SIGCONT) })
+	b.ReportMetric(ferry.watch(2, func() {}).gap, "usual-gap-ms")
+	b.ReportMetric(ferry.watch(1, func() { must.Do(b, vm.PrepareTracking(b.Context())) }).gap, "switch-gap-ms")
+	b.ReportMetric(median(ferry.watch(5, func() {}).rates), "moving-IOPS")
+
+	g.pause(vm)
+	must.Do(b, vm.Resume(nil))
+	b.ReportMetric(must.Get(vm.DiskStatus()).WaitedInPause.Seconds()*1000, "storage-in-pause-ms")
+	ferry.watch(2, func() {})
+	must.Do(b, vm.EndTracking())
+	b.ReportMetric(ferry.watch(1, func() { g.awaitDirect(vm) }).gap, "back-gap-ms")
 }
 
-const warmUpLines, measuredLines = 2, 7
+func (l diskLoad) newImage(g *diskGuest, name string) (path string) {
+	path = filepath.Join(g.dir, name+"."+l.format)
+	g.qemuImg("create", "-f", l.format, "-o", "preallocation="+l.preallocation, path, l.size)
+	g.Cleanup(func() { os.Remove(filepath.Join(g.dir, name+"."+l.format)) })
+	if l.latency == 0 {
+		return path
+	}
+	storage := mountImage(g, path)
+	storage.latency.Store(int64(l.latency))
+	return storage.path
+}
 
-func (g *diskGuest) measurePlain(b *testing.B, drive string) {
-	log := must.Get(os.Create(filepath.Join(g.dir, "console")))
+// A loadedGuest runs testdata/diskload.
+type loadedGuest struct {
+	pid     int
+	console func() string
+}
+
+func (g *diskGuest) startPlain(drive string) loadedGuest {
+	log := must.Get(os.CreateTemp(g.dir, "console"))
 	defer log.Close()
 	c := qemu.NewCommandLine(g.spec, guestfile.Anywhere)
 	c.Args = slices.DeleteFunc(c.Args, func(argument string) bool { return argument == "-S" })
 	c.Add("-object", fmt.Sprintf("memory-backend-memfd,id=ram,size=%d", g.spec.Memory), "-netdev", "hubport,id=net,hubid=0")
-	c.Add("-drive", drive, "-device", "virtio-blk-pci,drive=disk")
+	c.Add("-drive", "if=none,id=disk,cache=none,"+drive, "-device", "virtio-blk-pci,drive=disk")
 	c.Stdout = log
-	must.Do(b, c.Start())
-	defer c.Wait()
-	defer c.Process.Kill()
-
-	console := func() string { return string(must.Get(os.ReadFile(log.Name()))) }
-	g.watchLoad(console, warmUpLines, func() {})
-	rate, gap := g.watchLoad(console, measuredLines, func() {})
-	b.ReportMetric(rate, "IOPS")
-	b.ReportMetric(gap, "gap-ms")
+	c.SysProcAttr = &unix.SysProcAttr{Setsid: true} // as a keeper does, which gives it its own share of the cores
+	must.Do(g, c.Start())
+	g.Cleanup(func() { c.Process.Kill(); c.Wait() })
+	return loadedGuest{c.Process.Pid, func() string { return string(must.Get(os.ReadFile(log.Name()))) }}
 }
 
-func (g *diskGuest) measureFerry(b *testing.B, path string) {
-	vm := g.launch(path, false)
-	console := func() string { return g.console(vm) }
-	g.awaitDirect(vm)
-	g.watchLoad(console, warmUpLines, func() {})
-	rate, gap := g.watchLoad(console, measuredLines, func() {})
-	b.ReportMetric(rate, "IOPS")
-	b.ReportMetric(gap, "gap-ms")
+func (g loadedGuest) signal(signal unix.Signal) { unix.Kill(g.pid, signal) }
 
-	_, gap = g.watchLoad(console, 1, func() { must.Do(b, vm.PrepareTracking(b.Context())) })
-	b.ReportMetric(gap, "switch-gap-ms")
-	rate, _ = g.watchLoad(console, measuredLines, func() {})
-	b.ReportMetric(rate, "moving-IOPS")
-
-	g.prepare(vm)
-	began := time.Now()
-	must.Do(b, vm.Pause(time.Hour))
-	must.Get(vm.SaveDevices())
-	must.Do(b, vm.Resume(nil))
-	b.ReportMetric(time.Since(began).Seconds()*1000, "pause-ms")
-	b.ReportMetric(must.Get(vm.DiskStatus()).WaitedInPause.Seconds()*1000, "storage-in-pause-ms")
-	g.watchLoad(console, 2, func() {})
-
-	must.Do(b, vm.EndTracking())
-	_, gap = g.watchLoad(console, 1, func() { g.awaitDirect(vm) })
-	b.ReportMetric(gap, "back-gap-ms")
+type loadReports struct {
+	rates []float64
+	gap   float64 // the longest, in milliseconds
 }
+
+var loadReport = regexp.MustCompile(`rate (\d+) gap ([\d.]+)\s`)
+
+// watch does something, and returns what the guest reports meanwhile and in so many more lines.
+func (g loadedGuest) watch(lines int, do func()) (r loadReports) {
+	printed := func() [][]string { return loadReport.FindAllStringSubmatch(g.console(), -1) }
+	first := len(printed())
+	do()
+	for end := len(printed()) + lines; len(printed()) < end; {
+		time.Sleep(50 * time.Millisecond)
+	}
+	for _, line := range printed()[first:] {
+		r.rates = append(r.rates, must.Get(strconv.ParseFloat(line[1], 64)))
+		r.gap = max(r.gap, must.Get(strconv.ParseFloat(line[2], 64)))
+	}
+	return r
+}
+
+func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }

@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"os"
 	"os/exec"
@@ -12,8 +13,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
 // These tests break what lies under a guest's disk. The guest is the one of linuxdisk_test.go,
@@ -166,5 +169,57 @@ func TestAGuestReadsItsBackingFileAndDiscards(t *testing.T) {
 	}
 	if !bytes.Equal(must.Get(os.ReadFile(base)), contents) {
 		t.Error("the backing file has changed")
+	}
+}
+
+// fillCache is a guest's script. It slowly reads its disk into its page cache, to which only the device writes.
+const fillCache = `
+exec 3</dev/vda
+while :; do
+	dd bs=64k count=1 of=/dev/null status=none <&3
+	echo checked
+	sleep 0.5
+done`
+
+// A read is at the storage while a pass protects and copies the guest's memory. On the direct path
+// its data then arrives unseen, which shows that this test can fail.
+func TestTrackingSeesAReadThatOutlastsAPass(t *testing.T) {
+	g := newDiskGuest(t, "raw", fillCache, 0o600)
+	noise := make([]byte, 32*fleet.MiB)
+	rand.Read(noise)
+	must.Do(t, os.WriteFile(g.image, noise, 0))
+	here := mountImage(t, g.image)
+	vm := g.launch(here.path, false)
+	g.awaitLines(vm, "checked", 1)
+	g.awaitDirect(vm)
+	tracker := must.Get(memory.Track(vm.Memory()))
+	defer tracker.Close()
+	all := memory.Span{End: vm.Memory().Pages()}
+
+	missedPages := func() (missed int) {
+		here.stall()
+		g.await("a read is at the storage", func() bool { return here.waiting.Load() > 0 })
+		must.Do(t, tracker.Protect(all))
+		before := dump(t, vm)
+		here.endStall()
+		g.awaitLines(vm, "checked", 2)
+		g.pause(vm)
+		defer vm.Resume(nil)
+		after := dump(t, vm)
+		for page := range memory.PagesOf(must.Get(tracker.Written(all, nil))) {
+			copy(before[page*fleet.PageSize:][:fleet.PageSize], after[page*fleet.PageSize:])
+		}
+		for at := 0; at < len(after); at += fleet.PageSize {
+			if !bytes.Equal(before[at:][:fleet.PageSize], after[at:][:fleet.PageSize]) {
+				missed++
+			}
+		}
+		return missed
+	}
+	if missedPages() == 0 {
+		t.Error("tracking saw a direct read, so this test shows nothing")
+	}
+	if missed := missedPages(); missed > 0 { // the pause has left the disk on the served path
+		t.Errorf("tracking missed %d pages", missed)
 	}
 }
