@@ -51,7 +51,8 @@ type Disk struct {
 	returning  bool // requests go back to QEMU, which keeps them until the guest resumes
 	writeLimit int64
 
-	paused        bool
+	paused        bool   // until QEMU has said that the guest runs
+	resuming      bool   // QEMU has been told to run it
 	tables        tables // only in a pause
 	waitedInPause time.Duration
 
@@ -122,11 +123,13 @@ func (d *Disk) Serve(layer int) (*os.File, error) {
 	return theirs, nil
 }
 
-// AllowWrites lets a staged copy write. Until then its source may still be writing.
+// AllowWrites comes before each resume. It lets a staged copy write, whose source may have
+// been writing until then.
 func (d *Disk) AllowWrites() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.writable = true
+	d.resuming = true
 }
 
 var (
@@ -202,7 +205,7 @@ func (d *Disk) countActive() {
 
 func (d *Disk) countFinished() {
 	now := time.Now()
-	if d.paused {
+	if d.paused && !d.resuming {
 		d.waitedInPause += now.Sub(d.progress)
 	}
 	d.progress = now

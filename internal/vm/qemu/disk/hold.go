@@ -108,6 +108,7 @@ func (d *Disk) Return(stop func() error) error {
 	}
 	d.returning = true
 	d.paused = true
+	d.resuming = false
 	d.waitedInPause = 0
 	d.endHold()
 	d.mu.Unlock()
