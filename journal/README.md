@@ -33,8 +33,10 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Driving QEMU](qemu.md) | Ferry copies an unmodified QEMU's memory from outside, and relays its frames. |
 | [A guest's pause](guest-pause.md) | QEMU sets its migration up before the pause, and each kind of guest's allowance is learnt from its moves. |
 | [Stopped VMs](stopped-vms.md) | A keeper leaves a note when its guest shuts down, and the VM changes hosts only after its host has confirmed that. |
-| [Disks](disks.md) | The keeper serves a guest's disk to QEMU, so that no host caches it and no pause waits for it. |
-| [Disks](disks.md) | QEMU uses a guest's disk directly between moves, and the keeper serves it during one, so that tracking sees it and no pause waits for it. |
+| [Disks](disks.md) | The keeper serves a guest's disk to QEMU during a move, so that no host caches it and no pause waits for it. |
+| [Disks between moves](disks-between-moves.md) | QEMU uses the image directly while a VM stays put, a destination proves that it has the same disk, and a guest waits out its storage's errors. |
+| [Disks](disks.md) | The keeper serves a guest's disk to QEMU during a move, so that no host caches it and no pause waits for it. |
+| [Disks between moves](disks-between-moves.md) | QEMU uses the image directly while a VM stays put, a destination proves that it has the same disk, and a guest waits out its storage's errors. |
 | [How the agent is divided](agent-structure.md) | Each side of a move has its own package, and both are tested together without root. |
 
 ## Draining a rack

@@ -1,7 +1,10 @@
 # Disks
 
-The keeper opens a guest's image with `O_DIRECT`, and serves it to QEMU over NBD. That takes caches, locks and QEMU's user out of a move,
-and costs a guest the host's read cache, and nearly half of its peak rate of small reads.
+Between moves, QEMU uses a guest's image itself, with `O_DIRECT`, through a descriptor that the keeper opened. For the length of a move
+the keeper serves the image over NBD. That takes caches, locks and QEMU's user out of a move, and costs a guest nothing while it stays put.
+
+This entry is the first design, in which the keeper served the disk for life, and most of which still holds during a move.
+[Disks between moves](disks-between-moves.md) is what changed, and why.
 
 ## The problem
 
@@ -51,8 +54,8 @@ The price, as medians of three runs of `qemu-img bench`, on the same busy machin
 | 4 KiB writes, one at a time | 276 µs | 248 µs | 202 µs |
 | 1 MiB writes, 8 at once | 2.4 GB/s | 2.4 GB/s | 2.0 GB/s |
 
-That is still more than a 10 Gb/s link to the storage carries. We also gave up qcow2 backing files, which QEMU would have opened itself, through
-the cache, by a path from the image. Serving each layer in the same way would bring them back.
+That is still more than a 10 Gb/s link to the storage carries. We also gave up qcow2 backing files for a time, which QEMU would have opened itself, through
+the cache, by a path from the image. The keeper now opens and serves each layer.
 
 **A wrong first version.** The server's workers passed a mutex from one to the next. That woke nearly four threads for each request, and took 52 µs
 of the keeper's CPU, at real-time priority. We looked because a fault test had lost requests on a machine with a load average of 190, and could not
@@ -64,7 +67,7 @@ tell whether this was why. The workers now wait in `epoll`, which wakes one thre
 The obvious way to take locking out of `cont` is to have the destination take the locks as it loads the devices. We did not build that. A
 destination that froze or was cut off just then would hold the locks, and the source could not resume until the storage expired them.
 
-So every copy of a VM holds the locks, from the moment it starts. QEMU's locks are read locks on single bytes, which any number of files can
+So every copy of a VM holds the locks, a staged one from just before its pause. QEMU's locks are read locks on single bytes, which any number of files can
 hold, and they exclude others only because others look first. Only a copy that is about to boot looks. The gate keeps two copies from both
 running, and the keeper refuses a staged copy's writes. That matters for qcow2: a late destination that opened the image after its source had
 resumed might otherwise try to repair it.
@@ -75,17 +78,15 @@ What we lose is a second guard against a mistaken `--fenced`. It used to keep th
 
 QEMU cannot finish stopping a guest until every request has an answer, and a request that is at the storage cannot be taken back. So before the
 pause the keeper holds new requests, and the source goes on making passes until the old ones have finished. While QEMU stops, the keeper
-answers the held ones with `ENOSPC`. With `werror=enospc` and `rerror=enospc`, QEMU keeps such requests in the device's state and retries them
-on resuming, as it does for thinly provisioned disks. A disk that really is full answers `EIO`.
+answers the held ones with an error. QEMU keeps such requests in the device's state and retries them
+on resuming, as it does for thinly provisioned disks.
 
 We counted, to be sure that the test exercises this: its 24 pauses returned 42 reads and 54 writes, and `qemu-img check` found nothing wrong.
 
 QEMU 7.2 reports a migration as completed even if it could not read the qcow2 tables, and refuses only `cont`. So the destination asks it to
 describe the disk before the commit, which fails in that case.
 
-**What is left.** After a pause that is called off, the source's QEMU reads a qcow2 image's tables again. The keeper reads the header before
-each pause, so a stall that has already begun delays the pause. One that begins inside it silences the guest. We recall that QEMU 10 puts
-off reading the tables until `cont` whatever it is told, and have not tried that version.
+After a pause, QEMU reads a qcow2 image's tables again. They now [travel with the guest](disks-between-moves.md#tables-travel-with-the-guest).
 
 ## A slow hypervisor
 

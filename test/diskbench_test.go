@@ -20,7 +20,7 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/qemu"
 )
 
-// BenchmarkDisk gives the figures in journal/disks.md; run it with -benchtime 1x. The same
+// BenchmarkDisk gives the figures in journal/disks-between-moves.md; run it with -benchtime 1x. The same
 // emulated guest runs each load under Ferry and under plain QEMU with cache=none. They take
 // turns of a second, so that they meet the same noise.
 func BenchmarkDisk(b *testing.B) {
