@@ -38,3 +38,14 @@ func TestAVMIsStoppedAndStartedWithItsAddresses(t *testing.T) {
 	l.wantPing(before, "r1h1")
 	l.ferry("audit")
 }
+
+func TestALinuxGuestThatHasMovedObeysItsPowerButton(t *testing.T) {
+	l := newLab(t, `
+fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB}
+vms: [{group: web, at: r0h0, memory: 192MiB, hypervisor: qemu, fill: {zero: 0.9}, policy: {max_silence: 5s}}]
+`).up()
+	l.ferry("move", "web-0", "--to", "r1h0")
+	l.ferry("vm", "stop", "web-0", "--timeout", "1h") // so only the guest itself can end it
+	l.ferry("vm", "start", "web-0")
+	l.wantPing(l.vm("web-0"), "r0h0")
+}
