@@ -36,10 +36,12 @@ the memory, 16 MiB at a time. It unregisters each block, and calls `MADV_COLLAPS
 
 We considered filling a staged copy through a mapping of huge pages, which takes 175 ms of CPU for each GiB against 430. It needs `shmem_enabled=advise`, and was not built.
 
-**What still is registered between moves** is the blocks of the history's 16 windows: 32 MiB, or 64 if they straddle blocks, whatever the VM's size. Comparing the
-contents of the sampled pages would need no registration, but would read 16 MiB four times a second for a VM of 64 GiB, where the scans take 80 µs.
+At first the history's 16 windows stayed registered, which kept 64 MiB of a Debian guest off huge pages, a sixth of its memory. A guest's history now reads its
+sampled pages and compares their hashes, so **nothing is registered between moves**. That takes 0.74 ms for each sample of a guest of 16 GiB, on a busy machine, where the scans took 80 µs.
+It overlooks a write that changes nothing, which only a forecast depends on.
 
-Stand-ins stay on small pages, so that their zero pages stay holes.
+Stand-ins stay on small pages, so that their zero pages stay holes. Their histories still use tracking, in those 16 windows: reading them for a lab's 1,200
+VMs at one instant would take over 200 ms of CPU.
 
 ## A guest's faults under KVM
 

@@ -1,8 +1,12 @@
 package test
 
 import (
+	"fmt"
+	"os"
 	"strings"
 	"testing"
+
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 func (l *lab) wantPing(vm listedVM, from string) {
@@ -39,12 +43,16 @@ func TestAVMIsStoppedAndStartedWithItsAddresses(t *testing.T) {
 	l.ferry("audit")
 }
 
-func TestALinuxGuestThatHasMovedObeysItsPowerButton(t *testing.T) {
+func TestALinuxGuestThatHasMovedIsUntrackedAndObeysItsPowerButton(t *testing.T) {
 	l := newLab(t, `
 fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB}
 vms: [{group: web, at: r0h0, memory: 192MiB, hypervisor: qemu, fill: {zero: 0.9}, policy: {max_silence: 5s}}]
 `).up()
 	l.ferry("move", "web-0", "--to", "r1h0")
+	qemu, _ := l.process("qemu-system", "-incoming")
+	l.eventually("none of the guest's memory is registered for tracking", func() bool {
+		return !strings.Contains(string(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/smaps", qemu)))), " uw ")
+	})
 	l.ferry("vm", "stop", "web-0", "--timeout", "1h") // so only the guest itself can end it
 	l.ferry("vm", "start", "web-0")
 	l.wantPing(l.vm("web-0"), "r0h0")

@@ -186,7 +186,7 @@ func (c *Copy) serve(ctx context.Context, afterMove bool, routineTurn chan struc
 	var retry, sampleDue <-chan time.Time
 	var restorer *restorer
 	if kept := c.Keeper(); kept != nil && c.State().Gate == fleet.Running {
-		sampleDue = c.historian.start(kept.Memory())
+		sampleDue = c.historian.start(kept.Memory(), c.spec.Hypervisor)
 		defer c.historian.stop()
 		if c.historian.tracker != nil {
 			restorer = newRestorer(kept.Memory())

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -19,6 +20,7 @@ type historian struct {
 	history   precopy.History
 	sampler   *pages.Sampler
 	tracker   *memory.Tracker
+	changed   pages.Harvester // how the sampler finds written pages
 	timer     *time.Timer
 	sampledAt time.Time
 
@@ -28,12 +30,18 @@ type historian struct {
 
 // start begins sampling, and returns a channel that says when to call sample. The channel
 // is nil if the VM cannot be tracked: it then has no history, and its profile says why.
-func (h *historian) start(region memory.Region) <-chan time.Time {
+func (h *historian) start(region memory.Region, kind fleet.Hypervisor) <-chan time.Time {
 	tracker, err := memory.Track(region)
 	if err != nil {
 		return nil
 	}
 	h.tracker, h.sampler, h.timer = tracker, pages.NewHistorySampler(region.Size), time.NewTimer(untilNext(precopy.SamplePeriod))
+	h.changed = tracker.Harvest
+	if kind == fleet.QEMU {
+		// Tracking would keep the windows' blocks registered, and off huge pages. A stand-in has no huge
+		// pages, and a lab has too many stand-ins to read their windows.
+		h.changed = memory.Compare(region).Changed
+	}
 	h.history.Grain = h.sampler.Grain()
 	h.followContents(region)
 	return h.timer.C
@@ -72,7 +80,7 @@ func untilNext(interval time.Duration) time.Duration {
 // sample adds a period to the history, unless that was much longer or shorter than the others.
 // A steady VM is then left alone for a while.
 func (h *historian) sample() {
-	written, valid, err := h.sampler.Sample(h.tracker.Harvest)
+	written, valid, err := h.sampler.Sample(h.changed)
 	offBy := (time.Since(h.sampledAt) - precopy.SamplePeriod).Abs()
 	h.sampledAt = time.Now()
 	next := untilNext(precopy.SamplePeriod)

@@ -17,6 +17,9 @@ const (
 	// more system call, which interrupts every vCPU.
 	smallestGapSkipped = 32
 
+	// comparePiecePages is how many pages a Comparer reads at a time.
+	comparePiecePages = 16
+
 	// unmapPiece is how much of a View is unmapped at a time.
 	unmapPiece = 8 * fleet.MiB
 )
