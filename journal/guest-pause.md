@@ -31,6 +31,9 @@ Under KVM the first row also write-protects all of the guest's memory, which we 
 If QEMU ever did not wait, it would stop the guest early and leave it stopped, and the keeper would resume it when the lease ends. `TestQEMUsEarlyMigrationNeverTouchesTheGate`
 breaks, cancels, throttles and outlasts the early migration. It also passed by hand under KVM.
 
+We had not expected cancelling to cost anything. But QEMU waits for every disk request as a migration ends, so the first version froze a guest whose storage had stalled, as
+`TestAGuestIsNotPausedWhileItsStorageIsStalled` showed. A migration whose pause has not come now goes on waiting until the storage has answered.
+
 ## Results
 
 These are three alternating runs on a quiet machine with 32 AMD vCPUs, itself a VM. Each moved an emulated Linux guest of 512 MiB seven times, and one of 32 GiB, nearly all

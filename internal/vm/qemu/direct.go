@@ -99,7 +99,7 @@ func (d *driver) switchToServed() error {
 
 // tendRoute takes a step towards the direct path, and says when the next is due.
 func (d *driver) tendRoute() time.Duration {
-	if d.route.tracked || d.route.path == direct {
+	if d.route.tracked || d.route.path == direct || d.migrationWaits() { // tendMigration needs the served path
 		return fleet.Forever
 	}
 	if wait := time.Until(d.route.due); wait > 0 {

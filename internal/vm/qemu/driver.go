@@ -100,8 +100,11 @@ func (d *driver) Resume() error {
 		// QEMU would accept this, and start the guest whenever its devices came.
 		return hypervisor.ErrNoDevices
 	}
-	if err := d.endMigration(); err != nil {
-		return err
+	// A migration that is past waiting would stop the guest as it ended. One that still waits is left to Tend.
+	if !d.migrationWaits() {
+		if err := d.endMigration(); err != nil {
+			return err
+		}
 	}
 	if d.disk != nil {
 		d.disk.AllowWrites()

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // This file is QEMU's own migration, which carries the guest's ROMs and then its devices.
@@ -77,13 +78,21 @@ func (d *driver) prepareMigration(lease time.Duration) (ready bool) {
 	return d.migration != "setup"
 }
 
-// tendMigration cancels a migration whose pause has not come, and says when to call it again.
+// tendMigration cancels a migration whose pause has not come, once the storage has answered. It
+// says when to call it again.
 func (d *driver) tendMigration() time.Duration {
-	if d.leaseEnds.IsZero() {
+	if !d.migrationWaits() {
 		return fleet.Forever
 	}
 	if left := time.Until(d.leaseEnds); left > 0 {
 		return left
+	}
+	// As a migration ends, QEMU waits for the guest's disk requests, and the guest stands still.
+	if d.disk != nil && d.migrating() {
+		if busy := new(disk.Busy); errors.As(d.disk.Hold(disk.PollTime, holdLease), busy) {
+			return min(busy.For/4, holdLease/2)
+		}
+		d.disk.Release()
 	}
 	err := d.endMigration()
 	if err == nil && d.migrated { // so QEMU did not wait for the pause, and has stopped the guest
@@ -95,7 +104,10 @@ func (d *driver) tendMigration() time.Duration {
 	return 0
 }
 
-// endMigration cancels the migration if there is one. Otherwise it would stop the guest as it ended.
+// migrationWaits reports whether a migration was begun ahead of a pause, and its stream has not been read.
+func (d *driver) migrationWaits() bool { return !d.leaseEnds.IsZero() }
+
+// endMigration cancels the migration if there is one.
 func (d *driver) endMigration() error {
 	if d.migrating() {
 		if err := errors.Join(d.monitor.Run(Command{Name: "migrate_cancel"}), d.awaitMigration()); err != nil {
@@ -109,6 +121,7 @@ func (d *driver) endMigration() error {
 
 // saveMigration lets the migration of a stopped guest run to its end.
 func (d *driver) saveMigration(to io.Writer) error {
+	d.leaseEnds = time.Time{}
 	// QEMU cancels a migration itself if the guest's firmware changes the size of a ROM.
 	if !d.migrating() {
 		if err := d.beginMigration("migrate"); err != nil {

@@ -19,7 +19,7 @@ type hold struct {
 
 // Hold makes new requests wait, while the guest runs on. It waits up to limit for the
 // earlier ones to finish and for the tables to be read, and returns a Busy error if that
-// is not done. The hold ends with Return or FixSize, or once a further lease has passed.
+// is not done. The hold ends with Return, Release or FixSize, or once a further lease has passed.
 func (d *Disk) Hold(limit, lease time.Duration) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -82,6 +82,13 @@ func (d *Disk) survey(h *hold) {
 	d.surveying = false
 	d.countFinished()
 	d.changed.Broadcast()
+}
+
+// Release ends a hold before its lease has passed.
+func (d *Disk) Release() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.endHold()
 }
 
 func (d *Disk) endLapsedHold() {
