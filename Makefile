@@ -60,7 +60,8 @@ test: unit
 # lab tests, and the tests on real hosts. Those run by themselves, as both sets count on
 # having every core.
 test-all: check test
-	go test -race -run '^$$' $(UNITS) >/dev/null # compile first: tests would stall beside the compilers
+	@echo "compile, and build the real hosts' image: tests would stall beside either"
+	@go run ./test/rig/cmd & go test -race -run '^$$' $(UNITS) >/dev/null && wait $$!
 	go test -race -p 2 $(UNITS)
 	@echo "go test (the lab tests that are not in test/core.txt)"
 	@$(LABS) -skip '$(CORE_LABS)' $(filter-out %/hosts,$(shell go list ./test/...))

@@ -46,8 +46,8 @@ var binary = sync.OnceValues(func() (string, error) {
 	return path, nil
 })
 
-// Tests share out the cores, at one for each machine. GOMAXPROCS follows taskset and a
-// container's quota.
+// Tests share out the cores, at two for every three machines: seldom are more of them busy.
+// GOMAXPROCS follows taskset and a container's quota.
 var (
 	cores     = int64(runtime.GOMAXPROCS(0))
 	freeCores = semaphore.NewWeighted(cores)
@@ -64,7 +64,7 @@ type site struct {
 func newSite(t *testing.T, addresses ...string) *site {
 	t.Helper()
 	t.Parallel()
-	share := min(cores, int64(len(addresses)))
+	share := min(cores, int64(2*len(addresses)+2)/3)
 	must.Do(t, freeCores.Acquire(t.Context(), share))
 	t.Cleanup(func() { freeCores.Release(share) })
 
