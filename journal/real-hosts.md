@@ -45,6 +45,8 @@ The Debian guest no longer runs systemd. The hosts do, and they are where Ferry 
   plane natively, which helped neither the guide's test nor QEMU. The cure for the whole class is to slow the machines' clocks: with
   `tsc_early_khz=10000000` a kernel takes a 2.6 GHz counter for one of 10 GHz. Every timeout is then nearly four times as long, and
   every periodic task, such as a nested guest's timer tick, runs a quarter as often.
+- **The NFS server made the first guest wait** for up to its 90 s of grace, because we had masked a generator of systemd that its record of clients
+  needs. Every figure above for booting a guest on BusyBox's init may include some of that wait.
 - **A starved guest dropped replies.** A trial lost 3 of 3,351 requests while its guest was silent for 19 and 32 s. We suspect that the
   guest gave up on ARP, so it now has a fixed entry for its client.
 - **The tests do not run beside the labs.** Each set shares out all the cores, so together they would overload the machine, and the labs
