@@ -47,8 +47,9 @@ The Debian guest no longer runs systemd. The hosts do, and they are where Ferry 
   every periodic task, such as a nested guest's timer tick, runs a quarter as often.
 - **The NFS server made the first guest wait** for up to its 90 s of grace, because we had masked a generator of systemd that its record of clients
   needs. Every figure above for booting a guest on BusyBox's init may include some of that wait.
-- **A starved guest dropped replies.** A trial lost 3 of 3,351 requests while its guest was silent for 19 and 32 s. We suspect that the
-  guest gave up on ARP, so it now has a fixed entry for its client.
+- **A trial lost requests**: 3 of 3,351 while its starved guest was silent for 19 and 32 s, and in another run 7 of 832 with a silence of 6 s. We
+  first suspected that the guest gave up on ARP, but the second run had a fixed entry. We now suspect `fq_codel`, which drops packets that
+  have waited, so the guest and the hosts use plain queues. No counter has confirmed that.
 - **The tests do not run beside the labs.** Each set shares out all the cores, so together they would overload the machine, and the labs
   would pay for that.
 

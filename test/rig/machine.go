@@ -23,11 +23,14 @@ const (
 
 	// kernelOptions allow for a CPU that is slow, and that stands still at times.
 	kernelOptions = "root=/dev/vda rw console=ttyS0 loglevel=5 net.ifnames=0 mitigations=off tsc=reliable no_timer_check " +
-		"cryptomgr.notests init_on_alloc=0 audit=0 systemd.show_status=0 " + slowClock + " " + coarseTimers + " " + quickCipher + " " + withoutCMPXCHG16B
+		"cryptomgr.notests init_on_alloc=0 audit=0 systemd.show_status=0 " + slowClock + " " + coarseTimers + " " + plainQueue + " " + quickCipher + " " + withoutCMPXCHG16B
 
 	// With precise timers, Go's runtime looks for threads that are stuck in a system call every
 	// 20µs, which is about as long as it takes to emulate that look.
 	coarseTimers = "highres=off"
+
+	// The default, fq_codel, drops packets that have waited for a few milliseconds.
+	plainQueue = "sysctl.net.core.default_qdisc=pfifo_fast"
 
 	// This makes TLS choose ChaCha20 with SSSE3, which ran at 47MB/s. AES ran at 12.
 	quickCipher = "systemd.setenv=GODEBUG=cpu.aes=off,cpu.pclmulqdq=off,cpu.avx=off,cpu.avx2=off"

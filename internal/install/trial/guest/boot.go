@@ -30,6 +30,9 @@ const (
 	// Memory holds a distribution's kernel, the initrd both packed and unpacked, and checkedMemory.
 	Memory = 384 * fleet.MiB
 
+	// queuedReplies is ten seconds of them.
+	queuedReplies = 10_000
+
 	program    = "/ferry"
 	modulesDir = "/modules"
 )
@@ -135,7 +138,12 @@ func configureNetwork() error {
 		return err
 	}
 	address := &net.IPNet{IP: IP.AsSlice(), Mask: net.CIDRMask(fleet.TenantPrefix.Bits(), 32)}
-	// A guest that is short of CPU can give up on ARP and drop replies, which would be blamed on its move.
+	// A guest that is short of CPU must not drop its own replies, which would be blamed on its move.
+	// It would if it gave up on ARP, or if they waited in the default queue, fq_codel.
+	fifo := &netlink.GenericQdisc{QdiscType: "pfifo", QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT}}
+	if err := errors.Join(netlink.LinkSetTxQLen(link, queuedReplies), netlink.QdiscReplace(fifo)); err != nil {
+		return err
+	}
 	client := &netlink.Neigh{LinkIndex: link.Attrs().Index, State: netlink.NUD_PERMANENT, IP: Client.IP.AsSlice(), HardwareAddr: Client.MAC[:]}
 	return errors.Join(netlink.AddrReplace(link, &netlink.Addr{IPNet: address}), netlink.LinkSetUp(link), netlink.NeighSet(client))
 }
