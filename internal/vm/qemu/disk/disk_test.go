@@ -227,6 +227,29 @@ func TestAHeldRequestIsReturnedByAPause(t *testing.T) {
 	must.Do(t, d.write(0, sector, 0))
 }
 
+// QEMU would read zeros where the image had grown since it opened it.
+func TestAnImageDoesNotGrowWhileQEMUOpensIt(t *testing.T) {
+	contents := make([]byte, 1<<20)
+	copy(contents, qcow2Magic)
+	be.PutUint64(contents[24:], 1<<30) // the virtual size
+	path := filepath.Join(t.TempDir(), "disk.qcow2")
+	must.Do(t, os.WriteFile(path, contents, 0o600))
+	d := must.Get(Open(guestfile.Anywhere, path, false))
+	block := must.Get(alignedBuffer(4096))
+	must.Do(t, d.write(0, block, 1<<20))
+
+	must.Do(t, d.Hold(time.Minute, time.Hour))
+	if !d.FixSize() {
+		t.Fatal("the hold has lapsed")
+	}
+	must.Do(t, d.write(0, block, 1<<20))
+	if err := d.write(0, block, 1<<20+4096); !errors.Is(err, errReturned) {
+		t.Errorf("a write beyond the end gave %v", err)
+	}
+	d.UnfixSize()
+	must.Do(t, d.write(0, block, 1<<20+4096))
+}
+
 // An agent that dies after preparing a pause must not leave the guest without its disk.
 func TestAHoldEndsByItself(t *testing.T) {
 	d, sector := openRaw(t, make([]byte, 1<<20), false)
