@@ -21,16 +21,16 @@ copies differ. `TestTrackingSeesAReadThatOutlastsAPass` shows that on the direct
 - **Run the qcow2 driver in `qemu-storage-daemon` during a move.** No pause would ever touch the storage. But the guest's QEMU would have to open
   the image again afterwards, with the guest silent for several reads. We did not build it.
 
-`BenchmarkDisk` runs one emulated guest under each, in turns of a second. These are three runs, on four cores of a very busy machine. The
+`BenchmarkDisk` runs one emulated guest under each, in turns of a second. These are four runs, on four cores of a very busy machine. The
 emulator, and not the storage, limits every rate, and a share varies by about ten points between runs.
 
 | Load | Plain QEMU, a second | Ferry, not moving | Bouncing for life | Ferry, moving or prepared | Longest gap in ms: usual | switching | switching back |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 4 KiB reads, depth 64, 2 ms storage | 6,343; 6,080; 4,815 | 91, 98, 112% | 93, 85, 108% | 50, 39, 80% | 20, 57, 9 | 25, 77, 17 | 36, 32, 22 |
-| 4 KiB local writes, depth 64 | 11,364; 8,861; 14,220 | 108, 90, 94% | 100, 93, 93% | 45, 51, 31% | 13, 12, 15 | 26, 25, 41 | 23, 29, 25 |
-| Allocating qcow2 writes, depth 16 | 2,531; 2,701; 2,959 | 89, 91, 101% | 90, 94, 89% | 47, 50, 35% | 37, 12, 10 | 20, 20, 23 | 20, 60, 252 |
+| 4 KiB reads, depth 64, 2 ms storage | 6,343; 6,080; 4,815; 4,171 | 91, 98, 112, 119% | 93, 85, 108, 89% | 50, 39, 80, 80% | 20, 57, 9, 16 | 25, 77, 17, 21 | 36, 32, 22, 36 |
+| 4 KiB local writes, depth 64 | 11,364; 8,861; 14,220; 8,369 | 108, 90, 94, 98% | 100, 93, 93, 99% | 45, 51, 31, 41% | 13, 12, 15, 38 | 26, 25, 41, 37 | 23, 29, 25, 53 |
+| Allocating qcow2 writes, depth 16 | 2,531; 2,701; 2,959; 1,808 | 89, 91, 101, 108% | 90, 94, 89, 105% | 47, 50, 35, 58% | 37, 12, 10, 11 | 20, 20, 23, 74 | 20, 60, 252, 26 |
 
-A guest that is not moving takes the same path through QEMU as with `cache=none`, but these runs are too noisy to show the target of 95%.
+A guest that is not moving takes the same path through QEMU as with `cache=none`, and its median shares are 105, 96 and 96%. The target is 95%, but these runs are too noisy to prove it.
 The limit of 16 requests caps a moving or prepared guest at 8,000 requests a second on 2 ms storage, however fast its CPU. On 4 ms storage that takes
 allocating writes one at a time, one run had gaps of 96 and 65 ms for the two switches, and a pause that waited 12 ms for the storage.
 
