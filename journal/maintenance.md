@@ -46,6 +46,8 @@ the client could submit the second job, and did so at whatever time either came 
 - A drain that was already moving VMs when a backup was taken goes on after the restore, if its window is still open, even if it had been cancelled since.
 - Two schedules with overlapping windows see each other's need for room only once one of them has begun to copy.
 - A return cannot be ordered before its drain has ended. Ferry would have to guess that the work on the rack is done.
+- The controller grew. The record, the holds, the schedule and their refusals added about 1,800 lines, and only a few hundred could be deleted for them.
+  Merging `admission` and `reconcile` into `job` removed two borders and no code. `attempt` and `health` stayed apart, because each keeps its state to itself.
 
 ## The progress bar
 

@@ -30,9 +30,9 @@ func sleeper() fleet.Spec {
 }
 
 // prepare returns a move whose copy is prepared. It tries again as moveUntilCommitted does.
-func (r *rig) prepare() *source.Move { return r.reach(control.Prepared, ahead) }
+func (r *rig) prepare() *source.Outbound { return r.reach(control.Prepared, ahead) }
 
-func (r *rig) awaitProgress(move *source.Move, what string, done func(source.Progress) bool) (now source.Progress) {
+func (r *rig) awaitProgress(move *source.Outbound, what string, done func(source.Progress) bool) (now source.Progress) {
 	r.t.Helper()
 	r.await(what, func() bool {
 		if now, _ = move.Progress(); now.Report != nil {
@@ -45,7 +45,7 @@ func (r *rig) awaitProgress(move *source.Move, what string, done func(source.Pro
 
 // drain gives a prepared move the whole path. From then on the hosts give up on each
 // other if this machine stalls, in which case the report is nil, and the VM is moved anyway.
-func (r *rig) drain(move *source.Move) *trace.Report {
+func (r *rig) drain(move *source.Outbound) *trace.Report {
 	r.t.Helper()
 	move.Grant(wholePath)
 	report := r.report(move)

@@ -217,7 +217,7 @@ func (a *api) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest
 	}
 }
 
-func (a *api) findOrSend(req *agentv1.SendRequest, grant control.Grant) (*source.Move, error) {
+func (a *api) findOrSend(req *agentv1.SendRequest, grant control.Grant) (*source.Outbound, error) {
 	if move := a.sender.Find(req.Move); move != nil {
 		return move, nil
 	}

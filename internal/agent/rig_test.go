@@ -69,7 +69,7 @@ func newRigWith(t testing.TB, vm fleet.Spec) *rig {
 }
 
 // send begins a move from A to B, which has the whole path.
-func (r *rig) send() *source.Move { return r.sendWith(wholePath) }
+func (r *rig) send() *source.Outbound { return r.sendWith(wholePath) }
 
 const path = 10 * fleet.Gbit
 
@@ -80,7 +80,7 @@ func grantOf(mode control.Mode, rate fleet.Rate) control.Grant {
 	return control.Grant{Mode: mode, Rate: rate, Deadline: time.Now().Add(24 * time.Hour)}
 }
 
-func (r *rig) sendWith(grant control.Grant) *source.Move {
+func (r *rig) sendWith(grant control.Grant) *source.Outbound {
 	grant.Path = path
 	grant.Profile = precopy.Profile{Memory: r.vm.Memory, NonZero: r.vm.Memory}
 	sender, id := r.a.mover(), rand.Text()
@@ -91,10 +91,12 @@ func (r *rig) sendWith(grant control.Grant) *source.Move {
 	})
 }
 
-func (r *rig) latestMove() *source.Move { return r.a.mover().sender.Find(r.latestID.Load().(string)) }
+func (r *rig) latestMove() *source.Outbound {
+	return r.a.mover().sender.Find(r.latestID.Load().(string))
+}
 
 // report waits for the end of a move.
-func (r *rig) report(move *source.Move) (report *trace.Report) {
+func (r *rig) report(move *source.Outbound) (report *trace.Report) {
 	r.await("the move to end", func() bool {
 		now, _ := move.Progress()
 		report = now.Report

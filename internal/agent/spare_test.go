@@ -24,20 +24,20 @@ func newSpareRig(t *testing.T) *rig {
 func (r *rig) hasSpare() bool { return len(r.b.mover().vms.Spares()) > 0 }
 
 // waysToLoseAMove each end a move whose copy is prepared.
-var waysToLoseAMove = map[string]func(*rig, *source.Move){
-	"the connections are reset": func(r *rig, _ *source.Move) { r.b.resetConnections() },
-	"the source's agent restarts": func(r *rig, _ *source.Move) {
+var waysToLoseAMove = map[string]func(*rig, *source.Outbound){
+	"the connections are reset": func(r *rig, _ *source.Outbound) { r.b.resetConnections() },
+	"the source's agent restarts": func(r *rig, _ *source.Outbound) {
 		r.a.killAgent()
 		r.a.startAgent()
 	},
-	"the destination's agent restarts": func(r *rig, _ *source.Move) {
+	"the destination's agent restarts": func(r *rig, _ *source.Outbound) {
 		r.b.killAgent()
 		r.b.startAgent()
 	},
-	"the window is missed": func(_ *rig, move *source.Move) {
+	"the window is missed": func(_ *rig, move *source.Outbound) {
 		move.Grant(control.Grant{Mode: control.Finish, Deadline: time.Now()})
 	},
-	"no pause is short enough": func(_ *rig, move *source.Move) {
+	"no pause is short enough": func(_ *rig, move *source.Outbound) {
 		strict := wholePath
 		strict.Policy = &fleet.Policy{MaxSilence: time.Microsecond}
 		move.Grant(strict)

@@ -72,7 +72,7 @@ func TestAOneOffPolicyHoldsForItsMoveAlone(t *testing.T) {
 }
 
 // reach returns a move with the grant, once that has reached the stage.
-func (r *rig) reach(stage control.Stage, grant control.Grant) *source.Move {
+func (r *rig) reach(stage control.Stage, grant control.Grant) *source.Outbound {
 	move := r.sendWith(grant)
 	r.await("the move to be "+stage.String(), func() bool {
 		now, _ := move.Progress()

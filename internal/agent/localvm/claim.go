@@ -15,7 +15,7 @@ import (
 // away. Only the copy's goroutine may call it.
 func (c *Copy) Claim(ctx context.Context) (handover.Record, error) {
 	label, self := c.State().Label, c.host.Self.Name
-	record, err := c.ReadRecord(ctx)
+	record, err := c.SyncRecord(ctx)
 	for err == nil {
 		want, conflict := handover.Claim(record, c.Spec(), label.Label, self)
 		if conflict != nil {
@@ -66,16 +66,16 @@ func (c *Copy) advertise(sequence uint32) {
 	}
 }
 
-// OpenMove notes the swap that opens a move in the claimed record. The next
-// ReadRecord makes the swap.
-func (c *Copy) OpenMove(claimed handover.Record, permit fleet.Permit) {
+// QueueOpening notes the swap that opens a move in the claimed record. The next
+// SyncRecord makes the swap.
+func (c *Copy) QueueOpening(claimed handover.Record, permit fleet.Permit) {
 	c.opening = &handover.Swap{Old: claimed, New: handover.Open(claimed, permit)}
 }
 
-// ReadRecord returns the VM's record, once the swap that opens its move has been
-// answered. A swap that was only given up could still land, after the claim that
+// SyncRecord makes the swap that QueueOpening has noted, if there is one, and returns
+// the VM's record. A swap that was only given up could still land, after the claim that
 // should have aborted the move, and leave the move open for good.
-func (c *Copy) ReadRecord(ctx context.Context) (handover.Record, error) {
+func (c *Copy) SyncRecord(ctx context.Context) (handover.Record, error) {
 	if c.opening == nil {
 		return c.host.Records.Read(ctx, c.spec.Name)
 	}

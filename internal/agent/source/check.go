@@ -22,7 +22,7 @@ type memoryCheck struct {
 	cancel context.CancelFunc // before the copy runs again, or is destroyed
 }
 
-func (m *Move) newMemoryCheck() memoryCheck {
+func (m *Outbound) newMemoryCheck() memoryCheck {
 	ctx, cancel := context.WithCancel(m.ctx)
 	sent := m.stats.Digest
 	return memoryCheck{sync.OnceValues(func() (uint64, error) { return m.checkMemory(ctx, sent) }), ctx, cancel}
@@ -35,7 +35,7 @@ func (c memoryCheck) runSoon() {
 	}
 }
 
-func (m *Move) checkMemory(ctx context.Context, sent uint64) (uint64, error) {
+func (m *Outbound) checkMemory(ctx context.Context, sent uint64) (uint64, error) {
 	frozen, err := reread.Digest(ctx, m.log, m.spec.Name, m.vm.Keeper().Memory(), m.peer.hello.Keys.Check, m.peer.hello.Channels)
 	if err != nil {
 		if ctx.Err() == nil {

@@ -25,7 +25,7 @@ type diskCheck struct {
 
 // checkDisk makes the first check, and readies the VM's disk for write tracking. The caller
 // must end that with endDiskTracking.
-func (m *Move) checkDisk() (*diskCheck, error) {
+func (m *Outbound) checkDisk() (*diskCheck, error) {
 	vm := m.vm.Keeper()
 	if !vm.HasDisk() {
 		return nil, nil
@@ -43,7 +43,7 @@ func (m *Move) checkDisk() (*diskCheck, error) {
 	return d, err
 }
 
-func (m *Move) endDiskTracking() {
+func (m *Outbound) endDiskTracking() {
 	_ = m.vm.Keeper().EndTracking() // a keeper that is gone has no disk, and a stuck one will hear of it later
 }
 

@@ -47,7 +47,7 @@ func (h *sourceHandover) updateDoubt() {
 
 // reportDoubt is the one report that comes before its move has ended, since the
 // controller cannot wait for ever.
-func (m *Move) reportDoubt(check memoryCheck) {
+func (m *Outbound) reportDoubt(check memoryCheck) {
 	m.stats.Frozen, _ = check.result() // the other copy may have run
 	m.report(trace.InDoubt, destinationError{fmt.Errorf(
 		"%s may have resumed %s, and does not say; the copy on %s is paused and whole; see ferry recover", m.move.To, m.spec.Name, m.move.From)})
@@ -66,16 +66,16 @@ var (
 
 // Recover asks that a released copy run again, although the other may have run.
 // fenced is the operator's word that the destination is powered off.
-func (m *Move) Recover(ctx context.Context, fenced bool) error {
+func (m *Outbound) Recover(ctx context.Context, fenced bool) error {
 	return m.request(ctx, operatorRequest{fenced: fenced})
 }
 
 // Delete asks that a released copy be destroyed.
-func (m *Move) Delete(ctx context.Context) error {
+func (m *Outbound) Delete(ctx context.Context) error {
 	return m.request(ctx, operatorRequest{delete: true})
 }
 
-func (m *Move) request(ctx context.Context, r operatorRequest) error {
+func (m *Outbound) request(ctx context.Context, r operatorRequest) error {
 	r.answer = make(chan error, 1)
 	select {
 	case m.requests <- r:

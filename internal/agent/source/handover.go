@@ -22,7 +22,7 @@ import (
 // handOver gives a paused VM to the destination, and returns once it is known
 // which copy runs. That may be never: see doubt.go. The error errPauseRanLate means
 // that the VM runs here again, and both hosts are ready for another pause.
-func (m *Move) handOver(machine handover.Source, last lastPass) (trace.Outcome, error) {
+func (m *Outbound) handOver(machine handover.Source, last lastPass) (trace.Outcome, error) {
 	check := m.newMemoryCheck()
 	h := &sourceHandover{
 		ctx: m.ctx, givenUp: m.copying, machine: machine, spec: m.spec, last: last, deadline: m.progress.grant().Deadline,

@@ -20,9 +20,9 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
-// A Move is one attempt to send a VM to another host. The goroutine of the VM's
+// An Outbound is one attempt to send a VM to another host. The goroutine of the VM's
 // copy runs it; its exported methods are for any goroutine.
-type Move struct {
+type Outbound struct {
 	ctx     context.Context // ends when the agent stops
 	host    Config
 	vm      *localvm.Copy
@@ -47,8 +47,8 @@ type Move struct {
 	reported   sync.Once
 }
 
-func (s *Sender) newMove(vm *localvm.Copy, order Order) *Move {
-	m := &Move{
+func (s *Sender) newMove(vm *localvm.Copy, order Order) *Outbound {
+	m := &Outbound{
 		ctx: s.ctx, host: s.config, vm: vm, spec: vm.Spec(), log: vm.Log().With("move", order.ID),
 		move:     fleet.Move{ID: order.ID, From: s.config.Self, To: order.To},
 		permit:   order.Permit,
@@ -67,7 +67,7 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Move {
 }
 
 // run is a whole move, as its source sees it.
-func (m *Move) run() (trace.Outcome, error) {
+func (m *Outbound) run() (trace.Outcome, error) {
 	m.reached(trace.Event{Phase: trace.Staging})
 	if err := m.checkMovable(); err != nil {
 		return m.abort(err)
@@ -109,7 +109,7 @@ func (m *Move) run() (trace.Outcome, error) {
 }
 
 // runAdopted is the rest of a move whose copy an earlier agent had released.
-func (m *Move) runAdopted(label localvm.Label) (trace.Outcome, error) {
+func (m *Outbound) runAdopted(label localvm.Label) (trace.Outcome, error) {
 	m.stats.Digest = label.Digest
 	m.peer.hello.Keys = keyed.Keys{Check: label.DigestKey}
 	m.giveUp(fmt.Errorf("the agent of %s restarted", m.move.From)) // so no other pause can follow
@@ -118,7 +118,7 @@ func (m *Move) runAdopted(label localvm.Label) (trace.Outcome, error) {
 }
 
 // checkMovable fails if the move could never end well, before it has used any bandwidth.
-func (m *Move) checkMovable() error {
+func (m *Outbound) checkMovable() error {
 	if err := m.vm.PingKeeper(); err != nil { // a keeper that is stuck cannot pause the VM
 		return err
 	}
@@ -135,7 +135,7 @@ func (m *Move) checkMovable() error {
 // that write landed. It must not claim again afterwards, even if the store does not answer:
 // such a claim could land late, abort the move, and so have the source take back a VM
 // that runs on the destination.
-func (m *Move) openInLedger() (handover.Record, error) {
+func (m *Outbound) openInLedger() (handover.Record, error) {
 	claimed, err := m.retryWhileStoreUnavailable(func() (handover.Record, error) {
 		to, err := m.host.FindHost(m.copying, m.move.To)
 		if err != nil {
@@ -150,15 +150,15 @@ func (m *Move) openInLedger() (handover.Record, error) {
 	if claimed.VM.Move.ID == m.move.ID {
 		return claimed, errors.New("the move had already ended")
 	}
-	m.vm.OpenMove(claimed, m.permit)
-	opened, err := m.retryWhileStoreUnavailable(func() (handover.Record, error) { return m.vm.ReadRecord(m.copying) })
+	m.vm.QueueOpening(claimed, m.permit)
+	opened, err := m.retryWhileStoreUnavailable(func() (handover.Record, error) { return m.vm.SyncRecord(m.copying) })
 	if err == nil && !m.vm.State().Label.Opened(opened, m.move.ID) {
 		err = fmt.Errorf("the record of %s changed while its move was being opened", m.spec.Name)
 	}
 	return opened, err
 }
 
-func (m *Move) retryWhileStoreUnavailable(call func() (handover.Record, error)) (handover.Record, error) {
+func (m *Outbound) retryWhileStoreUnavailable(call func() (handover.Record, error)) (handover.Record, error) {
 	for {
 		record, err := call()
 		if !errors.Is(err, localvm.ErrStoreUnavailable) || m.copying.Err() != nil {
@@ -173,7 +173,7 @@ func (m *Move) retryWhileStoreUnavailable(call func() (handover.Record, error)) 
 
 // connect has the destination stage a copy, and opens the connections for its
 // pages. From here on, losing the destination gives the move up.
-func (m *Move) connect() ([]*stream.Conn, error) {
+func (m *Outbound) connect() ([]*stream.Conn, error) {
 	broken := m.peer.call(m.ctx, stream.Offer).Broken()
 	context.AfterFunc(broken, func() { m.giveUp(lostDestination(m.move.To, context.Cause(broken))) })
 	if err := m.peer.awaitStaged(m.copying); err != nil {
@@ -187,7 +187,7 @@ func (m *Move) connect() ([]*stream.Conn, error) {
 }
 
 // abort is the one way to unwind a move whose VM has stayed here.
-func (m *Move) abort(err error) (trace.Outcome, error) {
+func (m *Outbound) abort(err error) (trace.Outcome, error) {
 	if errors.Is(err, pages.ErrMissedWrite) {
 		m.vm.NoteMissedWrite()
 	}
@@ -215,7 +215,7 @@ func (m *Move) abort(err error) (trace.Outcome, error) {
 }
 
 // rootCause replaces an error that is only a symptom by what caused it.
-func (m *Move) rootCause(err error) error {
+func (m *Outbound) rootCause(err error) error {
 	switch {
 	case errors.As(err, new(refusal)), errors.As(err, new(takenBack)), errors.Is(err, pages.ErrNotIdentical):
 		return err
@@ -229,7 +229,7 @@ func (m *Move) rootCause(err error) error {
 
 // finish reports how the move ended, and deletes the copy if the VM has moved. An
 // agent that is stopping does neither, and leaves the copy to the next agent.
-func (m *Move) finish(outcome trace.Outcome, reason error) {
+func (m *Outbound) finish(outcome trace.Outcome, reason error) {
 	defer m.vm.SetLeaving(fleet.Move{})
 	defer m.peer.hangUp()
 	if m.ctx.Err() != nil {
@@ -245,7 +245,7 @@ func (m *Move) finish(outcome trace.Outcome, reason error) {
 }
 
 // report tells the controller and the log how the move ended. Only the first call counts.
-func (m *Move) report(outcome trace.Outcome, reason error) {
+func (m *Outbound) report(outcome trace.Outcome, reason error) {
 	m.reported.Do(func() {
 		m.giveUp(errors.New("the move has ended"))
 		report := m.stats
@@ -271,22 +271,22 @@ func (m *Move) report(outcome trace.Outcome, reason error) {
 	})
 }
 
-func (m *Move) reached(e trace.Event) { m.vm.Reached(m.move, e) }
+func (m *Outbound) reached(e trace.Event) { m.vm.Reached(m.move, e) }
 
 // Cancel aborts the move. A pause whose last pages have been sent is left to run its
 // course, and the move is aborted only if that pause is called off.
-func (m *Move) Cancel(reason error) { m.Postpone(cancellation{reason}) }
+func (m *Outbound) Cancel(reason error) { m.Postpone(cancellation{reason}) }
 
 // A cancellation is why a move is not wanted any more.
 type cancellation struct{ error }
 
 // Postpone is Cancel for a move that may well be asked for again. Its destination keeps what was sent.
-func (m *Move) Postpone(reason error) {
+func (m *Outbound) Postpone(reason error) {
 	m.progress.update(func(p *Progress) { p.cancelled = reason })
 	m.giveUpIfCancelled()
 }
 
-func (m *Move) giveUpIfCancelled() {
+func (m *Outbound) giveUpIfCancelled() {
 	if now, _ := m.progress.read(); now.cancelled != nil && now.Stage < control.Paused {
 		m.giveUp(now.cancelled)
 	}

@@ -91,7 +91,7 @@ func (noNetwork) Withdraw(location.Key)                            {}
 
 // moveFrom is a move of a VM that runs on host A, as the ledger has it. The VM is
 // External, which needs no keeper and opens its move like any other.
-func moveFrom(t *testing.T, l *slowLedger) *Move {
+func moveFrom(t *testing.T, l *slowLedger) *Outbound {
 	records := localvm.Records{Ledger: l}
 	host := localvm.NewHost(t.Context(), localvm.Config{
 		Self: fleet.Host{Name: "A"}, Records: records, Network: noNetwork{}, Routes: noNetwork{}, ExternalsDir: t.TempDir(),
@@ -129,7 +129,7 @@ func TestTheLedgerHasAMoveOpenJustIfItWentAhead(t *testing.T) {
 	}
 }
 
-func abortedInLedger(t *testing.T, m *Move) bool {
+func abortedInLedger(t *testing.T, m *Outbound) bool {
 	m.vm.AbortMove(t.Context())
 	return m.vm.State().Claimed
 }

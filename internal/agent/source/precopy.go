@@ -70,7 +70,7 @@ type lastPass struct {
 	paused   stream.Message // tells the destination what it should now hold
 }
 
-func (m *Move) newCopier(conns []*stream.Conn) (*copier, error) {
+func (m *Outbound) newCopier(conns []*stream.Conn) (*copier, error) {
 	disk, err := m.checkDisk()
 	if err != nil {
 		return nil, err

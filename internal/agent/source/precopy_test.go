@@ -68,7 +68,7 @@ func (vm throttledVM) Throttle(share float64, _ time.Duration) error {
 func TestAVMIsThrottledWithinItsPolicyAndOnlyWhileItsMoveMayFinish(t *testing.T) {
 	tracker := must.Get(memory.Track(memory.Region{Pid: os.Getpid()}))
 	defer tracker.Close()
-	m, vm := new(Move), throttledVM{stalls: make(chan float64, 1)}
+	m, vm := new(Outbound), throttledVM{stalls: make(chan float64, 1)}
 	c := &copier{
 		ctx: t.Context(), planned: fleet.Policy{MaxSlowdown: 0.5}, forecast: precopy.Forecast{Slowdown: 0.2},
 		vm: vm, tracker: tracker, sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), progress: &m.progress, stats: new(trace.Report),

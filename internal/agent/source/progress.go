@@ -50,11 +50,11 @@ func (p Progress) NewsEvery() time.Duration {
 }
 
 // Progress returns the move's progress, and a channel that is closed when it changes.
-func (m *Move) Progress() (Progress, <-chan struct{}) { return m.progress.read() }
+func (m *Outbound) Progress() (Progress, <-chan struct{}) { return m.progress.read() }
 
 // Grant replaces what the move is allowed. The source keeps to its times by itself, whatever
 // becomes of the controller.
-func (m *Move) Grant(grant control.Grant) {
+func (m *Outbound) Grant(grant control.Grant) {
 	m.progress.update(func(p *Progress) {
 		if p.Stage == control.Ended {
 			return

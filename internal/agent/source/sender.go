@@ -47,18 +47,18 @@ type Order struct {
 type Sender struct {
 	ctx    context.Context // ends when the agent stops
 	config Config
-	moves  recent.Moves[*Move]
+	moves  recent.Moves[*Outbound]
 }
 
 // NewSender returns a sender whose moves go on until ctx ends.
 func NewSender(ctx context.Context, config Config) *Sender { return &Sender{ctx: ctx, config: config} }
 
 // Find returns a move that is under way or has lately ended, or nil.
-func (s *Sender) Find(id string) *Move { return s.moves.Find(id) }
+func (s *Sender) Find(id string) *Outbound { return s.moves.Find(id) }
 
 // Send queues a move, which begins when the copy is in no other. If a move of that
 // id has been asked for before, Send returns that one.
-func (s *Sender) Send(vm *localvm.Copy, order Order) *Move {
+func (s *Sender) Send(vm *localvm.Copy, order Order) *Outbound {
 	m := s.newMove(vm, order)
 	if known := s.moves.Begin(order.ID, m); known != m {
 		m.giveUp(errors.New("the move was asked for twice"))

@@ -20,7 +20,7 @@ type Result struct {
 	Interval      time.Duration `json:"interval_ns"`
 	SilenceAtRest time.Duration `json:"silence_at_rest_ns"`
 
-	Moves    []Move    `json:"moves"`
+	Moves    []Leg     `json:"moves"`
 	Tracking *Tracking `json:"tracking"` // nil if too few writes were seen to fault
 
 	// What the guest had checked by the end.
@@ -44,8 +44,8 @@ func (l Link) Misconfigured() bool {
 	return math.Abs(float64(l.Measured/l.Configured)-1) > linkTolerance
 }
 
-// A Move is one of the trial's two.
-type Move struct {
+// A Leg is one of the trial's two moves.
+type Leg struct {
 	From    string        `json:"from"`
 	To      string        `json:"to"`
 	Cap     fleet.Rate    `json:"cap"` // zero if there was none
@@ -88,7 +88,7 @@ func (r *Result) atRest(p Period) {
 
 func (r *Result) moved(from, to string, bandwidth fleet.Rate, m *ferryv1.Task, p Period) {
 	attempt := m.LastAttempt()
-	r.Moves = append(r.Moves, Move{
+	r.Moves = append(r.Moves, Leg{
 		From: from, To: to, Cap: bandwidth, Sent: fleet.Bytes(attempt.GetSent()), Took: attempt.GetTook().AsDuration(),
 		Pause: attempt.GetPause().GetTotal().AsDuration(), Silence: p.Silence, Requests: p.Requests, Lost: p.Lost,
 	})
