@@ -24,6 +24,7 @@ steps:
   - {move: db-0, to: r2h0}
   - {move: db-1, to: r1h0}
   - wait: 5s
+  - drain: r0 # which moves nothing, but only a rack that is closed can be safe
   - power_off: r0
 faults:
   - {when: {vm: db-1, phase: copying}, do: crash, target: r2h0, for: 200ms}
