@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/capacity"
+	"github.com/tallowmere/ferry/internal/move/compress"
 )
 
 func init() { benchmarks = append(benchmarks, capacityCommand) }
@@ -25,20 +26,8 @@ func capacityCommand() *cobra.Command {
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print the result as JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		var unprepared, prepared, byWorkingSet []capacityColumn
-		for _, uplink := range []fleet.Rate{40 * fleet.Gbit, 100 * fleet.Gbit, 133 * fleet.Gbit, 200 * fleet.Gbit, 400 * fleet.Gbit} {
-			heading := uplink.Bits() + " uplink"
-			unprepared = append(unprepared, capacityColumn{heading, func(mean fleet.Bytes) capacity.Drain { return capacity.Plan(mean, uplink) }})
-			prepared = append(prepared, preparedColumn(heading, uplink, capacity.RackSlice))
-		}
-		for _, set := range []capacity.WorkingSet{
-			{Name: "a tenth of rack-slice", Scale: 0.1}, capacity.RackSlice, {Name: "twice rack-slice", Scale: 2},
-			{Name: "10% evenly", Even: 0.1}, {Name: "25% evenly", Even: 0.25}, {Name: "50% evenly", Even: 0.5},
-		} {
-			byWorkingSet = append(byWorkingSet, preparedColumn(set.Name, 100*fleet.Gbit, set))
-		}
 		var all [][]capacity.Drain
-		for _, columns := range [][]capacityColumn{unprepared, prepared, byWorkingSet} {
+		for _, columns := range capacityTables() {
 			rows, err := planCapacity(cmd.Context(), columns)
 			if err != nil {
 				return err
@@ -58,22 +47,43 @@ func capacityCommand() *cobra.Command {
 // A capacityColumn is one column of a table in docs/capacity.md.
 type capacityColumn struct {
 	heading string
-	plan    func(mean fleet.Bytes) capacity.Drain
+	rack    capacity.Rack // of any mean size
 }
 
-func preparedColumn(heading string, uplink fleet.Rate, set capacity.WorkingSet) capacityColumn {
-	return capacityColumn{heading, func(mean fleet.Bytes) capacity.Drain { return capacity.PlanPrepared(mean, uplink, set) }}
+func capacityTables() [][]capacityColumn {
+	const copyAge = 30 * time.Minute
+	var unprepared, scheduled []capacityColumn
+	for _, uplink := range []fleet.Rate{40 * fleet.Gbit, 100 * fleet.Gbit, 200 * fleet.Gbit, 400 * fleet.Gbit} {
+		heading, rack := uplink.Bits()+" uplink", capacity.Rack{Uplink: uplink, Cores: compress.DefaultCores}
+		unprepared = append(unprepared, capacityColumn{heading, rack})
+		rack.CopyAge = copyAge
+		rack.Scheduled = true
+		scheduled = append(scheduled, capacityColumn{heading, rack})
+	}
+	varied := func(heading string, change func(*capacity.Rack)) capacityColumn {
+		rack := scheduled[1].rack
+		change(&rack)
+		return capacityColumn{heading, rack}
+	}
+	return [][]capacityColumn{unprepared, scheduled, {
+		varied("no sweep", func(r *capacity.Rack) { r.Scheduled = false }),
+		varied("copies a day old", func(r *capacity.Rack) { r.CopyAge = 24 * time.Hour }),
+		varied("one core a host", func(r *capacity.Rack) { r.Cores = 1 }),
+		varied("nothing compresses", func(r *capacity.Rack) { r.Cores = 0 }),
+		varied("every VM churns", func(r *capacity.Rack) { r.Only = capacity.ChurningGuest }),
+	}}
 }
 
 // planCapacity fills in a table, with a row for each mean size of VM.
 func planCapacity(ctx context.Context, columns []capacityColumn) (rows [][]capacity.Drain, err error) {
-	for _, mean := range []fleet.Bytes{4e9, 8e9, 12e9, 16e9, 24e9, 32e9, 44e9, 48e9, 64e9} {
+	for _, mean := range []fleet.Bytes{4e9, 8e9, 16e9, 24e9, 32e9, 48e9, 64e9} {
 		var row []capacity.Drain
 		for _, column := range columns {
 			if err := ctx.Err(); err != nil {
 				return nil, err
 			}
-			row = append(row, column.plan(mean))
+			column.rack.MeanSize = mean
+			row = append(row, capacity.Plan(column.rack))
 		}
 		rows = append(rows, row)
 	}
@@ -92,9 +102,7 @@ func printCapacity(w io.Writer, columns []capacityColumn, rows [][]capacity.Drai
 		fmt.Fprintf(w, "| %d GB |", row[0].MeanSize/1e9)
 		for _, d := range row {
 			format := " **%.1f** (%.1f) |"
-			if d.WireBound > capacity.Deadline && d.Preparation == 0 {
-				format = " impossible: %.1f (%.1f) |"
-			} else if d.Estimate > capacity.Deadline || d.Blockers > 0 {
+			if d.Estimate > capacity.Deadline || d.Blockers > 0 {
 				format = " refused: %.1f (%.1f) |"
 			}
 			fmt.Fprintf(w, format, d.Estimate.Minutes(), cmp.Or(d.Preparation, d.WireBound).Minutes())

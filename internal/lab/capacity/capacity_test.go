@@ -2,12 +2,13 @@ package capacity
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 func TestARackOfRealSizeIsPlannedNearItsBound(t *testing.T) {
-	d := Plan(16e9, 200*fleet.Gbit)
+	d := Plan(Rack{MeanSize: 16e9, Uplink: 200 * fleet.Gbit})
 	if want := (200 * fleet.Gbit).Time(1200 * 16e9); d.WireBound < want || d.WireBound > want*101/100 {
 		t.Errorf("the wire bound is %v, want %v", d.WireBound, want)
 	}
@@ -16,10 +17,11 @@ func TestARackOfRealSizeIsPlannedNearItsBound(t *testing.T) {
 	}
 }
 
-// A prepared drain sends the pages that never stay clean, and little else.
-func TestAPreparedRackDrainsInTheTimeOfItsWorkingSets(t *testing.T) {
-	d := PlanPrepared(16e9, 100*fleet.Gbit, WorkingSet{Even: 0.1})
-	if d.Blockers > 0 || d.Estimate < d.WireBound/20 || d.Estimate > d.WireBound/5 || d.Preparation < d.WireBound*9/10 {
-		t.Errorf("%+v: want a drain of about a tenth of the wire bound, after a preparation of about all of it", d)
+// Replaying the workloads' traces left a third of their memory stale after half an hour, which
+// is an eighth on the wire.
+func TestAPreparedRackDrainsInTheTimeOfWhatHasChanged(t *testing.T) {
+	d := Plan(Rack{MeanSize: 16e9, Uplink: 100 * fleet.Gbit, Cores: 4, CopyAge: 30 * time.Minute})
+	if d.Blockers > 0 || d.Estimate < d.WireBound/10 || d.Estimate > d.WireBound/5 || d.Preparation < d.WireBound*4/10 || d.Preparation > d.WireBound*6/10 {
+		t.Errorf("%+v: want a drain of about an eighth of the wire bound, after a preparation of about half of it", d)
 	}
 }
