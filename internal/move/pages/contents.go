@@ -29,16 +29,20 @@ type Contents struct {
 	changedAt []time.Duration // the age at which each was last seen to have changed; zero if never
 }
 
-// NewContents picks a window at random in each of many equal parts of the memory. At even
-// steps, they could all fall on the same field of some array.
+// NewContents has read nothing yet.
 func NewContents(region memory.Region) *Contents {
-	c := &Contents{region: region, hasher: keyed.NewKeys().Patch.Hasher()}
-	stride := max(region.Pages()/contentWindows, leastContentStride)
-	for first := 0; first+stride <= region.Pages(); first += stride {
-		first := first + rand.IntN(stride-contentWindowPages+1)
-		c.windows = append(c.windows, memory.Span{First: first, End: first + contentWindowPages})
+	return &Contents{region: region, hasher: keyed.NewKeys().Patch.Hasher(), windows: scatterWindows(region, contentWindowPages)}
+}
+
+// scatterWindows picks a window at random in each of many equal parts of the memory. At even
+// steps, they could all fall on the same field of some array.
+func scatterWindows(region memory.Region, width int) (windows []memory.Span) {
+	stride := width * max(region.Pages()/mostContentPages, leastContentStride)
+	for part := 0; part+stride <= region.Pages(); part += stride {
+		first := part + rand.IntN(stride-width+1)
+		windows = append(windows, memory.Span{First: first, End: first + width})
 	}
-	return c
+	return windows
 }
 
 // Sample notes which blocks have changed since the last sample.
@@ -118,7 +122,7 @@ func (c *Contents) Ratio() float64 {
 		sample = sample[:0]
 		compressiblePart = false
 	}
-	err := c.read(c.windows, func(_ int, data []byte) {
+	err := c.read(scatterWindows(c.region, ratioWindowPages), func(_ int, data []byte) {
 		if bytes.Equal(data, zeros[:]) {
 			return
 		}

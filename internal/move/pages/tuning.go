@@ -104,11 +104,15 @@ const hurryFor = 50 * time.Millisecond
 
 // Sampling contents. See journal/forecasts.md.
 const (
-	// Up to contentWindows windows are read, which measures a share of the memory to within three
-	// points, and takes about a millisecond. A small VM gets one for each leastContentStride pages.
-	contentWindows     = 256
+	// Up to mostContentPages are read, which measures a share of the memory to within three points,
+	// and takes about a millisecond. Of a small VM, one page in leastContentStride is.
+	mostContentPages   = 512
+	leastContentStride = 64
 	contentWindowPages = 2
-	leastContentStride = 128
+
+	// Neighbours resemble each other. In windows of two pages, a JVM that shrinks 3.6 times
+	// seemed to shrink 2.6 times.
+	ratioWindowPages = 16
 
 	// mostRatio keeps a VM that now holds next to nothing from being planned as if it always would.
 	mostRatio = 8

@@ -82,8 +82,14 @@ func (p Profile) Stale(age time.Duration) fleet.Bytes {
 	if len(p.LongCurve) == 0 {
 		return p.Written(age)
 	}
-	reach := max(p.NonZero, p.LongCurve[len(p.LongCurve)-1].Written)
-	return Profile{Memory: reach, Curve: p.LongCurve}.Written(age)
+	last, earlier := p.LongCurve[len(p.LongCurve)-1], p.LongCurve[max(len(p.LongCurve)-2, 0)]
+	long := Profile{Memory: max(p.NonZero, last.Written, 1), Curve: p.LongCurve}
+	if age <= last.Within {
+		return long.Written(age)
+	}
+	exponent := longCurveFlattens * long.exponent(earlier, last)
+	writes := long.spread(last) * math.Pow(float64(age)/float64(last.Within), exponent)
+	return fleet.Bytes(-float64(long.Memory) * math.Expm1(-writes/float64(long.Memory)))
 }
 
 // writes is the amount of evenly spread writing that would dirty as much as the
@@ -103,11 +109,16 @@ func (p Profile) writes(d time.Duration) float64 {
 		before = after
 	}
 	last, earlier := before, p.Curve[max(0, len(p.Curve)-3)]
-	exponent := 1.0
-	if earlier.Written > 0 && earlier.Within < last.Within {
-		exponent = math.Log(p.spread(last)/p.spread(earlier)) / math.Log(float64(last.Within)/float64(earlier.Within))
+	return p.spread(last) * math.Pow(float64(d)/float64(last.Within), p.exponent(earlier, last))
+}
+
+// exponent is that of the power law through two points, from 0 to 1.
+func (p Profile) exponent(earlier, last Point) float64 {
+	if earlier.Written <= 0 || earlier.Within >= last.Within {
+		return 1
 	}
-	return p.spread(last) * math.Pow(float64(d)/float64(last.Within), min(max(exponent, 0), 1))
+	exponent := math.Log(p.spread(last)/p.spread(earlier)) / math.Log(float64(last.Within)/float64(earlier.Within))
+	return min(max(exponent, 0), 1)
 }
 
 func (p Profile) spread(at Point) float64 {

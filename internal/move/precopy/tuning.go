@@ -240,3 +240,7 @@ const (
 	fastestBurst fleet.Rate = 1e13
 	widestReach             = 64 * fleet.TiB
 )
+
+// longCurveFlattens is the part of its last exponent with which a long curve is continued. Eight
+// real programs' first five minutes forecast their half hour best so (journal/forecasts.md).
+const longCurveFlattens = 2.0 / 3
