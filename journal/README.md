@@ -26,7 +26,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [VMs that write in bursts](bursts.md) | A cheap history finds a VM's rhythm, and its move waits for a quiet spell without holding the link. |
 | [Which heuristics earn their place](heuristics.md) | Rules were taken out one at a time, and three were deleted. |
 | [The seam for hypervisors](hypervisor-seam.md) | A keeper knows a VM only through a driver, of which one part depends on who copies the memory. |
-| [Compression and deltas](encoding.md) | Pages are compressed one at a time with S2, and only where that pays. |
+| [Compression and deltas](encoding.md) | Whole frames get zstd, S2 or nothing, by whether the link or the CPU is short, and every source's cores take part. |
 | [Keeping a prepared copy fresh](refreshing.md) | The least-written pages are resent as patches, within a budget, and both memories are compared meanwhile. |
 | [Large VMs](large-vms.md) | A large VM gets one channel for every 2 GiB. |
 | [Fast links](fast-links.md) | A fast path gets one channel for every 6 Gb/s. At 50 Gb/s, cores and the kernel's locks are the limit. |
@@ -47,6 +47,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Hundreds of small VMs](small-vms.md) | Rules that helped only VMs smaller than any real one were deleted. |
 | [Plain switches](plain-switches.md) | A channel's window closes as the queue on its path grows, so switches need no priorities. |
 | [Preparing a drain](preparation.md) | A preparation is a job whose moves may not finish, and its drain takes the heaviest writers last. |
+| [Forecasting a prepared drain](forecasts.md) | A sample of each VM's contents shows how fast its copy goes stale, and how well it compresses. |
 | [Jobs are goals](controller.md) | The controller stores what was asked for, and works out the next step afresh each time. |
 | [A maintenance is one record](maintenance.md) | Holds, homes and a window that nothing shifts replace two jobs, two flags and the history. |
 | [The job runner's shape](job-runner.md) | Every decision about jobs is made in a pure package, and the runner only carries it out. |

@@ -1,7 +1,7 @@
 # Compression and deltas
 
-**Decision.** Ferry compresses pages one at a time with S2, and only if a sample of the page does not look random. It sends
-deltas only for VMs that keep changing small parts of their pages, and the planner counts on neither saving.
+**Decision.** Ferry gathers pages and patches into frames of 256 KiB, and gives each zstd, S2 or nothing, by whether the link or the CPU is short. It sends deltas only for
+VMs that keep changing small parts of their pages. The first design, which compressed a page at a time, is described first; [the second](#whole-frames) replaced it.
 
 ## The problem
 
@@ -46,7 +46,32 @@ We kept both. We had guessed that deltas would cut the second VM's traffic to ab
 filled by the first hot pass, which is the largest, so that pass is sent whole. Filling it in the cold pass would work only for
 a VM smaller than the cache.
 
+## Whole frames
+
+The first design was chosen on the stand-in's text and a Go binary, for a link of 10 Gb/s that a source has to itself. Both premises were wrong for a real drain. Behind a
+shared uplink a source has 2.5 Gb/s and cores to spare, and real memory gains a fifth from whole frames, where the stand-in's text had gained a tenth. Eight real programs gave these ratios
+([how they were measured](forecasts.md)):
+
+| | S2, page | zstd, page | S2, frame | zstd, frame |
+| --- | --- | --- | --- | --- |
+| ratio | 1.4 to 1.9 | 2.0 to 2.5 | 1.7 to 2.3 | 2.3 to 3.2 |
+| MB/s on one core | 590 to 880 | 140 to 170 | 500 to 690 | 160 to 240 |
+
+Patches were not compressed at all, a host stopped at 400 MB/s, and the schedule gave the uplink to ten hosts of forty, so three quarters of the rack's cores were idle. Commit 8645866 changed the first two, and the next commit the third.
+
+- **Frames lie below batches.** A batch of 64 small patches is too short to compress well, so batches are gathered until they fill a frame. A batch that looks random goes at once, uncopied.
+- **The threads' speed picks the strongest codec that is worth using.** It is the one that gets the most memory through the granted rate, at the speed that compressing has lately had by the clock. So a crowded host backs off.
+- **A token bucket of CPU time keeps the operator's limit.** Zstd may run while the bucket is over half full, and S2 until it is empty. The bucket thus settles at the mix of two codecs that spends exactly the limit, which is the best mix, and nothing has to solve for it.
+- **The planner gives every source a part of the uplink:** an equal one, or what its cores can keep up with if that is more. For forty hosts behind 100 Gb/s with four cores each, the estimate is under 0.47 of the wire bound. Ten hosts at a time would take 0.57.
+
+We considered choosing the codec by how long a channel waits for its socket. On a crowded host, waiting for a core looks the same as waiting for the link, so that would compress hardest just when it should not.
+We also considered one zstd stream for each channel. It would find more repeats, but holds megabytes for each of a host's 120 waiting channels, for hours.
+
+Counting compression in the estimates had one trap. A source gives up a move that cannot meet its deadline at the path's rate, and so would have given up the very moves that the planner now admits.
+
+[The forecasts](forecasts.md#measured) has the drains of four real guests.
+
 ## Left alone
 
-The planner counts on neither compression nor deltas. Its estimates for such VMs are too long, and it refuses a VM that only deltas could
-move. Counting on them would turn some of those refusals into aborts, whenever the cache or the CPU fell short.
+Whether a move can keep its VM's policy is judged without compression or deltas, so Ferry refuses a VM that only they could move. Counting on them would turn some of those refusals into aborts,
+whenever the cache or the CPU fell short.

@@ -27,9 +27,16 @@ These are from a busy 32-core AMD EPYC, where the first pass of a GiB costs both
 
 | Hash | A page | A block of 256 bytes | Verdict |
 | --- | --- | --- | --- |
-| The standard library's GMAC, then AES | 930 to 1,040 ns | 99 to 134 ns | Correct, and landed first. A page is hashed three times, which is 0.75 s for each GiB. |
+| The standard library's GMAC, then AES (commit afcde20) | 930 to 1,040 ns | 99 to 134 ns | Correct, and landed first. A page is hashed three times, which is 0.75 s for each GiB. |
 | **NH from `lukechampine.com/adiantum`, then AES-CBC-MAC** | **420 ns** | **90 ns** | Chosen. A test checks the library's assembly against NH's definition. |
 | SipHash, BLAKE3, HighwayHash | | | Only considered. The first two are slower than GMAC, and the last has no proof. |
+
+What is left is within the spread of the runs at 10 Gb/s, and costs 7% where cores are the limit. These are alternating runs on a quiet machine with 32 cores, of commit d0909d3 and of the same with XXH3 put back.
+
+| Wire ratio | XXH3 | Keyed |
+| --- | --- | --- |
+| `rack-slice` | 1.39, 1.45, 1.33 | 1.41, 1.43, 1.45 |
+| `fast-links`, at 50 Gb/s | 1.35, 1.40, 1.38 | 1.50, 1.48, 1.45 |
 
 Our guess that GMAC would be free, because TLS does as much, was wrong: TLS touches a page twice, and the digests three times more.
 

@@ -148,3 +148,27 @@ It sent 1.05 times its memory in all, lost no packet, and was not slowed down. T
 - **Nothing was refreshed.** A scan of this VM comes every 8.6 s, so no page could show within three minutes that it would last 16 scans. Now 16 s will do in a young copy, or 4 scans
   if that is longer. For a VM of 512 MiB that writes 75 MB/s, the drain then sent 0.36 and 0.37 of the memory instead of 0.40 and 0.41. The change has a price: the table's fast zipf writer
   now sends 1.73 times its memory in all, and gains nothing by it.
+
+## What real memory repays
+
+All of the above was tuned on stand-ins. We later replayed traces of [eight real programs](forecasts.md) through the same package, for half an hour, with a patch costing 0.4 of its size on the wire. Each cell is the share of
+memory that a drain would still have to send, before compression: the mean of all eight, and of the four that ran in guests. *A tenth* gives each VM its part of a tenth of a rack's 100 Gb/s.
+
+| Rule | A tenth | The same, and a sweep | Only the budget |
+| --- | --- | --- | --- |
+| never refresh | 0.423, 0.459 | | |
+| as it was | 0.327, 0.372 | 0.205, 0.148 | 0.194, 0.109 |
+| without the rule about quiet pieces | 0.327, 0.372 | 0.205, 0.148 | 0.194, 0.109 |
+| **and every page must last 4 scans** | **0.327, 0.372** | **0.205, 0.148** | **0.194, 0.109** |
+| 1 scan | 0.318, 0.369 | 0.204, 0.148 | 0.185, 0.149 |
+| 8 scans | 0.334, 0.376 | 0.205, 0.148 | 0.220, 0.149 |
+| 16 scans | 0.344, 0.381 | 0.205, 0.148 | 0.284, 0.262 |
+| no heat at all | 0.350, 0.404 | 0.209, 0.166 | 0.193, 0.143 |
+
+Two rules changed nothing, and commit 997f40b deleted them: that a quiet piece of 8 MiB cools faster, and that a dearer page must last longer. Real writes touch nine pieces in ten within half a minute, and a
+compressed patch is always cheap. Heat stays. Resending pages that last only one scan gains a little where the link is short, but sends half as much again in all where it is not.
+
+The stand-ins should pay for this: by the figures above, a drifting one leaves 0.15 of its memory instead of 0.11, and a skewed one 0.10 instead of 0.08.
+
+**The sweep** is the largest gain. From up to ten minutes before a window, copies get nine tenths of the links, scan four times as often, and have no budget. It begins when the links could carry what the copies
+lack twice over, so that one small VM is not resent for ten minutes.

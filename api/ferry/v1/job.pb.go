@@ -666,7 +666,7 @@ type Preparation struct {
 	Expires *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
 	// How many VMs have a copy now, or had one when the job ended.
 	Copies int32 `protobuf:"varint,6,opt,name=copies,proto3" json:"copies,omitempty"`
-	// What a drain would take and send, if it began now and had the links to itself.
+	// What a drain would take, and send after compression, if it began now and had the links to itself.
 	DrainEstimate *durationpb.Duration `protobuf:"bytes,7,opt,name=drain_estimate,json=drainEstimate,proto3" json:"drain_estimate,omitempty"`
 	DrainBytes    int64                `protobuf:"varint,8,opt,name=drain_bytes,json=drainBytes,proto3" json:"drain_bytes,omitempty"`
 	// The part of progress.sent that went into copies which other jobs took over.
@@ -988,7 +988,7 @@ type Plan struct {
 	// Expected on the wire, with pages that are sent again.
 	Bytes    int64      `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Blockers []*Blocker `protobuf:"bytes,6,rep,name=blockers,proto3" json:"blockers,omitempty"`
-	// For a preparation: what its drain is expected to take and send, once every VM
+	// For a preparation: what its drain is expected to take, and send after compression, once every VM
 	// has a copy. For a schedule: the same, with the copies that it will have by then.
 	DrainEstimate *durationpb.Duration `protobuf:"bytes,7,opt,name=drain_estimate,json=drainEstimate,proto3" json:"drain_estimate,omitempty"`
 	DrainBytes    int64                `protobuf:"varint,8,opt,name=drain_bytes,json=drainBytes,proto3" json:"drain_bytes,omitempty"`
@@ -1547,7 +1547,9 @@ type Attempt struct {
 	// Of `took`, for its turn on the links.
 	Waited *durationpb.Duration `protobuf:"bytes,9,opt,name=waited,proto3" json:"waited,omitempty"`
 	Sent   int64                `protobuf:"varint,10,opt,name=sent,proto3" json:"sent,omitempty"`
-	Rounds []*Round             `protobuf:"bytes,11,rep,name=rounds,proto3" json:"rounds,omitempty"`
+	// What `sent` took on the wire, after compression. Zero if the VM was never paused.
+	Wire   int64    `protobuf:"varint,25,opt,name=wire,proto3" json:"wire,omitempty"`
+	Rounds []*Round `protobuf:"bytes,11,rep,name=rounds,proto3" json:"rounds,omitempty"`
 	// The last pause, and how many there were: one that runs late is called off.
 	Pause  *Pause `protobuf:"bytes,12,opt,name=pause,proto3" json:"pause,omitempty"`
 	Pauses int32  `protobuf:"varint,13,opt,name=pauses,proto3" json:"pauses,omitempty"`
@@ -1662,6 +1664,13 @@ func (x *Attempt) GetWaited() *durationpb.Duration {
 func (x *Attempt) GetSent() int64 {
 	if x != nil {
 		return x.Sent
+	}
+	return 0
+}
+
+func (x *Attempt) GetWire() int64 {
+	if x != nil {
+		return x.Wire
 	}
 	return 0
 }
@@ -2006,7 +2015,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12-\n" +
 	"\x04time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04time\x12/\n" +
 	"\x05pause\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05pause\x12\x1a\n" +
-	"\bslowdown\x18\x06 \x01(\x01R\bslowdown\"\xc2\x04\n" +
+	"\bslowdown\x18\x06 \x01(\x01R\bslowdown\"\xd6\x04\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2018,7 +2027,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04took\x18\b \x01(\v2\x19.google.protobuf.DurationR\x04took\x121\n" +
 	"\x06waited\x18\t \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x12\n" +
 	"\x04sent\x18\n" +
-	" \x01(\x03R\x04sent\x12'\n" +
+	" \x01(\x03R\x04sent\x12\x12\n" +
+	"\x04wire\x18\x19 \x01(\x03R\x04wire\x12'\n" +
 	"\x06rounds\x18\v \x03(\v2\x0f.ferry.v1.RoundR\x06rounds\x12%\n" +
 	"\x05pause\x18\f \x01(\v2\x0f.ferry.v1.PauseR\x05pause\x12\x16\n" +
 	"\x06pauses\x18\r \x01(\x05R\x06pauses\x12.\n" +

@@ -342,6 +342,7 @@ func (c *copier) pause() (lastPass, error) {
 	}
 	c.stats.Sent, c.stats.Digest = c.sender.Sent(), c.sender.Digest()
 	c.stats.Pause.Sent = c.stats.Sent - before
+	c.stats.Wire = c.wireSinceAhead()
 	c.stats.Pause.Pages = time.Since(began) - c.stats.Pause.Stop
 
 	due := began.Add(precopy.Overdue(c.planned))

@@ -29,6 +29,7 @@ type Progress struct {
 	Comparisons int         // of both hosts' whole memories, while it waited
 
 	goal      fleet.Bytes // what Sent will be when no cold page is left; zero after the cold passes
+	wireAhead fleet.Bytes // what Ahead.Sent took on the wire
 	cancelled error       // the reason that Cancel was given, if it has been called
 }
 

@@ -77,6 +77,12 @@ func (c *copier) supervise(vmGone <-chan struct{}) {
 
 func (c *copier) noteAhead(p *Progress) {
 	p.Ahead = trace.Round{Sent: c.sender.Sent(), Took: time.Since(c.stats.Started)}
+	p.wireAhead = c.sender.Wire()
+}
+
+func (c *copier) wireSinceAhead() fleet.Bytes {
+	now, _ := c.progress.read()
+	return c.sender.Wire() - now.wireAhead
 }
 
 // A deadlineWatch notices when a move can no longer end in time.

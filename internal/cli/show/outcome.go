@@ -145,8 +145,23 @@ func costs(w io.Writer, job *ferryv1.Job) {
 	}
 
 	throttling(w, paused)
-	fmt.Fprintf(w, "  sent %s; the estimate was %s, and the wire bound %s\n",
-		size(job.Progress.GetSent()), span(job.Plan.GetEstimate()), span(job.Plan.GetWireBound()))
+	fmt.Fprintf(w, "  sent %s%s; the estimate was %s, and the wire bound %s\n",
+		size(job.Progress.GetSent()), compressedTo(job), span(job.Plan.GetEstimate()), span(job.Plan.GetWireBound()))
+}
+
+// compressedTo says what the job's bytes took on the wire, if that was a tenth less or better.
+func compressedTo(job *ferryv1.Job) string {
+	var sent, wire int64
+	for _, m := range job.Moves {
+		for _, a := range m.Attempts {
+			sent += a.Sent
+			wire += cmp.Or(a.Wire, a.Sent)
+		}
+	}
+	if wire >= sent-sent/10 {
+		return ""
+	}
+	return ", compressed to " + size(wire)
 }
 
 // throttling names the VMs that were stalled. A stall costs a VM at most its share of the

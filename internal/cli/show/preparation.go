@@ -36,10 +36,10 @@ func plannedDrain(w io.Writer, job *ferryv1.Job) {
 	case job.Order.At != nil:
 		fmt.Fprintf(w, "  the window: %s; no VM is paused outside it\n", window(job.Opens, job.Due))
 		fmt.Fprintf(w, "  copying ahead begins at %s and takes about %s; room is reserved from then on\n", Date(p.Begins), span(plan.GetEstimate()))
-		fmt.Fprintf(w, "  in the window, the %s should send up to %s in %s\n", noun(job), size(plan.GetDrainBytes()), span(plan.GetDrainEstimate()))
+		fmt.Fprintf(w, "  in the window, the %s should put about %s on the wire in %s\n", noun(job), size(plan.GetDrainBytes()), span(plan.GetDrainEstimate()))
 		atRisk(w, job)
 	case len(job.Moves) > 0:
-		fmt.Fprintf(w, "  once prepared, the %s should send up to %s in %s\n", noun(job), size(plan.GetDrainBytes()), span(plan.GetDrainEstimate()))
+		fmt.Fprintf(w, "  once prepared, the %s should put about %s on the wire in %s\n", noun(job), size(plan.GetDrainBytes()), span(plan.GetDrainEstimate()))
 		drainNow(w, job)
 	}
 }
@@ -47,7 +47,7 @@ func plannedDrain(w io.Writer, job *ferryv1.Job) {
 // drainNow says what a preparation's drain would take, for as long as the job holds copies or might.
 func drainNow(w io.Writer, job *ferryv1.Job) {
 	if p := job.Preparation; p.GetDrainBytes() > 0 && (p.Holding || job.Outcome == ferryv1.Planned) {
-		fmt.Fprintf(w, "  a %s that began now would send about %s in %s\n", noun(job), size(p.DrainBytes), span(p.DrainEstimate))
+		fmt.Fprintf(w, "  a %s that began now would put about %s on the wire in %s\n", noun(job), size(p.DrainBytes), span(p.DrainEstimate))
 	}
 }
 

@@ -146,3 +146,12 @@ func TestOnlyAThrottleWithinThePolicyIsCalledSo(t *testing.T) {
 		t.Errorf("the output is:\n%s", text)
 	}
 }
+
+func TestCompressionIsMentionedOnlyIfItGained(t *testing.T) {
+	for wire, want := range map[fleet.Bytes]string{0: "", fleet.GiB: "", 400 * fleet.MiB: ", compressed to 400MiB"} {
+		job := &ferryv1.Job{Moves: []*ferryv1.Task{{Attempts: []*ferryv1.Attempt{{Sent: int64(fleet.GiB), Wire: int64(wire)}}}}}
+		if got := compressedTo(job); got != want {
+			t.Errorf("for %v on the wire, the words are %q", wire, got)
+		}
+	}
+}

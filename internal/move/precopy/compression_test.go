@@ -43,6 +43,15 @@ func TestMoreWireCarriesMoreMemoryAndGainsLess(t *testing.T) {
 	}
 }
 
+// Otherwise a source would give up a move that the planner had rightly admitted.
+func TestAnOutlookCountsOnCompression(t *testing.T) {
+	p := Profile{Memory: 8 * fleet.GiB, NonZero: 8 * fleet.GiB, Compression: Compression{Ratio: 2.5, Cores: 4}}
+	planned := (fleet.Gbit * fleet.Rate(p.Compression.Gain(fleet.Gbit))).Time(p.NonZero)
+	if needs := NewOutlook(p, fleet.DefaultPolicy, fleet.Gbit).Needs(time.Millisecond, 0, fleet.Gbit); needs > planned {
+		t.Errorf("the move was planned to take %v, and its source says that it needs %v", planned, needs)
+	}
+}
+
 // The points are a real PostgreSQL guest's, of which 80% had changed after half an hour.
 func TestALongCurveForecastsWhatAShortOneCannot(t *testing.T) {
 	p := Profile{Memory: 1000 * fleet.MiB, NonZero: 1000 * fleet.MiB, Curve: []Point{{time.Second / 8, fleet.MiB}, {time.Second / 4, fleet.MiB}}}

@@ -43,6 +43,9 @@ func (o *Outlook) Needs(elapsed time.Duration, sent fleet.Bytes, granted fleet.R
 	}
 	o.sent = sent
 	rate := o.path
+	if c := o.profile.Compression; c.Pays() {
+		rate *= fleet.Rate(hopedRatioFactor * c.Ratio)
+	}
 	if o.starved >= starvedAfter {
 		rate = (sent - o.starvedFrom).Per(o.starved)
 	}

@@ -230,6 +230,9 @@ const (
 	// readAndSendSpeed is how fast one thread reads, hashes, encrypts and sends pages.
 	readAndSendSpeed = 1500 * fleet.MBps
 
+	// An Outlook hopes that the memory shrinks this much more than its sample did.
+	hopedRatioFactor = 1.5
+
 	// The planner takes no notice of a ratio below leastPayingRatio. It is a guess.
 	leastPayingRatio = 1.1
 )
