@@ -45,6 +45,10 @@ func (c *clock) hear(beat heartbeat, asked, answered time.Time) {
 	c.last, c.asked = beat.ID, asked
 }
 
+// forget is for a store that has begun again. Its heartbeat may be from a backup, and must not
+// seem to have just arrived: every deadline would be put off by the backup's age.
+func (c *clock) forget() { *c = clock{} }
+
 type aheadKey struct{}
 
 func (c *clock) attach(term context.Context) context.Context {

@@ -106,6 +106,10 @@ func (c *Client) campaign(ctx context.Context, self Leader, term []byte, clock *
 			last, heard = beat.Value, time.Now()
 		}
 		read, _ := decode[heartbeat](beat.Key, beat.Value) // a damaged record tells no time
+		if found.Incarnation != incarnation {
+			incarnation = found.Incarnation
+			clock.forget()
+		}
 		clock.hear(read, asked, time.Now())
 		holder, _ := decode[Leader](office.Key, office.Value) // a damaged record names nobody
 		if holder != (Leader{}) && holder != self && time.Since(heard) < lease {
