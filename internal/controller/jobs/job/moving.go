@@ -236,6 +236,11 @@ func (s *State) closeAttempt(t *Task, report trace.Report, now time.Time) {
 func (s *State) commit(t *Task) {
 	if t.Parent.byHand() {
 		s.book.ForgetHome(t.VM.Name)
+		for _, j := range s.running {
+			if other := j.ByVM[t.VM.Name]; other != nil {
+				other.hasHome = false // if a drain has yet to take the VM away, it gets a new one
+			}
+		}
 	}
 	s.out.finish(t, TaskCommitted, "")
 }

@@ -170,13 +170,14 @@ func (s *State) Maintenances() (list []*ferryv1.Maintenance) {
 // recordHomes gives a home to each VM that a drain is about to take away.
 func (s *State) recordHomes(j *Job, v *View) {
 	for _, t := range j.Tasks {
-		if t.hasHome || t.Over() || t.Origin == "" {
+		here := v.VMs[t.VM.Name].Host
+		if t.hasHome || t.Over() || !j.Has(here) {
 			continue
 		}
 		t.hasHome = true
-		if i := slices.IndexFunc(j.maintenances, func(m *maintenance.Maintenance) bool { return m.Has(t.Origin) }); i >= 0 {
+		if i := slices.IndexFunc(j.maintenances, func(m *maintenance.Maintenance) bool { return m.Has(here) }); i >= 0 {
 			by := j.maintenances[i]
-			s.book.Leave(by, t.VM.Name, t.Origin, func(host string) bool { return v.heldByAnother(host, by.Name) })
+			s.book.Leave(by, t.VM.Name, here, func(host string) bool { return v.heldByAnother(host, by.Name) })
 		}
 	}
 }
