@@ -49,7 +49,7 @@ func Admit(f Fleet, booked, wanted []*Transfer) Verdict {
 	wanted = placed(wanted)
 	v := forecast(f, booked, wanted)
 	if v.Estimate > job.Deadline {
-		if job.Partial {
+		if job.Partial && len(wanted) > 0 {
 			blockers = append(blockers, trimToDeadline(f, booked, wanted, v)...)
 			v = forecast(f, booked, placed(wanted))
 		} else {
@@ -228,6 +228,7 @@ func trimToDeadline(f Fleet, booked, wanted []*Transfer, whole Verdict) (blocker
 		b := lateBlocker(job, whole, len(booked) > 0)
 		b.Transfer = m
 		b.Reason = m.VM.Name + " was left out to meet the deadline: with all its VMs, " + b.Reason
+		m.Requeue() // it may have taken over a prepared copy
 		m.To = ""
 		b.Cure = fmt.Sprintf("drain again, or raise --deadline to %v", suggestDeadline(whole.Estimate))
 		blockers = append(blockers, b)
