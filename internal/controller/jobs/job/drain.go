@@ -39,6 +39,19 @@ func (j *Job) AddVMsToDrain(v *View) {
 	}
 }
 
+// skipVMsThatHaveLeft keeps a drain from ending partial for a VM that it gave up, and that has
+// since been deleted, stopped, or moved by another job.
+func (s *State) skipVMsThatHaveLeft(j *Job, v *View) {
+	for _, t := range j.Tasks {
+		vm, exists := v.VMs[t.VM.Name]
+		givenUp := t.State == TaskRefused || t.State == TaskAborted
+		left := exists && !vm.Stale && (vm.Stopped || !j.Has(vm.Host)) || !exists && len(v.Unsure) == 0
+		if givenUp && left && t.Attempt == nil {
+			s.out.finish(t, TaskSkipped, "the VM no longer runs there")
+		}
+	}
+}
+
 // FindHoldup is for a drain whose tasks are all over. It says why the drain's place
 // may still not be empty and cordoned, or returns nil. booked is Bookings.Tasks.
 func (j *Job) FindHoldup(booked []*Task, v *View) *ferryv1.Blocker {

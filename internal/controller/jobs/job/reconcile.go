@@ -135,6 +135,9 @@ func (s *State) endIfDone(j *Job, booked []*Task, t turn) bool {
 	if slices.ContainsFunc(j.Tasks, func(task *Task) bool { return !task.Over() }) {
 		return false
 	}
+	if j.IsDrain() {
+		s.skipVMsThatHaveLeft(j, t.view)
+	}
 	outcome := j.Result()
 	switch {
 	case j.Ahead && j.Preparation.Ending == "":
