@@ -177,9 +177,13 @@ func (s *State) recordHomes(j *Job, v *View) {
 		t.hasHome = true
 		if i := slices.IndexFunc(j.maintenances, func(m *maintenance.Maintenance) bool { return m.Has(here) }); i >= 0 {
 			by := j.maintenances[i]
-			s.book.Leave(by, t.VM.Name, here, func(host string) bool { return v.heldByAnother(host, by.Name) })
+			s.book.Leave(by, t.VM.Name, here, func(host string) bool { return v.heldByAnother(host, by.Name) || s.isReturningTo(host) })
 		}
 	}
+}
+
+func (s *State) isReturningTo(host string) bool {
+	return slices.ContainsFunc(s.Live(), func(j *Job) bool { return j.IsReturn() && j.Has(host) })
 }
 
 // whyNotHome says why a return must leave the task's VM where it is. It is empty for any

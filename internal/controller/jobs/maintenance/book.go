@@ -131,18 +131,19 @@ func (b *Book) Homes() map[string]string {
 
 // Leave notes that the maintenance is about to take a VM from a host. That host becomes the
 // VM's home, unless the VM is only staying there: while the maintenance that first took it away
-// lasts, or while its home is closed. closed reports whether anything else holds a host.
+// lasts, or while its home is awaited. A host is awaited while anything else holds it, or a
+// return to it has been ordered.
 //
 // The VMs that earlier maintenances of the place did not bring back then stay away for good.
-func (b *Book) Leave(by *Maintenance, vm, host string, closed func(host string) bool) {
+func (b *Book) Leave(by *Maintenance, vm, host string, awaited func(host string) bool) {
 	for _, m := range b.all {
-		if home := m.homes[vm]; home != "" && (!m.Ended() || home != host && closed(home)) {
+		if home := m.homes[vm]; home != "" && (!m.Ended() || home != host && awaited(home)) {
 			return
 		}
 	}
 	b.ForgetHome(vm)
 	if len(by.homes) == 0 {
-		b.forgetOldHomes(func(home string) bool { return by.Has(home) && !closed(home) })
+		b.forgetOldHomes(func(home string) bool { return by.Has(home) && !awaited(home) })
 	}
 	by.homes[vm] = host
 	by.changed = true
