@@ -64,7 +64,9 @@ func (s *State) Start(j *Job, now time.Time) {
 		return
 	}
 	for _, earlier := range s.Live() {
-		replaced := earlier.Ahead || earlier.IsReturn() && j.IsDrain()
+		// A schedule whose window is open is a drain like any other, and another drain does not end it.
+		alsoDrains := earlier.drainsNow(now) && j.IsDrain()
+		replaced := earlier.Ahead && !alsoDrains || earlier.IsReturn() && j.IsDrain()
 		if replaced && earlier != j && !earlier.Started.After(j.Started) {
 			s.release(earlier, j.serves, JobTakenOver)
 		}
