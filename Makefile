@@ -1,4 +1,4 @@
-.PHONY: ferry check lint generated-is-current unit test test-all rig bench bench-faults generate generate-proto generate-ebpf docs
+.PHONY: ferry check lint generated-is-current unit simulation test test-all rig bench bench-faults generate generate-proto generate-ebpf docs
 
 # Tests share out the machine's cores, so two targets must not run at once.
 .NOTPARALLEL:
@@ -22,7 +22,7 @@ MIXED_PACKAGES = $(filter $(shell grep -rlE --include='*_test.go' '$(ROOT_TESTS)
 LABS = go test -count=1 -parallel 256 -timeout 3h
 
 # check is the quick check before a commit. It needs no root, and nothing but Go.
-check: lint generated-is-current unit
+check: lint generated-is-current unit simulation
 
 # errcheck exempts Close, which can lose data only for a file that was written. Check it
 # there, or use system/durable.
@@ -46,6 +46,10 @@ unit:
 	@echo "go test (the unit tests that need no root)"
 	@go test -skip '$(ROOT_TESTS)' $(OTHER_PACKAGES)
 
+# simulation plays a few seconds of docs/simulation.md.
+simulation:
+	go test ./test/simulation -run 'TestSimulation|TestEveryWrongAnswerCanBePlanted'
+
 # test runs every unit test, and covers every promise on real labs. It needs root, and
 # installs the Debian packages that the tests need.
 test: unit
@@ -56,15 +60,16 @@ test: unit
 	@echo "go test (the lab tests in test/core.txt)"
 	@$(LABS) -run '$(CORE_LABS)' ./test
 
-# test-all is everything: check, test, the unit tests under the race detector, all the other
-# lab tests, and the tests on real hosts. Those run by themselves, as both sets count on
-# having every core.
+# test-all is everything: check, test, the unit tests under the race detector, the whole
+# simulation, all the other lab tests, and the tests on real hosts. Each set counts on having
+# every core.
 test-all: check test
 	@echo "compile, and build the real hosts' image: tests would stall beside either"
 	@go run ./test/rig/cmd & go test -race -run '^$$' $(UNITS) >/dev/null && wait $$!
 	go test -race -p 2 $(UNITS)
+	go test -count=1 -timeout 3h ./test/simulation -steps 1000000
 	@echo "go test (the lab tests that are not in test/core.txt)"
-	@$(LABS) -skip '$(CORE_LABS)' $(filter-out %/hosts,$(shell go list ./test/...))
+	@$(LABS) -skip '$(CORE_LABS)' $(filter-out %/hosts %/simulation,$(shell go list ./test/...))
 	@echo "go test (the tests on real hosts)"
 	@$(LABS) ./test/hosts
 

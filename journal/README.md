@@ -85,6 +85,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | --- | --- |
 | [The judge](judge.md) | The lab records evidence from outside the agents, and judges it afterwards. |
 | [Excuses that never ended](endless-excuses.md) | Every excuse has an end, and every VM must answer at the end of a run. |
+| [Simulating the controller](simulation.md) | The real controller runs on a virtual clock and a repeatable runtime, and is judged by what operators asked for. |
 | [Fault testing](fault-testing.md) | Agents hold a move at a phase, so that a fault lands exactly there. |
 | [The audits](audit.md) | A second set of checks shares no client, fault or judge with the lab. |
 | [Blind spots](blind-spots.md) | The soaks and audits shared four assumptions, and so missed thirteen defects. |

@@ -1,0 +1,60 @@
+# Simulating the controller
+
+Two real controllers run on a virtual clock against models of the store, the agents and the reflectors, and are judged by what the operators asked for.
+The test builds itself with a few lines of Go's runtime replaced, so that a seed always plays the same run.
+
+## The problem
+
+The handover is explored exhaustively, and holds. The layer above it was tested by examples, and a tired operator got eighteen wrong answers from it.
+[The simulation's page](../docs/simulation.md) lists the commands, the faults and the rules.
+
+## Making a seed replay
+
+`testing/synctest` gives a virtual clock, and nothing more. Go still chooses at random among runnable goroutines, among the cases of a `select`, among timers that
+are due together, and in the order of a map. A million steps that differ in every run of CI would sooner or later fail by chance, and the failure could not be replayed.
+
+| Option | Verdict |
+| --- | --- |
+| `synctest` alone, with delays drawn from the seed | Considered. It orders the calls between nodes, but not what one controller does within an instant. Its clock also stops for good when a goroutine waits for a mutex whose holder waits for the store, as admission does. |
+| Drive only the pure packages | Considered. Most of the defects below were in the shell around them: the order of writes, elections, retries. |
+| Compile to WebAssembly, which has one thread | Considered. The controller's imports include the kernel's interfaces. |
+| **Replace twelve lines of the runtime with `go build -overlay`** | Chosen. It costs a second build, and some edits after an upgrade of Go. |
+
+Two details mattered.
+
+- A map's order is a function of the seed and the virtual time, and is not drawn from a stream. Caches make maps only in a process's first run, which would shift a stream.
+- The collector interrupts goroutines, so it is off, and a run calls it while every goroutine waits.
+
+The plan was a seam in the controller for its wall clock. The overlay made that unnecessary, and is stricter: `time.Now` returns each machine's own wall clock together with a
+monotonic reading, as it does in production. Inside plain `synctest` there is no monotonic reading, so a window that was measured by the wrong clock could never be found.
+The product gained only two constructors, `ledger.Over` and `daemon.WithCaller`, and the store's rules became a package.
+
+## Judging
+
+A second implementation of maintenances would share the first one's mistakes, and be as long. The rules instead keep only what each operator asked for, in two strengths.
+An order *allows* moves from the moment it is given, even if its answer is lost. It *demands* them only once it was certainly accepted, nothing has called it off, no fault is active,
+and there is plainly room.
+
+Windows are checked on grants, and not on pauses. A source that is cut off acts on its last grant, so a grant that reaches past the window is the defect, whether or not this run uses it.
+
+Rapid draws each script, but does not shrink it: a run takes half a second, and dropping runs of steps gets from 100 steps to about 5 in fewer tries.
+
+## What it found
+
+These were in code that had passed its unit tests and its labs.
+
+| Rule | The defect |
+| --- | --- |
+| a crash | A partial job that was out of time crashed the controller, if none of its VMs could be placed. |
+| a crash | So did a partial job that left out a VM whose prepared copy it had taken over. |
+| `outcome` | A schedule of two racks said `drained` with VMs still there: a short drain had taken one of its racks away, inside its window. |
+| `outcome` | A drain said `partial` of an empty rack, if a VM that it had given up was then deleted or moved by another job. |
+| `homes` | A drain replaced the home of a VM that a return was bringing back, and the next return took the VM away from home again. |
+| `homes` | A VM that was moved by hand within a rack being drained lost its home, and got no other. |
+| `window` | A slow store lengthened a deadline, in two places. |
+| `window` | A candidate took a restored heartbeat for the time, which put off every deadline by the backup's age. |
+
+## Wrong guesses
+
+- About half of the first failures were the rules' own. Most came from a command that was repeated across a restore or an election, and so took effect later than the rules assumed.
+- The first defects that it found were in the events, which had been added an hour before and had passed a lab test. Waiting for the store before a move looked harmless, and made every duration that had been worked out before the wait too long.

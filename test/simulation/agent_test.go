@@ -1,0 +1,247 @@
+package simulation
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// An agent is one run of a host's agent, as the controller sees it.
+type agent struct {
+	agentv1.UnimplementedAgentServiceHandler
+	h     *host
+	clock agentv1.Clock
+}
+
+// A lie is what a host that has been broken into says.
+type lie string
+
+const (
+	honest          lie = ""
+	claimsAllVMs    lie = "that it runs every VM"
+	claimsDoubt     lie = "that every VM is in doubt"
+	claimsOldStore  lie = "that the store has another incarnation"
+	claimsTraffic   lie = "that its tenants fill its link"
+	claimsCommitted lie = "that every move from it commits"
+)
+
+var lies = []lie{claimsAllVMs, claimsDoubt, claimsOldStore, claimsTraffic, claimsCommitted}
+
+func refuse(format string, args ...any) error {
+	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(format, args...))
+}
+
+var (
+	errNotHere = connect.NewError(connect.CodeNotFound, errors.New("the host has no such VM or move"))
+	errNoStore = connect.NewError(connect.CodeUnavailable, errors.New("cannot reach the ledger"))
+)
+
+func (a *agent) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
+	status := &agentv1.StatusResponse{Incarnation: a.h.registeredUnder}
+	for name, c := range fleet.InOrder(a.h.copies) {
+		held := &agentv1.Copy{Vm: name, Gate: string(c.gate), Sequence: c.label.Sequence, Move: c.label.Move.ID, Memory: int64(c.spec.Memory)}
+		if c.move != nil && c.gate != fleet.Staged {
+			held.Move = c.move.ID
+			held.To = c.move.To
+			held.InDoubt = c.move.inDoubt()
+		}
+		awaitsClaim := c.gate == fleet.Running && c.move == nil && !c.claimed
+		if awaitsClaim || c.gate != fleet.Staged && !held.InDoubt && c.label.Incarnation != a.h.registeredUnder {
+			status.Incarnation = ""
+		}
+		status.Copies = append(status.Copies, held)
+	}
+	a.falsify(status)
+	return connect.NewResponse(status), nil
+}
+
+func (a *agent) falsify(status *agentv1.StatusResponse) {
+	switch a.h.lie {
+	case claimsOldStore:
+		status.Incarnation = "bygone"
+	case claimsTraffic:
+		status.TenantIn = 1e12
+		status.TenantOut = 1e12
+	case claimsAllVMs, claimsDoubt:
+		for name, vm := range fleet.InOrder(a.h.w.store.vms) {
+			if a.h.copies[name] == nil {
+				status.Copies = append(status.Copies, &agentv1.Copy{
+					Vm: name, Gate: string(fleet.Running), Sequence: vm.Sequence + 7, Memory: int64(vm.Memory), InDoubt: a.h.lie == claimsDoubt,
+				})
+			}
+		}
+	}
+}
+
+func (a *agent) NextHops(context.Context, *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {
+	hops := &agentv1.NextHopsResponse{}
+	for _, other := range a.h.w.hosts {
+		if len(other.running()) > 0 {
+			hops.Addrs = append(hops.Addrs, other.Addr.String())
+		}
+	}
+	return connect.NewResponse(hops), nil
+}
+
+func (a *agent) Start(_ context.Context, req *connect.Request[agentv1.StartRequest]) (*connect.Response[agentv1.StartResponse], error) {
+	h := a.h
+	record := h.record(req.Msg.Vm)
+	switch c := h.copies[req.Msg.Vm]; {
+	case c != nil && c.gate == fleet.Running:
+	case !h.reachesStore():
+		return nil, errNoStore
+	case !handover.MayBoot(record, record.VM.Spec, h.Name):
+		return nil, refuse("the ledger does not give %s to %s as a new VM", req.Msg.Vm, h.Name)
+	default:
+		h.discard(req.Msg.Vm)
+		if h.used()+record.VM.Memory > h.Memory {
+			return nil, refuse("%s has no room for %s", h.Name, req.Msg.Vm)
+		}
+		h.run(&vmCopy{spec: record.VM.Spec, label: handover.Label{}.Agree(record), claimed: true})
+	}
+	return connect.NewResponse(&agentv1.StartResponse{}), nil
+}
+
+func (a *agent) Stop(_ context.Context, req *connect.Request[agentv1.StopRequest]) (*connect.Response[agentv1.StopResponse], error) {
+	c := a.h.copies[req.Msg.Vm]
+	switch {
+	case c == nil:
+	case !a.h.w.deleted[req.Msg.Vm]:
+		a.h.w.fail(ruleOneCopy, "the controller stopped %s on %s, which nobody has deleted", req.Msg.Vm, a.h.Name)
+	case c.move != nil && c.move.grant.Mode != control.Prepare && !c.move.inDoubt():
+		return nil, refuse("%s is moving", req.Msg.Vm)
+	}
+	a.h.discard(req.Msg.Vm)
+	return connect.NewResponse(&agentv1.StopResponse{}), nil
+}
+
+func (a *agent) ShutDown(_ context.Context, req *connect.Request[agentv1.ShutDownRequest]) (*connect.Response[agentv1.ShutDownResponse], error) {
+	h := a.h
+	switch c := h.copies[req.Msg.Vm]; {
+	case c == nil || c.label.Sequence > req.Msg.Sequence:
+	case !h.reachesStore():
+		return nil, errNoStore
+	case c.gate != fleet.Running || c.move != nil && c.move.grant.Mode != control.Prepare:
+		return nil, refuse("%s is moving", req.Msg.Vm)
+	default:
+		h.shutDown(c)
+	}
+	return connect.NewResponse(&agentv1.ShutDownResponse{}), nil
+}
+
+func (a *agent) ConfirmAbsent(_ context.Context, req *connect.Request[agentv1.ConfirmAbsentRequest]) (*connect.Response[agentv1.ConfirmAbsentResponse], error) {
+	if a.h.copies[req.Msg.Vm] != nil {
+		return nil, refuse("%s holds a copy of %s", a.h.Name, req.Msg.Vm)
+	}
+	return connect.NewResponse(&agentv1.ConfirmAbsentResponse{}), nil
+}
+
+// Profile says that every VM is idle.
+func (a *agent) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {
+	wait.For(ctx, 250*time.Millisecond)
+	profiles := map[string]*agentv1.Profile{}
+	for _, name := range req.Msg.Vms {
+		if c := a.h.copies[name]; c != nil && c.gate == fleet.Running {
+			profiles[name] = agentv1.ProfileOf(precopy.Profile{Memory: c.spec.Memory, NonZero: c.spec.Memory})
+		}
+	}
+	return connect.NewResponse(&agentv1.ProfileResponse{Profiles: profiles}), nil
+}
+
+func (a *agent) Admit(context.Context, *connect.Request[agentv1.AdmitRequest]) (*connect.Response[agentv1.AdmitResponse], error) {
+	return connect.NewResponse(&agentv1.AdmitResponse{}), nil
+}
+
+func (a *agent) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest], out *connect.ServerStream[agentv1.Progress]) error {
+	m := a.h.moves[req.Msg.Move]
+	if m == nil {
+		c := a.h.copies[req.Msg.Vm]
+		if req.Msg.To == "" || c == nil {
+			return errNotHere
+		}
+		m = a.h.send(c, req.Msg)
+		a.grant(ctx, m, req.Msg.Grant, a.clock.SentAfter(req.Header(), time.Now()))
+	}
+	for {
+		changed := m.changed.Next()
+		ended := m.report != nil
+		if err := out.Send(a.progress(m)); err != nil || ended {
+			return err
+		}
+		interval := 300 * time.Millisecond // the real source reports more often, to the same effect
+		if m.stage == control.Prepared {
+			interval = time.Second
+		}
+		select {
+		case <-changed:
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (a *agent) progress(m *move) *agentv1.Progress {
+	p := &agentv1.Progress{Stage: agentv1.StageOf(m.stage), Sent: int64(m.sent), Left: int64(m.left), SentAhead: int64(m.sentAhead)}
+	if m.stage.Sending() {
+		p.Rate = float64(m.grant.Rate)
+	}
+	if m.report != nil {
+		report := *m.report
+		if a.h.lie == claimsCommitted {
+			report.Outcome = trace.Moved
+		}
+		p.Stage = agentv1.StageOf(control.Ended)
+		p.Report = must.Get(json.Marshal(report))
+	}
+	return p
+}
+
+func (a *agent) Grant(ctx context.Context, req *connect.Request[agentv1.GrantRequest]) (*connect.Response[agentv1.GrantResponse], error) {
+	m := a.h.moves[req.Msg.Move]
+	if m == nil {
+		return nil, errNotHere
+	}
+	a.grant(ctx, m, req.Msg.Grant, a.clock.SentAfter(req.Header(), time.Now()))
+	return connect.NewResponse(&agentv1.GrantResponse{}), nil
+}
+
+func (a *agent) grant(ctx context.Context, m *move, grant *agentv1.Grant, sentAfter time.Time) {
+	m.setGrant(grant.Control(sentAfter, time.Now()))
+	a.h.w.checkGrant(m, time.Duration(grant.DeadlineNs), ctx.Value(dispatchKey{}).(dispatch))
+	if m.stage == control.Ready {
+		m.advance(0) // a turn is too short to wait for the next tick
+	}
+}
+
+func (a *agent) Cancel(_ context.Context, req *connect.Request[agentv1.CancelRequest]) (*connect.Response[agentv1.CancelResponse], error) {
+	m := a.h.moves[req.Msg.Move]
+	if m == nil {
+		return nil, errNotHere
+	}
+	m.cancelled = errors.New(req.Msg.Reason)
+	return connect.NewResponse(&agentv1.CancelResponse{}), nil
+}
+
+func (a *agent) Reassert(_ context.Context, req *connect.Request[agentv1.ReassertRequest]) (*connect.Response[agentv1.ReassertResponse], error) {
+	c := a.h.copies[req.Msg.Vm]
+	if c == nil || c.gate != fleet.Running {
+		return nil, errNotHere
+	}
+	c.giveWay("the VM's record had to be checked")
+	c.claimed = c.claimed && c.move != nil
+	return connect.NewResponse(&agentv1.ReassertResponse{Sequence: c.label.Sequence}), nil
+}

@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/events"
+)
+
+const ruleEvents rule = "events"
+
+// An eventBook is what the ledger's events have said.
+type eventBook struct {
+	commandEvents int
+	noticed       map[string]bool   // by move
+	unanswered    map[string]string // the VM of each move that has had a notice, and no outcome yet
+	arrived       map[string]bool   // each VM, with each host that a move has really brought it to
+}
+
+func newEventBook() eventBook {
+	return eventBook{noticed: map[string]bool{}, unanswered: map[string]string{}, arrived: map[string]bool{}}
+}
+
+// restoreEvents excuses the outcomes that a restored store may have lost.
+func (w *world) restoreEvents() { clear(w.unanswered) }
+
+func (w *world) noteDocument(key string, value []byte) {
+	event := &ferryv1.Event{}
+	if !strings.HasPrefix(key, "events/slot/") || proto.Unmarshal(value, event) != nil {
+		return
+	}
+	w.count("events")
+	move := event.Details["move"]
+	switch event.Kind {
+	case events.MovePrepare, events.MoveNotice:
+		w.noticed[move] = w.noticed[move] || event.Kind == events.MoveNotice
+		w.unanswered[move] = event.Subjects[0]
+	case events.MoveOutcome:
+		delete(w.unanswered, move)
+		wrong := event.Outcome == ferryv1.Committed && !w.arrived[event.Subjects[0]+" "+event.Details["to"]]
+		if wrong && w.restored.IsZero() {
+			w.fail(ruleEvents, "an event says that %s has moved to %s, and it has not", event.Subjects[0], event.Details["to"])
+		}
+	case events.MaintenanceStage:
+		w.note("the maintenance %s is %s %s", event.Subjects[0], event.Outcome, event.Reason)
+	default:
+		if event.Author != events.Ferry {
+			w.commandEvents++
+		}
+	}
+}
+
+func (w *world) checkNoticeCameFirst(m *move) {
+	if !w.noticed[m.ID] {
+		w.fail(ruleEvents, "%s is paused, and the ledger has no notice of its move", m.spec.Name)
+	}
+}
+
+func (w *world) checkCommandWasRecorded(request proto.Message, before int, r reply) {
+	submit, _ := request.(*ferryv1.SubmitJobRequest)
+	if r.done() && !submit.GetOrder().GetDryRun() && w.commandEvents == before && w.calmFor(0) && w.troubled.Before(time.Now().Add(-settleTime)) {
+		w.fail(ruleEvents, "a command has left no event: %v", request)
+	}
+}

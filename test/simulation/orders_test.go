@@ -1,0 +1,305 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/move/control"
+)
+
+const (
+	ruleWindow  rule = "window"
+	ruleDryRun  rule = "dry run"
+	ruleOutcome rule = "outcome"
+)
+
+// An order is what an operator has asked for, as the rules remember it. It is never taken from
+// the controller. It allows moves from when it is given, and demands them only once it is certain.
+type order struct {
+	*ferryv1.Order
+	given   time.Time
+	hosts   []string // that were in its places then
+	returns []string // the VMs that it is sure to bring home
+
+	opened   bool      // a leader's clock has reached its window
+	ended    time.Time // when it was refused, cancelled or replaced, or was seen to be over
+	answered bool      // the operator is no longer repeating it
+	denied   bool      // it was refused
+
+	// certain means that it was accepted, and that nothing since may have called it off.
+	certain bool
+
+	putOff   bool // it replaces a schedule whose window had opened, and whose hosts stay held
+	paused   bool
+	withheld bool // it is a schedule from a backup, and no operator has resumed it
+
+	stuckSince, hopelessSince time.Time // see checkProgress
+}
+
+func (o *order) live() bool { return o.ended.IsZero() }
+
+func (o *order) onlyPrepares() bool { return o.Prepare && o.At == nil }
+
+func (o *order) closes() time.Time { return o.At.AsTime().Add(o.Deadline.AsDuration()) }
+
+type orderBook struct {
+	orders []*order
+
+	lastChange time.Time // of the ledger, apart from elections and events
+	changes    []*ledgerv1.Record
+}
+
+// give submits an order, now and then after its dry run.
+func (w *world) give(d dice, request *ferryv1.Order) {
+	var dryRun *ferryv1.Job
+	still := w.still()
+	if d.oneIn(3) {
+		dry := proto.CloneOf(request)
+		dry.DryRun = true
+		dryRun, _ = w.submit(dry)
+	}
+
+	o := &order{Order: request, given: time.Now(), opened: request.At == nil, returns: w.awayFrom(request.ReturnTo)}
+	for _, place := range request.Places() {
+		o.hosts = append(o.hosts, w.hostsIn(place)...)
+	}
+	earlier := slices.Clone(w.orders)
+	w.orders = append(w.orders, o)
+	job, r := w.submit(request)
+	o.answered = true
+	refused := r.refused() || r.once && job.GetOutcome() == ferryv1.Refused
+	switch {
+	case refused:
+		o.ended = o.given.Add(-time.Hour)
+		o.denied = true
+	case job != nil && job.Outcome != ferryv1.Refused:
+		o.certain = w.restored.Before(o.given)
+		o.paused = job.Paused
+		w.noteAccepted(o, earlier)
+	}
+	for _, vm := range request.Move {
+		w.homeOf(vm).certain = w.homeOf(vm).certain && refused
+	}
+	for _, other := range earlier {
+		other.certain = other.certain && (refused || !o.mayCallOff(other))
+	}
+
+	if dryRun != nil && job != nil && still && w.calmFor(0) && (dryRun.Outcome == ferryv1.Refused) != refused {
+		w.fail(ruleDryRun, "the dry run of %s was %s, and the order itself is %q", o.Id, dryRun.Outcome, job.Outcome)
+	}
+}
+
+// submit also checks that a dry run or a refusal leaves the ledger as it was.
+func (w *world) submit(o *ferryv1.Order) (*ferryv1.Job, reply) {
+	still := w.still()
+	isNew := !slices.ContainsFunc(w.orders, func(other *order) bool { return other.Id == o.Id && other.Order != o })
+	w.changes = nil
+	response, r := tell(w, ferryv1.FerryServiceClient.SubmitJob, &ferryv1.SubmitJobRequest{Order: o})
+	job := response.GetJob()
+	if reason, refused := response.Refusal(); refused {
+		w.note("    -> refused: %s", reason)
+		w.count("refusals")
+	}
+	if r.refused() || r.once && (o.DryRun || job.GetOutcome() == ferryv1.Refused) {
+		for _, record := range w.changes {
+			if still && w.calmFor(0) || isNew && bytes.Contains(record.Value, []byte(o.Id)) {
+				w.fail(ruleDryRun, "%s was refused or a dry run, and changed %s", o.Id, record.Key)
+			}
+		}
+	}
+	return job, r
+}
+
+// still reports whether the ledger would stay as it is for some seconds, if nobody gave a command.
+func (w *world) still() bool {
+	busy := func(o *order) bool {
+		return o.live() && (o.opened || o.At.AsTime().Sub(w.likelyLeader().wallClock()) < time.Hour)
+	}
+	lying := func(h *host) bool { return h.lie != honest }
+	return w.calmFor(15*time.Second) && w.creating == 0 && len(w.moves) == 0 && time.Since(w.lastChange) > 2*time.Second &&
+		!slices.ContainsFunc(w.orders, busy) && !slices.ContainsFunc(w.hosts, lying)
+}
+
+func (w *world) noteChange(record *ledgerv1.Record) {
+	w.noteOpenWindows()
+	ignored := []string{"leader/", ledgerv1.DocumentPrefix + "events/", ledgerv1.DocumentPrefix + "reach/"}
+	if !slices.ContainsFunc(ignored, func(prefix string) bool { return strings.HasPrefix(record.Key, prefix) }) {
+		w.lastChange = time.Now()
+		w.changes = append(w.changes, record)
+	}
+}
+
+func (w *world) noteAccepted(o *order, earlier []*order) {
+	w.noteOpenWindows()
+	for _, other := range earlier {
+		shared := slices.DeleteFunc(slices.Clone(o.hosts), func(host string) bool { return !slices.Contains(other.hosts, host) })
+		plainDrain := o.Drain != "" && o.At == nil && !o.Prepare && !o.Now
+		switch {
+		case other.Id == o.Id && other.live():
+			other.ended = time.Now()
+			o.putOff = other.opened || other.putOff
+		case plainDrain && other.Drain != "" && other.certain && other.live() && !other.opened && !w.allHeld(shared, o.given):
+			w.fail(ruleWindow, "%s was accepted without --now, although %s is scheduled for the same hosts", o.Id, other.Id)
+		}
+	}
+}
+
+// mayCallOff reports whether the order, if it is accepted, may take the place of an earlier one.
+func (o *order) mayCallOff(earlier *order) bool {
+	samePlace := slices.ContainsFunc(o.Places(), func(place string) bool { return slices.Contains(earlier.Places(), place) })
+	return o.Id == earlier.Id || samePlace && (o.Now || earlier.onlyPrepares() || earlier.ReturnTo != "" || earlier.putOff || o.ReturnTo != "" && earlier.opened)
+}
+
+func (w *world) steer(request *ferryv1.SteerJobRequest) {
+	each := func(change func(*order)) {
+		for _, o := range w.orders {
+			if o.Id == request.Id {
+				change(o)
+			}
+		}
+	}
+	resumes := request.Paused != nil && !*request.Paused
+	each(func(o *order) {
+		o.certain = o.certain && !request.Cancel
+		o.paused = o.paused || request.GetPaused()
+		o.withheld = o.withheld && !resumes
+	})
+	began := time.Now()
+	_, r := tell(w, ferryv1.FerryServiceClient.SteerJob, request)
+	each(func(o *order) {
+		o.paused = o.paused && !(resumes && r.done())
+		o.withheld = o.withheld && !resumes
+		if request.Cancel && r.done() && o.live() && w.restored.Before(began) {
+			o.ended = time.Now()
+		}
+	})
+}
+
+func (w *world) noteOpenWindows() {
+	for _, n := range w.nodes {
+		if !bytes.Contains(w.store.records[ledgerv1.LeaderKey].GetValue(), []byte(n.name)) {
+			continue
+		}
+		for _, o := range w.orders {
+			o.opened = o.opened || !n.wallClock().Before(o.At.AsTime())
+		}
+	}
+}
+
+// grantSlack is how long after an operator has had an answer a grant may still be on its way.
+const grantSlack = 500 * time.Millisecond
+
+// checkGrant fails unless some order lets the VM be paused, for all the time that the grant does.
+// The source then enforces the grant, even if it hears from no controller again.
+func (w *world) checkGrant(m *move, lasts time.Duration, sent dispatch) {
+	if m.grant.Mode != control.Finish || m.stage >= control.Paused || m.cancelled != nil || lasts == 0 {
+		return
+	}
+	w.noteOpenWindows()
+	m.grantedBy = nil
+	var why []string
+	for _, o := range w.orders {
+		if !w.concerns(o, m) {
+			continue
+		}
+		if objection := w.objection(o, lasts, sent); objection != "" {
+			why = append(why, o.Id+" "+objection)
+		} else {
+			m.grantedBy = append(m.grantedBy, o)
+		}
+	}
+	if len(m.grantedBy) == 0 {
+		w.fail(ruleWindow, "%s may pause %s within %v, to move it from %s to %s, and no order allows that: %q", sent.from.name, m.spec.Name, lasts, m.From, m.To, why)
+	}
+}
+
+func (w *world) concerns(o *order, m *move) bool {
+	switch {
+	case o.onlyPrepares():
+		return false
+	case o.Drain != "":
+		return slices.ContainsFunc(o.Places(), func(place string) bool { return w.everIn(place, m.From) })
+	case o.ReturnTo != "":
+		return w.everIn(o.ReturnTo, m.To)
+	}
+	return slices.Contains(o.Move, m.spec.Name) && (o.To == "" || w.everIn(o.To, m.To))
+}
+
+// objection says why an order does not allow a grant. A schedule's window is by the clock of the
+// controller that grants, and any other is so long from when the order was given.
+func (w *world) objection(o *order, lasts time.Duration, sent dispatch) string {
+	const rounding = 10 * time.Millisecond
+	wall := sent.at.Round(0)
+	if sent.at.Sub(sent.from.jumpedAt) < grantSlack {
+		wall = wall.Add(-max(sent.from.jumpedBy, 0))
+	}
+	switch {
+	case o.denied:
+		return "was refused"
+	case !o.live() && sent.at.Sub(o.ended) > grantSlack:
+		return "was cancelled, replaced or over"
+	case o.withheld && sent.at.Sub(w.restored) > 2*time.Second:
+		return "comes from a backup, and no operator has resumed it"
+	case !o.opened:
+		return "is scheduled for later"
+	case o.At != nil && wall.Add(lasts-rounding).After(o.closes()):
+		return "has a window that closes sooner"
+	case o.At == nil && sent.at.Sub(o.given)+lasts-rounding > o.Deadline.AsDuration()+w.clockSkew+w.slowStart():
+		return "has a deadline that comes sooner"
+	}
+	return ""
+}
+
+// slowStart is how late the ledger's clock may put a deadline after a change of leader.
+func (w *world) slowStart() time.Duration {
+	if w.clockSkew > 0 {
+		return 2 * time.Second
+	}
+	return 0
+}
+
+// A savedOrder is one that a backup may hold.
+type savedOrder struct {
+	*order
+	waiting bool // for its window
+}
+
+func (w *world) saveOrders() (saved []savedOrder) {
+	w.noteOpenWindows()
+	for _, o := range w.orders {
+		// The ledger may hear of a job's end a little after the operator has.
+		if o.live() || time.Since(o.ended) < 5*time.Second {
+			saved = append(saved, savedOrder{o, !o.opened && o.answered})
+		}
+	}
+	return saved
+}
+
+// restoreOrders brings back the orders of a backup, whatever has become of them since.
+func (w *world) restoreOrders(saved []savedOrder) {
+	for _, o := range w.orders {
+		o.certain = false
+	}
+	for _, s := range saved {
+		s.ended = time.Time{}
+		s.withheld = s.waiting
+	}
+}
+
+// peek asks the leader one question, and takes no answer for an answer.
+func peek[Req, Resp any](w *world, method func(ferryv1.FerryServiceClient, context.Context, *Req) (*Resp, error), request *Req) (*Resp, error) {
+	leader := w.leader()
+	if leader == nil {
+		return nil, errRefused
+	}
+	ctx, cancel := context.WithTimeout(w.ctx, 100*time.Millisecond)
+	defer cancel()
+	return method(leader.api, ctx, request)
+}
