@@ -39,7 +39,7 @@ func (s *State) attachToOpenMoves(t turn) {
 			continue
 		}
 		task := next[name]
-		if task == nil || !task.mayEndOn(t.view.Fleet[vm.Move.To]) {
+		if task == nil || !task.mayCarryOn(vm.Move, t.view) {
 			task = New(nil, "", t.now).Add(vm.Spec, vm.Move.From)
 			task.SetState(TaskAborted, "no job asks for this move")
 		}

@@ -70,6 +70,14 @@ func (t *Task) unsuitable() map[string]string {
 	return hosts
 }
 
+// mayCarryOn reports whether a move that something else began would do for the task. It would
+// not if the VM has already come to a host that will do.
+func (t *Task) mayCarryOn(move fleet.Move, v *View) bool {
+	from := v.Fleet[move.From]
+	needless := from != nil && t.SatisfiedBy(from.Host)
+	return !needless && t.mayEndOn(v.Fleet[move.To])
+}
+
 // mayEndOn reports whether a move to that host, which another job began, will do for the task.
 func (t *Task) mayEndOn(h *plan.Host) bool {
 	return h != nil && t.SatisfiedBy(h.Host) && !slices.Contains(t.Parent.excluded, h.Name)
