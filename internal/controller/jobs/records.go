@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -164,7 +165,7 @@ func (r *records) loadMaintenances(term context.Context) (all []*ferryv1.Mainten
 	return all, err
 }
 
-// load reads every job, oldest first.
+// load reads every job. Those that have not ended are in the order of their acceptance.
 func (r *records) load(term context.Context) ([]*ferryv1.Job, error) {
 	documents, err := r.ledger.Documents(term, prefix)
 	if err != nil {
@@ -231,7 +232,9 @@ func decode(documents []ledger.Document) (jobs []*ferryv1.Job) {
 			}
 		}
 	}
-	slices.SortStableFunc(jobs, func(a, b *ferryv1.Job) int { return a.Started.AsTime().Compare(b.Started.AsTime()) })
+	slices.SortStableFunc(jobs, func(a, b *ferryv1.Job) int {
+		return cmp.Or(cmp.Compare(a.Serial, b.Serial), a.Started.AsTime().Compare(b.Started.AsTime()))
+	})
 	return jobs
 }
 

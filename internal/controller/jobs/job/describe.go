@@ -17,7 +17,7 @@ import (
 // Summary describes the job without its tasks.
 func (j *Job) Summary(now time.Time) *ferryv1.Job {
 	out := &ferryv1.Job{
-		Order: j.Order, User: j.User, Started: timestamppb.New(j.Started), Opens: timestamppb.New(j.Opens), Due: timestamppb.New(j.Due),
+		Order: j.Order, User: j.User, Serial: j.serial, Started: timestamppb.New(j.Started), Opens: timestamppb.New(j.Opens), Due: timestamppb.New(j.Due),
 		Outcome: string(j.Outcome), Plan: j.Plan, Progress: j.progress(now), Holdup: j.Holdup,
 		Bandwidth: float64(j.Limit), Paused: j.Paused && j.Outcome == "", Interventions: slices.Clip(j.Interventions),
 		CopiedAhead: j.copiedAhead, AtRisk: j.atRisk(), Excluded: j.excluded, Replaces: j.replaces,
@@ -118,6 +118,7 @@ func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 	if record.Order.At == nil {
 		j.Due = record.Due.AsTime()
 	}
+	j.serial = record.Serial
 	j.Plan = record.Plan
 	j.Expected = j.Opens.Add(record.Plan.GetEstimate().AsDuration())
 	j.Interventions = record.Interventions

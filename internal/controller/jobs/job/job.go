@@ -32,6 +32,7 @@ type Job struct {
 	Order   *ferryv1.Order
 	User    string
 	Started time.Time
+	serial  int64         // orders the jobs that are live; Started does not, since clocks jump
 	Plan    *ferryv1.Plan // what was forecast when it was admitted
 
 	// The job's window. A schedule's is by the wall clock, and any other by the monotonic one.

@@ -132,6 +132,7 @@ func (s *State) Replan(j, draft *Job, now time.Time) bool {
 	draft.User = j.User
 	if draft.Order.At != nil {
 		draft.Started = j.Started // or else it is when the window opens
+		draft.serial = j.serial
 	}
 	draft.Interventions = j.Interventions
 

@@ -23,7 +23,7 @@ func (s *State) jobOf(m *maintenance.Maintenance) (found *Job) {
 		case !j.serves(m):
 		case found == nil || found.Ahead && !j.Ahead:
 			found = j
-		case found.Ahead == j.Ahead && !j.Started.Before(found.Started):
+		case found.Ahead == j.Ahead && j.serial >= found.serial:
 			found = j
 		}
 	}

@@ -15,8 +15,10 @@ import (
 
 // A State is the running jobs and the moves that are under way.
 type State struct {
-	running []*Job // oldest first
-	waiting []*Job // accepted, and not yet recorded in the ledger or not yet due to copy
+	running    []*Job // oldest first
+	waiting    []*Job // accepted, and not yet recorded in the ledger or not yet due to copy
+	lastSerial int64
+
 	book    *maintenance.Book
 	lastEnd time.Time        // of any drain: a check that began before it may be out of date
 	moving  map[string]*Task // by VM: the tasks that have an attempt
@@ -37,6 +39,10 @@ func NewState(book *maintenance.Book, hosts *health.Tracker, newMoveID func() st
 // Accept adds a job that has been admitted, and puts it in charge of its maintenances. Nothing
 // is done for it until Start.
 func (s *State) Accept(j *Job, now time.Time) {
+	if j.serial == 0 {
+		s.lastSerial++
+		j.serial = s.lastSerial
+	}
 	for _, m := range j.maintenances {
 		if earlier := s.jobOf(m); earlier != nil && j.Scheduled() && slices.Contains(s.running, earlier) && earlier.Ahead {
 			j.Preparation.Begins = now // or the copies that exist would be thrown away
@@ -54,6 +60,7 @@ func (s *State) Accept(j *Job, now time.Time) {
 
 // Resume adds a job that an earlier leader accepted. Call it for the oldest job first.
 func (s *State) Resume(j *Job, now time.Time) {
+	s.lastSerial = max(s.lastSerial, j.serial)
 	s.waiting = append(s.waiting, j)
 	s.Start(j, now)
 }
@@ -67,7 +74,7 @@ func (s *State) Start(j *Job, now time.Time) {
 		// A schedule whose window is open is a drain like any other, and another drain does not end it.
 		alsoDrains := earlier.drainsNow(now) && j.IsDrain()
 		replaced := earlier.Ahead && !alsoDrains || earlier.IsReturn() && j.IsDrain()
-		if replaced && earlier != j && !earlier.Started.After(j.Started) {
+		if replaced && earlier != j && earlier.serial <= j.serial {
 			s.release(earlier, j.serves, JobTakenOver)
 		}
 	}
