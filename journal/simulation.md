@@ -51,6 +51,8 @@ These were in code that had passed its unit tests and its labs.
 | `outcome` | A drain said `partial` of an empty rack, if a VM that it had given up was then deleted or moved by another job. |
 | `homes` | A drain replaced the home of a VM that a return was bringing back, and the next return took the VM away from home again. |
 | `homes` | A VM that was moved by hand within a rack being drained lost its home, and got no other. |
+| `window` | A drain took over another rack's prepared copy of a VM that had already left, and paused it outside any window. |
+| `progress` | Jobs were ordered by their wall-clock start. After a clock was corrected, a new leader let an earlier job replace a later one. |
 | `window` | A slow store lengthened a deadline, in two places. |
 | `window` | A candidate took a restored heartbeat for the time, which put off every deadline by the backup's age. |
 

@@ -118,6 +118,7 @@ func (w *world) checkHostRecord(old, next fleet.Host) {
 		if held := heldHostOf(next.Name, hold); w.heldSince[held].IsZero() {
 			w.note("%s is held by %v", next.Name, hold)
 			w.heldSince[held] = time.Now()
+			w.excuseReturnsTo(next.Name)
 		}
 	}
 	if len(next.Holds) > 0 && !next.Cordoned {

@@ -119,9 +119,20 @@ func (w *world) couldReturn(o *order) bool {
 // awayFrom names the VMs that a return of the place is sure to bring home.
 func (w *world) awayFrom(place string) (vms []string) {
 	for name, h := range fleet.InOrder(w.homes) {
-		if w.keepsHome(h) && w.everIn(place, h.hosts[0]) {
+		if !w.keepsHome(h) {
+			continue
+		}
+		another := func(hold fleet.Hold) bool { return hold.IsCordon() || hold.Place != place }
+		if !slices.ContainsFunc(w.store.hosts[h.hosts[0]].Holds, another) {
 			vms = append(vms, name)
 		}
 	}
 	return vms
+}
+
+// excuseReturnsTo is for a host that has got another hold. A return may leave its VMs away.
+func (w *world) excuseReturnsTo(host string) {
+	for _, o := range w.orders {
+		o.returns = slices.DeleteFunc(o.returns, func(vm string) bool { return slices.Contains(w.homeOf(vm).hosts, host) })
+	}
 }

@@ -282,7 +282,9 @@ type Job struct {
 	// The store's incarnation when the job was last recorded. Only the ledger has this.
 	Incarnation string `protobuf:"bytes,21,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The schedules whose place it takes, because its order is for `now`, by id.
-	Replaces      []string `protobuf:"bytes,22,rep,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces []string `protobuf:"bytes,22,rep,name=replaces,proto3" json:"replaces,omitempty"`
+	// Of two jobs that run at the same time, the later has the higher serial, whatever the clocks said.
+	Serial        int64 `protobuf:"varint,30,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +471,13 @@ func (x *Job) GetReplaces() []string {
 		return x.Replaces
 	}
 	return nil
+}
+
+func (x *Job) GetSerial() int64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
 }
 
 // A Maintenance is one spell out of service of a rack or a host, from when it is first
@@ -1890,7 +1899,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x06reason\x18\x0f \x01(\tR\x06reason\x12\x10\n" +
 	"\x03now\x18\x10 \x01(\bR\x03now\x12(\n" +
 	"\x06policy\x18\x11 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\x12'\n" +
-	"\x0fahead_bandwidth\x18\x18 \x01(\x01R\x0eaheadBandwidth\"\x84\a\n" +
+	"\x0fahead_bandwidth\x18\x18 \x01(\x01R\x0eaheadBandwidth\"\x9c\a\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -1914,7 +1923,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\fmaintenances\x18\x13 \x03(\tR\fmaintenances\x12\x1a\n" +
 	"\bexcluded\x18\x14 \x03(\tR\bexcluded\x12 \n" +
 	"\vincarnation\x18\x15 \x01(\tR\vincarnation\x12\x1a\n" +
-	"\breplaces\x18\x16 \x03(\tR\breplaces\"\xad\x04\n" +
+	"\breplaces\x18\x16 \x03(\tR\breplaces\x12\x16\n" +
+	"\x06serial\x18\x1e \x01(\x03R\x06serial\"\xad\x04\n" +
 	"\vMaintenance\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
