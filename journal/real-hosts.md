@@ -45,8 +45,8 @@ The Debian guest no longer runs systemd. The hosts do, and they are where Ferry 
   plane natively, which helped neither the guide's test nor QEMU. The cure for the whole class is to slow the machines' clocks: with
   `tsc_early_khz=10000000` a kernel takes a 2.6 GHz counter for one of 10 GHz. Every timeout is then nearly four times as long, and
   every periodic task, such as a nested guest's timer tick, runs a quarter as often.
-- **The NFS server made the first guest wait** for up to its 90 s of grace, because we had masked a generator of systemd that its record of clients
-  needs. Every figure above for booting a guest on BusyBox's init may include some of that wait.
+- **The NFS server made the first guest wait** for some 40 s of its own time. We first blamed the grace period of version 4, but the wait
+  stayed without it. The guest's first lock was being refused, so the rig now ends the grace period of version 3's locks too. Every figure above for booting a guest on BusyBox's init may include some of that wait.
 - **A trial lost requests**: 3 of 3,351 while its starved guest was silent for 19 and 32 s, and in another run 7 of 832 with a silence of 6 s. We
   first suspected that the guest gave up on ARP, but the second run had a fixed entry. We now suspect `fq_codel`, which drops packets that
   have waited, so the guest and the hosts use plain queues. No counter has confirmed that.

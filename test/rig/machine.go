@@ -122,7 +122,8 @@ func (r *Rig) awaitBoot(ctx context.Context, address string, m *machine) error {
 	defer cancel()
 	ready := "systemctl -q is-active rig-network"
 	if address == Storage {
-		ready += "; systemctl -q is-active nfs-server"
+		// The grace period for the locks of NFS version 3 would hold up those of version 4 too.
+		ready += "; systemctl -q is-active nfs-server; echo Y >/proc/fs/lockd/nlm_end_grace"
 	}
 	for {
 		_, err := r.RunOn(ctx, address, ready)
