@@ -1,4 +1,4 @@
-.PHONY: ferry check lint generated-is-current unit simulation test test-all rig bench bench-faults generate generate-proto generate-ebpf docs
+.PHONY: ferry check lint generated-is-current unit simulation test test-ci test-hosts test-all rig bench bench-faults generate generate-proto generate-ebpf docs
 
 # Tests share out the machine's cores, so two targets must not run at once.
 .NOTPARALLEL:
@@ -60,16 +60,20 @@ test: unit
 	@echo "go test (the lab tests in test/core.txt)"
 	@$(LABS) -run '$(CORE_LABS)' ./test
 
-# test-all is everything: check, test, the unit tests under the race detector, the whole
-# simulation, all the other lab tests, and the tests on real hosts. Each set counts on having
-# every core.
-test-all: check test
-	@echo "compile, and build the real hosts' image: tests would stall beside either"
-	@go run ./test/rig/cmd & go test -race -run '^$$' $(UNITS) >/dev/null && wait $$!
+# test-all is everything. The real hosts run by themselves, as they and the labs both count
+# on having every core.
+test-all: test-ci test-hosts
+
+# test-ci is what .ci/run runs: check, test, the unit tests under the race detector, a million
+# steps of the simulation, and all the other lab tests.
+test-ci: check test
+	go test -race -run '^$$' $(UNITS) >/dev/null # compile first: tests would stall beside the compilers
 	go test -race -p 2 $(UNITS)
 	go test -count=1 -timeout 3h ./test/simulation -steps 1000000
 	@echo "go test (the lab tests that are not in test/core.txt)"
 	@$(LABS) -skip '$(CORE_LABS)' $(filter-out %/hosts %/simulation,$(shell go list ./test/...))
+
+test-hosts: rig
 	@echo "go test (the tests on real hosts)"
 	@$(LABS) ./test/hosts
 
