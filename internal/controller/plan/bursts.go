@@ -45,5 +45,5 @@ func (f *flow) dirtiedByBursts(from, to time.Duration) fleet.Bytes {
 	if !f.cost.WaitsOutBursts {
 		return 0
 	}
-	return f.profile.Bursts.Dirtied(from, to)
+	return min(f.profile.Bursts.Dirtied(from, to), f.profile.MostBurstBytes(to-from))
 }

@@ -88,6 +88,15 @@ func (p Profile) writingAt(rate fleet.Rate) Profile {
 	return p
 }
 
+// MostBurstBytes bounds what bursts add to a move that takes so long. A rhythm rests on a few
+// pages, and takes a burst to write all over the memory. A long curve shows what really changes.
+func (p Profile) MostBurstBytes(within time.Duration) fleet.Bytes {
+	if len(p.LongCurve) == 0 {
+		return math.MaxInt64 / 2
+	}
+	return writtenPerChanged * p.Stale(max(within, p.LongCurve[0].Within))
+}
+
 // estimateWithBursts is Estimate for a VM with a rhythm. A move that cannot converge in a
 // burst waits for a quiet spell, which must be long enough to send all that the burst wrote.
 func estimateWithBursts(p Profile, policy fleet.Policy, rate fleet.Rate) Forecast {
@@ -104,6 +113,7 @@ func estimateWithBursts(p Profile, policy fleet.Policy, rate fleet.Rate) Forecas
 		f.Cold = quiet.Cold + fleet.Bytes(share*float64(busy.Cold-quiet.Cold))
 		f.Hot = quiet.Hot + fleet.Bytes(share*float64(busy.Hot-quiet.Hot))
 		f.Time = quiet.Time + scale(busy.Time-quiet.Time, share)
+		f.Hot = min(f.Hot, quiet.Hot+p.MostBurstBytes(f.Time))
 		return f
 	case min(quiet.Time, (rate-min(b.QuietRate, rate/2)).Time(b.written(b.Rate, b.For))) > b.Quiet+partlyBusy:
 		return busy

@@ -52,6 +52,18 @@ func TestAnOutlookCountsOnCompression(t *testing.T) {
 	}
 }
 
+// The figures are a real guest's, whose rhythm was a few sampled pages.
+func TestALongCurveBoundsWhatBurstsAreExpectedToWrite(t *testing.T) {
+	p := Profile{
+		Memory: fleet.GiB, NonZero: fleet.GiB, Curve: []Point{{time.Second / 8, 512 * fleet.KiB}, {time.Second / 4, 576 * fleet.KiB}},
+		Bursts:    Bursts{For: 3250 * time.Millisecond, Quiet: 24750 * time.Millisecond, Rate: 59 * fleet.MBps, QuietRate: 4 * fleet.MBps, Reach: fleet.GiB},
+		LongCurve: []Point{{37 * time.Second, 5 * fleet.MiB}, {74 * time.Second, 13 * fleet.MiB}},
+	}
+	if f := Estimate(p, fleet.DefaultPolicy, 77*fleet.MBps); !f.Fits || f.Hot > 20*fleet.MiB {
+		t.Errorf("a guest that changes 5MiB in half a minute has the forecast %+v", f)
+	}
+}
+
 // The points are a real PostgreSQL guest's, of which 80% had changed after half an hour.
 func TestALongCurveForecastsWhatAShortOneCannot(t *testing.T) {
 	p := Profile{Memory: 1000 * fleet.MiB, NonZero: 1000 * fleet.MiB, Curve: []Point{{time.Second / 8, fleet.MiB}, {time.Second / 4, fleet.MiB}}}

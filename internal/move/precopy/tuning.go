@@ -247,3 +247,7 @@ const (
 // longCurveFlattens is the part of its last exponent with which a long curve is continued. Eight
 // real programs' first five minutes forecast their half hour best so (journal/forecasts.md).
 const longCurveFlattens = 2.0 / 3
+
+// writtenPerChanged is the bytes of written pages for each byte of changed blocks. Within half a
+// minute, real guests had 1.1 to 1.7.
+const writtenPerChanged = 2
