@@ -39,6 +39,18 @@ func TestEverySourcesCoresCompress(t *testing.T) {
 	}
 }
 
+// The rhythm is a real guest's. Only the whole path would outrun its bursts.
+func TestAGuestWithShortBurstsLeavesRoomForOtherSources(t *testing.T) {
+	_, moves := compressibleRack(4)
+	p := moves[0].Profile()
+	p.Bursts = precopy.Bursts{For: 250 * time.Millisecond, Quiet: 10 * time.Second, Rate: 700 * fleet.MBps, QuietRate: 4 * fleet.MBps, Reach: p.Memory}
+	p.LongCurve = []precopy.Point{{Within: time.Minute, Written: 500 * fleet.MiB}, {Within: 2 * time.Minute, Written: 900 * fleet.MiB}}
+	moves[0].SetProfile(p)
+	if c := moves[0].costAt(10 * fleet.Gbit); c.need > c.Path/4 {
+		t.Errorf("the move needs %v of its path", c.need.Bits())
+	}
+}
+
 func TestACapForCopyingAheadHoldsInASweepAndNotInTheWindow(t *testing.T) {
 	w, moves := compressibleRack(4)
 	w.prepare(t, moves)

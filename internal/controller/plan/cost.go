@@ -77,8 +77,24 @@ func (m *Transfer) costAt(rate fleet.Rate) Cost {
 }
 
 // doesAsWellAt reports whether the move would do about as well at rate as at best:
-// unthrottled, with few more bytes, and with a pause not much longer.
+// unthrottled, with few more bytes on the wire, and with a pause not much longer.
 func (m *Transfer) doesAsWellAt(rate fleet.Rate, best Cost) bool {
-	f := precopy.Estimate(m.unsent(), fleet.Policy{MaxSilence: m.VM.Policy.MaxSilence}, rate)
-	return f.Fits && f.WaitsOutBursts == best.WaitsOutBursts && float64(f.Cold+f.Hot) <= maxExtraBytes*float64(best.Bytes()) && f.Pause <= scale(best.Pause, maxLongerPause)
+	unthrottled := fleet.Policy{MaxSilence: m.VM.Policy.MaxSilence}
+	f := precopy.Estimate(m.unsent(), unthrottled, rate)
+	if !f.Fits {
+		return false
+	}
+	// At a lower rate, the source's cores can give more of the pages to the strongest codec. That
+	// is worth falling behind in the small bursts that every real guest has.
+	compression, bursts := m.profile.Compression, m.profile.Bursts
+	gain, bestGain := compression.Gain(rate), compression.Gain(best.Path)
+	burst := min(bursts.Rate.In(bursts.For), m.profile.MostBurstBytes(bursts.For))
+	ridesOutBursts := gain > bestGain && rate.Time(scale(burst, 1/gain)) <= smallBurstTime
+	if f.WaitsOutBursts != best.WaitsOutBursts && !ridesOutBursts {
+		return false
+	}
+	if gain > bestGain {
+		f = precopy.Estimate(m.unsent(), unthrottled, rate*fleet.Rate(gain))
+	}
+	return float64(f.Cold+f.Hot)/gain <= maxExtraBytes*float64(best.Bytes())/bestGain && f.Pause <= scale(best.Pause, maxLongerPause)
 }

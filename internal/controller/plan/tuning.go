@@ -21,6 +21,9 @@ const (
 	maxExtraBytes  = 1.08
 	maxLongerPause = 1.5
 
+	// A burst is small if all that it writes can be sent in this time.
+	smallBurstTime = 2 * time.Second
+
 	// A move is demanding if it needs more than this part of its path.
 	demandingFraction = 0.6
 
