@@ -128,8 +128,7 @@ func (r *Receiver) serveConn(socket net.Conn) {
 			return
 		}
 		if message.PauseIsNear {
-			if m := r.find(hello.VM, hello.Move, from); m != nil && m.pages != nil {
-				m.pages.ExpectPause()
+			if m := r.find(hello.VM, hello.Move, from); m != nil {
 				go priority.SetRealtimeBriefly() // which can take milliseconds, and Paused may be next
 			}
 			continue

@@ -59,6 +59,8 @@ type copier struct {
 	stopSteering func() // nil unless the VM is being throttled now
 	endWatch     func() // nil unless the VM is being watched for bursts now
 
+	restoreWeight func() // nil unless the agent has given up its weight for this move
+
 	expectedPauseAt time.Time     // when expectPause last acted
 	lastPagesTook   time.Duration // in the latest pause
 }
@@ -97,6 +99,7 @@ func (m *Outbound) newCopier(conns []*stream.Conn) (*copier, error) {
 
 func (c *copier) close() {
 	c.stopWatching()
+	c.takeWeightBack()
 	c.profiler.lend(nil)
 	c.sender.Close()
 	c.tracker.Close()
@@ -268,7 +271,6 @@ func (c *copier) expectPause() {
 	if time.Since(c.expectedPauseAt) > expectPauseEvery {
 		c.expectedPauseAt = time.Now()
 		c.link.Send(stream.Message{PauseIsNear: true})
-		c.sender.ExpectPause()
 		priority.SetRealtimeBriefly()
 	}
 }

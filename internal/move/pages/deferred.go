@@ -150,7 +150,7 @@ func (s *Sender) Resend(ctx context.Context, chosen func(page int) bool) (pages 
 	}
 	var resent atomic.Int64
 	s.passes++
-	err = s.eachChannel(func(c *channelSender) error {
+	err = s.eachChannelInBulk(func(c *channelSender) error {
 		c.wait = func(n int) error {
 			_ = s.pace.wait(ctx, n) // a batch that has been gathered must be sent, even after ctx has ended
 			return nil

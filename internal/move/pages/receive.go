@@ -21,7 +21,6 @@ import (
 // A Receiver fills the memory of a staged copy, which must start as all holes.
 type Receiver struct {
 	memory *stagedMemory
-	hurry
 
 	unmapping sync.Mutex
 
@@ -130,8 +129,8 @@ func (r *Receiver) serve(conn Conn, channel int) error {
 		if err := b.read(batches, view); err != nil {
 			return &PeerError{err}
 		}
-		r.setPriority(&bulk)
 		if b.request != 0 {
+			bulk.Begin() // as the source has: no pause asks for hashes
 			if err := r.answer(conn, batches, b.request, view); err != nil {
 				return err
 			}

@@ -38,7 +38,7 @@ func (s *Sender) Rejoin(ctx context.Context) error {
 	if err := s.protectAll(); err != nil {
 		return err
 	}
-	return s.eachChannel(func(c *channelSender) error {
+	return s.eachChannelInBulk(func(c *channelSender) error {
 		return c.eachStripe(func(stripe memory.Span) error {
 			for piece := range stripe.Pieces(maxAsked) {
 				if err := ctx.Err(); err != nil {

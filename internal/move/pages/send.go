@@ -25,8 +25,7 @@ type Sender struct {
 	digest   *digest
 	deferred *deferredPages
 	pace     pacer
-	hurry
-	budget *compress.Budget
+	budget   *compress.Budget
 
 	sent   atomic.Int64
 	wire   atomic.Int64
@@ -113,7 +112,6 @@ func (s *Sender) Hot(ctx context.Context) error {
 
 // Last is Hot at full speed, for a paused VM.
 func (s *Sender) Last(ctx context.Context) error {
-	s.ExpectPause()
 	return s.pass(ctx, false, (*channelSender).addWritten)
 }
 
@@ -156,14 +154,20 @@ func (s *Sender) pass(ctx context.Context, paced bool, choose func(*channelSende
 func (s *Sender) eachChannel(do func(*channelSender) error) error {
 	var group errgroup.Group
 	for _, c := range s.channels {
-		group.Go(func() error {
-			var bulk priority.Bulk
-			defer bulk.End()
-			s.setPriority(&bulk)
-			return do(c)
-		})
+		group.Go(func() error { return do(c) })
 	}
 	return group.Wait()
+}
+
+// eachChannelInBulk is for work that hashes much more than it sends, and so would take every core that
+// it can. The other passes wait for the link, and ran slower at ordinary priority (journal/starved-vms.md).
+func (s *Sender) eachChannelInBulk(do func(*channelSender) error) error {
+	return s.eachChannel(func(c *channelSender) error {
+		var bulk priority.Bulk
+		bulk.Begin()
+		defer bulk.End()
+		return do(c)
+	})
 }
 
 // A channelSender gathers one channel's pages into a batch, and sends the batch

@@ -99,9 +99,6 @@ const (
 	moveFraction    = 256
 )
 
-// hurryFor is how long a move counts as near its pause: the default max_silence. It is a guess.
-const hurryFor = 50 * time.Millisecond
-
 // Sampling contents. See journal/forecasts.md.
 const (
 	// Up to mostContentPages are read, which measures a share of the memory to within three points,
