@@ -26,6 +26,9 @@ A peer that falls further behind than the log reaches used to lose its session. 
 The link's speed is measured from the same acknowledgements. Only bytes that had a queue behind them show the link's limit. Otherwise the reflector's own
 processors set the speed, and batching makes those cheaper, so the link is believed to be up to four times as fast as what was seen.
 
+A link that has only just slowed down still gets one window too many: 770 ms of queue at 2 Mb/s. Every endpoint's keepalive then timed out, the reflector knocked
+at every door, and 500 handshakes kept the link full for good. Now only an endpoint that has a route to send is in a hurry, and a reflector with a long queue does not knock.
+
 ## Who waits, and where
 
 | Option | Verdict |

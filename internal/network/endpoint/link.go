@@ -137,6 +137,7 @@ func (l *link) sendLoop(s *session.Session) {
 		case <-s.Done():
 			return
 		case <-l.wake:
+			s.Hurry()
 			messages = l.appendUnsent(nil)
 			continue
 		case download <- struct{}{}:

@@ -100,6 +100,9 @@ func (r *Reflector) sendKnocks(ctx context.Context) error {
 			return nil
 		case <-tick:
 		}
+		if r.egress.isBehind() {
+			continue // new sessions would only add to the queue
+		}
 		for _, p := range r.allPeers() {
 			if p.Speaker.Ferry {
 				p.KnockIfCut(conn, fleet.RoutePort)

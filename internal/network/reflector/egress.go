@@ -23,9 +23,6 @@ func (e *egress) serve(p *peer) {
 	for !e.hasRoom() {
 		time.Sleep(windowPoll)
 	}
-	// A peer that has not acknowledged its last write may be dead. Its silence would
-	// say nothing about the network.
-	responsive := p.Delivered()
 	sent := p.offer()
 	if sent == 0 {
 		return
@@ -33,9 +30,7 @@ func (e *egress) serve(p *peer) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.lastUsed = time.Now()
-	if responsive {
-		e.window.add(p, sent+writeOverhead, e.lastUsed)
-	}
+	e.window.add(p, sent+writeOverhead, e.lastUsed)
 }
 
 func (e *egress) hasRoom() bool {
@@ -50,6 +45,13 @@ func (e *egress) hasTail() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.window.hasTail(time.Now())
+}
+
+// isBehind reports whether the link has lately been working off a queue.
+func (e *egress) isBehind() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return time.Since(e.window.lastQueued) < behindFor
 }
 
 // measured returns the link's speed, and when it was last in use.

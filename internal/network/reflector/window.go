@@ -20,6 +20,7 @@ type window struct {
 	arrived  []write // within the last targetQueue, by when that was noticed
 
 	inFlightBytes, arrivedBytes fleet.Bytes
+	lastQueued                  time.Time // when writes last arrived with a long queue behind them
 	lastWrite                   time.Time
 	lastProgress                time.Time
 	lastLook                    time.Time // at the writes in flight, which takes a system call for each
@@ -87,6 +88,9 @@ func (w *window) measure(arrived write, now time.Time) {
 	queued := len(w.inFlight) >= minWindowWrites/2 && now.Sub(w.inFlight[0].at) >= minQueue
 	if queued {
 		arrived.took = min(now.Sub(w.inFlight[0].at), now.Sub(w.speed.at))
+	}
+	if queued && now.Sub(w.inFlight[0].at) >= longQueue {
+		w.lastQueued = now
 	}
 	w.speed.add(arrived.bytes, arrived.took, queued, now)
 }

@@ -2,6 +2,7 @@ package reflector
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -20,6 +21,7 @@ type sendWorker struct {
 	swept atomic.Uint64 // a place in the log up to which every peer has had an offer
 
 	mu             sync.Mutex
+	reflectors     []*peer // thousands more are waiting behind each
 	first, standby []*peer
 }
 
@@ -47,7 +49,7 @@ func (r *Reflector) sweep(ctx context.Context, w *sendWorker) {
 		}
 		r.gather()
 		w.mu.Lock()
-		peers := slices.Concat(w.first, w.standby)
+		peers := slices.Concat(w.reflectors, w.first, w.standby)
 		w.mu.Unlock()
 
 		place := r.log.Load().end()
@@ -77,19 +79,25 @@ func (w *sendWorker) add(p *peer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
-	case p.Peer.Role == pki.Reflector: // thousands more are waiting behind it
-		w.first = slices.Concat([]*peer{p}, w.first)
+	case p.Peer.Role == pki.Reflector:
+		w.reflectors = append(w.reflectors, p)
 	case p.Speaker.Standby:
-		w.standby = append(w.standby, p)
+		w.standby = insertAnywhere(w.standby, p)
 	default:
-		w.first = append(w.first, p)
+		w.first = insertAnywhere(w.first, p)
 	}
+}
+
+// insertAnywhere keeps peers that joined together, and may fail together, from filling a window.
+func insertAnywhere(peers []*peer, p *peer) []*peer {
+	return slices.Insert(peers, rand.IntN(len(peers)+1), p)
 }
 
 func (w *sendWorker) remove(p *peer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	gone := func(other *peer) bool { return other == p }
+	w.reflectors = slices.DeleteFunc(w.reflectors, gone)
 	w.first = slices.DeleteFunc(w.first, gone)
 	w.standby = slices.DeleteFunc(w.standby, gone)
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/tallowmere/ferry/internal/network/evpn"
 )
 
+var errBackingOff = errors.New("the session's packets are not getting through, and a route is waiting")
+
 var errKnocked = errors.New("the peer's packets were not getting through, so it asked for a new session")
 
 // A Knock is a UDP datagram with which a reflector prompts an endpoint to reconnect
@@ -28,7 +30,7 @@ type Knock struct {
 
 // KnockIfCut knocks at the peer's port, if TCP has begun to back off.
 func (s *Session) KnockIfCut(via *net.UDPConn, port uint16) {
-	if tcp := s.wire.info(); tcp.Retransmits >= retransmitsBeforeKnock && time.Duration(tcp.Rto)*time.Microsecond >= backoffBeforeKnock {
+	if s.wire.isBackingOff() {
 		theirs := uint16(s.wire.RemoteAddr().(*net.TCPAddr).Port)
 		sendKnock(via, netip.AddrPortFrom(s.Addr, port), theirs)
 	}
@@ -68,10 +70,39 @@ func HearKnocks(ctx context.Context, addr netip.AddrPort, hear func(Knock)) erro
 // stop getting through, and not only after the hold time. Call it once the session has
 // caught up. Until then the link may be full of tables, and a new session would only add to that.
 func (s *Session) EndWhenCut() {
-	if _, secure := s.conn.(*tls.Conn); secure {
-		s.wire.setUserTimeout(unacknowledgedTimeout)
-	}
 	s.endsWhenCut.Store(true)
+	s.setPatience(idleUnacknowledgedTimeout)
+}
+
+// Hurry precedes messages that must not wait for TCP to find that a partition has healed. It
+// ends a session that has been cut off already, and has any other end sooner, for a few seconds.
+func (s *Session) Hurry() {
+	if !s.endsWhenCut.Load() {
+		return
+	}
+	s.hurried.Store(true)
+	s.setPatience(unacknowledgedTimeout)
+	if _, secure := s.conn.(*tls.Conn); secure && s.wire.isBackingOff() {
+		s.End(errBackingOff)
+	}
+}
+
+// relax undoes Hurry, once a whole keepalive interval has passed without another.
+func (s *Session) relax() {
+	if s.endsWhenCut.Load() && !s.hurried.Swap(false) {
+		s.setPatience(idleUnacknowledgedTimeout)
+	}
+}
+
+func (s *Session) setPatience(d time.Duration) {
+	if _, secure := s.conn.(*tls.Conn); secure {
+		s.wire.setUserTimeout(d)
+	}
+}
+
+func (w *wire) isBackingOff() bool {
+	tcp := w.info()
+	return tcp.Retransmits >= retransmitsBeforeKnock && time.Duration(tcp.Rto)*time.Microsecond >= backoffBeforeKnock
 }
 
 // HandleKnock ends the session if the knock is about it and nothing has arrived lately,

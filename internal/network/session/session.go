@@ -45,6 +45,7 @@ type Session struct {
 	sending      sync.Mutex  // held until the kernel has taken the last byte
 	heard, spoke atomic.Bool // in this keepalive interval
 	endsWhenCut  atomic.Bool
+	hurried      atomic.Bool // in this keepalive interval
 
 	// Only the receiving goroutine uses these. unread is a part of buffer.
 	buffer, unread []byte
@@ -181,6 +182,7 @@ func (s *Session) keepAlive(silent int) {
 			s.End(evpn.ErrSilent)
 		}
 		if s.ctx.Err() == nil {
+			s.relax()
 			if !s.spoke.Load() {
 				s.Offer(evpn.AppendKeepalive(nil))
 			}

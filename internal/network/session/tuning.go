@@ -14,8 +14,10 @@ const (
 	// ever more slowly, and a new attempt is not.
 	connectTimeout = 250 * time.Millisecond
 
-	// A host whose bytes go unacknowledged for this long opens a new session.
-	unacknowledgedTimeout = 500 * time.Millisecond
+	// A host whose routes go unacknowledged for this long opens a new session. One that has
+	// sent only a keepalive waits longer, so that a queue does not make every host reconnect.
+	unacknowledgedTimeout     = 500 * time.Millisecond
+	idleUnacknowledgedTimeout = 3 * time.Second
 
 	// notificationTimeout bounds the attempt to tell a peer why its session ends.
 	notificationTimeout = 100 * time.Millisecond
