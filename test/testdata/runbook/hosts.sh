@@ -29,9 +29,11 @@ done
 
 : 'A fresh boot outbids the old route, though the restored record is far behind it.'
 ssh $control ferry store backup /var/lib/ferry/backup
+ferry vm stop db # so that the backup is out of date, and each restore makes the sequence jump
+ferry vm start db
 for incarnation in 2 3; do
     before=$(sequence_of db)
-    ssh $control systemctl restart ferry-store
+    ssh $control 'systemctl stop ferry-store && ferry store restore /var/lib/ferry/backup && systemctl start ferry-store'
     eventually has_risen db "$before"
 done
 before=$(sequence_of db)
