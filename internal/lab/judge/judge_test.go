@@ -418,3 +418,12 @@ func TestAPreparedMovesSilenceLeavesOutItsWait(t *testing.T) {
 		t.Errorf("the move's silence is %s", r.Silence.Max)
 	}
 }
+
+func TestAWaitThatNeverEndsHidesNoPause(t *testing.T) {
+	s := newStory(t)
+	want := s.judge(Options{}).Silence.Max
+	s.pass(1100, trace.Prepared)
+	if got := s.judge(Options{}).Silence.Max; got != want {
+		t.Errorf("the move's silence is %s, want %s", got, want)
+	}
+}

@@ -139,6 +139,9 @@ func (m *move) window() span { return span{m.from, m.to + watchedAfterMove} }
 func (m *move) watched() (parts []span) {
 	rest := m.window()
 	for _, wait := range m.waits {
+		if wait.to == never && m.phases[trace.Paused] > wait.from {
+			break // a wait whose end the source did not report must not hide the pause
+		}
 		parts = append(parts, span{rest.from, wait.from})
 		rest.from = wait.to
 	}
