@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -56,7 +57,12 @@ type cluster struct {
 	smallDisk bool // for the members that are started next
 }
 
+// members bounds the disk that the tests take at once, since etcd allocates its files in advance.
+var members = semaphore.NewWeighted(27)
+
 func newCluster(t testing.TB, size int) *cluster {
+	must.Do(t, members.Acquire(t.Context(), int64(size)))
+	t.Cleanup(func() { members.Release(int64(size)) }) // runs after the directory has been removed
 	c := &cluster{TB: t, dir: t.TempDir(), authority: must.Get(pki.NewAuthority()), processes: make([]*exec.Cmd, size)}
 	for i := range size {
 		c.addrs = append(c.addrs, storetest.Loopback())

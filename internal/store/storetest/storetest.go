@@ -7,13 +7,16 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -21,6 +24,7 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A Store runs until its test ends.
@@ -86,10 +90,11 @@ func (s *Store) Restart() {
 		Data: filepath.Join(s.dir, "data"), Certs: filepath.Join(s.dir, "certs"),
 	})
 	must.Do(s.t, err)
-	s.stop = func() {
+	s.stop = sync.OnceFunc(func() {
 		cancel()
 		<-done
-	}
+		s.awaitFreePorts()
+	})
 	go func() {
 		defer close(done)
 		if err := store.Run(ctx, node); err != nil && ctx.Err() == nil {
@@ -101,6 +106,22 @@ func (s *Store) Restart() {
 	defer client.Close()
 	_, err = client.Incarnation(ctx)
 	must.Do(s.t, err)
+}
+
+// awaitFreePorts does what the end of a process would. A node closes its metrics port in the
+// background, so that can still be open when store.Run has returned.
+func (s *Store) awaitFreePorts() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	for _, port := range []uint16{fleet.MetricsPort, fleet.StorePort, fleet.StorePeerPort} {
+		must.Do(s.t, wait.Until(ctx, func() error {
+			listener, err := net.Listen("tcp", netip.AddrPortFrom(s.Addrs[0], port).String())
+			if err != nil {
+				return err
+			}
+			return listener.Close()
+		}))
+	}
 }
 
 // Metric reads one of the store's metrics, named as /metrics prints it.
