@@ -23,6 +23,7 @@ the client could submit the second job, and did so at whatever time either came 
 | What does a pause do to a window? | Nothing. | It used to extend the deadline, which is how a drain came to run in market hours. |
 | A refusal? | It is kept in the leader's memory for `ferry explain`, and leaves its id free. | Recording it, as before. The ledger then differs after exit code 3, and the client needed a dry run before it dared to submit again. |
 | Which VMs does a return bring? | All whose home is on its hosts, whichever maintenance recorded that. | Only its own maintenance's. With a host drained inside a rack that is drained too, the VMs then came home in one order of the two returns and not in the other. |
+| A stopped VM? | It gets a home when a drain reassigns it, and the return reassigns it back before it ends. | Leaving it, as at first. It then started on whichever host had been emptiest on the day of the drain. |
 | A home that is still held? | The VM is `skipped`, the return says so, and it exits 0. | `partial`. The operator who condemned the host would get a failure from every return of its rack. |
 
 ## Where this departs from the design that it started from

@@ -23,8 +23,8 @@ func vmStopCommand() *cobra.Command {
 		Long: `Stop presses each VM's power button, and waits for its guest to shut down. It cuts the
 power of a guest that still runs after --timeout.
 
-A stopped VM takes no room on its host. A drain gives it to another host, without
-starting it.`,
+A stopped VM takes no room on its host. A drain gives it to another host, and a return
+gives it back, without starting it.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	grace := graceFlags(cmd)

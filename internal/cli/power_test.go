@@ -156,6 +156,22 @@ func TestADrainReassignsStoppedVMsWithoutStartingThem(t *testing.T) {
 	}
 }
 
+func TestAReturnBringsStoppedVMsHomeWithoutStartingThem(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --count 2 --at r0h0")
+	r.expect(0, "vm stop web")
+	r.expect(0, "drain r0h0 --exclude r0h1", "safe to power off")
+	r.expect(0, "vm start web-1 --at r0h1") // by hand, so it has no home any more
+	r.expect(0, "undrain r0h0 --return", "belongs to its home again")
+	if vm := r.record("web-0"); vm.Host != "r0h0" || !vm.Stopped {
+		t.Errorf("after the return: %+v", vm)
+	}
+	if vm := r.record("web-1"); vm.Host != "r0h1" {
+		t.Errorf("the return has taken a VM that was placed by hand: %+v", vm)
+	}
+}
+
 // A backup may say that a VM is stopped, or on a host that lacks it, although the VM has since
 // been started on a host that is now cut off.
 func TestARestoredRecordStartsNoVMBesideAHostThatWasDeclaredDown(t *testing.T) {

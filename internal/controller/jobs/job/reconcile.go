@@ -148,9 +148,9 @@ func (s *State) endIfDone(j *Job, booked []*Task, t turn) bool {
 		return false // whoever hears the outcome must find the hosts open
 	case j.IsDrain():
 		j.Holdup = j.FindHoldup(booked, t.view)
-		if j.Holdup == nil && j.Cancellation() == nil {
-			j.Holdup = s.reassignStoppedVMs(j, t.view)
-		}
+	}
+	if j.Holdup == nil && !j.Ahead {
+		j.Holdup = s.reassignStoppedVMs(j, t.view)
 	}
 	if j.Holdup != nil {
 		if t.now.Before(j.Cutoff()) && j.Cancellation() == nil {

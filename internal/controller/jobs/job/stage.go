@@ -175,10 +175,15 @@ func (s *State) recordHomes(j *Job, v *View) {
 			continue
 		}
 		t.hasHome = true
-		if i := slices.IndexFunc(j.maintenances, func(m *maintenance.Maintenance) bool { return m.Has(here) }); i >= 0 {
-			by := j.maintenances[i]
-			s.book.Leave(by, t.VM.Name, here, func(host string) bool { return v.heldByAnother(host, by.Name) || s.isReturningTo(host) })
-		}
+		s.recordHome(j, t.VM.Name, v)
+	}
+}
+
+func (s *State) recordHome(j *Job, vm string, v *View) {
+	here := v.VMs[vm].Host
+	if i := slices.IndexFunc(j.maintenances, func(m *maintenance.Maintenance) bool { return m.Has(here) }); i >= 0 {
+		by := j.maintenances[i]
+		s.book.Leave(by, vm, here, func(host string) bool { return v.heldByAnother(host, by.Name) || s.isReturningTo(host) })
 	}
 }
 

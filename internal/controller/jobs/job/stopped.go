@@ -46,14 +46,42 @@ func (j *Job) reassignments(v *View) (all []Reassign) {
 	return all
 }
 
-// reassignStoppedVMs is for a drain whose tasks are all over, so that VMs which run have had the
-// first choice of hosts. It returns what holds the drain up meanwhile, or nil.
+// homecomings gives a return's stopped VMs back to their homes. It also corrects what the tasks
+// say of those that are there.
+func (s *State) homecomings(j *Job, v *View) (all []Reassign) {
+	for _, t := range j.Tasks {
+		vm := v.VMs[t.VM.Name]
+		switch why := s.whyNotHome(t, v); {
+		case t.State != TaskSkipped || vm.State != ferryv1.Stopped:
+		case why != "":
+			t.SetState(TaskSkipped, why)
+		case vm.Host == t.Within:
+			t.SetState(TaskSkipped, "the VM is stopped, and belongs to its home again")
+		case j.Has(t.Within):
+			all = append(all, Reassign{vm.VM, t.Within})
+		}
+	}
+	return all
+}
+
+// reassignStoppedVMs is for a drain or a return whose tasks are all over, so that VMs which run
+// have had the first choice of hosts. It returns what holds the job up meanwhile, or nil.
 func (s *State) reassignStoppedVMs(j *Job, v *View) *ferryv1.Blocker {
-	left := j.reassignments(v)
+	var left []Reassign
+	switch {
+	case j.Cancellation() != nil:
+	case j.IsReturn():
+		left = s.homecomings(j, v)
+	case j.IsDrain():
+		left = j.reassignments(v)
+	}
 	if len(left) == 0 {
 		return nil
 	}
 	for _, reassign := range left[:min(len(left), reassignmentsAtOnce)] {
+		if j.IsDrain() {
+			s.recordHome(j, reassign.VM.Name, v)
+		}
 		s.out.add(reassign)
 	}
 	return &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: fmt.Sprintf("%s is stopped, and still belongs to %s", left[0].VM.Name, left[0].VM.Host)}
