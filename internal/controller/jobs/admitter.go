@@ -248,9 +248,7 @@ func (a *admitter) admit(draft *job.Job, decide func(*job.Trial) error) error {
 
 func (a *admitter) plan(pending *job.Admission, draft *job.Job) (trial *job.Trial) {
 	a.state.with(func(s *state, now time.Time) {
-		scope := s.running.Scope()
-		scope.Include(draft)
-		trial = pending.NewTrial(s.running, observe(a.fleet, scope), now)
+		trial = pending.NewTrial(s.running, observe(a.fleet, s.running.ScopeToPlan(draft)), now)
 	})
 	trial.Plan()
 	return trial

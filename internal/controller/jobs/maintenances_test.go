@@ -261,3 +261,27 @@ func TestAScheduleWaitsForAnOperatorAfterARestore(t *testing.T) {
 		s.expect("j", ferryv1.Drained)
 	})
 }
+
+func TestSchedulesWhoseWindowsOverlapShareTheRoom(t *testing.T) {
+	vms := map[string]string{"a": "r0h0", "b": "r0h0", "c": "r0h0", "d": "r0h1", "e": "r0h1", "f": "r0h1"}
+	onStage(t, vms, func(t *testing.T, s *stage) {
+		s.cordon("r1h1")
+		s.submit(&ferryv1.Order{Id: "second", Drain: "r0h1", At: in(8*time.Hour + 30*time.Second)})
+		time.Sleep(time.Second)
+		s.submit(&ferryv1.Order{Id: "first", Drain: "r0h0", At: in(8 * time.Hour)})
+		time.Sleep(20 * time.Second)
+		s.expectStages("second:scheduled first:scheduled")
+
+		s.cordon("r1h0") // which leaves room for four VMs
+		s.elect()
+		time.Sleep(20 * time.Second)
+		s.expectStages("second:scheduled! first:scheduled")
+
+		s.steer(&ferryv1.SteerJobRequest{Id: "second", Cancel: true})
+		s.expect("second", ferryv1.Cancelled)
+		s.run(&ferryv1.Order{Drain: "r0h1", At: in(8*time.Hour - time.Minute)}, ferryv1.Refused)
+		s.submit(&ferryv1.Order{Id: "week", Drain: "r0h1", At: in(168 * time.Hour)})
+		time.Sleep(20 * time.Second)
+		s.expectStages("first:scheduled week:scheduled")
+	})
+}

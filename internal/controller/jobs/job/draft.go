@@ -100,6 +100,7 @@ func (j *Job) Redraft(now time.Time) *Job {
 	draft := New(j.Order, j.User, now)
 	draft.serve(j.maintenances)
 	draft.isRedraft = true
+	draft.serial = j.serial
 	draft.excluded = j.excluded
 	draft.Limit = j.Limit
 	draft.Preparation.Begins = j.Preparation.Begins

@@ -7,7 +7,7 @@
 //
 //	draft.go, admission.go, trial.go  from an order to a job, or a refusal
 //	reconcile.go                      one turn of the loop, for the jobs that run
-//	schedule.go                       the jobs that wait for their window
+//	schedule.go, rivals.go            the jobs that wait for their window
 //	holds.go, stage.go                what the jobs make of hosts and maintenances
 //	describe.go                       the API's messages, which are also what the ledger stores
 //

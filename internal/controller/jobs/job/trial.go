@@ -28,7 +28,7 @@ type Trial struct {
 	unmovable []plan.Blocker   // for those that no plan could help, and for the order itself
 
 	booked []*Task          // of the running jobs
-	clones []*plan.Transfer // of booked, as they would be beside the new job
+	clones []*plan.Transfer // of booked, as they would be beside the new job; and then its rivals' future moves
 
 	blockedBySilentHost bool
 	tooSlow             map[*plan.Transfer]fleet.Rate // the best path of each move that its policy blocks
@@ -38,7 +38,7 @@ type Trial struct {
 }
 
 // NewTrial copies from the other jobs all that Plan needs, and changes none of them. The view
-// must be of the state's Scope and the draft, and is changed.
+// must be of the state's ScopeToPlan, and is changed.
 func (a *Admission) NewTrial(s *State, v *View, now time.Time) *Trial {
 	s.showHolds(v)
 	s.showDraft(v, a.draft)
@@ -85,6 +85,7 @@ func (a *Admission) NewTrial(s *State, v *View, now time.Time) *Trial {
 			t.clones[i].Job.Ahead = false // by then, that job too will need its room
 		}
 	}
+	t.clones = append(t.clones, s.futureMoves(a.draft, t.booked, v)...)
 	return t
 }
 
