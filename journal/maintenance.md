@@ -25,6 +25,7 @@ the client could submit the second job, and did so at whatever time either came 
 | Which VMs does a return bring? | All whose home is on its hosts, whichever maintenance recorded that. | Only its own maintenance's. With a host drained inside a rack that is drained too, the VMs then came home in one order of the two returns and not in the other. |
 | A stopped VM? | It gets a home when a drain reassigns it, and the return reassigns it back before it ends. | Leaving it, as at first. It then started on whichever host had been emptiest on the day of the drain. |
 | Two schedules whose windows overlap? | Each is planned beside the moves that the earlier ones would need now. A new order gives way to all that were accepted. | Keeping each schedule's planned moves as bookings. They go stale, and a change of leader loses their details. Letting each see all the others would mark both at risk, though the first will succeed. |
+| Which jobs wait after a restore? | All that have not ended. `ferry store restore` adds a mark to the records, and the next leader pauses the jobs, saves them, and then deletes the mark. | Going by the incarnation, as schedules do. Every power cut of the store would then stop a drain in its window. |
 | A home that is still held? | The VM is `skipped`, the return says so, and it exits 0. | `partial`. The operator who condemned the host would get a failure from every return of its rack. |
 
 ## Where this departs from the design that it started from
@@ -44,8 +45,8 @@ the client could submit the second job, and did so at whatever time either came 
 
 ## What is still wrong
 
-- The store cannot tell a restart of all its members from a restore, so both make every schedule wait for an operator.
-- A drain that was already moving VMs when a backup was taken goes on after the restore, if its window is still open, even if it had been cancelled since.
+- The store cannot tell a restart of all its members from disks that were rewound behind its back. Both make every schedule wait for an operator, and both let a running drain go on,
+  even if a rewind has lost its cancellation.
 - A schedule that opens after another's window, while that one's hosts are still held, sees the shortage only once the other has taken the room. A hold has no end that Ferry knows of.
   Counting every earlier schedule would mark most of a rolling upgrade at risk.
 - A return cannot be ordered before its drain has ended. Ferry would have to guess that the work on the rack is done.

@@ -55,7 +55,7 @@ func resumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "resume [JOB]",
 		Short: "Continue a paused drain or move",
-		Long: `Resume lets a paused job start moves again. It also confirms a schedule that Ferry has
+		Long: `Resume lets a paused job start moves again. It also confirms a job that Ferry has
 paused because the store was restored or restarted.` + namingJobs,
 	}
 	return onJob(cmd, (*console).findJobToSteer, func(ctx context.Context, c *console, job *ferryv1.Job) error {

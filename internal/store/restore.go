@@ -31,12 +31,19 @@ func Restore(ctx context.Context, id *pki.Identity, config daemon.Config, record
 		return err
 	}
 	position, _ := disk.Position() // a damaged disk is a reason to restore
-	r, err := disk.Found(ctx, newCluster(position), roster.Seat{Addr: config.Addr, Ticket: rand.Text()}, records)
+	r, err := disk.Found(ctx, newCluster(position), roster.Seat{Addr: config.Addr, Ticket: rand.Text()}, marked(records))
 	if err != nil {
 		return err
 	}
 	r.Stop()
 	return disk.KeepRestored(r)
+}
+
+// marked returns the records with ledgerv1.RestoreMark. A backup may have the mark already.
+func marked(records []*ledgerv1.Record) []*ledgerv1.Record {
+	mark := &ledgerv1.Record{Key: ledgerv1.DocumentPrefix + ledgerv1.RestoreMark, Value: []byte(time.Now().UTC().Format(time.RFC3339))}
+	others := slices.DeleteFunc(slices.Clone(records), func(r *ledgerv1.Record) bool { return r.Key == mark.Key })
+	return append(others, mark)
 }
 
 // restoreLapse is how long a restored disk overrules members that have started without it.

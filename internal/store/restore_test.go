@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store"
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -33,6 +34,9 @@ func TestARestoreHoldsIfTheOtherMembersStartFirst(t *testing.T) {
 	c.settle()
 	if !must.Get(c.ledger.VM(t.Context(), "filler-0")).Exists || must.Get(c.ledger.VM(t.Context(), "filler-1")).Exists {
 		t.Fatal("the store does not hold the backup")
+	}
+	if len(must.Get(c.ledger.Documents(t.Context(), ledgerv1.RestoreMark))) != 1 {
+		t.Error("nothing tells the controllers that the records are a backup's")
 	}
 
 	// The restore takes effect once.

@@ -12,6 +12,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
@@ -284,4 +285,34 @@ func TestSchedulesWhoseWindowsOverlapShareTheRoom(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		s.expectStages("first:scheduled week:scheduled")
 	})
+}
+
+func TestARunningDrainWaitsForAnOperatorOnlyIfItComesFromABackup(t *testing.T) {
+	for name, fromBackup := range map[string]bool{"restarted": false, "restored": true} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+				s.with(func() { s.dead["r0h1"] = true })
+				s.submit(&ferryv1.Order{Id: "j", Drain: "r0h1"})
+				s.depose()
+				s.store.restart()
+				s.with(func() { s.dead["r0h1"] = false })
+				incarnation, err := s.ledger.Incarnation(t.Context())
+				s.must(err)
+				for vm := range fourInR0() {
+					s.edit(vm, func(vm *fleet.VM) { vm.Incarnation = incarnation }) // as its host would
+				}
+				if fromBackup {
+					s.must(s.ledger.PutDocument(t.Context(), ledgerv1.RestoreMark, []byte("today")))
+					for range 2 { // the pause outlasts the mark
+						s.elect()
+						time.Sleep(10 * time.Second)
+						s.expectPlacement(fourInR0())
+					}
+					s.steer(&ferryv1.SteerJobRequest{Id: "j", Paused: new(false)})
+				}
+				s.elect()
+				s.expect("j", ferryv1.Drained)
+			})
+		})
+	}
 }

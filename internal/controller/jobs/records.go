@@ -13,12 +13,14 @@ import (
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -163,6 +165,18 @@ func (r *records) loadMaintenances(term context.Context) (all []*ferryv1.Mainten
 		}
 	}
 	return all, err
+}
+
+// areFromBackup reports whether an operator has restored the store, and no leader has yet
+// paused the backup's jobs.
+func (r *records) areFromBackup(term context.Context) (bool, error) {
+	marks, err := r.ledger.Documents(term, ledgerv1.RestoreMark)
+	return len(marks) > 0, err
+}
+
+// clearRestoreMark takes effect after what has been saved so far, and before any later order.
+func (r *records) clearRestoreMark() {
+	r.put(map[string]proto.Message{ledgerv1.RestoreMark: &emptypb.Empty{}}) // an empty document is none
 }
 
 // load reads every job. Those that have not ended are in the order of their acceptance.

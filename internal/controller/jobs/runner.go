@@ -62,7 +62,8 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 	r := &Runner{term: term, fleet: hosts, records: newRecords(store, hosts.Incarnation, eventLog.NoteStage), profiler: newProfiler(hosts), pacer: newPacer(fabric)}
 	saved, errJobs := r.records.load(term)
 	maintenances, errMaintenances := r.records.loadMaintenances(term)
-	if err := cmp.Or(errJobs, errMaintenances, hosts.Sync(term)); err != nil {
+	fromBackup, errMark := r.records.areFromBackup(term)
+	if err := cmp.Or(errJobs, errMaintenances, errMark, hosts.Sync(term)); err != nil {
 		return nil, err
 	}
 	initial := state{health: health.NewTracker(), book: maintenance.Restore(maintenances, hosts.Incarnation()), known: catalog{}}
@@ -74,12 +75,20 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 		eventLog.NoteStage(record)
 		j := job.Restore(record, initial.book)
 		close(initial.known.add(j).admitted)
-		if record.Scheduled() && record.Incarnation != hosts.Incarnation() {
+		if record.Over() {
+			continue
+		}
+		// A restart of the store loses its last moments at most, so only a schedule waits after one.
+		if fromBackup || record.Scheduled() && record.Incarnation != hosts.Incarnation() {
 			j.AwaitOperator(time.Now())
 		}
-		if !record.Over() {
-			initial.running.Resume(j, time.Now())
+		if fromBackup {
+			r.records.save(j, nil, time.Now())
 		}
+		initial.running.Resume(j, time.Now())
+	}
+	if fromBackup {
+		r.records.clearRestoreMark()
 	}
 
 	r.state = &guardedState{state: initial, records: r.records, changed: make(chan struct{}, 1)}

@@ -33,3 +33,7 @@ const MaxWriteBytes = 4 << 20
 func TombstoneKey(nic fleet.NIC) string {
 	return fmt.Sprintf("%s%d/%s", TombstonePrefix, nic.VNI, nic.MAC)
 }
+
+// RestoreMark is a document that `ferry store restore` adds to the backup's records. It tells
+// the next leader, which deletes it, that the jobs in the ledger may be long out of date.
+const RestoreMark = "restored"

@@ -106,10 +106,10 @@ func (j *Job) atRisk() *ferryv1.Blocker {
 
 const pausedByRestore = "paused after a restore of the store"
 
-// AwaitOperator holds back a schedule that was recorded under another incarnation of the
-// store, since whatever an operator did to it after that may be lost.
+// AwaitOperator holds back a job whose record may be old, since whatever an operator did to
+// the job after that is lost.
 func (j *Job) AwaitOperator(now time.Time) {
-	if j.waitsForWindow() && !j.Paused {
+	if !j.Paused && j.Preparation.Ending == "" && j.Cancellation() == nil {
 		j.Paused = true
 		j.noteIntervention("Ferry", pausedByRestore, now)
 	}
