@@ -158,17 +158,18 @@ memory that a drain would still have to send, before compression: the mean of al
 | --- | --- | --- | --- |
 | never refresh | 0.423, 0.459 | | |
 | as it was | 0.327, 0.372 | 0.205, 0.148 | 0.194, 0.109 |
-| without the rule about quiet pieces | 0.327, 0.372 | 0.205, 0.148 | 0.194, 0.109 |
-| **and every page must last 4 scans** | **0.327, 0.372** | **0.205, 0.148** | **0.194, 0.109** |
+| **without the rule about quiet pieces** | 0.327, 0.372 | 0.205, 0.148 | 0.194, 0.109 |
+| and every page must last 4 scans | 0.327, 0.372 | 0.205, 0.148 | 0.194, 0.109 |
 | 1 scan | 0.318, 0.369 | 0.204, 0.148 | 0.185, 0.149 |
 | 8 scans | 0.334, 0.376 | 0.205, 0.148 | 0.220, 0.149 |
 | 16 scans | 0.344, 0.381 | 0.205, 0.148 | 0.284, 0.262 |
 | no heat at all | 0.350, 0.404 | 0.209, 0.166 | 0.193, 0.143 |
 
-Two rules changed nothing, and commit 997f40b deleted them: that a quiet piece of 8 MiB cools faster, and that a dearer page must last longer. Real writes touch nine pieces in ten within half a minute, and a
+Two rules changed nothing, and commit 997f40b deleted both: that a quiet piece of 8 MiB cools faster, and that a dearer page must last longer. Real writes touch nine pieces in ten within half a minute, and a
 compressed patch is always cheap. Heat stays. Resending pages that last only one scan gains a little where the link is short, but sends half as much again in all where it is not.
 
-The stand-ins should pay for this: by the figures above, a drifting one leaves 0.15 of its memory instead of 0.11, and a skewed one 0.10 instead of 0.08.
+The stand-ins paid more than we had guessed. In one run of `BenchmarkRefresh` on a quiet machine, the drain of the skewed writer rose from 0.079 of its memory to 0.104, and that of the drifting one from 0.133 to 0.211.
+The first is the second rule's doing, and every prepared scenario has such writers, so **that rule came back.** It does nothing for memory that compresses. The rule about quiet pieces stays deleted, and a stand-in whose working set jumps still pays for that.
 
 **The sweep** is the largest gain. From up to ten minutes before a window, copies get nine tenths of the links, scan four times as often, and have no budget. It begins when the links could carry what the copies
 lack twice over, so that one small VM is not resent for ten minutes.

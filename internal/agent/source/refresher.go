@@ -168,10 +168,12 @@ func (r *refresher) resend(limit fleet.Rate) error {
 	defer stop()
 	before, age := r.sender.Wire(), time.Since(r.began)
 	bytes, perPage := r.budget.Next(age, limit)
+	mustLast := refresh.MustLast(perPage, age, r.scanAt.Sub(r.scanBegan))
 	if r.sweeping {
 		bytes = limit.In(r.scanAt.Sub(r.scanBegan))
+		mustLast = refresh.SweepMustLast
 	}
-	resent, err := r.sender.Resend(ctx, r.history.Choose(r.sender.Deferred(), bytes, perPage))
+	resent, err := r.sender.Resend(ctx, r.history.Choose(r.sender.Deferred(), bytes, perPage, mustLast))
 	r.stats.Sent = r.sender.Sent()
 	r.budget.Spent(resent, r.sender.Wire()-before)
 	return err

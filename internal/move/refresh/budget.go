@@ -66,7 +66,17 @@ func RestAfterComparing(age time.Duration) time.Duration {
 	return min(max(age/2, shortestInterval), longestComparisonRest)
 }
 
-// SteadyLag is for how long a page of an old copy must be expected to stay clean, to be resent.
+// MustLast is for how many scans a page must be expected to stay clean, to be worth its
+// bytes. The dearer the page, and the longer the copy has waited, the longer that is.
+func MustLast(perPage fleet.Bytes, age, scanEvery time.Duration) (scans int) {
+	wholePage := float64(max(wholePageLasts, age/lastingsPerAge)) / float64(scanEvery)
+	return max(int(min(wholePage, mostScansClean)*float64(perPage)/fleet.PageSize), leastScansClean)
+}
+
+// SweepMustLast takes the place of MustLast in a sweep.
+const SweepMustLast = leastScansClean
+
+// SteadyLag is for how long a compressed patch of an old copy must be expected to last, to be resent.
 const SteadyLag = leastScansClean * longestInterval
 
 // SweepInterval takes the place of Interval just before a drain. Faster scans would forget sooner

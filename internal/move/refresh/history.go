@@ -62,9 +62,9 @@ func (h *History) rank(page int) int {
 
 // Choose picks dirty pages for about so many bytes, at so many bytes each: those that
 // are likely to stay clean the longest. It picks none that is expected to be dirty again
-// within leastScansClean scans. The result may be called concurrently, until the next scan.
-func (h *History) Choose(dirty iter.Seq[int], bytes, perPage fleet.Bytes) (chosen func(page int) bool) {
-	count := make([]int, ranks/leastScansClean+1)
+// within mustLast scans. The result may be called concurrently, until the next scan.
+func (h *History) Choose(dirty iter.Seq[int], bytes, perPage fleet.Bytes, mustLast int) (chosen func(page int) bool) {
+	count := make([]int, ranks/mustLast+1)
 	for page := range dirty {
 		if rank := h.rank(page); rank < len(count) {
 			count[rank]++

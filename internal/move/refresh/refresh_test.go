@@ -18,15 +18,18 @@ func TestThePagesThatAreWrittenLeastAreChosenFirst(t *testing.T) {
 		h.Scanned(0, slices.DeleteFunc(slices.Clone(dirty), func(n int) bool { return scan%n != 0 }))
 	}
 	for _, test := range []struct {
-		story string
-		bytes fleet.Bytes
-		want  []int
+		story          string
+		bytes, perPage fleet.Bytes
+		scanEvery      time.Duration
+		want           []int
 	}{
-		{"no budget", 0, nil},
-		{"room for one page", page, []int{64}},
-		{"hot pages are never worth it", fleet.GiB, []int{8, 32, 64}},
+		{"no budget", 0, page, time.Second, nil},
+		{"room for one page", page, page, time.Second, []int{64}},
+		{"a whole page must last long", fleet.GiB, page, time.Second, []int{32, 64}},
+		{"which takes fewer scans if they are slow", fleet.GiB, page, 8 * time.Second, []int{8, 32, 64}},
+		{"a small patch need not, but hot pages are never worth it", fleet.GiB, 256, time.Second, []int{8, 32, 64}},
 	} {
-		chosen := h.Choose(slices.Values(dirty), test.bytes, page)
+		chosen := h.Choose(slices.Values(dirty), test.bytes, test.perPage, MustLast(test.perPage, time.Minute, test.scanEvery))
 		if got := slices.DeleteFunc(slices.Clone(dirty), func(n int) bool { return !chosen(n) }); !slices.Equal(got, test.want) {
 			t.Errorf("%s: chose %v, want %v", test.story, got, test.want)
 		}
@@ -45,7 +48,7 @@ func TestAWorkingSetThatHasMovedOnIsResent(t *testing.T) {
 	for range 2 * rememberedScans {
 		h.Scanned(0, nil)
 	}
-	chosen := h.Choose(slices.Values(all), 500*page, page)
+	chosen := h.Choose(slices.Values(all), 500*page, page, leastScansClean)
 	if n := len(slices.DeleteFunc(all, func(n int) bool { return !chosen(n) })); n < 490 || n > 510 {
 		t.Errorf("%d pages of the same heat were chosen, with room for 500", n)
 	}

@@ -16,9 +16,14 @@ const (
 	heatPerWrite    = 1000
 	rememberedScans = 32
 
-	// To be worth resending, a page must be expected to stay clean for so many scans. Of 1, 4, 8 and
-	// 16, this left the least of real guests' memory stale.
-	leastScansClean = 4
+	// To be worth resending, a page must be expected to stay clean for between so many scans. The
+	// first was best for real guests' compressed patches, and the second for whole random pages.
+	leastScansClean, mostScansClean = 4, 16
+
+	// Where scans are slow, fewer will do: those within wholePageLasts, or within a part of
+	// the copy's age. Otherwise a VM of 32GiB would resend nothing for three minutes.
+	wholePageLasts = 16 * time.Second
+	lastingsPerAge = 4
 )
 
 // The budget. It allows 0.3 of the memory in the first minute, and 1.9 in the first hour.
