@@ -65,7 +65,7 @@ func (r reply) refused() bool { return r.sure && r.once && r.err != nil }
 // ask gives a command to whichever controller leads, again and again, as package client does.
 func ask[Req, Resp any](w *world, method func(ferryv1.FerryServiceClient, context.Context, *Req) (*Resp, error), request *Req) (*Resp, reply) {
 	r := reply{err: errRefused}
-	for began, tries := time.Now(), 0; time.Since(began) < operatorPatience; wait.For(w.ctx, 100*time.Millisecond) {
+	for began, tries := time.Now(), 0; time.Since(began) < operatorPatience && w.ctx.Err() == nil; wait.For(w.ctx, 100*time.Millisecond) {
 		leader := w.leader()
 		if leader == nil {
 			continue
@@ -163,7 +163,11 @@ func (w *world) scheduleDrain(d dice) {
 
 // planTwoWeeks schedules one rack for tonight and another for next week, and sees tonight's through.
 func (w *world) planTwoWeeks(d dice) {
-	for _, in := range []time.Duration{5 * time.Second, 7 * 24 * time.Hour} {
+	times := []time.Duration{5 * time.Second, 7 * 24 * time.Hour}
+	if d.oneIn(2) {
+		slices.Reverse(times)
+	}
+	for _, in := range times {
 		o := w.newOrder(d)
 		o.Drain = pick(d, "r0", "r1", "r2")
 		o.Deadline = durationpb.New(time.Minute)

@@ -91,9 +91,18 @@ func (w *world) give(d dice, request *ferryv1.Order) {
 		other.certain = other.certain && (refused || !o.mayCallOff(other))
 	}
 
-	if dryRun != nil && job != nil && still && w.calmFor(0) && (dryRun.Outcome == ferryv1.Refused) != refused {
+	if refused && blockedBy(job, "room") {
+		w.checkRefusalForRoom(o)
+	}
+	// A verdict on time may change with the time that has passed.
+	sameFleet := dryRun != nil && job != nil && still && w.calmFor(0) && !blockedBy(dryRun, "deadline") && !blockedBy(job, "deadline")
+	if sameFleet && (dryRun.Outcome == ferryv1.Refused) != refused {
 		w.fail(ruleDryRun, "the dry run of %s was %s, and the order itself is %q", o.Id, dryRun.Outcome, job.Outcome)
 	}
+}
+
+func blockedBy(job *ferryv1.Job, kind string) bool {
+	return slices.ContainsFunc(job.GetPlan().GetBlockers(), func(b *ferryv1.Blocker) bool { return b.Kind == kind })
 }
 
 // submit also checks that a dry run or a refusal leaves the ledger as it was.

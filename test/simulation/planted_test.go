@@ -47,7 +47,7 @@ var wrongAnswers = []struct {
 	}},
 	{"next week's schedule takes tonight's room", []rule{ruleProgress}, []edit{
 		{jobs + "job/holds.go", "for _, other := range s.Schedules() {", `for _, other := range s.Schedules() {
-			if draft.isRedraft && other.ID() != draft.ID() {
+			if other.ID() != draft.ID() {
 				for _, t := range other.Tasks { if h := v.Fleet[t.To]; h != nil { h.Used += t.VM.Memory } }
 			}`},
 	}},

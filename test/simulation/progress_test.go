@@ -83,6 +83,17 @@ func (w *world) checkOutcome(o *order, job *ferryv1.Job) {
 	}
 }
 
+// checkRefusalForRoom fails if a drain that has been refused for lack of room plainly has some.
+func (w *world) checkRefusalForRoom(o *order) {
+	sharesWindow := func(other *order) bool {
+		return o.At != nil && other.At != nil && other.live() && other.At.AsTime().Before(o.closes()) && o.At.AsTime().Before(other.closes())
+	}
+	quiet := w.calmFor(time.Since(o.given)+settleTime) && w.lastChange.Before(o.given) && w.creating == 0
+	if quiet && o.Drain != "" && !o.Prepare && !slices.ContainsFunc(w.orders, sharesWindow) && w.couldGoOn(o) {
+		w.fail(ruleProgress, "%s is refused for lack of room, although its VMs would fit", o.Id)
+	}
+}
+
 // checkProgress fails if an order that could plainly go on does nothing.
 func (w *world) checkProgress() {
 	moving := slices.ContainsFunc(w.moves, func(m *move) bool { return m.stage != control.Prepared }) || time.Since(w.lastMoved) < time.Second
