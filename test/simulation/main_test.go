@@ -90,7 +90,7 @@ func seedsFrom(first, n int) (seeds []int) {
 const seedsPerProcess = 10
 
 // playAll shares the seeds among the machine's cores, and returns the results in their order.
-// It starts no more runs after a result for which isLast is true.
+// It stops at a result for which isLast is true.
 func playAll(t *testing.T, binary string, seeds []int, isLast func(result) bool) (results []result) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
@@ -103,7 +103,11 @@ func playAll(t *testing.T, binary string, seeds []int, isLast func(result) bool)
 			break
 		}
 		processes.Go(func() error {
-			played[i] = playInProcess(t.Context(), binary, share)
+			results := playInProcess(ctx, binary, share)
+			if ctx.Err() != nil {
+				return nil
+			}
+			played[i] = results
 			if slices.ContainsFunc(played[i], isLast) {
 				stop()
 			}

@@ -135,9 +135,9 @@ func (w *world) couldGoOn(o *order) bool {
 			delete(free, name)
 		}
 	}
-	slices.SortFunc(vms, func(a, b fleet.VM) int { return cmp.Compare(b.Memory, a.Memory) })
+	// With room for every VM to be a large one, no way of packing them can fail.
 	for _, vm := range vms {
-		if vm.Group != "" || !takeRoom(free, vm.Memory) {
+		if vm.Group != "" || !takeRoom(free, largeVM) {
 			return false
 		}
 	}
