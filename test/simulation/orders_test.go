@@ -47,6 +47,10 @@ func (o *order) live() bool { return o.ended.IsZero() }
 
 func (o *order) onlyPrepares() bool { return o.Prepare && o.At == nil }
 
+func (o *order) mayDrain(hosts []string) bool {
+	return o.Drain != "" && !o.onlyPrepares() && slices.ContainsFunc(hosts, func(host string) bool { return slices.Contains(o.hosts, host) })
+}
+
 func (o *order) closes() time.Time { return o.At.AsTime().Add(o.Deadline.AsDuration()) }
 
 type orderBook struct {
@@ -149,12 +153,14 @@ func (w *world) noteAccepted(o *order, earlier []*order) {
 	w.noteOpenWindows()
 	for _, other := range earlier {
 		shared := slices.DeleteFunc(slices.Clone(o.hosts), func(host string) bool { return !slices.Contains(other.hosts, host) })
+		// To finish a maintenance that has begun is not to begin the next one early.
+		begun := w.allHeld(shared, o.given) || slices.ContainsFunc(earlier, func(e *order) bool { return e.live() && e.opened && e.mayDrain(shared) })
 		plainDrain := o.Drain != "" && o.At == nil && !o.Prepare && !o.Now
 		switch {
 		case other.Id == o.Id && other.live():
 			other.ended = time.Now()
 			o.putOff = other.opened || other.putOff
-		case plainDrain && other.Drain != "" && other.certain && other.live() && !other.opened && !w.allHeld(shared, o.given):
+		case plainDrain && other.Drain != "" && other.certain && other.live() && !other.opened && !begun:
 			w.fail(ruleWindow, "%s was accepted without --now, although %s is scheduled for the same hosts", o.Id, other.Id)
 		}
 	}

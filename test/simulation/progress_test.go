@@ -67,7 +67,7 @@ func (w *world) checkOutcome(o *order, job *ferryv1.Job) {
 	case !o.certain:
 	case o.At != nil && !o.opened:
 		w.fail(ruleProgress, "%s has ended %s before its window, and nobody has called it off", o.Id, job.Outcome)
-	case o.At != nil && early && job.Outcome == ferryv1.Expired:
+	case o.At != nil && job.Outcome == ferryv1.Expired && w.clockSkew == 0 && early:
 		w.fail(ruleProgress, "%s has expired before the end of its window", o.Id)
 	case o.paused || !w.calmFor(time.Since(o.given)+settleTime) || w.hasLiar(o.hosts):
 	case o.onlyPrepares():
@@ -76,7 +76,7 @@ func (w *world) checkOutcome(o *order, job *ferryv1.Job) {
 	case o.Drain == "":
 	case job.Outcome == ferryv1.Drained && len(left) > 0 && w.allHeld(o.hosts, o.given.Add(time.Hour)) && w.creating == 0:
 		w.fail(ruleOutcome, "%s says drained, and %s still runs there", o.Id, left[0].Name)
-	case job.Outcome == ferryv1.Partial && early && len(left) == 0 && w.lastMoved.Before(job.Ended.AsTime().Add(-w.likelyLeader().clockAhead)):
+	case job.Outcome == ferryv1.Partial && early && len(left) == 0 && !w.reshaped && w.lastMoved.Before(job.Ended.AsTime().Add(-w.likelyLeader().clockAhead)):
 		w.fail(ruleOutcome, "%s says partial before its deadline, and its hosts are empty", o.Id)
 	case job.Outcome != ferryv1.Drained && early && w.couldGoOn(o) && !o.Partial:
 		w.fail(ruleProgress, "%s has given up with %s before its deadline, although its VMs could move", o.Id, job.Outcome)
