@@ -45,6 +45,7 @@ type Disk struct {
 	chain    *chain    // nil while a staged copy rests
 	closesAt time.Time // when a staged copy closes its chain, or never
 	writable bool
+	unread   unreadBlocks
 
 	hold       *hold // nil unless new requests wait
 	surveying  bool
@@ -75,7 +76,7 @@ func Open(dirs guestfile.Dirs, path string, staged bool) (*Disk, error) {
 			return nil, err
 		}
 	}
-	d := &Disk{dirs: dirs, path: path, layers: c.shape(), checksUsers: c.top().checksUsers(), chain: c, writable: !staged, writeLimit: math.MaxInt64}
+	d := &Disk{dirs: dirs, path: path, layers: c.shape(), checksUsers: c.top().checksUsers(), chain: c, writable: !staged, unread: unreadBlocks{}, writeLimit: math.MaxInt64}
 	d.changed.L = &d.mu
 	// A goroutine keeps its processor for a while after it blocks in the kernel. Without
 	// processors of their own, the workers could keep the gate waiting for one.
@@ -141,6 +142,15 @@ var (
 func (d *Disk) read(layer int, data []byte, offset int64) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	err := d.readOrRetry(layer, data, offset)
+	if layer == 0 {
+		d.unread.noteRead(offset, int64(len(data)), d.layers[0].alignment, err)
+	}
+	return err
+}
+
+// readOrRetry gives up at the first error, except in a pause. The caller holds the mutex.
+func (d *Disk) readOrRetry(layer int, data []byte, offset int64) error {
 	for {
 		if err := d.awaitTurn(); err != nil || d.tables.read(layer, data, offset) {
 			return err
@@ -158,6 +168,9 @@ func (d *Disk) read(layer int, data []byte, offset int64) error {
 func (d *Disk) write(layer int, data []byte, offset int64) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if err := d.unread.checkWrite(offset, int64(len(data))); err != nil {
+		return err
+	}
 	switch err := d.awaitTurn(); {
 	case err != nil:
 		return err
