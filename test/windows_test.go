@@ -116,3 +116,16 @@ func TestAVMMovesBeyondItsPolicyOnceAndOnTheRecord(t *testing.T) {
 	l.expect(0, "explain app-0", "operator0 allowed this job a max_silence of 2s", "ticket-4711")
 	l.expect(3, "move app-0", "max_silence")
 }
+
+func TestAVMIsDeletedWhereverItsMoveEnds(t *testing.T) {
+	l := newLab(t, threeRacks).up()
+	l.expect(0, "vm create doomed --at r0 --memory 16MiB")
+	l.expect(0, "move doomed --to r1 --bandwidth 30Mbit --detach --id slow")
+	for state := ""; state != "moving" && strings.HasPrefix(l.placement()["doomed"], "r0"); {
+		var vms []struct{ State string }
+		l.decode(&vms, "vm", "list", "doomed")
+		state = vms[0].State
+	}
+	l.expect(0, "vm delete doomed", "deleted")
+	l.expect(0, "audit")
+}

@@ -95,10 +95,17 @@ func (c *Controller) delete(ctx context.Context, name string) error {
 	defer c.fleet.Booting(name)()
 	entry, err := c.ledger.VM(ctx, name)
 	for deleted := false; err == nil && entry.Exists && !deleted; {
-		if err := c.stop(ctx, entry.VM); err != nil {
-			return err
+		errStop := c.stop(ctx, entry.VM)
+		if errStop == nil {
+			entry, deleted, err = c.ledger.Delete(ctx, entry)
+			continue
 		}
-		entry, deleted, err = c.ledger.Delete(ctx, entry)
+		// A host stops a VM only once its move has ended, and by then the VM may have left.
+		asked := entry.VM.Host
+		entry, err = c.ledger.VM(ctx, name)
+		if err != nil || entry.VM.Host == asked {
+			return errStop
+		}
 	}
 	return err
 }
@@ -108,9 +115,6 @@ func (c *Controller) stop(ctx context.Context, vm fleet.VM) error {
 		return nil
 	}
 	down := func(name string) bool { h, _ := c.fleet.Host(name); return h.Down }
-	if c.fleet.State(vm) == ferryv1.Moving && !slices.ContainsFunc(holders(vm), down) {
-		return stillMoving(vm)
-	}
 	for _, host := range holders(vm) {
 		agent, err := c.fleet.Agent(host)
 		if err != nil {
