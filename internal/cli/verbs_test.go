@@ -263,7 +263,7 @@ func TestOneRackLeavesAScheduleOfTwo(t *testing.T) {
 	r := newRig(t)
 	r.expect(0, "drain r0 r1 --at 8h --detach --id both")
 	r.expect(0, "drain r1 --at 168h --detach --id week")
-	r.expect(0, "drain r1 --now", "takes the place of the schedule both for r1", "r1 is safe")
+	r.expect(0, "drain r1 --now", "takes the place of job both for r1", "r1 is safe")
 	r.expect(0, "explain both", "drain r0 at")
 	r.expect(2, "cancel r1", "must be named by its id", "week")
 	r.expect(0, "cancel r0", "called off")

@@ -149,10 +149,11 @@ func (w *world) hasRival(o *order) bool {
 	return slices.ContainsFunc(w.orders, func(other *order) bool { return other != o && other.live() && other.opened && !other.onlyPrepares() })
 }
 
-// mayBeExcluded allows for a drain's taking over what its preparation excluded.
+// mayBeExcluded allows for a drain's keeping what an earlier job of one of its places excluded.
 func (w *world) mayBeExcluded(o *order, host string) bool {
 	return slices.ContainsFunc(w.orders, func(other *order) bool {
-		return other.Drain == o.Drain && slices.ContainsFunc(other.Exclude, func(place string) bool { return w.everIn(place, host) })
+		samePlace := slices.ContainsFunc(other.Places(), func(place string) bool { return slices.Contains(o.Places(), place) })
+		return samePlace && slices.ContainsFunc(other.Exclude, func(place string) bool { return w.everIn(place, host) })
 	})
 }
 

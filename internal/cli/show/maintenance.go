@@ -134,6 +134,6 @@ func atRisk(w io.Writer, job *ferryv1.Job) {
 
 func replaced(w io.Writer, job *ferryv1.Job) {
 	for _, id := range job.Replaces {
-		fmt.Fprintf(w, "  this takes the place of the schedule %s for %s\n", id, Names(job.Order.Places()))
+		fmt.Fprintf(w, "  this takes the place of job %s for %s\n", id, Names(job.Order.Places()))
 	}
 }

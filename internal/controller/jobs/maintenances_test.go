@@ -316,3 +316,33 @@ func TestARunningDrainWaitsForAnOperatorOnlyIfItComesFromABackup(t *testing.T) {
 		})
 	}
 }
+
+func TestAMaintenanceKeepsItsExclusions(t *testing.T) {
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		release := s.hold()
+		s.submit(&ferryv1.Order{Id: "first", Drain: "r0", Exclude: []string{"r1"}})
+		s.run(&ferryv1.Order{Drain: "r0h0", Exclude: []string{"r2"}}, ferryv1.Refused) // the first would ignore that
+		s.steer(&ferryv1.SteerJobRequest{Id: "first", Cancel: true})
+		s.expect("first", ferryv1.Partial)
+		release()
+		time.Sleep(time.Second) // for the job's end to be recorded
+		s.elect()
+		s.run(&ferryv1.Order{Drain: "r0"}, ferryv1.Drained)
+		s.expectAllIn("r2")
+
+		s.run(&ferryv1.Order{ReturnTo: "r0"}, ferryv1.Committed)
+		if next := s.run(&ferryv1.Order{Drain: "r0"}, ferryv1.Drained); len(next.Excluded) > 0 {
+			t.Errorf("the next maintenance excludes %v", next.Excluded)
+		}
+	})
+}
+
+func TestADrainNamesThePreparedReturnThatItDrops(t *testing.T) {
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.run(&ferryv1.Order{Drain: "r0"}, ferryv1.Drained)
+		s.submit(&ferryv1.Order{Id: "back", ReturnTo: "r0", Prepare: true})
+		if job := s.run(&ferryv1.Order{Drain: "r0"}, ferryv1.Drained); fmt.Sprint(job.Replaces) != "[back]" {
+			t.Errorf("the drain says that it replaces %v", job.Replaces)
+		}
+	})
+}

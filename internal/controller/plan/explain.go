@@ -18,8 +18,9 @@ func (p *placer) explain(m *Transfer, left []*Transfer) Blocker {
 		return noneOpen(m, p.candidates(m))
 	}
 	able := filter(hosts, func(n *node) bool { return p.allows(m, n) })
-	if len(able) == 0 && slices.ContainsFunc(hosts, func(n *node) bool { return m.Barred[n.Name] == Excluded }) {
-		return Blocker{Kind: Closed, Transfer: m, Reason: "every host that could take " + m.VM.Name + " is excluded", Cure: "exclude fewer hosts"}
+	excludesSome := slices.ContainsFunc(hosts, func(n *node) bool { return m.Barred[n.Name] == Excluded })
+	if len(able) == 0 && excludesSome {
+		return Blocker{Kind: Closed, Transfer: m, Reason: "every host that could take " + m.VM.Name + " is excluded", Cure: excludeFewer}
 	}
 	if len(able) == 0 {
 		return Blocker{Hypervisor, m, fmt.Sprintf("%s cannot run on %s", m.VM.Name, wantedPlace(m)),
@@ -29,11 +30,18 @@ func (p *placer) explain(m *Transfer, left []*Transfer) Blocker {
 	if len(fast) == 0 {
 		return p.tooHot(m, able)
 	}
+	b := cannotSpread(m, len(fast))
 	if apart := filter(fast, func(n *node) bool { return n.keepsApart(m) }); len(apart) > 0 {
-		return noRoom(m, apart, left)
+		b = noRoom(m, apart, left)
 	}
-	return cannotSpread(m, len(fast))
+	if excludesSome {
+		b.Cure = excludeFewer + "; or " + b.Cure
+	}
+	return b
 }
+
+// excludeFewer also has to make sense for a drain that has its exclusions from an earlier one.
+const excludeFewer = "give an --exclude that names fewer hosts"
 
 // cannotSpread explains a VM whose group is already wherever it could go.
 func cannotSpread(m *Transfer, hosts int) Blocker {
@@ -80,7 +88,13 @@ func noneOpen(m *Transfer, hosts []*node) Blocker {
 		cure := "start the agent on " + m.Within + ", or choose another host"
 		if down+cordoned > 0 {
 			why = "that host is cordoned, being drained or declared down"
-			cure = "ferry undrain " + m.Within + ", or choose another host"
+			cure = "choose another host"
+		}
+		if down > 0 {
+			cure = "ferry host up " + m.Within + ", or choose another host"
+		}
+		if holds := hosts[0].Holds; len(holds) > 0 {
+			cure = holds[0].Cure() + ", or choose another host"
 		}
 		return Blocker{Closed, m, fmt.Sprintf("%s cannot go to %s: %s", m.VM.Name, m.Within, why), "", cure}
 	}

@@ -36,14 +36,17 @@ func (s *State) Assign(draft *Job, hostsOf map[string][]string, v *View) {
 	for _, place := range draft.Order.Exclude {
 		draft.excluded = append(draft.excluded, hostsOf[place]...)
 	}
+	if len(draft.Order.Exclude) == 0 && draft.HasPlace() {
+		for _, m := range all {
+			draft.excluded = append(draft.excluded, m.Excluded()...)
+		}
+	}
 	for _, earlier := range s.Live() {
 		if !earlier.Ahead || !slices.ContainsFunc(all, earlier.serves) {
 			continue
 		}
-		if len(draft.Order.Exclude) == 0 && draft.HasPlace() {
-			draft.excluded = append(draft.excluded, earlier.excluded...)
-		}
-		if earlier.waitsForWindow() && earlier.ID() != draft.ID() {
+		undone := earlier.waitsForWindow() || earlier.IsReturn() && draft.IsDrain()
+		if undone && earlier.ID() != draft.ID() {
 			draft.replaces = append(draft.replaces, earlier.ID())
 		}
 	}
@@ -136,6 +139,8 @@ func (s *State) conflicts(draft *Job, v *View) (blockers []plan.Blocker) {
 			blockers = append(blockers, stillDraining(draft.Order.ReturnTo, other))
 		case other.waitsForWindow() && slices.ContainsFunc(other.hosts, draft.Has) && overrides(draft, other):
 			blockers = append(blockers, hasSchedule(draft, other))
+		case other.IsDrain() && draft.IsDrain() && slices.ContainsFunc(other.hosts, draft.Has):
+			blockers = append(blockers, tooLateToExclude(draft, other)...)
 		}
 	}
 	if draft.IsReturn() {
@@ -172,8 +177,10 @@ func hasSchedule(draft, schedule *Job) plan.Blocker {
 	b := plan.Blocker{
 		Kind:   onSchedule,
 		Reason: fmt.Sprintf("%s has scheduled %s to %s at %s (job %s)", schedule.User, strings.Join(schedule.Places(), " and "), what, instant(schedule.Opens), schedule.ID()),
-		Detail: schedule.Order.Reason,
 		Cure:   fmt.Sprintf("add --now to go ahead at once; or change the time with --id %s --at TIME; or ferry cancel %[1]s", schedule.ID()),
+	}
+	if schedule.Order.Reason != "" {
+		b.Detail = "its reason: " + schedule.Order.Reason
 	}
 	if draft.Scheduled() && !draft.IsReturn() {
 		b.Reason += ", and the two windows overlap"
@@ -182,6 +189,24 @@ func hasSchedule(draft, schedule *Job) plan.Blocker {
 		b.Cure = fmt.Sprintf("change that schedule with --id %s --at TIME; or ferry cancel %[1]s", schedule.ID())
 	}
 	return b
+}
+
+// tooLateToExclude refuses a drain whose exclusions would be ignored, because a drain that is
+// under way moves the same VMs first.
+func tooLateToExclude(draft, drain *Job) []plan.Blocker {
+	if len(draft.Order.Exclude) == 0 || drain.Cancellation() != nil {
+		return nil
+	}
+	for _, host := range draft.excluded {
+		if !drain.Has(host) && !draft.Has(host) && !slices.Contains(drain.excluded, host) {
+			return []plan.Blocker{{
+				Kind:   busy,
+				Reason: fmt.Sprintf("job %s is already draining %s, and does not exclude %s", drain.ID(), strings.Join(drain.Places(), " and "), host),
+				Cure:   fmt.Sprintf("ferry cancel %s, and then repeat this command", drain.ID()),
+			}}
+		}
+	}
+	return nil
 }
 
 func stillDraining(place string, drain *Job) plan.Blocker {

@@ -52,6 +52,9 @@ func (s *State) Accept(j *Job, now time.Time) {
 		}
 		m.AddHosts(j.hostsByPlace[m.Place]...)
 		m.SetJob(j.ID(), j.Order.GetReason())
+		if len(j.Order.GetExclude()) > 0 {
+			m.Exclude(j.excluded)
+		}
 		s.book.Add(m)
 	}
 	s.waiting = append(s.waiting, j)

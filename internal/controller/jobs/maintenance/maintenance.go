@@ -51,6 +51,8 @@ type Maintenance struct {
 	notSafe string
 	homes   map[string]string // by VM
 
+	excluded []string // hosts; replaced, never changed
+
 	changed bool // since the book's TakeChanged
 }
 
@@ -96,6 +98,16 @@ func (m *Maintenance) SetJob(id, reason string) {
 	m.changed = true
 }
 
+// Excluded names the hosts to which the maintenance's VMs may not go. The caller must not
+// change the slice.
+func (m *Maintenance) Excluded() []string { return m.excluded }
+
+// Exclude sets the hosts to which the maintenance's VMs may not go.
+func (m *Maintenance) Exclude(hosts []string) {
+	m.excluded = hosts
+	m.changed = true
+}
+
 // Enter sets the stage, and whether the hosts are held in it.
 func (m *Maintenance) Enter(stage Stage, held bool) {
 	if m.stage == stage && m.held == held {
@@ -131,7 +143,7 @@ func (m *Maintenance) Hold() fleet.Hold {
 func (m *Maintenance) Summary() *ferryv1.Maintenance {
 	return &ferryv1.Maintenance{
 		Name: m.Name, Place: m.Place, Stage: string(m.stage), Owner: m.Owner, Reason: m.reason, Created: timestamppb.New(m.Created),
-		Hosts: m.hosts, Held: m.held, Job: m.job, NotSafe: m.notSafe, Vms: int32(len(m.homes)),
+		Hosts: m.hosts, Held: m.held, Job: m.job, NotSafe: m.notSafe, Vms: int32(len(m.homes)), Excluded: m.excluded,
 	}
 }
 
@@ -146,6 +158,7 @@ func restore(record *ferryv1.Maintenance) *Maintenance {
 	m.AddHosts(record.Hosts...)
 	m.SetJob(record.Job, record.Reason)
 	m.Enter(Stage(record.Stage), record.Held)
+	m.Exclude(record.Excluded)
 	maps.Copy(m.homes, record.Homes)
 	m.changed = false
 	return m
