@@ -33,7 +33,7 @@ func attachCommand() *cobra.Command {
 		Long: `Attach shows a job's progress and then its outcome. It exits with the same code as
 the command that started the job.` + namingJobs,
 	}
-	return onJob(cmd, (*console).findJob, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	return onJob(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		return c.follow(ctx, func(progress func(*ferryv1.Job)) (*ferryv1.Job, error) { return c.Attach(ctx, job.Order.Id, progress) })
 	})
 }
@@ -46,7 +46,7 @@ func pauseCommand() *cobra.Command {
 does not pause any VM. The job's window does not wait: what has not moved by the
 deadline stays where it is. A schedule that is paused does not begin.` + namingJobs,
 	}
-	return onJob(cmd, (*console).findJobToSteer, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	return onJobs(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		return c.steer(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Paused: new(true)}, "paused")
 	})
 }
@@ -58,7 +58,7 @@ func resumeCommand() *cobra.Command {
 		Long: `Resume lets a paused job start moves again. It also confirms a job that Ferry has
 paused because the store was restored or restarted.` + namingJobs,
 	}
-	return onJob(cmd, (*console).findJobToSteer, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	return onJobs(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		return c.steer(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Paused: new(false)}, "resumed")
 	})
 }
@@ -75,7 +75,7 @@ where it is.` + namingJobs,
 	var rate fleet.Rate
 	cmd.Flags().Var(rateValue(&rate), "bandwidth", "the new cap, such as 5Gbit; 0 removes the cap")
 	cmd.MarkFlagRequired("bandwidth")
-	return onJob(cmd, (*console).findJobToSteer, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	return onJobs(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		done := "capped at " + rate.Bits()
 		if rate == 0 {
 			done = "uncapped"
@@ -94,11 +94,10 @@ have already moved stay on their new hosts, and a drained rack stays cordoned. R
 
 Cancelling a preparation or a schedule frees its copies, and moves nothing.` + namingJobs,
 	}
-	return onJob(cmd, (*console).findJobToSteer, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	return onJobs(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		if job.Over() {
 			fmt.Fprintf(c.status, "job %s has already ended, so there is nothing to cancel; see ferry status\n", job.Order.Id)
-		}
-		if _, err := c.SteerJob(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Cancel: true}); err != nil {
+		} else if _, err := c.SteerJob(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Cancel: true}); err != nil {
 			return err
 		}
 		job, err := c.AwaitEnd(ctx, job.Order.Id)
@@ -127,15 +126,56 @@ func (c *console) steer(ctx context.Context, change *ferryv1.SteerJobRequest, do
 }
 
 // onJob has cmd call run with the job that its argument names.
-func onJob(cmd *cobra.Command, find func(*console, context.Context, string) (*ferryv1.Job, error), run func(context.Context, *console, *ferryv1.Job) error) *cobra.Command {
+func onJob(cmd *cobra.Command, run func(context.Context, *console, *ferryv1.Job) error) *cobra.Command {
 	cmd.Args = cobra.MaximumNArgs(1)
 	return asOperator(cmd, jobNames, func(ctx context.Context, c *console, args []string) error {
-		job, err := find(c, ctx, strings.Join(args, ""))
+		job, err := c.findJob(ctx, strings.Join(args, ""))
 		if err != nil {
 			return err
 		}
 		return run(ctx, c, job)
 	})
+}
+
+// onJobs has cmd call run with each job that its argument names. If other drains of the same
+// hosts are under way, it says so: they would move the VMs that this one no longer does.
+func onJobs(cmd *cobra.Command, run func(context.Context, *console, *ferryv1.Job) error) *cobra.Command {
+	cmd.Args = cobra.MaximumNArgs(1)
+	return asOperator(cmd, jobNames, func(ctx context.Context, c *console, args []string) error {
+		name := strings.Join(args, "")
+		drains, err := c.runningDrains(ctx)
+		if err != nil {
+			return err
+		}
+		ofPlace := slices.DeleteFunc(slices.Clone(drains), func(job *ferryv1.Job) bool { return !slices.Contains(job.Order.Places(), name) })
+		if len(ofPlace) > 1 && !c.json {
+			// The newest comes first. It waits behind the others, and would take over from them.
+			var errs []error
+			for _, job := range ofPlace {
+				errs = append(errs, run(ctx, c, job))
+			}
+			return errors.Join(errs...)
+		}
+		job, err := c.findJobToSteer(ctx, name)
+		if err != nil {
+			return err
+		}
+		for _, other := range drains {
+			samePlace := slices.ContainsFunc(other.Order.Places(), func(place string) bool { return slices.Contains(job.Order.Places(), place) })
+			if samePlace && other.Order.Id != job.Order.Id && !job.Scheduled() {
+				fmt.Fprintf(c.status, "warning: job %s also drains %s, and is not changed by this; name the place to reach both\n", other.Order.Id, show.Names(other.Order.Places()))
+			}
+		}
+		return run(ctx, c, job)
+	})
+}
+
+// runningDrains returns the drains whose moves have begun and not ended, newest first.
+func (c *console) runningDrains(ctx context.Context) ([]*ferryv1.Job, error) {
+	list, err := c.ListJobs(ctx, &ferryv1.ListJobsRequest{})
+	return slices.DeleteFunc(list.GetJobs(), func(job *ferryv1.Job) bool {
+		return job.Over() || job.Order.Drain == "" || job.Preparation != nil
+	}), err
 }
 
 // findJobToSteer is findJob for a command that changes the job. A maintenance has the name of
@@ -149,6 +189,12 @@ func (c *console) findJobToSteer(ctx context.Context, name string) (*ferryv1.Job
 	for _, m := range list.Maintenances {
 		if m.Name == name && m.Job != "" && (err != nil || job.Over()) {
 			return c.findJob(ctx, m.Job)
+		}
+	}
+	for _, m := range list.Maintenances {
+		hasJob := m.Stage != "safe" && m.Stage != "partial"
+		if hasJob && m.Place != name && slices.Contains(m.Hosts, name) && (err != nil || job.Over()) {
+			return nil, badInput(fmt.Errorf("%s has no job of its own, but job %s concerns all of %s; name that job if you mean it\n  try: ferry status", name, m.Job, m.Place))
 		}
 	}
 	// While a place is closed, its name means that maintenance, and never next week's.
