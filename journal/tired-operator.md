@@ -1,0 +1,44 @@
+# A tired operator's review
+
+An independent review played a month of maintenance on a lab, from the guides and the design note for maintenances, without the source. It found no false
+"safe to power off" and no move outside a window, but several wrong answers where two orders meet; a maintenance now keeps its exclusions, and schedules are tried together.
+
+## The review
+
+The lab had 4 racks of 2 hosts and 11 VMs of 16 MiB, at commit eca5929. The reviewer gave about 400 commands, and compared each answer with `ferry vm list`.
+
+| Finding | Change |
+| --- | --- |
+| `drain r0` with other flags than a running drain's was a second job. `cancel r0` then refused to choose, and cancelling the first said that its VMs "stay where they were", a second before the second job moved them all. | A place's name steers every running drain of it. An id steers one job, and warns of the others. |
+| That second drain's `--exclude` was accepted, and ignored by the job that moved the VMs. | It is refused. |
+| "To finish, run the drain again" forgot `--exclude`, and filled next week's rack. | The maintenance keeps the exclusions. |
+| Two racks were scheduled for one window, and both looked healthy, although `drain r0 r1 --dry-run` was refused for lack of room. | A schedule's dry run also places the VMs of the others in its window. |
+| Deleting a moving VM waited for the move, and then failed because the VM was "no longer" on its old host. | The deletion follows the VM. |
+| A VM that was stopped at the drain lost its home, and the return did not mention it. | The return gives it back to its home. |
+| A drain dropped a prepared return without a word. | It names the job. |
+| `cancel r0h0` exited 0 with "nothing to cancel" while r0's schedule stood. Cancelling an ended job left the event `job.cancel [done]`. | The first names the schedule, and exits 2. The second leaves no event. |
+| Refusals advised `ferry undrain r0h0` for a host that r0's maintenance or a cordon held, and did not mention the `--exclude` that had caused them. | They name the hold's own cure, and the exclusion. |
+
+The first four are one class: an order was judged alone, although another order covers the same VMs or needs the same room. The simulation has no rule about exclusions,
+and leaves out the `ferry` command.
+
+## Options
+
+- **Refusing every second drain of a place** was considered. But a drain with a nearer deadline is how an operator hurries a slow one, and overlapping drains of a rack and its host are two jobs anyway.
+- **Adding a second drain's exclusions to the running one** was considered. That drain was admitted without them, and might no longer fit.
+- **Schedules that share a window, and stopped VMs,** are in [the maintenance's entry](maintenance.md).
+
+## What held
+
+Overlapping holds and the host with a bad DIMM; returns of two racks in either order; three racks in one job; a plain drain against a schedule; rescheduling by `--id`; next week's
+schedule beside tonight's; the times that daylight saving skips or repeats; `--spread-racks` in drains, moves and returns; a queued move to a cordoned host; deleting queued VMs;
+a window that ends while paused; a one-off policy; and the death of the leading controller before a window. The machine's disk also filled by accident, the store began a new
+incarnation, and every schedule waited for an operator.
+
+Clock corrections, a restore from a backup and an agent that changes its rack were not tried.
+
+## What is still wrong
+
+- A schedule does not foresee that the rack of an earlier window may still be out of service. It is marked at risk only once that rack is closed.
+- The event of a schedule that expires gives its maintenance the stage `cancelled`.
+- Once, ten VMs of 16 MiB were reported as 144 MiB sent, after retries while the store had no leader. After a new incarnation, cancelling a preparation reported that nothing had been sent. Neither was traced.
