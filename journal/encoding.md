@@ -69,7 +69,21 @@ We also considered one zstd stream for each channel. It would find more repeats,
 
 Counting compression in the estimates had one trap. A source gives up a move that cannot meet its deadline at the path's rate, and so would have given up the very moves that the planner now admits.
 
-[The forecasts](forecasts.md#measured) has the drains of four real guests.
+### Four real guests, unprepared
+
+`ferry bench guests` gives each of four hosts a sixteenth of a real host's share of the uplink, and of its four cores. The target was 0.45 of the guests' non-zero memory on the wire, against about 0.7 before. **It is missed.**
+These are three labs side by side on a quiet machine, for each row.
+
+| | On the wire | Cores for 2.5 Gb/s: in all, and compressing |
+| --- | --- | --- |
+| commit 8e18124 | 0.497, 0.501, 0.495 | 5.0 to 5.8; 1.7 to 2.1 |
+| commit b6f8bc0, which made first passes on an equal part of the uplink whatever a move needs to finish | 0.487, 0.558, 0.552 | 3.8 to 6.2; 1.3 to 2.8 |
+
+Zstd alone would give about 0.40. But only half of the four cores are used, because the sources do not all send at once: an emulated guest's short profile is noisy, its move then seems to need half of its path or all of it,
+and at that rate its host can afford only S2. We had guessed that real guests would need a quarter at most. The guests had also just arrived from the prepared drain, and so had no long curve to bound their bursts.
+
+The second row's rule gained 7% in the planner's simulation, and nothing in the lab, so it was taken out again. Its guests were three minutes younger, which may have mattered more. The next thing to try is to spread the first pass
+of a move that needs its *whole* path, too.
 
 ## Left alone
 

@@ -45,3 +45,8 @@ The first half of a VM's history is left out, because booting rewrites everythin
 ## Measured
 
 `sudo ferry bench guests` builds the four guests, prepares them, schedules their drain for half an hour later, and compares it with the forecast.
+
+**A short history forecasts badly.** On a quiet machine, guests that had worked for two and a half minutes were drained 90 s after their preparation. They put 0.078 of their memory on the wire in each of three runs, and the
+forecasts were 58 to 68% too high. For guests that had only just booted, and a wait of 5 s, they were from 42% too low to 192% too high.
+
+A real guest also shows a rhythm of bursts in a few sampled pages, which the planner took to write all over its memory. That added 245 MiB to the forecast for a guest that changed 5, so the long curve now bounds it.

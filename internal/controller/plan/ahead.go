@@ -247,7 +247,7 @@ func (s *schedule) shareFirstPasses(flows []*flow, budget map[*link]fleet.Rate) 
 			cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)),
 		)
 	})
-	part := spreadParts(flows)
+	_, part := spreadParts(flows)
 	atSource := map[*node]fleet.Rate{}
 	for _, f := range flows {
 		path := s.cappedPath(f.Transfer)

@@ -12,34 +12,28 @@ func (f *flow) spreads() bool {
 	return f.profile.Compression.Pays() && f.path[sourceUplink].wire > 0 && !f.demanding()
 }
 
-// spreadParts returns the part of its uplink that the source of each flow that spreads should
-// have: an equal part, but no less than its cores can keep up with.
-func spreadParts(flows []*flow) (part func(*flow) fleet.Rate) {
+// spreadParts returns the flows that spread, and the part of its uplink that each one's source
+// should have: an equal part, but no less than its cores can keep up with.
+func spreadParts(flows []*flow) (spreading []*flow, part func(*flow) fleet.Rate) {
+	spreading = filter(flows, (*flow).spreads)
 	counted := map[*node]bool{}
 	sources := map[*link]fleet.Rate{}
-	for _, f := range filter(flows, (*flow).spreads) {
+	for _, f := range spreading {
 		if !counted[f.from] {
 			counted[f.from] = true
 			sources[f.path[sourceUplink]]++
 		}
 	}
-	return func(f *flow) fleet.Rate {
+	return spreading, func(f *flow) fleet.Rate {
 		uplink := f.path[sourceUplink]
 		return max(uplink.rate/sources[uplink], f.profile.Compression.FullRate(), minStartFraction*f.rate)
 	}
 }
 
-// copiesCold reports whether the flow should make its first pass on its source's part, and claim
-// what it needs only for its hot pages.
-func (f *flow) copiesCold(part func(*flow) fleet.Rate) bool {
-	return f.spreads() && f.Stage <= Copying && !f.prepared && part(f) < f.need() && f.staysClean(part(f))
-}
-
-// topUpTo offers the flow what its source lacks of a multiple of its part, as far as that is
-// available. A source's first flow is offered at least what it needs, unless it can do without.
-func (f *flow) topUpTo(part func(*flow) fleet.Rate, times, available fleet.Rate) {
-	rate := times * part(f)
-	if f.from.out.given == 0 && !f.copiesCold(part) {
+// topUpTo offers the flow what its source lacks of a rate, as far as that is available. The
+// source's first flow is offered at least what it needs.
+func (f *flow) topUpTo(rate, available fleet.Rate) {
+	if f.from.out.given == 0 {
 		rate = max(rate, f.need())
 	}
 	if more := min(rate-f.from.out.given, available); more > 0 {

@@ -72,20 +72,19 @@ func byClaim(a, b *flow) int {
 
 // shareAmong gives what is left of the links to the flows of one turn.
 func (s *schedule) shareAmong(flows []*flow) {
-	part := spreadParts(flows)
 	for _, f := range flows {
 		// A demanding flow stops others, so it has to be ready to use what they leave.
 		claims := f.begun() && !f.demanding() || f.demanding() && f.Stage >= Staged
-		if claims && !f.copiesCold(part) && !f.next.Finish && f.path.free() >= f.need() {
+		if claims && !f.next.Finish && f.path.free() >= f.need() {
 			f.reserve()
 		}
 	}
 
 	classify(flows)
 	slices.SortStableFunc(flows, byUrgency)
-	spreading := filter(flows, (*flow).spreads)
+	spreading, part := spreadParts(flows)
 	for _, f := range spreading {
-		f.topUpTo(part, 1, f.path.free())
+		f.topUpTo(part(f), f.path.free())
 	}
 	for _, f := range flows {
 		f.topUp(f.path.free())
@@ -98,7 +97,7 @@ func (s *schedule) shareAmong(flows []*flow) {
 	// Overbooking comes last. What one link cannot really carry would otherwise
 	// be counted on the next, and leave that part empty.
 	for _, f := range spreading {
-		f.topUpTo(part, overbooking, f.path.spare())
+		f.topUpTo(part(f)*overbooking, f.path.spare())
 	}
 	for _, f := range flows {
 		f.topUp(f.path.spare())
@@ -214,7 +213,6 @@ func (f *flow) topUp(more fleet.Rate) {
 // staysClean reports whether most of a cold pass at that rate would still be clean at
 // its end. If not, the flow had better wait until it can go straight through.
 func (f *flow) staysClean(rate fleet.Rate) bool {
-	rate *= fleet.Rate(f.profile.Compression.Gain(rate))
 	return f.writing().Written(rate.Time(f.profile.NonZero)) < scale(f.profile.NonZero, maxRedirtiedFraction)
 }
 
