@@ -56,6 +56,9 @@ These were in code that had passed its unit tests and its labs.
 | `window` | A slow store lengthened a deadline, in two places. |
 | `window` | A candidate took a restored heartbeat for the time, which put off every deadline by the backup's age. |
 
+One finding is only documented. If the store is wiped, a controller with a slow clock moves a VM, and an older backup is then restored, the backup's permit outranks the
+running copy's. No VM runs twice, but the record stays wrong. Permits of two histories have nothing but clocks to order them, so runs leave that case out.
+
 ## Wrong guesses
 
 - About half of the first failures were the rules' own. Most came from a command that was repeated across a restore or an election, and so took effect later than the rules assumed.
