@@ -17,7 +17,7 @@ type eventBook struct {
 	commandEvents int
 	noticed       map[string]bool   // by move
 	unanswered    map[string]string // the VM of each move that has had a notice, and no outcome yet
-	arrived       map[string]bool   // each VM, with each host that a move has really brought it to
+	arrived       map[string]bool   // each VM, with each host on which it has really run
 }
 
 func newEventBook() eventBook {

@@ -35,7 +35,6 @@ func (w *world) forgetHomes() { w.homeBook.unknown = true }
 func (w *world) noteMoved(m *move) {
 	w.count("moves")
 	w.lastMoved = time.Now()
-	w.arrived[m.spec.Name+" "+m.To] = true
 	for _, h := range w.hosts {
 		h.missedRoutes = h.cutFromReflectors > 0
 	}

@@ -152,6 +152,7 @@ func (w *world) noteChange(record *ledgerv1.Record) {
 func (w *world) noteAccepted(o *order, earlier []*order) {
 	w.noteOpenWindows()
 	for _, other := range earlier {
+		o.putOff = o.putOff || other.Id == o.Id && other.opened
 		shared := slices.DeleteFunc(slices.Clone(o.hosts), func(host string) bool { return !slices.Contains(other.hosts, host) })
 		// To finish a maintenance that has begun is not to begin the next one early.
 		begun := w.allHeld(shared, o.given) || slices.ContainsFunc(earlier, func(e *order) bool { return e.live() && e.opened && e.mayDrain(shared) })
@@ -159,7 +160,6 @@ func (w *world) noteAccepted(o *order, earlier []*order) {
 		switch {
 		case other.Id == o.Id && other.live():
 			other.ended = time.Now()
-			o.putOff = other.opened || other.putOff
 		case plainDrain && other.Drain != "" && other.certain && other.live() && !other.opened && !begun:
 			w.fail(ruleWindow, "%s was accepted without --now, although %s is scheduled for the same hosts", o.Id, other.Id)
 		}
