@@ -35,6 +35,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Stopped VMs](stopped-vms.md) | A keeper leaves a note when its guest shuts down, and the VM changes hosts only after its host has confirmed that. |
 | [Disks](disks.md) | The keeper serves a guest's disk to QEMU during a move, so that no host caches it and no pause waits for it. |
 | [Disks between moves](disks-between-moves.md) | QEMU uses the image directly while a VM stays put, a destination proves that it has the same disk, and a guest waits out its storage's errors. |
+| [A review of the storage](storage-review.md) | An independent review found that QEMU ruins a block that it has failed to read, and that a stopped VM can start from the wrong file. |
 | [How the agent is divided](agent-structure.md) | Each side of a move has its own package, and both are tested together without root. |
 
 ## Draining a rack
