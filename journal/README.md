@@ -14,6 +14,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [A late handover](late-handover.md) | Pauses are numbered, so that a handover that runs late costs one pause and not the whole copy. |
 | [A copy outlives its attempt](spares.md) | A destination keeps the memory of an aborted move, and the next attempt sends only the pages whose hashes differ. |
 | [Every pause ends](every-pause-ends.md) | A destination keeps its copy until the ledger knows of its abort, and the exploration proves that a pause can end by the link or by the store. |
+| [Starved VMs](starved-vms.md) | Catching up and checking give way to the VMs on the host; first and hot passes do not. |
 | [The slowest moves](slowest-moves.md) | Four causes of long pauses were removed, but the longest silences lie outside the pause. |
 | [The gate](gate.md) | A separate process for each copy of a VM decides whether that copy may run. |
 | [How VMs outlive their agent](outliving-the-agent.md) | Each keeper has a systemd scope, and one that is stuck holds up only its own VM. |

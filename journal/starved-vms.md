@@ -1,0 +1,60 @@
+# The agent must not starve the VMs that it moves
+
+**Decision.** Catching up, comparing and unmapping run at ordinary priority, and an agent weighs as one VM while one of its moves catches up. The check of a VM
+that has left, and the freeing of its memory, give way to everything else. First passes and hot passes keep the agent's priority.
+
+## The problem
+
+`prepared-slice` broke `max_slowdown` in every run: VMs lost 0.43 to 0.51 of their write speed without being throttled. A study at a quarter of the size found their
+threads waiting for a core 67 to 89% of the time. They waited behind an agent that weighed as much as nine VMs, and whose every thread became real-time whenever any of its moves was near a pause.
+
+## What changed
+
+| Work | Before | Now |
+| --- | --- | --- |
+| catching up and comparing, at both ends; unmapping | real-time during any move's pause | threads of ordinary priority (`priority.Bulk`) |
+| a source, from a move's catching up to its end | the weight of nine VMs | the weight of one |
+| the check of the whole memory | in the agent | in a process of its own, at the least weight (`move/reread`) |
+| a released keeper freeing its memory | a VM's weight | the least weight |
+| reading the ledger after `resumed` | after 2 ms | after 250 ms |
+
+The least weight could starve on a full host. So such a process gets a VM's weight back if it has not got through 500 MB a second.
+
+**Under systemd** autogroups do nothing, and the agent's slice competed with all the VMs together. The agent's unit is now in `machine.slice`, and each process sets
+the weight of its own cgroup. A probe that used these packages, beside three busy scopes on one core of Debian 12, got 0.50 of the core under the old unit whatever it asked for.
+Under the new one it got 0.75, and 0.25 while it weighed as one VM. That trial also showed that systemd refused the check's scope, and that the agent then silently did the check itself.
+**A host that was joined earlier needs the new unit.**
+
+## The wrong turn
+
+At first every pass that no pause waited for ran at ordinary priority (4bb8b39), and we tried a VM's weight for any agent that was sending. Those passes wait for the link through small windows, so they
+cannot afford to wake late. `rack-slice` became a sixth slower.
+
+These are single runs on 32 cores. Five more are left out, because the machine's own host was overloaded and even 4f10028 moved only 19 VMs.
+
+| `rack-slice` | wire ratio | slowdown | silence p99, ms | the control's |
+| --- | --- | --- | --- | --- |
+| 4f10028 | 1.19 | 0.11 | 6.8 | 4.2 |
+| just before these changes | 1.19 | 0.08 | 9.2 | 3.5 |
+| all passes at ordinary priority, and a VM's weight | 1.40 | 0.08 | 11.2 | 9.6 |
+| **only catching up** | 1.21 | 0.08 | 8.3 | 6.2 |
+
+| `prepared-slice` | wire ratio | slowdown | silence p99, ms | the control's |
+| --- | --- | --- | --- | --- |
+| 4f10028, in earlier runs | 0.27 to 0.28 | 0.43 to 0.51 | 11 to 19 | |
+| just before these changes, after a wait of 10 s | 0.43 | 0.13 | 11.4 | 4.2 |
+| all passes at ordinary priority, after 10 s | 0.49 | 0.10 | 13.7 | 31.0 |
+| and a VM's weight, after 10 s | 0.51 | 0.05 | 20.8 | 3.0 |
+| **only catching up** | 0.49 | 0.05 | 18.9 | 4.6 |
+
+**Most of the gain in slowdown came before these changes,** together with a drain that was half as fast. In the last run the 112 small moves ended at 11 a second, and the drain
+used under a third of the uplink. The likely cause is that the planner had lost its rule for short moves (0cd674a), which its simulator said was worth little. Each small move now seems to hold its whole
+path for about 85 ms, to send for 16. No run has isolated that.
+
+**So `prepared-slice` keeps every policy, and still fails:** its wire ratio is 0.49 where 0.3 is allowed, and its p99 is four times the control's. The next thing to try is to count a small
+prepared move against its links only for the part of its turn in which it sends. We could not get a valid measurement of that. It may bring some of the slowdown back.
+
+## Has the tail of silence grown?
+
+In three alternating runs, `rack-slice`'s p99 had gone from 7.1 to 7.9 ms at 24f3bf8 to between 10.1 and 21.0 at 4f10028. It did not repeat: 4f10028 gave 6.8 ms in our one valid run.
+The p99 of 120 moves is the second worst of them, so two stalls of the machine decide it. One run does not prove that nothing grew, and we did not run 24f3bf8 again.
