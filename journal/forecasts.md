@@ -46,6 +46,17 @@ The first half of a VM's history is left out, because booting rewrites everythin
 
 `sudo ferry bench guests` builds the four guests, prepares them, schedules their drain for half an hour later, and compares it with the forecast.
 
+The target was 0.18 of the guests' 3.3 GiB on the wire, against 0.33 before, and a forecast within 30%. Refreshing had a real rack's share, 1.96 Mb/s, for the whole wait, so the sweep could add nothing.
+
+| The guests' history when the drain was scheduled | On the wire | Before compression | The forecast, half an hour earlier |
+| --- | --- | --- | --- |
+| 45 minutes | 534 MiB, or **0.157** | 0.34 | 491 MiB: 8% too low |
+| 20 minutes | 511 MiB, or **0.150** | 0.33 | 590 MiB: 15% too high |
+
+**These are two runs, and not three, on a crowded machine.** Three earlier runs lost their copies when the machine's disk filled up, and two of those labs were then driven again by hand, with builds from just before
+and after commit 997f40b. The guests were short of CPU, and their loads were not read: PostgreSQL changed half as much in ten minutes as in the table above, so a quiet machine would send somewhat more. The lost runs had been
+forecast at 872 to 972 MiB from histories of 10 to 13 minutes, which would have been far too high.
+
 **A short history forecasts badly.** On a quiet machine, guests that had worked for two and a half minutes were drained 90 s after their preparation. They put 0.078 of their memory on the wire in each of three runs, and the
 forecasts were 58 to 68% too high. For guests that had only just booted, and a wait of 5 s, they were from 42% too low to 192% too high.
 
