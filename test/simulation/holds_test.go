@@ -32,8 +32,9 @@ func heldHostOf(host string, hold fleet.Hold) heldHost {
 }
 
 type holdBook struct {
-	heldSince map[heldHost]time.Time
-	lifted    map[lift]time.Time // when each was last given, unless it was refused
+	heldSince  map[heldHost]time.Time
+	lastLifted map[string]time.Time // when each host last lost a maintenance's hold
+	lifted     map[lift]time.Time   // when each was last given, unless it was refused
 
 	// saidSafe has the answer that said so, for each host that must stay empty.
 	saidSafe map[string]string
@@ -42,7 +43,7 @@ type holdBook struct {
 }
 
 func newHoldBook() holdBook {
-	return holdBook{heldSince: map[heldHost]time.Time{}, lifted: map[lift]time.Time{}, saidSafe: map[string]string{}, racks: map[string][]string{}}
+	return holdBook{lastLifted: map[string]time.Time{}, heldSince: map[heldHost]time.Time{}, lifted: map[lift]time.Time{}, saidSafe: map[string]string{}, racks: map[string][]string{}}
 }
 
 func (w *world) hostsIn(place string) (names []string) {
@@ -113,6 +114,9 @@ func (w *world) checkHostRecord(old, next fleet.Host) {
 			w.fail(ruleHolds, "%s is no longer held by %v, which no operator has ended", old.Name, hold)
 		}
 		delete(w.heldSince, held)
+		if !hold.IsCordon() {
+			w.lastLifted[old.Name] = time.Now()
+		}
 	}
 	for _, hold := range next.Holds {
 		if held := heldHostOf(next.Name, hold); w.heldSince[held].IsZero() {

@@ -72,7 +72,8 @@ func (w *world) homeOf(vm string) *home {
 
 // keepsHome reports whether the maintenance that took a VM away has held its home ever since.
 func (w *world) keepsHome(h *home) bool {
-	return h.certain && w.allHeld(h.hosts, h.since)
+	// Of two maintenances that hold a host, the rules cannot tell which has the home.
+	return h.certain && w.allHeld(h.hosts, h.since) && w.lastLifted[h.hosts[0]].Before(h.since)
 }
 
 func (w *world) beingMovedByHand(vm string) bool {

@@ -256,8 +256,9 @@ func (w *world) undrainPlace(place string) {
 
 func (w *world) cordon(d dice) {
 	place := w.place(d)
+	began := time.Now()
 	_, r := tell(w, ferryv1.FerryServiceClient.MarkHosts, &ferryv1.MarkHostsRequest{Targets: []string{place}, Cordoned: new(true), Reason: "bad DIMM"})
-	if r.done() && w.calmFor(0) {
+	if r.done() && w.calmFor(0) && w.restored.Before(began) {
 		w.checkClosed(w.hostsIn(place), "the cordon of "+place)
 	}
 }
