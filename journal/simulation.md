@@ -18,11 +18,12 @@ are due together, and in the order of a map. A million steps that differ in ever
 | `synctest` alone, with delays drawn from the seed | Considered. It orders the calls between nodes, but not what one controller does within an instant. Its clock also stops for good when a goroutine waits for a mutex whose holder waits for the store, as admission does. |
 | Drive only the pure packages | Considered. Most of the defects below were in the shell around them: the order of writes, elections, retries. |
 | Compile to WebAssembly, which has one thread | Considered. The controller's imports include the kernel's interfaces. |
-| **Replace twelve lines of the runtime with `go build -overlay`** | Chosen. It costs a second build, and some edits after an upgrade of Go. |
+| **Replace a few lines of the runtime with `go build -overlay`** | Chosen. It costs a second build, and some edits after an upgrade of Go. |
 
-Two details mattered.
+Three details mattered.
 
 - A map's order is a function of the seed and the virtual time, and is not drawn from a stream. Caches make maps only in a process's first run, which would shift a stream.
+- A map with pointers for keys follows their addresses, and a context keeps its children in one. Twenty seeds had replayed exactly before one did not.
 - The collector interrupts goroutines, so it is off, and a run calls it while every goroutine waits.
 
 The plan was a seam in the controller for its wall clock. The overlay made that unnecessary, and is stricter: `time.Now` returns each machine's own wall clock together with a

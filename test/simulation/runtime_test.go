@@ -47,6 +47,26 @@ var runtimeEdits = []edit{
 	{"runtime/rand.go", "func rand() uint64 {", "func rand() uint64 {\nif b := getg().bubble; b != nil { return mixed(runSeed + uint64(b.now)) }"},
 	{"runtime/alg.go", "func alginit() {", "func alginit() {\nhashkey = [4]uintptr{0x2d358dcd, 0x8bb84b93, 0x4b33a62f, 0x4d5a2da5}\n}\nfunc unusedAlginit() {"},
 
+	// A map whose keys are pointers has the order of their addresses, which no seed fixes. A context
+	// keeps its children in one, so it is made to cancel them in the order in which they came.
+	{"context/context.go", "children map[canceler]struct{}", "children map[canceler]int"},
+	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
+	{"context/context.go", "p.children[child] = struct{}{}", "p.births++; p.children[child] = p.births"},
+	{"context/context.go", "type cancelCtx struct {", `
+func oldestFirst(children map[canceler]int) (sorted []canceler) {
+	for child, birth := range children {
+		sorted = append(sorted, child)
+		for i := len(sorted) - 1; i > 0 && children[sorted[i-1]] > birth; i-- {
+			sorted[i], sorted[i-1] = sorted[i-1], sorted[i]
+		}
+	}
+	return sorted
+}
+
+type cancelCtx struct {
+	births int`},
+	{"context/context.go", "for child := range c.children {", "for _, child := range oldestFirst(c.children) {"},
+
 	// Time passes while a goroutine waits for a lock whose holder waits for the store.
 	{"runtime/runtime2.go", "waitReasonSyncCondWait:          true,", "waitReasonSyncCondWait: true, waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,"},
 
