@@ -45,7 +45,7 @@ func (s *speedometer) rate() fleet.Rate {
 // movesPerSecond is the rate of moves at which a sweep over so many peers takes targetSweep.
 // If one route alone takes longer than that, it is the rate at which each has a sweep to itself.
 func movesPerSecond(speed fleet.Rate, peers int) float64 {
-	perPeer := float64(speed) / float64(peers)
+	perPeer := usableSpeed * float64(speed) / float64(peers)
 	batched := (perPeer - writeOverhead/targetSweep.Seconds()) / updateSize
 	return max(batched, perPeer/(writeOverhead+updateSize))
 }

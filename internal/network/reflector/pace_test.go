@@ -85,7 +85,7 @@ func TestThePaceThatALinkAllows(t *testing.T) {
 	if size := len(evpn.AppendRoutes(nil, []location.Route{route}, addrNamed("B"))); size != updateSize {
 		t.Errorf("an update has %d bytes, and updateSize is %d", size, updateSize)
 	}
-	for link, want := range map[fleet.Rate]int{10 * fleet.Mbit: 1, 50 * fleet.Mbit: 7, 10 * fleet.Gbit: 2399} {
+	for link, want := range map[fleet.Rate]int{10 * fleet.Mbit: 1, 50 * fleet.Mbit: 5, 10 * fleet.Gbit: 1798} {
 		if got := int(movesPerSecond(link, 4000)); got != want {
 			t.Errorf("%s to 4,000 peers carries %d moves a second, want %d", link.Bits(), got, want)
 		}

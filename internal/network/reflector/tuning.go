@@ -72,6 +72,10 @@ const (
 	// moves come in clumps, so the worst convergence was 545ms with a target of 200.
 	targetSweep = 150 * time.Millisecond
 
+	// Moves may use this part of the measured speed. With all of it, thin-reflectors moved 8.3 VMs
+	// a second, and its worst convergence was 478 and 667ms.
+	usableSpeed = 0.75
+
 	// speedMemory is the time in which a measurement loses two thirds of its weight.
 	speedMemory = 100 * time.Millisecond
 
