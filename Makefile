@@ -1,4 +1,4 @@
-.PHONY: ferry check lint generated-is-current unit simulation test test-ci test-hosts test-all rig bench bench-faults generate generate-proto generate-ebpf docs
+.PHONY: ferry check lint generated-is-current unit simulation test test-ci test-simulation test-hosts test-all rig bench bench-faults generate generate-proto generate-ebpf docs
 
 # Tests share out the machine's cores, so two targets must not run at once.
 .NOTPARALLEL:
@@ -62,16 +62,18 @@ test: unit
 
 # test-all is everything. The real hosts run by themselves, as they and the labs both count
 # on having every core.
-test-all: test-ci test-hosts
+test-all: test-ci test-simulation test-hosts
 
-# test-ci is what .ci/run runs: check, test, the unit tests under the race detector, a million
-# steps of the simulation, and all the other lab tests.
+# test-ci is what .ci/run runs: check, test, the unit tests under the race detector, and
+# all the other lab tests.
 test-ci: check test
 	go test -race -run '^$$' $(UNITS) >/dev/null # compile first: tests would stall beside the compilers
 	go test -race -p 2 $(UNITS)
-	go test -count=1 -timeout 3h ./test/simulation -steps 1000000
 	@echo "go test (the lab tests that are not in test/core.txt)"
 	@$(LABS) -skip '$(CORE_LABS)' $(filter-out %/hosts %/simulation,$(shell go list ./test/...))
+
+test-simulation:
+	go test -count=1 -timeout 3h ./test/simulation -steps 1000000
 
 test-hosts: rig
 	@echo "go test (the tests on real hosts)"

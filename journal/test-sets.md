@@ -30,10 +30,13 @@ On a 32-vCPU Xeon VM that other work was loading:
 | Building buf, once | 49 s, and 190 s of CPU time. So `make test` does not include the linters. |
 | `make test` on two cores, from an empty build cache | 18.3 minutes while the machine's load was 40 to 310, and 12.6 minutes while it was 40 to 125. The other work shared those cores. |
 
-## The real hosts are not in CI yet
+## Two sets are not in CI yet
 
 `make test-all` runs the tests on [real hosts](real-hosts.md), and `.ci/run` does not. Each of them had passed only once or twice when this was decided, and one had lost requests in two runs of
 three, for a reason that was never confirmed. CI must not fail by chance, and must end within 45 minutes. They should join it once repeated runs on a quiet machine have shown both.
+
+The million steps of [the simulation](../docs/simulation.md) are also left to `make test-all`. Any change to the controller reshuffles its 10,000 runs, and about one run in 1,500 then
+fails, mostly on a rule that is too strict. That is a search for defects, and not yet a gate. `make check` plays twenty of the runs.
 
 ## What errcheck found
 
