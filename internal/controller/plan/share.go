@@ -202,21 +202,12 @@ func (f *flow) topUp(more fleet.Rate) {
 		return // in the remaining case, the flow sends its cold pages and then waits
 	}
 
-	f.take(max(f.uses(offer), f.taken))
-	f.next.Rate = offer
-}
-
-// uses is the part of a share that the flow can be expected to use. Others may have the rest.
-func (f *flow) uses(share fleet.Rate) fleet.Rate {
-	switch {
-	case f.yields:
-		return min(f.LagRate*overbooking, share)
-	case f.prepared && !f.demanding() && f.Job.Limit == 0 && share > 0:
-		// A copy that lacks little spends most of its turn on round trips.
-		sending := share.Time(f.cost.Bytes())
-		return share * fleet.Rate(sending.Seconds()/(sending+catchUpOverhead).Seconds())
+	if uses := max(f.LagRate*overbooking, f.taken); f.yields && uses < offer {
+		f.take(uses) // others may have the rest, and it may too if it recovers
+		f.next.Rate = offer
+	} else {
+		f.take(offer)
 	}
-	return share
 }
 
 // staysClean reports whether most of a cold pass at that rate would still be clean at

@@ -105,10 +105,6 @@ const (
 	// 11 took the uplink from a writer in mid-convergence (journal/preparation.md).
 	preparedOverrunSlack = 1.0 / 8
 
-	// catchUpOverhead is how much longer a prepared move holds its share than its bytes would take.
-	// In prepared-slice, moves of about 20 MB took 85 ms each (journal/starved-vms.md).
-	catchUpOverhead = 70 * time.Millisecond
-
 	// A prepared move goes last if its later passes will send more than this part of its first. In
 	// prepared-slice, that part is 0.3 to 1.1 for the heavy writers and under 0.1 for the rest.
 	lastWriterFraction = 0.2
