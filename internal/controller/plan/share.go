@@ -102,6 +102,7 @@ func (s *schedule) shareAmong(flows []*flow) {
 	for _, f := range flows {
 		f.topUp(f.path.spare())
 	}
+	grantShortFlows(flows)
 
 	// A later job gets what these leave, and may not overbook their links.
 	for _, f := range flows {
@@ -238,6 +239,11 @@ func (p *path) spare() fleet.Rate {
 // stopOverbooking gives out no more of the path's links than they really carry.
 func (p *path) stopOverbooking() {
 	for _, l := range p {
-		l.limit = l.rate
+		l.stopOverbooking()
 	}
+}
+
+func (l *link) stopOverbooking() {
+	l.limit = l.rate
+	l.exact = true
 }
