@@ -139,20 +139,3 @@ func TestAPreparedDrainTakesItsHeavyWritersLast(t *testing.T) {
 		t.Errorf("with no time to try again, the writer ends after %v, and the drain after %v", last, slices.Max(ends))
 	}
 }
-
-func TestPreparedMovesShareAPathOnlyIfTheyLackLittle(t *testing.T) {
-	for left, several := range map[fleet.Bytes]bool{20 * fleet.MiB: true, 4 * fleet.GiB: false} {
-		w := newWorld(2, 4, 64*fleet.GiB, 100*fleet.Gbit)
-		moves := w.run(quiet("web", 8*fleet.GiB), 6, "r0h0")
-		w.prepare(t, moves)
-		setPrepared(moves, left)
-		w.job.Ahead = false
-		var granted fleet.Rate
-		for _, grant := range Schedule(w.Fleet, moves) {
-			granted += grant.Share.Rate
-		}
-		if overbooked := granted > 2*10*fleet.Gbit; overbooked != several {
-			t.Errorf("moves that lack %v each are granted %v in all", left, granted)
-		}
-	}
-}

@@ -21,9 +21,6 @@ type link struct {
 	given   fleet.Rate  // the sum of the shares in the schedule that is being made
 	limit   fleet.Rate  // the most that may be given
 	copies  int         // in flight over it
-
-	promised fleet.Bytes // what the shares that are being given will send within grantAhead
-	exact    bool        // not even short flows may overbook the link
 }
 
 func (l *link) String() string { return l.owner + "'s " + l.kind }

@@ -131,11 +131,9 @@ func (s *schedule) decide() {
 		l.given = 0
 		l.limit = l.rate * overbooking
 		l.copies = 0
-		l.promised = 0
-		l.exact = false
 	}
 	for _, l := range s.limits { // any order
-		l.stopOverbooking() // unlike a real link, a cap does not itself hold back the excess
+		l.limit = l.rate // unlike a real link, a cap does not itself hold back the excess
 	}
 	for _, f := range s.flows {
 		f.starts = false

@@ -102,7 +102,6 @@ func (s *schedule) shareAmong(flows []*flow) {
 	for _, f := range flows {
 		f.topUp(f.path.spare())
 	}
-	grantShortFlows(flows)
 
 	// A later job gets what these leave, and may not overbook their links.
 	for _, f := range flows {
@@ -239,11 +238,6 @@ func (p *path) spare() fleet.Rate {
 // stopOverbooking gives out no more of the path's links than they really carry.
 func (p *path) stopOverbooking() {
 	for _, l := range p {
-		l.stopOverbooking()
+		l.limit = l.rate
 	}
-}
-
-func (l *link) stopOverbooking() {
-	l.limit = l.rate
-	l.exact = true
 }

@@ -116,16 +116,6 @@ const (
 	maxCopyAge = 24 * time.Hour
 )
 
-// Short moves. See journal/small-vms.md.
-const (
-	// grantAhead is how far ahead a link's shares must reach. It covers the time from the end
-	// of one move until the next is at full speed, and is less than a move is given before it
-	// counts as lagging.
-	grantAhead = 150 * time.Millisecond
-
-	maxShortCopiesPerHost = 2 * maxCopiesPerHost
-)
-
 // Choosing among destinations that would do equally well. A penalty is in units of the time
 // that the move would take with its path to itself.
 const (
