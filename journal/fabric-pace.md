@@ -55,7 +55,8 @@ These are single runs of thin-reflectors, on 32 vCPUs that other work kept at a 
 | Standby peers no longer give way to a new route; one reflector dead | 271 and 441 ms | 19.0 s, 11.2 |
 | One window for all workers, and a probe of two moves; one reflector dead | 289 and **545 ms** | 17.1 s, 16.9 |
 
-The aim for a sweep was then lowered from 200 to 150 ms.
+The aim for a sweep was then lowered from 200 to 150 ms. Once only a queue counted as evidence, two runs on a quiet machine moved 8.3 VMs a second, and their worst
+convergence was 478 and **667 ms**. Moves may now use three quarters of the measured speed. The runs with one reflector dead have not been repeated since.
 
 ## Wrong guesses
 
@@ -69,4 +70,5 @@ The aim for a sweep was then lowered from 200 to 150 ms.
 
 ## What is left
 
-Downloads of whole tables do not pass the window. Twelve of them can queue half a second on a link of 50 Mb/s.
+Downloads of whole tables do not pass the window. Twelve of them can queue half a second on a link of 50 Mb/s. With a rack rebooting
+in mid-drain on eight overloaded cores, convergence reached 605 ms. A shaper's first burst hides a link of 2 Mb/s from the probe, so the estimate does not allow for such a link.

@@ -52,6 +52,7 @@ The rules were the short moves above, the *drawbacks* by which a source chose th
 | 100 Gb/s, 3, prepared 30 s earlier | 67.0, 64.6 | 68.0, 65.5 | 67.0, 64.6 | 67.2, 64.8 | 68.2, 65.9 |
 
 Together they gained at most 0.5% in an ordinary drain, and 1.3 s in a prepared one. All three were deleted, with the two scenarios that measured only them.
+The simulator has no round trips, so it may undervalue the first rule for prepared drains of small VMs. [Putting that rule back](starved-vms.md) did not cure `prepared-slice`, though.
 many-small no longer has a limit on its time. Its cores were the limit: one move of 16 MiB costs a lab 328 ms of CPU, a third of it in the probes and stand-ins.
 
 ## Wrong guesses

@@ -48,11 +48,27 @@ These are single runs on 32 cores. Five more are left out, because the machine's
 | **only catching up** | 0.49 | 0.05 | 18.9 | 4.6 |
 
 **Most of the gain in slowdown came before these changes,** together with a drain that was half as fast. In the last run the 112 small moves ended at 11 a second, and the drain
-used under a third of the uplink. The likely cause is that the planner had lost its rule for short moves (0cd674a), which its simulator said was worth little. Each small move now seems to hold its whole
-path for about 85 ms, to send for 16. No run has isolated that.
+used under a third of the uplink. We took the cause to be that the planner had lost its rule for short moves (0cd674a). That was only a part of it.
 
-**So `prepared-slice` keeps every policy, and still fails:** its wire ratio is 0.49 where 0.3 is allowed, and its p99 is four times the control's. The next thing to try is to count a small
-prepared move against its links only for the part of its turn in which it sends. We could not get a valid measurement of that. It may bring some of the slowdown back.
+Two cures were built, and run three times each in alternation on a quiet machine. Neither was kept.
+
+| `prepared-slice` | drain, s (8.3 is allowed) | slowdown | silence p99, ms | the control's |
+| --- | --- | --- | --- | --- |
+| A small prepared move counts only for the time in which it sends (a4a0417) | 12.2, 11.7, 11.8 | 0.06 to 0.08 | 14.3, 17.0, 12.7 | 4.1, 3.7, 7.1 |
+| The rule for short moves again (4bec7ad) | 12.3, 11.6, 11.2 | 0.12 to 0.20 | 25.2, 20.9, 16.3 | 3.8, 15.4, 2.4 |
+
+One run of each variant below shows where the time goes, in seconds from the drain's start.
+
+| | the 112 small VMs have moved | the four of 2 GiB pause | the four heavy writers pause | slowdown |
+| --- | --- | --- | --- | --- |
+| 4f10028 | 2.8 | 4.4, 4.5, 5.5, 5.5 | 6.0 to 7.3 | 0.54 |
+| the first cure | 7.4 | 3.2, 7.5, 8.0, 9.1 | 9.7 to 11.4 | 0.05 |
+| the same, with catching up at the agent's full weight | 6.8 | 3.5, 7.8, 8.5, 9.3 | 9.8 to 11.7 | 0.35 |
+
+So the lower weight cures the slowdown, and costs no time. The time goes to the order of the moves. A VM of 2 GiB now begins to catch up at once, takes 2 to 6 s over it,
+and the small moves wait beside it. At 4f10028 the small ones were done before any large one paused, and the large ones went in pairs. We have not found which change to the planner did that.
+
+**So `prepared-slice` keeps every policy, and still fails:** its wire ratio is 0.49 where 0.3 is allowed, and its p99 is four times the control's.
 
 ## Has the tail of silence grown?
 
