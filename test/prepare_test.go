@@ -37,7 +37,7 @@ func TestAnOperatorWorksAroundAPreparation(t *testing.T) {
 	l := newLab(t, threeRacks)
 	l.ferry("lab", "up", l.file)
 	before := l.placement()
-	l.expect(0, "drain r0 --prepare --dry-run", "planned: prepare r0: 8 VMs", "once prepared, the drain should send", "a drain that began now")
+	l.expect(0, "drain r0 --prepare --dry-run", "planned: prepare r0: 8 VMs", "once prepared, the drain should put about", "a drain that began now")
 	l.expect(3, "drain r0 --prepare --bandwidth 1Mbit --deadline 1m", "refused", "nothing was changed")
 	l.expect(0, "drain r0 --prepare --id first", "prepared: 8 of 8 VMs prepared on r0")
 	if list := l.ferry("vm", "list"); strings.Contains(list, "moving") || !maps.Equal(before, l.placement()) {
