@@ -29,6 +29,9 @@ processors set the speed, and batching makes those cheaper, so the link is belie
 A link that has only just slowed down still gets one window too many: 770 ms of queue at 2 Mb/s. Every endpoint's keepalive then timed out, the reflector knocked
 at every door, and 500 handshakes kept the link full for good. Now only an endpoint that has a route to send is in a hurry, and a reflector with a long queue does not knock.
 
+That was not enough. The store's updates also queued on the way *to* the reflector, ahead of the acknowledgements, and a window that heard nothing for 100 ms sent
+a whole window more. It now tries only four writes. Peers are served in random order, so that a window seldom holds only dead ones.
+
 ## Who waits, and where
 
 | Option | Verdict |

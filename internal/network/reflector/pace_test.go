@@ -33,7 +33,7 @@ func TestAWindowFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 		{"one route on a fast link", 10 * fleet.Gbit, 212, nil, 5 * time.Millisecond},
 		{"a rack's routes on a fast link", 10 * fleet.Gbit, 48 * fleet.KiB, nil, 5 * time.Millisecond},
 		{"half the peers are dead", 50 * fleet.Mbit, 212, func(peer int) bool { return peer%2 == 0 }, 0},
-		{"a run of peers is dead", 10 * fleet.Gbit, 212, func(peer int) bool { return peer < 400 }, windowTimeout + 5*time.Millisecond},
+		{"one peer in a hundred is alive", 10 * fleet.Gbit, 212, func(peer int) bool { return peer%100 != 99 }, windowTimeout},
 	}
 	for _, test := range tests {
 		var w window
@@ -60,6 +60,21 @@ func TestAWindowFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 		if got := w.speed.rate(); test.link < fleet.Gbit && (got < 0.95*test.link || got > 1.05*test.link) {
 			t.Errorf("%s: the link was measured at %s", test.name, got.Bits())
 		}
+	}
+}
+
+func TestAWindowDoesNotFloodALinkWhoseAcknowledgementsAreLate(t *testing.T) {
+	var w window
+	start := time.Unix(1e9, 0)
+	var sent fleet.Bytes
+	for now := start; now.Sub(start) < time.Second; now = now.Add(windowPoll) {
+		for w.hasRoom(now) {
+			w.add(arrival{now: &now}, 1000, now)
+			sent += 1000
+		}
+	}
+	if sent > 3*maxHeadroom {
+		t.Errorf("%v was sent in a second in which nothing was acknowledged", sent)
 	}
 }
 

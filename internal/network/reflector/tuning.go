@@ -60,8 +60,11 @@ const (
 	// as fast as the reflector has lately sent. More moves make larger batches, so the pace rises.
 	maxUnprovenSpeed = 4
 
-	windowPoll    = time.Millisecond
-	windowTimeout = 100 * time.Millisecond
+	windowPoll = time.Millisecond
+
+	// While nothing is acknowledged, writesPerTimeout writes are made in each windowTimeout.
+	windowTimeout    = 100 * time.Millisecond
+	writesPerTimeout = 4
 
 	// What one write costs on the wire besides its messages, in the headers of Ethernet,
 	// IP, TCP and TLS; and the update of one move.

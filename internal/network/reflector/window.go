@@ -68,7 +68,8 @@ func (w *window) isFull() bool {
 }
 
 // look takes the writes that have arrived out of the window. If none does for a long while,
-// they were all to peers that are gone.
+// their peers may be gone, or the acknowledgements may be queued on the way back. So only a few
+// more writes are tried, and the first that is acknowledged vouches for the rest.
 func (w *window) look(now time.Time) {
 	if now.Sub(w.lastLook) < windowPoll/4 || len(w.inFlight) == 0 {
 		return
@@ -79,7 +80,7 @@ func (w *window) look(now time.Time) {
 	case arrived > 0:
 		w.measure(w.retire(arrived, now), now)
 	case now.Sub(w.lastProgress) > windowTimeout:
-		w.retire(len(w.inFlight), now)
+		w.retire(min(len(w.inFlight), writesPerTimeout), now)
 	}
 }
 
