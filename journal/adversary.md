@@ -47,3 +47,11 @@ These were read, and not attacked by experiment:
 
 `TestOneHostCannotTakeAllOfARelay` had gone from 20 connections to 750, with a quota of 16. `TestAHostCannotPutACommandIntoTheAdvice` had come to expect a clean
 audit, which is how that defect showed. Both are as strict as before again. The two tests that moved to package `boundary` had lost nothing.
+
+## A second review
+
+A second independent review found one more way to run two copies, and reproduced it. After a restore, a VM's former host could confirm the old record and mark it stopped.
+`ferry vm start` then trusted the record, although a host that had not reported was running the VM, and it reused that host's sequence. A record that rests on its
+own host's word now needs the same checks, and the same jump in sequence, as one from before the restore. Nobody else has reviewed that fix.
+
+It also noted that the judge does not insist on its own comparison of memories in a scenario that has any fault. That is unchanged.

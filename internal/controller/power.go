@@ -180,7 +180,7 @@ func (c *Controller) startVM(ctx context.Context, t *term, name, at string, fenc
 		c.noteFailedBoot(ctx, record, err)
 		return fromAgent("boot "+name, record.Host, err)
 	}
-	if vm.Stale {
+	if vm.Stale || vm.Reclaimed {
 		c.outbidOldRoutes(ctx)
 	}
 	return nil

@@ -210,12 +210,18 @@ func (inv *Inventory) MayBeElsewhere(vm fleet.VM) bool {
 	return inv.mayBeElsewhere(vm)
 }
 
+// isUnproven reports whether the VM's record is from before a restore, or has since had only the
+// word of its own host. That host may have lost the VM in a move that the store has forgotten.
+func (inv *Inventory) isUnproven(vm fleet.VM) bool { return inv.stale[vm.Name] || vm.Reclaimed }
+
 func (inv *Inventory) mayBeElsewhere(vm fleet.VM) bool {
-	if !inv.stale[vm.Name] {
+	if !inv.isUnproven(vm) {
 		return false
 	}
 	for _, h := range inv.hosts {
-		if h.HasAgent() && inv.unsure(h) {
+		// Once every record has been renewed, a reclaimed one may be the only sign of the restore.
+		unheard := vm.Reclaimed && !h.Down && h.report.Incarnation != inv.incarnation
+		if h.HasAgent() && (inv.unsure(h) || unheard) {
 			return true
 		}
 	}
@@ -231,7 +237,7 @@ func (inv *Inventory) DownHostThatMayRun(vm fleet.VM) string {
 }
 
 func (inv *Inventory) downHostThatMayRun(vm fleet.VM) (first string) {
-	if !inv.stale[vm.Name] {
+	if !inv.isUnproven(vm) {
 		return ""
 	}
 	for name, h := range inv.hosts {
@@ -309,7 +315,7 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.Stopped
 	case inv.lacks(h, vm) && vm.Hypervisor == fleet.External:
 		return ferryv1.Disconnected
-	case inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.destinationLacks(vm)) && !inv.mayBeElsewhere(vm):
+	case inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.destinationLacks(vm)) && !(inv.stale[vm.Name] && inv.mayBeElsewhere(vm)):
 		return ferryv1.Lost
 	case vm.Move.UnderWay() && !inv.ahead[vm.Move.ID]:
 		return ferryv1.Moving

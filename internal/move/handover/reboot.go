@@ -12,7 +12,7 @@ import "github.com/tallowmere/ferry/internal/fleet"
 // The controller must give the record a new permit.
 func Reboot(r Record) fleet.VM {
 	vm := fleet.VM{Spec: r.VM.Spec, Host: r.VM.Host, Sequence: r.VM.Sequence + recoveryStep, Incarnation: r.Incarnation, Permit: r.VM.Permit}
-	if r.stale() {
+	if r.stale() || r.VM.Reclaimed {
 		vm.Sequence += restoreJump
 	}
 	return vm
