@@ -161,7 +161,11 @@ func (c *Controller) addresses(wanted []*ferryv1.NewVM) *address.Book {
 
 // satisfies reports whether have is what want asks for, with what it left out filled in.
 func satisfies(have, want fleet.Spec) bool {
-	want.NIC = fleet.NIC{VNI: cmp.Or(want.VNI, have.VNI), MAC: cmp.Or(want.MAC, have.MAC), IP: cmp.Or(want.IP, have.IP)}
+	want.VNI = cmp.Or(want.VNI, have.VNI)
+	want.MAC = cmp.Or(want.MAC, have.MAC)
+	want.IP = cmp.Or(want.IP, have.IP)
+	want.IP6 = cmp.Or(want.IP6, have.IP6)
+	want.Network = have.Network
 	want.Guest.Accelerator = cmp.Or(want.Guest.Accelerator, have.Guest.Accelerator)
 	return have == want
 }

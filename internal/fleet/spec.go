@@ -1,11 +1,6 @@
 package fleet
 
-import (
-	"fmt"
-	"net"
-	"net/netip"
-	"time"
-)
+import "time"
 
 // A Spec is what a VM is, wherever it runs.
 type Spec struct {
@@ -33,35 +28,6 @@ const (
 	// gateway. Ferry connects its interface to the tenant, and never moves it.
 	External Hypervisor = "external"
 )
-
-// A NIC is a VM's place on its tenant's network.
-type NIC struct {
-	VNI uint32     `json:"vni"`
-	MAC MAC        `json:"mac"`
-	IP  netip.Addr `json:"ip"`
-}
-
-// TenantPrefix is the address range of every tenant. Their networks are
-// isolated, so they can all use the same one.
-var TenantPrefix = netip.MustParsePrefix("100.64.0.0/10")
-
-// A MAC is an Ethernet address that can be a map key.
-type MAC [6]byte
-
-func (m MAC) String() string { return net.HardwareAddr(m[:]).String() }
-
-// MarshalText writes the address with colons.
-func (m MAC) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
-
-// UnmarshalText reads what MarshalText writes.
-func (m *MAC) UnmarshalText(text []byte) error {
-	addr, err := net.ParseMAC(string(text))
-	if err != nil || len(addr) != len(m) {
-		return fmt.Errorf("%q is not a MAC address; write it like 02:00:00:12:34:56", text)
-	}
-	copy(m[:], addr)
-	return nil
-}
 
 // A Workload is what a stand-in VM does with its memory. Only the stand-in
 // reads it: the mover learns how a VM writes by watching.

@@ -50,6 +50,11 @@ func SpecOf(s fleet.Spec) *Spec {
 	if s.IP.IsValid() {
 		out.Ip = s.IP.String()
 	}
+	if s.IP6.IsValid() {
+		out.Ip6 = s.IP6.String()
+	}
+	out.Router = s.Router
+	out.VirtualIps = s.Virtual.Strings()
 	switch s.Hypervisor {
 	case fleet.QEMU:
 		g := s.Guest
@@ -120,7 +125,9 @@ func (s *Spec) nic() (nic fleet.NIC, err error) {
 			return nic, fmt.Errorf("%q is not an address in %s", s.Ip, fleet.TenantPrefix)
 		}
 	}
-	return nic, nil
+	nic.Router = s.Router
+	nic.Virtual, err = fleet.ParseAddrs(s.VirtualIps)
+	return nic, err
 }
 
 func (s *Spec) hypervisor(out *fleet.Spec) (err error) {

@@ -383,7 +383,13 @@ type Spec struct {
 	//	*Spec_Standin
 	//	*Spec_Qemu
 	//	*Spec_External
-	Hypervisor    isSpec_Hypervisor `protobuf_oneof:"hypervisor"`
+	Hypervisor isSpec_Hypervisor `protobuf_oneof:"hypervisor"`
+	// Only on a network that has an IPv6 subnet. Left out: assigned.
+	Ip6 string `protobuf:"bytes,12,opt,name=ip6,proto3" json:"ip6,omitempty"`
+	// It may send from addresses that are not its own.
+	Router bool `protobuf:"varint,13,opt,name=router,proto3" json:"router,omitempty"`
+	// The addresses that it may hold besides its own, in turn with other VMs.
+	VirtualIps    []string `protobuf:"bytes,14,rep,name=virtual_ips,json=virtualIps,proto3" json:"virtual_ips,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +510,27 @@ func (x *Spec) GetExternal() *External {
 		if x, ok := x.Hypervisor.(*Spec_External); ok {
 			return x.External
 		}
+	}
+	return nil
+}
+
+func (x *Spec) GetIp6() string {
+	if x != nil {
+		return x.Ip6
+	}
+	return ""
+}
+
+func (x *Spec) GetRouter() bool {
+	if x != nil {
+		return x.Router
+	}
+	return false
+}
+
+func (x *Spec) GetVirtualIps() []string {
+	if x != nil {
+		return x.VirtualIps
 	}
 	return nil
 }
@@ -932,7 +959,7 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\rR\bsequence\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\x12\x1b\n" +
-	"\tmoving_to\x18\x05 \x01(\tR\bmovingTo\"\xd3\x02\n" +
+	"\tmoving_to\x18\x05 \x01(\tR\bmovingTo\"\x9e\x03\n" +
 	"\x04Spec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
@@ -945,7 +972,11 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\astandin\x18\t \x01(\v2\x11.ferry.v1.StandinH\x00R\astandin\x12$\n" +
 	"\x04qemu\x18\n" +
 	" \x01(\v2\x0e.ferry.v1.QemuH\x00R\x04qemu\x120\n" +
-	"\bexternal\x18\v \x01(\v2\x12.ferry.v1.ExternalH\x00R\bexternalB\f\n" +
+	"\bexternal\x18\v \x01(\v2\x12.ferry.v1.ExternalH\x00R\bexternal\x12\x10\n" +
+	"\x03ip6\x18\f \x01(\tR\x03ip6\x12\x16\n" +
+	"\x06router\x18\r \x01(\bR\x06router\x12\x1f\n" +
+	"\vvirtual_ips\x18\x0e \x03(\tR\n" +
+	"virtualIpsB\f\n" +
 	"\n" +
 	"hypervisor\"\xde\x01\n" +
 	"\x06Policy\x12:\n" +

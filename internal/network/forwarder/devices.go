@@ -99,7 +99,7 @@ func attach(links *netlink.Handle, link netlink.Link, program *ebpf.Program) err
 	return nil
 }
 
-// tables are the kernel's, by their names in forward.c.
+// tables are the kernel's, by their names in tables.h.
 type tables map[string]*ebpf.Map
 
 func (t tables) close() {

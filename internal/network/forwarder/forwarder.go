@@ -15,13 +15,15 @@
 package forwarder
 
 //go:generate go tool bpf2go -target bpfel -output-stem forward -type counter -type mac kernel forward.c -- -Wall -Werror -I/usr/include/x86_64-linux-gnu
-//go:generate sh -c "sha256sum forward.c forward_bpfel.go forward_bpfel.o >forward.sha256"
+//go:generate sh -c "sha256sum forward.c *.h forward_bpfel.go forward_bpfel.o >forward.sha256"
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
+	"reflect"
 	"sync"
 
 	"github.com/cilium/ebpf"
@@ -94,12 +96,18 @@ func (f *Forwarder) load() error {
 	if err != nil {
 		return err
 	}
-	if err := spec.LoadAndAssign(&f.kernel, &ebpf.CollectionOptions{MapReplacements: tables}); err != nil {
+	known := maps.Clone(tables) // a later version of Ferry may have left others
+	maps.DeleteFunc(known, func(name string, _ *ebpf.Map) bool { return spec.Maps[name] == nil })
+	if err := spec.LoadAndAssign(&f.kernel, &ebpf.CollectionOptions{MapReplacements: known}); err != nil {
 		return err
 	}
-	// The next agent finds the tables through this program, which has no use
-	// for this one.
-	return f.kernel.FromTunnel.BindMap(f.kernel.Guests)
+	// The next agent finds the tables through this program, which does not use them all.
+	for _, table := range reflect.ValueOf(f.kernel.kernelMaps).Fields() {
+		if err := f.kernel.FromTunnel.BindMap(table.Interface().(*ebpf.Map)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Close lets go of the forwarding, which carries on.

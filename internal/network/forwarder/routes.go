@@ -43,7 +43,7 @@ func OpenTable() (*Table, error) {
 func (t *Table) Close() error { return t.routes.Close() }
 
 // Lookup returns the route installed for key, if there is one.
-// It reads until two lookups agree, for the reasons given at read_entry in forward.c.
+// It reads until two lookups agree, for the reasons given at read_entry in tables.h.
 func (t *Table) Lookup(key location.Key) (location.Route, bool, error) {
 	last, _, err := t.lookupOnce(key)
 	for err == nil {

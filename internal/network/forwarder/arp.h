@@ -1,0 +1,55 @@
+// ARP, answered from the routes.
+
+#pragma once
+
+#include "route.h"
+
+struct arp {
+	__be16 hardware, protocol;
+	__u8 hardware_len, protocol_len;
+	__be16 op;
+	struct mac sender_mac;
+	__u8 sender_ip[4];
+	struct mac target_mac;
+	__u8 target_ip[4];
+};
+
+#define ARP_REQUEST bpf_htons(1)
+#define ARP_REPLY bpf_htons(2)
+
+static __always_inline int resolve(__u32 vni, const struct arp *arp, struct mac *owner)
+{
+	struct address address = {.vni = vni};
+	copy(address.ip, arp->target_ip);
+	return lookup(&addresses, &address, owner);
+}
+
+// answer_arp turns a VM's request into the reply, so that nothing is flooded.
+static __always_inline int answer_arp(struct __sk_buff *skb, const struct guest *guest, const struct arp *request)
+{
+	struct mac owner = {};
+	if (!resolve(guest->key.vni, request, &owner))
+		return drop(DROP_UNKNOWN_IP);
+	if (same_mac(&owner, &guest->key.mac)) // an announcement: a reply would look like a conflict
+		return drop(DROP_BROADCAST);
+
+	struct {
+		struct ethernet ethernet;
+		struct arp arp;
+	} reply = {{guest->key.mac, owner, bpf_htons(ETH_P_ARP)}, *request};
+	reply.arp.op = ARP_REPLY;
+	reply.arp.sender_mac = owner;
+	copy(reply.arp.sender_ip, request->target_ip);
+	reply.arp.target_mac = request->sender_mac;
+	copy(reply.arp.target_ip, request->sender_ip);
+	if (bpf_skb_store_bytes(skb, 0, &reply, sizeof(reply), 0))
+		return drop(DROP_MALFORMED);
+	count(ARP_ANSWERED, 1);
+	return deliver(skb, skb->ifindex);
+}
+
+static __always_inline int load_arp(struct __sk_buff *skb, struct arp *arp)
+{
+	return !bpf_skb_load_bytes(skb, ETH_HLEN, arp, sizeof(*arp)) && arp->protocol == bpf_htons(ETH_P_IP) &&
+	       arp->hardware_len == ETH_ALEN && arp->protocol_len == sizeof(arp->sender_ip);
+}

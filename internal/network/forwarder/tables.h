@@ -1,0 +1,159 @@
+// The tables that the programs share with the agent, and how to read and count safely.
+//
+// A new agent takes over the tables of the last, so the shape of a table never
+// changes. What is new goes in a new table, whose name has at most 15 letters.
+
+#pragma once
+
+#include <linux/bpf.h>
+#include <linux/if_ether.h>
+#include <linux/ip.h>
+#include <linux/pkt_cls.h>
+#include <bpf/bpf_endian.h>
+#include <bpf/bpf_helpers.h>
+
+// Two lookups of an entry nearly always agree. Each replacement may spoil two.
+#define MOST_LOOKUPS 6
+
+// Hosts' addresses are in this machine's byte order, as the tunnel's helpers
+// have them. VMs' addresses are as they are on the wire.
+volatile const __u32 self;   // this host
+volatile const __u32 tunnel; // the VXLAN device's index
+
+struct mac {
+	__u8 bytes[ETH_ALEN];
+};
+
+struct key {
+	__u32 vni;
+	struct mac mac;
+	__u16 zero;
+};
+
+struct address {
+	__u32 vni;
+	__u8 ip[4];
+};
+
+struct route {
+	__u32 host;
+	__u32 sequence; // only the agent reads these two
+	__u8 ip[4];
+};
+
+struct port {
+	__u32 ifindex;
+	__u32 only_from; // while staged, the move's source; zero once delivering
+};
+
+struct guest {
+	struct key key;
+	__u8 ip[4];
+	__u32 handing_over; // the agent is writing the VM's unread frames back
+};
+
+enum counter {
+	BYTES_IN,
+	BYTES_OUT,
+	DELIVERED,
+	REDIRECTED,
+	HANDED_OVER,
+	ARP_ANSWERED,
+	DROP_MALFORMED,
+	DROP_UNKNOWN_HOST,
+	DROP_UNKNOWN_PORT,
+	DROP_FORGED_MAC,
+	DROP_FORGED_IP,
+	DROP_PROTOCOL,
+	DROP_BROADCAST,
+	DROP_UNKNOWN_IP,
+	DROP_NO_ROUTE,
+	DROP_NOT_HERE,
+	DROP_HOP_LIMIT,
+	DROP_PORT_FULL,
+	DROP_PORT_GONE,
+	DROP_TUNNEL,
+	COUNTERS,
+};
+
+#define TABLE(name, key_type, value_type, size)        \
+	struct {                                       \
+		__uint(type, BPF_MAP_TYPE_HASH);       \
+		__uint(map_flags, BPF_F_NO_PREALLOC);  \
+		__uint(max_entries, size);             \
+		__type(key, key_type);                 \
+		__type(value, value_type);             \
+	} name SEC(".maps")
+
+// The sizes are four times a fleet of 120,000 VMs, and more than any has hosts
+// or any host VMs. An unused entry costs 16 bytes.
+TABLE(routes, struct key, struct route, 1 << 19);
+TABLE(addresses, struct address, struct mac, 1 << 19);
+TABLE(hosts, __u32, __u8, 1 << 17);
+TABLE(ports, struct key, struct port, 1 << 12);
+TABLE(guests, __u32, struct guest, 1 << 12); // by interface index
+
+struct {
+	__uint(type, BPF_MAP_TYPE_PERCPU_ARRAY);
+	__uint(max_entries, COUNTERS);
+	__type(key, enum counter);
+	__type(value, __u64);
+} counters SEC(".maps");
+
+struct ethernet {
+	struct mac to, from;
+	__be16 type;
+};
+
+#define copy(to, from) __builtin_memcpy(to, from, sizeof(to))
+
+static __always_inline int same(const __u8 *a, const __u8 *b, int len)
+{
+	__u8 difference = 0;
+	for (int i = 0; i < len; i++)
+		difference |= a[i] ^ b[i];
+	return !difference;
+}
+
+static __always_inline int same_mac(const struct mac *a, const struct mac *b) { return same(a->bytes, b->bytes, ETH_ALEN); }
+
+static __always_inline int is_broadcast(const struct mac *mac) { return mac->bytes[0] & 1; } // or multicast
+
+// read_entry copies a table's value into out, and says whether there is one.
+//
+// One lookup cannot be trusted. The kernel replaces an entry by putting the new
+// one first in its bucket and unlinking the old, and a lookup between the two can
+// miss both. It then reuses the old one at once, so the value that a lookup found
+// may be another key's by the time it is read. So an answer counts only when two
+// lookups in a row give it, and no pointer into a table is ever kept.
+static __always_inline int read_entry(void *table, const void *key, void *out, const int size)
+{
+	enum { UNKNOWN, ABSENT, COPIED } last = UNKNOWN;
+#pragma unroll
+	for (int i = 0; i < MOST_LOOKUPS; i++) {
+		const void *value = bpf_map_lookup_elem(table, key);
+		if (!value && last == ABSENT)
+			return 0;
+		if (value && last == COPIED && same(value, out, size))
+			return 1;
+		if (value)
+			__builtin_memcpy(out, value, size);
+		last = value ? COPIED : ABSENT;
+	}
+	return 0;
+}
+
+#define lookup(table, key, out) read_entry(table, key, out, sizeof(*(out)))
+
+static __always_inline void count(enum counter counter, __u64 n)
+{
+	__u64 *total = bpf_map_lookup_elem(&counters, &counter);
+	if (total)
+		*total += n;
+}
+
+static __always_inline int drop(enum counter reason)
+{
+	count(reason, 1);
+	return TC_ACT_SHOT;
+}
