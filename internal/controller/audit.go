@@ -78,7 +78,7 @@ func (c *Controller) runsOnlyRecordedVMs(name string) bool {
 	if !h.HasAgent() || h.Report.Silent() {
 		return known && h.Down
 	}
-	return h.Report.Incarnation == c.fleet.Incarnation()
+	return h.Vouched
 }
 
 func (c *Controller) repair(ctx context.Context, d reflector.Difference) (remedy string, repaired bool) {

@@ -89,6 +89,10 @@ func (c *Controller) ensureRunning(ctx context.Context, t *term, vm inventory.VM
 		return ferryv1.VMOf(record, ferryv1.Running), err
 	case host.Report.Silent():
 		return nil, ownerSilent(vm.VM)
+	case host.Report.CopyOf(vm.Name) == nil:
+		if err := c.checkRunsNowhereElse(vm, false); err != nil {
+			return nil, err
+		}
 	}
 	// The agent knows whether the VM runs, and boots it only if it has never moved.
 	return ferryv1.VMOf(vm.VM, ferryv1.Running), c.boot(ctx, vm.VM)

@@ -213,17 +213,17 @@ func (c *Controller) checkNoCopyRuns(vm inventory.VM, fenced bool) error {
 			return errorf(connect.CodeFailedPrecondition, "%s was not shut down, and may still be running on %s, which is declared down and does not answer\n  try: confirm that %[2]s is powered off, and then run ferry vm start %[1]s --fenced", vm.Name, name)
 		}
 	}
-	if c.fleet.MayBeElsewhere(vm.VM) {
-		return errorf(connect.CodeFailedPrecondition, "the store has been restored, and %s may run on a host that has not reported since\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", vm.Name)
-	}
-	return c.checkDownHostsAreOff(vm, fenced)
+	return c.checkRunsNowhereElse(vm, fenced)
 }
 
-// checkDownHostsAreOff must pass before any VM is booted afresh. A restored record does not show
+// checkRunsNowhereElse must pass before any VM is booted afresh. A restored record does not show
 // where its VM has been started or moved since, and a host that is declared down may only be cut off.
-func (c *Controller) checkDownHostsAreOff(vm inventory.VM, fenced bool) error {
-	if host := c.fleet.DownHostThatMayRun(vm.VM); host != "" && !fenced {
-		return errorf(connect.CodeFailedPrecondition, "the store has been restored, and %s may run on %s, which is declared down and has not reported since\n  try: confirm that every host that is declared down is powered off, and then run ferry vm start %[1]s --fenced", vm.Name, host)
+func (c *Controller) checkRunsNowhereElse(vm inventory.VM, fenced bool) error {
+	switch other, mayRun := c.fleet.MayAlsoRun(vm.VM); {
+	case mayRun && !other.Down:
+		return errorf(connect.CodeFailedPrecondition, "the store has been restored, and %s may run on a host that has not reported since, such as %s\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", vm.Name, other.Name)
+	case mayRun && !fenced:
+		return errorf(connect.CodeFailedPrecondition, "the store has been restored, and %s may run on %s, which is declared down and has not reported since\n  try: confirm that every host that is declared down is powered off, and then run ferry vm start %[1]s --fenced", vm.Name, other.Name)
 	}
 	return nil
 }

@@ -193,7 +193,7 @@ func (c *Controller) checkLostMayBoot(vm inventory.VM, fenced bool) error {
   try: ferry status, to see what holds %[2]s; then reopen it, and repeat this command
   To boot it on another host: ferry vm start %[1]s`, vm.Name, vm.Host)
 	}
-	return c.checkDownHostsAreOff(vm, fenced)
+	return c.checkRunsNowhereElse(vm, fenced)
 }
 
 // reboot boots a VM afresh on the host that owns it, and returns its new record. The

@@ -195,57 +195,44 @@ func (inv *Inventory) disconnected(name string) (vms []fleet.VM) {
 	return vms
 }
 
-// unsure reports whether the host may run VMs that the ledger does not show.
+// hasVouched reports whether the ledger is known to show every VM that the host runs: the host has
+// a record, and its agent has said so under this incarnation of the store.
+func (inv *Inventory) hasVouched(h *host) bool {
+	return !h.forgotten && h.report.Incarnation == inv.incarnation
+}
+
+// unsure reports whether jobs have to wait for the host to vouch. They do not wait for a host
+// that does not answer, unless something shows that the store has been restored.
 func (inv *Inventory) unsure(h *host) bool {
-	// A controller that started after the restore can tell it only by the records.
 	restored := h.outlived || len(inv.stale) > 0
-	return !h.Down && (h.forgotten || (h.report.Answered() || restored) && h.report.Incarnation != inv.incarnation)
+	return !h.Down && !inv.hasVouched(h) && (h.report.Answered() || restored)
 }
 
-// MayBeElsewhere reports whether the VM's record is from before a restore, and a
-// host that it may have moved to has yet to say what it runs.
-func (inv *Inventory) MayBeElsewhere(vm fleet.VM) bool {
+// MayAlsoRun returns a host that may be running the VM, whatever the VM's record says. It
+// prefers one that is not declared down.
+//
+// A record is unproven if it is from before a restore, or has since had only the word of its own
+// host: the store may have forgotten a move. Any host that has not vouched may then have the VM.
+func (inv *Inventory) MayAlsoRun(vm fleet.VM) (other fleet.Host, found bool) {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
-	return inv.mayBeElsewhere(vm)
+	return inv.mayAlsoRun(vm)
 }
 
-// isUnproven reports whether the VM's record is from before a restore, or has since had only the
-// word of its own host. That host may have lost the VM in a move that the store has forgotten.
-func (inv *Inventory) isUnproven(vm fleet.VM) bool { return inv.stale[vm.Name] || vm.Reclaimed }
-
-func (inv *Inventory) mayBeElsewhere(vm fleet.VM) bool {
-	if !inv.isUnproven(vm) {
-		return false
+func (inv *Inventory) mayAlsoRun(vm fleet.VM) (other fleet.Host, found bool) {
+	if unproven := inv.stale[vm.Name] || vm.Reclaimed; !unproven {
+		return other, false
 	}
-	for _, h := range inv.hosts {
-		// Once every record has been renewed, a reclaimed one may be the only sign of the restore.
-		unheard := vm.Reclaimed && !h.Down && h.report.Incarnation != inv.incarnation
-		if h.HasAgent() && (inv.unsure(h) || unheard) {
-			return true
+	for _, h := range inv.hosts { // any order
+		if !h.HasAgent() || inv.hasVouched(h) {
+			continue
+		}
+		if !found || other.Down && !h.Down || other.Down == h.Down && h.Name < other.Name {
+			other = h.Host
+			found = true
 		}
 	}
-	return false
-}
-
-// DownHostThatMayRun names a host that may be running a VM whose record is from before a restore, or
-// returns "". The host has not reported since, and only the operator's word says that it is off.
-func (inv *Inventory) DownHostThatMayRun(vm fleet.VM) string {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	return inv.downHostThatMayRun(vm)
-}
-
-func (inv *Inventory) downHostThatMayRun(vm fleet.VM) (first string) {
-	if !inv.isUnproven(vm) {
-		return ""
-	}
-	for name, h := range inv.hosts {
-		if h.HasAgent() && h.Down && h.report.Incarnation != inv.incarnation && (first == "" || name < first) {
-			first = name
-		}
-	}
-	return first
+	return other, found
 }
 
 // Booting says that VMs are being started or deleted, until done is called. Their
@@ -309,14 +296,10 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.InDoubt
 	case inv.booting[vm.Name] > 0:
 		return ferryv1.Unknown
-	case vm.Stopped && (inv.mayBeElsewhere(vm) || inv.downHostThatMayRun(vm) != ""):
-		return ferryv1.Unknown
-	case vm.Stopped && (!inv.hasFreshReport(h, vm) || inv.lacks(h, vm)):
-		return ferryv1.Stopped
 	case inv.lacks(h, vm) && vm.Hypervisor == fleet.External:
 		return ferryv1.Disconnected
-	case inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.destinationLacks(vm)) && !(inv.stale[vm.Name] && inv.mayBeElsewhere(vm)):
-		return ferryv1.Lost
+	case vm.Stopped && !inv.hasFreshReport(h, vm), inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.destinationLacks(vm)):
+		return inv.stateWithoutCopy(vm)
 	case vm.Move.UnderWay() && !inv.ahead[vm.Move.ID]:
 		return ferryv1.Moving
 	case h.report.Silent() || vm.Incarnation != inv.incarnation || fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.GateUnknown:
@@ -327,9 +310,21 @@ func (inv *Inventory) state(vm fleet.VM) string {
 	return ferryv1.Running
 }
 
+// stateWithoutCopy is the state of a VM that runs on no host which its record names.
+func (inv *Inventory) stateWithoutCopy(vm fleet.VM) string {
+	other, mayRun := inv.mayAlsoRun(vm)
+	switch {
+	case vm.Stopped && !mayRun:
+		return ferryv1.Stopped
+	case !vm.Stopped && (!mayRun || other.Down): // booting a lost VM then takes --fenced
+		return ferryv1.Lost
+	}
+	return ferryv1.Unknown
+}
+
 // hasFreshReport reports whether the host has answered since the VM's record last changed.
 func (inv *Inventory) hasFreshReport(h *host, vm fleet.VM) bool {
-	return h != nil && !h.report.Silent() && h.report.Incarnation == inv.incarnation && h.report.Asked.After(inv.hosts[vm.Host].vms[vm.Name])
+	return h != nil && !h.report.Silent() && inv.hasVouched(h) && h.report.Asked.After(inv.hosts[vm.Host].vms[vm.Name])
 }
 
 // lacks reports whether the host is known to hold no copy of the VM.

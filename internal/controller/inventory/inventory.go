@@ -251,6 +251,7 @@ type Host struct {
 	UsedVCPUs int
 	VMs       int
 	Report    Report
+	Vouched   bool // the ledger is known to show every VM that it runs
 }
 
 // Host returns one host.
@@ -258,12 +259,14 @@ func (inv *Inventory) Host(name string) (Host, bool) {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
 	if h := inv.hosts[name]; h != nil && h.Name != "" {
-		return h.describe(), true
+		return inv.describeHost(h), true
 	}
 	return Host{}, false
 }
 
-func (h *host) describe() Host { return Host{h.Host, h.used, h.usedVCPUs, len(h.vms), h.report} }
+func (inv *Inventory) describeHost(h *host) Host {
+	return Host{h.Host, h.used, h.usedVCPUs, len(h.vms), h.report, inv.hasVouched(h)}
+}
 
 // Hosts returns the hosts of a place, by rack and name. A place is a host, a
 // rack, or empty for the whole fleet: see fleet.Host.Named.
@@ -271,7 +274,7 @@ func (inv *Inventory) Hosts(place string) (hosts []Host) {
 	inv.mu.RLock()
 	for _, h := range inv.hosts {
 		if h.Name != "" && (place == "" || h.Named(place)) {
-			hosts = append(hosts, h.describe())
+			hosts = append(hosts, inv.describeHost(h))
 		}
 	}
 	inv.mu.RUnlock()

@@ -156,6 +156,25 @@ func TestAfterARestoreAVMIsNotLostWhileAnyHostMayHoldIt(t *testing.T) {
 	}
 }
 
+// A controller that starts late sees no old record. Only the mark on this one tells of the restore.
+func TestAVMThatOnlyItsOwnHostHasVouchedForMayRunOnAnyOtherThatHasNot(t *testing.T) {
+	for stopped, atLast := range map[bool]string{true: ferryv1.Stopped, false: ferryv1.Lost} {
+		db := vmOn("r0h0", "db")
+		db.Reclaimed = true
+		db.Stopped = stopped
+		withRig(t, []fleet.Host{r0h0}, []fleet.VM{db}, func(_ *testing.T, r *rig) {
+			r.says("r0h0", answer{incarnation: firstIncarnation})
+			r.silence("r1h0")
+			r.apply(ledger.Update{Hosts: []fleet.Host{r1h0}})
+			r.awaitPoll()
+			r.wantState("db", ferryv1.Unknown)
+			r.says("r1h0", answer{incarnation: firstIncarnation})
+			r.awaitPoll()
+			r.wantState("db", atLast)
+		})
+	}
+}
+
 func TestAHostThatOffersNoMemoryIsStillDrained(t *testing.T) {
 	hosts := []fleet.Host{hostAt(1, "r0h0", "r0", 0), hostAt(2, "r0h1", "r0", 0), r1h0, gateway}
 	withRig(t, hosts, []fleet.VM{vmOn("r0h0", "db")}, func(t *testing.T, r *rig) {

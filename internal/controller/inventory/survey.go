@@ -52,7 +52,7 @@ func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Block
 			if h.holdsVMs() {
 				blockers = append(blockers, withoutRack(h.Name, place))
 			}
-		case hops[h.Addr.String()] != "" && h.Report.Incarnation != inv.Incarnation():
+		case hops[h.Addr.String()] != "" && !h.Vouched:
 			blockers = append(blockers, Unheard(h.Name))
 		}
 	}
