@@ -36,6 +36,7 @@ const (
 	// mounts it. It holds a Debian guest with PostgreSQL, as debian.img and debian.qcow2,
 	// and a small guest of BusyBox, as vmlinuz and initrd. Both guests run a shell on TCP
 	// port 23. The Debian guest whose MAC address ends in NN has the address 100.64.0.NN.
+	// On Storage, `rig-guest-disk NAME.img [SCRIPT]` makes another Debian guest, which runs SCRIPT as it boots.
 	Export = "/srv/shared"
 	Guests = "/var/lib/ferry/guests"
 )
