@@ -155,7 +155,7 @@ func (a *api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileR
 	var vms []*localvm.Copy
 	for _, name := range req.Msg.Vms {
 		vm, err := a.vms.Find(name)
-		if err != nil || vm == nil || vm.Keeper() == nil {
+		if err != nil || vm == nil || !vm.Spec().Hypervisor.Abilities().Moves() {
 			continue
 		}
 		vms = append(vms, vm)
@@ -230,7 +230,7 @@ func (a *api) findOrSend(req *agentv1.SendRequest, grant control.Grant) (*source
 			vm.Recheck() // an earlier agent's opening may have landed after this one's claim
 		}
 		return nil, a.notHere("move " + req.Move)
-	case vm == nil || vm.Keeper() == nil:
+	case vm == nil || !vm.Spec().Hypervisor.Abilities().Moves():
 		return nil, a.notHere("movable VM " + req.Vm)
 	}
 	return a.sender.Send(vm, source.Order{ID: req.Move, To: req.To, Permit: req.Permit.Fleet(), Grant: grant}), nil

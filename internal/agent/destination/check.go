@@ -23,10 +23,10 @@ func (m *move) startChecking(paused stream.Message) (stop func()) {
 	var checking sync.WaitGroup
 	checking.Go(func() {
 		defer cancel()
-		if err := m.checker.check(ctx, paused); err != nil {
+		if err := m.transfer.check(ctx, paused); err != nil {
 			m.fail(err)
 		} else if ctx.Err() == nil {
-			m.reached(trace.Event{Phase: trace.Transferred, Digest: m.pages.Digest()})
+			m.reached(trace.Event{Phase: trace.Transferred, Digest: m.transfer.digest()})
 			m.inbox.Post(handover.Checked{})
 		}
 	})
@@ -36,7 +36,7 @@ func (m *move) startChecking(paused stream.Message) (stop func()) {
 // reopenCopy undoes the check after a pause that ran late.
 func (m *move) reopenCopy(stopChecking func()) {
 	stopChecking()
-	if err := m.checker.undo(m.ctx); err != nil {
+	if err := m.transfer.undo(m.ctx); err != nil {
 		m.fail(fmt.Errorf("the copy cannot be readied for another pause: %w", err))
 		return
 	}
@@ -50,7 +50,7 @@ type stagedVM interface {
 	UnloadDevices() error
 }
 
-// A checker makes sure that a copy is whole before it may run. Its calls must not overlap.
+// A checker is a transfer of Ferry's own engine. It makes sure that a copy is whole before it may run.
 type checker struct {
 	pages         *pages.Receiver
 	vm            stagedVM

@@ -10,7 +10,7 @@ import (
 // in working order. The move is nil if there is no such copy.
 func (m *move) checkDisk(asked stream.DiskCheck, link *stream.Link) {
 	err := errors.New("the staged copy is gone")
-	if m != nil {
+	if m != nil && m.vm.Keeper() != nil {
 		err = m.vm.Keeper().VerifyDisk(link.Broken(), asked.Identity, min(asked.Lease, maxDiskLease))
 	}
 	answer := stream.Message{Disk: new(stream.DiskCheck)}

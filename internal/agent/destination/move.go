@@ -24,15 +24,13 @@ type move struct {
 	move    fleet.Move
 	machine handover.Destination
 	vm      *localvm.Copy
-	pages   *pages.Receiver // nil if the copy was adopted
 	log     *slog.Logger
 
 	reused   bool         // the copy began as a spare
 	unwanted atomic.Bool  // no other move of the VM is expected, so its memory is not worth keeping
 	storing  sync.RWMutex // held for reading by each connection that may store pages
 
-	// checker belongs to the goroutines of check.go, which run one after another.
-	checker checker
+	transfer transfer // nil if the copy was adopted
 
 	noteDiscarded func(id string)
 
@@ -54,13 +52,12 @@ type message struct {
 	link *stream.Link
 }
 
-func newMove(ctx context.Context, vm *localvm.Copy, machine handover.Destination, received *pages.Receiver, noteDiscarded func(string)) *move {
+func newMove(ctx context.Context, vm *localvm.Copy, machine handover.Destination, received transfer, noteDiscarded func(string)) *move {
 	named := machine.Label().Move
 	return &move{
-		ctx: ctx, move: named, machine: machine, vm: vm, pages: received, log: vm.Log().With("move", named.ID), noteDiscarded: noteDiscarded,
+		ctx: ctx, move: named, machine: machine, vm: vm, transfer: received, log: vm.Log().With("move", named.ID), noteDiscarded: noteDiscarded,
 		inbox: localvm.NewInbox(), messages: make(chan message), overdue: time.NewTimer(fleet.Forever), settled: make(chan struct{}),
-		checker:    checker{pages: received, vm: vm.Keeper()},
-		keeperGone: vm.Keeper().Gone(),
+		keeperGone: vm.Gone(),
 	}
 }
 
@@ -97,7 +94,7 @@ func (m *move) endConnections() {
 // The goroutines of the source's connections store the pages meanwhile.
 func (m *move) receivePages() error { return m.handleEventsWhile(handover.DestinationCopying) }
 
-// verifyMemory lasts until the checker has found the copy whole.
+// verifyMemory lasts until the engine has found the copy whole.
 func (m *move) verifyMemory() error { return m.handleEventsWhile(handover.DestinationPaused) }
 
 // commitOnRelease waits until the source has let go. The destination then commits,
@@ -158,7 +155,7 @@ func (m *move) nextEvent() (handover.Event, error) {
 		return handover.Overdue{}, nil
 	case <-m.keeperGone:
 		m.keeperGone = nil
-		m.noteError(fmt.Errorf("the staged copy died: %s", m.vm.Keeper().CauseOfDeath()))
+		m.noteError(fmt.Errorf("the staged copy died: %s", m.vm.CauseOfDeath()))
 		return handover.Failed{}, nil
 	case <-m.ctx.Done():
 		return nil, m.ctx.Err()
@@ -260,7 +257,7 @@ func (m *move) storePages(conn *stream.Conn) {
 		return
 	default:
 	}
-	if m.pages == nil {
+	if m.transfer == nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(m.ctx)
@@ -272,7 +269,7 @@ func (m *move) storePages(conn *stream.Conn) {
 		}
 		conn.Close()
 	}()
-	if err := m.pages.Serve(conn); !errors.As(err, new(*pages.PeerError)) && m.vm.State().Gate == fleet.Staged {
+	if err := m.transfer.serve(conn); err != nil && m.vm.State().Gate == fleet.Staged {
 		m.log.Error("cannot store the VM's pages", "error", err)
 	}
 }
@@ -280,6 +277,6 @@ func (m *move) storePages(conn *stream.Conn) {
 // sourceHungUp notes that the link on which the move was offered has ended.
 func (m *move) sourceHungUp() {
 	err := errors.New("the source went away")
-	m.pages.Fail(err)
+	m.transfer.fail(err)
 	m.fail(err)
 }

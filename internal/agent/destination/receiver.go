@@ -27,7 +27,6 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/priority"
-	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
 // Config is what a destination needs of its host.
@@ -156,12 +155,13 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 		opened, err = r.config.ReadRecord(ctx, offer.VM)
 	}
 	spec, self := opened.VM.Spec, r.config.Self
+	receive := engines[spec.Hypervisor.Abilities().Engine]
 	switch {
 	case err != nil:
 		return nil, err
 	case !handover.Names(opened, fleet.Move{ID: offer.Move, From: from, To: self}) || r.discarded.Find(offer.Move):
 		return nil, fmt.Errorf("the ledger has no open move of %s from %s to %s", offer.VM, from, self)
-	case spec.Hypervisor == fleet.External || offer.Channels < 1 || offer.Channels > pages.MaxChannels:
+	case receive == nil || offer.Channels < 1 || offer.Channels > pages.MaxChannels:
 		return nil, fmt.Errorf("%s cannot take a %s VM over %d channels", self, spec.Hypervisor, offer.Channels)
 	case !offer.Keys.Valid():
 		return nil, fmt.Errorf("%s offered %s without the keys to hash its memory with", from, offer.VM)
@@ -178,7 +178,7 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 		return nil, err
 	}
 	vm.InheritBursts(offer.Bursts)
-	received, err := newPageReceiver(vm.Keeper().Memory(), reused, offer)
+	received, err := receive(vm, reused, offer)
 	m := r.add(vm, machine, received)
 	m.reused = reused
 	m.reached(trace.Event{Phase: trace.Staging})
@@ -194,22 +194,9 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 func (r *Receiver) endEarlierMove(offer stream.Hello) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if m := r.moves[offer.VM]; m != nil && m.move.ID != offer.Move && m.pages != nil {
+	if m := r.moves[offer.VM]; m != nil && m.move.ID != offer.Move && m.transfer != nil {
 		go m.sourceHungUp()
 	}
-}
-
-// newPageReceiver returns a receiver even with an error, for the move to fail with.
-func newPageReceiver(region memory.Region, reused bool, offer stream.Hello) (*pages.Receiver, error) {
-	if !reused {
-		return pages.NewReceiver(region, offer.Keys, offer.Channels), region.Clear()
-	}
-	received, err := pages.ReuseReceiver(region, offer.Keys, offer.Channels)
-	if err != nil {
-		return pages.NewReceiver(region, offer.Keys, offer.Channels), err
-	}
-	go func() { _ = region.MapAllocated() }() // or the guest maps each page as it first touches it
-	return received, nil
 }
 
 // Adopt takes over the move of a copy that an earlier agent had staged. The copy's
@@ -229,7 +216,7 @@ func (r *Receiver) NoteSettled(vm *localvm.Copy, settled fleet.Move) {
 	}
 }
 
-func (r *Receiver) add(vm *localvm.Copy, machine handover.Destination, received *pages.Receiver) *move {
+func (r *Receiver) add(vm *localvm.Copy, machine handover.Destination, received transfer) *move {
 	m := newMove(r.ctx, vm, machine, received, r.noteDiscarded)
 	r.mu.Lock()
 	defer r.mu.Unlock()

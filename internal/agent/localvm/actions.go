@@ -65,7 +65,7 @@ func (c *Copy) resume(label Label) error {
 	if err := c.port.Deliver(); err != nil {
 		c.log.Error("cannot deliver the VM's packets", "error", err)
 	}
-	if err := c.Keeper().Resume(label.bytes()); err != nil {
+	if err := c.gatekeeper().Resume(label.bytes()); err != nil {
 		return err
 	}
 	c.update(func(s *State) { s.Gate, s.Label, s.Claimed, s.InDoubt = fleet.Running, label, false, false })
@@ -77,7 +77,7 @@ func (c *Copy) resume(label Label) error {
 func (c *Copy) RehearseCommit() error { return c.holder.Relabel(c.State().Label.bytes()) }
 
 // CallOffPause resumes a copy that was paused and never released.
-func (c *Copy) CallOffPause() error { return c.Keeper().Resume(c.State().Label.bytes()) }
+func (c *Copy) CallOffPause() error { return c.gatekeeper().Resume(c.State().Label.bytes()) }
 
 // Release lets go of a paused copy whose pages were sent with that digest. The
 // error is keeper.ErrNotPaused if the keeper's watchdog has resumed it first.
@@ -85,7 +85,7 @@ func (c *Copy) Release(next handover.Label, digest uint64, key keyed.Key) error 
 	label := c.withLabel(next)
 	label.Digest = digest
 	label.DigestKey = key
-	if err := c.Keeper().Release(label.bytes()); err != nil {
+	if err := c.gatekeeper().Release(label.bytes()); err != nil {
 		return err
 	}
 	c.update(func(s *State) { s.Gate, s.Label = fleet.Released, label })

@@ -62,6 +62,14 @@ type holder interface {
 	Close() error
 }
 
+// A gatekeeper is the holder of a copy that can move. See keeper.Copy for what each method promises.
+type gatekeeper interface {
+	holder
+	State() (gate fleet.Gate, label []byte, err error)
+	Release(label []byte) error
+	Resume(label []byte) error
+}
+
 // State is what any goroutine may know of a copy.
 type State struct {
 	Gate    fleet.Gate // empty once the copy is destroyed
@@ -127,7 +135,7 @@ func (c *Copy) NoteMissedWrite() {
 	}
 }
 
-// Keeper returns the copy's keeper. It is nil for an External VM, which cannot move.
+// Keeper returns the keeper of a VM that Ferry has booted, and nil for any other.
 func (c *Copy) Keeper() *keeper.Copy {
 	kept, _ := c.holder.(*keeper.Copy)
 	return kept
@@ -135,11 +143,20 @@ func (c *Copy) Keeper() *keeper.Copy {
 
 // PingKeeper fails if the copy's keeper has ended, or is stuck.
 func (c *Copy) PingKeeper() (err error) {
-	if kept := c.Keeper(); kept != nil {
+	if kept, moves := c.holder.(gatekeeper); moves {
 		_, _, err = kept.State()
 	}
 	return err
 }
+
+// gatekeeper is only for a copy that can move.
+func (c *Copy) gatekeeper() gatekeeper { return c.holder.(gatekeeper) }
+
+// Gone is closed when the copy has been destroyed or has died.
+func (c *Copy) Gone() <-chan struct{} { return c.holder.Gone() }
+
+// CauseOfDeath says why a copy that is Gone, and was not destroyed, has ended.
+func (c *Copy) CauseOfDeath() string { return c.holder.CauseOfDeath() }
 
 // Port is the copy's connection to its tenant's network.
 func (c *Copy) Port() Port { return c.port }

@@ -24,7 +24,7 @@ func (c *copier) waitForDrain() error {
 	if err := c.sender.WaitAcked(0); err != nil {
 		return err
 	}
-	c.tune(stream.Bulk)
+	c.supervisor.tune(stream.Bulk)
 	c.profiler.lend(c.sender.Profile)
 	c.reached(trace.Event{Phase: trace.Prepared})
 	err := c.keepFresh()
@@ -60,7 +60,7 @@ func (c *copier) keepFresh() error {
 		return err
 	}
 	c.progress.enter(control.CatchingUp)
-	c.applyGrant()
+	c.supervisor.applyGrant()
 	return nil
 }
 

@@ -25,7 +25,7 @@ type memoryCheck struct {
 func (m *Outbound) newMemoryCheck() memoryCheck {
 	ctx, cancel := context.WithCancel(m.ctx)
 	sent := m.stats.Digest
-	return memoryCheck{sync.OnceValues(func() (uint64, error) { return m.checkMemory(ctx, sent) }), ctx, cancel}
+	return memoryCheck{sync.OnceValues(func() (uint64, error) { return m.engine.checkMemory(m, ctx, sent) }), ctx, cancel}
 }
 
 // runSoon makes the check after a while, unless it has been made or cancelled.

@@ -27,6 +27,7 @@ type Outbound struct {
 	host    Config
 	vm      *localvm.Copy
 	spec    fleet.Spec
+	engine  engine
 	move    fleet.Move
 	permit  fleet.Permit
 	started time.Time
@@ -60,7 +61,8 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Outbound {
 	m.expiry = time.AfterFunc(fleet.Forever, func() { m.giveUp(errors.New("the move's deadline has passed")) })
 	m.expiry.Stop()
 	grant := order.Grant
-	hello := stream.Hello{VM: m.spec.Name, Move: order.ID, Keys: keyed.NewKeys(), Channels: pages.Channels(m.spec.Memory, grant.Path), Bursts: grant.Profile.Bursts}
+	m.engine = engines[m.spec.Hypervisor.Abilities().Engine]
+	hello := stream.Hello{VM: m.spec.Name, Move: order.ID, Keys: keyed.NewKeys(), Bursts: grant.Profile.Bursts}
 	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: hello}
 	m.progress.now = Progress{Grant: grant, goal: grant.Profile.NonZero}
 	return m
@@ -81,17 +83,16 @@ func (m *Outbound) run() (trace.Outcome, error) {
 	if err != nil {
 		return m.abort(err)
 	}
-	defer m.endDiskTracking()
-	copier, err := m.newCopier(conns)
+	transfer, err := m.engine.start(m, conns)
 	if err != nil {
 		return m.abort(err)
 	}
-	defer copier.close()
-	if err := copier.copyColdPages(m.peer.reused); err != nil {
+	defer transfer.close()
+	if err := transfer.copyColdPages(); err != nil {
 		return m.abort(err)
 	}
 	for {
-		last, err := copier.convergeAndPause()
+		last, err := transfer.convergeAndPause()
 		if err != nil {
 			return m.abort(err)
 		}
@@ -99,12 +100,12 @@ func (m *Outbound) run() (trace.Outcome, error) {
 		// the other copy will never run from this pause.
 		outcome, err := m.handOver(handover.NewSource(opened, m.stats.Pauses), last)
 		if outcome == trace.Moved {
-			m.vm.NoteMeasured(allowance.Allowance{Devices: precopy.DevicesIn(m.stats.Pause.Total, copier.lastPagesTook, copier.planned)})
+			m.vm.NoteMeasured(allowance.Allowance{Devices: precopy.DevicesIn(m.stats.Pause.Total, last.took, last.policy)})
 		}
 		if !errors.Is(err, errPauseRanLate) {
 			return outcome, err
 		}
-		copier.restAfterLatePause()
+		transfer.restAfterLatePause()
 	}
 }
 
@@ -112,6 +113,7 @@ func (m *Outbound) run() (trace.Outcome, error) {
 func (m *Outbound) runAdopted(label localvm.Label) (trace.Outcome, error) {
 	m.stats.Digest = label.Digest
 	m.peer.hello.Keys = keyed.Keys{Check: label.DigestKey}
+	m.peer.hello.Channels = m.engine.channels(m.spec.Memory, 0)
 	m.giveUp(fmt.Errorf("the agent of %s restarted", m.move.From)) // so no other pause can follow
 	m.peer.call(m.ctx, stream.Ask)
 	return m.handOver(handover.AdoptSource(m.spec, label.Label), lastPass{policy: m.spec.Policy})
@@ -174,6 +176,7 @@ func (m *Outbound) retryWhileStoreUnavailable(call func() (handover.Record, erro
 // connect has the destination stage a copy, and opens the connections for its
 // pages. From here on, losing the destination gives the move up.
 func (m *Outbound) connect() ([]*stream.Conn, error) {
+	m.peer.hello.Channels = m.engine.channels(m.spec.Memory, m.progress.grant().Path)
 	broken := m.peer.call(m.ctx, stream.Offer).Broken()
 	context.AfterFunc(broken, func() { m.giveUp(lostDestination(m.move.To, context.Cause(broken))) })
 	if err := m.peer.awaitStaged(m.copying); err != nil {
@@ -200,11 +203,11 @@ func (m *Outbound) abort(err error) (trace.Outcome, error) {
 		return trace.Aborted, err
 	}
 	select {
-	case <-m.vm.Keeper().Gone():
+	case <-m.vm.Gone():
 		if m.vm.WasShutDown() { // its host aborts the move as it records that
 			return trace.Aborted, fmt.Errorf("%s has shut down", m.spec.Name)
 		}
-		return trace.Lost, fmt.Errorf("%s died on %s: %s", m.spec.Name, m.move.From, m.vm.Keeper().CauseOfDeath())
+		return trace.Lost, fmt.Errorf("%s died on %s: %s", m.spec.Name, m.move.From, m.vm.CauseOfDeath())
 	default:
 	}
 	m.vm.AbortMove(m.ctx)

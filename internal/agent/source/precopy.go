@@ -29,7 +29,7 @@ type pausableVM interface {
 	Throttle(share float64, lease time.Duration) error
 }
 
-// A copier takes a move from its first page to its last.
+// A copier is a transfer of Ferry's own engine. It reads and tracks the VM's memory, and decides when to pause.
 type copier struct {
 	ctx    context.Context // ends when the move is given up
 	giveUp context.CancelCauseFunc
@@ -40,7 +40,9 @@ type copier struct {
 	region       memory.Region
 	tracker      *memory.Tracker
 	link         *stream.Link
-	conns        []*stream.Conn
+	supervisor   *supervisor
+	reused       bool // the destination holds what an earlier move had sent
+	endTracking  func()
 	sender       *pages.Sender
 	disk         *diskCheck
 
@@ -49,8 +51,6 @@ type copier struct {
 	stats    *trace.Report
 	reached  func(trace.Event)
 	log      *slog.Logger
-
-	applying sync.Mutex // so that an older grant cannot overtake a newer one
 
 	planned      fleet.Policy // that the rule and the forecast were made for
 	rule         *precopy.StopRule
@@ -65,14 +65,12 @@ type copier struct {
 	lastPagesTook   time.Duration // in the latest pause
 }
 
-// A lastPass is what the handover needs to know of the pause.
-type lastPass struct {
-	pausedAt time.Time      // zero in a move that was adopted
-	policy   fleet.Policy   // that the pause must keep to
-	paused   stream.Message // tells the destination what it should now hold
-}
-
-func (m *Outbound) newCopier(conns []*stream.Conn) (*copier, error) {
+func (m *Outbound) newCopier(conns []*stream.Conn) (_ transfer, err error) {
+	defer func() {
+		if err != nil {
+			m.endDiskTracking()
+		}
+	}()
 	disk, err := m.checkDisk()
 	if err != nil {
 		return nil, err
@@ -88,12 +86,12 @@ func (m *Outbound) newCopier(conns []*stream.Conn) (*copier, error) {
 	}
 	c := &copier{
 		ctx: m.copying, giveUp: m.giveUp, spec: m.spec,
-		vm: m.vm.Keeper(), callOffPause: m.vm.CallOffPause, disk: disk,
-		region: region, tracker: tracker, link: m.peer.link, conns: conns, sender: pages.NewSender(region, tracker, m.peer.hello.Keys, pageConns),
+		vm: m.vm.Keeper(), callOffPause: m.vm.CallOffPause, disk: disk, endTracking: m.endDiskTracking, reused: m.peer.reused,
+		region: region, tracker: tracker, link: m.peer.link, sender: pages.NewSender(region, tracker, m.peer.hello.Keys, pageConns),
 		progress: &m.progress, profiler: &m.profiler, stats: &m.stats, reached: m.reached, log: m.log,
 	}
 	c.sender.Compress(m.host.Compression)
-	go c.supervise(m.vm.Keeper().Gone())
+	c.supervisor = m.supervise(c.sender, conns)
 	return c, nil
 }
 
@@ -103,11 +101,12 @@ func (c *copier) close() {
 	c.profiler.lend(nil)
 	c.sender.Close()
 	c.tracker.Close()
+	c.endTracking()
 }
 
 // copyColdPages is the first pass, which leaves out the pages that the VM is writing. A move that
 // copies ahead then waits here for its drain.
-func (c *copier) copyColdPages(reused bool) error {
+func (c *copier) copyColdPages() error {
 	if now, _ := c.progress.read(); now.aheadOfItsTurn() {
 		c.profiler.lend(c.sender.Profile)
 	}
@@ -115,8 +114,8 @@ func (c *copier) copyColdPages(reused bool) error {
 	if err := c.awaitGrant(control.Staged, func(p Progress) bool { return p.Grant.Rate > 0 }); err != nil {
 		return err
 	}
-	c.tune(stream.Bulk)
-	if reused {
+	c.supervisor.tune(stream.Bulk)
+	if c.reused {
 		return c.reuseEarlierCopy()
 	}
 	c.progress.enter(control.Copying)
@@ -189,7 +188,7 @@ func (c *copier) restAfterLatePause() { wait.For(c.ctx, c.rule.CalledOff()) }
 
 // converge makes passes until the stop rule says that it is time to pause.
 func (c *copier) converge() error {
-	c.tune(stream.Hot)
+	c.supervisor.tune(stream.Hot)
 	for {
 		if err := c.awaitLeaveToFinish(); err != nil {
 			return err
@@ -243,7 +242,7 @@ func (c *copier) awaitLeaveToFinish() error {
 		if err := c.waitForDrain(); err != nil {
 			return err
 		}
-		c.tune(stream.Hot)
+		c.supervisor.tune(stream.Hot)
 	}
 }
 
@@ -344,11 +343,11 @@ func (c *copier) pause() (lastPass, error) {
 	}
 	c.stats.Sent, c.stats.Digest = c.sender.Sent(), c.sender.Digest()
 	c.stats.Pause.Sent = c.stats.Sent - before
-	c.stats.Wire = c.wireSinceAhead()
+	c.stats.Wire = c.supervisor.wireSinceAhead()
 	c.stats.Pause.Pages = time.Since(began) - c.stats.Pause.Stop
 
 	due := began.Add(precopy.Overdue(c.planned))
-	return lastPass{began, c.planned, stream.Message{Passes: c.sender.Passes(), Digest: c.stats.Digest, Due: due, Devices: devices}}, nil
+	return lastPass{began, c.planned, c.lastPagesTook, stream.Message{Passes: c.sender.Passes(), Digest: c.stats.Digest, Due: due, Devices: devices}}, nil
 }
 
 // sendLastPages sends a paused VM's last pages, and saves its device state meanwhile.
@@ -371,12 +370,6 @@ func (c *copier) sendLastPages() (devices []byte, err error) {
 	return devices, nil
 }
 
-func (c *copier) tune(class stream.Class) {
-	for _, conn := range c.conns {
-		conn.Tune(class, c.progress.grant().Path/fleet.Rate(len(c.conns)))
-	}
-}
-
 // awaitGrant waits until the move is allowed enough to go on. If it must wait, it does so at
 // the given stage, and the VM is not throttled meanwhile.
 func (c *copier) awaitGrant(waiting control.Stage, enough func(Progress) bool) error {
@@ -386,18 +379,9 @@ func (c *copier) awaitGrant(waiting control.Stage, enough func(Progress) bool) e
 		c.unthrottle()
 		c.progress.enter(waiting)
 	}
-	for {
-		now, changed := c.progress.read()
-		if c.ctx.Err() != nil {
-			return context.Cause(c.ctx)
-		}
-		if enough(now) {
-			c.applyGrant()
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-c.ctx.Done():
-		}
+	if err := c.progress.await(c.ctx, enough); err != nil {
+		return err
 	}
+	c.supervisor.applyGrant()
+	return nil
 }

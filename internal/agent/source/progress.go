@@ -91,6 +91,23 @@ func (p *progress) grant() control.Grant {
 	return now.Grant
 }
 
+// await waits until the progress meets a condition, or ctx ends.
+func (p *progress) await(ctx context.Context, met func(Progress) bool) error {
+	for {
+		now, changed := p.read()
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if met(now) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // while returns a context that ends when the progress no longer meets a condition.
 func (p *progress) while(ctx context.Context, holds func(Progress) bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)

@@ -1,35 +1,72 @@
 package source
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
+// A pacedSender is what a supervisor needs of whatever sends a VM's memory.
+type pacedSender interface {
+	Limit(fleet.Rate)
+	Sent() fleet.Bytes
+	Wire() fleet.Bytes
+}
+
+// A supervisor holds a transfer of any engine to its grant.
+type supervisor struct {
+	ctx      context.Context // ends when the move is given up
+	giveUp   context.CancelCauseFunc
+	policy   fleet.Policy // the VM's own
+	started  time.Time
+	sender   pacedSender
+	link     *stream.Link
+	conns    []*stream.Conn
+	progress *progress
+
+	applying sync.Mutex // so that an older grant cannot overtake a newer one
+}
+
+// supervise returns a supervisor that is at work until the move is given up.
+func (m *Outbound) supervise(sender pacedSender, conns []*stream.Conn) *supervisor {
+	s := &supervisor{ctx: m.copying, giveUp: m.giveUp, policy: m.spec.Policy, started: m.started, sender: sender, link: m.peer.link, conns: conns, progress: &m.progress}
+	go s.run(m.vm.Gone())
+	return s
+}
+
+func (s *supervisor) tune(class stream.Class) {
+	for _, conn := range s.conns {
+		conn.Tune(class, s.progress.grant().Path/fleet.Rate(len(s.conns)))
+	}
+}
+
 // applyGrant holds the move to the rate that it has now.
-func (c *copier) applyGrant() {
-	c.applying.Lock()
-	defer c.applying.Unlock()
-	now, _ := c.progress.read()
+func (s *supervisor) applyGrant() {
+	s.applying.Lock()
+	defer s.applying.Unlock()
+	now, _ := s.progress.read()
 	least := now.Grant.Path * leastShareOfPath
 	if now.aheadOfItsTurn() {
 		least = leastRateAhead
 	}
 	rate := max(now.Grant.Rate, least)
-	c.sender.Limit(rate)
-	for _, conn := range c.conns {
-		conn.SetShare(rate / fleet.Rate(len(c.conns)))
+	s.sender.Limit(rate)
+	for _, conn := range s.conns {
+		conn.SetShare(rate / fleet.Rate(len(s.conns)))
 	}
 }
 
-// supervise runs beside the passes. It applies new grants, measures progress, and
+// run goes on beside the passes. It applies new grants, measures progress, and
 // gives the move up as soon as it cannot meet its deadline, or its VM has died.
-func (c *copier) supervise(vmGone <-chan struct{}) {
+func (s *supervisor) run(vmGone <-chan struct{}) {
 	tick := time.NewTimer(fleet.Forever)
 	defer tick.Stop()
 	var (
@@ -39,50 +76,50 @@ func (c *copier) supervise(vmGone <-chan struct{}) {
 		wasAhead   bool
 	)
 	for {
-		now, changed := c.progress.read()
+		now, changed := s.progress.read()
 		if wasAhead && !now.preparing() {
-			c.progress.update(c.noteAhead)
+			s.progress.update(s.noteAhead)
 		}
 		wasAhead = now.preparing()
-		c.applyGrant()
-		c.link.SetPatient(now.preparing() || now.aheadOfItsTurn() && now.Grant.Rate == 0) // with its turn, a move is in a hurry again
+		s.applyGrant()
+		s.link.SetPatient(now.preparing() || now.aheadOfItsTurn() && now.Grant.Rate == 0) // with its turn, a move is in a hurry again
 		tick.Reset(time.Until(measuredAt.Add(now.NewsEvery())))
 		select {
 		case <-changed:
 			continue
 		case <-vmGone:
-			c.giveUp(errors.New("the VM has died"))
+			s.giveUp(errors.New("the VM has died"))
 			return
-		case <-c.ctx.Done():
+		case <-s.ctx.Done():
 			return
 		case <-tick.C:
 		}
-		sent, elapsed := c.sender.Sent(), time.Since(measuredAt)
-		c.progress.update(func(p *Progress) {
+		sent, elapsed := s.sender.Sent(), time.Since(measuredAt)
+		s.progress.update(func(p *Progress) {
 			p.Rate, p.Sent = (sent - measured).Per(elapsed), sent
 			if p.goal > 0 {
 				p.Left = max(p.goal-sent, 0)
 			}
 			if p.preparing() {
-				c.noteAhead(p)
+				s.noteAhead(p)
 			}
 			now = *p
 		})
 		measuredAt, measured = time.Now(), sent
-		if err := deadline.check(now, c.policy()); err != nil {
-			c.giveUp(err)
+		if err := deadline.check(now, now.Grant.PolicyFor(s.policy)); err != nil {
+			s.giveUp(err)
 		}
 	}
 }
 
-func (c *copier) noteAhead(p *Progress) {
-	p.Ahead = trace.Round{Sent: c.sender.Sent(), Took: time.Since(c.stats.Started)}
-	p.wireAhead = c.sender.Wire()
+func (s *supervisor) noteAhead(p *Progress) {
+	p.Ahead = trace.Round{Sent: s.sender.Sent(), Took: time.Since(s.started)}
+	p.wireAhead = s.sender.Wire()
 }
 
-func (c *copier) wireSinceAhead() fleet.Bytes {
-	now, _ := c.progress.read()
-	return c.sender.Wire() - now.wireAhead
+func (s *supervisor) wireSinceAhead() fleet.Bytes {
+	now, _ := s.progress.read()
+	return s.sender.Wire() - now.wireAhead
 }
 
 // A deadlineWatch notices when a move can no longer end in time.

@@ -284,7 +284,7 @@ func (a *admitter) profile(pending *job.Admission, tasks []*job.Task, useCache b
 	byHost := map[string][]string{}
 	for _, t := range tasks {
 		host, _ := a.fleet.Host(t.From)
-		if _, isCached := cached[t.VM.Name]; !isCached && !host.Report.Silent() && t.VM.Hypervisor != fleet.External {
+		if _, isCached := cached[t.VM.Name]; !isCached && !host.Report.Silent() && t.VM.Hypervisor.Abilities().Moves() {
 			byHost[t.From] = append(byHost[t.From], t.VM.Name)
 		}
 	}

@@ -35,7 +35,7 @@ type Kind string
 
 // KindOf includes the tenant, since a guest can be slow on purpose.
 func KindOf(vm fleet.Spec) Kind {
-	if vm.Hypervisor != fleet.QEMU {
+	if !vm.Hypervisor.Abilities().Machine {
 		return ""
 	}
 	g := vm.Guest

@@ -152,7 +152,7 @@ func (s *Sender) Resend(ctx context.Context, chosen func(page int) bool) (pages 
 	s.passes++
 	err = s.eachChannelInBulk(func(c *channelSender) error {
 		c.wait = func(n int) error {
-			_ = s.pace.wait(ctx, n) // a batch that has been gathered must be sent, even after ctx has ended
+			_ = s.pace.Wait(ctx, n) // a batch that has been gathered must be sent, even after ctx has ended
 			return nil
 		}
 		for group, err := range c.quietGroups(ctx, chosen) {

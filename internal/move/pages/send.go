@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/keyed"
+	"github.com/tallowmere/ferry/internal/move/pace"
 	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -24,7 +25,7 @@ type Sender struct {
 	channels []*channelSender
 	digest   *digest
 	deferred *deferredPages
-	pace     pacer
+	pace     pace.Pacer
 	budget   *compress.Budget
 
 	sent   atomic.Int64
@@ -46,7 +47,7 @@ func NewSender(region memory.Region, tracker *memory.Tracker, keys keyed.Keys, c
 }
 
 // Limit caps the rate of every pass but the last. It may be called at any time.
-func (s *Sender) Limit(r fleet.Rate) { s.pace.set(r) }
+func (s *Sender) Limit(r fleet.Rate) { s.pace.Set(r) }
 
 // Compress lets the sender spend a budget on compression. It must be called before the first pass.
 func (s *Sender) Compress(budget *compress.Budget) { s.budget = budget }
@@ -142,7 +143,7 @@ func (s *Sender) pass(ctx context.Context, paced bool, choose func(*channelSende
 			if !paced {
 				return nil
 			}
-			return s.pace.wait(ctx, n)
+			return s.pace.Wait(ctx, n)
 		}
 		if err := c.eachStripe(func(stripe memory.Span) error { return choose(c, stripe) }); err != nil {
 			return err
@@ -279,7 +280,7 @@ func (c *channelSender) send(ended bool) error {
 // sendInFrame gathers batches until they fill a frame, because a batch of patches is too small
 // to compress well. A batch of random bytes goes at once, and is not even copied.
 func (c *channelSender) sendInFrame(batch [][]byte, ended bool) error {
-	link := compress.Link{Rate: c.pace.get(), Channels: len(c.channels)}
+	link := compress.Link{Rate: c.pace.Rate(), Channels: len(c.channels)}
 	if float64(c.compressible) <= leastCompressibleShare*float64(len(c.data)) {
 		if err := c.frame.Pack(c.budget, link, c.write); err != nil {
 			return err

@@ -29,13 +29,6 @@ const (
 	// call and 0.57ms in 512, so stripes grow with the memory to stay near this count.
 	stripesPerLargeMemory = 1024
 
-	// maxPacerCredit is how much lost time the pacer makes up for, since timers fire
-	// late. It is a guess.
-	maxPacerCredit = 3 * time.Millisecond
-
-	// unpacedBytes is the frame that only ends a pass.
-	unpacedBytes = 8
-
 	// unmapDelay lets a resumed VM find its cores first. Without it, a VM of 32GiB
 	// wrote nothing for 85ms after it resumed.
 	unmapDelay = 50 * time.Millisecond

@@ -9,7 +9,6 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/plan"
-	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // This file decides whether a new job may start.
@@ -91,11 +90,11 @@ func (a *Admission) blockedByWriting(t *Trial, left time.Duration) (tasks []*Tas
 	return tasks
 }
 
-// withUncheckedHosts returns the tasks of QEMU guests whose destination has not been
+// withUncheckedHosts returns the tasks of real guests whose destination has not been
 // asked whether it can run them. Any host can run a stand-in.
 func (a *Admission) withUncheckedHosts() (tasks []*Task) {
 	for _, t := range a.draft.Tasks {
-		if _, asked := t.Incompatible[t.To]; t.VM.Hypervisor == fleet.QEMU && t.To != "" && !asked {
+		if _, asked := t.Incompatible[t.To]; t.VM.Hypervisor.Abilities().Machine && t.To != "" && !asked {
 			tasks = append(tasks, t)
 		}
 	}

@@ -1,4 +1,5 @@
-package pages
+// Package pace holds what a move sends to the rate that it has been granted.
+package pace
 
 import (
 	"context"
@@ -9,11 +10,11 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// A pacer is a token bucket whose waiters notice a new rate at once. With
+// A Pacer is a token bucket whose waiters notice a new rate at once. With
 // x/time/rate each sleeps out the wait that it was first given, so a move that
 // is promoted from a trickle to the whole link would leave it idle meanwhile.
 // Its zero value holds nothing back.
-type pacer struct {
+type Pacer struct {
 	turn sync.Mutex // held while waiting, or every channel would wake for each batch
 
 	mu      sync.Mutex
@@ -23,7 +24,8 @@ type pacer struct {
 	changed wait.News
 }
 
-func (p *pacer) set(rate fleet.Rate) {
+// Set changes the rate. Zero means no limit.
+func (p *Pacer) Set(rate fleet.Rate) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if rate == p.rate {
@@ -34,20 +36,21 @@ func (p *pacer) set(rate fleet.Rate) {
 	p.changed.Tell()
 }
 
-func (p *pacer) get() fleet.Rate {
+// Rate is the one that was last set.
+func (p *Pacer) Rate() fleet.Rate {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.rate
 }
 
-func (p *pacer) refill() {
+func (p *Pacer) refill() {
 	now := time.Now()
-	p.credit = min(p.credit+p.rate.In(min(now.Sub(p.at), time.Hour)), p.rate.In(maxPacerCredit))
+	p.credit = min(p.credit+p.rate.In(min(now.Sub(p.at), time.Hour)), p.rate.In(maxCredit))
 	p.at = now
 }
 
-// wait returns when so many bytes may be sent.
-func (p *pacer) wait(ctx context.Context, bytes int) error {
+// Wait returns when so many bytes may be sent.
+func (p *Pacer) Wait(ctx context.Context, bytes int) error {
 	if bytes <= unpacedBytes {
 		return ctx.Err()
 	}

@@ -1,0 +1,64 @@
+package destination
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/stream"
+)
+
+// An engine begins a transfer into a staged copy. It returns one even with an error, for the
+// move to fail with. Package source has the other half of each engine.
+type engine func(vm *localvm.Copy, reused bool, offer stream.Hello) (transfer, error)
+
+var engines = map[fleet.Engine]engine{
+	fleet.PageEngine: receivePages,
+}
+
+// A transfer is an engine's work on one move. Calls of check and undo do not overlap.
+type transfer interface {
+	// serve stores what one of the source's channels carries, until that ends. Losing the source is no error.
+	serve(*stream.Conn) error
+
+	// check returns once the copy is whole, and could run.
+	check(ctx context.Context, paused stream.Message) error
+
+	// undo readies the copy for another pause.
+	undo(ctx context.Context) error
+
+	// digest is that of the copy's memory after check, or zero if the engine makes none.
+	digest() uint64
+
+	// fail ends any wait for the source.
+	fail(error)
+}
+
+// receivePages begins the destination's half of Ferry's own engine.
+func receivePages(vm *localvm.Copy, reused bool, offer stream.Hello) (transfer, error) {
+	region := vm.Keeper().Memory()
+	empty := func() transfer {
+		return &checker{pages: pages.NewReceiver(region, offer.Keys, offer.Channels), vm: vm.Keeper()}
+	}
+	if !reused {
+		return empty(), region.Clear()
+	}
+	received, err := pages.ReuseReceiver(region, offer.Keys, offer.Channels)
+	if err != nil {
+		return empty(), err
+	}
+	go func() { _ = region.MapAllocated() }() // or the guest maps each page as it first touches it
+	return &checker{pages: received, vm: vm.Keeper()}, nil
+}
+
+func (c *checker) serve(conn *stream.Conn) error {
+	if err := c.pages.Serve(conn); !errors.As(err, new(*pages.PeerError)) {
+		return err
+	}
+	return nil
+}
+
+func (c *checker) digest() uint64 { return c.pages.Digest() }
+func (c *checker) fail(err error) { c.pages.Fail(err) }
