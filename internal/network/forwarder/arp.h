@@ -2,7 +2,7 @@
 
 #pragma once
 
-#include "route.h"
+#include "flood.h"
 
 struct arp {
 	__be16 hardware, protocol;
@@ -24,12 +24,13 @@ static __always_inline int resolve(__u32 vni, const struct arp *arp, struct mac 
 	return lookup(&addresses, &address, owner);
 }
 
-// answer_arp turns a VM's request into the reply, so that nothing is flooded.
+// answer_arp turns a VM's request into the reply, if a route has the address.
+// Otherwise the address may be a virtual one, whose holder will answer.
 static __always_inline int answer_arp(struct __sk_buff *skb, const struct guest *guest, const struct arp *request)
 {
 	struct mac owner = {};
 	if (!resolve(guest->key.vni, request, &owner))
-		return drop(DROP_UNKNOWN_IP);
+		return flood(skb, &guest->key);
 	if (same_mac(&owner, &guest->key.mac)) // an announcement: a reply would look like a conflict
 		return drop(DROP_BROADCAST);
 

@@ -31,10 +31,10 @@ func TestAVMCannotBreakIn(t *testing.T) {
 		{"IPv6, where nothing is checked", ethernet(attacker.MAC, vm.MAC, unix.ETH_P_IPV6, make([]byte, 40)), "protocol"},
 		{"an IP header cut short", honest[:26], "malformed"},
 		{"ARP cut short", isAt(attacker, vm)[:30], "malformed"},
-		{"a broadcast", slices.Concat(broadcast[:], honest[6:]), "broadcast"},
+		{"a broadcast from another's IP", slices.Concat(broadcast[:], datagram(asClient(attacker.MAC, client.IP), vm, 0)[6:]), "forged_ip"},
+		{"announcing another's IP", whoHas(asClient(attacker.MAC, client.IP), client.IP), "forged_ip"},
 		{"announcing itself", whoHas(attacker, attacker.IP), "broadcast"},
 		{"another tenant's VM on its host", datagram(attacker, stranger, 0), "no_route"},
-		{"asking for another tenant's VM", whoHas(attacker, stranger.IP), "unknown_ip"},
 		{"its host's own address", datagram(attacker, asClient(fleet.MAC{2, 0, 0, 0, 0, 200}, netip.MustParseAddr("10.0.0.1")), 0), "no_route"},
 	}
 	a, b, _ := newHosts(t)
@@ -48,6 +48,12 @@ func TestAVMCannotBreakIn(t *testing.T) {
 		a.expectCount(Dropped+tt.dropped, before+1)
 	}
 	a.expectCount(Dropped, uint64(len(tests)))
+
+	// Asking for another tenant's VM gets no answer, and only its own tenant hears it ask.
+	question := whoHas(attacker, stranger.IP)
+	intruder.send(question)
+	victim.expect(copyFor(vm, question))
+	bystanders[2].expect(copyFor(client, question))
 
 	// Of the two VMs with vm's addresses, only its own tenant's hears the truth.
 	intruder.send(honest)

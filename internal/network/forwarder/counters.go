@@ -18,21 +18,23 @@ var counterNames = [kernelCounterCOUNTERS]string{
 	kernelCounterREDIRECTED:   Redirected,
 	kernelCounterHANDED_OVER:  "handed_over", // those redirected that had waited through the pause
 	kernelCounterARP_ANSWERED: "arp_answered",
+	kernelCounterFLOODED:      "flooded", // frames, each of which was copied to its tenant's VMs
 
-	kernelCounterDROP_MALFORMED:    Dropped + "malformed",
-	kernelCounterDROP_UNKNOWN_HOST: Dropped + "unknown_host", // VXLAN from a host that was not admitted
-	kernelCounterDROP_UNKNOWN_PORT: Dropped + "unknown_port", // from a port that is closed
-	kernelCounterDROP_FORGED_MAC:   Dropped + "forged_mac",
-	kernelCounterDROP_FORGED_IP:    Dropped + "forged_ip",
-	kernelCounterDROP_PROTOCOL:     Dropped + "protocol", // neither IPv4 nor ARP
-	kernelCounterDROP_BROADCAST:    Dropped + "broadcast",
-	kernelCounterDROP_UNKNOWN_IP:   Dropped + "unknown_ip", // ARP for an address that no route has
-	kernelCounterDROP_NO_ROUTE:     Dropped + "no_route",
-	kernelCounterDROP_NOT_HERE:     Dropped + "not_here", // the route names this host, which lacks the VM
-	kernelCounterDROP_HOP_LIMIT:    Dropped + "hop_limit",
-	kernelCounterDROP_PORT_FULL:    Dropped + "port_full",
-	kernelCounterDROP_PORT_GONE:    Dropped + "port_gone",
-	kernelCounterDROP_TUNNEL:       Dropped + "tunnel", // by the VXLAN device, as when the underlay has no route
+	kernelCounterDROP_MALFORMED:        Dropped + "malformed",
+	kernelCounterDROP_UNKNOWN_HOST:     Dropped + "unknown_host", // VXLAN from a host that was not admitted
+	kernelCounterDROP_UNKNOWN_PORT:     Dropped + "unknown_port", // from a port that is closed
+	kernelCounterDROP_FORGED_MAC:       Dropped + "forged_mac",
+	kernelCounterDROP_FORGED_IP:        Dropped + "forged_ip",
+	kernelCounterDROP_PROTOCOL:         Dropped + "protocol",         // neither IPv4 nor ARP
+	kernelCounterDROP_BROADCAST:        Dropped + "broadcast",        // that no VM needed
+	kernelCounterDROP_FLOOD_RATE:       Dropped + "flood_rate",       // its port had flooded too much
+	kernelCounterDROP_TENANT_TOO_LARGE: Dropped + "tenant_too_large", // a flood to more than maxMembers
+	kernelCounterDROP_NO_ROUTE:         Dropped + "no_route",
+	kernelCounterDROP_NOT_HERE:         Dropped + "not_here", // the route names this host, which lacks the VM
+	kernelCounterDROP_HOP_LIMIT:        Dropped + "hop_limit",
+	kernelCounterDROP_PORT_FULL:        Dropped + "port_full",
+	kernelCounterDROP_PORT_GONE:        Dropped + "port_gone",
+	kernelCounterDROP_TUNNEL:           Dropped + "tunnel", // by the VXLAN device, as when the underlay has no route
 }
 
 // Counters returns what the host has forwarded and dropped since it booted. It
@@ -41,7 +43,7 @@ func (f *Forwarder) Counters() (map[string]uint64, error) {
 	counters := make(map[string]uint64, len(counterNames))
 	var perCPU []uint64
 	for i, name := range counterNames {
-		if err := f.kernel.Counters.Lookup(uint32(i), &perCPU); err != nil {
+		if err := f.kernel.Totals.Lookup(uint32(i), &perCPU); err != nil {
 			return nil, fmt.Errorf("read counter %s: %w", name, err)
 		}
 		for _, n := range perCPU {

@@ -5,6 +5,7 @@
 // through to the host's own network stack, and every drop is counted.
 
 #include "arp.h"
+#include "flood.h"
 #include "route.h"
 #include "tables.h"
 
@@ -49,7 +50,7 @@ int from_vm(struct __sk_buff *skb)
 		return drop(DROP_PROTOCOL);
 	}
 	if (is_broadcast(&ethernet.to))
-		return drop(DROP_BROADCAST);
+		return flood(skb, &guest->key);
 
 	// The tenant is the port's, whatever the frame says.
 	struct key to = {.vni = guest->key.vni, .mac = ethernet.to};
@@ -68,17 +69,11 @@ int from_tunnel(struct __sk_buff *skb)
 		return drop(DROP_UNKNOWN_HOST);
 	count(BYTES_IN, skb->len);
 
-	struct key to = {.vni = outer.tunnel_id, .mac = ethernet.to};
 	if (is_broadcast(&ethernet.to)) {
-		// Another vendor's bridge may flood ARP. Only the VM asked for hears it.
-		struct arp arp;
-		if (ethernet.type != bpf_htons(ETH_P_ARP) || !load_arp(skb, &arp))
-			return drop(DROP_BROADCAST);
-		if (!resolve(to.vni, &arp, &to.mac))
-			return drop(DROP_UNKNOWN_IP);
-		if (bpf_skb_store_bytes(skb, 0, &to.mac, sizeof(to.mac), 0))
-			return drop(DROP_MALFORMED);
+		struct key from = {.vni = outer.tunnel_id, .mac = ethernet.from};
+		return flood_here(skb, &from);
 	}
+	struct key to = {.vni = outer.tunnel_id, .mac = ethernet.to};
 	return forward(skb, &to, &outer);
 }
 

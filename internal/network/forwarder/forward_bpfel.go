@@ -22,27 +22,29 @@ type kernelAddress struct {
 type kernelCounter uint32
 
 const (
-	kernelCounterBYTES_IN          kernelCounter = 0
-	kernelCounterBYTES_OUT         kernelCounter = 1
-	kernelCounterDELIVERED         kernelCounter = 2
-	kernelCounterREDIRECTED        kernelCounter = 3
-	kernelCounterHANDED_OVER       kernelCounter = 4
-	kernelCounterARP_ANSWERED      kernelCounter = 5
-	kernelCounterDROP_MALFORMED    kernelCounter = 6
-	kernelCounterDROP_UNKNOWN_HOST kernelCounter = 7
-	kernelCounterDROP_UNKNOWN_PORT kernelCounter = 8
-	kernelCounterDROP_FORGED_MAC   kernelCounter = 9
-	kernelCounterDROP_FORGED_IP    kernelCounter = 10
-	kernelCounterDROP_PROTOCOL     kernelCounter = 11
-	kernelCounterDROP_BROADCAST    kernelCounter = 12
-	kernelCounterDROP_UNKNOWN_IP   kernelCounter = 13
-	kernelCounterDROP_NO_ROUTE     kernelCounter = 14
-	kernelCounterDROP_NOT_HERE     kernelCounter = 15
-	kernelCounterDROP_HOP_LIMIT    kernelCounter = 16
-	kernelCounterDROP_PORT_FULL    kernelCounter = 17
-	kernelCounterDROP_PORT_GONE    kernelCounter = 18
-	kernelCounterDROP_TUNNEL       kernelCounter = 19
-	kernelCounterCOUNTERS          kernelCounter = 20
+	kernelCounterBYTES_IN              kernelCounter = 0
+	kernelCounterBYTES_OUT             kernelCounter = 1
+	kernelCounterDELIVERED             kernelCounter = 2
+	kernelCounterREDIRECTED            kernelCounter = 3
+	kernelCounterHANDED_OVER           kernelCounter = 4
+	kernelCounterARP_ANSWERED          kernelCounter = 5
+	kernelCounterFLOODED               kernelCounter = 6
+	kernelCounterDROP_MALFORMED        kernelCounter = 7
+	kernelCounterDROP_UNKNOWN_HOST     kernelCounter = 8
+	kernelCounterDROP_UNKNOWN_PORT     kernelCounter = 9
+	kernelCounterDROP_FORGED_MAC       kernelCounter = 10
+	kernelCounterDROP_FORGED_IP        kernelCounter = 11
+	kernelCounterDROP_PROTOCOL         kernelCounter = 12
+	kernelCounterDROP_BROADCAST        kernelCounter = 13
+	kernelCounterDROP_FLOOD_RATE       kernelCounter = 14
+	kernelCounterDROP_TENANT_TOO_LARGE kernelCounter = 15
+	kernelCounterDROP_NO_ROUTE         kernelCounter = 16
+	kernelCounterDROP_NOT_HERE         kernelCounter = 17
+	kernelCounterDROP_HOP_LIMIT        kernelCounter = 18
+	kernelCounterDROP_PORT_FULL        kernelCounter = 19
+	kernelCounterDROP_PORT_GONE        kernelCounter = 20
+	kernelCounterDROP_TUNNEL           kernelCounter = 21
+	kernelCounterCOUNTERS              kernelCounter = 22
 )
 
 type kernelGuest struct {
@@ -64,6 +66,12 @@ type kernelMac struct {
 	Bytes [6]uint8
 }
 
+type kernelMember struct {
+	_      structs.HostLayout
+	Vni    uint32
+	Number uint32
+}
+
 type kernelPort struct {
 	_        structs.HostLayout
 	Ifindex  uint32
@@ -77,16 +85,31 @@ type kernelRoute struct {
 	Ip       [4]uint8
 }
 
+type kernelSender struct {
+	_       structs.HostLayout
+	Ifindex uint32
+	Vni     uint32
+}
+
+type kernelTenant struct {
+	_        structs.HostLayout
+	Numbers  uint32
+	TooLarge uint32
+}
+
 // Names of all BPF objects in the ELF.
 //
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
 	kernelMapAddresses   = "addresses"
-	kernelMapCounters    = "counters"
 	kernelMapGuests      = "guests"
 	kernelMapHosts       = "hosts"
+	kernelMapMembers     = "members"
 	kernelMapPorts       = "ports"
 	kernelMapRoutes      = "routes"
+	kernelMapSpentUntil  = "spent_until"
+	kernelMapTenants     = "tenants"
+	kernelMapTotals      = "totals"
 	kernelProgFromTunnel = "from_tunnel"
 	kernelProgFromVm     = "from_vm"
 	kernelVarSelf        = "self"
@@ -143,12 +166,15 @@ type kernelProgramSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type kernelMapSpecs struct {
-	Addresses *ebpf.MapSpec `ebpf:"addresses"`
-	Counters  *ebpf.MapSpec `ebpf:"counters"`
-	Guests    *ebpf.MapSpec `ebpf:"guests"`
-	Hosts     *ebpf.MapSpec `ebpf:"hosts"`
-	Ports     *ebpf.MapSpec `ebpf:"ports"`
-	Routes    *ebpf.MapSpec `ebpf:"routes"`
+	Addresses  *ebpf.MapSpec `ebpf:"addresses"`
+	Guests     *ebpf.MapSpec `ebpf:"guests"`
+	Hosts      *ebpf.MapSpec `ebpf:"hosts"`
+	Members    *ebpf.MapSpec `ebpf:"members"`
+	Ports      *ebpf.MapSpec `ebpf:"ports"`
+	Routes     *ebpf.MapSpec `ebpf:"routes"`
+	SpentUntil *ebpf.MapSpec `ebpf:"spent_until"`
+	Tenants    *ebpf.MapSpec `ebpf:"tenants"`
+	Totals     *ebpf.MapSpec `ebpf:"totals"`
 }
 
 // kernelVariableSpecs contains global variables before they are loaded into the kernel.
@@ -179,22 +205,28 @@ func (o *kernelObjects) Close() error {
 //
 // It can be passed to loadKernelObjects or ebpf.CollectionSpec.LoadAndAssign.
 type kernelMaps struct {
-	Addresses *ebpf.Map `ebpf:"addresses"`
-	Counters  *ebpf.Map `ebpf:"counters"`
-	Guests    *ebpf.Map `ebpf:"guests"`
-	Hosts     *ebpf.Map `ebpf:"hosts"`
-	Ports     *ebpf.Map `ebpf:"ports"`
-	Routes    *ebpf.Map `ebpf:"routes"`
+	Addresses  *ebpf.Map `ebpf:"addresses"`
+	Guests     *ebpf.Map `ebpf:"guests"`
+	Hosts      *ebpf.Map `ebpf:"hosts"`
+	Members    *ebpf.Map `ebpf:"members"`
+	Ports      *ebpf.Map `ebpf:"ports"`
+	Routes     *ebpf.Map `ebpf:"routes"`
+	SpentUntil *ebpf.Map `ebpf:"spent_until"`
+	Tenants    *ebpf.Map `ebpf:"tenants"`
+	Totals     *ebpf.Map `ebpf:"totals"`
 }
 
 func (m *kernelMaps) Close() error {
 	return _KernelClose(
 		m.Addresses,
-		m.Counters,
 		m.Guests,
 		m.Hosts,
+		m.Members,
 		m.Ports,
 		m.Routes,
+		m.SpentUntil,
+		m.Tenants,
+		m.Totals,
 	)
 }
 

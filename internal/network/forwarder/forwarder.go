@@ -7,7 +7,8 @@
 // A frame goes to the local Port that delivers for its address if there is one,
 // and otherwise to the host that its route names. So a host that a VM has left
 // redirects, up to a hop limit. Tenants are isolated, a VM can send only as
-// itself, ARP is answered from the routes, and every drop has a counter.
+// itself, ARP is answered from the routes, and every drop has a counter. A
+// broadcast or multicast becomes one frame for each VM of the tenant (flood.h).
 //
 // The programs and their tables belong to the tunnel device, not to a process:
 // forwarding carries on without the agent, and Open takes it over as it is.
@@ -47,6 +48,9 @@ type Forwarder struct {
 	routing      sync.Mutex // makes a route and its address change together
 	lastAdmitted netip.Addr // the host of the last route installed; routing guards it
 
+	listing sync.Mutex             // makes a port wait while its tenant's members are being listed
+	tenants map[uint32]*memberList // by VNI; routing guards it
+
 	porting sync.Mutex // keeps two copies of one VM from racing for its entry
 }
 
@@ -75,6 +79,9 @@ func (f *Forwarder) open() (err error) {
 		return err
 	}
 	f.Table = Table{f.kernel.Routes}
+	if err := f.adoptMemberLists(); err != nil {
+		return fmt.Errorf("take over the lists of tenants' VMs: %w", err)
+	}
 	if err := attach(f.links, f.tunnel, f.kernel.FromTunnel); err != nil {
 		return err
 	}

@@ -57,8 +57,7 @@ func TestARPFollowsTheRoutes(t *testing.T) {
 			asker.expect(isAt(*step.owner, client))
 		}
 	}
-	a.expectCount("dropped_unknown_ip", 3)
-	a.expectCount(BytesOut, 0)
+	a.expectCount("flooded", 3) // only the requests that no route answers
 }
 
 func TestForwardingOutlivesTheAgent(t *testing.T) {

@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"sync"
@@ -80,10 +81,14 @@ func TestReplacingRoutesShowsNoOtherVMsRoute(t *testing.T) {
 
 func TestTheProgramsReadEveryTableInOneWay(t *testing.T) {
 	var tables []string
-	for _, call := range regexp.MustCompile(`bpf_map_lookup_elem\(([^,]+),`).FindAllSubmatch(must.Get(os.ReadFile("forward.c")), -1) {
-		tables = append(tables, string(call[1]))
+	for _, file := range must.Get(filepath.Glob("*.[ch]")) {
+		for _, call := range regexp.MustCompile(`bpf_map_lookup_elem\(([^,]+),`).FindAllSubmatch(must.Get(os.ReadFile(file)), -1) {
+			tables = append(tables, string(call[1]))
+		}
 	}
-	if !slices.Equal(tables, []string{"table", "&counters"}) {
-		t.Errorf("forward.c looks into %q; only read_entry and count may call bpf_map_lookup_elem", tables)
+	slices.Sort(tables)
+	// No entry of totals or spent_until is ever replaced, and neither says where a frame goes.
+	if !slices.Equal(tables, []string{"&spent_until", "&totals", "table"}) {
+		t.Errorf("the programs look into %q; only read_entry, count and charge may call bpf_map_lookup_elem", tables)
 	}
 }

@@ -35,6 +35,19 @@ static __always_inline int send(struct __sk_buff *skb, __u32 vni, __u32 host, __
 	return bpf_redirect(tunnel, 0);
 }
 
+// is_for_a_group tells most copies of a flooded frame from frames for one VM. A VM
+// that is stopped is still sent such copies, and dropping those is no fault.
+static __always_inline int is_for_a_group(struct __sk_buff *skb)
+{
+	const int ipv4_destination = ETH_HLEN + 16, ipv6_destination = ETH_HLEN + 24;
+	__u8 first = 0;
+	if (skb->protocol == bpf_htons(ETH_P_IP))
+		return !bpf_skb_load_bytes(skb, ipv4_destination, &first, 1) && first >= 224;
+	if (skb->protocol == bpf_htons(ETH_P_IPV6))
+		return !bpf_skb_load_bytes(skb, ipv6_destination, &first, 1) && first == 0xff;
+	return skb->protocol == bpf_htons(ETH_P_ARP);
+}
+
 // forward takes a frame to the VM with that key. It came from the host outer
 // describes, or from a VM here if outer is null.
 static __always_inline int forward(struct __sk_buff *skb, const struct key *to, const struct bpf_tunnel_key *outer)
@@ -49,7 +62,7 @@ static __always_inline int forward(struct __sk_buff *skb, const struct key *to, 
 		return drop(DROP_NO_ROUTE);
 	__u32 host = route.host;
 	if (host == self) // a staged copy that has just been committed, if anything
-		return has_port ? deliver(skb, port.ifindex) : drop(DROP_NOT_HERE);
+		return has_port ? deliver(skb, port.ifindex) : drop(is_for_a_group(skb) ? DROP_BROADCAST : DROP_NOT_HERE);
 	if (!outer)
 		return send(skb, to->vni, host, FIRST_TTL);
 	if (outer->tunnel_ttl < LEAST_TTL + REDIRECT_COST)

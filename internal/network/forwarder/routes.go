@@ -70,19 +70,23 @@ func (t *Table) lookupOnce(key location.Key) (location.Route, bool, error) {
 }
 
 // Routes returns every installed route.
-func (t *Table) Routes() ([]location.Route, error) {
+func (t *Table) Routes() (routes []location.Route, err error) {
+	err = t.eachRoute(func(route location.Route) { routes = append(routes, route) })
+	return routes, err
+}
+
+func (t *Table) eachRoute(visit func(location.Route)) error {
 	keys, values := make([]kernelKey, routesPerLookup), make([]kernelRoute, routesPerLookup)
-	var routes []location.Route
 	for cursor := new(ebpf.MapBatchCursor); ; {
 		n, err := t.routes.BatchLookup(cursor, keys, values, nil)
 		for i := range n {
-			routes = append(routes, routeOf(keys[i], values[i]))
+			visit(routeOf(keys[i], values[i]))
 		}
 		if errors.Is(err, ebpf.ErrKeyNotExist) {
-			return routes, nil
+			return nil
 		}
 		if err != nil {
-			return nil, fmt.Errorf("read the installed routes: %w", err)
+			return fmt.Errorf("read the installed routes: %w", err)
 		}
 	}
 }
@@ -109,7 +113,7 @@ func (f *Forwarder) install(route location.Route) error {
 		}
 	}
 	if route.Deleted() {
-		return remove(f.routes, keyOf(route.Key))
+		return errors.Join(f.removeMember(route.Key), remove(f.routes, keyOf(route.Key)))
 	}
 	if route.Host != f.lastAdmitted { // a table arrives host by host
 		if err := f.Admit(route.Host); err != nil {
@@ -124,7 +128,10 @@ func (f *Forwarder) install(route location.Route) error {
 			return err
 		}
 	}
-	return f.routes.Put(keyOf(route.Key), value)
+	if err := f.routes.Put(keyOf(route.Key), value); err != nil {
+		return err
+	}
+	return f.addMember(route.Key)
 }
 
 // unbind stops answering ARP with route's MAC. Its IP may already have passed

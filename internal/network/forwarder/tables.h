@@ -59,6 +59,7 @@ enum counter {
 	REDIRECTED,
 	HANDED_OVER,
 	ARP_ANSWERED,
+	FLOODED,
 	DROP_MALFORMED,
 	DROP_UNKNOWN_HOST,
 	DROP_UNKNOWN_PORT,
@@ -66,7 +67,8 @@ enum counter {
 	DROP_FORGED_IP,
 	DROP_PROTOCOL,
 	DROP_BROADCAST,
-	DROP_UNKNOWN_IP,
+	DROP_FLOOD_RATE,
+	DROP_TENANT_TOO_LARGE,
 	DROP_NO_ROUTE,
 	DROP_NOT_HERE,
 	DROP_HOP_LIMIT,
@@ -95,10 +97,10 @@ TABLE(guests, __u32, struct guest, 1 << 12); // by interface index
 
 struct {
 	__uint(type, BPF_MAP_TYPE_PERCPU_ARRAY);
-	__uint(max_entries, COUNTERS);
+	__uint(max_entries, 64); // room for more counters, which go at the end
 	__type(key, enum counter);
 	__type(value, __u64);
-} counters SEC(".maps");
+} totals SEC(".maps");
 
 struct ethernet {
 	struct mac to, from;
@@ -147,7 +149,7 @@ static __always_inline int read_entry(void *table, const void *key, void *out, c
 
 static __always_inline void count(enum counter counter, __u64 n)
 {
-	__u64 *total = bpf_map_lookup_elem(&counters, &counter);
+	__u64 *total = bpf_map_lookup_elem(&totals, &counter);
 	if (total)
 		*total += n;
 }

@@ -12,6 +12,10 @@ const (
 	firstSweep = 100 * time.Microsecond
 	lastSweep  = time.Second
 
+	// maxMembers is the most VMs that a tenant may have and still use broadcast and multicast.
+	// Making that many copies of one frame keeps a CPU for about 10ms.
+	maxMembers = 4096
+
 	// routesPerLookup is how many routes one system call reads back. It is a guess.
 	routesPerLookup = 4096
 )
