@@ -51,7 +51,7 @@ func (r *Reflector) serve(s *session.Session) {
 	p := &peer{Session: s, r: r, backlogged: make(chan struct{}, 1), jitterShare: rand.Float64()}
 	p.hostList.Store(noHosts)
 	if !s.Speaker.Ferry {
-		p.plain = newPlainSpeaker(r.config.Addr)
+		p.plain = newPlainSpeaker(s.Addr, r.config.Addr)
 	}
 	worker := r.join(p)
 	defer r.leave(p, worker)
@@ -167,8 +167,21 @@ func (p *peer) sendBacklog() {
 		}
 		p.sending.Lock()
 		p.sendOwed(p.sendUpdates)
+		p.sendFloodRoutes()
 		p.sending.Unlock()
 	}
+}
+
+// sendFloodRoutes brings a third party's type-3 routes up to date. The caller holds sending.
+func (p *peer) sendFloodRoutes() {
+	if p.plain == nil || !p.caughtUp.Load() {
+		return
+	}
+	p.r.mu.Lock()
+	arrivals := p.r.registry.arrivals()
+	p.r.mu.Unlock()
+	p.plain.floods.noteArrivals(arrivals)
+	p.send(p.plain.floods.updates(&p.plain.told, time.Now()))
 }
 
 func (p *peer) send(messages []byte) bool { return p.Send(messages) == nil }

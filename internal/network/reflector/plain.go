@@ -16,6 +16,7 @@ type plainSpeaker struct {
 	cluster netip.Addr
 	told    location.Table
 	beaten  map[location.Key][]beatenRoute // and not yet withdrawn, the oldest first
+	floods  *floodRoutes
 }
 
 type beatenRoute struct {
@@ -23,8 +24,8 @@ type beatenRoute struct {
 	at time.Time
 }
 
-func newPlainSpeaker(cluster netip.Addr) *plainSpeaker {
-	return &plainSpeaker{cluster: cluster, beaten: make(map[location.Key][]beatenRoute)}
+func newPlainSpeaker(peer, cluster netip.Addr) *plainSpeaker {
+	return &plainSpeaker{cluster: cluster, beaten: make(map[location.Key][]beatenRoute), floods: newFloodRoutes(peer, cluster)}
 }
 
 // translate turns the reflector's own updates into ordinary EVPN.
@@ -32,6 +33,7 @@ func (s *plainSpeaker) translate(updates []byte, now time.Time) []byte {
 	var advertised, withdrawn []location.Route
 	for key, old := range s.apply(updates) {
 		latest, _ := s.told.Get(key)
+		s.floods.noteChange(old, latest)
 		held := s.beaten[key]
 		if !old.Deleted() {
 			held = append(held, beatenRoute{old, now})

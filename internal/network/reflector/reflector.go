@@ -160,6 +160,11 @@ func (r *Reflector) follow(u ledger.Update) {
 	if r.lister.update(u) {
 		wait.Wake(r.hostsChanged)
 	}
+	for addr := range r.config.Keys { // a move may have opened, which changes third parties' type-3 routes
+		if p := r.peers[addr]; p != nil {
+			wait.Wake(p.backlogged)
+		}
+	}
 	for _, addr := range removed {
 		// The session may be that of a new host at a retired one's address.
 		if p := r.peers[addr]; p != nil && r.checkRegistered(p.Session) != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
 )
 
@@ -19,6 +20,7 @@ type registry struct {
 	incarnation string
 	hosts       ledger.HostAddrs
 	vms         map[location.Key]record
+	moving      map[location.Key]bool // the VMs that have an open move
 
 	// parked has the claims that the mirror may be too far behind to bear out,
 	// by the host that made them. parkedBy counts them.
@@ -52,6 +54,7 @@ func newRegistry() registry {
 	return registry{
 		hosts:    ledger.HostAddrs{},
 		vms:      make(map[location.Key]record),
+		moving:   make(map[location.Key]bool),
 		parked:   make(map[location.Key]map[netip.Addr]location.Route),
 		parkedBy: make(map[netip.Addr]int),
 	}
@@ -63,13 +66,14 @@ func (g *registry) update(u ledger.Update) (facts []location.Route, removed []ne
 	removed = g.hosts.Apply(u, u.Incarnation == g.incarnation)
 	if u.Reset {
 		clear(g.vms)
+		clear(g.moving)
 	}
 	g.incarnation = u.Incarnation
 
 	note := func(rec record) {
 		key := location.KeyOf(rec.nic)
 		if old, ok := g.vms[key]; !ok || rec.sequence >= old.sequence {
-			g.vms[key] = rec
+			g.store(key, rec)
 		}
 		if route, ok := g.fact(rec); ok {
 			facts = append(facts, route)
@@ -88,6 +92,24 @@ func (g *registry) update(u ledger.Update) (facts []location.Route, removed []ne
 		facts = append(facts, g.unpark(key, g.vms[key])...)
 	}
 	return facts, removed
+}
+
+func (g *registry) store(key location.Key, rec record) {
+	g.vms[key] = rec
+	if rec.next == "" {
+		delete(g.moving, key)
+	} else {
+		g.moving[key] = true
+	}
+}
+
+// arrivals returns the destination of each open move, with the tenant of its VM.
+func (g *registry) arrivals() map[evpn.FloodRoute]bool {
+	arrivals := make(map[evpn.FloodRoute]bool)
+	for key := range g.moving {
+		arrivals[evpn.FloodRoute{VNI: key.VNI, Host: g.hosts[g.vms[key].next]}] = true
+	}
+	return arrivals
 }
 
 func recordOf(vm fleet.VM, incarnation string) record {
