@@ -163,7 +163,7 @@ func TestAReturnBringsStoppedVMsHomeWithoutStartingThem(t *testing.T) {
 	r.expect(0, "vm stop web")
 	r.expect(0, "drain r0h0 --exclude r0h1", "safe to power off")
 	r.expect(0, "vm start web-1 --at r0h1") // by hand, so it has no home any more
-	r.expect(0, "undrain r0h0 --return", "belongs to its home again")
+	r.expect(0, "undrain r0h0 --return", "back home, and still stopped: web-0")
 	if vm := r.record("web-0"); vm.Host != "r0h0" || !vm.Stopped {
 		t.Errorf("after the return: %+v", vm)
 	}

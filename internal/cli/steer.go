@@ -148,13 +148,8 @@ func onJobs(cmd *cobra.Command, run func(context.Context, *console, *ferryv1.Job
 			return err
 		}
 		ofPlace := slices.DeleteFunc(slices.Clone(drains), func(job *ferryv1.Job) bool { return !slices.Contains(job.Order.Places(), name) })
-		if len(ofPlace) > 1 && !c.json {
-			// The newest comes first. It waits behind the others, and would take over from them.
-			var errs []error
-			for _, job := range ofPlace {
-				errs = append(errs, run(ctx, c, job))
-			}
-			return errors.Join(errs...)
+		if len(ofPlace) > 1 {
+			return c.runOnEach(ctx, ofPlace, run)
 		}
 		job, err := c.findJobToSteer(ctx, name)
 		if err != nil {
@@ -168,6 +163,20 @@ func onJobs(cmd *cobra.Command, run func(context.Context, *console, *ferryv1.Job
 		}
 		return run(ctx, c, job)
 	})
+}
+
+// runOnEach takes the drains of one place, newest first: a newer drain waits behind the older
+// ones, and would take over from them. With --json it prints one job, the oldest.
+func (c *console) runOnEach(ctx context.Context, drains []*ferryv1.Job, run func(context.Context, *console, *ferryv1.Job) error) error {
+	var errs []error
+	for i, job := range drains {
+		each := *c
+		if c.json && i < len(drains)-1 {
+			each.out = io.Discard
+		}
+		errs = append(errs, run(ctx, &each, job))
+	}
+	return errors.Join(errs...)
 }
 
 // runningDrains returns the drains whose moves have begun and not ended, newest first.

@@ -12,7 +12,7 @@ func TestAPlaceNamesEveryDrainOfIt(t *testing.T) {
 	r.expect(0, "pause first", "job second also drains r0")
 	r.expect(0, "pause r0", "(job first)", "(job second)")
 	r.expect(2, "cancel r0h0", "concerns all of r0")
-	r.expect(0, "cancel r0")
+	r.expect(0, "cancel r0 --json", `"id": "first"`)
 	r.expect(1, "resume first", "has already ended")
 	r.expect(1, "resume second", "has already ended")
 }

@@ -38,10 +38,17 @@ type term struct {
 
 type termKey struct{}
 
-// termOf returns the condition that fences the writes made under ctx, if any.
-func termOf(ctx context.Context) *ledgerv1.Record {
-	record, _ := ctx.Value(termKey{}).(*ledgerv1.Record)
-	return record
+// A fence is what the store must still hold for the writes of a term to take effect. The
+// leader's record alone would not do, since a backup may bring that back.
+type fence struct {
+	office      *ledgerv1.Record
+	incarnation string
+}
+
+// fenceOf returns the fence of the writes made under ctx, or nil.
+func fenceOf(ctx context.Context) *fence {
+	f, _ := ctx.Value(termKey{}).(*fence)
+	return f
 }
 
 // Leader returns whoever was last elected, or the zero Leader. It may be dead.
@@ -55,7 +62,8 @@ func (c *Client) Leader(ctx context.Context) (Leader, error) {
 
 // Lead stands for election until ctx ends, and calls lead for each term that it
 // wins. The context of lead ends with the term, and with the store's
-// incarnation; a write made under it takes no effect once a rival is elected.
+// incarnation; a write made under it takes no effect once a rival is elected,
+// or the store has begun again.
 func (c *Client) Lead(ctx context.Context, self Leader, lead func(context.Context)) {
 	for ctx.Err() == nil {
 		record := &ledgerv1.Record{Key: ledgerv1.LeaderKey, Value: encode(term{self, rand.Text()})}
@@ -64,7 +72,7 @@ func (c *Client) Lead(ctx context.Context, self Leader, lead func(context.Contex
 		if !won {
 			return
 		}
-		during, end := context.WithCancel(clock.attach(context.WithValue(ctx, termKey{}, record)))
+		during, end := context.WithCancel(clock.attach(context.WithValue(ctx, termKey{}, &fence{record, incarnation})))
 		go func() {
 			defer end()
 			c.holdOffice(during, incarnation)
@@ -78,10 +86,10 @@ func (c *Client) Lead(ctx context.Context, self Leader, lead func(context.Contex
 // Yield ends a term of Lead in favour of another candidate, which then need not wait
 // for the lease to run out. If that one does not take office, any candidate may once it has.
 func (c *Client) Yield(during context.Context, successor Leader) error {
-	ending := termOf(during)
+	ending := fenceOf(during)
 	// The write is fenced by the record that it replaces, and not by the context.
 	err := c.update(context.WithValue(during, termKey{}, nil), []string{ledgerv1.LeaderKey}, func(_ int, office []byte) ([]byte, error) {
-		if !bytes.Equal(office, ending.GetValue()) {
+		if ending == nil || !bytes.Equal(office, ending.office.Value) {
 			return office, nil // the term is already over
 		}
 		return encode(term{successor, rand.Text()}), nil

@@ -26,9 +26,12 @@ func (c *Client) read(ctx context.Context, hedge time.Duration, keys ...string) 
 // write makes the changes, or else returns the records that stand in their way.
 func (c *Client) write(ctx context.Context, hedge time.Duration, incarnation string, changes ...*ledgerv1.Change) (found *ledgerv1.ReadResponse, err error) {
 	req := &ledgerv1.WriteRequest{Incarnation: incarnation, Changes: changes}
-	term := termOf(ctx)
+	term := fenceOf(ctx)
+	if term != nil && term.incarnation != incarnation {
+		return nil, ErrDeposed
+	}
 	if term != nil {
-		req.Changes = append(req.Changes, &ledgerv1.Change{Old: term})
+		req.Changes = append(req.Changes, &ledgerv1.Change{Old: term.office})
 	}
 	if err := checkSize(req); err != nil {
 		return nil, err
@@ -40,7 +43,7 @@ func (c *Client) write(ctx context.Context, hedge time.Duration, incarnation str
 	if len(found.Records) != len(req.Changes) {
 		return nil, fmt.Errorf("the store sent %d records for %d changes", len(found.Records), len(req.Changes))
 	}
-	if term != nil && !bytes.Equal(found.Records[len(changes)].Value, term.Value) {
+	if term != nil && !bytes.Equal(found.Records[len(changes)].Value, term.office.Value) {
 		return nil, ErrDeposed
 	}
 	found.Records = found.Records[:len(changes)]

@@ -113,8 +113,6 @@ type backup struct {
 	taken   time.Time
 	records map[string]*ledgerv1.Record
 	orders  []savedOrder
-
-	predatesWipe bool
 }
 
 func (w *world) takeBackup() {
@@ -138,10 +136,6 @@ func (w *world) restoreStore(d dice) {
 			from = w.backup
 		case "is wiped":
 			from = backup{}
-			w.backup.predatesWipe = true
-		}
-		if from.predatesWipe && w.clockSkew > 0 {
-			from = backup{} // clocks order the permits of the two histories: see docs/threat-model.md
 		}
 		w.note("the store begins again, as it was at %.3f", max(from.taken.Sub(w.began), 0).Seconds())
 		w.count("restores")

@@ -32,9 +32,9 @@ func heldHostOf(host string, hold fleet.Hold) heldHost {
 }
 
 type holdBook struct {
-	heldSince  map[heldHost]time.Time
-	lastLifted map[string]time.Time // when each host last lost a maintenance's hold
-	lifted     map[lift]time.Time   // when each was last given, unless it was refused
+	heldSince    map[heldHost]time.Time
+	outOfService map[string]time.Time // since when one maintenance or another has held each host
+	lifted       map[lift]time.Time   // when each was last given, unless it was refused
 
 	// saidSafe has the answer that said so, for each host that must stay empty.
 	saidSafe map[string]string
@@ -43,7 +43,7 @@ type holdBook struct {
 }
 
 func newHoldBook() holdBook {
-	return holdBook{lastLifted: map[string]time.Time{}, heldSince: map[heldHost]time.Time{}, lifted: map[lift]time.Time{}, saidSafe: map[string]string{}, racks: map[string][]string{}}
+	return holdBook{outOfService: map[string]time.Time{}, heldSince: map[heldHost]time.Time{}, lifted: map[lift]time.Time{}, saidSafe: map[string]string{}, racks: map[string][]string{}}
 }
 
 func (w *world) hostsIn(place string) (names []string) {
@@ -114,9 +114,14 @@ func (w *world) checkHostRecord(old, next fleet.Host) {
 			w.fail(ruleHolds, "%s is no longer held by %v, which no operator has ended", old.Name, hold)
 		}
 		delete(w.heldSince, held)
-		if !hold.IsCordon() {
-			w.lastLifted[old.Name] = time.Now()
-		}
+	}
+	goesOn := func(hold fleet.Hold) bool { return !hold.IsCordon() && slices.ContainsFunc(old.Holds, hold.Same) }
+	switch {
+	case slices.ContainsFunc(next.Holds, goesOn):
+	case slices.ContainsFunc(next.Holds, func(hold fleet.Hold) bool { return !hold.IsCordon() }):
+		w.outOfService[next.Name] = time.Now()
+	default:
+		delete(w.outOfService, next.Name)
 	}
 	for _, hold := range next.Holds {
 		if held := heldHostOf(next.Name, hold); w.heldSince[held].IsZero() {
@@ -154,6 +159,7 @@ func (w *world) mayLift(held heldHost) bool {
 // restoreHolds goes by the restored records. Ferry promises no more than they hold.
 func (w *world) restoreHolds() {
 	clear(w.heldSince)
+	clear(w.outOfService)
 	for _, h := range w.hosts {
 		record := w.store.hosts[h.Name]
 		for _, hold := range record.Holds {

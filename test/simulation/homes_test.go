@@ -13,8 +13,8 @@ const ruleHomes rule = "homes"
 type home struct {
 	hosts []string // more than one if either would be right
 
-	// certain means that the VM has exactly that home: the maintenance that took it away still
-	// holds the host, and nobody has moved it by hand.
+	// certain means that the VM has exactly that home: a drain took it away, and
+	// nobody has moved it by hand.
 	certain bool
 	since   time.Time
 }
@@ -70,10 +70,13 @@ func (w *world) homeOf(vm string) *home {
 	return w.homes[vm]
 }
 
-// keepsHome reports whether the maintenance that took a VM away has held its home ever since.
+// keepsHome reports whether maintenances have held a VM's home without a break since it left.
 func (w *world) keepsHome(h *home) bool {
-	// Of two maintenances that hold a host, the rules cannot tell which has the home.
-	return h.certain && w.allHeld(h.hosts, h.since) && w.lastLifted[h.hosts[0]].Before(h.since)
+	if !h.certain {
+		return false
+	}
+	since, held := w.outOfService[h.hosts[0]]
+	return held && since.Before(h.since)
 }
 
 func (w *world) beingMovedByHand(vm string) bool {

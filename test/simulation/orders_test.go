@@ -56,8 +56,6 @@ func (o *order) closes() time.Time { return o.At.AsTime().Add(o.Deadline.AsDurat
 type orderBook struct {
 	orders []*order
 
-	restoredTerm []byte // the leader's record, as the last restore left it
-
 	lastChange time.Time // of the ledger, apart from elections and events
 	changes    []*ledgerv1.Record
 }
@@ -144,12 +142,6 @@ func (w *world) still() bool {
 
 func (w *world) noteChange(record *ledgerv1.Record) {
 	w.noteOpenWindows()
-	// A leader whose term outlasts a restore knows more than the backup, and may vouch for a schedule.
-	if bytes.Equal(w.store.records[ledgerv1.LeaderKey].GetValue(), w.restoredTerm) {
-		for _, o := range w.orders {
-			o.withheld = o.withheld && record.Key != ledgerv1.DocumentPrefix+"jobs/"+o.Id
-		}
-	}
 	ignored := []string{"leader/", ledgerv1.DocumentPrefix + "events/", ledgerv1.DocumentPrefix + "reach/"}
 	if !slices.ContainsFunc(ignored, func(prefix string) bool { return strings.HasPrefix(record.Key, prefix) }) {
 		w.lastChange = time.Now()
@@ -307,7 +299,6 @@ func (w *world) saveOrders() (saved []savedOrder) {
 
 // restoreOrders brings back the orders of a backup, whatever has become of them since.
 func (w *world) restoreOrders(saved []savedOrder) {
-	w.restoredTerm = w.store.records[ledgerv1.LeaderKey].GetValue()
 	for _, o := range w.orders {
 		o.certain = false
 	}

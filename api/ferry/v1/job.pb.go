@@ -490,7 +490,7 @@ type Maintenance struct {
 	Place string `protobuf:"bytes,2,opt,name=place,proto3" json:"place,omitempty"`
 	// `scheduled`, `preparing`, `draining`, `safe` (to power off), `partial` (the window
 	// has ended, the place is not safe, and the hosts stay closed) or `returning`; and in
-	// the end `done` or `cancelled`.
+	// the end `done`, `cancelled` or `expired`.
 	Stage string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	// Who ordered it, and why.
 	Owner   string                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`

@@ -35,6 +35,9 @@ const (
 // count against the job's outcome.
 const Skipped = "skipped"
 
+// HomeAgain is the reason of a Skipped Task whose VM is stopped, and has been given back to its home.
+const HomeAgain = "the VM is stopped, and belongs to its home again"
+
 // The states of a Task that has not ended, besides Prepared.
 const (
 	Queued  = "queued"

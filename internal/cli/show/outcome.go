@@ -120,6 +120,8 @@ func headline(job *ferryv1.Job) string {
 		return fmt.Sprintf("%s had no VMs to move, and %s cordoned", drain, is)
 	case drain != "":
 		return fmt.Sprintf("%s %s empty and cordoned; %s moved in %s", drain, is, all, Time(took(job)))
+	case len(moved) == 0 && slices.ContainsFunc(job.Moves, func(m *ferryv1.Task) bool { return m.Reason == ferryv1.HomeAgain }):
+		return "only stopped VMs were brought back"
 	case len(moved) == 0:
 		return "no VM was brought back"
 	case len(moved) == 1 && moved[0].From == moved[0].To:
@@ -231,7 +233,12 @@ func leftBehind(w io.Writer, job *ferryv1.Job) {
 func skipped(w io.Writer, job *ferryv1.Job) {
 	moves := slices.DeleteFunc(inState(job, ferryv1.Skipped), func(m *ferryv1.Task) bool { return m.Reason == "" })
 	for _, same := range groupBy(moves, (*ferryv1.Task).GetReason, len(moves)) {
-		fmt.Fprintf(w, "  not moved: %s: %s\n", Names(each(same.items, (*ferryv1.Task).GetVm)), same.key)
+		names := Names(each(same.items, (*ferryv1.Task).GetVm))
+		if same.key == ferryv1.HomeAgain {
+			fmt.Fprintf(w, "  back home, and still stopped: %s\n", names)
+		} else {
+			fmt.Fprintf(w, "  not moved: %s: %s\n", names, same.key)
+		}
 	}
 }
 

@@ -29,7 +29,7 @@ func (l *Log) NoteStage(record proto.Message) {
 		l.noteStage(&ferryv1.Event{
 			Kind: MaintenanceStage, Subjects: []string{r.Name, r.Place}, Outcome: r.Stage,
 			Details: map[string]string{"owner": r.Owner, "job": r.Job, "reason": r.Reason},
-		}, r.Stage == "done" || r.Stage == ferryv1.Cancelled)
+		}, r.Stage == "done" || r.Stage == ferryv1.Cancelled || r.Stage == ferryv1.Expired)
 	case *ferryv1.Job:
 		l.noteStage(&ferryv1.Event{
 			Kind: JobStage, Subjects: slices.Concat([]string{r.Order.GetId()}, r.Order.Places()), Outcome: stageOfJob(r),

@@ -289,7 +289,7 @@ func (s *stage) play(a *act, vm string, move fleet.Move, gate chan struct{}) {
 	})
 	switch {
 	case abort == nil:
-		a.report.Outcome = trace.Moved
+		a.report = trace.Report{Outcome: trace.Moved, Started: time.Now(), Sent: fleet.MiB}
 		s.with(func() { s.copies[vm] = move.To })
 		s.edit(vm, func(v *fleet.VM) { v.Host, v.Sequence, v.Move.State = move.To, v.Sequence+1, fleet.Settled })
 	case abort.Outcome == trace.InDoubt:

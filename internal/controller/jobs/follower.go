@@ -70,7 +70,14 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 		return
 	}
 	for {
-		report, err := f.listen(ctx, f.request(first))
+		heard := false
+		report, err := listen(ctx, f.fleet, f.attempt.From, f.request(first), func(message *agentv1.Progress) {
+			f.recordProgress(message)
+			if !heard {
+				wait.Wake(f.instruct) // the source lacks a turn, or may have another leader's share
+			}
+			heard = true
+		})
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			err = attempt.ErrUnknownMove
 		}
@@ -101,9 +108,19 @@ func (f *follower) notice() events.Announcement {
 	return events.Announcement{Move: f.attempt.Move, VM: f.task.VM, Author: j.User, Job: j.ID(), Ahead: j.Ahead}
 }
 
+func (f *follower) recordProgress(message *agentv1.Progress) {
+	f.state.with(func(s *state, now time.Time) {
+		f.pacer.report(f.ticket, f.task.VM, message.Stage.Control())
+		newStage := s.running.RecordProgress(f.task, f.attempt, progressOf(message), now)
+		if newStage {
+			f.state.wakeLoop()
+		}
+	})
+}
+
 // listen makes one call of Send, and returns the source's final report or why none came.
-func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*trace.Report, error) {
-	agent, err := f.fleet.Agent(f.attempt.From)
+func listen(ctx context.Context, hosts *inventory.Inventory, source string, request *agentv1.SendRequest, progress func(*agentv1.Progress)) (*trace.Report, error) {
+	agent, err := hosts.Agent(source)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +135,7 @@ func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*t
 	}
 	defer stream.Close()
 	attaching := request.To == ""
-	for first := true; stream.Receive(); first = false {
+	for stream.Receive() {
 		message := stream.Msg()
 		timeout.Reset(sourceTimeout)
 		if message.Stage.Control() == control.Prepared {
@@ -131,15 +148,7 @@ func (f *follower) listen(ctx context.Context, request *agentv1.SendRequest) (*t
 			}
 			return report, nil
 		}
-		f.state.with(func(s *state, now time.Time) {
-			f.pacer.report(f.ticket, f.task.VM, message.Stage.Control())
-			if newStage := s.running.RecordProgress(f.task, f.attempt, progressOf(message), now); newStage {
-				f.state.wakeLoop()
-			}
-		})
-		if first {
-			wait.Wake(f.instruct) // the source lacks a turn, or may have another leader's share
-		}
+		progress(message)
 	}
 	var refusal *connect.Error
 	err = stream.Err()

@@ -134,6 +134,22 @@ func TestANewLeaderAttachesToTheMovesUnderWay(t *testing.T) {
 	})
 }
 
+func TestAJobCountsTheMovesThatEndedWhileNoControllerLed(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		release := s.hold()
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
+		s.awaitOpen("a")
+		time.Sleep(time.Second) // for the move to be allowed to finish
+		s.depose()
+		release()
+		s.await("a has moved", func() bool { return s.record("a").Move.State == fleet.Settled })
+		s.elect()
+		if job := s.expect("j", ferryv1.Drained); job.Progress.Sent != int64(fleet.MiB) {
+			t.Errorf("the drain says that it sent %d bytes of a VM of 1 MiB", job.Progress.Sent)
+		}
+	})
+}
+
 func TestAMoveThatADeposedLeaderBeganIsCalledBack(t *testing.T) {
 	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
 		stray := s.begin("a", fleet.Move{ID: "stray", From: "r0h0", To: "r1h0"})

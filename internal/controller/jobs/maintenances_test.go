@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -343,6 +344,54 @@ func TestADrainNamesThePreparedReturnThatItDrops(t *testing.T) {
 		s.submit(&ferryv1.Order{Id: "back", ReturnTo: "r0", Prepare: true})
 		if job := s.run(&ferryv1.Order{Drain: "r0"}, ferryv1.Drained); fmt.Sprint(job.Replaces) != "[back]" {
 			t.Errorf("the drain says that it replaces %v", job.Replaces)
+		}
+	})
+}
+
+func TestAVMKeepsItsHomeWhileAnyMaintenanceHoldsIt(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		s.run(&ferryv1.Order{Drain: "r0h0", Exclude: []string{"r1", "r2"}}, ferryv1.Drained)
+		s.with(func() { s.dead["r0h1"] = true })
+		s.submit(&ferryv1.Order{Id: "rack", Drain: "r0"})
+		time.Sleep(time.Second)
+		s.steer(&ferryv1.SteerJobRequest{Id: "rack", Cancel: true})
+		s.expect("rack", ferryv1.Partial)
+		s.with(func() { s.dead["r0h1"] = false })
+		s.undrain("r0h0", "r0h0") // which stays closed, as part of r0
+		s.run(&ferryv1.Order{Drain: "r0"}, ferryv1.Drained)
+		s.run(&ferryv1.Order{ReturnTo: "r0"}, ferryv1.Committed)
+		s.expectPlacement(map[string]string{"a": "r0h0"})
+	})
+}
+
+func TestAScheduleThatNeedsTheRoomOfTheOneJustBeforeItIsAtRisk(t *testing.T) {
+	vms := map[string]string{"a": "r0h0", "b": "r0h0", "c": "r0h0", "d": "r1h0", "e": "r1h0", "f": "r1h0"}
+	onStage(t, vms, func(t *testing.T, s *stage) {
+		s.submit(&ferryv1.Order{Id: "first", Drain: "r0", At: in(8 * time.Hour)})
+		second := s.submit(&ferryv1.Order{Id: "second", Drain: "r1", At: in(9 * time.Hour)})
+		if !strings.Contains(second.AtRisk.GetReason(), "r0 (job first)") {
+			t.Errorf("r2 cannot take the VMs of both racks, and the second drain says %v", second.AtRisk)
+		}
+		time.Sleep(20 * time.Second)
+		s.expectStages("first:scheduled second:scheduled!")
+		s.submit(&ferryv1.Order{Id: "second", Drain: "r1", At: in(32 * time.Hour)})
+		time.Sleep(20 * time.Second)
+		s.expectStages("first:scheduled second:scheduled")
+	})
+}
+
+func TestOnlyAnOperatorCancelsAMaintenance(t *testing.T) {
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0", At: in(10 * time.Second), Deadline: durationpb.New(10 * time.Second)})
+		s.steer(&ferryv1.SteerJobRequest{Id: "j", Paused: new(true)})
+		s.expect("j", ferryv1.Expired)
+		time.Sleep(time.Second) // for the end to be recorded
+		documents, err := s.ledger.Documents(t.Context(), "maintenances/j")
+		s.must(err)
+		var record ferryv1.Maintenance
+		s.must(proto.Unmarshal(documents[0].Value, &record))
+		if record.Stage != ferryv1.Expired {
+			t.Errorf("the maintenance of a schedule that has expired is %s", record.Stage)
 		}
 	})
 }

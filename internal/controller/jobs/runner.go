@@ -26,6 +26,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
@@ -105,7 +106,29 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 			return nil, term.Err()
 		}
 	}
+	r.recordMissedMoves()
 	return r, nil
+}
+
+// recordMissedMoves asks the sources about the moves whose end the last leader did not record,
+// so that the jobs' reports count those moves' bytes and pauses.
+func (r *Runner) recordMissedMoves() {
+	var missed []job.MissedMove
+	r.state.with(func(s *state, _ time.Time) {
+		missed = s.running.MissedMoves(s.known.newestFirst(), observe(r.fleet, s.running.Scope()))
+	})
+	ctx, cancel := context.WithTimeout(r.term, missedReportTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, m := range missed {
+		calls.Go(func() {
+			request := &agentv1.SendRequest{Vm: m.Task.VM.Name, Move: m.ID}
+			if report, err := listen(ctx, r.fleet, m.From, request, func(*agentv1.Progress) {}); err == nil {
+				r.state.with(func(s *state, _ time.Time) { s.running.RecordMissed(m, *report) })
+			}
+		})
+	}
+	calls.Wait()
 }
 
 func randomID(length int) string { return strings.ToLower(rand.Text()[:length]) }

@@ -38,6 +38,9 @@ const (
 	// run, after the store has been restored or wiped.
 	hostClaimsTimeout = 3 * time.Second
 
+	// missedReportTimeout is how long a new leader waits for sources to repeat their last reports.
+	missedReportTimeout = 500 * time.Millisecond
+
 	// unprepareTimeout is how long a change to a VM waits for its prepared copy to be freed. It
 	// leaves time for one call to the source to fail, and for the store to elect a leader.
 	unprepareTimeout = 5 * time.Second

@@ -166,7 +166,7 @@ func (s *State) endIfDone(j *Job, booked []*Task, t turn) bool {
 	}
 	j.Sample(t.view.Fleet, t.now)
 	j.End(outcome, t.now)
-	noteEnd(j)
+	s.noteEnd(j)
 	s.out.add(JobEnded{j})
 	return true
 }

@@ -2,8 +2,12 @@ package job
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -34,16 +38,16 @@ func compareOpenings(a, b *Job) int {
 func (s *State) ScopeToPlan(draft *Job) Scope {
 	scope := s.Scope()
 	scope.Include(draft)
-	for _, rival := range s.rivals(draft) {
+	for _, rival := range slices.Concat(s.rivals(draft), s.justBefore(draft)) {
 		scope.Include(rival)
 	}
 	return scope
 }
 
-// futureMoves returns the moves that the draft's rivals would need if their windows opened now.
+// futureMoves returns the moves that some schedules would need if their windows opened now.
 // It leaves out the VMs that the draft or a booked task moves. Only their room counts, so they
 // are taken to be idle.
-func (s *State) futureMoves(draft *Job, booked []*Task, v *View) (moves []*plan.Transfer) {
+func (s *State) futureMoves(schedules []*Job, draft *Job, booked []*Task, v *View) (moves []*plan.Transfer) {
 	counted := map[string]bool{}
 	for _, t := range slices.Concat(draft.Tasks, booked) {
 		counted[t.VM.Name] = true
@@ -52,8 +56,8 @@ func (s *State) futureMoves(draft *Job, booked []*Task, v *View) (moves []*plan.
 		vm, exists := v.VMs[name]
 		return vm.VM, exists
 	}
-	for _, rival := range s.rivals(draft) {
-		future := rival.Redraft(draft.Started)
+	for _, schedule := range schedules {
+		future := schedule.Redraft(draft.Started)
 		future.Ahead = false
 		future.Deadline = fleet.Forever
 		if future.IsReturn() {
@@ -72,4 +76,67 @@ func (s *State) futureMoves(draft *Job, booked []*Task, v *View) (moves []*plan.
 		}
 	}
 	return moves
+}
+
+// justBefore returns the scheduled drains whose hosts may still be out of service when a
+// scheduled draft's window opens.
+func (s *State) justBefore(draft *Job) (earlier []*Job) {
+	for _, other := range s.Schedules() {
+		gap := draft.Opens.Sub(other.Due)
+		if draft.Scheduled() && other.HasPlace() && other.ID() != draft.ID() && gap >= 0 && gap < likelyOutage {
+			earlier = append(earlier, other)
+		}
+	}
+	slices.SortFunc(earlier, compareOpenings)
+	return earlier
+}
+
+// An outage is the fleet as a scheduled drain would find it, if the drains just before it had
+// emptied their hosts and none of those were back.
+type outage struct {
+	drains []string // described for an operator
+	hosts  plan.Fleet
+	moves  []*plan.Transfer // of those drains
+}
+
+func (s *State) outageBefore(draft *Job, v *View) (o outage) {
+	earlier := s.justBefore(draft)
+	if len(earlier) == 0 || !draft.HasPlace() {
+		return o
+	}
+	o.moves = s.futureMoves(earlier, draft, nil, v)
+	o.hosts = maps.Clone(v.Fleet)
+	for _, j := range earlier {
+		o.drains = append(o.drains, fmt.Sprintf("%s (job %s)", strings.Join(j.Places(), " and "), j.ID()))
+		v.eachHost(j, func(h *plan.Host) {
+			closed := *h
+			closed.Cordoned = true
+			o.hosts[h.Name] = &closed
+		})
+	}
+	return o
+}
+
+// risk says why the wanted moves would be refused during the outage, or returns nil. Only an
+// operator knows when a maintenance will end, so this refuses no order.
+func (o outage) risk(others, wanted []*plan.Transfer) *ferryv1.Blocker {
+	if len(o.drains) == 0 {
+		return nil
+	}
+	drained := map[string]bool{}
+	for _, m := range o.moves {
+		drained[m.VM.Name] = true
+	}
+	others = slices.DeleteFunc(plan.Clone(others), func(m *plan.Transfer) bool { return drained[m.VM.Name] })
+	wanted = plan.Clone(wanted)
+	requeueIfClosed(o.hosts, slices.Concat(others, wanted))
+	blockers := plan.Admit(o.hosts, slices.Concat(others, plan.Clone(o.moves)), wanted).Blockers
+	if len(blockers) == 0 {
+		return nil
+	}
+	return &ferryv1.Blocker{
+		Kind:   string(onSchedule),
+		Reason: fmt.Sprintf("the drain fits only if %s is back in service when its window opens: %s", strings.Join(o.drains, " or "), blockers[0].Reason),
+		Cure:   "undrain the earlier place before then; or choose a later --at; or make room",
+	}
 }

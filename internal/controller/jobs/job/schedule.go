@@ -61,7 +61,7 @@ func (s *State) NoteRisk(j, draft *Job) {
 	if !j.waitsForWindow() || j.Order != draft.Order {
 		return
 	}
-	var risk *ferryv1.Blocker
+	risk := draft.risk
 	if draft.Outcome == JobRefused {
 		risk = draft.refusal()
 	}

@@ -46,9 +46,9 @@ func (s *State) reviewMaintenances(now time.Time) {
 			m.Enter(maintenance.Draining, true) // the return was called off, and a check will say more
 		case m.Held():
 		case j == nil && m.Stage() == maintenance.Returning:
-			m.Enter(maintenance.Done, false)
+			s.book.End(m, maintenance.Done)
 		case j == nil:
-			m.Enter(maintenance.Cancelled, false)
+			s.book.End(m, maintenance.Cancelled)
 		case j.Scheduled() && now.Before(j.Preparation.Begins):
 			m.Enter(maintenance.Scheduled, false)
 		default:
@@ -59,10 +59,14 @@ func (s *State) reviewMaintenances(now time.Time) {
 
 // noteEnd is for a job that has just ended. Only a check makes a place safe, but a drain
 // that has failed need not wait for one.
-func noteEnd(j *Job) {
+func (s *State) noteEnd(j *Job) {
 	for _, m := range j.maintenances {
-		if j.Outcome == JobPartial && m.Stage() == maintenance.Draining {
+		neverBegan := m.Stage() == maintenance.Scheduled || m.Stage() == maintenance.Preparing
+		switch {
+		case j.Outcome == JobPartial && m.Stage() == maintenance.Draining:
 			m.Enter(maintenance.Partial, true)
+		case j.Outcome == JobExpired && neverBegan && m.Job() == j.ID():
+			s.book.End(m, maintenance.Expired)
 		}
 	}
 }
@@ -113,7 +117,7 @@ func (s *State) Undrain(place string, v *View) (lifted []string, err error) {
 		if m.Stage() == maintenance.Returning {
 			m.Enter(maintenance.Returning, false)
 		} else {
-			m.Enter(maintenance.Done, false)
+			s.book.End(m, maintenance.Done)
 		}
 	}
 	for _, j := range s.Live() {

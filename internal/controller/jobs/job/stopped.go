@@ -56,7 +56,7 @@ func (s *State) homecomings(j *Job, v *View) (all []Reassign) {
 		case why != "":
 			t.SetState(TaskSkipped, why)
 		case vm.Host == t.Within:
-			t.SetState(TaskSkipped, "the VM is stopped, and belongs to its home again")
+			t.SetState(TaskSkipped, ferryv1.HomeAgain)
 		case j.Has(t.Within):
 			all = append(all, Reassign{vm.VM, t.Within})
 		}

@@ -29,6 +29,7 @@ type Trial struct {
 
 	booked []*Task          // of the running jobs
 	clones []*plan.Transfer // of booked, as they would be beside the new job; and then its rivals' future moves
+	outage outage
 
 	blockedBySilentHost bool
 	tooSlow             map[*plan.Transfer]fleet.Rate // the best path of each move that its policy blocks
@@ -85,7 +86,8 @@ func (a *Admission) NewTrial(s *State, v *View, now time.Time) *Trial {
 			t.clones[i].Job.Ahead = false // by then, that job too will need its room
 		}
 	}
-	t.clones = append(t.clones, s.futureMoves(a.draft, t.booked, v)...)
+	t.clones = append(t.clones, s.futureMoves(s.rivals(a.draft), a.draft, t.booked, v)...)
+	t.outage = s.outageBefore(a.draft, v)
 	return t
 }
 
@@ -129,12 +131,7 @@ func waitsItsTurn(t *Task, v *View, running Bookings) bool {
 // second for a full rack. It touches no running job, so the caller need hold no lock.
 func (t *Trial) Plan() {
 	hosts := t.view.Fleet
-	for _, m := range t.clones {
-		// A move to a host that the new job closes will be cancelled.
-		if m.Stage != plan.Paused && m.To != "" && !hosts.MayGoTo(m, m.To) {
-			m.Requeue()
-		}
-	}
+	requeueIfClosed(hosts, t.clones)
 	if t.draft.Scheduled() {
 		t.planSchedule()
 	} else {
@@ -163,6 +160,15 @@ func (t *Trial) Plan() {
 	}
 }
 
+// requeueIfClosed supposes that the moves to hosts which have been closed are cancelled.
+func requeueIfClosed(hosts plan.Fleet, moves []*plan.Transfer) {
+	for _, m := range moves {
+		if m.Stage != plan.Paused && m.To != "" && !hosts.MayGoTo(m, m.To) {
+			m.Requeue()
+		}
+	}
+}
+
 func (t *Trial) admit() {
 	t.Verdict = plan.Admit(t.view.Fleet, t.clones, t.wanted)
 	t.blockedBySilentHost = t.silentHostsWouldHelp()
@@ -180,6 +186,9 @@ func (t *Trial) planSchedule() {
 	j.Ahead = false
 	j.Deadline = fleet.Forever
 	t.admit()
+	if len(t.Blockers) == 0 {
+		t.risk = t.outage.risk(t.clones, t.wanted)
+	}
 	j.Ahead = true
 
 	t.Estimate = 0 // of copying ahead

@@ -14,6 +14,9 @@ const (
 	leadFactor = 2
 	leadMargin = 30 * time.Minute
 
+	// likelyOutage is how long after its window a drained place is expected to stay out of service.
+	likelyOutage = 4 * time.Hour
+
 	// A forecast is stretched by the job's pace once that has been watched for minPaceTime, and
 	// at most maxStretch times.
 	minPaceTime = 2 * time.Second

@@ -110,6 +110,24 @@ func (b *Book) Recover(host string, hold fleet.Hold) {
 	}
 }
 
+// End gives a maintenance its last stage. Its homes on hosts that another maintenance still holds
+// pass to that one: those hosts have not been back in service, so their VMs are still only away.
+func (b *Book) End(m *Maintenance, stage Stage) {
+	m.Enter(stage, false)
+	for _, heir := range b.all {
+		if !heir.held {
+			continue
+		}
+		for vm, home := range m.homes { // any order
+			if heir.Has(home) {
+				delete(m.homes, vm)
+				heir.homes[vm] = home
+				heir.changed = true
+			}
+		}
+	}
+}
+
 // HomeOf returns the host to which the VM would return. It is empty if there is none.
 func (b *Book) HomeOf(vm string) string {
 	for _, m := range b.all {
@@ -142,9 +160,10 @@ func (b *Book) Leave(by *Maintenance, vm, host string, awaited func(host string)
 		}
 	}
 	b.ForgetHome(vm)
-	if len(by.homes) == 0 {
+	if !by.tookAVM {
 		b.forgetOldHomes(func(home string) bool { return by.Has(home) && !awaited(home) })
 	}
+	by.tookAVM = true
 	by.homes[vm] = host
 	by.changed = true
 }

@@ -33,7 +33,8 @@ const (
 	Partial   Stage = "partial"   // held and not safe, and no job is changing that
 	Returning Stage = "returning" // a return is scheduled, prepared or under way
 	Done      Stage = "done"
-	Cancelled Stage = "cancelled" // it ended before it ever held its hosts
+	Cancelled Stage = "cancelled" // it was called off before it ever held its hosts
+	Expired   Stage = "expired"   // its time ran out before it ever held its hosts
 )
 
 // A Maintenance is one place's spell out of service. Its exported fields never change.
@@ -53,6 +54,7 @@ type Maintenance struct {
 
 	excluded []string // hosts; replaced, never changed
 
+	tookAVM bool // under this leader
 	changed bool // since the book's TakeChanged
 }
 
@@ -84,7 +86,9 @@ func (m *Maintenance) Stage() Stage { return m.stage }
 func (m *Maintenance) Held() bool { return m.held }
 
 // Ended reports whether the maintenance has its last stage.
-func (m *Maintenance) Ended() bool { return m.stage == Done || m.stage == Cancelled }
+func (m *Maintenance) Ended() bool {
+	return m.stage == Done || m.stage == Cancelled || m.stage == Expired
+}
 
 // Job is the id of the latest job that was accepted for the maintenance.
 func (m *Maintenance) Job() string { return m.job }

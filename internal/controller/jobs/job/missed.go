@@ -1,0 +1,46 @@
+package job
+
+import (
+	"slices"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// A MissedMove may have been made for a task, and is in no job's record. A move goes on while
+// no controller leads, and a leader cannot record a move's end while the store is down.
+type MissedMove struct {
+	fleet.Move
+	Task *Task
+}
+
+// MissedMoves is for a new leader. known is every job that the ledger has. The view must be of Scope.
+func (s *State) MissedMoves(known []*Job, v *View) (missed []MissedMove) {
+	for name, task := range fleet.InOrder(s.nextTasks()) {
+		move := v.VMs[name].Move
+		recorded := func(j *Job) bool {
+			t := j.ByVM[name]
+			return t != nil && slices.ContainsFunc(t.attempts, func(a *ferryv1.Attempt) bool { return a.Id == move.ID })
+		}
+		if move.ID != "" && !move.UnderWay() && task.mayCarryOn(move, v) && !slices.ContainsFunc(known, recorded) {
+			missed = append(missed, MissedMove{move, task})
+		}
+	}
+	return missed
+}
+
+// RecordMissed adds a move to its task, by the report that the move's source has kept.
+func (s *State) RecordMissed(m MissedMove, report trace.Report) {
+	j := m.Task.Parent
+	if report.Sent == 0 || report.Started.Add(report.Took).Before(j.Started) {
+		return
+	}
+	a := attempt.New(m.Move, report.Started)
+	if !j.Ahead {
+		a.Inherited = report.Ahead.Sent
+	}
+	m.Task.RecordAttempt(a.Describe(report))
+	s.out.add(SaveTask{m.Task})
+}
