@@ -28,6 +28,11 @@ type Permit struct {
 	MoveID string `json:"move,omitzero"`
 	To     string `json:"to,omitzero"`
 
+	// Incarnation is the store's at the time of issue, and is set if the VM's record was Reclaimed.
+	// Only such a permit opens a move in that record. Any other may have been used already, in a
+	// move that the store has forgotten.
+	Incarnation string `json:"incarnation,omitzero"`
+
 	Signature string `json:"signature,omitzero"`
 }
 

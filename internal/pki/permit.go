@@ -26,6 +26,9 @@ func (a *Authority) PermitToMove(vm fleet.VM, move fleet.Move) fleet.Permit {
 		Serial:   max(time.Now().UnixMicro(), vm.Permit.Serial+1),
 		Sequence: vm.Sequence, Host: move.From, MoveID: move.ID, To: move.To,
 	}
+	if vm.Reclaimed {
+		permit.Incarnation = vm.Incarnation
+	}
 	digest := sha256.Sum256(permit.SignedText(vm.Spec))
 	signature, err := ecdsa.SignASN1(rand.Reader, a.key, digest[:])
 	if err != nil {

@@ -1590,6 +1590,7 @@ type Permit struct {
 	Move          string                 `protobuf:"bytes,4,opt,name=move,proto3" json:"move,omitempty"`
 	To            string                 `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
 	Signature     string                 `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	Incarnation   string                 `protobuf:"bytes,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1662,6 +1663,13 @@ func (x *Permit) GetTo() string {
 func (x *Permit) GetSignature() string {
 	if x != nil {
 		return x.Signature
+	}
+	return ""
+}
+
+func (x *Permit) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
 	}
 	return ""
 }
@@ -2503,14 +2511,15 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12.\n" +
 	"\x06permit\x18\b \x01(\v2\x16.ferry.agent.v1.PermitR\x06permit\x12+\n" +
-	"\x05grant\x18\t \x01(\v2\x15.ferry.agent.v1.GrantR\x05grantJ\x04\b\x04\x10\b\"\x92\x01\n" +
+	"\x05grant\x18\t \x01(\v2\x15.ferry.agent.v1.GrantR\x05grantJ\x04\b\x04\x10\b\"\xb4\x01\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x03R\x06serial\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
 	"\x04move\x18\x04 \x01(\tR\x04move\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\tR\x02to\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\tR\tsignature\"\xa8\x02\n" +
+	"\tsignature\x18\x06 \x01(\tR\tsignature\x12 \n" +
+	"\vincarnation\x18\a \x01(\tR\vincarnation\"\xa8\x02\n" +
 	"\x05Grant\x12(\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x14.ferry.agent.v1.ModeR\x04mode\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12\x1f\n" +

@@ -30,6 +30,9 @@ func CheckWrite(host string, r Record, next fleet.VM) error {
 		return errors.New("the write needs a permit from a controller that is newer than the record's")
 	case host != next.Permit.Host && host != next.Permit.To:
 		return fmt.Errorf("the permit does not name %s", host)
+	case opens(host, r, next) && r.VM.Reclaimed && next.Permit.Incarnation != r.Incarnation:
+		// Opening a move ends the true host's right to overrule the record.
+		return errors.New("the move was permitted before the store began again, and needs a new permit")
 	case opens(host, r, next), r.yieldsTo(next.Permit) && restores(host, r, next):
 		return nil
 	}

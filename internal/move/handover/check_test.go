@@ -25,6 +25,9 @@ func TestWhatAHostMayWrite(t *testing.T) {
 	}
 	atRest := with(settled(rebuilt(db, toA)), func(vm *fleet.VM) { vm.Sequence, vm.Incarnation = 5, "now" })
 	open := Open(now(atRest), toB)
+	reclaimedByA := now(confirmed(atRest, "now"))
+	toBAfterRestore := toB
+	toBAfterRestore.Incarnation = "now"
 	last := with(atRest, func(vm *fleet.VM) { vm.Sequence = fleet.MaxSequence })
 	poisoned := with(atRest, func(vm *fleet.VM) { vm.Sequence = math.MaxUint32 })
 
@@ -35,6 +38,8 @@ func TestWhatAHostMayWrite(t *testing.T) {
 		allowed    bool
 	}{
 		{"the owner opens a permitted move", "A", now(atRest), open, true},
+		{"the owner opens a move that was permitted after a restore", "A", reclaimedByA, Open(reclaimedByA, toBAfterRestore), true},
+		{"the owner opens one that was permitted before it", "A", reclaimedByA, Open(reclaimedByA, toB), false},
 		{"the source aborts", "A", now(open), aborted(open), true},
 		{"the source recovers the VM", "A", now(open), recovered(open), true},
 		{"the destination aborts", "B", now(open), aborted(open), true},

@@ -106,7 +106,11 @@ var formerPermit = fleet.Permit{Serial: 1, Sequence: 1, Host: "Z"}
 
 // permitFor is the permit of a history's nth move.
 func permitFor(vm fleet.VM, n uint8, to string) fleet.Permit {
-	return fleet.Permit{Serial: 10 + int64(n), Sequence: vm.Sequence, Host: vm.Host, MoveID: strconv.Itoa(int(n)), To: to}
+	permit := fleet.Permit{Serial: 10 + int64(n), Sequence: vm.Sequence, Host: vm.Host, MoveID: strconv.Itoa(int(n)), To: to}
+	if vm.Reclaimed {
+		permit.Incarnation = vm.Incarnation
+	}
+	return permit
 }
 
 func newWorld() world {
