@@ -31,6 +31,9 @@ func (a listAgent) ConfirmAbsent(_ context.Context, req *connect.Request[agentv1
 	if a.holds(req.Msg.Vm) {
 		err = connect.NewWireError(connect.CodeFailedPrecondition, errors.New("the VM runs here"))
 	}
+	if _, launching := a.rig.launching.Load(req.Msg.Vm); launching {
+		err = connect.NewWireError(connect.CodeFailedPrecondition, errors.New("the VM is being launched here"))
+	}
 	return connect.NewResponse(&agentv1.ConfirmAbsentResponse{}), err
 }
 

@@ -40,6 +40,8 @@ type rig struct {
 	ledger *ledger.Client
 	config string // the operator's file
 
+	launching sync.Map // the VMs whose copies are being launched, and are not listed yet
+
 	mu     sync.Mutex
 	copies map[string]map[string]*agentv1.Copy // by host, and then by VM
 	dead   map[string]bool                     // hosts that do not answer

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -24,7 +25,8 @@ import (
 // A VM that does not run goes to another host in three steps, so that two hosts never run it:
 //
 //  1. Its record says "stopped". From then on its host refuses to boot it.
-//  2. Its host confirms that it holds no copy and is launching none, or is declared down.
+//  2. Its host confirms that it holds no copy and is launching none, or is declared down. Until
+//     it has confirmed that once, the record says "may be booting", and a host that is down needs --fenced.
 //  3. That same record is swapped for one that names the other host.
 
 // StopVMs shuts VMs down.
@@ -112,9 +114,14 @@ func (c *Controller) stopVM(ctx context.Context, t *term, name string, grace tim
 	case host.Report.Silent():
 		return ownerSilent(vm.VM)
 	}
-	if toStartAgain && (host.Cordoned || host.Down) {
-		if err := t.jobs.WithRoom(func(room plan.Fleet) error { _, err := newSite(room).place(vm.Spec, ""); return err }); err != nil {
-			return errorf(connect.CodeFailedPrecondition, "%s was left running, because it could not be started again: %s is cordoned, and %s", vm.Name, vm.Host, messageOf(err))
+	if host.Report.CopyOf(vm.Name) == nil {
+		if err := c.checkRunsNowhereElse(vm, false); err != nil {
+			return err
+		}
+	}
+	if toStartAgain {
+		if err := c.checkMayStartAgain(t, vm, host); err != nil {
+			return errorf(connect.CodeFailedPrecondition, "%s was left running, because it could not be started again: %s", vm.Name, messageOf(err))
 		}
 	}
 	if err := c.shutDown(ctx, vm.VM, grace); err != nil {
@@ -122,7 +129,7 @@ func (c *Controller) stopVM(ctx context.Context, t *term, name string, grace tim
 	}
 	// The host has recorded the stop, unless the VM was lost already.
 	switch vm, err = c.currentVM(ctx, name); {
-	case err != nil || vm.Stopped:
+	case err != nil || vm.IsShutDown():
 		return err
 	case vm.State != ferryv1.Lost:
 		return errorf(connect.CodeAborted, "%s is %s, and not stopped: something else is starting or moving it; repeat this command", name, vm.State)
@@ -132,6 +139,19 @@ func (c *Controller) stopVM(ctx context.Context, t *term, name string, grace tim
 	}
 	_, err = c.markStopped(ctx, vm.VM)
 	return err
+}
+
+// checkMayStartAgain foresees what would refuse the start of a VM that is about to be stopped.
+func (c *Controller) checkMayStartAgain(t *term, vm inventory.VM, host inventory.Host) error {
+	if err := c.checkRunsNowhereElse(vm, false); err != nil || !host.Cordoned && !host.Down {
+		return err
+	}
+	return t.jobs.WithRoom(func(room plan.Fleet) error {
+		if _, err := newSite(room).place(vm.Spec, ""); err != nil {
+			return fmt.Errorf("%s is cordoned, and %s", vm.Host, messageOf(err))
+		}
+		return nil
+	})
 }
 
 func (c *Controller) shutDown(ctx context.Context, vm fleet.VM, grace time.Duration) error {
@@ -162,7 +182,7 @@ func (c *Controller) startVM(ctx context.Context, t *term, name, at string, fenc
 		return err
 	}
 	record := vm.VM
-	if !record.Stopped {
+	if !record.IsShutDown() {
 		record, err = c.markStopped(ctx, record)
 		if err != nil {
 			return err
@@ -209,7 +229,7 @@ func (c *Controller) checkNoCopyRuns(vm inventory.VM, fenced bool) error {
 			return errorf(connect.CodeFailedPrecondition, "%s still holds a copy of %s\n  try: wait a few seconds, and check `ferry vm list %[2]s`", name, vm.Name)
 		case registered && !host.Down:
 			return errorf(connect.CodeFailedPrecondition, "%s belongs to %s, whose agent does not answer\n  try: %s; then repeat this command", vm.Name, name, inventory.Revive(name))
-		case !vm.Stopped && !fenced:
+		case !vm.IsShutDown() && !fenced:
 			return errorf(connect.CodeFailedPrecondition, "%s was not shut down, and may still be running on %s, which is declared down and does not answer\n  try: confirm that %[2]s is powered off, and then run ferry vm start %[1]s --fenced", vm.Name, name)
 		}
 	}
@@ -228,9 +248,22 @@ func (c *Controller) checkRunsNowhereElse(vm inventory.VM, fenced bool) error {
 	return nil
 }
 
-// markStopped is step 1, for a VM that was not shut down by its host.
+// markStopped is steps 1 and 2, for a VM that was not shut down by its host. A host's report
+// leaves out a copy that is still being launched, so only step 2 shows that the VM does not run.
 func (c *Controller) markStopped(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
-	return c.renew(ctx, vm, func(next *fleet.VM) { next.Stopped = true })
+	vm, err := c.renew(ctx, vm, func(next *fleet.VM) {
+		next.Stopped = true
+		next.MayBeBooting = true
+	})
+	if err != nil {
+		return vm, err
+	}
+	if err := c.confirmAbsent(ctx, vm); err != nil {
+		return vm, err
+	}
+	confirmed := vm
+	confirmed.MayBeBooting = false
+	return c.replace(ctx, vm, confirmed)
 }
 
 // assign is steps 2 and 3. It chooses the host that is to boot a stopped VM, and returns the
@@ -281,14 +314,18 @@ func (c *Controller) confirmAbsent(ctx context.Context, vm fleet.VM) error {
 // permit and no move, as edited. It fails if the record has changed, as it does when a
 // destination settles its move.
 func (c *Controller) renew(ctx context.Context, vm fleet.VM, edit func(next *fleet.VM)) (fleet.VM, error) {
-	old := ledger.Entry{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()}
 	if _, err := audit.Outbid(vm, 0); err != nil {
 		return vm, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	next := handover.Reboot(handover.Record(old))
+	next := handover.Reboot(handover.Record{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()})
 	edit(&next)
 	next.Permit = c.authority.PermitToRun(next)
-	_, swapped, err := c.ledger.Swap(ctx, old, next)
+	return c.replace(ctx, vm, next)
+}
+
+// replace swaps a VM's record, and returns once the inventory shows the new one.
+func (c *Controller) replace(ctx context.Context, vm, next fleet.VM) (fleet.VM, error) {
+	_, swapped, err := c.ledger.Swap(ctx, ledger.Entry{VM: vm, Exists: true, Incarnation: next.Incarnation}, next)
 	if err != nil {
 		return vm, err
 	}

@@ -136,7 +136,11 @@ func (c *Controller) takeFromRevokedHost(ctx context.Context, name string, entry
 	vm.Host = to.Name
 	vm.Move = fleet.Move{}
 	vm.Incarnation = entry.Incarnation
-	return c.rewrite(ctx, entry, vm, uint32(claimed))
+	vm.Sequence, err = audit.Outbid(vm, uint32(claimed))
+	if err != nil {
+		return "", err
+	}
+	return c.rewrite(ctx, entry, c.vouchFor(vm))
 }
 
 // raise puts a VM's sequence above the one given, so that its route replaces any other.
@@ -152,19 +156,28 @@ func (c *Controller) raise(ctx context.Context, name string, above uint32) (done
 	case entry.VM.Incarnation != entry.Incarnation && entry.VM.Hypervisor != fleet.External:
 		return "", fmt.Errorf("no host has claimed %s since the store was restored; start the agent of %s, and audit again", name, entry.VM.Host)
 	}
-	return c.rewrite(ctx, entry, entry.VM, above)
-}
-
-// rewrite replaces a record by vm, with a higher sequence and a new permit, and
-// tells its host.
-func (c *Controller) rewrite(ctx context.Context, old ledger.Entry, vm fleet.VM, above uint32) (done string, err error) {
+	vm := entry.VM
 	vm.Sequence, err = audit.Outbid(vm, above)
 	if err != nil {
 		return "", err
 	}
-	vm.Permit = c.authority.PermitToRun(vm)
+	// The route that is outbid may be the true one, of a host that has yet to claim the VM.
+	if _, mayRunElsewhere := c.fleet.MayAlsoRun(vm); !mayRunElsewhere || vm.Hypervisor == fleet.External {
+		vm = c.vouchFor(vm)
+	}
+	return c.rewrite(ctx, entry, vm)
+}
+
+// vouchFor gives a record a new permit, after which no other host can overrule it.
+func (c *Controller) vouchFor(vm fleet.VM) fleet.VM {
 	vm.Reclaimed = false
 	vm.AbortPresumed = false
+	vm.Permit = c.authority.PermitToRun(vm)
+	return vm
+}
+
+// rewrite replaces a record by vm, and tells its host.
+func (c *Controller) rewrite(ctx context.Context, old ledger.Entry, vm fleet.VM) (done string, err error) {
 	if _, swapped, err := c.ledger.Swap(ctx, old, vm); err != nil {
 		return "", err
 	} else if !swapped {

@@ -86,7 +86,14 @@ type VM struct {
 	// Stopped means that the VM has been shut down. Host may not boot it, and keeps no room
 	// for it. Before the VM goes to another host, Host must still confirm that it holds no copy.
 	Stopped bool `json:"stopped,omitzero"`
+
+	// MayBeBooting means that a controller set Stopped, and that Host has not yet confirmed it.
+	// Host may have begun a boot just before, and may be running the VM by now.
+	MayBeBooting bool `json:"may_be_booting,omitzero"`
 }
+
+// IsShutDown reports whether the record says that the VM is stopped, and its host has confirmed that.
+func (vm VM) IsShutDown() bool { return vm.Stopped && !vm.MayBeBooting }
 
 // A Move is one attempt to take a VM to another host. A retry is a new Move.
 type Move struct {

@@ -298,7 +298,7 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.Unknown
 	case inv.lacks(h, vm) && vm.Hypervisor == fleet.External:
 		return ferryv1.Disconnected
-	case vm.Stopped && !inv.hasFreshReport(h, vm), inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.destinationLacks(vm)):
+	case vm.IsShutDown() && !inv.hasFreshReport(h, vm), inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.destinationLacks(vm)):
 		return inv.stateWithoutCopy(vm)
 	case vm.Move.UnderWay() && !inv.ahead[vm.Move.ID]:
 		return ferryv1.Moving
@@ -314,9 +314,9 @@ func (inv *Inventory) state(vm fleet.VM) string {
 func (inv *Inventory) stateWithoutCopy(vm fleet.VM) string {
 	other, mayRun := inv.mayAlsoRun(vm)
 	switch {
-	case vm.Stopped && !mayRun:
+	case vm.IsShutDown() && !mayRun:
 		return ferryv1.Stopped
-	case !vm.Stopped && (!mayRun || other.Down): // booting a lost VM then takes --fenced
+	case !vm.IsShutDown() && (!mayRun || other.Down): // booting a lost VM then takes --fenced
 		return ferryv1.Lost
 	}
 	return ferryv1.Unknown

@@ -28,5 +28,6 @@ func stopped(vm fleet.VM) fleet.VM {
 // running takes back a stop that a running copy contradicts.
 func running(vm fleet.VM) fleet.VM {
 	vm.Stopped = false
+	vm.MayBeBooting = false
 	return vm
 }

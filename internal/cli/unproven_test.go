@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/reflector"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// cutOffSinceTheRestore adds a host that has never reported under the store's incarnation.
+func (r *rig) cutOffSinceTheRestore() {
+	r.register(fleet.Host{Name: contradictedHost, Rack: "r2", Addr: netip.MustParseAddr("127.0.0.99")})
+	r.setDead(contradictedHost, true)
+}
+
+// Each VM may have left r0h0 in a move that the restored store has forgotten.
+func TestNoCommandBootsOrStopsAVMThatMayRunOnAnUnheardHost(t *testing.T) {
+	t.Parallel()
+	records := map[string]func(*fleet.VM){
+		"restored":              func(vm *fleet.VM) { vm.Incarnation = "old" },
+		"restored-and-stopped":  func(vm *fleet.VM) { vm.Incarnation, vm.Stopped = "old", true },
+		"reclaimed":             func(vm *fleet.VM) { vm.Reclaimed = true },
+		"reclaimed-and-stopped": func(vm *fleet.VM) { vm.Reclaimed, vm.Stopped = true, true },
+	}
+	commands := map[string]string{"vm start ": "", "vm stop ": "", "vm reboot ": "", "vm create ": " --at r0h0", "recover ": " --boot"}
+	r := newRig(t)
+	for kind := range records {
+		r.expect(0, "vm create "+kind+" --at r0h0")
+	}
+	r.cutOffSinceTheRestore()
+	for kind, edit := range records {
+		r.hold("r0h0", kind, nil)
+		r.editRecord(kind, edit)
+	}
+	expectRefusals := func(unheardHostIs string) {
+		for name := range records {
+			for verb, flags := range commands {
+				before := r.record(name)
+				got := ferry(t, verb+name+flags+" --config "+r.config)
+				if changed := r.record(name) != before; got.code != 3 || changed {
+					t.Errorf("beside a %s host, %s%s ended with code %d, and the record changed: %v\n%s", unheardHostIs, verb, name, got.code, changed, got.stderr)
+				}
+			}
+		}
+	}
+	expectRefusals("silent")
+	r.expect(0, "host down "+contradictedHost)
+	expectRefusals("down")
+	r.wantNoCopies("r0h0")
+}
+
+func (r *rig) wantNoCopies(host string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for vm := range r.copies[host] {
+		r.Errorf("%s has booted %s", host, vm)
+	}
+}
+
+// The endpoints hold the route of the host that really runs the VM, and an audit outbids that.
+func TestAnAuditDoesNotVouchForAFormerHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h0")
+	r.cutOffSinceTheRestore()
+	r.editRecord("web", func(vm *fleet.VM) { vm.Reclaimed = true })
+	before := r.record("web")
+	claimed := location.At(before.NIC, must.Get(r.ledger.Host(t.Context(), "r0h0")).Addr, before.Sequence)
+	held := location.At(before.NIC, netip.MustParseAddr("127.0.0.99"), before.Sequence+1)
+	r.mu.Lock()
+	r.wrongRoutes = []reflector.Difference{{VM: "web", Want: &claimed, Has: &held, Hosts: []string{"r0h1", "r1h0"}}}
+	r.mu.Unlock()
+
+	ferry(t, "audit --config "+r.config)
+	after := r.record("web")
+	if after.Sequence <= held.Sequence {
+		t.Errorf("the audit left the sequence at %d", after.Sequence)
+	}
+	if after.Permit != before.Permit {
+		t.Error("the audit gave r0h0 a newer permit than the VM's true host can have")
+	}
+	r.expect(0, "vm stop web")
+	r.expect(3, "vm start web --at r1h0", "restored")
+}
+
+func TestARebootStopsNoVMThatItCouldNotStart(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h0")
+	r.cutOffSinceTheRestore()
+	r.editRecord("web", func(vm *fleet.VM) { vm.Reclaimed = true })
+	r.expect(3, "vm reboot web", "was left running")
+}
+
+// A host lists no copy that it is still launching, so the VM seems lost. The host may then be
+// cut off before it can say that the VM runs.
+func TestAVMThatMayBeBootingIsNotTakenForShutDown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for _, verb := range []string{"start", "stop"} {
+		r.expect(0, "vm create "+verb+" --at r0h0")
+		r.hold("r0h0", verb, nil)
+		r.launching.Store(verb, true)
+		if got := ferry(t, "vm "+verb+" "+verb+" --config "+r.config); got.code != 3 {
+			t.Errorf("vm %s ended with code %d", verb, got.code)
+		}
+	}
+	r.setDead("r0h0", true)
+	r.expect(0, "host down r0h0")
+	r.expect(3, "vm start start --at r1", "may still be running", "--fenced")
+	r.expect(3, "vm start stop --at r1", "may still be running", "--fenced")
+	r.expect(0, "vm start start stop --at r1 --fenced")
+}
