@@ -34,6 +34,9 @@ func (n Network) OrDefault() Network {
 	return cmp.Or(n, Network{Subnet: TenantPrefix, MTU: DefaultMTU})
 }
 
+// DHCPServerMAC is the MAC of every network's DHCPServer.
+var DHCPServerMAC = MAC{0x06, 0xfe, 0, 0, 0, 0x67}
+
 // DHCPServer is the address from which each host answers its own guests' DHCP. It is
 // the last before the subnet's broadcast address.
 func (n Network) DHCPServer() netip.Addr {

@@ -11,8 +11,11 @@ import (
 // DecodeUpdate appends the routes and tombstones in an UPDATE, and reports
 // whether it is an End-of-RIB. On an error it appends nothing.
 //
-// It passes over all that cannot say where one of Ferry's VMs is: other
-// families and route types, IPv6, Ethernet tags, and withdrawals that have no
+// A VM's IPv6 address is in a second type-2 route, right after the VM's first. The
+// two make one Route, so that a table never has half of a move.
+//
+// It passes over all that cannot say where one of Ferry's VMs is: other families
+// and route types, an IPv6 route on its own, Ethernet tags, and withdrawals that have no
 // sequence. Nothing that outranks the sequence in plain EVPN, such as the
 // sticky flag or the gateway community, is read at all.
 func DecodeUpdate(routes []location.Route, body []byte) (all []location.Route, endOfRIB bool, err error) {
@@ -98,6 +101,7 @@ func mobility(communities []byte) (sequence uint32, found bool) {
 }
 
 func decodeRoutes(routes []location.Route, list []byte, host netip.Addr, sequence uint32) ([]location.Route, error) {
+	first := len(routes)
 	for len(list) > 0 {
 		if len(list) < 2 || len(list) < 2+int(list[1]) {
 			return nil, malformed("route list")
@@ -110,17 +114,24 @@ func decodeRoutes(routes []location.Route, list []byte, host netip.Addr, sequenc
 		if len(route) < atIP || len(route) < atIP+int(route[atIPBits]/8)+labelSize {
 			return nil, malformed("MAC route")
 		}
-		hasIPv4 := route[atIPBits] == 32 && [4]byte(route[atIP:]) != [4]byte{}
-		if route[atMACBits] != 48 || [4]byte(route[atTag:]) != [4]byte{} || route[atIPBits] != 0 && !hasIPv4 {
+		if route[atMACBits] != 48 || [4]byte(route[atTag:]) != [4]byte{} {
 			continue
 		}
-		routes = append(routes, location.Route{})
-		r, label := &routes[len(routes)-1], route[atIP:]
-		if hasIPv4 {
-			r.IP, label = netip.AddrFrom4([4]byte(label)), label[4:]
+		label := route[atIP+int(route[atIPBits]/8):]
+		key := location.Key{VNI: uint32(label[0])<<16 | uint32(label[1])<<8 | uint32(label[2]), MAC: fleet.MAC(route[atMAC:])}
+		switch bits := route[atIPBits]; {
+		case bits == 0, bits == 32 && [4]byte(route[atIP:]) != [4]byte{}:
+			routes = append(routes, location.Route{})
+			r := &routes[len(routes)-1]
+			r.Key = key
+			r.Host = host
+			r.Sequence = sequence
+			if bits == 32 {
+				r.IP = netip.AddrFrom4([4]byte(route[atIP:]))
+			}
+		case bits == 128 && len(routes) > first && routes[len(routes)-1].Key == key:
+			routes[len(routes)-1].IP6 = netip.AddrFrom16([16]byte(route[atIP:]))
 		}
-		r.VNI = uint32(label[0])<<16 | uint32(label[1])<<8 | uint32(label[2])
-		r.MAC, r.Host, r.Sequence = fleet.MAC(route[atMAC:]), host, sequence
 	}
 	return routes, nil
 }

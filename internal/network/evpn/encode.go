@@ -38,8 +38,11 @@ const (
 
 	labelSize = 3
 
-	// PerUpdate routes of 39 bytes leave room for the attributes.
-	PerUpdate = 100
+	// A route takes ipv4Size, and ipv6Size more if it has an IPv6 address. A list of
+	// listSize leaves room for an UPDATE's attributes.
+	ipv4Size = 2 + atIP + 4 + labelSize
+	ipv6Size = 2 + atIP + 16 + labelSize
+	listSize = 100 * ipv4Size
 )
 
 // AppendRoutes appends UPDATEs for routes, which it sorts so that those with one
@@ -52,9 +55,10 @@ func AppendRoutes(b []byte, routes []location.Route, cluster netip.Addr) []byte 
 	slices.SortFunc(routes, compareAttributes)
 	for len(routes) > 0 {
 		n := 1
-		for n < min(len(routes), PerUpdate) && compareAttributes(routes[0], routes[n]) == 0 {
+		for n < len(routes) && n < listSize/ipv4Size && compareAttributes(routes[0], routes[n]) == 0 {
 			n++
 		}
+		n = fitting(routes[:n])
 		b = appendUpdate(b, func(b []byte) []byte { return appendAttributes(b, routes[:n], cluster) })
 		routes = routes[n:]
 	}
@@ -65,14 +69,36 @@ func compareAttributes(a, b location.Route) int {
 	return cmp.Or(a.Host.Compare(b.Host), cmp.Compare(a.VNI, b.VNI), cmp.Compare(a.Sequence, b.Sequence))
 }
 
-// AppendWithdrawal appends an ordinary withdrawal, which says that the hosts of
-// up to PerUpdate routes no longer have those VMs.
+// fitting returns how many of the first routes fit in one UPDATE.
+func fitting(routes []location.Route) int {
+	size := 0
+	for n := range routes {
+		size += ipv4Size
+		if routes[n].IP6.IsValid() {
+			size += ipv6Size
+		}
+		if size > listSize {
+			return n
+		}
+	}
+	return len(routes)
+}
+
+// AppendWithdrawal appends ordinary withdrawals, which say that the hosts of
+// routes no longer have those VMs.
 func AppendWithdrawal(b []byte, routes ...location.Route) []byte {
-	return appendUpdate(b, func(b []byte) []byte { return appendRouteList(b, attrUnreach, nil, routes) })
+	for len(routes) > 0 {
+		n := fitting(routes)
+		b = appendUpdate(b, func(b []byte) []byte { return appendRouteList(b, attrUnreach, nil, routes[:n]) })
+		routes = routes[n:]
+	}
+	return b
 }
 
 // AppendEndOfRIB appends the mark that follows a whole table (RFC 4724).
-func AppendEndOfRIB(b []byte) []byte { return AppendWithdrawal(b) }
+func AppendEndOfRIB(b []byte) []byte {
+	return appendUpdate(b, func(b []byte) []byte { return appendRouteList(b, attrUnreach, nil, nil) })
+}
 
 func appendUpdate(b []byte, attributes func([]byte) []byte) []byte {
 	start := len(b)
@@ -110,14 +136,16 @@ func appendRouteList(b []byte, attribute byte, nextHop []byte, routes []location
 	first := len(b)
 	b = append(append(b, family...), nextHop...)
 	for _, r := range routes {
-		b = appendRoute(b, r)
+		b = appendRoute(b, r, r.IP.AsSlice())
+		if r.IP6.IsValid() { // EVPN has a route for each address
+			b = appendRoute(b, r, r.IP6.AsSlice())
+		}
 	}
 	binary.BigEndian.PutUint16(b[first-2:], uint16(len(b)-first))
 	return b
 }
 
-func appendRoute(b []byte, r location.Route) []byte {
-	ip := r.IP.AsSlice()
+func appendRoute(b []byte, r location.Route, ip []byte) []byte {
 	b = append(b, routeTypeMAC, byte(atIP+len(ip)+labelSize))
 	b = appendDistinguisher(b, r)
 	b = append(b, make([]byte, 10+4)...) // no Ethernet segment, and no tag

@@ -120,8 +120,14 @@ func macRoutes(list []bgp.PathNLRI, host netip.Addr, sequence uint32) (routes []
 			continue
 		}
 		r, ok := nlri.RouteTypeData.(*bgp.EVPNMacIPAdvertisementRoute)
-		if ok && r.ETag == 0 && r.MacAddressLength == 48 && !r.IPAddress.Is6() && !r.IPAddress.IsUnspecified() {
-			routes = append(routes, location.At(fleet.NIC{VNI: r.Labels[0], MAC: fleet.MAC(r.MacAddress), IP: r.IPAddress}, host, sequence))
+		if !ok || r.ETag != 0 || r.MacAddressLength != 48 {
+			continue
+		}
+		route := location.At(fleet.NIC{VNI: r.Labels[0], MAC: fleet.MAC(r.MacAddress), IP: r.IPAddress}, host, sequence)
+		if last := len(routes) - 1; route.IP.Is6() && last >= 0 && routes[last].Key == route.Key {
+			routes[last].IP6 = route.IP
+		} else if !route.IP.Is6() && !route.IP.IsUnspecified() {
+			routes = append(routes, route)
 		}
 	}
 	return routes
@@ -133,8 +139,9 @@ func TestGoBGPReadsWhatFerryWrites(t *testing.T) {
 		var routes []location.Route
 		for range rapid.IntRange(0, 5).Draw(t, "runs") {
 			r := location.Route{Host: addrs.Draw(t, "host"), IP: addrs.Draw(t, "ip"), Sequence: rapid.Uint32().Draw(t, "sequence")}
+			r.IP6 = rapid.SampledFrom([]netip.Addr{{}, netip.MustParseAddr("fd00::9")}).Draw(t, "ip6")
 			r.VNI = rapid.Uint32Max(1<<24-1).Draw(t, "vni")
-			for i := range rapid.SampledFrom([]int{1, 2, PerUpdate, 250}).Draw(t, "length") {
+			for i := range rapid.SampledFrom([]int{1, 2, 43, 44, 100, 250}).Draw(t, "length") {
 				r.MAC = fleet.MAC{5: byte(i)}
 				routes = append(routes, r)
 			}
@@ -161,6 +168,7 @@ func TestGoBGPReadsWhatFerryWrites(t *testing.T) {
 func FuzzUpdateAgainstGoBGP(f *testing.F) {
 	other := moved
 	other.IP, other.MAC[0] = netip.Addr{}, 6
+	other.IP6 = netip.MustParseAddr("fd00::9")
 	for _, seed := range [][]byte{
 		AppendRoutes(nil, []location.Route{moved, other}, cluster),
 		AppendRoutes(nil, []location.Route{location.Tombstone(nic, 8)}, cluster),

@@ -38,7 +38,7 @@ func AppendFloodRoutes(b []byte, routes []FloodRoute, cluster netip.Addr) []byte
 
 // AppendFloodWithdrawals appends the UPDATEs that end routes.
 func AppendFloodWithdrawals(b []byte, routes []FloodRoute) []byte {
-	for some := range slices.Chunk(routes, PerUpdate) {
+	for some := range slices.Chunk(routes, listSize/ipv4Size) {
 		b = appendUpdate(b, func(b []byte) []byte { return appendFloodList(b, attrUnreach, nil, some...) })
 	}
 	return b

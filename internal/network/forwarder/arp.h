@@ -2,7 +2,8 @@
 
 #pragma once
 
-#include "flood.h"
+#include "ip.h"
+#include "route.h"
 
 struct arp {
 	__be16 hardware, protocol;
@@ -24,13 +25,22 @@ static __always_inline int resolve(__u32 vni, const struct arp *arp, struct mac 
 	return lookup(&addresses, &address, owner);
 }
 
+// resolve_server answers for the DHCP server, to which a guest sends its renewals.
+static __noinline int resolve_server(struct __sk_buff *skb, const struct arp *arp, struct mac *owner)
+{
+	__u32 ifindex = skb->ifindex;
+	struct network network;
+	*owner = server();
+	return lookup(&networks, &ifindex, &network) && same(arp->target_ip, network.dhcp_server, sizeof(arp->target_ip));
+}
+
 // answer_arp turns a VM's request into the reply, if a route has the address.
 // Otherwise the address may be a virtual one, whose holder will answer.
 static __always_inline int answer_arp(struct __sk_buff *skb, const struct guest *guest, const struct arp *request)
 {
 	struct mac owner = {};
-	if (!resolve(guest->key.vni, request, &owner))
-		return flood(skb, &guest->key);
+	if (!resolve(guest->key.vni, request, &owner) && !resolve_server(skb, request, &owner))
+		return GO_ON;
 	if (same_mac(&owner, &guest->key.mac)) // an announcement: a reply would look like a conflict
 		return drop(DROP_BROADCAST);
 
@@ -53,4 +63,18 @@ static __always_inline int load_arp(struct __sk_buff *skb, struct arp *arp)
 {
 	return !bpf_skb_load_bytes(skb, ETH_HLEN, arp, sizeof(*arp)) && arp->protocol == bpf_htons(ETH_P_IP) &&
 	       arp->hardware_len == ETH_ALEN && arp->protocol_len == sizeof(arp->sender_ip);
+}
+
+static __noinline int check_arp(struct __sk_buff *skb, const struct guest *guest)
+{
+	struct arp arp;
+	if (!load_arp(skb, &arp))
+		return drop(DROP_MALFORMED);
+	if (!same_mac(&arp.sender_mac, &guest->key.mac))
+		return drop(DROP_FORGED_MAC);
+	// A probe asks whether an address is free, and has no sender yet (RFC 5227).
+	int probe = arp.op == ARP_REQUEST && same(arp.sender_ip, (const __u8[4]){}, sizeof(arp.sender_ip));
+	if (!probe && !owns(skb, guest, arp.sender_ip))
+		return drop(DROP_FORGED_IP);
+	return arp.op == ARP_REQUEST ? answer_arp(skb, guest, &arp) : GO_ON;
 }

@@ -20,12 +20,18 @@ var counterNames = [kernelCounterCOUNTERS]string{
 	kernelCounterARP_ANSWERED: "arp_answered",
 	kernelCounterFLOODED:      "flooded", // frames, each of which was copied to its tenant's VMs
 
+	kernelCounterNEIGHBORS_ANSWERED: "neighbors_answered",
+	kernelCounterREQUESTS:           "requests",                // DHCP and router solicitations, passed to the agent
+	kernelCounterDROP_FORGED_SERVER: Dropped + "forged_server", // a guest's DHCP reply, router advertisement or IPv6 redirect
+	kernelCounterDROP_REQUEST_LIMIT: Dropped + "request_limit",
+	kernelCounterDROP_NO_AGENT:      Dropped + "no_agent", // a request, while the agent is behind or down
+
 	kernelCounterDROP_MALFORMED:        Dropped + "malformed",
 	kernelCounterDROP_UNKNOWN_HOST:     Dropped + "unknown_host", // VXLAN from a host that was not admitted
 	kernelCounterDROP_UNKNOWN_PORT:     Dropped + "unknown_port", // from a port that is closed
 	kernelCounterDROP_FORGED_MAC:       Dropped + "forged_mac",
 	kernelCounterDROP_FORGED_IP:        Dropped + "forged_ip",
-	kernelCounterDROP_PROTOCOL:         Dropped + "protocol",         // neither IPv4 nor ARP
+	kernelCounterDROP_PROTOCOL:         Dropped + "protocol",         // neither IPv4 nor ARP, nor IPv6 on a network that has it
 	kernelCounterDROP_BROADCAST:        Dropped + "broadcast",        // that no VM needed
 	kernelCounterDROP_FLOOD_RATE:       Dropped + "flood_rate",       // its port had flooded too much
 	kernelCounterDROP_TENANT_TOO_LARGE: Dropped + "tenant_too_large", // a flood to more than maxMembers

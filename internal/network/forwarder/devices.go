@@ -9,6 +9,8 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // Everything here takes the kernel's one lock on network devices, which others
@@ -20,11 +22,25 @@ func openLinks() (*netlink.Handle, error) { return netlink.NewHandle(unix.NETLIN
 // its own: the programs give those frame by frame.
 func openTunnel(links *netlink.Handle) (netlink.Link, error) {
 	attrs := netlink.NewLinkAttrs()
-	attrs.Name, attrs.MTU = tunnelName, tenantMTU
+	attrs.Name = tunnelName
+	attrs.MTU = fleet.MaxMTU // each port has its own network's
 	if err := links.LinkAdd(&netlink.Vxlan{LinkAttrs: attrs, FlowBased: true, Port: vxlanPort}); err != nil && !errors.Is(err, unix.EEXIST) {
 		return nil, fmt.Errorf("make the tunnel %s: %w", tunnelName, err)
 	}
-	return links.LinkByName(tunnelName)
+	tunnel, err := links.LinkByName(tunnelName)
+	if err != nil {
+		return nil, err
+	}
+	return tunnel, links.LinkSetMTU(tunnel, attrs.MTU) // an earlier version made it smaller
+}
+
+// openPacketSocket returns a socket that sends frames on any interface, and receives none.
+func openPacketSocket() (*os.File, error) {
+	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("open a packet socket: %w", err)
+	}
+	return os.NewFile(uintptr(fd), "packets"), nil
 }
 
 // newTAP makes a TAP that lasts as long as its file.

@@ -6,8 +6,23 @@
 
 #include "arp.h"
 #include "flood.h"
+#include "ipv6.h"
 #include "route.h"
 #include "tables.h"
+
+// check drops what a guest may not send, and answers what the host can answer for it.
+static __always_inline int check(struct __sk_buff *skb, const struct guest *guest, __be16 type)
+{
+	switch (type) {
+	case bpf_htons(ETH_P_IP):
+		return check_ipv4(skb, guest);
+	case bpf_htons(ETH_P_IPV6):
+		return check_ipv6(skb, guest);
+	case bpf_htons(ETH_P_ARP):
+		return check_arp(skb, guest);
+	}
+	return drop(DROP_PROTOCOL);
+}
 
 SEC("tc")
 int from_vm(struct __sk_buff *skb)
@@ -30,25 +45,9 @@ int from_vm(struct __sk_buff *skb)
 		return drop(DROP_FORGED_MAC);
 	if (skb->vlan_present) // the kernel has set the tag aside, and would put it back
 		return drop(DROP_PROTOCOL);
-	if (ethernet.type == bpf_htons(ETH_P_IP)) {
-		__u8 source[4];
-		if (bpf_skb_load_bytes(skb, ETH_HLEN + __builtin_offsetof(struct iphdr, saddr), source, sizeof(source)))
-			return drop(DROP_MALFORMED);
-		if (!same(source, guest->ip, sizeof(source)))
-			return drop(DROP_FORGED_IP);
-	} else if (ethernet.type == bpf_htons(ETH_P_ARP)) {
-		struct arp arp;
-		if (!load_arp(skb, &arp))
-			return drop(DROP_MALFORMED);
-		if (!same_mac(&arp.sender_mac, &guest->key.mac))
-			return drop(DROP_FORGED_MAC);
-		if (!same(arp.sender_ip, guest->ip, sizeof(arp.sender_ip)))
-			return drop(DROP_FORGED_IP);
-		if (arp.op == ARP_REQUEST)
-			return answer_arp(skb, guest, &arp);
-	} else {
-		return drop(DROP_PROTOCOL);
-	}
+	int verdict = check(skb, guest, ethernet.type);
+	if (verdict != GO_ON)
+		return verdict;
 	if (is_broadcast(&ethernet.to))
 		return flood(skb, &guest->key);
 

@@ -19,6 +19,12 @@ type kernelAddress struct {
 	Ip  [4]uint8
 }
 
+type kernelAddress6 struct {
+	_   structs.HostLayout
+	Vni uint32
+	Ip  kernelIp6
+}
+
 type kernelCounter uint32
 
 const (
@@ -44,7 +50,12 @@ const (
 	kernelCounterDROP_PORT_FULL        kernelCounter = 19
 	kernelCounterDROP_PORT_GONE        kernelCounter = 20
 	kernelCounterDROP_TUNNEL           kernelCounter = 21
-	kernelCounterCOUNTERS              kernelCounter = 22
+	kernelCounterNEIGHBORS_ANSWERED    kernelCounter = 22
+	kernelCounterREQUESTS              kernelCounter = 23
+	kernelCounterDROP_FORGED_SERVER    kernelCounter = 24
+	kernelCounterDROP_REQUEST_LIMIT    kernelCounter = 25
+	kernelCounterDROP_NO_AGENT         kernelCounter = 26
+	kernelCounterCOUNTERS              kernelCounter = 27
 )
 
 type kernelGuest struct {
@@ -52,6 +63,11 @@ type kernelGuest struct {
 	Key         kernelKey
 	Ip          [4]uint8
 	HandingOver uint32
+}
+
+type kernelIp6 struct {
+	_     structs.HostLayout
+	Bytes [16]uint8
 }
 
 type kernelKey struct {
@@ -70,6 +86,16 @@ type kernelMember struct {
 	_      structs.HostLayout
 	Vni    uint32
 	Number uint32
+}
+
+type kernelNetwork struct {
+	_          structs.HostLayout
+	Subnet     [4]uint8
+	Mask       [4]uint8
+	DhcpServer [4]uint8
+	Bits6      uint32
+	Subnet6    kernelIp6
+	Gateway6   kernelIp6
 }
 
 type kernelPort struct {
@@ -101,19 +127,28 @@ type kernelTenant struct {
 //
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
-	kernelMapAddresses   = "addresses"
-	kernelMapGuests      = "guests"
-	kernelMapHosts       = "hosts"
-	kernelMapMembers     = "members"
-	kernelMapPorts       = "ports"
-	kernelMapRoutes      = "routes"
-	kernelMapSpentUntil  = "spent_until"
-	kernelMapTenants     = "tenants"
-	kernelMapTotals      = "totals"
-	kernelProgFromTunnel = "from_tunnel"
-	kernelProgFromVm     = "from_vm"
-	kernelVarSelf        = "self"
-	kernelVarTunnel      = "tunnel"
+	kernelMapAddresses         = "addresses"
+	kernelMapAddresses6        = "addresses6"
+	kernelMapGuests            = "guests"
+	kernelMapGuests6           = "guests6"
+	kernelMapHosts             = "hosts"
+	kernelMapMembers           = "members"
+	kernelMapNetworks          = "networks"
+	kernelMapPorts             = "ports"
+	kernelMapRequests          = "requests"
+	kernelMapRequestsSpent     = "requests_spent"
+	kernelMapRoutes            = "routes"
+	kernelMapRoutes6           = "routes6"
+	kernelMapSpentUntil        = "spent_until"
+	kernelMapTenants           = "tenants"
+	kernelMapTotals            = "totals"
+	kernelProgFromTunnel       = "from_tunnel"
+	kernelProgFromVm           = "from_vm"
+	kernelVarRequestBurst      = "request_burst"
+	kernelVarRequestIntervalNs = "request_interval_ns"
+	kernelVarSelf              = "self"
+	kernelVarServerMac         = "server_mac"
+	kernelVarTunnel            = "tunnel"
 )
 
 // loadKernel returns the embedded CollectionSpec for kernel.
@@ -166,23 +201,32 @@ type kernelProgramSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type kernelMapSpecs struct {
-	Addresses  *ebpf.MapSpec `ebpf:"addresses"`
-	Guests     *ebpf.MapSpec `ebpf:"guests"`
-	Hosts      *ebpf.MapSpec `ebpf:"hosts"`
-	Members    *ebpf.MapSpec `ebpf:"members"`
-	Ports      *ebpf.MapSpec `ebpf:"ports"`
-	Routes     *ebpf.MapSpec `ebpf:"routes"`
-	SpentUntil *ebpf.MapSpec `ebpf:"spent_until"`
-	Tenants    *ebpf.MapSpec `ebpf:"tenants"`
-	Totals     *ebpf.MapSpec `ebpf:"totals"`
+	Addresses     *ebpf.MapSpec `ebpf:"addresses"`
+	Addresses6    *ebpf.MapSpec `ebpf:"addresses6"`
+	Guests        *ebpf.MapSpec `ebpf:"guests"`
+	Guests6       *ebpf.MapSpec `ebpf:"guests6"`
+	Hosts         *ebpf.MapSpec `ebpf:"hosts"`
+	Members       *ebpf.MapSpec `ebpf:"members"`
+	Networks      *ebpf.MapSpec `ebpf:"networks"`
+	Ports         *ebpf.MapSpec `ebpf:"ports"`
+	Requests      *ebpf.MapSpec `ebpf:"requests"`
+	RequestsSpent *ebpf.MapSpec `ebpf:"requests_spent"`
+	Routes        *ebpf.MapSpec `ebpf:"routes"`
+	Routes6       *ebpf.MapSpec `ebpf:"routes6"`
+	SpentUntil    *ebpf.MapSpec `ebpf:"spent_until"`
+	Tenants       *ebpf.MapSpec `ebpf:"tenants"`
+	Totals        *ebpf.MapSpec `ebpf:"totals"`
 }
 
 // kernelVariableSpecs contains global variables before they are loaded into the kernel.
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type kernelVariableSpecs struct {
-	Self   *ebpf.VariableSpec `ebpf:"self"`
-	Tunnel *ebpf.VariableSpec `ebpf:"tunnel"`
+	RequestBurst      *ebpf.VariableSpec `ebpf:"request_burst"`
+	RequestIntervalNs *ebpf.VariableSpec `ebpf:"request_interval_ns"`
+	Self              *ebpf.VariableSpec `ebpf:"self"`
+	ServerMac         *ebpf.VariableSpec `ebpf:"server_mac"`
+	Tunnel            *ebpf.VariableSpec `ebpf:"tunnel"`
 }
 
 // kernelObjects contains all objects after they have been loaded into the kernel.
@@ -205,25 +249,37 @@ func (o *kernelObjects) Close() error {
 //
 // It can be passed to loadKernelObjects or ebpf.CollectionSpec.LoadAndAssign.
 type kernelMaps struct {
-	Addresses  *ebpf.Map `ebpf:"addresses"`
-	Guests     *ebpf.Map `ebpf:"guests"`
-	Hosts      *ebpf.Map `ebpf:"hosts"`
-	Members    *ebpf.Map `ebpf:"members"`
-	Ports      *ebpf.Map `ebpf:"ports"`
-	Routes     *ebpf.Map `ebpf:"routes"`
-	SpentUntil *ebpf.Map `ebpf:"spent_until"`
-	Tenants    *ebpf.Map `ebpf:"tenants"`
-	Totals     *ebpf.Map `ebpf:"totals"`
+	Addresses     *ebpf.Map `ebpf:"addresses"`
+	Addresses6    *ebpf.Map `ebpf:"addresses6"`
+	Guests        *ebpf.Map `ebpf:"guests"`
+	Guests6       *ebpf.Map `ebpf:"guests6"`
+	Hosts         *ebpf.Map `ebpf:"hosts"`
+	Members       *ebpf.Map `ebpf:"members"`
+	Networks      *ebpf.Map `ebpf:"networks"`
+	Ports         *ebpf.Map `ebpf:"ports"`
+	Requests      *ebpf.Map `ebpf:"requests"`
+	RequestsSpent *ebpf.Map `ebpf:"requests_spent"`
+	Routes        *ebpf.Map `ebpf:"routes"`
+	Routes6       *ebpf.Map `ebpf:"routes6"`
+	SpentUntil    *ebpf.Map `ebpf:"spent_until"`
+	Tenants       *ebpf.Map `ebpf:"tenants"`
+	Totals        *ebpf.Map `ebpf:"totals"`
 }
 
 func (m *kernelMaps) Close() error {
 	return _KernelClose(
 		m.Addresses,
+		m.Addresses6,
 		m.Guests,
+		m.Guests6,
 		m.Hosts,
 		m.Members,
+		m.Networks,
 		m.Ports,
+		m.Requests,
+		m.RequestsSpent,
 		m.Routes,
+		m.Routes6,
 		m.SpentUntil,
 		m.Tenants,
 		m.Totals,
@@ -234,8 +290,11 @@ func (m *kernelMaps) Close() error {
 //
 // It can be passed to loadKernelObjects or ebpf.CollectionSpec.LoadAndAssign.
 type kernelVariables struct {
-	Self   *ebpf.Variable `ebpf:"self"`
-	Tunnel *ebpf.Variable `ebpf:"tunnel"`
+	RequestBurst      *ebpf.Variable `ebpf:"request_burst"`
+	RequestIntervalNs *ebpf.Variable `ebpf:"request_interval_ns"`
+	Self              *ebpf.Variable `ebpf:"self"`
+	ServerMac         *ebpf.Variable `ebpf:"server_mac"`
+	Tunnel            *ebpf.Variable `ebpf:"tunnel"`
 }
 
 // kernelPrograms contains all programs after they have been loaded into the kernel.

@@ -7,8 +7,9 @@
 // A frame goes to the local Port that delivers for its address if there is one,
 // and otherwise to the host that its route names. So a host that a VM has left
 // redirects, up to a hop limit. Tenants are isolated, a VM can send only as
-// itself, ARP is answered from the routes, and every drop has a counter. A
-// broadcast or multicast becomes one frame for each VM of the tenant (flood.h).
+// itself, ARP and neighbour discovery are answered from the routes, DHCP goes to
+// the agent, and every drop has a counter. A broadcast or multicast becomes one
+// frame for each VM of the tenant (flood.h).
 //
 // The programs and their tables belong to the tunnel device, not to a process:
 // forwarding carries on without the agent, and Open takes it over as it is.
@@ -24,17 +25,19 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"os"
 	"reflect"
 	"sync"
 
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
+
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 const (
 	tunnelName = "ferry0"
 	vxlanPort  = 4789 // RFC 7348
-	tenantMTU  = 1500
 )
 
 // A Forwarder controls the forwarding of one host. It is safe for concurrent use.
@@ -44,6 +47,9 @@ type Forwarder struct {
 	kernel kernelObjects
 	links  *netlink.Handle
 	tunnel netlink.Link
+
+	packets   *os.File // a socket that sends frames to guests
+	connected sync.Map // of each port's interface index to its *Port
 
 	routing      sync.Mutex // makes a route and its address change together
 	lastAdmitted netip.Addr // the host of the last route installed; routing guards it
@@ -72,13 +78,16 @@ func (f *Forwarder) open() (err error) {
 	if f.links, err = openLinks(); err != nil {
 		return err
 	}
+	if f.packets, err = openPacketSocket(); err != nil {
+		return err
+	}
 	if f.tunnel, err = openTunnel(f.links); err != nil {
 		return err
 	}
 	if err := f.load(); err != nil {
 		return err
 	}
-	f.Table = Table{f.kernel.Routes}
+	f.Table = Table{f.kernel.Routes, f.kernel.Routes6}
 	if err := f.adoptMemberLists(); err != nil {
 		return fmt.Errorf("take over the lists of tenants' VMs: %w", err)
 	}
@@ -99,7 +108,13 @@ func (f *Forwarder) load() error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(spec.Variables["self"].Set(hostNumber(f.self)), spec.Variables["tunnel"].Set(uint32(f.tunnel.Attrs().Index)))
+	err = errors.Join(
+		spec.Variables["self"].Set(hostNumber(f.self)),
+		spec.Variables["tunnel"].Set(uint32(f.tunnel.Attrs().Index)),
+		spec.Variables["server_mac"].Set(fleet.DHCPServerMAC),
+		spec.Variables["request_interval_ns"].Set(uint64(requestInterval)),
+		spec.Variables["request_burst"].Set(uint64(requestBurst)),
+	)
 	if err != nil {
 		return err
 	}
@@ -122,6 +137,7 @@ func (f *Forwarder) Close() error {
 	if f.links != nil {
 		f.links.Close()
 	}
+	f.packets.Close()
 	return f.kernel.Close()
 }
 

@@ -95,7 +95,10 @@ func (f *Forwarder) connect(nic fleet.NIC, link netlink.Link, tap *os.File) (*Po
 		return nil, fmt.Errorf("connect %s: its address %s is not IPv4", nic.MAC, nic.IP)
 	}
 	p := &Port{f: f, nic: nic, ifindex: uint32(link.Attrs().Index), tap: noTAP}
-	err := errors.Join(f.joinTenant(nic.VNI, p.ifindex), p.setGuest(false), attach(f.links, link, f.kernel.FromVm))
+	err := errors.Join(f.links.LinkSetMTU(link, nic.Network.OrDefault().MTU), f.joinTenant(nic.VNI, p.ifindex), p.describe(), p.setGuest(false))
+	if err == nil {
+		err = attach(f.links, link, f.kernel.FromVm)
+	}
 	if err == nil && tap != nil {
 		err = withFD(tap, func(fd int) (err error) {
 			p.tap, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
@@ -156,7 +159,7 @@ func (p *Port) Close() error {
 		go unix.Close(p.tap)
 		p.tap = noTAP
 	}
-	if err = errors.Join(err, remove(p.f.kernel.Guests, p.ifindex), p.f.leaveTenant(p.nic.VNI, p.ifindex)); err != nil {
+	if err = errors.Join(err, p.forget(), p.f.leaveTenant(p.nic.VNI, p.ifindex)); err != nil {
 		return fmt.Errorf("close the port of %s: %w", p.nic.MAC, err)
 	}
 	return nil

@@ -7,12 +7,14 @@ import (
 
 	"github.com/cilium/ebpf"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/location"
 )
 
 // A Table reads the routes that the kernel forwards by.
 type Table struct {
-	routes *ebpf.Map
+	routes  *ebpf.Map
+	routes6 *ebpf.Map // nil if the last agent knew no IPv6
 }
 
 // OpenTable opens the routes of this network namespace's host, whether or not
@@ -35,12 +37,14 @@ func OpenTable() (*Table, error) {
 	if all["routes"] == nil {
 		return nil, fmt.Errorf("%s has no routes yet (the agent is still starting)", tunnelName)
 	}
-	routes, err := all["routes"].Clone()
-	return &Table{routes}, err
+	table := &Table{all["routes"], all["routes6"]}
+	delete(all, "routes")
+	delete(all, "routes6")
+	return table, nil
 }
 
 // Close lets go of the table.
-func (t *Table) Close() error { return t.routes.Close() }
+func (t *Table) Close() error { return errors.Join(t.routes.Close(), t.routes6.Close()) }
 
 // Lookup returns the route installed for key, if there is one.
 // It reads until two lookups agree, for the reasons given at read_entry in tables.h.
@@ -66,27 +70,39 @@ func (t *Table) lookupOnce(key location.Key) (location.Route, bool, error) {
 	if err != nil {
 		return location.Route{}, false, fmt.Errorf("look up the route of %s: %w", key, err)
 	}
-	return routeOf(keyOf(key), route), true, nil
+	found := routeOf(keyOf(key), route)
+	found.IP6, err = t.ip6Of(key)
+	return found, true, err
 }
 
 // Routes returns every installed route.
 func (t *Table) Routes() (routes []location.Route, err error) {
-	err = t.eachRoute(func(route location.Route) { routes = append(routes, route) })
-	return routes, err
+	if err := t.eachRoute(func(route location.Route) { routes = append(routes, route) }); err != nil {
+		return nil, err
+	}
+	return routes, t.addIP6s(routes)
 }
 
+// eachRoute leaves out the routes' IPv6 addresses.
 func (t *Table) eachRoute(visit func(location.Route)) error {
-	keys, values := make([]kernelKey, routesPerLookup), make([]kernelRoute, routesPerLookup)
+	if err := readAll(t.routes, func(key kernelKey, value kernelRoute) { visit(routeOf(key, value)) }); err != nil {
+		return fmt.Errorf("read the installed routes: %w", err)
+	}
+	return nil
+}
+
+func readAll[K, V any](table *ebpf.Map, each func(K, V)) error {
+	keys, values := make([]K, routesPerLookup), make([]V, routesPerLookup)
 	for cursor := new(ebpf.MapBatchCursor); ; {
-		n, err := t.routes.BatchLookup(cursor, keys, values, nil)
+		n, err := table.BatchLookup(cursor, keys, values, nil)
 		for i := range n {
-			visit(routeOf(keys[i], values[i]))
+			each(keys[i], values[i])
 		}
 		if errors.Is(err, ebpf.ErrKeyNotExist) {
 			return nil
 		}
 		if err != nil {
-			return fmt.Errorf("read the installed routes: %w", err)
+			return err
 		}
 	}
 }
@@ -108,7 +124,12 @@ func (f *Forwarder) install(route location.Route) error {
 		return err
 	}
 	if old.IP.IsValid() && (route.Deleted() || route.IP != old.IP) {
-		if err := f.unbind(old); err != nil {
+		if err := unbind(f.kernel.Addresses, addressOf(old), old.MAC); err != nil {
+			return err
+		}
+	}
+	if old.IP6.IsValid() && (route.Deleted() || route.IP6 != old.IP6) {
+		if err := f.unbind6(old); err != nil {
 			return err
 		}
 	}
@@ -128,19 +149,24 @@ func (f *Forwarder) install(route location.Route) error {
 			return err
 		}
 	}
+	if route.IP6.IsValid() {
+		if err := f.bind6(route); err != nil {
+			return err
+		}
+	}
 	if err := f.routes.Put(keyOf(route.Key), value); err != nil {
 		return err
 	}
 	return f.addMember(route.Key)
 }
 
-// unbind stops answering ARP with route's MAC. Its IP may already have passed
-// to another VM, whose route overtook this one's end.
-func (f *Forwarder) unbind(route location.Route) error {
+// unbind stops answering for an address with mac. The address may already have
+// passed to another VM, whose route overtook this one's end.
+func unbind(addresses *ebpf.Map, address any, mac fleet.MAC) error {
 	var owner kernelMac
-	err := f.kernel.Addresses.Lookup(addressOf(route), &owner)
-	if err == nil && owner.Bytes == route.MAC {
-		return remove(f.kernel.Addresses, addressOf(route))
+	err := addresses.Lookup(address, &owner)
+	if err == nil && owner.Bytes == mac {
+		return remove(addresses, address)
 	}
 	if errors.Is(err, ebpf.ErrKeyNotExist) {
 		return nil

@@ -7,6 +7,8 @@
 
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
+#include <linux/in.h>
+#include <linux/in6.h>
 #include <linux/ip.h>
 #include <linux/pkt_cls.h>
 #include <bpf/bpf_endian.h>
@@ -33,6 +35,21 @@ struct key {
 struct address {
 	__u32 vni;
 	__u8 ip[4];
+};
+
+struct ip6 {
+	__u8 bytes[16];
+} __attribute__((aligned(4)));
+
+struct address6 {
+	__u32 vni;
+	struct ip6 ip;
+};
+
+struct network {
+	__u8 subnet[4], mask[4], dhcp_server[4];
+	__u32 bits6; // zero without IPv6
+	struct ip6 subnet6, gateway6;
 };
 
 struct route {
@@ -75,6 +92,11 @@ enum counter {
 	DROP_PORT_FULL,
 	DROP_PORT_GONE,
 	DROP_TUNNEL,
+	NEIGHBORS_ANSWERED,
+	REQUESTS,
+	DROP_FORGED_SERVER,
+	DROP_REQUEST_LIMIT,
+	DROP_NO_AGENT,
 	COUNTERS,
 };
 
@@ -93,7 +115,11 @@ TABLE(routes, struct key, struct route, 1 << 19);
 TABLE(addresses, struct address, struct mac, 1 << 19);
 TABLE(hosts, __u32, __u8, 1 << 17);
 TABLE(ports, struct key, struct port, 1 << 12);
-TABLE(guests, __u32, struct guest, 1 << 12); // by interface index
+TABLE(guests, __u32, struct guest, 1 << 12); // by interface index, as are the next two
+TABLE(guests6, __u32, struct ip6, 1 << 12);
+TABLE(networks, __u32, struct network, 1 << 12);
+TABLE(routes6, struct key, struct ip6, 1 << 19);
+TABLE(addresses6, struct address6, struct mac, 1 << 19);
 
 struct {
 	__uint(type, BPF_MAP_TYPE_PERCPU_ARRAY);
@@ -107,6 +133,9 @@ struct ethernet {
 	__be16 type;
 };
 
+// GO_ON is the verdict of a check that a frame has passed.
+#define GO_ON TC_ACT_UNSPEC
+
 #define copy(to, from) __builtin_memcpy(to, from, sizeof(to))
 
 static __always_inline int same(const __u8 *a, const __u8 *b, int len)
@@ -117,9 +146,25 @@ static __always_inline int same(const __u8 *a, const __u8 *b, int len)
 	return !difference;
 }
 
+// same_value is same for what is aligned to words, if its size is a multiple of one.
+static __always_inline int same_value(const void *a, const void *b, const int size)
+{
+	if (size % 4)
+		return same(a, b, size);
+	typedef __u32 __attribute__((may_alias)) word;
+	for (int i = 0; i < size / 4; i++)
+		if (((const word *)a)[i] != ((const word *)b)[i])
+			return 0;
+	return 1;
+}
+
 static __always_inline int same_mac(const struct mac *a, const struct mac *b) { return same(a->bytes, b->bytes, ETH_ALEN); }
 
 static __always_inline int is_broadcast(const struct mac *mac) { return mac->bytes[0] & 1; } // or multicast
+
+// keep_whole stops the compiler from splitting a value into bytes, to each of which it would give
+// eight bytes of a stack that has 512.
+#define keep_whole(pointer) asm volatile("" : : "r"(pointer) : "memory")
 
 // read_entry copies a table's value into out, and says whether there is one.
 //
@@ -134,13 +179,18 @@ static __always_inline int read_entry(void *table, const void *key, void *out, c
 #pragma unroll
 	for (int i = 0; i < MOST_LOOKUPS; i++) {
 		const void *value = bpf_map_lookup_elem(table, key);
-		if (!value && last == ABSENT)
-			return 0;
-		if (value && last == COPIED && same(value, out, size))
-			return 1;
-		if (value)
+		if (value) {
+			if (last == COPIED && same_value(value, out, size))
+				return 1;
 			__builtin_memcpy(out, value, size);
-		last = value ? COPIED : ABSENT;
+			keep_whole(out);
+			last = COPIED;
+		} else {
+			keep_whole(out); // or the compiler joins the two tests in a way that the verifier refuses
+			if (last == ABSENT)
+				return 0;
+			last = ABSENT;
+		}
 	}
 	return 0;
 }

@@ -16,6 +16,11 @@ const (
 	// Making that many copies of one frame keeps a CPU for about 10ms.
 	maxMembers = 4096
 
+	// A guest may make requestBurst DHCP requests and router solicitations at once, and
+	// then one in each requestInterval. A boot with IPv6 makes about six.
+	requestBurst    = 16
+	requestInterval = 200 * time.Millisecond
+
 	// routesPerLookup is how many routes one system call reads back. It is a guess.
 	routesPerLookup = 4096
 )

@@ -1,5 +1,7 @@
 package location
 
+import "net/netip"
+
 // Buckets is the number of parts in which tables are compared. Their sums fit
 // in one BGP message.
 const Buckets = 1000
@@ -9,10 +11,15 @@ const Buckets = 1000
 type Digest [Buckets]uint32
 
 // Toggle adds r to the digest, or takes it out again.
-func (d *Digest) Toggle(r Route) { d.toggle(r.Key.hash(), r.place()) }
+func (d *Digest) Toggle(r Route) { d.toggle(r.Key.hash(), r.place(), r.IP6) }
 
-func (d *Digest) toggle(hash uint64, p place) {
-	d[bucket(hash, p.host)] ^= uint32(mix(hash+uint64(p.sequence), uint64(p.ip)<<32|uint64(p.host)))
+func (d *Digest) toggle(hash uint64, p place, ip6 netip.Addr) {
+	sum := mix(hash+uint64(p.sequence), uint64(p.ip)<<32|uint64(p.host))
+	if ip6.IsValid() {
+		ip := ip6.As16()
+		sum = mix(sum, mix(le.Uint64(ip[:]), le.Uint64(ip[8:])))
+	}
+	d[bucket(hash, p.host)] ^= uint32(sum)
 }
 
 // Differs lists the buckets in which d and other disagree.

@@ -6,7 +6,8 @@ import (
 	"net/netip"
 )
 
-// An entry is a Route in 21 bytes: MAC 6, VNI 3, IP 4, host 4 and sequence 4.
+// An entry is a Route in 21 bytes: MAC 6, VNI 3, IP 4, host 4 and sequence 4. Its IPv6
+// address is in the table's ip6s.
 type entry [21]byte
 
 // A packedKey and a place are a Route in numbers, which stay in registers. An
@@ -37,7 +38,7 @@ func (e *entry) setPlace(p place) {
 
 func (e *entry) route() Route {
 	p := e.place()
-	return Route{Key{le.Uint32(e[5:]) >> 8, [6]byte(e[:])}, unpackAddr(p.ip), unpackAddr(p.host), p.sequence}
+	return Route{Key: Key{le.Uint32(e[5:]) >> 8, [6]byte(e[:])}, IP: unpackAddr(p.ip), Host: unpackAddr(p.host), Sequence: p.sequence}
 }
 
 func (k *Key) pack() packedKey {

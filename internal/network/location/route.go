@@ -25,17 +25,18 @@ func KeyOf(nic fleet.NIC) Key { return Key{nic.VNI, nic.MAC} }
 
 func (k Key) String() string { return fmt.Sprintf("%d/%s", k.VNI, k.MAC) }
 
-// A Route says where a VM is. Its addresses are IPv4.
+// A Route says where a VM is.
 type Route struct {
 	Key
 	IP       netip.Addr `json:"ip,omitzero"`   // the VM's own, for ARP
-	Host     netip.Addr `json:"host,omitzero"` // its tunnel endpoint; zero in a tombstone
+	IP6      netip.Addr `json:"ip6,omitzero"`  // and for neighbour discovery, if it has one
+	Host     netip.Addr `json:"host,omitzero"` // its IPv4 tunnel endpoint; zero in a tombstone
 	Sequence uint32     `json:"sequence"`
 }
 
 // At is the route that puts nic on host.
 func At(nic fleet.NIC, host netip.Addr, sequence uint32) Route {
-	return Route{KeyOf(nic), nic.IP, host, sequence}
+	return Route{KeyOf(nic), nic.IP, nic.IP6, host, sequence}
 }
 
 // Tombstone is the route that ends all of nic's up to and including sequence.
@@ -55,8 +56,10 @@ func (r Route) Beats(old Route) bool {
 		return r.Sequence > old.Sequence
 	case r.Host != old.Host:
 		return r.Host.Less(old.Host) // the zero Host of a tombstone is lowest
+	case r.IP != old.IP:
+		return old.IP.Less(r.IP) // a route with an address beats one without
 	}
-	return old.IP.Less(r.IP) // a route with an address beats one without
+	return old.IP6.Less(r.IP6)
 }
 
 func (r Route) String() string {

@@ -2,6 +2,7 @@ package location
 
 import (
 	"iter"
+	"net/netip"
 	"slices"
 )
 
@@ -19,6 +20,7 @@ type Table struct {
 	// its key's hash. The tag saves fetching the entries of other keys.
 	index []uint32
 
+	ip6s   ip6s
 	digest Digest
 	sink   uint32 // keeps the compiler from dropping prefetch's reads
 }
@@ -34,8 +36,8 @@ func (t *Table) Len() int { return int(t.count) }
 
 // Get returns the winning route of key, which may be a tombstone.
 func (t *Table) Get(key Key) (Route, bool) {
-	if e, _ := t.find(key.pack(), key.hash()); e != nil {
-		return e.route(), true
+	if e, slot := t.find(key.pack(), key.hash()); e != nil {
+		return t.route(t.number(slot)), true
 	}
 	return Route{}, false
 }
@@ -101,8 +103,13 @@ func (t *Table) apply(r *Route, hash uint64, install func(Route) error) error {
 	}
 	key := r.Key.pack()
 	e, slot := t.find(key, hash)
-	if e != nil && !r.Beats(e.route()) {
-		return nil
+	var oldIP6 netip.Addr
+	if e != nil {
+		old := t.route(t.number(slot))
+		if !r.Beats(old) {
+			return nil
+		}
+		oldIP6 = old.IP6
 	}
 	if err := install(*r); err != nil {
 		return err
@@ -111,11 +118,14 @@ func (t *Table) apply(r *Route, hash uint64, install func(Route) error) error {
 		e = t.add(slot, hash)
 		e.setKey(key)
 	} else {
-		t.digest.toggle(hash, e.place())
+		t.digest.toggle(hash, e.place(), oldIP6)
 	}
 	p := r.place()
 	e.setPlace(p)
-	t.digest.toggle(hash, p)
+	if r.IP6 != oldIP6 {
+		t.ip6s.set(t.number(slot), r.Key, r.IP6)
+	}
+	t.digest.toggle(hash, p, r.IP6)
 	return nil
 }
 
@@ -123,7 +133,7 @@ func (t *Table) apply(r *Route, hash uint64, install func(Route) error) error {
 func (t *Table) All() iter.Seq[Route] {
 	return func(yield func(Route) bool) {
 		for n := range t.count {
-			if !yield(t.entry(n).route()) {
+			if !yield(t.route(n)) {
 				return
 			}
 		}
@@ -134,6 +144,7 @@ func (t *Table) All() iter.Seq[Route] {
 func (t *Table) Clone() *Table {
 	clone := *t
 	clone.index, clone.chunks = slices.Clone(t.index), slices.Clone(t.chunks)
+	clone.ip6s = t.ip6s.clone()
 	for i, chunk := range t.chunks {
 		clone.chunks[i] = new(*chunk)
 	}
@@ -145,6 +156,17 @@ func (t *Table) Digest() Digest { return t.digest }
 
 func (t *Table) entry(n uint32) *entry { return &t.chunks[n/chunkSize][n%chunkSize] }
 
+func (t *Table) route(n uint32) Route {
+	r := t.entry(n).route()
+	if t.ip6s.usual != nil {
+		r.IP6 = t.ip6s.get(n, r.Key)
+	}
+	return r
+}
+
+// number is that of the entry which a slot points to.
+func (t *Table) number(slot int) uint32 { return t.index[slot]>>tagBits - 1 }
+
 // find returns key's entry, or else the free slot that would point to it.
 func (t *Table) find(key packedKey, hash uint64) (*entry, int) {
 	if len(t.index) == 0 {
@@ -152,7 +174,7 @@ func (t *Table) find(key packedKey, hash uint64) (*entry, int) {
 	}
 	slot := t.probe(t.home(hash), hash)
 	for ; t.index[slot] != 0; slot = t.probe(t.next(slot), hash) {
-		if e := t.entry(t.index[slot]>>tagBits - 1); e.key() == key {
+		if e := t.entry(t.number(slot)); e.key() == key {
 			return e, slot
 		}
 	}

@@ -74,13 +74,18 @@ func TestATableTakesNothingThatWasNotInstalled(t *testing.T) {
 // anyRoute draws from few values, so that routes often meet and tie.
 var anyRoute = rapid.Custom(func(t *rapid.T) Route {
 	addr := rapid.SampledFrom([]netip.Addr{{}, netip.MustParseAddr("10.0.0.1"), netip.MustParseAddr("10.0.0.2"), netip.MustParseAddr("200.0.0.1")})
+	key := Key{rapid.SampledFrom([]uint32{1, 1 + 1<<16}).Draw(t, "vni"), fleet.MAC{5: rapid.ByteMax(2).Draw(t, "mac")}}
+	ip6 := rapid.SampledFrom([]netip.Addr{{}, key.MAC.Address6(subnet6(1)), key.MAC.Address6(subnet6(2)), subnet6(1).Addr().Next()})
 	return Route{
-		Key:      Key{rapid.SampledFrom([]uint32{1, 1 + 1<<16}).Draw(t, "vni"), fleet.MAC{5: rapid.ByteMax(2).Draw(t, "mac")}},
+		Key:      key,
+		IP6:      ip6.Draw(t, "ip6"),
 		IP:       addr.Draw(t, "ip"),
 		Host:     addr.Draw(t, "host"),
 		Sequence: rapid.SampledFrom([]uint32{0, 1, 2, 3, math.MaxUint32}).Draw(t, "sequence"),
 	}
 })
+
+func subnet6(n uint32) netip.Prefix { return netip.MustParsePrefix(fmt.Sprintf("fd00:%x::/64", n)) }
 
 func contents(table *Table) map[Key]Route {
 	all := make(map[Key]Route)
@@ -125,21 +130,32 @@ func fleetOf(n int) []Route {
 	for i := range routes {
 		number := binary.BigEndian.AppendUint32(nil, uint32(i))
 		host := netip.AddrFrom4([4]byte{10, 1, byte(i / 30 >> 8), byte(i / 30)})
-		routes[i] = Route{Key{uint32(i % 100), fleet.MAC(append([]byte{2, 0}, number...))}, netip.AddrFrom4([4]byte{100, number[1], number[2], number[3]}), host, 1}
+		routes[i] = Route{Key{uint32(i % 100), fleet.MAC(append([]byte{2, 0}, number...))}, netip.AddrFrom4([4]byte{100, number[1], number[2], number[3]}), netip.Addr{}, host, 1}
 	}
 	return routes
 }
 
 func agree(Route) error { return nil }
 
+func withIP6(routes []Route) []Route {
+	for i, r := range routes {
+		routes[i].IP6 = r.MAC.Address6(subnet6(r.VNI))
+	}
+	return routes
+}
+
 func TestAWholeFleetFitsInFourMiB(t *testing.T) {
+	t.Run("IPv4", func(t *testing.T) { checkFitsInFourMiB(t, fleetOf(120_000)) })
+	t.Run("both", func(t *testing.T) { checkFitsInFourMiB(t, withIP6(fleetOf(120_000))) })
+}
+
+func checkFitsInFourMiB(t *testing.T, routes []Route) {
 	heap := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()
 		runtime.ReadMemStats(&stats)
 		return int64(stats.HeapAlloc)
 	}
-	routes := fleetOf(120_000)
 	before := heap()
 	table := new(Table)
 	table.ApplyAll(routes, agree)
@@ -173,6 +189,13 @@ func TestAMoveShowsInTheBucketsOfItsTwoHosts(t *testing.T) {
 
 func BenchmarkFill(b *testing.B) {
 	routes := fleetOf(120_000)
+	for b.Loop() {
+		new(Table).ApplyAll(routes, agree)
+	}
+}
+
+func BenchmarkFillWithIPv6(b *testing.B) {
+	routes := withIP6(fleetOf(120_000))
 	for b.Loop() {
 		new(Table).ApplyAll(routes, agree)
 	}

@@ -83,11 +83,12 @@ func (r *Reflector) allPeers() []*peer {
 }
 
 func messageOf(r location.Route) *reflectorv1.Route {
-	return &reflectorv1.Route{Vni: r.VNI, Mac: r.MAC[:], Ip: numberOf(r.IP), Host: numberOf(r.Host), Sequence: r.Sequence}
+	return &reflectorv1.Route{Vni: r.VNI, Mac: r.MAC[:], Ip: numberOf(r.IP), Ip6: r.IP6.AsSlice(), Host: numberOf(r.Host), Sequence: r.Sequence}
 }
 
 func routeOf(m *reflectorv1.Route) location.Route {
 	r := location.Route{IP: addrOf(m.GetIp()), Host: addrOf(m.GetHost()), Sequence: m.GetSequence()}
+	r.IP6, _ = netip.AddrFromSlice(m.GetIp6())
 	r.VNI = m.GetVni()
 	copy(r.MAC[:], m.GetMac())
 	return r

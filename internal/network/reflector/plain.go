@@ -38,7 +38,7 @@ func (s *plainSpeaker) translate(updates []byte, now time.Time) []byte {
 		if !old.Deleted() {
 			held = append(held, beatenRoute{old, now})
 		}
-		if latest.Deleted() || latest.IP != old.IP {
+		if latest.Deleted() || latest.IP != old.IP || latest.IP6 != old.IP6 {
 			withdrawn, held = appendRoutes(withdrawn, held), nil
 		}
 		if !latest.Deleted() {
@@ -47,7 +47,7 @@ func (s *plainSpeaker) translate(updates []byte, now time.Time) []byte {
 		// To the peer, the latest route replaces any other to the same host.
 		s.hold(key, slices.DeleteFunc(held, func(r beatenRoute) bool { return r.Host == latest.Host }))
 	}
-	return evpn.AppendRoutes(encodeWithdrawals(withdrawn), advertised, s.cluster)
+	return evpn.AppendRoutes(evpn.AppendWithdrawal(nil, withdrawn...), advertised, s.cluster)
 }
 
 // apply returns what the peer had for each key that the updates change.
@@ -78,7 +78,7 @@ func (s *plainSpeaker) withdrawals(now time.Time) []byte {
 		}
 		s.hold(key, held)
 	}
-	return encodeWithdrawals(withdrawn)
+	return evpn.AppendWithdrawal(nil, withdrawn...)
 }
 
 func (s *plainSpeaker) hold(key location.Key, held []beatenRoute) {
@@ -94,11 +94,4 @@ func appendRoutes(routes []location.Route, held []beatenRoute) []location.Route 
 		routes = append(routes, r.Route)
 	}
 	return routes
-}
-
-func encodeWithdrawals(routes []location.Route) (updates []byte) {
-	for some := range slices.Chunk(routes, evpn.PerUpdate) {
-		updates = evpn.AppendWithdrawal(updates, some...)
-	}
-	return updates
 }

@@ -32,7 +32,7 @@ type registry struct {
 // on its route.
 type record struct {
 	name     string
-	nic      fleet.NIC
+	nic      addresses
 	host     string // empty in a tombstone
 	sequence uint32
 	next     string // the destination of an open move
@@ -40,6 +40,19 @@ type record struct {
 	// firm means that host has the VM, or redirects to where it has just gone.
 	// It is not if the record is from before the store lost writes.
 	firm bool
+}
+
+// addresses are what a route carries of a NIC, in a third of its size.
+type addresses struct {
+	location.Key
+	ip, ip6 netip.Addr
+}
+
+func addressesOf(nic fleet.NIC) addresses { return addresses{location.KeyOf(nic), nic.IP, nic.IP6} }
+
+// at is a tombstone if host is zero.
+func (a addresses) at(host netip.Addr, sequence uint32) location.Route {
+	return location.Route{Key: a.Key, IP: a.ip, IP6: a.ip6, Host: host, Sequence: sequence}
 }
 
 type verdict string
@@ -71,7 +84,7 @@ func (g *registry) update(u ledger.Update) (facts []location.Route, removed []ne
 	g.incarnation = u.Incarnation
 
 	note := func(rec record) {
-		key := location.KeyOf(rec.nic)
+		key := rec.nic.Key
 		if old, ok := g.vms[key]; !ok || rec.sequence >= old.sequence {
 			g.store(key, rec)
 		}
@@ -80,7 +93,7 @@ func (g *registry) update(u ledger.Update) (facts []location.Route, removed []ne
 		}
 	}
 	for _, t := range u.Tombstones {
-		note(record{name: t.Name, nic: t.NIC, sequence: t.Sequence, firm: true})
+		note(record{name: t.Name, nic: addressesOf(t.NIC), sequence: t.Sequence, firm: true})
 	}
 	for _, vm := range u.VMs {
 		if vm.Host == "" {
@@ -113,7 +126,7 @@ func (g *registry) arrivals() map[evpn.FloodRoute]bool {
 }
 
 func recordOf(vm fleet.VM, incarnation string) record {
-	rec := record{name: vm.Name, nic: vm.NIC, host: vm.Host, sequence: vm.Sequence}
+	rec := record{name: vm.Name, nic: addressesOf(vm.NIC), host: vm.Host, sequence: vm.Sequence}
 	// What never moves cannot have moved in a write that was lost.
 	rec.firm = vm.Incarnation == incarnation || vm.Hypervisor == fleet.External
 	if vm.Move.State == fleet.Open {
@@ -125,10 +138,10 @@ func recordOf(vm fleet.VM, incarnation string) record {
 // fact returns the route that rec states, if that needs no host to vouch for it.
 func (g *registry) fact(rec record) (location.Route, bool) {
 	if rec.host == "" {
-		return location.Tombstone(rec.nic, rec.sequence), rec.firm
+		return rec.nic.at(netip.Addr{}, rec.sequence), rec.firm
 	}
 	host := g.hosts[rec.host]
-	return location.At(rec.nic, host, rec.sequence), rec.firm && host.Is4()
+	return rec.nic.at(host, rec.sequence), rec.firm && host.Is4()
 }
 
 // hear judges a route that the host at from has advertised.
@@ -159,9 +172,9 @@ func (g *registry) hear(from netip.Addr, claim location.Route) verdict {
 // sequence ahead, for a VM that it was being given anyway; an audit repairs that.
 func (g *registry) judge(claim location.Route, rec record) verdict {
 	switch {
-	case rec.host != "" && claim == location.At(rec.nic, g.hosts[rec.host], rec.sequence):
+	case rec.host != "" && claim == rec.nic.at(g.hosts[rec.host], rec.sequence):
 		return accepted
-	case rec.next != "" && claim == location.At(rec.nic, g.hosts[rec.next], rec.sequence+1):
+	case rec.next != "" && claim == rec.nic.at(g.hosts[rec.next], rec.sequence+1):
 		return accepted
 	case claim.Sequence < rec.sequence:
 		return rejected

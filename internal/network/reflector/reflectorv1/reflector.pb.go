@@ -25,12 +25,14 @@ const (
 )
 
 type Route struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vni           uint32                 `protobuf:"varint,1,opt,name=vni,proto3" json:"vni,omitempty"`
-	Mac           []byte                 `protobuf:"bytes,2,opt,name=mac,proto3" json:"mac,omitempty"`
-	Ip            uint32                 `protobuf:"fixed32,3,opt,name=ip,proto3" json:"ip,omitempty"`
-	Host          uint32                 `protobuf:"fixed32,4,opt,name=host,proto3" json:"host,omitempty"`
-	Sequence      uint32                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Vni      uint32                 `protobuf:"varint,1,opt,name=vni,proto3" json:"vni,omitempty"`
+	Mac      []byte                 `protobuf:"bytes,2,opt,name=mac,proto3" json:"mac,omitempty"`
+	Ip       uint32                 `protobuf:"fixed32,3,opt,name=ip,proto3" json:"ip,omitempty"`
+	Host     uint32                 `protobuf:"fixed32,4,opt,name=host,proto3" json:"host,omitempty"`
+	Sequence uint32                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// 16 bytes, or empty.
+	Ip6           []byte `protobuf:"bytes,6,opt,name=ip6,proto3" json:"ip6,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +100,13 @@ func (x *Route) GetSequence() uint32 {
 		return x.Sequence
 	}
 	return 0
+}
+
+func (x *Route) GetIp6() []byte {
+	if x != nil {
+		return x.Ip6
+	}
+	return nil
 }
 
 type ConfirmRequest struct {
@@ -434,13 +443,14 @@ var File_internal_network_reflector_reflectorv1_reflector_proto protoreflect.Fil
 
 const file_internal_network_reflector_reflectorv1_reflector_proto_rawDesc = "" +
 	"\n" +
-	"6internal/network/reflector/reflectorv1/reflector.proto\x12\x12ferry.reflector.v1\"k\n" +
+	"6internal/network/reflector/reflectorv1/reflector.proto\x12\x12ferry.reflector.v1\"}\n" +
 	"\x05Route\x12\x10\n" +
 	"\x03vni\x18\x01 \x01(\rR\x03vni\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\fR\x03mac\x12\x0e\n" +
 	"\x02ip\x18\x03 \x01(\aR\x02ip\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\aR\x04host\x12\x1a\n" +
-	"\bsequence\x18\x05 \x01(\rR\bsequence\"C\n" +
+	"\bsequence\x18\x05 \x01(\rR\bsequence\x12\x10\n" +
+	"\x03ip6\x18\x06 \x01(\fR\x03ip6\"C\n" +
 	"\x0eConfirmRequest\x121\n" +
 	"\x06routes\x18\x01 \x03(\v2\x19.ferry.reflector.v1.RouteR\x06routes\"/\n" +
 	"\x0fConfirmResponse\x12\x1c\n" +

@@ -1,0 +1,66 @@
+package forwarder
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"github.com/cilium/ebpf"
+
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// Routes' IPv6 addresses have tables of their own, so that a route without one costs nothing there.
+
+// ip6Of returns the IPv6 address of key's route, if it has one.
+func (t *Table) ip6Of(key location.Key) (netip.Addr, error) {
+	if t.routes6 == nil {
+		return netip.Addr{}, nil
+	}
+	var ip kernelIp6
+	err := t.routes6.Lookup(keyOf(key), &ip)
+	if errors.Is(err, ebpf.ErrKeyNotExist) {
+		return netip.Addr{}, nil
+	}
+	if err != nil {
+		return netip.Addr{}, fmt.Errorf("look up the IPv6 address of %s: %w", key, err)
+	}
+	return netip.AddrFrom16(ip.Bytes), nil
+}
+
+// addIP6s fills in the IPv6 addresses of routes.
+func (t *Table) addIP6s(routes []location.Route) error {
+	if t.routes6 == nil {
+		return nil
+	}
+	ips := make(map[kernelKey]kernelIp6)
+	if err := readAll(t.routes6, func(key kernelKey, ip kernelIp6) { ips[key] = ip }); err != nil {
+		return fmt.Errorf("read the installed routes' IPv6 addresses: %w", err)
+	}
+	for i, route := range routes {
+		if ip, ok := ips[keyOf(route.Key)]; ok {
+			routes[i].IP6 = netip.AddrFrom16(ip.Bytes)
+		}
+	}
+	return nil
+}
+
+// bind6 answers solicitations with route's MAC.
+func (f *Forwarder) bind6(route location.Route) error {
+	if err := f.kernel.Addresses6.Put(address6Of(route), kernelMac{Bytes: route.MAC}); err != nil {
+		return err
+	}
+	return f.routes6.Put(keyOf(route.Key), kernelIp6{Bytes: route.IP6.As16()})
+}
+
+// unbind6 undoes bind6.
+func (f *Forwarder) unbind6(route location.Route) error {
+	if err := unbind(f.kernel.Addresses6, address6Of(route), route.MAC); err != nil {
+		return err
+	}
+	return remove(f.routes6, keyOf(route.Key))
+}
+
+func address6Of(route location.Route) kernelAddress6 {
+	return kernelAddress6{Vni: route.VNI, Ip: kernelIp6{Bytes: route.IP6.As16()}}
+}
