@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/tallowmere/ferry/internal/system/initramfs"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
 	"github.com/tallowmere/ferry/internal/vm/standin"
@@ -141,6 +143,9 @@ func build(path string, fill func(a *initramfs.Archive, modules string)) (Image,
 
 	initrd, err := a.Finish()
 	if err == nil {
+		initrd, err = compress(initrd)
+	}
+	if err == nil {
 		err = os.WriteFile(path, initrd, 0o644)
 	}
 	if err == nil {
@@ -150,4 +155,14 @@ func build(path string, fill func(a *initramfs.Archive, modules string)) (Image,
 		return Image{}, fmt.Errorf("make the Linux guest: %w", err)
 	}
 	return Image{Kernel: kernel, Initrd: path}, nil
+}
+
+// compress makes room in the guest, which holds its initrd both packed and unpacked as it boots.
+// The kernel also needs memory for the window.
+func compress(initrd []byte) ([]byte, error) {
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return nil, err
+	}
+	return encoder.EncodeAll(initrd, nil), nil
 }

@@ -14,8 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// An Archive is an initramfs being written, in cpio's "newc" format. It is not
-// compressed, since unpacking under emulation would take longer than booting.
+// An Archive is an initramfs being written, in cpio's "newc" format.
 type Archive struct {
 	data  []byte
 	names map[string]bool
