@@ -133,6 +133,16 @@ func TestAMoveIsRefusedOntoAReplacedImageAndAFullDiskShows(t *testing.T) {
 	if r := l.try("move", "guest", "--to", "r0h0"); r.code == 0 || !strings.Contains(r.String(), "is not the one that the guest is writing") {
 		t.Errorf("want the move to refuse the other image: %v", r)
 	}
+
+	l.ferry("vm", "stop", "--force", "guest")
+	for _, host := range []string{"r0h0", "r1h0"} {
+		if r := l.try("vm", "start", "guest", "--at", host); r.code == 0 || !strings.Contains(r.String(), "--new-disk") {
+			t.Errorf("want %s to refuse to boot from the other image: %v", host, r)
+		}
+	}
+	l.ferry("vm", "start", "guest", "--at", "r0h0", "--new-disk")
+	l.ferry("vm", "stop", "--force", "guest")
+	l.ferry("vm", "start", "guest", "--at", "r1h0")
 }
 
 // readBase is a guest's script. It checks its backing file's data, and discards what it writes.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 func (a *api) ShutDown(ctx context.Context, req *connect.Request[agentv1.ShutDownRequest]) (*connect.Response[agentv1.ShutDownResponse], error) {
@@ -25,6 +26,15 @@ func (a *api) ShutDown(ctx context.Context, req *connect.Request[agentv1.ShutDow
 
 func (a *api) ConfirmAbsent(ctx context.Context, req *connect.Request[agentv1.ConfirmAbsentRequest]) (*connect.Response[agentv1.ConfirmAbsentResponse], error) {
 	return reply(&agentv1.ConfirmAbsentResponse{}, a.vms.ConfirmAbsent(ctx, req.Msg.Vm))
+}
+
+func (a *api) IdentifyDisk(ctx context.Context, req *connect.Request[agentv1.IdentifyDiskRequest]) (*connect.Response[agentv1.IdentifyDiskResponse], error) {
+	record, err := a.records.Read(ctx, req.Msg.Vm)
+	if err != nil {
+		return reply[agentv1.IdentifyDiskResponse](nil, err)
+	}
+	id, err := disk.Identify(a.guestDirs, record.VM.Guest.Disk)
+	return reply(&agentv1.IdentifyDiskResponse{Id: string(id)}, err)
 }
 
 func (a *api) Console(_ context.Context, req *connect.Request[agentv1.ConsoleRequest]) (*connect.Response[agentv1.ConsoleResponse], error) {

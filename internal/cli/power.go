@@ -55,6 +55,9 @@ func vmStartCommand() *cobra.Command {
 		Long: `Start boots each VM on its own host, or on another if that one is cordoned, down or full.
 A VM that already runs is left alone.
 
+A VM boots only from the very disk that it had before. After you have restored that disk from
+a backup, copied it to other storage or changed its backing files, pass --new-disk.
+
 If the VM's host does not answer, first declare it down with "ferry host down". A VM that
 was running there also needs --fenced.
 
@@ -65,6 +68,7 @@ VM will run.`,
 	request := &ferryv1.StartVMsRequest{}
 	placeFlag(cmd, &request.At, "at", "the `host` or rack to run on")
 	cmd.Flags().BoolVar(&request.Fenced, "fenced", false, "you have confirmed that the host on which the VM was running is powered off")
+	cmd.Flags().BoolVar(&request.NewDisk, "new-disk", false, "you have replaced the VM's disk on purpose, and accept the loss of what is only on the old one")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
 		request.Names = args
 		started, err := c.StartVMs(ctx, request)

@@ -37,6 +37,15 @@ func (a listAgent) ConfirmAbsent(_ context.Context, req *connect.Request[agentv1
 	return connect.NewResponse(&agentv1.ConfirmAbsentResponse{}), err
 }
 
+// IdentifyDisk finds one device under every path in /dev, and each host's own file under any other.
+func (a listAgent) IdentifyDisk(_ context.Context, req *connect.Request[agentv1.IdentifyDiskRequest]) (*connect.Response[agentv1.IdentifyDiskResponse], error) {
+	id := "file-on-" + a.host
+	if strings.HasPrefix(a.rig.record(req.Msg.Vm).Guest.Disk, "/dev/") {
+		id = fleet.DevicePrefix + "1"
+	}
+	return connect.NewResponse(&agentv1.IdentifyDiskResponse{Id: id}), nil
+}
+
 func (a listAgent) holds(vm string) bool {
 	a.rig.mu.Lock()
 	defer a.rig.mu.Unlock()
@@ -110,6 +119,37 @@ func TestALostVMCanBeStoppedOrStartedOffItsCordonedHost(t *testing.T) {
 
 	r.expect(0, "cordon r1")
 	r.expect(3, "vm reboot web-1", "was left running")
+}
+
+func TestAVMKeepsTheDiskOfItsFirstBootUntilItIsGivenANewOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for _, step := range []struct {
+		command string
+		want    fleet.DiskID
+	}{
+		{"vm create db --at r0h0 --disk /d", "file-on-r0h0"},
+		{"vm create db --at r0h0 --disk /d", "file-on-r0h0"},
+		{"vm start db --at r1h0", "file-on-r0h0"},
+		{"vm start db --at r1h0 --new-disk", "file-on-r1h0"},
+	} {
+		r.expect(0, step.command)
+		r.expect(0, "vm stop db")
+		if got := r.record("db").Guest.DiskID; got != step.want {
+			t.Errorf("after %s the disk is %q", step.command, got)
+		}
+	}
+}
+
+// These agents take no locks, as if the storage had lost them all.
+func TestABlockDeviceIsNotGivenToASecondVM(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0 --disk /dev/sda")
+	r.expect(3, "vm create web --at r1h0 --disk /dev/sdb", "is in use by the VM db")
+	r.expect(0, "vm delete db")
+	r.expect(0, "vm create web --at r0h1 --disk /dev/sdb")
+	r.wantBoots("db@r0h0 web@r0h1")
 }
 
 func TestShowGivesTheCommandThatCreatesTheSameVM(t *testing.T) {

@@ -78,7 +78,7 @@ func (c *Controller) ensureRunning(ctx context.Context, t *term, vm inventory.VM
 	case ferryv1.Runs(vm.State), vm.State == ferryv1.Moving && !host.Report.Silent():
 		return ferryv1.VMOf(vm.VM, vm.State), nil
 	case vm.Stopped:
-		err := c.startVM(ctx, t, vm.Name, "", false)
+		err := c.startVM(ctx, t, vm.Name, &ferryv1.StartVMsRequest{})
 		record, _ := c.fleet.VM(vm.Name)
 		return ferryv1.VMOf(record, ferryv1.Running), err
 	case vm.State == ferryv1.Lost:
@@ -171,6 +171,7 @@ func satisfies(have, want fleet.Spec) bool {
 	want.IP6 = cmp.Or(want.IP6, have.IP6)
 	want.Network = have.Network
 	want.Guest.Accelerator = cmp.Or(want.Guest.Accelerator, have.Guest.Accelerator)
+	want.Guest.DiskID = have.Guest.DiskID
 	return have == want
 }
 
@@ -205,10 +206,10 @@ func (c *Controller) draftOne(ctx context.Context, spec fleet.Spec, at string, s
 
 func (c *Controller) record(ctx context.Context, vms []newVM) error {
 	var records []fleet.VM
-	for _, vm := range vms {
+	for i, vm := range vms {
 		if !vm.existed {
-			vm.Permit = c.authority.PermitToRun(vm.VM)
-			records = append(records, vm.VM)
+			vms[i].Permit = c.authority.PermitToRun(vm.VM)
+			records = append(records, vms[i].VM)
 		}
 	}
 	err := c.ledger.Create(ctx, records...)
@@ -221,11 +222,11 @@ func (c *Controller) record(ctx context.Context, vms []newVM) error {
 // bootNew boots a VM whose record has just been written. If its host refuses, the
 // VM will never boot, so its name is freed again.
 func (c *Controller) bootNew(ctx context.Context, vm newVM) error {
-	err := c.start(ctx, vm.VM)
+	_, err := c.start(ctx, vm.VM)
 	if err == nil {
 		return nil
 	}
-	if connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable && !vm.existed {
+	if bootWasRefused(err) && !vm.existed {
 		if err := c.delete(ctx, vm.Name); err != nil {
 			slog.Warn("cannot delete a VM that failed to boot; it will be listed as lost", "vm", vm.Name, "error", err)
 		}
@@ -235,22 +236,26 @@ func (c *Controller) bootNew(ctx context.Context, vm newVM) error {
 
 // boot has a VM's host boot it, unless it runs already.
 func (c *Controller) boot(ctx context.Context, vm fleet.VM) error {
-	if err := c.start(ctx, vm); err != nil {
+	if _, err := c.start(ctx, vm); err != nil {
 		return fromAgent("boot "+vm.Name, vm.Host, err)
 	}
 	return nil
 }
 
-// start returns the agent's own error.
-func (c *Controller) start(ctx context.Context, vm fleet.VM) error {
+// start returns the VM's record, which it may have completed, and the agent's own error.
+func (c *Controller) start(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 	if host, known := c.fleet.Host(vm.Host); known && !host.HasAgent() {
-		return nil // the reflectors announce it from its record
+		return vm, nil // the reflectors announce it from its record
+	}
+	vm, err := c.identifyDisk(ctx, vm)
+	if err != nil {
+		return vm, err
 	}
 	agent, err := c.fleet.Agent(vm.Host)
 	if err == nil {
 		_, err = agent.Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vm.Name}))
 	}
-	return err
+	return vm, err
 }
 
 // reconnect puts an External VM back on its tenant's network, as after its host

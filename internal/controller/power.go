@@ -55,7 +55,7 @@ func (c *Controller) StartVMs(ctx context.Context, req *ferryv1.StartVMsRequest)
 	if err != nil {
 		return nil, err
 	}
-	vms, err := c.eachVM(ctx, req.Names, func(name string) error { return c.startVM(ctx, t, name, req.At, req.Fenced) })
+	vms, err := c.eachVM(ctx, req.Names, func(name string) error { return c.startVM(ctx, t, name, req) })
 	return &ferryv1.StartVMsResponse{Vms: vms}, err
 }
 
@@ -167,7 +167,8 @@ func (c *Controller) shutDown(ctx context.Context, vm fleet.VM, grace time.Durat
 }
 
 // startVM boots a VM in a place, or on its own host if the place is empty and that has room.
-func (c *Controller) startVM(ctx context.Context, t *term, name, at string, fenced bool) error {
+func (c *Controller) startVM(ctx context.Context, t *term, name string, req *ferryv1.StartVMsRequest) error {
+	at := req.At
 	vm, err := c.currentVM(ctx, name)
 	if err != nil {
 		return err
@@ -178,7 +179,7 @@ func (c *Controller) startVM(ctx context.Context, t *term, name, at string, fenc
 	} else if runs {
 		return errorf(connect.CodeFailedPrecondition, "%s is already running, on %s\n  try: ferry move %[1]s --to %[3]s", name, vm.Host, at)
 	}
-	if err := c.checkNoCopyRuns(vm, fenced); err != nil {
+	if err := c.checkNoCopyRuns(vm, req.Fenced); err != nil {
 		return err
 	}
 	record := vm.VM
@@ -189,14 +190,15 @@ func (c *Controller) startVM(ctx context.Context, t *term, name, at string, fenc
 		}
 	}
 	defer c.fleet.Booting(name)()
-	record, err = c.assign(ctx, t, record, at)
+	record, err = c.assign(ctx, t, record, at, req.NewDisk)
 	if err != nil {
 		return err
 	}
 	if at != "" {
 		t.jobs.ForgetHomes([]string{name})
 	}
-	if err := c.start(ctx, record); err != nil {
+	record, err = c.start(ctx, record)
+	if err != nil {
 		c.noteFailedBoot(ctx, record, err)
 		return fromAgent("boot "+name, record.Host, err)
 	}
@@ -208,7 +210,7 @@ func (c *Controller) startVM(ctx context.Context, t *term, name, at string, fenc
 
 // noteFailedBoot leaves a VM stopped, and not lost, if its host has refused to boot it.
 func (c *Controller) noteFailedBoot(ctx context.Context, vm fleet.VM, refusal error) {
-	if !connect.IsWireError(refusal) || connect.CodeOf(refusal) == connect.CodeUnavailable {
+	if !bootWasRefused(refusal) {
 		return // the VM may yet boot
 	}
 	if _, err := c.markStopped(ctx, vm); err != nil {
@@ -268,14 +270,19 @@ func (c *Controller) markStopped(ctx context.Context, vm fleet.VM) (fleet.VM, er
 
 // assign is steps 2 and 3. It chooses the host that is to boot a stopped VM, and returns the
 // record under which that host may.
-func (c *Controller) assign(ctx context.Context, t *term, vm fleet.VM, at string) (next fleet.VM, err error) {
+func (c *Controller) assign(ctx context.Context, t *term, vm fleet.VM, at string, newDisk bool) (next fleet.VM, err error) {
 	if err := c.confirmAbsent(ctx, vm); err != nil {
 		return vm, err
 	}
 	err = t.jobs.WithRoom(func(room plan.Fleet) error {
 		host, err := newSite(room).placeAgain(vm.Spec, at, vm.Host)
 		if err == nil {
-			next, err = c.renew(ctx, vm, func(next *fleet.VM) { next.Host = host })
+			next, err = c.renew(ctx, vm, func(next *fleet.VM) {
+				next.Host = host
+				if newDisk {
+					next.Guest.DiskID = ""
+				}
+			})
 		}
 		return err
 	})

@@ -1,6 +1,9 @@
 package fleet
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // A Spec is what a VM is, wherever it runs.
 type Spec struct {
@@ -80,11 +83,23 @@ type Guest struct {
 	Disk    string `json:"disk,omitzero"`
 	Devices string `json:"devices,omitzero"` // more of QEMU's, with spaces between them
 
+	// DiskID says which disk the path must lead to. A controller fills it in before the first boot.
+	DiskID DiskID `json:"disk_id,omitzero"`
+
 	// What the guest runs on. It is fixed at boot, and every destination must match it.
 	Machine     string      `json:"machine,omitzero"`
 	CPU         string      `json:"cpu,omitzero"`
 	Accelerator Accelerator `json:"accelerator,omitzero"`
 }
+
+// A DiskID is the same on every host that has the very same disk, and differs for a copy of it.
+type DiskID string
+
+// DevicePrefix begins the ID of a block device.
+const DevicePrefix = "device-"
+
+// IsDevice reports whether the disk is a block device, and not a file.
+func (id DiskID) IsDevice() bool { return strings.HasPrefix(string(id), DevicePrefix) }
 
 // DefaultGuest has what a guest need not state. Its CPU is the oldest that
 // current distributions boot on, so that any host can take it.

@@ -116,7 +116,26 @@ func TestADiskOnNFSSurvivesItsServersFaults(t *testing.T) {
 	c.awaitState("db", "disk-error")
 	c.run("ferry vm stop --force db")
 	c.on(rig.Storage, "qemu-img check %s/disk.qcow2 || [ $? = 3 ] # as after a power cut, clusters may have leaked", rig.Export)
-	c.run("ferry vm start db")
+
+	// The other host's own file has the same contents and attributes.
+	c.on(addressOf["r1h0"], "cp -a %[1]s/disk.qcow2 /root/; mount --bind /root/disk.qcow2 %[1]s/disk.qcow2", rig.Guests)
+	if _, err := c.try("ferry vm start db --at r1h0"); !strings.Contains(fmt.Sprint(err), "--new-disk") {
+		t.Errorf("booting the VM from another file gave %v", err)
+	}
+	c.on(addressOf["r1h0"], "umount %s/disk.qcow2", rig.Guests)
+	c.run("ferry vm start db --at r1h0")
 	g.awaitShell()
 	g.run("dd if=/dev/vda bs=1M skip=63 | grep -a confirmed")
+
+	// Hosts that were cloned from one template have twins of its files, down to their handles.
+	c.run("ferry vm delete db")
+	for _, host := range []string{"r0h0", "r1h0"} {
+		c.on(addressOf[host], "mount --bind %s/debian.img %s/base.img", rig.Export, rig.Guests)
+	}
+	c.run("ferry vm create local --at r0h0 %s %s --disk %s/base.img", emulatedCPU, smallGuest, rig.Guests)
+	c.run("ferry vm stop --force local")
+	if _, err := c.try("ferry vm start local --at r1h0"); !strings.Contains(fmt.Sprint(err), "lacks the VM's mark") {
+		t.Errorf("booting a VM from a twin of its disk gave %v", err)
+	}
+	c.run("ferry vm start local --at r0h0")
 }

@@ -476,7 +476,9 @@ type StartVMsRequest struct {
 	// A host or a rack. Empty: each VM's own host if that will have it, or else any.
 	At string `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
 	// The operator's word that the hosts which are declared down are powered off.
-	Fenced        bool `protobuf:"varint,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fenced bool `protobuf:"varint,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// The operator's word that whatever is now at each VM's path is to be its disk.
+	NewDisk       bool `protobuf:"varint,4,opt,name=new_disk,json=newDisk,proto3" json:"new_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +530,13 @@ func (x *StartVMsRequest) GetAt() string {
 func (x *StartVMsRequest) GetFenced() bool {
 	if x != nil {
 		return x.Fenced
+	}
+	return false
+}
+
+func (x *StartVMsRequest) GetNewDisk() bool {
+	if x != nil {
+		return x.NewDisk
 	}
 	return false
 }
@@ -2765,11 +2774,12 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x05grace\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05grace\x12$\n" +
 	"\x0eto_start_again\x18\x03 \x01(\bR\ftoStartAgain\"1\n" +
 	"\x0fStopVMsResponse\x12\x1e\n" +
-	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"O\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"j\n" +
 	"\x0fStartVMsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\tR\x02at\x12\x16\n" +
-	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"2\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\x12\x19\n" +
+	"\bnew_disk\x18\x04 \x01(\bR\anewDisk\"2\n" +
 	"\x10StartVMsResponse\x12\x1e\n" +
 	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"n\n" +
 	"\x11UseConsoleRequest\x12\x12\n" +

@@ -47,6 +47,9 @@ const (
 	// AgentServiceConfirmAbsentProcedure is the fully-qualified name of the AgentService's
 	// ConfirmAbsent RPC.
 	AgentServiceConfirmAbsentProcedure = "/ferry.agent.v1.AgentService/ConfirmAbsent"
+	// AgentServiceIdentifyDiskProcedure is the fully-qualified name of the AgentService's IdentifyDisk
+	// RPC.
+	AgentServiceIdentifyDiskProcedure = "/ferry.agent.v1.AgentService/IdentifyDisk"
 	// AgentServiceConsoleProcedure is the fully-qualified name of the AgentService's Console RPC.
 	AgentServiceConsoleProcedure = "/ferry.agent.v1.AgentService/Console"
 	// AgentServiceStatusProcedure is the fully-qualified name of the AgentService's Status RPC.
@@ -80,6 +83,8 @@ type AgentServiceClient interface {
 	ShutDown(context.Context, *connect.Request[ShutDownRequest]) (*connect.Response[ShutDownResponse], error)
 	// ConfirmAbsent fails unless this host neither holds a copy of a VM nor is launching one.
 	ConfirmAbsent(context.Context, *connect.Request[ConfirmAbsentRequest]) (*connect.Response[ConfirmAbsentResponse], error)
+	// IdentifyDisk returns an ID for the disk that this host finds at the path in a VM's record.
+	IdentifyDisk(context.Context, *connect.Request[IdentifyDiskRequest]) (*connect.Response[IdentifyDiskResponse], error)
 	// Console types on a VM's serial console, and returns the next piece of its output.
 	Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error)
 	// Status lists the copies that this host holds.
@@ -136,6 +141,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceConfirmAbsentProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("ConfirmAbsent")),
+			connect.WithClientOptions(opts...),
+		),
+		identifyDisk: connect.NewClient[IdentifyDiskRequest, IdentifyDiskResponse](
+			httpClient,
+			baseURL+AgentServiceIdentifyDiskProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("IdentifyDisk")),
 			connect.WithClientOptions(opts...),
 		),
 		console: connect.NewClient[ConsoleRequest, ConsoleResponse](
@@ -207,6 +218,7 @@ type agentServiceClient struct {
 	stop          *connect.Client[StopRequest, StopResponse]
 	shutDown      *connect.Client[ShutDownRequest, ShutDownResponse]
 	confirmAbsent *connect.Client[ConfirmAbsentRequest, ConfirmAbsentResponse]
+	identifyDisk  *connect.Client[IdentifyDiskRequest, IdentifyDiskResponse]
 	console       *connect.Client[ConsoleRequest, ConsoleResponse]
 	status        *connect.Client[StatusRequest, StatusResponse]
 	nextHops      *connect.Client[NextHopsRequest, NextHopsResponse]
@@ -237,6 +249,11 @@ func (c *agentServiceClient) ShutDown(ctx context.Context, req *connect.Request[
 // ConfirmAbsent calls ferry.agent.v1.AgentService.ConfirmAbsent.
 func (c *agentServiceClient) ConfirmAbsent(ctx context.Context, req *connect.Request[ConfirmAbsentRequest]) (*connect.Response[ConfirmAbsentResponse], error) {
 	return c.confirmAbsent.CallUnary(ctx, req)
+}
+
+// IdentifyDisk calls ferry.agent.v1.AgentService.IdentifyDisk.
+func (c *agentServiceClient) IdentifyDisk(ctx context.Context, req *connect.Request[IdentifyDiskRequest]) (*connect.Response[IdentifyDiskResponse], error) {
+	return c.identifyDisk.CallUnary(ctx, req)
 }
 
 // Console calls ferry.agent.v1.AgentService.Console.
@@ -300,6 +317,8 @@ type AgentServiceHandler interface {
 	ShutDown(context.Context, *connect.Request[ShutDownRequest]) (*connect.Response[ShutDownResponse], error)
 	// ConfirmAbsent fails unless this host neither holds a copy of a VM nor is launching one.
 	ConfirmAbsent(context.Context, *connect.Request[ConfirmAbsentRequest]) (*connect.Response[ConfirmAbsentResponse], error)
+	// IdentifyDisk returns an ID for the disk that this host finds at the path in a VM's record.
+	IdentifyDisk(context.Context, *connect.Request[IdentifyDiskRequest]) (*connect.Response[IdentifyDiskResponse], error)
 	// Console types on a VM's serial console, and returns the next piece of its output.
 	Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error)
 	// Status lists the copies that this host holds.
@@ -352,6 +371,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceConfirmAbsentProcedure,
 		svc.ConfirmAbsent,
 		connect.WithSchema(agentServiceMethods.ByName("ConfirmAbsent")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceIdentifyDiskHandler := connect.NewUnaryHandler(
+		AgentServiceIdentifyDiskProcedure,
+		svc.IdentifyDisk,
+		connect.WithSchema(agentServiceMethods.ByName("IdentifyDisk")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceConsoleHandler := connect.NewUnaryHandler(
@@ -424,6 +449,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceShutDownHandler.ServeHTTP(w, r)
 		case AgentServiceConfirmAbsentProcedure:
 			agentServiceConfirmAbsentHandler.ServeHTTP(w, r)
+		case AgentServiceIdentifyDiskProcedure:
+			agentServiceIdentifyDiskHandler.ServeHTTP(w, r)
 		case AgentServiceConsoleProcedure:
 			agentServiceConsoleHandler.ServeHTTP(w, r)
 		case AgentServiceStatusProcedure:
@@ -467,6 +494,10 @@ func (UnimplementedAgentServiceHandler) ShutDown(context.Context, *connect.Reque
 
 func (UnimplementedAgentServiceHandler) ConfirmAbsent(context.Context, *connect.Request[ConfirmAbsentRequest]) (*connect.Response[ConfirmAbsentResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.ConfirmAbsent is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) IdentifyDisk(context.Context, *connect.Request[IdentifyDiskRequest]) (*connect.Response[IdentifyDiskResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.IdentifyDisk is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error) {

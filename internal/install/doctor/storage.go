@@ -105,7 +105,7 @@ func tryImage(dir string) error {
 	if err := errors.Join(err, image.Close()); err != nil {
 		return err
 	}
-	return disk.Check(guestfile.Dirs{dir}, image.Name())
+	return disk.Check(guestfile.Dirs{dir}, image.Name(), "")
 }
 
 // shared leaves this host's mark in a directory, and looks for those of others. The type of a

@@ -85,11 +85,12 @@ func Names(r Record, move fleet.Move) bool {
 }
 
 // MayBoot reports whether host may start the VM afresh: it is the owner, the VM is not
-// stopped, and no other host has ever had a copy. A stale record can say that only of an
-// External VM, which never moves.
+// stopped, its disk is on record, and no other host has ever had a copy. A stale record can say
+// that only of an External VM, which never moves.
 func MayBoot(r Record, spec fleet.Spec, host string) bool {
 	trusted := !r.stale() || r.Exists && spec.Hypervisor == fleet.External
-	return trusted && r.VM.Spec == spec && r.VM.Host == host && r.VM.Move.ID == "" && !r.VM.Stopped
+	diskIsKnown := spec.Guest.Disk == "" || spec.Guest.DiskID != ""
+	return trusted && diskIsKnown && r.VM.Spec == spec && r.VM.Host == host && r.VM.Move.ID == "" && !r.VM.Stopped
 }
 
 // yieldsTo reports whether the holder of a permit knows better than the record.

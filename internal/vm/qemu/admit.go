@@ -74,7 +74,7 @@ func checkHost(g fleet.Guest, dirs guestfile.Dirs) error {
 		}
 	}
 	if g.Disk != "" {
-		if err := disk.Check(dirs, g.Disk); err != nil {
+		if err := disk.Check(dirs, g.Disk, g.DiskID); err != nil {
 			return err
 		}
 	}

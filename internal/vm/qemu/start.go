@@ -32,7 +32,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 		return nil, fmt.Errorf("make QEMU's network: %w", err)
 	}
 	if path := m.Spec.Guest.Disk; path != "" {
-		if d.disk, err = disk.Open(m.GuestDirs, path, m.Staged); err != nil {
+		if d.disk, err = disk.Open(m.GuestDirs, path, m.Spec.Guest.DiskID, m.Staged); err != nil {
 			return nil, err
 		}
 	}

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
@@ -33,9 +33,9 @@ type Layer struct {
 }
 
 // Check says why this host cannot serve an image, or returns nil. It takes no lock.
-func Check(dirs guestfile.Dirs, path string) error {
-	checking := startErrand(func() error {
-		opened, err := openChain(dirs, path)
+func Check(dirs guestfile.Dirs, path string, id fleet.DiskID) error {
+	return runErrand(path, func() error {
+		opened, err := openChain(dirs, path, id)
 		if err != nil {
 			return err
 		}
@@ -45,14 +45,11 @@ func Check(dirs guestfile.Dirs, path string) error {
 		}
 		return err
 	})
-	if !checking.await(StallLimit) {
-		return Busy{Path: path, For: time.Since(checking.began)}
-	}
-	return checking.err
 }
 
 // openChain opens backing files itself, so that they are confined to dirs as the image is.
-func openChain(dirs guestfile.Dirs, path string) (*chain, error) {
+// It refuses any other disk than the one with that ID, unless the ID is empty.
+func openChain(dirs guestfile.Dirs, path string, id fleet.DiskID) (*chain, error) {
 	c := new(chain)
 	backing, format, err := c.add(dirs, path, formatOf(path), unix.O_RDWR)
 	for err == nil && backing != "" {
@@ -64,6 +61,9 @@ func openChain(dirs guestfile.Dirs, path string) (*chain, error) {
 		if err != nil {
 			err = fmt.Errorf("open a backing file of %s: %w", path, err)
 		}
+	}
+	if err == nil && id != "" {
+		err = c.checkID(id)
 	}
 	if err != nil {
 		c.close()

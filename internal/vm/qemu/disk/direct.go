@@ -28,9 +28,7 @@ func (d *Disk) Settle(work func()) error {
 func (d *Disk) ChecksUsers() bool { return d.checksUsers }
 
 func (i *image) checksUsers() bool {
-	var fileSystem unix.Statfs_t
-	err := unix.Fstatfs(i.fd(), &fileSystem)
-	return err != nil || slices.Contains([]int64{unix.NFS_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC}, int64(fileSystem.Type))
+	return slices.Contains([]int64{unknownFileSystem, unix.NFS_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC}, i.fileSystem())
 }
 
 // Allocate calls fallocate for another process, if the descriptor that the process named is

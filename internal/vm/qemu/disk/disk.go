@@ -12,6 +12,7 @@
 //     (hold.go), and so do a qcow2 image's tables (tables.go).
 //   - All the copies of one VM share the lock on the image, so it is never handed over.
 //
+// No copy opens any other disk than the one that its VM first booted from (id.go).
 // A staged copy has the image open only for the moments around a pause, and must first prove
 // that it is the source's (identity.go). Which copy may write is the gate's business: see
 // AllowWrites.
@@ -26,6 +27,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
@@ -65,8 +67,8 @@ var never time.Time
 
 // Open opens an image. A copy that is about to boot locks it, and must be its only user. A
 // staged copy only lets its QEMU see the image's size, and must then call Rest.
-func Open(dirs guestfile.Dirs, path string, staged bool) (*Disk, error) {
-	c, err := openChain(dirs, path)
+func Open(dirs guestfile.Dirs, path string, id fleet.DiskID, staged bool) (*Disk, error) {
+	c, err := openChain(dirs, path, id)
 	if err != nil {
 		return nil, err
 	}

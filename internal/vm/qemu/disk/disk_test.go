@@ -31,7 +31,7 @@ func qemuImg(t *testing.T, args ...string) {
 func openRaw(t *testing.T, contents []byte, staged bool) (d *Disk, sector []byte) {
 	path := filepath.Join(t.TempDir(), "disk")
 	must.Do(t, os.WriteFile(path, contents, 0o600))
-	d, err := Open(guestfile.Anywhere, path, staged)
+	d, err := Open(guestfile.Anywhere, path, "", staged)
 	must.Do(t, err)
 	sector, err = alignedBuffer(int(d.layers[0].alignment))
 	must.Do(t, err)
@@ -72,7 +72,7 @@ func TestImagesThatAreRefused(t *testing.T) {
 		"pipe":             "a regular file or a block device",
 		"/dev/null":        "a regular file or a block device",
 	} {
-		if err := Check(guestfile.Dirs{must.Get(os.Getwd()), "/dev"}, must.Get(filepath.Abs(path))); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+		if err := Check(guestfile.Dirs{must.Get(os.Getwd()), "/dev"}, must.Get(filepath.Abs(path)), ""); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", path, err, want)
 		}
 	}
@@ -83,10 +83,10 @@ func TestAnotherFormatIsNotBootedAsRaw(t *testing.T) {
 		for name, refused := range map[string]bool{"disk.img": true, "disk": true, "disk.raw": false} {
 			path := filepath.Join(t.TempDir(), name)
 			must.Do(t, os.WriteFile(path, []byte(magic), 0o600))
-			if _, err := Open(guestfile.Anywhere, path, false); (err != nil) != refused {
+			if _, err := Open(guestfile.Anywhere, path, "", false); (err != nil) != refused {
 				t.Errorf("booting %s, which begins %q, gave %v", name, magic, err)
 			}
-			must.Get(Open(guestfile.Anywhere, path, true)) // a guest that wrote this itself can still move
+			must.Get(Open(guestfile.Anywhere, path, "", true)) // a guest that wrote this itself can still move
 		}
 	}
 }
@@ -106,13 +106,13 @@ func TestABlockDeviceHasOneVMUnderAnyName(t *testing.T) {
 	must.Do(t, unix.Stat(here, &status))
 	must.Do(t, unix.Mknod(there, status.Mode, int(status.Rdev)))
 
-	source := must.Get(Open(dirs, here, false))
+	source := must.Get(Open(dirs, here, "", false))
 	defer source.Rest()
-	if _, err := Open(dirs, there, false); err == nil || !strings.Contains(err.Error(), "is in use") {
+	if _, err := Open(dirs, there, "", false); err == nil || !strings.Contains(err.Error(), "is in use") {
 		t.Errorf("a second boot gave %v", err)
 	}
 	for path, same := range map[string]bool{there: true, other: false} {
-		staged := must.Get(Open(dirs, path, true))
+		staged := must.Get(Open(dirs, path, "", true))
 		staged.Rest()
 		err := staged.Verify(source.Identity(), 0)
 		for errors.As(err, new(Busy)) {
@@ -234,7 +234,7 @@ func TestAnImageDoesNotGrowWhileQEMUOpensIt(t *testing.T) {
 	be.PutUint64(contents[24:], 1<<30) // the virtual size
 	path := filepath.Join(t.TempDir(), "disk.qcow2")
 	must.Do(t, os.WriteFile(path, contents, 0o600))
-	d := must.Get(Open(guestfile.Anywhere, path, false))
+	d := must.Get(Open(guestfile.Anywhere, path, "", false))
 	block := must.Get(alignedBuffer(4096))
 	must.Do(t, d.write(0, block, 1<<20))
 

@@ -24,6 +24,15 @@ func startErrand(work func() error) *errand {
 	return e
 }
 
+// runErrand gives up on the storage of a path after StallLimit.
+func runErrand(path string, work func() error) error {
+	e := startErrand(work)
+	if !e.await(StallLimit) {
+		return Busy{Path: path, For: time.Since(e.began)}
+	}
+	return e.err
+}
+
 // await reports whether the errand ends within limit.
 func (e *errand) await(limit time.Duration) bool {
 	timeout := time.NewTimer(limit)

@@ -25,18 +25,25 @@ type Identity struct {
 const firstMark, marks = 1 << 32, 1 << 61
 
 func (c *chain) takeIdentity() error {
-	c.identity = Identity{Mark: firstMark + rand.Int64N(marks)}
+	backing, err := c.describeBacking()
+	if err != nil {
+		return err
+	}
+	c.identity = Identity{Mark: firstMark + rand.Int64N(marks), Backing: backing}
+	return setLock(c.lockFile, unix.F_RDLCK, c.identity.Mark)
+}
+
+func (c *chain) describeBacking() (descriptions []string, err error) {
 	for _, l := range c.layers[1:] {
 		description := fmt.Sprintf("file %d of %d bytes, written at %d.%09d", l.status.Ino, l.size, l.status.Mtime.Sec, l.status.Mtime.Nsec)
 		if l.isDevice() {
-			var err error
 			if description, _, err = identifyDevice(l.image); err != nil {
-				return err
+				return nil, err
 			}
 		}
-		c.identity.Backing = append(c.identity.Backing, description)
+		descriptions = append(descriptions, description)
 	}
-	return setLock(c.lockFile, unix.F_RDLCK, c.identity.Mark)
+	return descriptions, nil
 }
 
 // prove fails unless the chain is the source's, and its storage answers now.
@@ -111,7 +118,7 @@ func (d *Disk) takeChain() (*chain, error) {
 	case c != nil:
 		return c, nil
 	}
-	c, err := openChain(d.dirs, d.path)
+	c, err := openChain(d.dirs, d.path, "") // the source had the ID, and prove finds the source's own lock
 	if err != nil {
 		return nil, err
 	}

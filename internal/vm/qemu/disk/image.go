@@ -55,6 +55,17 @@ func (i *image) currentSize() (int64, error) { return i.file.Seek(0, io.SeekEnd)
 
 func (i *image) isDevice() bool { return i.status.Mode&unix.S_IFMT == unix.S_IFBLK }
 
+const unknownFileSystem = 0
+
+// fileSystem returns the magic number of the file system that holds the image.
+func (i *image) fileSystem() int64 {
+	var status unix.Statfs_t
+	if unix.Fstatfs(i.fd(), &status) != nil {
+		return unknownFileSystem
+	}
+	return int64(status.Type)
+}
+
 func (i *image) roundUp(size int64) int64 {
 	return (size + i.alignment - 1) / i.alignment * i.alignment
 }

@@ -15,6 +15,11 @@ const (
 	// it asks again within one pass.
 	outcomeLifetime = time.Second
 
+	// An image keeps the marks of the latest maxMarks VMs that were made on it. They fit in
+	// the 4 KiB that ext4 has for all of a file's attributes.
+	maxMarks   = 64
+	markLength = 16
+
 	// maxLayers bounds an image and its backing files, and so ends a chain that is a loop.
 	maxLayers = 8
 

@@ -1,0 +1,144 @@
+package disk
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
+)
+
+// A path does not say which disk a VM has: each host may have its own file there. So a disk gets
+// an ID before its VM first boots, and from then on openChain opens no other disk for that VM.
+//
+// An ID has two parts, because each is blind to something:
+//
+//   - A fingerprint of what the storage calls each layer. That tells a file from its copies, but
+//     not from its twin on a machine that was cloned from the same template.
+//   - A random mark, which is added to an extended attribute of the image. That tells the twins
+//     apart, but `cp -a` copies it. Devices, and some file systems, cannot be marked.
+
+const marksAttribute = "user.ferry.marks"
+
+// Identify gives an image that nobody is using a new ID. Its earlier IDs stay good.
+func Identify(dirs guestfile.Dirs, path string) (fleet.DiskID, error) {
+	var id fleet.DiskID
+	err := runErrand(path, func() error {
+		c, err := openChain(dirs, path, "")
+		if err != nil {
+			return err
+		}
+		defer c.close()
+		if err := c.prepareToBoot(dirs); err != nil {
+			return err
+		}
+		id, err = c.newID()
+		return err
+	})
+	if err != nil {
+		return "", err
+	}
+	return id, nil
+}
+
+func (c *chain) newID() (fleet.DiskID, error) {
+	fingerprint, err := c.fingerprint()
+	if err != nil || c.top().isDevice() {
+		return fleet.DiskID(fingerprint), err
+	}
+	mark := rand.Text()[:markLength]
+	switch err := c.top().addMark(mark); {
+	case errors.Is(err, unix.EOPNOTSUPP):
+		return fleet.DiskID(fingerprint), nil
+	case err != nil:
+		return "", fmt.Errorf("mark the disk %s with an extended attribute: %w", c.top().file.Name(), err)
+	}
+	return fleet.DiskID(fingerprint + "." + mark), nil
+}
+
+// checkID fails unless the chain has that ID.
+func (c *chain) checkID(id fleet.DiskID) error {
+	wanted, mark, marked := strings.Cut(string(id), ".")
+	fingerprint, err := c.fingerprint()
+	if err != nil {
+		return err
+	}
+	if fingerprint != wanted {
+		return c.wrongDisk("here that path leads to a copy or a replacement, or to other backing files")
+	}
+	if !marked {
+		return nil
+	}
+	marks, err := c.top().marks()
+	if err != nil {
+		return fmt.Errorf("read the extended attributes of the disk %s: %w (on NFS, every host must mount version 4.2)", c.top().file.Name(), err)
+	}
+	if !slices.Contains(marks, mark) {
+		return c.wrongDisk("here that path leads to a file that lacks the VM's mark")
+	}
+	return nil
+}
+
+func (c *chain) wrongDisk(evidence string) error {
+	return fmt.Errorf("the disk %s is not the one that the guest is writing, or wrote when it last ran: %s; "+
+		"mount the storage that has the VM's own disk, or, if you have replaced that disk on purpose, start the VM with --new-disk", c.top().file.Name(), evidence)
+}
+
+func (c *chain) fingerprint() (string, error) {
+	names, err := c.describeBacking()
+	if err != nil {
+		return "", err
+	}
+	kind, name := "file-", c.top().fileName()
+	if c.top().isDevice() {
+		kind = fleet.DevicePrefix
+		name, _, err = identifyDevice(c.top().image)
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", name, names))
+	return fmt.Sprintf("%s%.12x", kind, digest), err
+}
+
+// fileName is what every host calls a file, for as long as the file exists. A file system soon
+// gives a deleted file's inode number to another, but not its handle. Other file systems than
+// these, such as FUSE, may make up a handle for each mount.
+func (i *image) fileName() string {
+	if kind := i.fileSystem(); kind == unix.NFS_SUPER_MAGIC || slices.Contains(localFileSystems, kind) {
+		if handle, _, err := unix.NameToHandleAt(i.fd(), "", unix.AT_EMPTY_PATH); err == nil {
+			return fmt.Sprintf("handle %x", handle.Bytes())
+		}
+	}
+	return fmt.Sprint("inode ", i.status.Ino)
+}
+
+// marks lists the oldest first.
+func (i *image) marks() ([]string, error) {
+	value := make([]byte, maxMarks*(markLength+1))
+	n, err := unix.Fgetxattr(i.fd(), marksAttribute, value)
+	switch {
+	case err == unix.ENODATA:
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	return strings.Fields(string(value[:n])), nil
+}
+
+// addMark keeps the older marks, since a stopped VM may have one of them.
+func (i *image) addMark(mark string) error {
+	marks, err := i.marks()
+	if err != nil {
+		return err
+	}
+	marks = append(marks, mark)
+	newest := marks[max(0, len(marks)-maxMarks):]
+	if err := unix.Fsetxattr(i.fd(), marksAttribute, []byte(strings.Join(newest, " ")), 0); err != nil {
+		return err
+	}
+	return i.file.Sync()
+}
