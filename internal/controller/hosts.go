@@ -24,7 +24,7 @@ func (c *Controller) ListHosts(ctx context.Context, req *ferryv1.ListHostsReques
 	if err != nil {
 		return nil, err
 	}
-	hosts, err := c.hostsOf(req.At)
+	hosts, err := c.fleet.HostsOf(req.At)
 	return &ferryv1.ListHostsResponse{Hosts: describeHosts(hosts, t.jobs.Reserved())}, err
 }
 
@@ -79,7 +79,7 @@ func (c *Controller) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsReques
 	if err := job.CheckReason(req.Reason); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	hosts, err := c.hostsOf(req.Targets...)
+	hosts, err := c.fleet.HostsOf(req.Targets...)
 	if err != nil {
 		return nil, err
 	}
@@ -143,25 +143,6 @@ func (c *Controller) keepRetractingFalseDowns(ctx context.Context) {
 	for wait.For(ctx, retractDownInterval) {
 		c.retractFalseDowns(ctx)
 	}
-}
-
-// hostsOf returns the hosts of the places, each once. The empty place is the
-// whole fleet.
-func (c *Controller) hostsOf(places ...string) (hosts []inventory.Host, err error) {
-	seen := map[string]bool{}
-	for _, place := range places {
-		there := c.fleet.Hosts(place)
-		if len(there) == 0 && place != "" {
-			return nil, errorf(connect.CodeNotFound, "no host or rack is named %q; see `ferry host list`", place)
-		}
-		for _, h := range there {
-			if !seen[h.Name] {
-				seen[h.Name] = true
-				hosts = append(hosts, h)
-			}
-		}
-	}
-	return hosts, nil
 }
 
 func hostNames(hosts []inventory.Host) []string {

@@ -31,7 +31,7 @@ func (c *Controller) Undrain(ctx context.Context, req *ferryv1.UndrainRequest) (
 	if req.Place == "" {
 		return nil, errorf(connect.CodeInvalidArgument, "name the host or rack to undrain")
 	}
-	hosts, err := c.hostsOf(req.Place)
+	hosts, err := c.fleet.HostsOf(req.Place)
 	if err != nil && !slices.ContainsFunc(t.jobs.Maintenances(), func(m *ferryv1.Maintenance) bool { return m.Place == req.Place }) {
 		return nil, err // a maintenance can still be ended after its hosts have been removed
 	}

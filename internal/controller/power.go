@@ -64,7 +64,7 @@ func (c *Controller) eachVM(ctx context.Context, names []string, do func(name st
 	if len(names) == 0 {
 		return nil, errorf(connect.CodeInvalidArgument, "name the VMs or groups")
 	}
-	vms, err := c.vmsNamed(names)
+	vms, err := c.fleet.VMsNamed(names)
 	if err != nil {
 		return nil, err
 	}

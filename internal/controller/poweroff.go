@@ -60,7 +60,7 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 // where to?
 func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string) ([]*ferryv1.Blocker, error) {
 	began := time.Now()
-	hosts, err := c.hostsOf(place)
+	hosts, err := c.fleet.HostsOf(place)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string) (
 	blockers = append(blockers, routeBlockers(place, asked, laggards)...)
 
 	// The hosts must have been held from the first question to the last.
-	hosts, err = c.hostsOf(place)
+	hosts, err = c.fleet.HostsOf(place)
 	if err != nil || ctx.Err() != nil {
 		return nil, cmp.Or(err, ctx.Err())
 	}
@@ -161,7 +161,7 @@ func routeBlockers(target string, asked int, laggards []string) (blockers []*fer
 // copiesAt asks the hosts themselves what they hold, since the ledger may have
 // been restored from a backup.
 func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*ferryv1.Blocker, err error) {
-	hosts, err := c.hostsOf(target)
+	hosts, err := c.fleet.HostsOf(target)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package controller
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -21,11 +20,11 @@ func (c *Controller) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (
 	if _, _, err := c.begin(ctx); err != nil {
 		return nil, err
 	}
-	hosts, err := c.hostsOf(req.At)
+	hosts, err := c.fleet.HostsOf(req.At)
 	if err != nil {
 		return nil, err
 	}
-	vms, err := c.vmsNamed(req.Names)
+	vms, err := c.fleet.VMsNamed(req.Names)
 	if err != nil {
 		return nil, err
 	}
@@ -46,24 +45,6 @@ func (c *Controller) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (
 // settled.
 func (c *Controller) describeVM(vm fleet.VM) *ferryv1.VM {
 	return ferryv1.VMOf(vm, c.fleet.State(vm))
-}
-
-// vmsNamed finds VMs by name. A name that no VM has is a group's. No names
-// means all.
-func (c *Controller) vmsNamed(names []string) ([]fleet.VM, error) {
-	own := map[string]bool{}
-	groups := map[string]bool{}
-	for _, name := range names {
-		_, own[name] = c.fleet.VM(name)
-		groups[name] = !own[name] && name != ""
-	}
-	vms := c.fleet.VMs(func(vm fleet.VM) bool { return len(names) == 0 || own[vm.Name] || groups[vm.Group] })
-	for _, name := range names {
-		if !own[name] && !slices.ContainsFunc(vms, func(vm fleet.VM) bool { return groups[name] && vm.Group == name }) {
-			return nil, errorf(connect.CodeNotFound, "no VM or group is named %q; see `ferry vm list`", name)
-		}
-	}
-	return vms, nil
 }
 
 // DeleteVMs destroys VMs for good.
@@ -138,7 +119,7 @@ func (c *Controller) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyReques
 	if len(req.Names) == 0 {
 		return nil, errorf(connect.CodeInvalidArgument, "name the VMs or groups whose policy is to change")
 	}
-	vms, err := c.vmsNamed(req.Names)
+	vms, err := c.fleet.VMsNamed(req.Names)
 	if err != nil {
 		return nil, err
 	}

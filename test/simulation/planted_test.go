@@ -55,7 +55,7 @@ var wrongAnswers = []struct {
 		{jobs + "job/schedule.go", "risk = draft.refusal()", "risk = draft.refusal(); if !draft.Ahead { j.Preparation.Ending = ferryv1.Expired }"},
 	}},
 	{"a hopeless schedule looks healthy", []rule{ruleWatch}, []edit{
-		{jobs + "runner.go", "r.admitter.review(j, false)", "_ = j"},
+		{jobs + "runner.go", "r.review(j, false)", "_ = j"},
 	}},
 	{"a rack's return reopens a host with a bad DIMM", []rule{ruleHolds}, []edit{
 		{jobs + "job/draft.go", "case m.Place != place:", "case m.Place != place && !(draft.IsReturn() && strings.HasPrefix(m.Place, place)):"},
@@ -67,7 +67,7 @@ var wrongAnswers = []struct {
 		{jobs + "job/draft.go", "places := draft.Order.Places()", "places := draft.Order.Places(); if draft.Order.DryRun { places = places[:min(len(places), 1)] }"},
 	}},
 	{"a refused return reopens its rack", []rule{ruleDryRun, ruleHolds}, []edit{
-		{jobs + "admitter.go", "j.Become(draft)", "j.Become(draft); if j.Outcome != \"\" && j.IsReturn() { s.running.Undrain(j.Order.ReturnTo, observe(a.fleet, job.Scope{})) }"},
+		{jobs + "admitter.go", "j.Become(draft)", "j.Become(draft); if j.Outcome != \"\" && j.IsReturn() { s.Undrain(j.Order.ReturnTo, r.fleet.View(job.Scope{})) }"},
 	}},
 	{"deleting a queued VM makes the drain partial", []rule{ruleOutcome}, []edit{
 		{jobs + "job/waiting.go", "case deleted && task.Parent.byHand():", "case deleted:"},

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
-	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -291,27 +291,8 @@ func (inv *Inventory) ForgetLostHolds(name string, lost []fleet.Hold) {
 	}
 }
 
-// A Snapshot is the part of the fleet that moves concern, at one instant.
-type Snapshot struct {
-	Fleet plan.Fleet
-	VMs   map[string]VM
-
-	// Unsure holds the hosts that may run VMs which the ledger does not show.
-	Unsure map[string]bool
-	// Forgotten holds the hosts whose records the store has lost, and has not got back.
-	Forgotten map[string]bool
-	// LostHolds has, by host, the holds that the store lost when it was restored or wiped.
-	LostHolds map[string][]fleet.Hold
-}
-
-// A VM is a record, and its state in the API's words.
-type VM struct {
-	fleet.VM
-	State string
-	Stale bool // its host has not vouched for it since the store was restored
-
-	SpareAt string // the host that has kept the memory of its last move, if one has
-}
+// A VM is a record, and what the hosts say about it.
+type VM = job.VM
 
 // Describe returns a VM's record and its state, as they are at one instant.
 func (inv *Inventory) Describe(name string) (VM, bool) {
@@ -328,55 +309,4 @@ func (inv *Inventory) describe(vm fleet.VM) VM {
 		described.SpareAt = vm.Move.To
 	}
 	return described
-}
-
-// Snapshot holds the hosts in the places, and every other host that offers memory
-// or has had VMs or is closed. Of the VMs it holds those named, those in the places, and all
-// that are moving, but none that is External.
-func (inv *Inventory) Snapshot(names, places []string) Snapshot {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	s := Snapshot{Fleet: plan.Fleet{}, VMs: make(map[string]VM, len(names)), Unsure: map[string]bool{}, Forgotten: map[string]bool{}, LostHolds: map[string][]fleet.Hold{}}
-	wanted := map[string]bool{}
-	for _, place := range places {
-		wanted[place] = true
-	}
-	include := func(name string) {
-		if vm, known := inv.vms[name]; known && vm.Hypervisor != fleet.External {
-			s.VMs[name] = inv.describe(vm)
-		}
-	}
-	for name, h := range inv.hosts {
-		inPlace := wanted[name] || wanted[h.Rack]
-		if !h.HasAgent() || !inPlace && h.Memory == 0 && !h.heldVMs && !h.Cordoned && len(h.lostHolds) == 0 {
-			continue
-		}
-		if inv.unsure(h) {
-			s.Unsure[name] = true
-		}
-		s.Fleet[name] = &plan.Host{
-			Host: h.Host, Used: h.used, UsedVCPUs: h.usedVCPUs, Groups: h.groups,
-			In: h.report.TenantIn, Out: h.report.TenantOut, Silent: h.report.Silent() || s.Unsure[name],
-		}
-		if h.forgotten {
-			s.Forgotten[name] = true
-		} else if len(h.lostHolds) > 0 {
-			s.LostHolds[name] = h.lostHolds
-		}
-		if namesake := inv.hosts[h.Rack]; namesake != nil && namesake.Name != "" {
-			s.Fleet[name].Memory = 0 // or it would take the VMs that are sent to that host
-		}
-		if inPlace {
-			for vm := range h.vms {
-				include(vm)
-			}
-		}
-	}
-	for _, name := range names {
-		include(name)
-	}
-	for name := range inv.underWay {
-		include(name)
-	}
-	return s
 }

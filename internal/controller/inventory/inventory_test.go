@@ -8,6 +8,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 )
@@ -73,9 +74,9 @@ func TestAVMIsNotLostWhileItBoots(t *testing.T) {
 
 func TestMemoryAndGroupsFollowTheRecords(t *testing.T) {
 	withRig(t, allHosts, []fleet.VM{vmOn("r0h0", "a"), vmOn("r0h0", "b"), vmOn("r0h0", "c"), portOn("r0h0", "port")}, func(t *testing.T, r *rig) {
-		before := r.Snapshot(nil, []string{"r0"})
+		before := r.View(job.Scope{Places: []string{"r0"}})
 		r.apply(ledger.Update{VMs: []fleet.VM{vmOn("r1h0", "a")}, DeletedVMs: []string{"b"}})
-		after := r.Snapshot(nil, []string{"r0"})
+		after := r.View(job.Scope{Places: []string{"r0"}})
 
 		wantKeys(t, "the VMs to drain at first", before.VMs, "a", "b", "c")
 		wantKeys(t, "the VMs to drain afterwards", after.VMs, "c")
@@ -124,7 +125,7 @@ func TestARestoreKeepsHostsAndCordonsUntilTheHostsHaveReported(t *testing.T) {
 	cordoned.Cordoned = true
 	withRig(t, []fleet.Host{cordoned, r1h0}, nil, func(t *testing.T, r *rig) {
 		r.apply(ledger.Update{Reset: true, Incarnation: "second"})
-		s := r.Snapshot(nil, nil)
+		s := r.View(job.Scope{})
 		wantKeys(t, "the hosts that may run unknown VMs", s.Unsure, "r0h0", "r1h0")
 		if !s.Fleet["r0h0"].Cordoned {
 			t.Error("r0h0 has lost its cordon")
@@ -133,8 +134,8 @@ func TestARestoreKeepsHostsAndCordonsUntilTheHostsHaveReported(t *testing.T) {
 		r.apply(ledger.Update{Hosts: []fleet.Host{r0h0}})
 		r.says("r0h0", answer{incarnation: "second"})
 		r.awaitPoll()
-		wantKeys(t, "the hosts that may run unknown VMs", r.Snapshot(nil, nil).Unsure, "r1h0")
-		if lost := r.Snapshot(nil, nil).LostHolds; len(lost) != 1 || len(lost["r0h0"]) != 1 {
+		wantKeys(t, "the hosts that may run unknown VMs", r.View(job.Scope{}).Unsure, "r1h0")
+		if lost := r.View(job.Scope{}).LostHolds; len(lost) != 1 || len(lost["r0h0"]) != 1 {
 			t.Errorf("the cordons to put back are %v", lost)
 		}
 	})
@@ -178,10 +179,10 @@ func TestAVMThatOnlyItsOwnHostHasVouchedForMayRunOnAnyOtherThatHasNot(t *testing
 func TestAHostThatOffersNoMemoryIsStillDrained(t *testing.T) {
 	hosts := []fleet.Host{hostAt(1, "r0h0", "r0", 0), hostAt(2, "r0h1", "r0", 0), r1h0, gateway}
 	withRig(t, hosts, []fleet.VM{vmOn("r0h0", "db")}, func(t *testing.T, r *rig) {
-		s := r.Snapshot(nil, []string{"r0"})
+		s := r.View(job.Scope{Places: []string{"r0"}})
 		wantKeys(t, "the VMs to drain", s.VMs, "db")
 		wantKeys(t, "the hosts of a drain", s.Fleet, "r0h0", "r0h1", "r1h0")
-		wantKeys(t, "the hosts of a move", r.Snapshot([]string{"db"}, nil).Fleet, "r0h0", "r1h0")
+		wantKeys(t, "the hosts of a move", r.View(job.Scope{VMs: []string{"db"}, Places: nil}).Fleet, "r0h0", "r1h0")
 	})
 }
 

@@ -10,26 +10,14 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
-	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// Submit plans an order, and returns its job once that is running or has been refused. If
-// the order's id is already known, Submit returns that job and starts nothing, unless
-// the order changes a schedule.
-func (r *Runner) Submit(ctx context.Context, req *ferryv1.SubmitJobRequest, user string) (*ferryv1.Job, error) {
-	return r.admitter.submit(ctx, req, user)
-}
-
-// WithRoom calls use with the fleet as it will be once every booked move has arrived and
-// none has left. No job is admitted until use returns.
-func (r *Runner) WithRoom(use func(plan.Fleet) error) error { return r.admitter.withRoom(use) }
-
 // Get returns a job as it is now.
 func (r *Runner) Get(id string) (described *ferryv1.Job, err error) {
-	r.state.with(func(s *state, now time.Time) {
+	r.with(func(s *job.State, now time.Time) {
 		var j *entry
-		j, err = s.known.find(id)
+		j, err = r.known.find(id)
 		if err == nil {
 			described = j.Describe(now)
 		}
@@ -40,8 +28,8 @@ func (r *Runner) Get(id string) (described *ferryv1.Job, err error) {
 // List returns jobs without their moves, newest first. Unless vm is empty, it returns only
 // those that concern that VM. Unless limit is zero, it returns at most that many.
 func (r *Runner) List(vm string, limit int) (list []*ferryv1.Job) {
-	r.state.with(func(s *state, now time.Time) {
-		for _, j := range s.known.newestFirst() {
+	r.with(func(s *job.State, now time.Time) {
+		for _, j := range r.known.newestFirst() {
 			if (vm == "" || j.ByVM[vm] != nil) && (limit == 0 || len(list) < limit) {
 				list = append(list, j.Summary(now))
 			}
@@ -53,20 +41,20 @@ func (r *Runner) List(vm string, limit int) (list []*ferryv1.Job) {
 // InheritRefusals takes over the refusals of this controller's last term, which the ledger does not have.
 func (r *Runner) InheritRefusals(last *Runner) {
 	var known catalog
-	last.state.with(func(s *state, _ time.Time) {
-		known = maps.Clone(s.known)
+	last.with(func(*job.State, time.Time) {
+		known = maps.Clone(last.known)
 		maps.DeleteFunc(known, func(_ string, j *entry) bool { return j.Outcome != job.JobRefused })
 	})
-	r.state.with(func(s *state, _ time.Time) {
-		maps.Copy(known, s.known)
-		s.known = known
+	r.with(func(s *job.State, _ time.Time) {
+		maps.Copy(known, r.known)
+		r.known = known
 	})
 }
 
 // OpenOrders returns the orders of the jobs that are running or being admitted.
 func (r *Runner) OpenOrders() (orders []*ferryv1.Order) {
-	r.state.with(func(s *state, now time.Time) {
-		for _, j := range s.known {
+	r.with(func(s *job.State, now time.Time) {
+		for _, j := range r.known {
 			if j.Outcome == "" && (!j.Scheduled() || !now.Before(j.Preparation.Begins)) {
 				orders = append(orders, j.Order)
 			}
@@ -86,7 +74,7 @@ func (r *Runner) Watch(ctx context.Context, id string, send func(*ferryv1.Job) e
 	ticks := time.Tick(tick)
 	for {
 		var update *ferryv1.Job
-		r.state.with(func(_ *state, now time.Time) {
+		r.with(func(_ *job.State, now time.Time) {
 			update = j.ChangesSince(version, now)
 			version = j.Version
 		})
@@ -122,13 +110,13 @@ func (r *Runner) Steer(ctx context.Context, req *ferryv1.SteerJobRequest, user s
 		steered *ferryv1.Job
 		durable <-chan struct{}
 	)
-	r.state.update(func(s *state, now time.Time) {
-		if j.Outcome == "" && s.known[j.ID()] == j {
+	r.update(func(s *job.State, now time.Time) {
+		if j.Outcome == "" && r.known[j.ID()] == j {
 			for _, change := range j.Steer(req, user, now) {
 				slog.Info("a job has been steered", "job", j.ID(), "user", user, "change", change)
 			}
 			durable = r.records.save(j.Job, nil, now)
-			s.running.PlaceAgain()
+			s.PlaceAgain()
 		}
 		steered = j.Summary(now)
 	})
@@ -143,15 +131,15 @@ func (r *Runner) Steer(ctx context.Context, req *ferryv1.SteerJobRequest, user s
 func (r *Runner) Unprepare(ctx context.Context, vm, reason string) (done func()) {
 	ctx, cancel := context.WithTimeout(ctx, unprepareTimeout)
 	defer cancel()
-	r.state.update(func(s *state, _ time.Time) { s.running.Unprepare(vm, reason) })
+	r.update(func(s *job.State, _ time.Time) { s.Unprepare(vm, reason) })
 	for held := true; held; held = held && wait.For(ctx, tick/10) {
-		r.state.with(func(s *state, _ time.Time) { held = s.running.IsCopyingAhead(vm) })
+		r.with(func(s *job.State, _ time.Time) { held = s.IsCopyingAhead(vm) })
 	}
-	return func() { r.state.update(func(s *state, _ time.Time) { s.running.PrepareAgain(vm) }) }
+	return func() { r.update(func(s *job.State, _ time.Time) { s.PrepareAgain(vm) }) }
 }
 
 func (r *Runner) find(id string) (j *entry, err error) {
-	r.state.with(func(s *state, _ time.Time) { j, err = s.known.find(id) })
+	r.with(func(s *job.State, _ time.Time) { j, err = r.known.find(id) })
 	return j, err
 }
 

@@ -6,84 +6,63 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/events"
-	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/ledger"
-	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// An executor carries out the actions that package job asks for. It is called under
-// the state's lock, so it does all slow work in goroutines.
-type executor struct {
-	term     context.Context
-	ledger   *ledger.Client
-	fleet    *inventory.Inventory
-	permits  *pki.Authority
-	events   *events.Log
-	state    *guardedState
-	records  *records
-	profiler *profiler
-	pacer    *pacer
-	review   func(schedule *job.Job, open bool) (opened bool)
-	forecast func()
-	reassign Reassigner
-	work     *sync.WaitGroup
-
-	followers  map[*attempt.Attempt]*follower // used only under the state's lock
-	inProgress sync.Map                       // the names that were given to startOnce
-}
-
-func (e *executor) execute(s *state, action job.Action, now time.Time) {
+// execute carries out an action that package job asks for. It is called under the lock, so it
+// does all slow work in goroutines.
+func (r *Runner) execute(action job.Action, now time.Time) {
 	switch a := action.(type) {
 	case job.StartMove:
-		record, _ := e.fleet.VM(a.Task.VM.Name) // if it has just been deleted, the source refuses
-		e.follow(a.Task, a.Attempt, &start{a.Grant, e.permits.PermitToMove(record, a.Attempt.Move)})
+		record, _ := r.fleet.VM(a.Task.VM.Name) // if it has just been deleted, the source refuses
+		r.follow(a.Task, a.Attempt, &start{a.Grant, r.permits.PermitToMove(record, a.Attempt.Move)})
 	case job.AttachToMove:
 		slog.Info("attaching to a move", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID())
-		e.follow(a.Task, a.Attempt, nil)
+		r.follow(a.Task, a.Attempt, nil)
 	case job.TakeOverMove:
-		e.followers[a.Attempt].task = a.Task
-		e.fleet.SetCopyingAhead(a.Attempt.ID, a.Task.Parent.Ahead)
+		r.followers[a.Attempt].task = a.Task
+		r.fleet.SetCopyingAhead(a.Attempt.ID, a.Task.Parent.Ahead)
 	case job.InstructSource:
-		wait.Wake(e.followers[a.Attempt].instruct)
+		wait.Wake(r.followers[a.Attempt].instruct)
 	case job.MoveEnded:
-		e.followers[a.Attempt].stop()
-		e.pacer.leave(e.followers[a.Attempt].ticket)
-		delete(e.followers, a.Attempt)
-		e.events.End(a.Task.VM.Name, a.Attempt.ID, a.Report)
-		e.fleet.SetCopyingAhead(a.Attempt.ID, false)
+		r.followers[a.Attempt].stop()
+		r.pacer.leave(r.followers[a.Attempt].ticket)
+		delete(r.followers, a.Attempt)
+		r.events.End(a.Task.VM.Name, a.Attempt.ID, a.Report)
+		r.fleet.SetCopyingAhead(a.Attempt.ID, false)
 		slog.Info("a move has ended", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID(), "outcome", a.Report.Outcome, "reason", a.Report.Reason)
 	case job.FetchProfiles:
-		vms := vmNames(a.Tasks)
-		e.startOnce("profile "+a.Host, func() { e.fetchProfiles(a.Host, vms, a.Tasks) })
+		r.startOnce("profile "+a.Host, func() {
+			if all := r.refreshProfiles(a.Tasks); !all {
+				wait.For(r.term, tick) // the next turn will ask again
+			}
+		})
 	case job.ForgetProfile:
-		e.profiler.forget(a.VM)
+		r.profiler.forget(a.VM)
 	case job.ForecastNow:
-		e.startOnce("forecast", e.forecast)
+		r.startOnce("forecast", r.forecast)
 	case job.Survey:
 		places := a.Job.Places()
-		e.startOnce("survey "+a.Job.ID(), func() { e.survey(a.Job, places) })
+		r.startOnce("survey "+a.Job.ID(), func() { r.survey(a.Job, places) })
 	case job.OpenWindow:
-		e.startOnce("open "+a.Job.ID(), func() { e.openWindow(a.Job) })
+		r.startOnce("open "+a.Job.ID(), func() { r.openWindow(a.Job) })
 	case job.EditHosts:
-		e.startOnce("edit hosts", func() { e.editHosts(a.Edits) })
+		r.startOnce("edit hosts", func() { r.editHosts(a.Edits) })
 	case job.Reassign:
-		e.startOnce("reassign "+a.VM.Name, func() { e.reassignStopped(a) })
+		r.startOnce("reassign "+a.VM.Name, func() { r.reassignStopped(a) })
 	case job.SaveTask:
-		e.records.saveTask(a.Task)
+		r.records.saveTask(a.Task)
 	case job.SaveJob:
-		e.records.save(a.Job, nil, now)
+		r.records.save(a.Job, nil, now)
 	case job.JobEnded:
-		e.records.save(a.Job, nil, now)
-		close(s.known[a.Job.ID()].ended)
+		r.records.save(a.Job, nil, now)
+		close(r.known[a.Job.ID()].ended)
 		slog.Info("a job has ended", "job", a.Job.ID(), "outcome", a.Job.Outcome, "took", now.Sub(a.Job.Started))
 	case job.WarnOfSlowHost:
 		slog.Warn("a host receives slowly, and moves will avoid it for a while", "host", a.Host, "rate", a.Rate.String())
@@ -93,89 +72,90 @@ func (e *executor) execute(s *state, action job.Action, now time.Time) {
 }
 
 // follow starts the attempt at its source, or without a start attaches to it, and stays in touch until the move has ended.
-func (e *executor) follow(t *job.Task, a *attempt.Attempt, first *start) {
-	ctx, stop := context.WithCancel(e.term)
-	f := &follower{fleet: e.fleet, events: e.events, state: e.state, task: t, attempt: a, vm: t.VM.Name, instruct: make(chan struct{}, 1), stop: stop}
-	f.pacer = e.pacer
-	f.ticket = e.pacer.join(t.VM, first == nil, f.instruct)
-	e.followers[a] = f
-	e.fleet.SetCopyingAhead(a.ID, t.Parent.Ahead)
-	e.work.Go(func() { f.receiveReports(ctx, first) })
-	e.work.Go(func() { f.sendInstructions(ctx) })
+func (r *Runner) follow(t *job.Task, a *attempt.Attempt, first *start) {
+	ctx, stop := context.WithCancel(r.term)
+	f := &follower{runner: r, task: t, attempt: a, vm: t.VM.Name, instruct: make(chan struct{}, 1), stop: stop}
+	f.ticket = r.pacer.join(t.VM, first == nil, f.instruct)
+	r.followers[a] = f
+	r.fleet.SetCopyingAhead(a.ID, t.Parent.Ahead)
+	r.work.Go(func() { f.receiveReports(ctx, first) })
+	r.work.Go(func() { f.sendInstructions(ctx) })
 }
 
 // startOnce does work in the background, unless work of that name is already being done.
-func (e *executor) startOnce(name string, do func()) {
-	if _, started := e.inProgress.LoadOrStore(name, true); started {
+func (r *Runner) startOnce(name string, do func()) {
+	if _, started := r.inProgress.LoadOrStore(name, true); started {
 		return
 	}
-	e.work.Go(func() {
+	r.work.Go(func() {
 		do()
-		e.inProgress.Delete(name)
-		e.state.wakeLoop()
+		r.inProgress.Delete(name)
+		r.wakeLoop()
 	})
 }
 
-func (e *executor) fetchProfiles(host string, vms []string, tasks []*job.Task) {
-	profiles := e.profiler.fetch(e.term, map[string][]string{host: vms})
-	e.state.update(func(s *state, _ time.Time) {
-		for i, t := range tasks {
-			if p, answered := profiles[vms[i]]; answered {
-				s.running.SetProfile(t, p)
+// refreshProfiles measures how the tasks' VMs write, and reports whether every host has answered.
+func (r *Runner) refreshProfiles(tasks []*job.Task) (all bool) {
+	byHost := map[string][]string{}
+	r.with(func(*job.State, time.Time) {
+		for _, t := range tasks {
+			byHost[t.From] = append(byHost[t.From], t.VM.Name)
+		}
+	})
+	profiles := r.profiler.fetch(r.term, byHost)
+	r.update(func(s *job.State, _ time.Time) {
+		for _, t := range tasks {
+			if p, answered := profiles[t.VM.Name]; answered {
+				s.SetProfile(t, p)
 			}
 		}
 	})
-	if len(profiles) < len(vms) {
-		wait.For(e.term, tick) // the next turn will ask again
-	}
+	return len(profiles) >= len(tasks)
 }
 
-func (e *executor) survey(j *job.Job, places []string) {
+func (r *Runner) survey(j *job.Job, places []string) {
 	var blockers []*ferryv1.Blocker
 	for _, place := range places {
-		_, isOneHost := e.fleet.Host(place)
-		for _, b := range e.fleet.Survey(e.term, place) {
+		_, isOneHost := r.fleet.Host(place)
+		for _, b := range r.fleet.Survey(r.term, place) {
 			// A host that the store has forgotten may be in any rack, but it is not this host.
 			if !isOneHost || b.Kind != ferryv1.BlockedByStranger {
 				blockers = append(blockers, b)
 			}
 		}
 	}
-	err := e.fleet.Sync(e.term)
-	e.state.update(func(*state, time.Time) {
-		j.Unaccounted = blockers
-		j.Surveyed = len(blockers) == 0 && err == nil
-	})
+	err := r.fleet.Sync(r.term)
+	r.update(func(*job.State, time.Time) { j.NoteSurvey(blockers, err == nil) })
 	if len(blockers) > 0 {
-		wait.For(e.term, surveyInterval)
+		wait.For(r.term, surveyInterval)
 	}
 }
 
-func (e *executor) openWindow(j *job.Job) {
-	if opened := e.review(j, true); !opened {
-		wait.For(e.term, reopenInterval) // the next turn will ask again
+func (r *Runner) openWindow(j *job.Job) {
+	if opened := r.review(j, true); !opened {
+		wait.For(r.term, reopenInterval) // the next turn will ask again
 	}
 }
 
-func (e *executor) reassignStopped(a job.Reassign) {
-	if err := e.reassign(e.term, a.VM, a.To); err != nil && wait.For(e.term, surveyInterval) {
+func (r *Runner) reassignStopped(a job.Reassign) {
+	if err := r.reassign(r.term, a.VM, a.To); err != nil && wait.For(r.term, surveyInterval) {
 		slog.Warn("could not give a stopped VM to another host, and will try again", "vm", a.VM.Name, "to", a.To, "error", err)
 	}
 }
 
-func (e *executor) editHosts(edits map[string]job.HostEdit) {
+func (r *Runner) editHosts(edits map[string]job.HostEdit) {
 	hosts := slices.Sorted(maps.Keys(edits))
-	err := e.ledger.UpdateHosts(e.term, hosts, func(h *fleet.Host) { edits[h.Name].Apply(h) })
+	err := r.ledger.UpdateHosts(r.term, hosts, func(h *fleet.Host) { edits[h.Name].Apply(h) })
 	if err == nil {
-		err = e.fleet.Sync(e.term)
+		err = r.fleet.Sync(r.term)
 	}
 	if err != nil {
-		if wait.For(e.term, tick) {
+		if wait.For(r.term, tick) {
 			slog.Warn("could not record which hosts are held, and will try again", "hosts", hosts, "error", err)
 		}
 		return
 	}
 	for _, name := range hosts {
-		e.fleet.ForgetLostHolds(name, edits[name].Lost)
+		r.fleet.ForgetLostHolds(name, edits[name].Lost)
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/jobs/turns"
-	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -45,15 +44,11 @@ func (f *follower) request(s *start) *agentv1.SendRequest {
 // A follower stays in touch with the source of one attempt. One goroutine receives the
 // source's reports, and another sends it instructions.
 type follower struct {
-	fleet  *inventory.Inventory
-	events *events.Log
-	state  *guardedState
+	runner *Runner
 	vm     string
-
-	pacer  *pacer
 	ticket *turns.Ticket
 
-	// Apart from attempt.Move, which never changes, these need the state's lock.
+	// Apart from attempt.Move, which never changes, these need the runner's lock.
 	task    *job.Task
 	attempt *attempt.Attempt
 
@@ -65,13 +60,13 @@ type follower struct {
 // contact is lost, it attaches to the move again.
 func (f *follower) receiveReports(ctx context.Context, first *start) {
 	var notice events.Announcement
-	f.state.with(func(*state, time.Time) { notice = f.notice() })
-	if f.events.Announce(ctx, notice) != nil {
+	f.runner.with(func(*job.State, time.Time) { notice = f.notice() })
+	if f.runner.events.Announce(ctx, notice) != nil {
 		return
 	}
 	for {
 		heard := false
-		report, err := listen(ctx, f.fleet, f.attempt.From, f.request(first), func(message *agentv1.Progress) {
+		report, err := listen(ctx, f.runner.fleet, f.attempt.From, f.request(first), func(message *agentv1.Progress) {
 			f.recordProgress(message)
 			if !heard {
 				wait.Wake(f.instruct) // the source lacks a turn, or may have another leader's share
@@ -81,19 +76,19 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			err = attempt.ErrUnknownMove
 		}
-		f.pacer.loseContact(f.ticket)
-		f.state.update(func(*state, time.Time) { job.ReleaseLinks(f.task, f.attempt) })
+		f.runner.pacer.loseContact(f.ticket)
+		f.runner.update(func(*job.State, time.Time) { job.ReleaseLinks(f.task, f.attempt) })
 
 		// The outcome is judged against the ledger, so the inventory must show all that the source wrote.
-		for f.fleet.Sync(ctx) != nil {
+		for f.runner.fleet.Sync(ctx) != nil {
 			if !wait.For(ctx, tick) {
 				return
 			}
 		}
 		if report != nil && report.Outcome == trace.InDoubt {
-			f.events.NoteDoubt(f.vm, f.attempt.ID, *report)
+			f.runner.events.NoteDoubt(f.vm, f.attempt.ID, *report)
 		}
-		f.state.update(func(*state, time.Time) { f.attempt.RecordEnd(report, err) })
+		f.runner.update(func(*job.State, time.Time) { f.attempt.RecordEnd(report, err) })
 		if report != nil || !wait.For(ctx, tick) {
 			return
 		}
@@ -102,18 +97,18 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 	}
 }
 
-// notice says what the move's present job may do to the VM. It needs the state's lock.
+// notice says what the move's present job may do to the VM. It needs the runner's lock.
 func (f *follower) notice() events.Announcement {
 	j := f.task.Parent
 	return events.Announcement{Move: f.attempt.Move, VM: f.task.VM, Author: j.User, Job: j.ID(), Ahead: j.Ahead}
 }
 
 func (f *follower) recordProgress(message *agentv1.Progress) {
-	f.state.with(func(s *state, now time.Time) {
-		f.pacer.report(f.ticket, f.task.VM, message.Stage.Control())
-		newStage := s.running.RecordProgress(f.task, f.attempt, progressOf(message), now)
+	f.runner.with(func(s *job.State, now time.Time) {
+		f.runner.pacer.report(f.ticket, f.task.VM, message.Stage.Control())
+		newStage := s.RecordProgress(f.task, f.attempt, progressOf(message), now)
 		if newStage {
-			f.state.wakeLoop()
+			f.runner.wakeLoop()
 		}
 	})
 }
@@ -158,20 +153,10 @@ func listen(ctx context.Context, hosts *inventory.Inventory, source string, requ
 	return nil, cmp.Or(err, errors.New("the source closed the connection without a report"))
 }
 
-// plannedStages is each of a source's stages as the planner sees it.
-var plannedStages = map[control.Stage]plan.Stage{
-	control.Staged: plan.Staged, control.Copying: plan.Copying, control.Comparing: plan.Copying,
-	control.Prepared: plan.Copying, control.CatchingUp: plan.Copying,
-	control.Copied: plan.Copied, control.Converging: plan.Converging, control.Ready: plan.Converging,
-	control.Paused: plan.Paused, control.Resumed: plan.Paused,
-}
-
 func progressOf(p *agentv1.Progress) attempt.Progress {
-	stage := p.Stage.Control()
 	return attempt.Progress{
-		Stage: cmp.Or(plannedStages[stage], plan.Staging), Round: p.Round, Sent: fleet.Bytes(p.Sent), Left: fleet.Bytes(p.Left), Rate: fleet.Rate(p.Rate),
-		Resumed: stage == control.Resumed, Prepared: stage == control.Prepared || stage == control.CatchingUp,
-		SentAhead: fleet.Bytes(p.SentAhead), Bursting: p.Bursting, Comparing: stage == control.Comparing,
+		Stage: p.Stage.Control(), Round: p.Round, Sent: fleet.Bytes(p.Sent), Left: fleet.Bytes(p.Left), Rate: fleet.Rate(p.Rate),
+		SentAhead: fleet.Bytes(p.SentAhead), Bursting: p.Bursting,
 	}
 }
 
@@ -191,7 +176,7 @@ func (f *follower) sendInstructions(ctx context.Context) {
 			cancelReason string
 			ended        bool
 		)
-		f.state.with(func(*state, time.Time) {
+		f.runner.with(func(*job.State, time.Time) {
 			grant = f.task.Grant()
 			notice = f.notice()
 			cancelReason = f.attempt.CancelReason()
@@ -199,8 +184,8 @@ func (f *follower) sendInstructions(ctx context.Context) {
 		})
 		switch {
 		case ended:
-		case cancelReason == "" && !f.events.Announced(notice): // as when a drain has taken the move over
-			if f.events.Announce(ctx, notice) == nil {
+		case cancelReason == "" && !f.runner.events.Announced(notice): // as when a drain has taken the move over
+			if f.runner.events.Announce(ctx, notice) == nil {
 				wait.Wake(f.instruct) // the grant may have changed meanwhile
 			}
 		case f.send(ctx, grant, cancelReason) != nil && wait.For(ctx, tick):
@@ -210,7 +195,7 @@ func (f *follower) sendInstructions(ctx context.Context) {
 }
 
 func (f *follower) send(ctx context.Context, grant control.Grant, cancelReason string) error {
-	agent, err := f.fleet.Agent(f.attempt.From)
+	agent, err := f.runner.fleet.Agent(f.attempt.From)
 	if err != nil {
 		return err
 	}
@@ -219,7 +204,7 @@ func (f *follower) send(ctx context.Context, grant control.Grant, cancelReason s
 	if cancelReason != "" {
 		_, err = agent.Cancel(ctx, connect.NewRequest(&agentv1.CancelRequest{Vm: f.vm, Move: f.attempt.ID, Reason: cancelReason, Postpone: time.Now().After(grant.Deadline)}))
 	} else {
-		grant.Turn = f.pacer.turnOf(f.ticket)
+		grant.Turn = f.runner.pacer.turnOf(f.ticket)
 		_, err = agent.Grant(ctx, connect.NewRequest(&agentv1.GrantRequest{Vm: f.vm, Move: f.attempt.ID, Grant: agentv1.GrantOf(grant, time.Now())}))
 	}
 	return err

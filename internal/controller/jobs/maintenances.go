@@ -14,7 +14,7 @@ import (
 
 // Maintenances describes the maintenances that have not ended, oldest first.
 func (r *Runner) Maintenances() (list []*ferryv1.Maintenance) {
-	r.state.with(func(s *state, _ time.Time) { list = s.running.Maintenances() })
+	r.with(func(s *job.State, _ time.Time) { list = s.Maintenances() })
 	return list
 }
 
@@ -22,9 +22,9 @@ func (r *Runner) Maintenances() (list []*ferryv1.Maintenance) {
 // ledger has recorded that for the maintenances and for the hosts.
 func (r *Runner) Undrain(ctx context.Context, place string, hosts []string) (lifted []string, err error) {
 	var durable <-chan struct{}
-	r.state.update(func(s *state, now time.Time) {
-		lifted, err = s.running.Undrain(place, observe(r.fleet, job.Scope{Places: hosts}))
-		durable = r.records.save(nil, s.book.TakeChanged(), now)
+	r.update(func(s *job.State, now time.Time) {
+		lifted, err = s.Undrain(place, r.fleet.View(job.Scope{Places: hosts}))
+		durable = r.records.save(nil, s.TakeChanged(), now)
 	})
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
@@ -34,8 +34,8 @@ func (r *Runner) Undrain(ctx context.Context, place string, hosts []string) (lif
 	}
 	for {
 		var recorded bool
-		r.state.with(func(s *state, _ time.Time) {
-			recorded = s.running.Lifted(hosts, observe(r.fleet, job.Scope{Places: hosts}))
+		r.with(func(s *job.State, _ time.Time) {
+			recorded = s.Lifted(hosts, r.fleet.View(job.Scope{Places: hosts}))
 		})
 		if recorded {
 			return lifted, nil
@@ -48,29 +48,29 @@ func (r *Runner) Undrain(ctx context.Context, place string, hosts []string) (lif
 
 // OpenHosts names those of the hosts to which a VM could still come.
 func (r *Runner) OpenHosts(hosts []string) (open []string) {
-	r.state.with(func(s *state, _ time.Time) {
-		open = s.running.OpenHosts(hosts, observe(r.fleet, job.Scope{Places: hosts}))
+	r.with(func(s *job.State, _ time.Time) {
+		open = s.OpenHosts(hosts, r.fleet.View(job.Scope{Places: hosts}))
 	})
 	return open
 }
 
 // PlacesToCheck names the places whose maintenances wait to hear whether they are safe.
 func (r *Runner) PlacesToCheck() (places []string) {
-	r.state.with(func(s *state, now time.Time) { places = s.running.PlacesToCheck(now) })
+	r.with(func(s *job.State, now time.Time) { places = s.PlacesToCheck(now) })
 	return places
 }
 
 // NoteCheck takes in the first thing that kept a place from being safe to power off, or nil,
 // in a check that began at that time.
 func (r *Runner) NoteCheck(place string, blocker *ferryv1.Blocker, began time.Time) {
-	r.state.with(func(s *state, now time.Time) { s.running.NoteCheck(place, blocker, began, now) })
+	r.with(func(s *job.State, now time.Time) { s.NoteCheck(place, blocker, began, now) })
 }
 
 // Reserved returns, by host, the memory that is set aside for moves and for copies made ahead.
 func (r *Runner) Reserved() (reserved map[string]fleet.Bytes) {
-	r.state.with(func(s *state, _ time.Time) {
-		if len(s.running.Jobs()) > 0 {
-			reserved = s.running.Reserved(observe(r.fleet, s.running.Scope()))
+	r.with(func(s *job.State, _ time.Time) {
+		if s.IsBusy() {
+			reserved = s.Reserved(r.fleet.View(s.Scope()))
 		}
 	})
 	return reserved
@@ -78,9 +78,5 @@ func (r *Runner) Reserved() (reserved map[string]fleet.Bytes) {
 
 // ForgetHomes is for new VMs, and for those that an operator starts in a place of their choice.
 func (r *Runner) ForgetHomes(vms []string) {
-	r.state.with(func(s *state, _ time.Time) {
-		for _, name := range vms {
-			s.book.ForgetHome(name)
-		}
-	})
+	r.with(func(s *job.State, _ time.Time) { s.ForgetHomes(vms) })
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
-	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/move/allowance"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
@@ -91,14 +90,6 @@ func (p *profiler) prune(now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.cache, func(_ string, c cachedProfile) bool { return now.Sub(c.measured) > watchedProfileLifetime })
-}
-
-func vmNames(tasks []*job.Task) []string {
-	names := make([]string, len(tasks))
-	for i, t := range tasks {
-		names[i] = t.VM.Name
-	}
-	return names
 }
 
 // askAll makes one call to each host, about some of its VMs. It makes all the calls at

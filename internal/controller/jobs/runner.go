@@ -44,14 +44,29 @@ var errDeposed = connect.NewError(connect.CodeUnavailable, errors.New("this cont
 // A Runner runs the jobs of one term of leadership. It is safe for concurrent use.
 type Runner struct {
 	term     context.Context
+	ledger   *ledger.Client
 	fleet    *inventory.Inventory
-	state    *guardedState
+	permits  *pki.Authority
+	events   *events.Log
+	reassign Reassigner
 	records  *records
 	profiler *profiler
 	pacer    *pacer
-	admitter *admitter
-	executor *executor
-	work     sync.WaitGroup // goroutines that end with the term
+
+	changed    chan struct{}  // wakes the loop in Run
+	work       sync.WaitGroup // goroutines that end with the term
+	inProgress sync.Map       // the names that were given to startOnce
+
+	// room is held from looking at the fleet's free memory until that has been booked. It is
+	// taken before mu, and unlike that may be held while waiting for the ledger.
+	room sync.Mutex
+
+	// mu guards the rest, and every job, task and attempt. Only with takes it.
+	mu        sync.Mutex
+	state     *job.State
+	health    *health.Tracker // which the state uses
+	known     catalog
+	followers map[*attempt.Attempt]*follower
 }
 
 // A Reassigner gives a stopped VM to another host, and fails if its record has changed.
@@ -60,22 +75,26 @@ type Reassigner func(ctx context.Context, vm fleet.VM, to string) error
 // Resume takes over the jobs that the ledger holds. The term must be one of
 // ledger.Client.Lead.
 func Resume(term context.Context, store *ledger.Client, hosts *inventory.Inventory, permits *pki.Authority, eventLog *events.Log, fabric Fabric, reassign Reassigner) (*Runner, error) {
-	r := &Runner{term: term, fleet: hosts, records: newRecords(store, hosts.Incarnation, eventLog.NoteStage), profiler: newProfiler(hosts), pacer: newPacer(fabric)}
+	r := &Runner{
+		term: term, ledger: store, fleet: hosts, permits: permits, events: eventLog, reassign: reassign,
+		records: newRecords(store, hosts.Incarnation, eventLog.NoteStage), profiler: newProfiler(hosts), pacer: newPacer(fabric),
+		changed: make(chan struct{}, 1), health: health.NewTracker(), known: catalog{}, followers: map[*attempt.Attempt]*follower{},
+	}
 	saved, errJobs := r.records.load(term)
 	maintenances, errMaintenances := r.records.loadMaintenances(term)
 	fromBackup, errMark := r.records.areFromBackup(term)
 	if err := cmp.Or(errJobs, errMaintenances, errMark, hosts.Sync(term)); err != nil {
 		return nil, err
 	}
-	initial := state{health: health.NewTracker(), book: maintenance.Restore(maintenances, hosts.Incarnation()), known: catalog{}}
-	initial.running = job.NewState(initial.book, initial.health, func() string { return randomID(16) })
+	book := maintenance.Restore(maintenances, hosts.Incarnation())
+	r.state = job.NewState(book, r.health, func() string { return randomID(16) })
 	for _, record := range maintenances {
 		eventLog.NoteStage(record)
 	}
 	for _, record := range saved {
 		eventLog.NoteStage(record)
-		j := job.Restore(record, initial.book)
-		close(initial.known.add(j).admitted)
+		j := job.Restore(record, book)
+		close(r.known.add(j).admitted)
 		if record.Over() {
 			continue
 		}
@@ -86,22 +105,14 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 		if fromBackup {
 			r.records.save(j, nil, time.Now())
 		}
-		initial.running.Resume(j, time.Now())
+		r.state.Resume(j, time.Now())
 	}
 	if fromBackup {
 		r.records.clearRestoreMark()
 	}
 
-	r.state = &guardedState{state: initial, records: r.records, changed: make(chan struct{}, 1)}
-	r.admitter = &admitter{term: term, fleet: hosts, state: r.state, records: r.records, profiler: r.profiler, pacer: r.pacer}
-	r.executor = &executor{
-		term: term, ledger: store, fleet: hosts, permits: permits, events: eventLog, state: r.state, records: r.records, profiler: r.profiler, pacer: r.pacer,
-		review: r.admitter.review, forecast: r.forecast, reassign: reassign, work: &r.work, followers: map[*attempt.Attempt]*follower{},
-	}
-	r.state.execute = r.executor.execute
-
 	// After the store has been restored or wiped, the hosts say anew which VMs they run.
-	for since := time.Now(); time.Since(since) < hostClaimsTimeout && len(hosts.Snapshot(nil, nil).Unsure) > 0; {
+	for since := time.Now(); time.Since(since) < hostClaimsTimeout && len(hosts.View(job.Scope{}).Unsure) > 0; {
 		if !wait.For(term, tick/2) {
 			return nil, term.Err()
 		}
@@ -114,8 +125,8 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 // so that the jobs' reports count those moves' bytes and pauses.
 func (r *Runner) recordMissedMoves() {
 	var missed []job.MissedMove
-	r.state.with(func(s *state, _ time.Time) {
-		missed = s.running.MissedMoves(s.known.newestFirst(), observe(r.fleet, s.running.Scope()))
+	r.with(func(s *job.State, _ time.Time) {
+		missed = s.MissedMoves(r.known.newestFirst(), r.fleet.View(s.Scope()))
 	})
 	ctx, cancel := context.WithTimeout(r.term, missedReportTimeout)
 	defer cancel()
@@ -124,7 +135,7 @@ func (r *Runner) recordMissedMoves() {
 		calls.Go(func() {
 			request := &agentv1.SendRequest{Vm: m.Task.VM.Name, Move: m.ID}
 			if report, err := listen(ctx, r.fleet, m.From, request, func(*agentv1.Progress) {}); err == nil {
-				r.state.with(func(s *state, _ time.Time) { s.running.RecordMissed(m, *report) })
+				r.with(func(s *job.State, _ time.Time) { s.RecordMissed(m, *report) })
 			}
 		})
 	}
@@ -132,6 +143,28 @@ func (r *Runner) recordMissedMoves() {
 }
 
 func randomID(length int) string { return strings.ToLower(rand.Text()[:length]) }
+
+// with calls use under the lock, and then saves and executes what came of it.
+func (r *Runner) with(use func(s *job.State, now time.Time)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	use(r.state, now)
+	if changed := r.state.TakeChanged(); len(changed) > 0 {
+		r.records.save(nil, changed, now)
+	}
+	for _, action := range r.state.TakeActions() {
+		r.execute(action, now)
+	}
+}
+
+// update is with, for a change that the runner's loop should see at once.
+func (r *Runner) update(change func(s *job.State, now time.Time)) {
+	r.with(change)
+	r.wakeLoop()
+}
+
+func (r *Runner) wakeLoop() { wait.Wake(r.changed) }
 
 // Run drives the jobs until the term ends. Moves that are under way then go on without it.
 func (r *Runner) Run() {
@@ -146,10 +179,10 @@ func (r *Runner) Run() {
 
 	for ticks := time.Tick(tick); r.term.Err() == nil; {
 		var rest time.Duration
-		r.state.with(func(s *state, now time.Time) {
-			view := observe(r.fleet, s.running.Scope())
-			if placed := s.running.Reconcile(view, now); placed {
-				s.running.PacePlacement(time.Since(now))
+		r.with(func(s *job.State, now time.Time) {
+			view := r.fleet.View(s.Scope())
+			if placed := s.Reconcile(view, now); placed {
+				s.PacePlacement(time.Since(now))
 			} else if len(view.Fleet) >= largeFleet {
 				rest = min(time.Since(now), tick)
 			}
@@ -157,7 +190,7 @@ func (r *Runner) Run() {
 		time.Sleep(rest)
 
 		select {
-		case <-r.state.changed:
+		case <-r.changed:
 		case <-r.fleet.Changed():
 		case <-ticks:
 		case <-r.term.Done():
@@ -177,38 +210,23 @@ func (r *Runner) every(interval time.Duration, do func()) {
 
 // forecast brings each job's expected end up to date. It simulates without holding the lock.
 func (r *Runner) forecast() {
-	var (
-		forecast job.Forecast
-		asOf     time.Time
-	)
-	r.state.with(func(s *state, now time.Time) {
-		for _, j := range s.running.Jobs() {
-			j.Pace = r.pacer.pace()
-		}
-		if len(s.running.Jobs()) > 0 {
-			forecast = s.running.Forecast(observe(r.fleet, s.running.Scope()))
-			asOf = now
+	var forecast job.Forecast
+	r.with(func(s *job.State, now time.Time) {
+		if s.IsBusy() {
+			forecast = s.Forecast(r.fleet.View(s.Scope()), r.pacer.pace(), now)
 		}
 	})
-	timeLeft := forecast.Simulate()
-	drains := forecast.Drains()
-	r.state.with(func(*state, time.Time) {
-		for j, left := range timeLeft {
-			j.Expect(left, asOf)
-		}
-		for j, drain := range drains {
-			j.Preparation.ExpectDrain(drain, asOf)
-		}
-	})
+	forecast.Simulate()
+	r.with(func(*job.State, time.Time) { forecast.Apply() })
 }
 
 // watchSchedules repeats the dry run of each schedule, so that one which would be refused is
 // known to be at risk long before its window.
 func (r *Runner) watchSchedules() {
 	var schedules []*job.Job
-	r.state.with(func(s *state, _ time.Time) { schedules = s.running.Schedules() })
+	r.with(func(s *job.State, _ time.Time) { schedules = s.Schedules() })
 	for _, j := range schedules {
-		r.admitter.review(j, false)
+		r.review(j, false)
 	}
 }
 
@@ -216,30 +234,17 @@ func (r *Runner) watchSchedules() {
 // forecast stays true, and the drain itself need not wait for profiles.
 func (r *Runner) profilePrepared() {
 	var tasks []*job.Task
-	byHost := map[string][]string{}
-	r.state.with(func(s *state, _ time.Time) {
-		tasks = s.running.CopyingAhead()
-		for _, t := range tasks {
-			byHost[t.From] = append(byHost[t.From], t.VM.Name)
-		}
-	})
-	profiles := r.profiler.fetch(r.term, byHost)
-	r.state.with(func(s *state, _ time.Time) {
-		for _, t := range tasks {
-			if p, answered := profiles[t.VM.Name]; answered {
-				s.running.SetProfile(t, p)
-			}
-		}
-	})
+	r.with(func(s *job.State, _ time.Time) { tasks = s.CopyingAhead() })
+	r.refreshProfiles(tasks)
 }
 
 // prune forgets the oldest jobs, and what was learnt too long ago to be of use.
 func (r *Runner) prune() {
 	var expired, ended []string
-	r.state.with(func(s *state, now time.Time) {
-		expired = job.Expired(s.known.newestFirst())
-		ended = s.book.Prune()
-		s.health.Prune(now)
+	r.with(func(s *job.State, now time.Time) {
+		expired = job.Expired(r.known.newestFirst())
+		ended = s.PruneMaintenances()
+		r.health.Prune(now)
 		r.profiler.prune(now)
 	})
 	for _, name := range ended {
@@ -249,6 +254,6 @@ func (r *Runner) prune() {
 		if r.records.erase(r.term, id) != nil {
 			return
 		}
-		r.state.with(func(s *state, _ time.Time) { delete(s.known, id) })
+		r.with(func(s *job.State, _ time.Time) { delete(r.known, id) })
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -22,18 +22,14 @@ var ErrUnknownMove = errors.New("the source does not know the move")
 
 // Progress is one report from the source on a move that is under way.
 type Progress struct {
-	Stage   plan.Stage
-	Round   int32
-	Sent    fleet.Bytes
-	Left    fleet.Bytes // unsent or dirty
-	Rate    fleet.Rate  // lately achieved
-	Resumed bool        // the destination has told the source that the VM runs there
+	Stage control.Stage
+	Round int32
+	Sent  fleet.Bytes
+	Left  fleet.Bytes // unsent or dirty
+	Rate  fleet.Rate  // lately achieved
 
-	Comparing bool // the hosts are finding out what an earlier attempt has left to send
-	Bursting  bool // the VM is in a burst of writes, which the move waits out
-
-	Prepared  bool        // the move's first pass was completed while it copied ahead
-	SentAhead fleet.Bytes // the part of Sent that was sent while it copied ahead
+	SentAhead fleet.Bytes // the part of Sent that was sent while the move copied ahead
+	Bursting  bool        // the VM is in a burst of writes, which the move waits out
 }
 
 // An Attempt is one move of one VM, from one host to another.
@@ -45,6 +41,7 @@ type Attempt struct {
 	// Inherited is what was sent before the attempt's present job took it over from a preparation.
 	Inherited fleet.Bytes
 
+	prepared      bool      // the first pass was completed while the move copied ahead
 	heard         bool      // the source has reported, so it knows the move
 	lastSentAt    time.Time // when the source last sent any pages
 	shareRaisedAt time.Time
@@ -75,12 +72,12 @@ func (a *Attempt) RecordProgress(p Progress, now time.Time) (sentPages, instruct
 	if sentPages {
 		a.lastSentAt = now
 	}
-	if a.Progress.Stage <= plan.Staging && p.Stage > plan.Staging {
+	if a.Progress.Stage == control.Staging && p.Stage > control.Staging {
 		// However long the move took to begin, its path is measured only from here on.
 		a.crawlingSince = time.Time{}
 		a.shareRaisedAt = now
 	}
-	p.Prepared = p.Prepared || a.Progress.Prepared // the later stages do not show it
+	a.prepared = a.prepared || p.Stage == control.Prepared || p.Stage == control.CatchingUp
 	a.Progress = p
 	a.heard = true
 	a.undelivered = false
@@ -98,6 +95,9 @@ func (a *Attempt) RecordEnd(report *trace.Report, err error) {
 
 // SentForJob is what has been sent since the attempt's present job has had it.
 func (a *Attempt) SentForJob() fleet.Bytes { return max(a.Progress.Sent-a.Inherited, 0) }
+
+// WasPrepared reports whether the first pass was completed while the move copied ahead.
+func (a *Attempt) WasPrepared() bool { return a.prepared }
 
 // HasReport reports whether the source has said how the move ended.
 func (a *Attempt) HasReport() bool { return a.report != nil }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -59,7 +59,11 @@ func TestReview(t *testing.T) {
 	}
 	for _, test := range tests {
 		a := New(move, start)
-		a.RecordProgress(Progress{Sent: 1, Resumed: test.resumed}, start)
+		stage := control.Copying
+		if test.resumed {
+			stage = control.Resumed
+		}
+		a.RecordProgress(Progress{Stage: stage, Sent: 1}, start)
 		a.RecordEnd(test.report, test.lost)
 		evidence := Evidence{test.record, test.destination, start.Add(59 * time.Second), start.Add(time.Minute)}
 		if got := a.Review(evidence, start.Add(test.at)); got != test.want || a.Orphaned() != test.orphaned {
@@ -72,17 +76,17 @@ func TestReview(t *testing.T) {
 func TestLikelyOutcome(t *testing.T) {
 	tests := []struct {
 		name          string
-		stage         plan.Stage
+		stage         control.Stage
 		report        *trace.Report
 		ledger        fleet.MoveState
 		vmState, want string
 	}{
-		{"the source vanished while copying", plan.Copying, nil, fleet.Open, ferryv1.Moving, ferryv1.Aborted},
-		{"the source vanished after the last page", plan.Paused, nil, fleet.Open, ferryv1.Moving, ferryv1.InDoubt},
-		{"the source's keeper is in doubt", plan.Converging, nil, fleet.Open, ferryv1.InDoubt, ferryv1.InDoubt},
-		{"the source has reported doubt", plan.Paused, &trace.Report{Outcome: trace.InDoubt}, fleet.Open, ferryv1.Moving, ferryv1.InDoubt},
-		{"the ledger has settled", plan.Copying, nil, fleet.Settled, ferryv1.Running, ferryv1.Committed},
-		{"no host has a copy", plan.Paused, nil, fleet.Open, ferryv1.Lost, ferryv1.Lost},
+		{"the source vanished while copying", control.Copying, nil, fleet.Open, ferryv1.Moving, ferryv1.Aborted},
+		{"the source vanished after the last page", control.Paused, nil, fleet.Open, ferryv1.Moving, ferryv1.InDoubt},
+		{"the source's keeper is in doubt", control.Converging, nil, fleet.Open, ferryv1.InDoubt, ferryv1.InDoubt},
+		{"the source has reported doubt", control.Paused, &trace.Report{Outcome: trace.InDoubt}, fleet.Open, ferryv1.Moving, ferryv1.InDoubt},
+		{"the ledger has settled", control.Copying, nil, fleet.Settled, ferryv1.Running, ferryv1.Committed},
+		{"no host has a copy", control.Paused, nil, fleet.Open, ferryv1.Lost, ferryv1.Lost},
 	}
 	for _, test := range tests {
 		a := New(move, start)
@@ -126,17 +130,17 @@ func TestSpeed(t *testing.T) {
 		span          time.Duration
 		lags, restart bool
 	}{
-		{"at its share", Progress{Stage: plan.Copying, Rate: share, Left: fleet.GiB}, 2 * time.Second, false, false},
-		{"at half", Progress{Stage: plan.Copying, Rate: share / 2, Left: fleet.GiB}, 2 * time.Second, true, false},
-		{"at a tenth, while ramping up", Progress{Stage: plan.Copying, Rate: share / 10, Left: fleet.GiB}, 200 * time.Millisecond, false, false},
-		{"at a tenth, briefly", Progress{Stage: plan.Copying, Rate: share / 10, Left: fleet.GiB}, time.Second, true, false},
-		{"at a tenth, for long", Progress{Stage: plan.Copying, Rate: share / 10, Left: fleet.GiB}, 2 * time.Second, true, true},
-		{"stuck in setting up", Progress{Stage: plan.Staging}, 2 * time.Second, true, true},
-		{"with much to lose", Progress{Stage: plan.Copying, Rate: share / 10, Sent: fleet.GiB, Left: fleet.GiB}, 2 * time.Second, true, false},
-		{"nearly done", Progress{Stage: plan.Copying, Rate: share / 10, Sent: 10 * fleet.MiB, Left: fleet.MiB}, 2 * time.Second, true, false},
-		{"prepared, and sending small patches", Progress{Stage: plan.Copying, Rate: share / 10, Sent: 10 * fleet.MiB, Prepared: true}, 2 * time.Second, false, false},
-		{"prepared, and stalled", Progress{Stage: plan.Copying, Sent: 10 * fleet.MiB, Prepared: true}, 2 * time.Second, true, true},
-		{"later passes have gaps", Progress{Stage: plan.Converging, Rate: share / 10, Left: fleet.GiB}, 2 * time.Second, false, false},
+		{"at its share", Progress{Stage: control.Copying, Rate: share, Left: fleet.GiB}, 2 * time.Second, false, false},
+		{"at half", Progress{Stage: control.Copying, Rate: share / 2, Left: fleet.GiB}, 2 * time.Second, true, false},
+		{"at a tenth, while ramping up", Progress{Stage: control.Copying, Rate: share / 10, Left: fleet.GiB}, 200 * time.Millisecond, false, false},
+		{"at a tenth, briefly", Progress{Stage: control.Copying, Rate: share / 10, Left: fleet.GiB}, time.Second, true, false},
+		{"at a tenth, for long", Progress{Stage: control.Copying, Rate: share / 10, Left: fleet.GiB}, 2 * time.Second, true, true},
+		{"stuck in setting up", Progress{Stage: control.Staging}, 2 * time.Second, true, true},
+		{"with much to lose", Progress{Stage: control.Copying, Rate: share / 10, Sent: fleet.GiB, Left: fleet.GiB}, 2 * time.Second, true, false},
+		{"nearly done", Progress{Stage: control.Copying, Rate: share / 10, Sent: 10 * fleet.MiB, Left: fleet.MiB}, 2 * time.Second, true, false},
+		{"prepared, and sending small patches", Progress{Stage: control.CatchingUp, Rate: share / 10, Sent: 10 * fleet.MiB}, 2 * time.Second, false, false},
+		{"prepared, and stalled", Progress{Stage: control.CatchingUp, Sent: 10 * fleet.MiB}, 2 * time.Second, true, true},
+		{"later passes have gaps", Progress{Stage: control.Converging, Rate: share / 10, Left: fleet.GiB}, 2 * time.Second, false, false},
 	}
 	for _, test := range tests {
 		a, now, lagRate := New(move, start), start, fleet.Rate(0)
@@ -171,7 +175,7 @@ func TestTheWaitToBeStagedDoesNotCountAgainstThePath(t *testing.T) {
 	const share = 10 * fleet.Gbit
 	now := time.Unix(1e9, 0)
 	a := New(fleet.Move{}, now)
-	for _, stage := range []plan.Stage{plan.Staging, plan.Staging, plan.Copying} {
+	for _, stage := range []control.Stage{control.Staging, control.Staging, control.Copying} {
 		now = now.Add(3 * time.Second)
 		a.RecordProgress(Progress{Stage: stage, Left: fleet.GiB}, now)
 		a.Measure(share, now)

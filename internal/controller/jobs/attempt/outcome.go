@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -57,7 +57,7 @@ func (a *Attempt) Review(e Evidence, now time.Time) Status {
 	a.orphaned = done && !to.Silent && !mayHaveCopy
 
 	switch late := now.After(e.Cutoff); {
-	case !done && a.Progress.Resumed:
+	case !done && a.Progress.Stage == control.Resumed:
 		if late || now.Sub(a.lastSentAt) > settleTimeout {
 			return Unsettled
 		}
@@ -84,7 +84,7 @@ func (a *Attempt) LikelyOutcome(record fleet.VM, vmState string) Outcome {
 		return Outcome{ferryv1.Lost, fmt.Sprintf("neither %s nor %s holds a copy of the VM", a.From, a.To)}
 	case a.report != nil && a.report.Outcome != trace.Moved:
 		return Outcome{string(a.report.Outcome), a.report.Reason}
-	case recorded && (vmState == ferryv1.InDoubt || a.Progress.Stage == plan.Paused):
+	case recorded && (vmState == ferryv1.InDoubt || a.Progress.Stage >= control.Paused):
 		return Outcome{ferryv1.InDoubt, a.From + " has released the VM, and " + a.To + " has not told the ledger that the VM runs there"}
 	}
 	return Outcome{ferryv1.Aborted, a.From + " has not said how the move ended"}
@@ -127,7 +127,7 @@ func (a *Attempt) Describe(report trace.Report) *ferryv1.Attempt {
 	report.Took = report.Took - ahead.Took
 	report.Sent = report.Sent - ahead.Sent
 	report.Waited = min(report.Waited, report.Took)
-	if a.Progress.Prepared && len(report.Rounds) > 0 {
+	if a.prepared && len(report.Rounds) > 0 {
 		report.Rounds = report.Rounds[1:]
 	}
 	described := ferryv1.AttemptOf(a.Move, report)

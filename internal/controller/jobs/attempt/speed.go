@@ -3,8 +3,8 @@ package attempt
 import (
 	"time"
 
-	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 )
 
 // A move can fall short of its share in two degrees. If it lags, the schedule lends
@@ -15,19 +15,19 @@ import (
 func (a *Attempt) Measure(share fleet.Rate, now time.Time) (lagRate fleet.Rate) {
 	p := a.Progress
 	// Only the first pass always has pages to send, so only its rate says anything about the path.
-	firstPass := p.Stage == plan.Staging || p.Stage == plan.Copying && !p.Comparing
+	firstPass := p.Stage < control.Copied && p.Stage != control.Staged && p.Stage != control.Comparing
 	measurable := firstPass && share > 0 && now.Sub(a.shareRaisedAt) > rampUpTime
 
 	crawlsBelow := crawlFraction * share
 	lagsBelow := lagFraction * share
-	if p.Prepared {
+	if a.prepared {
 		crawlsBelow = preparedCrawlFraction * share
 		lagsBelow = preparedCrawlFraction * share
 	}
 	switch crawls := measurable && p.Rate < crawlsBelow; {
 	case crawls && !a.Crawling():
 		a.RestartCrawl(now)
-	case !crawls && (measurable || p.Stage > plan.Copying || p.Comparing || share == 0):
+	case !crawls && (measurable || p.Stage >= control.Copied || p.Stage == control.Comparing || share == 0):
 		a.crawlingSince = time.Time{}
 	}
 	if measurable && p.Rate < lagsBelow {
@@ -57,7 +57,7 @@ func (a *Attempt) WorthRestarting(pathRate fleet.Rate, now time.Time) bool {
 	if !a.Crawling() || a.cancelReason != "" {
 		return false
 	}
-	nearlyDone := a.Progress.Left < a.Progress.Sent/nearlyDoneRatio && !a.Progress.Prepared // which it always is
+	nearlyDone := a.Progress.Left < a.Progress.Sent/nearlyDoneRatio && !a.prepared // which it always is
 	return !nearlyDone && now.Sub(a.crawlingSince) >= max(minCrawlTime, pathRate.Time(a.Progress.Sent))
 }
 

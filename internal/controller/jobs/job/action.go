@@ -8,8 +8,7 @@ import (
 )
 
 // An Action is something for the caller to do. FetchProfiles, Survey, OpenWindow and
-// EditHosts are
-// repeated at every turn until they have had their effect.
+// EditHosts are repeated at every turn until they have had their effect.
 type Action interface{ action() }
 
 type (
@@ -55,8 +54,7 @@ type (
 	// ForecastNow asks for a Forecast, ahead of the routine one.
 	ForecastNow struct{}
 
-	// Survey searches a drain's place for VMs that the ledger does not show, and then
-	// sets the job's Surveyed and Unaccounted.
+	// Survey searches a drain's place for VMs that the ledger does not show: see Job.NoteSurvey.
 	Survey struct{ Job *Job }
 
 	// OpenWindow asks for the admission of a schedule's Redraft: see State.Replan.

@@ -18,7 +18,7 @@ import (
 // burst of writing, or a host that is only restarting.
 // Package jobs asks the hosts, and repeats these steps:
 //
-//	trial := a.NewTrial(state, view, now)
+//	trial := a.NewTrial(state, view, pace, now)
 //	trial.Plan()
 //	step := a.Next(trial, now) // until that is Decide
 

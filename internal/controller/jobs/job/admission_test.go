@@ -71,7 +71,7 @@ func TestWhenTheVerdictIsFirm(t *testing.T) {
 		}
 
 		now := start.Add(test.elapsed)
-		trial := a.NewTrial(newState(), view, now)
+		trial := a.NewTrial(newState(), view, 0, now)
 		trial.Plan()
 		step := a.Next(trial, now)
 		if step.Kind == Decide {
@@ -98,7 +98,7 @@ func TestARefusalIsPlannedAgainOnlyIfAProfileHasChangedIt(t *testing.T) {
 		a.AddProfiles(draft.Tasks, map[string]precopy.Profile{"a": {Memory: fleet.GiB, NonZero: fleet.GiB, Curve: curve}}, true)
 	}
 	profile(3000 * fleet.MBps)
-	trial := a.NewTrial(newState(), view, start)
+	trial := a.NewTrial(newState(), view, 0, start)
 	trial.Plan()
 	if profile(2500 * fleet.MBps); !trial.StillRefuses() {
 		t.Error("a VM that is still too hot was planned again")

@@ -17,10 +17,12 @@ import (
 
 // isPrepared has the source report that the first pass is complete, and the drain be forecast.
 func (s *story) isPrepared() {
-	p := attempt.Progress{Stage: plan.Copying, Sent: fleet.GiB, SentAhead: fleet.GiB, Left: fleet.MiB, Prepared: true}
+	p := attempt.Progress{Stage: control.Prepared, Sent: fleet.GiB, SentAhead: fleet.GiB, Left: fleet.MiB}
 	s.RecordProgress(s.task, s.task.Attempt, p, s.now)
 	s.turn(0)
-	s.job.Preparation.ExpectDrain(s.Forecast(s.view()).Drains()[s.job], s.now)
+	forecast := s.Forecast(s.view(), 0, s.now)
+	forecast.Simulate()
+	forecast.Apply()
 }
 
 // submit starts another job for the VM.

@@ -52,6 +52,12 @@ func (s *State) skipVMsThatHaveLeft(j *Job, v *View) {
 	}
 }
 
+// NoteSurvey takes in the result of a Survey, and whether the view will show all that it found.
+func (j *Job) NoteSurvey(unaccounted []*ferryv1.Blocker, inSync bool) {
+	j.Unaccounted = unaccounted
+	j.Surveyed = len(unaccounted) == 0 && inSync
+}
+
 // FindHoldup is for a drain whose tasks are all over. It says why the drain's place
 // may still not be empty and cordoned, or returns nil. booked is Bookings.Tasks.
 func (j *Job) FindHoldup(booked []*Task, v *View) *ferryv1.Blocker {

@@ -13,43 +13,54 @@ type Forecast struct {
 	hosts plan.Fleet
 	moves []*plan.Transfer
 	jobs  []*Job // of each move
+	asOf  time.Time
+
+	left   map[*Job]time.Duration // without the jobs of which no move can end
+	drains map[*Job]plan.Drain    // what each preparation's drain would take if it began now
 }
 
-// Forecast copies what Simulate needs. The view must be of Scope.
-func (s *State) Forecast(v *View) Forecast {
+// Forecast copies what Simulate needs. The view must be of Scope, and pace is the handovers a
+// second that the reflectors allow.
+func (s *State) Forecast(v *View, pace float64, now time.Time) Forecast {
+	for _, j := range s.running {
+		j.Pace = pace
+	}
 	s.showHolds(v)
 	booked := s.Bookings(v).Tasks
-	f := Forecast{hosts: s.health.Derate(v.Fleet), moves: plan.Clone(Moves(booked))}
+	f := Forecast{hosts: s.health.Derate(v.Fleet), moves: plan.Clone(Moves(booked)), asOf: now}
 	for _, t := range booked {
 		f.jobs = append(f.jobs, t.Parent)
 	}
 	return f
 }
 
-// Simulate says how long each job has left. It leaves out jobs of which no move can end.
-func (f Forecast) Simulate() map[*Job]time.Duration {
-	left := map[*Job]time.Duration{}
+// Simulate works the forecast out. It touches no job, so the caller need hold no lock.
+func (f *Forecast) Simulate() {
+	f.left = map[*Job]time.Duration{}
+	ahead := map[*Job][]*plan.Transfer{}
 	for i, end := range plan.Simulate(f.hosts, f.moves) {
+		j := f.jobs[i]
 		if end < fleet.Forever {
-			left[f.jobs[i]] = max(left[f.jobs[i]], end)
+			f.left[j] = max(f.left[j], end)
+		}
+		if f.moves[i].Job.Ahead {
+			ahead[j] = append(ahead[j], f.moves[i])
 		}
 	}
-	return left
+	f.drains = map[*Job]plan.Drain{}
+	for j, moves := range ahead { // any order
+		f.drains[j] = plan.DrainNow(f.hosts, moves)
+	}
 }
 
-// Drains says, for each preparation, what its drain would take if it began now.
-func (f Forecast) Drains() map[*Job]plan.Drain {
-	moves := map[*Job][]*plan.Transfer{}
-	for i, m := range f.moves {
-		if m.Job.Ahead {
-			moves[f.jobs[i]] = append(moves[f.jobs[i]], m)
-		}
+// Apply gives each job what Simulate has found.
+func (f *Forecast) Apply() {
+	for j, left := range f.left { // any order
+		j.Expect(left, f.asOf)
 	}
-	drains := map[*Job]plan.Drain{}
-	for j := range moves { // any order
-		drains[j] = plan.DrainNow(f.hosts, moves[j])
+	for j, drain := range f.drains { // any order
+		j.Preparation.ExpectDrain(drain, f.asOf)
 	}
-	return drains
 }
 
 // A pace is the first forecast since a job last changed course. The simulator knows only the

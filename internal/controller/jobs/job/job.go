@@ -93,6 +93,14 @@ func New(order *ferryv1.Order, user string, started time.Time) *Job {
 	return j
 }
 
+// CountWait brings the deadline forward by how long the client waited for a leader, since a
+// deadline counts from when the order was given.
+func (j *Job) CountWait(waited time.Duration) {
+	if j.Order.At == nil {
+		j.Due = j.Due.Add(-min(max(waited, 0), j.Due.Sub(j.Started)))
+	}
+}
+
 // ID is the id of the job's order.
 func (j *Job) ID() string { return j.Order.GetId() }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 )
 
 // A Preparation is the state of a job that copies ahead of a drain.
@@ -140,15 +141,24 @@ func (t *Task) TakeOver(earlier *Task, now time.Time) {
 	earlier.SetState(TaskQueued, "")
 }
 
+// plannedStages is each of a source's stages as the planner sees it.
+var plannedStages = map[control.Stage]plan.Stage{
+	control.Staging: plan.Staging, control.Staged: plan.Staged, control.Copying: plan.Copying, control.Comparing: plan.Copying,
+	control.Prepared: plan.Copying, control.CatchingUp: plan.Copying,
+	control.Copied: plan.Copied, control.Converging: plan.Converging, control.Ready: plan.Converging,
+	control.Paused: plan.Paused, control.Resumed: plan.Paused,
+}
+
 // Advance brings the task up to date with its source's latest report.
 func (t *Task) Advance(p attempt.Progress, sentPages bool) {
 	// A prepared move that may not finish yet only refreshes its copy, or waits. One that
 	// has just been allowed to finish may not have heard of that.
-	waits := p.Prepared && p.Stage <= plan.Copied && (!t.Share.Finish || p.Stage != plan.Copying)
+	stage := plannedStages[p.Stage]
+	waits := t.Attempt.WasPrepared() && stage <= plan.Copied && (!t.Share.Finish || stage != plan.Copying)
 	if waits {
 		t.SetPrepared(p.Left)
 	} else {
-		t.Stage = p.Stage
+		t.Stage = stage
 		t.Left = p.Left
 		t.Sent = p.Sent
 		if t.Prepared() {

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
@@ -172,14 +173,14 @@ func (r *rack) advance(m *modelMove, now time.Time) {
 		return
 	}
 	m.sent = min(m.sent+m.rate.In(rackStep), vm.Memory)
-	p := attempt.Progress{Stage: plan.Copying, Sent: m.sent, Left: vm.Memory - m.sent, Rate: m.rate}
+	p := attempt.Progress{Stage: control.Copying, Sent: m.sent, Left: vm.Memory - m.sent, Rate: m.rate}
 	switch {
 	case p.Left == 0 && m.task.Share.Finish:
-		p.Stage, m.handedOver = plan.Paused, true
+		p.Stage, m.handedOver = control.Paused, true
 	case p.Left == 0:
-		p.Stage = plan.Copied
+		p.Stage = control.Copied
 	case m.sent == 0 && m.task.Share.Rate == 0:
-		p.Stage = plan.Staged
+		p.Stage = control.Staged
 	}
 	r.RecordProgress(m.task, a, p, now)
 }

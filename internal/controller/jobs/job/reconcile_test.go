@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -106,7 +107,7 @@ func (s *story) sends(rate fleet.Rate, span time.Duration) {
 	for end := s.now.Add(span); s.now.Before(end); {
 		s.now = s.now.Add(100 * time.Millisecond)
 		sent := s.task.Sent + rate.In(100*time.Millisecond)
-		s.RecordProgress(s.task, s.task.Attempt, attempt.Progress{Stage: plan.Copying, Round: 1, Sent: sent, Left: fleet.GiB - sent, Rate: rate}, s.now)
+		s.RecordProgress(s.task, s.task.Attempt, attempt.Progress{Stage: control.Copying, Round: 1, Sent: sent, Left: fleet.GiB - sent, Rate: rate}, s.now)
 	}
 }
 

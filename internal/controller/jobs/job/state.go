@@ -95,8 +95,21 @@ func (s *State) Start(j *Job, now time.Time) {
 // Live returns the jobs that have not ended, with those that wait.
 func (s *State) Live() []*Job { return slices.Concat(s.running, s.waiting) }
 
-// Jobs returns the jobs that run, oldest first.
-func (s *State) Jobs() []*Job { return slices.Clip(s.running) }
+// IsBusy reports whether any job runs.
+func (s *State) IsBusy() bool { return len(s.running) > 0 }
+
+// TakeChanged returns the maintenances that the ledger has yet to be given.
+func (s *State) TakeChanged() []*ferryv1.Maintenance { return s.book.TakeChanged() }
+
+// PruneMaintenances forgets the oldest of those that have ended, and names them.
+func (s *State) PruneMaintenances() []string { return s.book.Prune() }
+
+// ForgetHomes is for VMs that an operator has placed by hand, or whose names have gone to others.
+func (s *State) ForgetHomes(vms []string) {
+	for _, name := range vms {
+		s.book.ForgetHome(name)
+	}
+}
 
 // TakeActions returns what has to be done since it was last called, in order.
 func (s *State) TakeActions() []Action {

@@ -39,8 +39,9 @@ type Trial struct {
 }
 
 // NewTrial copies from the other jobs all that Plan needs, and changes none of them. The view
-// must be of the state's ScopeToPlan, and is changed.
-func (a *Admission) NewTrial(s *State, v *View, now time.Time) *Trial {
+// must be of the state's ScopeToPlan, and is changed. pace is the handovers a second that the reflectors allow.
+func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Trial {
+	a.draft.Pace = pace
 	s.showHolds(v)
 	s.showDraft(v, a.draft)
 	running := s.Bookings(v)

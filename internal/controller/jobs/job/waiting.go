@@ -6,6 +6,7 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/move/control"
 )
 
 // reviewWaitingTasks looks at each task that has no attempt. The task may be done, have to
@@ -120,7 +121,7 @@ func (s *State) failIfTooLate(task *Task, now time.Time) {
 	if task.Over() || task.Parent.Ahead || !now.Add(needs).After(task.Parent.Cutoff()) {
 		return
 	}
-	if ahead := s.moving[task.VM.Name]; ahead != nil && ahead.Attempt.Progress.Resumed {
+	if ahead := s.moving[task.VM.Name]; ahead != nil && ahead.Attempt.Progress.Stage == control.Resumed {
 		task.Origin = ahead.To
 		task.Reason = ahead.UnsettledReason()
 	}

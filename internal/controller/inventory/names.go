@@ -1,0 +1,49 @@
+package inventory
+
+import (
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// This file finds what an operator has named. Its errors are the API's.
+
+// HostsOf returns the hosts of the places, each once. The empty place is the
+// whole fleet.
+func (inv *Inventory) HostsOf(places ...string) (hosts []Host, err error) {
+	seen := map[string]bool{}
+	for _, place := range places {
+		there := inv.Hosts(place)
+		if len(there) == 0 && place != "" {
+			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no host or rack is named %q; see `ferry host list`", place))
+		}
+		for _, h := range there {
+			if !seen[h.Name] {
+				seen[h.Name] = true
+				hosts = append(hosts, h)
+			}
+		}
+	}
+	return hosts, nil
+}
+
+// VMsNamed finds VMs by name. A name that no VM has is a group's. No names
+// means all.
+func (inv *Inventory) VMsNamed(names []string) ([]fleet.VM, error) {
+	own := map[string]bool{}
+	groups := map[string]bool{}
+	for _, name := range names {
+		_, own[name] = inv.VM(name)
+		groups[name] = !own[name] && name != ""
+	}
+	vms := inv.VMs(func(vm fleet.VM) bool { return len(names) == 0 || own[vm.Name] || groups[vm.Group] })
+	for _, name := range names {
+		if !own[name] && !slices.ContainsFunc(vms, func(vm fleet.VM) bool { return groups[name] && vm.Group == name }) {
+			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no VM or group is named %q; see `ferry vm list`", name))
+		}
+	}
+	return vms, nil
+}

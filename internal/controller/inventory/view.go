@@ -1,0 +1,72 @@
+package inventory
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// View shows the hosts of the scope's places, and every other host that offers memory, has had
+// VMs or is closed. It shows the scope's VMs and all that are moving, but none that is External.
+func (inv *Inventory) View(scope job.Scope) *job.View {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	v := &job.View{
+		Fleet: plan.Fleet{}, VMs: make(map[string]VM, len(scope.VMs)), Destinations: map[string]attempt.Destination{},
+		SilentSince: map[string]time.Time{}, Unsure: map[string]*ferryv1.Blocker{}, Forgotten: map[string]bool{}, LostHolds: map[string][]fleet.Hold{},
+	}
+	wanted := map[string]bool{}
+	for _, place := range scope.Places {
+		wanted[place] = true
+	}
+	vms := slices.Clone(scope.VMs)
+	for name, h := range inv.hosts {
+		inPlace := wanted[name] || wanted[h.Rack]
+		if !h.HasAgent() || !inPlace && h.Memory == 0 && !h.heldVMs && !h.Cordoned && len(h.lostHolds) == 0 {
+			continue
+		}
+		inv.show(h, v)
+		if inPlace {
+			vms = slices.AppendSeq(vms, maps.Keys(h.vms))
+		}
+	}
+	for _, name := range slices.AppendSeq(vms, maps.Keys(inv.underWay)) {
+		vm, known := inv.vms[name]
+		if _, shown := v.VMs[name]; known && !shown && vm.Hypervisor != fleet.External {
+			v.VMs[name] = inv.describe(vm)
+		}
+	}
+	for vm, name := range scope.Destinations {
+		if h := inv.hosts[name]; h != nil {
+			v.Destinations[vm] = attempt.Destination{Silent: h.report.Silent(), HasCopy: h.report.CopyOf(vm) != nil, PolledAt: h.report.Asked}
+		}
+	}
+	return v
+}
+
+func (inv *Inventory) show(h *host, v *job.View) {
+	shown := &plan.Host{Host: h.Host, Used: h.used, UsedVCPUs: h.usedVCPUs, Groups: h.groups, In: h.report.TenantIn, Out: h.report.TenantOut}
+	v.Fleet[h.Name] = shown
+	if h.report.Silent() {
+		shown.Silent = true
+		v.SilentSince[h.Name] = h.report.Failing
+	}
+	if inv.unsure(h) {
+		shown.Silent = true
+		v.Unsure[h.Name] = Unheard(h.Name)
+	}
+	if h.forgotten {
+		v.Forgotten[h.Name] = true
+	} else if len(h.lostHolds) > 0 {
+		v.LostHolds[h.Name] = h.lostHolds
+	}
+	if namesake := inv.hosts[h.Rack]; namesake != nil && namesake.Name != "" {
+		shown.Memory = 0 // or it would take the VMs that are sent to that host
+	}
+}
