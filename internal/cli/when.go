@@ -32,10 +32,13 @@ func parseTime(text string, now time.Time) (time.Time, error) {
 	for _, layout := range []string{"15:04", time.TimeOnly} {
 		if clock, err := time.Parse(layout, text); err == nil {
 			reading := time.Date(now.Year(), now.Month(), now.Day(), clock.Hour(), clock.Minute(), clock.Second(), 0, time.UTC)
-			if !reading.After(readingAt(now)) {
-				reading = reading.AddDate(0, 0, 1)
+			if reading.After(readingAt(now)) {
+				return whenClocksRead(reading, now.Location())
 			}
-			return whenClocksRead(reading, now.Location())
+			if today := instantsOf(reading, now.Location()); len(today) == 2 && today[1].After(now) {
+				return time.Time{}, fmt.Errorf("%s comes again today, because the clocks go back; give --at %s for that, or else tomorrow's date too", text, today[1].Format(time.RFC3339))
+			}
+			return whenClocksRead(reading.AddDate(0, 0, 1), now.Location())
 		}
 	}
 	return time.Time{}, fmt.Errorf(`--at %q is not a time; give one such as 02:00, "2030-01-31 02:00", 2030-01-31T02:00:00Z or 8h`, text)
@@ -50,14 +53,7 @@ func readingAt(t time.Time) time.Time {
 // whenClocksRead returns the one instant at which the zone's clocks show the reading. On the
 // nights when they change there may be none, or two, and a guess would be an hour off.
 func whenClocksRead(reading time.Time, zone *time.Location) (time.Time, error) {
-	var instants []time.Time
-	for _, nearby := range []time.Time{reading.AddDate(0, 0, -1), reading.AddDate(0, 0, 1)} {
-		_, offset := nearby.In(zone).Zone()
-		instant := reading.Add(-time.Duration(offset) * time.Second).In(zone)
-		if readingAt(instant).Equal(reading) && (len(instants) == 0 || !instant.Equal(instants[0])) {
-			instants = append(instants, instant)
-		}
-	}
+	instants := instantsOf(reading, zone)
 	text := reading.Format("2006-01-02 15:04")
 	switch len(instants) {
 	case 0:
@@ -66,4 +62,16 @@ func whenClocksRead(reading time.Time, zone *time.Location) (time.Time, error) {
 		return time.Time{}, fmt.Errorf("%s comes twice here, because the clocks go back then; give --at %s or --at %s", text, instants[0].Format(time.RFC3339), instants[1].Format(time.RFC3339))
 	}
 	return instants[0], nil
+}
+
+// instantsOf returns the instants at which the zone's clocks show the reading, in order.
+func instantsOf(reading time.Time, zone *time.Location) (instants []time.Time) {
+	for _, nearby := range []time.Time{reading.AddDate(0, 0, -1), reading.AddDate(0, 0, 1)} {
+		_, offset := nearby.In(zone).Zone()
+		instant := reading.Add(-time.Duration(offset) * time.Second).In(zone)
+		if readingAt(instant).Equal(reading) && (len(instants) == 0 || !instant.Equal(instants[0])) {
+			instants = append(instants, instant)
+		}
+	}
+	return instants
 }

@@ -38,4 +38,36 @@ func TestATimeIsNeverAnHourOffWhenTheClocksChange(t *testing.T) {
 			t.Errorf("at %s, --at %s gives %s; want %s", test.now, test.at, got, test.want)
 		}
 	}
+	for _, name := range []string{"Europe/Berlin", "America/New_York", "America/Santiago", "Australia/Lord_Howe", "Africa/Cairo", "Pacific/Chatham"} {
+		zone := must.Get(time.LoadLocation(name))
+		change := time.Date(2030, 1, 1, 0, 0, 0, 0, zone)
+		for range 2 {
+			_, change = change.ZoneBounds()
+			for before := time.Hour; before < 26*time.Hour; before += 5 * time.Hour {
+				checkEveryTimeOfDay(t, change.Add(-before))
+			}
+		}
+	}
+}
+
+// checkEveryTimeOfDay watches a clock for a day and more. A time must be refused, or mean the next
+// moment at which that clock shows it; and few may be refused.
+func checkEveryTimeOfDay(t *testing.T, now time.Time) {
+	next := map[string]time.Time{}
+	for ahead := 26 * time.Hour; ahead > 0; ahead -= 15 * time.Minute {
+		next[now.Add(ahead).Format("15:04")] = now.Add(ahead)
+	}
+	refused := 0
+	for at, want := range next {
+		when, err := parseFutureTime(at, now)
+		switch {
+		case err != nil:
+			refused++
+		case !when.Equal(want):
+			t.Errorf("at %v, --at %s gives %v; want %v", now, at, when, want)
+		}
+	}
+	if refused > 4 { // of the quarter hours
+		t.Errorf("at %v, more than an hour of the day is refused", now)
+	}
 }
