@@ -16,6 +16,7 @@ var faults = []*kind{
 	{1, (*world).cutController},
 	{1, (*world).troubleStore},
 	{1, (*world).restoreStore},
+	{1, (*world).forkHistory},
 	{2, (*world).killAgent},
 	{1, (*world).cutPower},
 	{2, (*world).cutHost},
@@ -137,15 +138,46 @@ func (w *world) restoreStore(d dice) {
 		case "is wiped":
 			from = backup{}
 		}
-		w.note("the store begins again, as it was at %.3f", max(from.taken.Sub(w.began), 0).Seconds())
-		w.count("restores")
-		w.store.begin(from.records)
-		w.restored = time.Now()
-		w.restoreOrders(from.orders)
-		w.restoreHolds()
-		w.forgetHomes()
-		w.restoreEvents()
+		w.beginAgain(from)
 	})
+}
+
+func (w *world) beginAgain(from backup) {
+	w.note("the store begins again, as it was at %.3f", max(from.taken.Sub(w.began), 0).Seconds())
+	w.count("restores")
+	w.store.begin(from.records)
+	w.restored = time.Now()
+	w.restoreOrders(from.orders)
+	w.restoreHolds()
+	w.forgetHomes()
+	w.restoreEvents()
+}
+
+// forkHistory gives a VM two histories that no clock orders. The store is wiped during one move
+// of the VM, a controller with a slow clock makes another, and the first history is restored.
+func (w *world) forkHistory(d dice) {
+	if w.creating > 0 {
+		return // the name would go to one VM in each history, and only clocks order those: see docs/threat-model.md
+	}
+	vm := w.someVM(d)
+	move := func(wait time.Duration) {
+		o := w.newOrder(d)
+		o.Move = []string{vm}
+		w.give(d, o)
+		w.pass(wait)
+	}
+	w.active++
+	w.count("faults")
+	move(200 * time.Millisecond)
+	w.takeBackup()
+	w.beginAgain(backup{})
+	w.note("FAULT all clocks jump back by a minute")
+	w.jumpClocks(-time.Minute, w.nodes...)
+	w.pass(2 * time.Second)
+	move(2 * time.Second)
+	w.beginAgain(w.backup)
+	w.active--
+	w.troubled = time.Now()
 }
 
 func (w *world) killAgent(d dice) {

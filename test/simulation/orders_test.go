@@ -155,7 +155,7 @@ func (w *world) noteAccepted(o *order, earlier []*order) {
 		o.putOff = o.putOff || other.Id == o.Id && other.opened
 		shared := slices.DeleteFunc(slices.Clone(o.hosts), func(host string) bool { return !slices.Contains(other.hosts, host) })
 		// To finish a maintenance that has begun is not to begin the next one early.
-		begun := w.allHeld(shared, o.given) || slices.ContainsFunc(earlier, func(e *order) bool { return e.live() && e.opened && e.mayDrain(shared) })
+		begun := w.allHeld(w.withoutNewcomers(shared, o), o.given) || slices.ContainsFunc(earlier, func(e *order) bool { return e.live() && e.opened && e.mayDrain(shared) })
 		plainDrain := o.Drain != "" && o.At == nil && !o.Prepare && !o.Now
 		switch {
 		case other.Id == o.Id && other.live():
@@ -164,6 +164,19 @@ func (w *world) noteAccepted(o *order, earlier []*order) {
 			w.fail(ruleWindow, "%s was accepted without --now, although %s is scheduled for the same hosts", o.Id, other.Id)
 		}
 	}
+}
+
+// withoutNewcomers leaves out the hosts that have joined one of the order's racks during a
+// maintenance of that rack. To finish that maintenance is to drain them too.
+func (w *world) withoutNewcomers(hosts []string, o *order) []string {
+	return slices.DeleteFunc(slices.Clone(hosts), func(host string) bool {
+		for held, since := range w.heldSince {
+			if held.maintenance != "" && since.Before(o.given) && slices.Contains(o.Places(), held.place) && w.store.hosts[host].Rack == held.place {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // mayCallOff reports whether the order, if it is accepted, may take the place of an earlier one.

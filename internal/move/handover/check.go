@@ -20,20 +20,21 @@ const MaxDrift = 1 << 20
 // permit's signature. If it has the same one, CheckWrite lets no part of the
 // Spec change.
 func CheckWrite(host string, r Record, next fleet.VM) error {
+	fromLaterHistory := r.precedesRestoreSeenBy(next.Spec, next.Permit)
 	rises := next.Sequence != r.VM.Sequence
 	switch {
 	case rises && next.Sequence > fleet.MaxSequence, next.Move.UnderWay() && next.Sequence > fleet.MaxSequence-recoveryStep:
 		return errors.New("the VM's sequence can rise no further")
 	case r.Exists && next.Permit == r.VM.Permit:
 		return checkUnderSamePermit(host, r, next)
-	case next.Permit.Serial <= r.VM.Permit.Serial:
+	case next.Permit.Serial <= r.VM.Permit.Serial && !fromLaterHistory:
 		return errors.New("the write needs a permit from a controller that is newer than the record's")
 	case host != next.Permit.Host && host != next.Permit.To:
 		return fmt.Errorf("the permit does not name %s", host)
 	case opens(host, r, next) && r.VM.Reclaimed && next.Permit.Incarnation != r.Incarnation:
 		// Opening a move ends the true host's right to overrule the record.
 		return errors.New("the move was permitted before the store began again, and needs a new permit")
-	case opens(host, r, next), r.yieldsTo(next.Permit) && restores(host, r, next):
+	case opens(host, r, next), (r.yieldsTo(next.Permit) || fromLaterHistory) && restores(host, r, next):
 		return nil
 	}
 	return errors.New("the write neither opens the permitted move nor restores a lost record")

@@ -33,7 +33,7 @@ func Claim(r Record, spec fleet.Spec, label Label, host string) (fleet.VM, error
 	switch {
 	case !r.Exists && r.Incarnation == label.Incarnation:
 		return vm, ErrDeleted
-	case r.yieldsTo(label.Permit):
+	case r.yieldsTo(label.Permit), r.precedesRestoreSeenBy(spec, label.Permit):
 		return reclaimed(rebuilt(spec, label.Permit), host, r.Incarnation, max(vm.Sequence, label.Sequence)), nil
 	case !r.Exists:
 		return vm, errors.New("the store has lost its record, and the VM is older than permits; restore a backup of the store")
@@ -98,6 +98,13 @@ func MayBoot(r Record, spec fleet.Spec, host string) bool {
 // restore, or has since been claimed by a host that may have been lying.
 func (r Record) yieldsTo(permit fleet.Permit) bool {
 	return (r.stale() || r.VM.Reclaimed) && permit.Serial > r.VM.Permit.Serial
+}
+
+// precedesRestoreSeenBy reports whether the record comes from a backup, and the permit was issued
+// for the same VM after a restore or a wipe that the backup does not know. Such a permit is the
+// newer of the two even if its serial is lower, as it is when its controller's clock was slow.
+func (r Record) precedesRestoreSeenBy(spec fleet.Spec, permit fleet.Permit) bool {
+	return r.Exists && r.stale() && r.VM.NIC == spec.NIC && int64(permit.Sequence) >= int64(r.VM.Sequence)+restoreJump
 }
 
 // mayBeConfirmedBy reports whether the record is from before the store began again, and has the

@@ -56,3 +56,22 @@ func TestClaim(t *testing.T) {
 		}
 	}
 }
+
+// The backup was taken during a move. The store was then wiped, and the VM went elsewhere under a
+// permit from a controller whose clock was slow.
+func TestACopyThatHasOutlivedAWipeClaimsARecordFromBeforeIt(t *testing.T) {
+	spec := fleet.Spec{Name: "db", NIC: fleet.NIC{VNI: 1}}
+	unused := fleet.Permit{Serial: 60, Sequence: 1, Host: "a", MoveID: "first", To: "b"}
+	backup := Record{VM: fleet.VM{Spec: spec, Host: "a", Sequence: 1, Incarnation: "1", Permit: unused, Move: unused.Move()}, Exists: true, Incarnation: "3"}
+	later := fleet.Permit{Serial: 2, Sequence: 1 + recoveryStep + restoreJump, Host: "a", MoveID: "second", To: "c"}
+	label := Label{Sequence: later.Sequence + 1, Incarnation: "2", Move: later.Move(), Permit: later}
+
+	claimed, err := Claim(backup, spec, label, "c")
+	if err != nil || claimed.Host != "c" || CheckWrite("c", backup, claimed) != nil {
+		t.Errorf("the claim is %+v, %v; the store says %v", claimed, err, CheckWrite("c", backup, claimed))
+	}
+	claimed.VNI = 2
+	if CheckWrite("c", backup, claimed) == nil {
+		t.Error("an older VM of the same name took the record")
+	}
+}
