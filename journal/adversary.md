@@ -52,6 +52,39 @@ audit, which is how that defect showed. Both are as strict as before again. The 
 
 A second independent review found one more way to run two copies, and reproduced it. After a restore, a VM's former host could confirm the old record and mark it stopped.
 `ferry vm start` then trusted the record, although a host that had not reported was running the VM, and it reused that host's sequence. A record that rests on its
-own host's word now needs the same checks, and the same jump in sequence, as one from before the restore. Nobody else has reviewed that fix.
+own host's word now needs the same checks, and the same jump in sequence, as one from before the restore.
 
-It also noted that the judge does not insist on its own comparison of memories in a scenario that has any fault. That is unchanged.
+It also noted that the judge did not insist on its own comparison of memories in a scenario that had any fault.
+
+## A third review
+
+A third independent review, at 0155c0d, began with that fix, and found it to be one member of a class: *a record that proves nothing is turned into one that seems to.*
+The worst is first. Each was reproduced by a test that failed first, and each is fixed.
+
+| Finding | The fix |
+| --- | --- |
+| **Two copies, with honest hosts and no restore.** A host lists no copy that it is still launching, so the VM seems lost. `vm start` or `vm stop` marked it stopped, and the mark stayed though the host never confirmed it. If the host was then cut off and declared down, `vm start` booted a second copy without `--fenced`. | A controller's mark says `may_be_booting` until the host has confirmed it. Such a VM is lost or unknown, and not stopped. |
+| **A former host could keep a VM for good.** Every source keeps the permit of its last move. After a restore it could confirm the old record, and open that move again. Opening a move ends the true host's right to overrule the record, and it cleared the very mark on which the second review's fix rests. The exploration's liar had one permit and one kind of write. | A permit for a reclaimed record names the store's incarnation, and only such a permit opens a move there. A new test gives the liar all its permits and every kind of write, in every order. |
+| **An audit did the same for it.** The audit outbid the true host's route, and gave the former host a new permit. Starting any other VM from a restored record runs an audit. | While the VM may run elsewhere, an audit raises only the sequence. |
+| **`recover --boot` and `vm create` lacked the second review's check,** and booted beside a host that had not reported. | One check guards every boot. A test tries each command on each kind of unproven record. |
+| `vm stop` exited 0 for a VM that a backup called stopped, though it might run on a host that had not reported. | It makes the same check. |
+| `vm reboot` stopped a VM that the check would not let it start again. | It makes the check first. |
+
+For the old permit we also considered keeping the record open to newer permits for ever. The destination of any aborted move could then claim the VM, with no restore to excuse it.
+Permits for other records are as they were, so an agent that does not know the new field fails only in a VM's first move after a restore.
+
+**Left open,** all by reading:
+
+- A controller still permits a *move* of an unproven record, or one silent host would stop every drain after a restart of the store. A former host that lies can use that. [The threat model](../docs/threat-model.md#root-on-a-host) says so.
+- A record stays unproven until its VM moves or is started, because no controller records that every host has once reported. That is safe, and costs a `--fenced` whenever a host is off and the leader is new.
+- `vm delete` of an unproven record succeeds, though the VM may run on a host that has not reported.
+- A host's own write of "stopped" could land late, after the same record has been booted again. If the host is then cut off before it takes that back, and declared down, a start needs no `--fenced`.
+
+**What held,** by reading alone:
+
+- **Spares.** A spare goes only to the same source, addresses and size. Nothing of it is trusted: both memories are hashed under the new move's keys, and no copy is sealed while a page is unread. So another VM of that name gets none of its bytes.
+- **Compression and patches.** Each frame and page is bounded before it is decoded, and the digest is of what the memory holds afterwards. No request asks about a page that is still waiting in a frame.
+- **Keys.** They are new for each move, and a block's hash and a page's differ by their lengths.
+- **Kept sequences.** A record is confirmed only if the copy has its very sequence and permit.
+- **Turns.** A one-off policy lengthens the turn too, and a new leader assumes that each inherited move has one.
+- **The boundary.** No answer was found that passes it and harms another host's VMs, beyond the threat model's list.

@@ -35,6 +35,8 @@ the same record. A backup can say `stopped` of a VM that runs, too. So a running
 For a host that does not answer, `ferry host down` replaces step 2 if the VM was stopped. If it was running, Ferry also asks for `--fenced`, because operators do declare hosts down that
 are only cut off, and that must not become a new way to run a VM twice.
 
+A mark that a controller wrote once counted as "stopped" there too, although step 2 had failed. It now says `may_be_booting` until step 2 has passed ([the review](adversary.md#a-third-review)).
+
 ## A host that shuts down
 
 systemd stops a scope by signalling every process in it, and QEMU quits at SIGTERM. Each VM's scope therefore has `KillSignal=SIGWINCH`, which QEMU ignores and the keeper takes for the power
