@@ -71,7 +71,7 @@ The worst is first. Each was reproduced by a test that failed first, and each is
 | `vm reboot` stopped a VM that the check would not let it start again. | It makes the check first. |
 
 For the old permit we also considered keeping the record open to newer permits for ever. The destination of any aborted move could then claim the VM, with no restore to excuse it.
-Permits for other records are as they were, so an agent that does not know the new field fails only in a VM's first move after a restore.
+An older agent would drop the new field, so the protocol is now 4.
 
 **Left open,** all by reading:
 

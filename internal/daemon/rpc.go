@@ -19,7 +19,7 @@ import (
 
 // Protocol is the version of all that Ferry's nodes say to each other. It rises
 // only when a change would make an older node misunderstand a newer one.
-const Protocol = "3"
+const Protocol = "4"
 
 const protocolHeader = "Ferry-Protocol"
 
