@@ -100,14 +100,13 @@ func (g *diskGuest) qemuImg(args ...string) {
 // launch starts a copy on a host that sees the image at path.
 func (g *diskGuest) launch(path string, staged bool) *keeper.Copy {
 	g.Helper()
-	tap, other, err := os.Pipe() // no frame ever comes
-	must.Do(g, err)
+	tap := idlePort(g)
 	defer tap.Close()
 	spec := g.spec
 	spec.Guest.Disk = path
 	vm, err := keeper.Launch(g.Context(), keeper.Config{Dir: g.dir, GuestDirs: guestfile.Anywhere}, spec, nil, tap, staged)
 	must.Do(g, err)
-	g.Cleanup(func() { vm.Destroy(); vm.Close(); other.Close() })
+	g.Cleanup(func() { vm.Destroy(); vm.Close() })
 	return vm
 }
 

@@ -9,10 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/network/guesttap/guesttaptest"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
@@ -36,11 +39,9 @@ func TestEveryByteOfALinuxGuestMatchesTwentyTimes(t *testing.T) {
 		Hypervisor: fleet.QEMU, Guest: image.Guest("linux", fleet.Workload{Dirty: fleet.Dirty{Rate: 900 * fleet.MBps}}), // with pti=off
 	}
 	spec.Guest.Accelerator = fleet.TCG
-	tap, other, err := os.Pipe() // no frame ever comes
-	must.Do(t, err)
-	defer tap.Close()
-	defer other.Close()
 	launch := func(staged bool) *keeper.Copy {
+		tap := idlePort(t)
+		defer tap.Close()
 		vm, err := keeper.Launch(t.Context(), keeper.Config{Dir: dir, GuestDirs: guestfile.Anywhere}, spec, nil, tap, staged)
 		must.Do(t, err)
 		t.Cleanup(func() { vm.Destroy(); vm.Close() })
@@ -60,6 +61,13 @@ func TestEveryByteOfALinuxGuestMatchesTwentyTimes(t *testing.T) {
 		must.Do(t, source.Destroy())
 		source = destination
 	}
+}
+
+// idlePort is one to which no frame ever comes.
+func idlePort(t testing.TB) *os.File {
+	port, wire := guesttaptest.NewPort(t)
+	unix.Close(wire)
+	return port
 }
 
 const writerTimeout = 3 * time.Minute

@@ -90,6 +90,22 @@ type Guest struct {
 	Machine     string      `json:"machine,omitzero"`
 	CPU         string      `json:"cpu,omitzero"`
 	Accelerator Accelerator `json:"accelerator,omitzero"`
+
+	// NetQueues is how many pairs of queues the guest's NIC has. Zero is the NIC that earlier
+	// versions of Ferry gave every guest: one pair, no offloads, and no MTU of its own.
+	NetQueues int `json:"net_queues,omitzero"`
+}
+
+// MaxNetQueues bounds a NIC's queues, since vhost-net stops and starts each inside the pause.
+const MaxNetQueues = 4
+
+// UsualNetQueues is what a new guest gets: a pair for each vCPU. An emulator serves all queues
+// from one thread, so it would gain nothing from a second.
+func (g Guest) UsualNetQueues() int {
+	if g.Accelerator != KVM {
+		return 1
+	}
+	return min(g.CPUs, MaxNetQueues)
 }
 
 // A DiskID is the same on every host that has the very same disk, and differs for a copy of it.
@@ -103,7 +119,7 @@ func (id DiskID) IsDevice() bool { return strings.HasPrefix(string(id), DevicePr
 
 // DefaultGuest has what a guest need not state. Its CPU is the oldest that
 // current distributions boot on, so that any host can take it.
-var DefaultGuest = Guest{CPUs: 1, Machine: "pc-q35-7.2", CPU: "Nehalem"}
+var DefaultGuest = Guest{CPUs: 1, Machine: "pc-q35-7.2", CPU: "Nehalem", NetQueues: 1}
 
 // An Accelerator is how QEMU runs a guest's instructions.
 type Accelerator string

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,6 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/lab/traffic"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
+	"github.com/tallowmere/ferry/internal/network/guesttap"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
@@ -57,7 +59,10 @@ func (n *node) ReadResources() (held Resources, err error) {
 	}
 	err = n.inNamespace(func() error {
 		links, err := netlink.LinkList()
-		held.TAPs = len(slices.DeleteFunc(links, func(link netlink.Link) bool { return link.Type() != "tuntap" }))
+		held.TAPs = len(slices.DeleteFunc(links, func(link netlink.Link) bool {
+			// A guest's own TAP lasts no longer than its keeper, which holds its port too.
+			return link.Type() != "tuntap" || strings.HasPrefix(link.Attrs().Name, guesttap.NamePrefix)
+		}))
 		return err
 	})
 	return held, err

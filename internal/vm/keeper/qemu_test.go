@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/guesttap/guesttaptest"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
@@ -391,22 +392,25 @@ func TestAPausedQEMUTakesNoFrame(t *testing.T) {
 	}
 }
 
-// The counting guest never has room for a frame, so QEMU keeps the first.
-func TestFramesThatAGuestHasNotReceivedGoWithItsDevices(t *testing.T) {
+// The counting guest has no driver, so QEMU keeps the first frame and reads no more.
+func TestAQEMUGuestThatTakesNoFramesCanStillBePaused(t *testing.T) {
+	t.Parallel()
 	r := start(t, counting(t), false)
 	for range 3 {
-		r.send(0x1122334455667788)
+		r.send(0)
 	}
-	for range 4 {
-		r.eventually("the TAP is empty", func() bool { return !ipc.Await(ipc.Descriptor(r.TAP()), time.Now()) })
-		r.wantCounting()
-		must.Do(t, r.Pause(time.Hour))
-		devices, err := r.SaveDevices()
-		if n := bytes.Count(devices, []byte("\x11\x22\x33\x44\x55\x66\x77\x88")); n != 3 {
-			t.Fatalf("%d frames of 3 were saved, %v", n, err)
-		}
-		must.Do(t, r.Resume(nil))
+	r.beginMigration(time.Hour)
+	must.Do(t, r.Pause(time.Hour))
+	if held := len(guesttaptest.Waiting(r.TAP())); held < 2 {
+		t.Errorf("the port has %d frames, and QEMU can have read only one of 3", held)
 	}
+}
+
+func TestQEMUsFramesAreReleasedIfThePauseDoesNotCome(t *testing.T) {
+	r := start(t, counting(t), false)
+	r.beginMigration(aWhile)
+	r.send(0)
+	r.eventually("the port is empty", func() bool { return !ipc.Await(ipc.Descriptor(r.TAP()), time.Now()) })
 }
 
 // The check at admission is for a clear answer. The one that counts is made as the
@@ -429,7 +433,10 @@ func TestQEMUGetsNoFileFromOutsideTheGuestDirectories(t *testing.T) {
 			t.Errorf("admitting the %s: %v", name, err)
 		}
 		unchecked := order{Machine: hypervisor.Machine{Spec: spec, GuestDirs: dirs}, Socket: filepath.Join(sockets, name+socketSuffix)}
-		if _, err := launch(t.Context(), os.Stdin, unchecked); err == nil || !strings.Contains(err.Error(), "is outside") {
+		port, wire := guesttaptest.NewPort(t)
+		defer port.Close()
+		defer unix.Close(wire)
+		if _, err := launch(t.Context(), port, unchecked); err == nil || !strings.Contains(err.Error(), "is outside") {
 			t.Errorf("opening the %s: %v", name, err)
 		}
 		*file = honest

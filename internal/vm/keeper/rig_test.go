@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/guesttap/guesttaptest"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
@@ -24,7 +25,7 @@ const (
 	aWhile      = 100 * time.Millisecond // for what must not
 )
 
-// A rig is one real keeper and stand-in, with a datagram socket for a TAP.
+// A rig is one real keeper and stand-in, with a datagram socket for a TAP. A QEMU guest gets a real one.
 type rig struct {
 	testing.TB
 	*Copy
@@ -49,6 +50,11 @@ func start(t testing.TB, spec fleet.Spec, staged bool) *rig {
 	t.Helper()
 	r, tap := newRig(t)
 	defer tap.Close()
+	if spec.Hypervisor == fleet.QEMU {
+		unix.Close(r.wire)
+		tap, r.wire = guesttaptest.NewPort(t)
+		defer tap.Close()
+	}
 	var err error
 	r.Copy, err = Launch(t.Context(), r.config, spec, []byte("launched"), tap, staged)
 	must.Do(t, err)
@@ -161,7 +167,9 @@ func (r *rig) dump() []byte {
 func (r *rig) wantStill() {
 	r.Helper()
 	before := r.dump()
-	r.send(0)
+	if r.spec.Hypervisor == fleet.Standin { // the QEMU guests here have no driver for their NIC
+		r.send(0)
+	}
 	if _, answered := r.await(aWhile); answered {
 		r.Error("the VM answered from behind its gate")
 	}

@@ -58,6 +58,8 @@ func Check(spec fleet.Spec) error {
 		return fmt.Errorf("the machine type must be a q35 with its version, such as %s, and not %q", fleet.DefaultGuest.Machine, g.Machine)
 	case model == "host" || model == "max":
 		return fmt.Errorf("the CPU %q differs from host to host; name a model, such as %s", model, fleet.DefaultGuest.CPU)
+	case g.NetQueues < 0 || g.NetQueues > fleet.MaxNetQueues:
+		return fmt.Errorf("a guest's NIC may have at most %d pairs of queues, and not %d", fleet.MaxNetQueues, g.NetQueues)
 	case spec.Memory%fleet.MiB != 0:
 		return errors.New("a guest's memory must be a whole number of MiB")
 	}

@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
@@ -41,10 +43,7 @@ func NewCommandLine(spec fleet.Spec, dirs guestfile.Dirs) *CommandLine {
 	g := spec.Guest
 	c := &CommandLine{Cmd: exec.Command(Program, platform(g)...)}
 	c.Add("-name", spec.Name, "-S", "-serial", "stdio", "-m", fmt.Sprint(int64(spec.Memory), "B"), "-machine", "memory-backend=ram")
-	// A guest's route announces where it is, so the guest is not offered announcements of
-	// its own. If it were, "announce-rounds" 0 would make QEMU free a timer as the guest
-	// arrived, and crash on that timer at the guest's next reboot or poweroff.
-	c.Add("-device", fmt.Sprintf("virtio-net-pci,netdev=net,mac=%v,rx_queue_size=1024,romfile=,guest_announce=off", spec.MAC))
+	c.Add("-device", netDevice(spec))
 	for device := range strings.FieldsSeq(g.Devices) {
 		c.Add("-device", device)
 	}
@@ -65,6 +64,12 @@ func (c *CommandLine) Add(args ...string) { c.Args = append(c.Args, args...) }
 func (c *CommandLine) Pass(file *os.File) int {
 	c.ExtraFiles = append(c.ExtraFiles, file)
 	return 2 + len(c.ExtraFiles)
+}
+
+// lend passes a copy of a descriptor, and returns its number in QEMU.
+func (c *CommandLine) lend(fd int) int {
+	duplicate, _ := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0) // QEMU will complain
+	return c.Pass(os.NewFile(uintptr(duplicate), "lent"))
 }
 
 // Err returns what is wrong with the guest's files, or nil.

@@ -21,7 +21,7 @@ type driver struct {
 	*hypervisor.Process
 	machine hypervisor.Machine
 	monitor *Monitor
-	relay   *relay
+	network network
 	disk    *disk.Disk // nil if the guest has none
 	route   route
 	faults  faults
@@ -65,25 +65,28 @@ func (d *driver) handleEvent(e Event) {
 	}
 }
 
-// PreparePause sets QEMU's migration up first, since the guest's disk requests wait from the
-// moment that the disk is prepared.
+// PreparePause goes from what costs the guest least to what costs it most. Its disk requests wait
+// from the moment that the disk is prepared, and then its frames do.
 func (d *driver) PreparePause(lease time.Duration) (ready bool, err error) {
 	if !d.prepareMigration(lease) {
 		return false, nil
 	}
-	return d.prepareDisk(lease)
+	if ready, err := d.prepareDisk(lease); !ready {
+		return false, err
+	}
+	return d.network.prepare(lease), nil
 }
 
-// Tend cancels a migration whose pause has not come, and looks after the disk.
-func (d *driver) Tend() (next time.Duration) { return min(d.tendMigration(), d.tendDisk()) }
+// Tend undoes the preparations for a pause that has not come, and looks after the disk.
+func (d *driver) Tend() (next time.Duration) {
+	return min(d.network.tend(), d.tendMigration(), d.tendDisk())
+}
 
 func (d *driver) Pause() error {
 	if err := d.awaitIdleDisk(); err != nil {
 		return err
 	}
-	askStatus := func() error { return d.monitor.Run(Command{Name: "query-status"}) }
-	// By the time of a second answer, QEMU has read all that it is going to.
-	if err := d.relay.stop(d.stopGuest, askStatus); err != nil {
+	if err := d.network.pause(d.stopGuest); err != nil {
 		return err
 	}
 	if d.stopped.IsZero() {
@@ -110,7 +113,7 @@ func (d *driver) Resume() error {
 		d.disk.AllowWrites()
 	}
 	d.giveHeadStart()
-	if err := d.relay.start(d.cont); err != nil {
+	if err := d.network.resume(d.cont); err != nil {
 		return err
 	}
 	if d.disk != nil {
@@ -129,14 +132,13 @@ func (d *driver) cont() error {
 	}
 }
 
-// SaveDevices returns the frames that the guest had yet to take, QEMU's migration
-// stream, and the disk's tables.
+// SaveDevices returns an empty list of frames, QEMU's migration stream, and the disk's tables.
 func (d *driver) SaveDevices() (*os.File, error) {
 	state, err := hypervisor.NewStateFile()
 	if err != nil {
 		return nil, err
 	}
-	_, err = state.Write(appendFrames(nil, d.relay.held))
+	_, err = state.Write(noFrames)
 	if err == nil {
 		err = d.saveMigration(state)
 	}
@@ -154,7 +156,7 @@ func (d *driver) LoadDevices(from *os.File) (err error) {
 	if !d.empty || !d.migrating() {
 		return errors.New("the copy's device state has been loaded already")
 	}
-	if d.relay.held, err = readFrames(from); err != nil {
+	if d.network.arrived, err = readFrames(from); err != nil {
 		return fmt.Errorf("read device state: %w", err)
 	}
 	if err := d.loadTables(from); err != nil {
@@ -164,6 +166,6 @@ func (d *driver) LoadDevices(from *os.File) (err error) {
 		err = d.checkDiskLoaded()
 	}
 	d.empty = err != nil
-	d.relay.arriving = true
+	d.network.arriving = true
 	return err
 }

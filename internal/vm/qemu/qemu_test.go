@@ -2,102 +2,33 @@ package qemu
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
-	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
 // The driver is tested against the real QEMU in package keeper.
 
-func newTestRelay(t *testing.T) (r *relay, wire int) {
-	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
-	must.Do(t, err)
-	r, err = newRelay(ends[0], nil)
-	must.Do(t, err)
-	go r.run()
-	return r, ends[1]
-}
-
-func TestFramesThatTheGuestHadNotTakenFollowIt(t *testing.T) {
-	source, wire := newTestRelay(t)
-	must.Do(t, source.start(func() error { return nil }))
-	sent := 0
-	for full := false; !full; sent++ { // until QEMU's socket is full
-		_, err := unix.Write(wire, fmt.Appendf(nil, "%01000d", sent))
-		must.Do(t, err)
-		for taken := false; !taken; time.Sleep(10 * time.Microsecond) {
-			source.mu.Lock()
-			taken, full = !ipc.Await(source.tap, time.Now()), len(source.held) > 0
-			source.mu.Unlock()
-		}
-	}
-	nothing := func() error { return nil }
-	must.Do(t, source.stop(nothing, nothing))
-	if ipc.Await(source.theirs, time.Now()) {
-		t.Error("a frame is left for the stopped QEMU to take")
-	}
-
-	destination, wire := newTestRelay(t)
-	state := bytes.NewBuffer(append(appendFrames(nil, source.held), "QEVM"...))
-	var err error
-	destination.held, err = readFrames(state)
-	if err != nil || state.String() != "QEVM" {
-		t.Fatalf("left %q for QEMU, %v", state, err)
-	}
-	unix.Write(wire, fmt.Appendf(nil, "%01000d", sent))
-	must.Do(t, destination.start(func() error { return nil }))
-	frame := make([]byte, 1000)
-	for i := 0; i <= sent; i++ {
-		ipc.Await(destination.theirs, time.Now().Add(20*time.Second))
-		unix.Read(destination.theirs, frame)
-		if string(frame) != fmt.Sprintf("%01000d", i) {
-			t.Fatalf("frame %d of %d came as %s", i, sent, bytes.TrimLeft(frame, "0"))
-		}
-	}
-}
-
-// This QEMU has given its guest a frame. It then looks at its socket only after it
-// has answered a command, and once stopped it takes one frame and no more.
-func TestASlowQEMUIsNotGivenItsLastFrameAgain(t *testing.T) {
-	r, _ := newTestRelay(t)
-	take := func() error {
-		unix.Read(r.theirs, make([]byte, maxFrame))
-		return nil
-	}
-	r.mu.Lock()
-	r.send([]byte("received"))
-	r.mu.Unlock()
-	take()
-
-	stopped := false
-	halt := func() error { stopped = true; return take() }
-	settle := func() error {
-		if stopped {
-			return nil
-		}
-		return take()
-	}
-	if err := r.stop(halt, settle); err != nil || len(r.held) > 0 {
-		t.Errorf("%q would go with the guest, %v", r.held, err)
-	}
-}
-
 func FuzzReadFrames(f *testing.F) {
-	f.Add(appendFrames(nil, [][]byte{{1}, {2, 3}}))
+	f.Add([]byte{0, 1, 1, 0, 2, 2, 3, 0, 0})
 	f.Add([]byte{0xff, 0xff, 1})
 	f.Fuzz(func(t *testing.T, state []byte) {
-		if frames, err := readFrames(bytes.NewReader(state)); err == nil && !bytes.HasPrefix(state, appendFrames(nil, frames)) {
+		rest := bytes.NewBuffer(state)
+		frames, err := readFrames(rest)
+		var list []byte
+		for _, frame := range frames {
+			list = append(binary.BigEndian.AppendUint16(list, uint16(len(frame))), frame...)
+		}
+		if err == nil && !bytes.Equal(state, slices.Concat(list, noFrames, rest.Bytes())) {
 			t.Errorf("read %x from %x", frames, state)
 		}
 	})

@@ -28,9 +28,6 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if d.witness, err = witness.Create(m.Witness, m.Spec.Name); err != nil {
 		return nil, err
 	}
-	if d.relay, err = newRelay(ipc.Descriptor(m.TAP), d.witness); err != nil {
-		return nil, fmt.Errorf("make QEMU's network: %w", err)
-	}
 	if path := m.Spec.Guest.Disk; path != "" {
 		if d.disk, err = disk.Open(m.GuestDirs, path, m.Spec.Guest.DiskID, m.Staged); err != nil {
 			return nil, err
@@ -52,7 +49,9 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if err := d.start(ram); err != nil {
 		return nil, fmt.Errorf("start QEMU: %w: %s", err, tail(d.stderr))
 	}
-	go d.relay.run()
+	if d.witness != nil {
+		go d.network.keepWitnessCurrent(d.witness)
+	}
 	return d, nil
 }
 
@@ -90,6 +89,9 @@ func (d *driver) UnloadDevices() error {
 
 func (d *driver) start(ram memory.Region) error {
 	m := d.machine
+	if err := d.network.connect(m); err != nil {
+		return err
+	}
 	monitor, err := d.spawn(m, ram.File)
 	if err != nil {
 		return err
@@ -109,7 +111,7 @@ func (d *driver) start(ram memory.Region) error {
 			capability("x-ignore-shared"), // leave memory to us
 		}}},
 		// The guest's place is announced by its route, so QEMU need not broadcast it.
-		// This is safe only beside guest_announce=off: see NewCommandLine.
+		// This is safe only beside guest_announce=off: see netDevice.
 		Command{Name: "migrate-set-parameters", Arguments: Object{"announce-rounds": 0, "max-bandwidth": 1 << 40}},
 		// With any other limit QEMU might stop the guest at once, and send the ROMs afterwards.
 		Command{Name: "migrate-set-parameters", Arguments: Object{"downtime-limit": 0}},
@@ -139,12 +141,8 @@ func (d *driver) start(ram memory.Region) error {
 func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, err error) {
 	c := NewCommandLine(m.Spec, m.GuestDirs)
 	defer func() { ipc.CloseAll(c.ExtraFiles) }()
-	lend := func(fd int) int {
-		duplicate, _ := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0) // QEMU will complain
-		return c.Pass(os.NewFile(uintptr(duplicate), "lent"))
-	}
-	c.Add("-object", fmt.Sprintf("memory-backend-file,id=ram,share=on,size=%d,align=%d,mem-path=/proc/self/fd/%d", m.Spec.Memory, memory.HugePageSize, lend(int(ram.Fd()))))
-	c.Add("-netdev", fmt.Sprintf("socket,id=net,fd=%d", lend(d.relay.theirs)))
+	c.Add("-object", fmt.Sprintf("memory-backend-file,id=ram,share=on,size=%d,align=%d,mem-path=/proc/self/fd/%d", m.Spec.Memory, memory.HugePageSize, c.lend(int(ram.Fd()))))
+	c.addNetdev(m.Spec.Guest, d.network.tap)
 	if m.Staged {
 		c.Add("-incoming", "defer")
 	}

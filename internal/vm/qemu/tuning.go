@@ -19,12 +19,13 @@ const (
 	emulatedWarmUp = 30 * time.Millisecond
 )
 
-// Measuring a warm-up. A guest must give promptAnswersNeeded answers within longestWarmUp of
-// its arrival, each within promptAnswer.
+// Watching a guest.
 const (
-	longestWarmUp       = time.Second
-	promptAnswer        = 5 * time.Millisecond
-	promptAnswersNeeded = 16
+	// longestWarmUp is how soon after its arrival a guest must answer promptly, or its warm-up is not measured.
+	longestWarmUp = time.Second
+
+	// lookInterval is how often the keeper looks at a warm-up, and brings the witness up to date.
+	lookInterval = 20 * time.Millisecond
 )
 
 // QEMU's own migration.
@@ -42,10 +43,8 @@ const (
 
 // Pausing and resuming.
 const (
-	// markerTimeout is how long a QEMU that has a CPU takes to read a frame. The keeper
-	// looks every markerPollInterval whether it has.
-	markerTimeout      = time.Millisecond
-	markerPollInterval = 20 * time.Microsecond
+	// drainPollTime is how long one PreparePause waits for the guest to take its frames.
+	drainPollTime = time.Millisecond
 
 	// headStart is how long a resumed guest has the largest scheduler weight. With 80 ms
 	// of that on crowded cores, median silences fell from 81 and 63 ms to 48 and 49.
@@ -74,20 +73,6 @@ const (
 	// maxFallocates is how many discards and writes of zeros the keeper makes for QEMU at
 	// once. QEMU has that many threads for its disk.
 	maxFallocates = 64
-)
-
-// Relaying frames.
-const (
-	// inboundBurst is how many frames go to the guest before it is the other direction's turn.
-	inboundBurst = 32
-
-	// outboundBuffer is the socket's room for what the guest sends, and outboundBurst is
-	// as many frames as fit in it.
-	outboundBuffer = 4 << 20
-	outboundBurst  = 16 << 10
-
-	// witnessInterval keeps the witness current while the guest sends nothing.
-	witnessInterval = 20 * time.Millisecond
 )
 
 // Starting QEMU, and its output.

@@ -1,0 +1,245 @@
+package guesttap
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/network/guesttap/guesttaptest"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+const (
+	flows       = 16
+	testTimeout = time.Minute
+)
+
+// numbered is a UDP frame of one of the flows. It has no checksums: no stack sees it.
+func numbered(n int) []byte {
+	frame := []byte{0: 2, 6: 2, 11: 1, 12: 8, 14: 0x45, 17: 32, 22: 64, 23: unix.IPPROTO_UDP, 26: 10, 30: 10, 33: 1, 35: byte(n % flows), 37: 7, 39: 12, 41: 0}
+	return binary.BigEndian.AppendUint32(frame, uint32(n))
+}
+
+func numberOf(frame []byte) int { return int(binary.BigEndian.Uint32(frame[42:])) }
+
+// A rig plays the forwarder, and a hypervisor that reads frames in batches, as vhost-net does.
+type rig struct {
+	*testing.T
+	*TAP
+	port *os.File
+	wire int
+
+	batch    int
+	kept     map[int][][]byte // read from a queue, and not yet given to the guest
+	received []int
+}
+
+func newRig(t *testing.T, queues, batch int) *rig {
+	r := &rig{T: t, batch: batch, kept: map[int][][]byte{}}
+	r.port, r.wire = guesttaptest.NewPort(t)
+	r.TAP = must.Get(New(r.port, Options{Queues: queues, Offloads: true}))
+	t.Cleanup(func() {
+		r.Close()
+		r.port.Close()
+		unix.Close(r.wire)
+	})
+	return r
+}
+
+func (r *rig) send(from, to int) {
+	for n := from; n < to; n++ {
+		if _, err := unix.Write(r.wire, numbered(n)); err != nil {
+			r.Errorf("frame %d was refused: %v", n, err)
+		}
+	}
+}
+
+// run gives the guest at most that many frames from one queue.
+func (r *rig) run(queue, room int) {
+	buffer := make([]byte, 128)
+	for ; ; room-- {
+		for empty := len(r.kept[queue]) == 0; empty && len(r.kept[queue]) < r.batch; {
+			n := read(queue, buffer)
+			if n == 0 {
+				break
+			}
+			r.kept[queue] = append(r.kept[queue], slices.Clone(buffer[headerSize:n]))
+		}
+		if room == 0 || len(r.kept[queue]) == 0 {
+			return
+		}
+		if frame := r.kept[queue][0]; !isMarker(frame) {
+			r.received = append(r.received, numberOf(frame))
+		}
+		r.kept[queue] = r.kept[queue][1:]
+	}
+}
+
+// stop drops what the hypervisor has kept, and all that it can find in its TAP.
+func (r *rig) stop() {
+	clear(r.kept)
+	for _, queue := range r.Queues() {
+		for read(queue, make([]byte, 128)) > 0 {
+		}
+	}
+}
+
+// runUntil runs the queues unevenly, so that one is often stuck while another is empty.
+func (r *rig) runUntil(what string, done func() bool) {
+	r.Helper()
+	for deadline := time.Now().Add(testTimeout); !done(); {
+		if time.Now().After(deadline) {
+			r.Fatalf("waited in vain until %s, with %d frames received", what, len(r.received))
+		}
+		r.run(r.Queues()[rand.N(len(r.Queues()))], rand.N(8))
+	}
+}
+
+func (r *rig) wantOnceAndInOrder(count int) {
+	r.Helper()
+	r.runUntil("every frame has come", func() bool { return len(r.received) >= count })
+	var last [flows]int
+	for _, n := range r.received {
+		if n/flows != last[n%flows] {
+			r.Fatalf("frame %d came where frame %d of its flow was due", n, last[n%flows]*flows+n%flows)
+		}
+		last[n%flows]++
+	}
+}
+
+var readers = []struct{ queues, batch int }{{1, 1}, {1, 64}, {4, 1}, {4, 64}}
+
+func TestPausesOfAGuestThatIsBehindLoseNoFrameAndKeepTheOrder(t *testing.T) {
+	for _, reader := range readers {
+		t.Run(fmt.Sprintf("%+v", reader), func(t *testing.T) {
+			r, sent := newRig(t, reader.queues, reader.batch), 0
+			send := func(count int) {
+				r.send(sent, sent+count)
+				sent += count
+			}
+			for range 50 {
+				r.Hold()
+				r.runUntil("the guest has taken its frames", func() bool { return r.Drain(0) })
+				send(rand.N(5))
+				r.stop()
+				send(rand.N(min(2*queueFrames, 8*queueFrames+len(r.received)-sent) + 1)) // often more than the TAP takes
+				r.Release()
+				time.Sleep(rand.N(5 * time.Millisecond)) // so that the replay may fill the TAP
+				until := len(r.received) + rand.N(sent-len(r.received)+1)
+				r.runUntil("the guest has run a little", func() bool { return len(r.received) >= until })
+			}
+			r.wantOnceAndInOrder(sent)
+		})
+	}
+}
+
+func TestFramesThatRaceWithAPauseComeOnceAndInOrder(t *testing.T) {
+	const count = 50_000
+	r := newRig(t, 4, 1)
+	var received atomic.Int64
+	go func() {
+		for n := 0; n < count && t.Context().Err() == nil; {
+			if int64(n) > received.Load()+4*queueFrames {
+				time.Sleep(100 * time.Microsecond)
+				continue
+			}
+			r.send(n, n+10)
+			n += 10
+		}
+	}()
+	for len(r.received) < count {
+		r.Release()
+		until := min(count, len(r.received)+rand.N(200))
+		r.runUntil("the guest has run a little", func() bool { return len(r.received) >= until })
+		r.Hold()
+		r.runUntil("the guest has taken its frames", func() bool { return r.Drain(0) })
+		r.stop()
+		received.Store(int64(len(r.received)))
+	}
+	r.wantOnceAndInOrder(count)
+}
+
+func TestTheFramesOfADeafGuestGoBackToThePort(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2, 1)
+	r.Release()
+	r.send(0, 100)
+	r.Hold()
+	for !r.Drain(10 * time.Millisecond) {
+	}
+	r.stop()
+	r.Release()
+	r.wantOnceAndInOrder(100)
+}
+
+func TestANewOwnerOfABorrowedTAPKeepsTheHeldFrames(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.send(0, 100)
+	dead := r.TAP
+	name := must.Get(linkOf(dead.links, dead.queues[0])).Attrs().Name
+
+	// Only the hypervisor's descriptors of that TAP are left.
+	hypervisor := startHolder(t, dead.queues)
+	dead.Close()
+	r.TAP = must.Get(Borrow(r.port, hypervisor, name))
+	if len(r.Queues()) != 2 {
+		t.Fatalf("borrowed %d queues of 2", len(r.Queues()))
+	}
+	r.Hold()
+	r.send(100, 200)
+	r.Release()
+	r.wantOnceAndInOrder(200)
+}
+
+func TestAGuestsWaitCountsOnlyIfItThenAnswersPromptly(t *testing.T) {
+	r := newRig(t, 1, 1)
+	r.Release()
+	answer := func(after time.Duration) {
+		r.send(0, 1)
+		r.run(r.queues[0], 1)
+		time.Sleep(after)
+		must.Get(unix.Write(r.queues[0], append(make([]byte, headerSize), numbered(0)...)))
+	}
+	began := time.Now()
+	r.TimeAnswers()
+	answer(30 * time.Millisecond)
+	for range promptAnswersNeeded {
+		answer(promptAnswer)
+	}
+	if got := r.LongestWait(); got != 0 {
+		t.Errorf("a guest that only answers slowly was timed at %v", got)
+	}
+	for r.LongestWait() == 0 && time.Since(began) < testTimeout {
+		answer(0)
+	}
+	if got := r.LongestWait(); got < 30*time.Millisecond || got > time.Since(began) {
+		t.Errorf("the longest wait was %v", got)
+	}
+	if sent := r.LastSent(); sent.IsZero() || sent.After(time.Now()) {
+		t.Errorf("the guest last sent at %v", sent)
+	}
+}
+
+// startHolder starts a process that has the descriptors open, and returns its number.
+func startHolder(t *testing.T, fds []int) int {
+	cmd := exec.Command("sleep", "600")
+	for _, fd := range fds {
+		file := os.NewFile(uintptr(must.Get(unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0))), "queue")
+		defer file.Close()
+		cmd.ExtraFiles = append(cmd.ExtraFiles, file)
+	}
+	must.Do(t, cmd.Start())
+	t.Cleanup(func() {
+		cmd.Process.Kill()
+		cmd.Wait()
+	})
+	return cmd.Process.Pid
+}

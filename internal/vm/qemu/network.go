@@ -1,0 +1,171 @@
+package qemu
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/guesttap"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+)
+
+// This file is the guest's NIC. QEMU has a TAP of its own, and package guesttap sees to it
+// that no frame is in there while the guest is stopped.
+
+// A network is the guest's TAP, and what the keeper has seen of the guest through it.
+type network struct {
+	leaseEnds time.Time // when to release frames that were held for a pause, or zero
+	arrived   [][]byte  // frames that came with the device state
+	arriving  bool      // the guest's next resume is its first on this host
+
+	mu       sync.Mutex // for the goroutines in watch.go
+	tap      *guesttap.TAP
+	running  bool
+	pausedAt time.Time
+	warmUp   time.Duration
+}
+
+// netDevice describes the guest's NIC.
+func netDevice(spec fleet.Spec) string {
+	// A guest's route announces where it is, so the guest is not offered announcements of
+	// its own. If it were, "announce-rounds" 0 would make QEMU free a timer as the guest
+	// arrived, and crash on that timer at the guest's next reboot or poweroff.
+	device := fmt.Sprintf("virtio-net-pci,netdev=net,mac=%v,rx_queue_size=1024,romfile=,guest_announce=off", spec.MAC)
+	queues := spec.Guest.NetQueues
+	if queues > 0 {
+		// Whether QEMU could offer UDP fragmentation depends on the host's kernel.
+		device += fmt.Sprintf(",host_mtu=%d,guest_ufo=off,host_ufo=off", spec.Network.OrDefault().MTU)
+	}
+	if queues > 1 {
+		device += fmt.Sprintf(",mq=on,vectors=%d", 2*queues+2)
+	}
+	return device
+}
+
+// connect makes the TAP for a QEMU that is about to start. A TAP serves only one QEMU, which
+// leaves it with the queues and offloads that its guest chose.
+func (n *network) connect(m hypervisor.Machine) error {
+	queues := m.Spec.Guest.NetQueues
+	tap, err := guesttap.New(m.TAP, guesttap.Options{Queues: max(queues, 1), Offloads: queues > 0})
+	if err != nil {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.tap != nil {
+		n.tap.Close()
+	}
+	n.tap = tap
+	return nil
+}
+
+const vhostDevice = "/dev/vhost-net"
+
+// addNetdev gives QEMU the TAP, and vhost-net if the host has it. The guest cannot tell, so it
+// may move between hosts that differ. vhost-net writes to the guest's memory through QEMU's
+// own mapping, where tracking sees it.
+func (c *CommandLine) addNetdev(g fleet.Guest, tap *guesttap.TAP) {
+	var queues, vhosts []string
+	for _, queue := range tap.Queues() {
+		queues = append(queues, fmt.Sprint(c.lend(queue)))
+		if g.Accelerator != fleet.KVM || g.NetQueues == 0 {
+			continue
+		}
+		if vhost, err := os.OpenFile(vhostDevice, os.O_RDWR, 0); err == nil {
+			vhosts = append(vhosts, fmt.Sprint(c.Pass(vhost)))
+		}
+	}
+	netdev := "tap,id=net,fds=" + strings.Join(queues, ":")
+	if len(vhosts) == len(queues) {
+		netdev += ",vhost=on,vhostfds=" + strings.Join(vhosts, ":")
+	}
+	c.Add("-netdev", netdev)
+}
+
+// prepare holds the guest's new frames, and reports whether it has taken the earlier ones.
+// They are released unless a pause follows within the lease.
+func (n *network) prepare(lease time.Duration) (ready bool) {
+	n.tap.Hold()
+	ready = n.tap.Drain(drainPollTime)
+	n.leaseEnds = time.Now().Add(lease)
+	return ready
+}
+
+// tend releases frames whose pause has not come, and says when to call it again.
+func (n *network) tend() time.Duration {
+	if n.leaseEnds.IsZero() {
+		return fleet.Forever
+	}
+	if left := time.Until(n.leaseEnds); left > 0 {
+		return left
+	}
+	n.leaseEnds = time.Time{}
+	n.tap.Release()
+	return fleet.Forever
+}
+
+// pause has halt stop the guest, once every frame that the guest has not received is in the port.
+func (n *network) pause(halt func() error) error {
+	n.leaseEnds = time.Time{}
+	n.tap.Hold()
+	if !n.tap.Drain(hypervisor.AnswerTimeout) {
+		return errors.New("the guest has not taken the frames that wait for it; check whether its host is overloaded")
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.running = false
+	err := halt()
+	n.pausedAt = time.Now()
+	return err
+}
+
+// resume has cont start the guest, and then gives it its frames. The lock makes the witness
+// hear of the resume before it hears of the guest's first frame.
+func (n *network) resume(cont func() error) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err := cont(); err != nil {
+		return err
+	}
+	n.running = true
+	if n.arriving {
+		n.arriving = false
+		n.tap.TimeAnswers()
+		go n.measureWarmUp()
+	}
+	for _, frame := range n.arrived {
+		_ = n.tap.Inject(frame) // the TAP is empty, and has room for them all
+	}
+	n.arrived = nil
+	n.tap.Release()
+	return nil
+}
+
+// Device state begins with a list of frames: each after its length, and then a length of zero.
+// Earlier keepers listed those that their guest had not taken. This one's list is always empty.
+var noFrames = []byte{0, 0}
+
+// maxListedFrames is more than any keeper has listed.
+const maxListedFrames = 1024
+
+// readFrames reads that list, and not a byte more.
+func readFrames(from io.Reader) (frames [][]byte, err error) {
+	for len(frames) <= maxListedFrames {
+		var length uint16
+		if err := binary.Read(from, binary.BigEndian, &length); err != nil || length == 0 {
+			return frames, err
+		}
+		frame := make([]byte, length)
+		if _, err := io.ReadFull(from, frame); err != nil {
+			return nil, err
+		}
+		frames = append(frames, frame)
+	}
+	return nil, errors.New("the device state has more network frames than a keeper can have held")
+}
