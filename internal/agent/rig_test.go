@@ -360,6 +360,7 @@ func (nowhere) Adopt(fleet.NIC, *os.File) (localvm.Port, error) { return nowhere
 func (nowhere) Attach(string, fleet.NIC) (localvm.Port, error)  { return nowhere{}, nil }
 func (nowhere) Expect(netip.Addr) error                         { return nil }
 func (nowhere) Deliver() error                                  { return nil }
+func (nowhere) Allow(fleet.Addrs) error                         { return nil }
 func (nowhere) InterfaceRemoved() bool                          { return false }
 func (nowhere) Redirect() error                                 { return nil }
 func (n nowhere) Close() error                                  { return n.farEnd.Close() }

@@ -144,6 +144,12 @@ func createCommand(vm *ferryv1.VM) ([]string, error) {
 	add("group", s.Group)
 	add("ip", s.IP)
 	add("mac", s.MAC)
+	if s.Router {
+		add("router", true)
+	}
+	for _, addr := range s.Virtual.All() {
+		add("virtual-ip", addr)
+	}
 	switch g, dirty := s.Guest, s.Workload.Dirty; s.Hypervisor {
 	case fleet.External:
 		add("interface", s.Interface)

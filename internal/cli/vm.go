@@ -24,7 +24,7 @@ func init() { verbs = append(verbs, vmCommand) }
 
 func vmCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "vm", Short: "Create, list, stop, start and delete VMs, and set their migration policies"}
-	cmd.AddCommand(vmCreateCommand(), vmListCommand(), vmShowCommand(), vmStopCommand(), vmStartCommand(), vmRebootCommand(), vmConsoleCommand(), vmPolicyCommand(), vmDeleteCommand(), vmDiscardCommand())
+	cmd.AddCommand(vmCreateCommand(), vmListCommand(), vmShowCommand(), vmStopCommand(), vmStartCommand(), vmRebootCommand(), vmConsoleCommand(), vmPolicyCommand(), vmVirtualIPCommand(), vmDeleteCommand(), vmDiscardCommand())
 	return cmd
 }
 
@@ -76,6 +76,11 @@ func specFlags(flags *pflag.FlagSet) *fleet.Spec {
 	flags.Var(sizeValue(&s.Memory), "memory", "how much memory the VM has")
 	flags.Func("ip", "the VM's IP `address`, in "+fleet.TenantPrefix.String()+" (default: assigned)", func(text string) error { return s.IP.UnmarshalText([]byte(text)) })
 	flags.Func("mac", "the VM's MAC `address` (default: assigned)", func(text string) error { return s.MAC.UnmarshalText([]byte(text)) })
+	flags.BoolVar(&s.Router, "router", false, "let the VM send from any address outside its subnets, and give it the gateway's address unless --ip names another")
+	flags.Func("virtual-ip", "an `address` that the VM may hold in turn with other VMs; may be repeated", func(text string) (err error) {
+		s.Virtual, err = fleet.ParseAddrs(append(s.Virtual.Strings(), text))
+		return err
+	})
 
 	flags.IntVar(&s.Guest.CPUs, "cpus", 1, "QEMU: the number of vCPUs")
 	flags.StringVar(&s.Guest.Kernel, "kernel", "", "QEMU: the kernel's `path`, the same on every host")
@@ -255,11 +260,14 @@ type listedVM struct {
 	Group    string  `json:"group"`
 	Memory   int64   `json:"memory"`
 	Policy   apiJSON `json:"policy"`
+
+	Router     bool     `json:"router,omitzero"`
+	VirtualIPs []string `json:"virtual_ips,omitempty"`
 }
 
 func vmJSON(vm *ferryv1.VM) listedVM {
 	s := vm.Spec
-	return listedVM{s.Name, vm.Host, s.Tenant, s.Vni, s.Ip, s.Mac, vm.Sequence, vm.State, s.Group, s.Memory, apiJSON{s.Policy}}
+	return listedVM{s.Name, vm.Host, s.Tenant, s.Vni, s.Ip, s.Mac, vm.Sequence, vm.State, s.Group, s.Memory, apiJSON{s.Policy}, s.Router, s.VirtualIps}
 }
 
 func vmDiscardCommand() *cobra.Command {

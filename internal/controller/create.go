@@ -170,6 +170,7 @@ func satisfies(have, want fleet.Spec) bool {
 	want.IP = cmp.Or(want.IP, have.IP)
 	want.IP6 = cmp.Or(want.IP6, have.IP6)
 	want.Network = have.Network
+	want.Virtual = cmp.Or(address.Change{}.Apply(want.Virtual), have.Virtual)
 	want.Guest.Accelerator = cmp.Or(want.Guest.Accelerator, have.Guest.Accelerator)
 	want.Guest.DiskID = have.Guest.DiskID
 	want.Guest.NetQueues = have.Guest.NetQueues

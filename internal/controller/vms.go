@@ -155,16 +155,21 @@ func (c *Controller) announcePolicies(ctx context.Context, vms []fleet.VM) {
 			continue // it reads its record when it starts
 		}
 		calls.Go(func() {
-			agent, err := c.fleet.Agent(vm.Host)
-			if err == nil {
-				_, err = agent.Reassert(ctx, connect.NewRequest(&agentv1.ReassertRequest{Vm: vm.Name}))
-			}
-			if err != nil {
+			if err := c.haveRecordRead(ctx, vm); err != nil {
 				slog.Warn("a host has not yet heard of a VM's new policy", "vm", vm.Name, "host", vm.Host, "error", err)
 			}
 		})
 	}
 	calls.Wait()
+}
+
+// haveRecordRead returns once the VM's host has read the VM's record again, and obeys it.
+func (c *Controller) haveRecordRead(ctx context.Context, vm fleet.VM) error {
+	agent, err := c.fleet.Agent(vm.Host)
+	if err == nil {
+		_, err = agent.Reassert(ctx, connect.NewRequest(&agentv1.ReassertRequest{Vm: vm.Name}))
+	}
+	return err
 }
 
 func (c *Controller) setPolicy(ctx context.Context, entry ledger.Entry, change *ferryv1.Policy) (vm fleet.VM, err error) {

@@ -14,11 +14,8 @@ type NIC struct {
 	IP  netip.Addr `json:"ip"`
 	IP6 netip.Addr `json:"ip6,omitzero"` // only if the network has an IPv6 subnet
 
-	// Router means that the VM may send from addresses that are not its own.
+	// Router means that the VM may also send from any address outside its subnets.
 	Router bool `json:"router,omitzero"`
-
-	// Virtual are the addresses that the VM may hold besides its own, in turn with other VMs.
-	Virtual Addrs `json:"virtual,omitzero"`
 
 	// Network is a copy of the tenant's, or zero if the tenant has none of its own. With it, a
 	// host can tell a guest of its network while the ledger is out of reach.

@@ -11,8 +11,8 @@ const MaxSequence = 1 << 31
 // each move. The store requires one before it lets a host open a move, or put
 // back a record that the store has lost.
 //
-// The signature covers the VM's Spec apart from its Policy, which operators
-// change and which affects only the VM itself.
+// The signature covers the VM's Spec apart from its Policy and its Virtual
+// addresses, which operators change while the VM runs.
 type Permit struct {
 	// Serial orders permits, and is zero if there is no permit. It is the time of
 	// issue in microseconds, raised if need be above the VM's previous permit.
@@ -48,7 +48,9 @@ func (p Permit) Move() Move {
 // SignedText returns the bytes that the signature covers. They must not change
 // between versions of Ferry, so a new field of Spec must be omitted when zero.
 func (p Permit) SignedText(spec Spec) []byte {
-	p.Signature, spec.Policy = "", Policy{}
+	p.Signature = ""
+	spec.Policy = Policy{}
+	spec.Virtual = ""
 	text, err := json.Marshal([]any{"ferry permit 1", p, spec})
 	if err != nil {
 		panic(err) // a NaN, which nothing that reads a rate or a share lets through

@@ -15,6 +15,10 @@ type Spec struct {
 	Policy     Policy     `json:"policy,omitzero"`
 	Hypervisor Hypervisor `json:"hypervisor"`
 
+	// Virtual are the addresses that the VM may hold besides its own, in turn with other
+	// VMs. As with Policy, an operator can change them while the VM runs.
+	Virtual Addrs `json:"virtual,omitzero"`
+
 	Workload  Workload `json:"workload,omitzero"`  // for Standin
 	Guest     Guest    `json:"guest,omitzero"`     // for QEMU
 	Interface string   `json:"interface,omitzero"` // for External: its name on the host

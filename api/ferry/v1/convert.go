@@ -99,10 +99,11 @@ func (s *Spec) Fleet() (fleet.Spec, error) {
 			return out, fmt.Errorf("%q is not a name; use up to 63 letters, digits, dots, dashes and underscores", name)
 		}
 	}
-	var nicErr, policyErr error
+	var nicErr, virtualErr, policyErr error
 	out.NIC, nicErr = s.nic()
+	out.Virtual, virtualErr = fleet.ParseAddrs(s.GetVirtualIps())
 	out.Policy, policyErr = s.GetPolicy().Apply(fleet.DefaultPolicy)
-	if err := cmp.Or(nicErr, policyErr, s.hypervisor(&out)); err != nil {
+	if err := cmp.Or(nicErr, virtualErr, policyErr, s.hypervisor(&out)); err != nil {
 		return out, fmt.Errorf("%s: %w", out.Name, err)
 	}
 	return out, nil
@@ -126,8 +127,7 @@ func (s *Spec) nic() (nic fleet.NIC, err error) {
 		}
 	}
 	nic.Router = s.Router
-	nic.Virtual, err = fleet.ParseAddrs(s.VirtualIps)
-	return nic, err
+	return nic, nil
 }
 
 func (s *Spec) hypervisor(out *fleet.Spec) (err error) {

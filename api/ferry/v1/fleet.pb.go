@@ -386,7 +386,8 @@ type Spec struct {
 	Hypervisor isSpec_Hypervisor `protobuf_oneof:"hypervisor"`
 	// Only on a network that has an IPv6 subnet. Left out: assigned.
 	Ip6 string `protobuf:"bytes,12,opt,name=ip6,proto3" json:"ip6,omitempty"`
-	// It may send from addresses that are not its own.
+	// It may also send from any address outside its subnets. Unless it states other
+	// addresses, it gets those of its network's gateway.
 	Router bool `protobuf:"varint,13,opt,name=router,proto3" json:"router,omitempty"`
 	// The addresses that it may hold besides its own, in turn with other VMs.
 	VirtualIps    []string `protobuf:"bytes,14,rep,name=virtual_ips,json=virtualIps,proto3" json:"virtual_ips,omitempty"`

@@ -53,6 +53,9 @@ const (
 	FerryServiceDiscardCopyProcedure = "/ferry.v1.FerryService/DiscardCopy"
 	// FerryServiceSetPolicyProcedure is the fully-qualified name of the FerryService's SetPolicy RPC.
 	FerryServiceSetPolicyProcedure = "/ferry.v1.FerryService/SetPolicy"
+	// FerryServiceSetVirtualIPsProcedure is the fully-qualified name of the FerryService's
+	// SetVirtualIPs RPC.
+	FerryServiceSetVirtualIPsProcedure = "/ferry.v1.FerryService/SetVirtualIPs"
 	// FerryServiceRecoverVMProcedure is the fully-qualified name of the FerryService's RecoverVM RPC.
 	FerryServiceRecoverVMProcedure = "/ferry.v1.FerryService/RecoverVM"
 	// FerryServiceListHostsProcedure is the fully-qualified name of the FerryService's ListHosts RPC.
@@ -115,6 +118,9 @@ type FerryServiceClient interface {
 	DiscardCopy(context.Context, *DiscardCopyRequest) (*DiscardCopyResponse, error)
 	// SetPolicy changes what later moves may do to VMs.
 	SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error)
+	// SetVirtualIPs changes which addresses VMs may hold besides their own. It returns
+	// when their hosts obey the change.
+	SetVirtualIPs(context.Context, *SetVirtualIPsRequest) (*SetVirtualIPsResponse, error)
 	// RecoverVM resumes an in-doubt VM from its source's copy, or boots an in-doubt
 	// or lost VM again. It is `failed_precondition` while the destination could
 	// still be running the VM.
@@ -232,6 +238,12 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(ferryServiceMethods.ByName("SetPolicy")),
 			connect.WithClientOptions(opts...),
 		),
+		setVirtualIPs: connect.NewClient[SetVirtualIPsRequest, SetVirtualIPsResponse](
+			httpClient,
+			baseURL+FerryServiceSetVirtualIPsProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("SetVirtualIPs")),
+			connect.WithClientOptions(opts...),
+		),
 		recoverVM: connect.NewClient[RecoverVMRequest, RecoverVMResponse](
 			httpClient,
 			baseURL+FerryServiceRecoverVMProcedure,
@@ -344,6 +356,7 @@ type ferryServiceClient struct {
 	deleteVMs        *connect.Client[DeleteVMsRequest, DeleteVMsResponse]
 	discardCopy      *connect.Client[DiscardCopyRequest, DiscardCopyResponse]
 	setPolicy        *connect.Client[SetPolicyRequest, SetPolicyResponse]
+	setVirtualIPs    *connect.Client[SetVirtualIPsRequest, SetVirtualIPsResponse]
 	recoverVM        *connect.Client[RecoverVMRequest, RecoverVMResponse]
 	listHosts        *connect.Client[ListHostsRequest, ListHostsResponse]
 	addHost          *connect.Client[AddHostRequest, AddHostResponse]
@@ -445,6 +458,15 @@ func (c *ferryServiceClient) DiscardCopy(ctx context.Context, req *DiscardCopyRe
 // SetPolicy calls ferry.v1.FerryService.SetPolicy.
 func (c *ferryServiceClient) SetPolicy(ctx context.Context, req *SetPolicyRequest) (*SetPolicyResponse, error) {
 	response, err := c.setPolicy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetVirtualIPs calls ferry.v1.FerryService.SetVirtualIPs.
+func (c *ferryServiceClient) SetVirtualIPs(ctx context.Context, req *SetVirtualIPsRequest) (*SetVirtualIPsResponse, error) {
+	response, err := c.setVirtualIPs.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -608,6 +630,9 @@ type FerryServiceHandler interface {
 	DiscardCopy(context.Context, *DiscardCopyRequest) (*DiscardCopyResponse, error)
 	// SetPolicy changes what later moves may do to VMs.
 	SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error)
+	// SetVirtualIPs changes which addresses VMs may hold besides their own. It returns
+	// when their hosts obey the change.
+	SetVirtualIPs(context.Context, *SetVirtualIPsRequest) (*SetVirtualIPsResponse, error)
 	// RecoverVM resumes an in-doubt VM from its source's copy, or boots an in-doubt
 	// or lost VM again. It is `failed_precondition` while the destination could
 	// still be running the VM.
@@ -719,6 +744,12 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		FerryServiceSetPolicyProcedure,
 		svc.SetPolicy,
 		connect.WithSchema(ferryServiceMethods.ByName("SetPolicy")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceSetVirtualIPsHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceSetVirtualIPsProcedure,
+		svc.SetVirtualIPs,
+		connect.WithSchema(ferryServiceMethods.ByName("SetVirtualIPs")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ferryServiceRecoverVMHandler := connect.NewUnaryHandlerSimple(
@@ -840,6 +871,8 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceDiscardCopyHandler.ServeHTTP(w, r)
 		case FerryServiceSetPolicyProcedure:
 			ferryServiceSetPolicyHandler.ServeHTTP(w, r)
+		case FerryServiceSetVirtualIPsProcedure:
+			ferryServiceSetVirtualIPsHandler.ServeHTTP(w, r)
 		case FerryServiceRecoverVMProcedure:
 			ferryServiceRecoverVMHandler.ServeHTTP(w, r)
 		case FerryServiceListHostsProcedure:
@@ -917,6 +950,10 @@ func (UnimplementedFerryServiceHandler) DiscardCopy(context.Context, *DiscardCop
 
 func (UnimplementedFerryServiceHandler) SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.SetPolicy is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) SetVirtualIPs(context.Context, *SetVirtualIPsRequest) (*SetVirtualIPsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.SetVirtualIPs is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error) {

@@ -1019,6 +1019,112 @@ func (x *SetPolicyResponse) GetVms() []*VM {
 	return nil
 }
 
+type SetVirtualIPsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// VMs or groups, all of one tenant.
+	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// Addresses in the tenant's subnets that no VM has as its own.
+	Allow         []string `protobuf:"bytes,2,rep,name=allow,proto3" json:"allow,omitempty"`
+	Revoke        []string `protobuf:"bytes,3,rep,name=revoke,proto3" json:"revoke,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetVirtualIPsRequest) Reset() {
+	*x = SetVirtualIPsRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetVirtualIPsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetVirtualIPsRequest) ProtoMessage() {}
+
+func (x *SetVirtualIPsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetVirtualIPsRequest.ProtoReflect.Descriptor instead.
+func (*SetVirtualIPsRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SetVirtualIPsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *SetVirtualIPsRequest) GetAllow() []string {
+	if x != nil {
+		return x.Allow
+	}
+	return nil
+}
+
+func (x *SetVirtualIPsRequest) GetRevoke() []string {
+	if x != nil {
+		return x.Revoke
+	}
+	return nil
+}
+
+type SetVirtualIPsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vms           []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetVirtualIPsResponse) Reset() {
+	*x = SetVirtualIPsResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetVirtualIPsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetVirtualIPsResponse) ProtoMessage() {}
+
+func (x *SetVirtualIPsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetVirtualIPsResponse.ProtoReflect.Descriptor instead.
+func (*SetVirtualIPsResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SetVirtualIPsResponse) GetVms() []*VM {
+	if x != nil {
+		return x.Vms
+	}
+	return nil
+}
+
 type RecoverVMRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1035,7 +1141,7 @@ type RecoverVMRequest struct {
 
 func (x *RecoverVMRequest) Reset() {
 	*x = RecoverVMRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1153,7 @@ func (x *RecoverVMRequest) String() string {
 func (*RecoverVMRequest) ProtoMessage() {}
 
 func (x *RecoverVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1166,7 @@ func (x *RecoverVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVMRequest.ProtoReflect.Descriptor instead.
 func (*RecoverVMRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{20}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverVMRequest) GetName() string {
@@ -1103,7 +1209,7 @@ type RecoverVMResponse struct {
 
 func (x *RecoverVMResponse) Reset() {
 	*x = RecoverVMResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1221,7 @@ func (x *RecoverVMResponse) String() string {
 func (*RecoverVMResponse) ProtoMessage() {}
 
 func (x *RecoverVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1234,7 @@ func (x *RecoverVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVMResponse.ProtoReflect.Descriptor instead.
 func (*RecoverVMResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{21}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoverVMResponse) GetVm() *VM {
@@ -1162,7 +1268,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1280,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1293,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{22}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListHostsRequest) GetAt() string {
@@ -1206,7 +1312,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1324,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1337,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -1253,7 +1359,7 @@ type AddHostRequest struct {
 
 func (x *AddHostRequest) Reset() {
 	*x = AddHostRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1371,7 @@ func (x *AddHostRequest) String() string {
 func (*AddHostRequest) ProtoMessage() {}
 
 func (x *AddHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1384,7 @@ func (x *AddHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHostRequest.ProtoReflect.Descriptor instead.
 func (*AddHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AddHostRequest) GetName() string {
@@ -1311,7 +1417,7 @@ type AddHostResponse struct {
 
 func (x *AddHostResponse) Reset() {
 	*x = AddHostResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1429,7 @@ func (x *AddHostResponse) String() string {
 func (*AddHostResponse) ProtoMessage() {}
 
 func (x *AddHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1442,7 @@ func (x *AddHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHostResponse.ProtoReflect.Descriptor instead.
 func (*AddHostResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AddHostResponse) GetHost() *Host {
@@ -1355,7 +1461,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1473,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1486,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemoveHostRequest) GetName() string {
@@ -1398,7 +1504,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1516,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1529,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 // A mark that is left out stays as it is.
@@ -1443,7 +1549,7 @@ type MarkHostsRequest struct {
 
 func (x *MarkHostsRequest) Reset() {
 	*x = MarkHostsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1561,7 @@ func (x *MarkHostsRequest) String() string {
 func (*MarkHostsRequest) ProtoMessage() {}
 
 func (x *MarkHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1574,7 @@ func (x *MarkHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkHostsRequest.ProtoReflect.Descriptor instead.
 func (*MarkHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MarkHostsRequest) GetTargets() []string {
@@ -1508,7 +1614,7 @@ type MarkHostsResponse struct {
 
 func (x *MarkHostsResponse) Reset() {
 	*x = MarkHostsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1626,7 @@ func (x *MarkHostsResponse) String() string {
 func (*MarkHostsResponse) ProtoMessage() {}
 
 func (x *MarkHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1639,7 @@ func (x *MarkHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkHostsResponse.ProtoReflect.Descriptor instead.
 func (*MarkHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MarkHostsResponse) GetHosts() []*Host {
@@ -1553,7 +1659,7 @@ type UndrainRequest struct {
 
 func (x *UndrainRequest) Reset() {
 	*x = UndrainRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1671,7 @@ func (x *UndrainRequest) String() string {
 func (*UndrainRequest) ProtoMessage() {}
 
 func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1684,7 @@ func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainRequest.ProtoReflect.Descriptor instead.
 func (*UndrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UndrainRequest) GetPlace() string {
@@ -1600,7 +1706,7 @@ type UndrainResponse struct {
 
 func (x *UndrainResponse) Reset() {
 	*x = UndrainResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1718,7 @@ func (x *UndrainResponse) String() string {
 func (*UndrainResponse) ProtoMessage() {}
 
 func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1731,7 @@ func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainResponse.ProtoReflect.Descriptor instead.
 func (*UndrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UndrainResponse) GetHosts() []*Host {
@@ -1650,7 +1756,7 @@ type ListMaintenancesRequest struct {
 
 func (x *ListMaintenancesRequest) Reset() {
 	*x = ListMaintenancesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1768,7 @@ func (x *ListMaintenancesRequest) String() string {
 func (*ListMaintenancesRequest) ProtoMessage() {}
 
 func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1781,7 @@ func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesRequest.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 type ListMaintenancesResponse struct {
@@ -1687,7 +1793,7 @@ type ListMaintenancesResponse struct {
 
 func (x *ListMaintenancesResponse) Reset() {
 	*x = ListMaintenancesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1805,7 @@ func (x *ListMaintenancesResponse) String() string {
 func (*ListMaintenancesResponse) ProtoMessage() {}
 
 func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1818,7 @@ func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesResponse.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListMaintenancesResponse) GetMaintenances() []*Maintenance {
@@ -1734,7 +1840,7 @@ type CheckPowerOffRequest struct {
 
 func (x *CheckPowerOffRequest) Reset() {
 	*x = CheckPowerOffRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1852,7 @@ func (x *CheckPowerOffRequest) String() string {
 func (*CheckPowerOffRequest) ProtoMessage() {}
 
 func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1865,7 @@ func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffRequest.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CheckPowerOffRequest) GetTarget() string {
@@ -1790,7 +1896,7 @@ type CheckPowerOffResponse struct {
 
 func (x *CheckPowerOffResponse) Reset() {
 	*x = CheckPowerOffResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1908,7 @@ func (x *CheckPowerOffResponse) String() string {
 func (*CheckPowerOffResponse) ProtoMessage() {}
 
 func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1921,7 @@ func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffResponse.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CheckPowerOffResponse) GetSafe() bool {
@@ -1847,7 +1953,7 @@ type ListLaggingRequest struct {
 
 func (x *ListLaggingRequest) Reset() {
 	*x = ListLaggingRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1965,7 @@ func (x *ListLaggingRequest) String() string {
 func (*ListLaggingRequest) ProtoMessage() {}
 
 func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1978,7 @@ func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingRequest.ProtoReflect.Descriptor instead.
 func (*ListLaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 type ListLaggingResponse struct {
@@ -1886,7 +1992,7 @@ type ListLaggingResponse struct {
 
 func (x *ListLaggingResponse) Reset() {
 	*x = ListLaggingResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +2004,7 @@ func (x *ListLaggingResponse) String() string {
 func (*ListLaggingResponse) ProtoMessage() {}
 
 func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2017,7 @@ func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingResponse.ProtoReflect.Descriptor instead.
 func (*ListLaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListLaggingResponse) GetEndpoints() int32 {
@@ -1939,7 +2045,7 @@ type Laggard struct {
 
 func (x *Laggard) Reset() {
 	*x = Laggard{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2057,7 @@ func (x *Laggard) String() string {
 func (*Laggard) ProtoMessage() {}
 
 func (x *Laggard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2070,7 @@ func (x *Laggard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Laggard.ProtoReflect.Descriptor instead.
 func (*Laggard) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Laggard) GetName() string {
@@ -1989,7 +2095,7 @@ type AuditRoutesRequest struct {
 
 func (x *AuditRoutesRequest) Reset() {
 	*x = AuditRoutesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2107,7 @@ func (x *AuditRoutesRequest) String() string {
 func (*AuditRoutesRequest) ProtoMessage() {}
 
 func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2120,7 @@ func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesRequest.ProtoReflect.Descriptor instead.
 func (*AuditRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 type AuditRoutesResponse struct {
@@ -2031,7 +2137,7 @@ type AuditRoutesResponse struct {
 
 func (x *AuditRoutesResponse) Reset() {
 	*x = AuditRoutesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2149,7 @@ func (x *AuditRoutesResponse) String() string {
 func (*AuditRoutesResponse) ProtoMessage() {}
 
 func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2162,7 @@ func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesResponse.ProtoReflect.Descriptor instead.
 func (*AuditRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AuditRoutesResponse) GetEndpoints() int32 {
@@ -2102,7 +2208,7 @@ type WrongRecord struct {
 
 func (x *WrongRecord) Reset() {
 	*x = WrongRecord{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2220,7 @@ func (x *WrongRecord) String() string {
 func (*WrongRecord) ProtoMessage() {}
 
 func (x *WrongRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2233,7 @@ func (x *WrongRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRecord.ProtoReflect.Descriptor instead.
 func (*WrongRecord) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WrongRecord) GetVm() string {
@@ -2178,7 +2284,7 @@ type WrongRoute struct {
 
 func (x *WrongRoute) Reset() {
 	*x = WrongRoute{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2296,7 @@ func (x *WrongRoute) String() string {
 func (*WrongRoute) ProtoMessage() {}
 
 func (x *WrongRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2309,7 @@ func (x *WrongRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRoute.ProtoReflect.Descriptor instead.
 func (*WrongRoute) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WrongRoute) GetSubject() string {
@@ -2267,7 +2373,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2385,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2398,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SubmitJobRequest) GetOrder() *Order {
@@ -2320,7 +2426,7 @@ type SubmitJobResponse struct {
 
 func (x *SubmitJobResponse) Reset() {
 	*x = SubmitJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2438,7 @@ func (x *SubmitJobResponse) String() string {
 func (*SubmitJobResponse) ProtoMessage() {}
 
 func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2451,7 @@ func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobResponse.ProtoReflect.Descriptor instead.
 func (*SubmitJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SubmitJobResponse) GetJob() *Job {
@@ -2364,7 +2470,7 @@ type WatchJobRequest struct {
 
 func (x *WatchJobRequest) Reset() {
 	*x = WatchJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2482,7 @@ func (x *WatchJobRequest) String() string {
 func (*WatchJobRequest) ProtoMessage() {}
 
 func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2495,7 @@ func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WatchJobRequest) GetId() string {
@@ -2408,7 +2514,7 @@ type WatchJobResponse struct {
 
 func (x *WatchJobResponse) Reset() {
 	*x = WatchJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2526,7 @@ func (x *WatchJobResponse) String() string {
 func (*WatchJobResponse) ProtoMessage() {}
 
 func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2539,7 @@ func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WatchJobResponse) GetJob() *Job {
@@ -2460,7 +2566,7 @@ type SteerJobRequest struct {
 
 func (x *SteerJobRequest) Reset() {
 	*x = SteerJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2578,7 @@ func (x *SteerJobRequest) String() string {
 func (*SteerJobRequest) ProtoMessage() {}
 
 func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2591,7 @@ func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobRequest.ProtoReflect.Descriptor instead.
 func (*SteerJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SteerJobRequest) GetId() string {
@@ -2526,7 +2632,7 @@ type SteerJobResponse struct {
 
 func (x *SteerJobResponse) Reset() {
 	*x = SteerJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2644,7 @@ func (x *SteerJobResponse) String() string {
 func (*SteerJobResponse) ProtoMessage() {}
 
 func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2657,7 @@ func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobResponse.ProtoReflect.Descriptor instead.
 func (*SteerJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SteerJobResponse) GetJob() *Job {
@@ -2570,7 +2676,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2688,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2701,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -2614,7 +2720,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2732,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2745,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -2661,7 +2767,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2779,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2792,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListJobsRequest) GetVm() string {
@@ -2712,7 +2818,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2830,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2843,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -2803,6 +2909,12 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12(\n" +
 	"\x06policy\x18\x02 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\"3\n" +
 	"\x11SetPolicyResponse\x12\x1e\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"Z\n" +
+	"\x14SetVirtualIPsRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x14\n" +
+	"\x05allow\x18\x02 \x03(\tR\x05allow\x12\x16\n" +
+	"\x06revoke\x18\x03 \x03(\tR\x06revoke\"7\n" +
+	"\x15SetVirtualIPsResponse\x12\x1e\n" +
 	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"j\n" +
 	"\x10RecoverVMRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -2906,7 +3018,7 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xa7\x0e\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xf9\x0e\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
@@ -2919,7 +3031,8 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"UseConsole\x12\x1b.ferry.v1.UseConsoleRequest\x1a\x1c.ferry.v1.UseConsoleResponse\x12D\n" +
 	"\tDeleteVMs\x12\x1a.ferry.v1.DeleteVMsRequest\x1a\x1b.ferry.v1.DeleteVMsResponse\x12J\n" +
 	"\vDiscardCopy\x12\x1c.ferry.v1.DiscardCopyRequest\x1a\x1d.ferry.v1.DiscardCopyResponse\x12D\n" +
-	"\tSetPolicy\x12\x1a.ferry.v1.SetPolicyRequest\x1a\x1b.ferry.v1.SetPolicyResponse\x12D\n" +
+	"\tSetPolicy\x12\x1a.ferry.v1.SetPolicyRequest\x1a\x1b.ferry.v1.SetPolicyResponse\x12P\n" +
+	"\rSetVirtualIPs\x12\x1e.ferry.v1.SetVirtualIPsRequest\x1a\x1f.ferry.v1.SetVirtualIPsResponse\x12D\n" +
 	"\tRecoverVM\x12\x1a.ferry.v1.RecoverVMRequest\x1a\x1b.ferry.v1.RecoverVMResponse\x12I\n" +
 	"\tListHosts\x12\x1a.ferry.v1.ListHostsRequest\x1a\x1b.ferry.v1.ListHostsResponse\"\x03\x90\x02\x01\x12>\n" +
 	"\aAddHost\x12\x18.ferry.v1.AddHostRequest\x1a\x19.ferry.v1.AddHostResponse\x12G\n" +
@@ -2949,7 +3062,7 @@ func file_api_ferry_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_service_proto_rawDescData
 }
 
-var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),         // 0: ferry.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),        // 1: ferry.v1.GetLeaderResponse
@@ -2971,136 +3084,141 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*DiscardCopyResponse)(nil),      // 17: ferry.v1.DiscardCopyResponse
 	(*SetPolicyRequest)(nil),         // 18: ferry.v1.SetPolicyRequest
 	(*SetPolicyResponse)(nil),        // 19: ferry.v1.SetPolicyResponse
-	(*RecoverVMRequest)(nil),         // 20: ferry.v1.RecoverVMRequest
-	(*RecoverVMResponse)(nil),        // 21: ferry.v1.RecoverVMResponse
-	(*ListHostsRequest)(nil),         // 22: ferry.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),        // 23: ferry.v1.ListHostsResponse
-	(*AddHostRequest)(nil),           // 24: ferry.v1.AddHostRequest
-	(*AddHostResponse)(nil),          // 25: ferry.v1.AddHostResponse
-	(*RemoveHostRequest)(nil),        // 26: ferry.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),       // 27: ferry.v1.RemoveHostResponse
-	(*MarkHostsRequest)(nil),         // 28: ferry.v1.MarkHostsRequest
-	(*MarkHostsResponse)(nil),        // 29: ferry.v1.MarkHostsResponse
-	(*UndrainRequest)(nil),           // 30: ferry.v1.UndrainRequest
-	(*UndrainResponse)(nil),          // 31: ferry.v1.UndrainResponse
-	(*ListMaintenancesRequest)(nil),  // 32: ferry.v1.ListMaintenancesRequest
-	(*ListMaintenancesResponse)(nil), // 33: ferry.v1.ListMaintenancesResponse
-	(*CheckPowerOffRequest)(nil),     // 34: ferry.v1.CheckPowerOffRequest
-	(*CheckPowerOffResponse)(nil),    // 35: ferry.v1.CheckPowerOffResponse
-	(*ListLaggingRequest)(nil),       // 36: ferry.v1.ListLaggingRequest
-	(*ListLaggingResponse)(nil),      // 37: ferry.v1.ListLaggingResponse
-	(*Laggard)(nil),                  // 38: ferry.v1.Laggard
-	(*AuditRoutesRequest)(nil),       // 39: ferry.v1.AuditRoutesRequest
-	(*AuditRoutesResponse)(nil),      // 40: ferry.v1.AuditRoutesResponse
-	(*WrongRecord)(nil),              // 41: ferry.v1.WrongRecord
-	(*WrongRoute)(nil),               // 42: ferry.v1.WrongRoute
-	(*SubmitJobRequest)(nil),         // 43: ferry.v1.SubmitJobRequest
-	(*SubmitJobResponse)(nil),        // 44: ferry.v1.SubmitJobResponse
-	(*WatchJobRequest)(nil),          // 45: ferry.v1.WatchJobRequest
-	(*WatchJobResponse)(nil),         // 46: ferry.v1.WatchJobResponse
-	(*SteerJobRequest)(nil),          // 47: ferry.v1.SteerJobRequest
-	(*SteerJobResponse)(nil),         // 48: ferry.v1.SteerJobResponse
-	(*GetJobRequest)(nil),            // 49: ferry.v1.GetJobRequest
-	(*GetJobResponse)(nil),           // 50: ferry.v1.GetJobResponse
-	(*ListJobsRequest)(nil),          // 51: ferry.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 52: ferry.v1.ListJobsResponse
-	(*Spec)(nil),                     // 53: ferry.v1.Spec
-	(*VM)(nil),                       // 54: ferry.v1.VM
-	(*durationpb.Duration)(nil),      // 55: google.protobuf.Duration
-	(*Policy)(nil),                   // 56: ferry.v1.Policy
-	(*Host)(nil),                     // 57: ferry.v1.Host
-	(*Maintenance)(nil),              // 58: ferry.v1.Maintenance
-	(*Blocker)(nil),                  // 59: ferry.v1.Blocker
-	(*Order)(nil),                    // 60: ferry.v1.Order
-	(*Job)(nil),                      // 61: ferry.v1.Job
-	(*ListEventsRequest)(nil),        // 62: ferry.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),       // 63: ferry.v1.ListEventsResponse
+	(*SetVirtualIPsRequest)(nil),     // 20: ferry.v1.SetVirtualIPsRequest
+	(*SetVirtualIPsResponse)(nil),    // 21: ferry.v1.SetVirtualIPsResponse
+	(*RecoverVMRequest)(nil),         // 22: ferry.v1.RecoverVMRequest
+	(*RecoverVMResponse)(nil),        // 23: ferry.v1.RecoverVMResponse
+	(*ListHostsRequest)(nil),         // 24: ferry.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),        // 25: ferry.v1.ListHostsResponse
+	(*AddHostRequest)(nil),           // 26: ferry.v1.AddHostRequest
+	(*AddHostResponse)(nil),          // 27: ferry.v1.AddHostResponse
+	(*RemoveHostRequest)(nil),        // 28: ferry.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),       // 29: ferry.v1.RemoveHostResponse
+	(*MarkHostsRequest)(nil),         // 30: ferry.v1.MarkHostsRequest
+	(*MarkHostsResponse)(nil),        // 31: ferry.v1.MarkHostsResponse
+	(*UndrainRequest)(nil),           // 32: ferry.v1.UndrainRequest
+	(*UndrainResponse)(nil),          // 33: ferry.v1.UndrainResponse
+	(*ListMaintenancesRequest)(nil),  // 34: ferry.v1.ListMaintenancesRequest
+	(*ListMaintenancesResponse)(nil), // 35: ferry.v1.ListMaintenancesResponse
+	(*CheckPowerOffRequest)(nil),     // 36: ferry.v1.CheckPowerOffRequest
+	(*CheckPowerOffResponse)(nil),    // 37: ferry.v1.CheckPowerOffResponse
+	(*ListLaggingRequest)(nil),       // 38: ferry.v1.ListLaggingRequest
+	(*ListLaggingResponse)(nil),      // 39: ferry.v1.ListLaggingResponse
+	(*Laggard)(nil),                  // 40: ferry.v1.Laggard
+	(*AuditRoutesRequest)(nil),       // 41: ferry.v1.AuditRoutesRequest
+	(*AuditRoutesResponse)(nil),      // 42: ferry.v1.AuditRoutesResponse
+	(*WrongRecord)(nil),              // 43: ferry.v1.WrongRecord
+	(*WrongRoute)(nil),               // 44: ferry.v1.WrongRoute
+	(*SubmitJobRequest)(nil),         // 45: ferry.v1.SubmitJobRequest
+	(*SubmitJobResponse)(nil),        // 46: ferry.v1.SubmitJobResponse
+	(*WatchJobRequest)(nil),          // 47: ferry.v1.WatchJobRequest
+	(*WatchJobResponse)(nil),         // 48: ferry.v1.WatchJobResponse
+	(*SteerJobRequest)(nil),          // 49: ferry.v1.SteerJobRequest
+	(*SteerJobResponse)(nil),         // 50: ferry.v1.SteerJobResponse
+	(*GetJobRequest)(nil),            // 51: ferry.v1.GetJobRequest
+	(*GetJobResponse)(nil),           // 52: ferry.v1.GetJobResponse
+	(*ListJobsRequest)(nil),          // 53: ferry.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 54: ferry.v1.ListJobsResponse
+	(*Spec)(nil),                     // 55: ferry.v1.Spec
+	(*VM)(nil),                       // 56: ferry.v1.VM
+	(*durationpb.Duration)(nil),      // 57: google.protobuf.Duration
+	(*Policy)(nil),                   // 58: ferry.v1.Policy
+	(*Host)(nil),                     // 59: ferry.v1.Host
+	(*Maintenance)(nil),              // 60: ferry.v1.Maintenance
+	(*Blocker)(nil),                  // 61: ferry.v1.Blocker
+	(*Order)(nil),                    // 62: ferry.v1.Order
+	(*Job)(nil),                      // 63: ferry.v1.Job
+	(*ListEventsRequest)(nil),        // 64: ferry.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),       // 65: ferry.v1.ListEventsResponse
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	3,  // 0: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
-	53, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
-	54, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
-	54, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
-	55, // 4: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
-	54, // 5: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
-	54, // 6: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
+	55, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
+	56, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
+	56, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
+	57, // 4: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
+	56, // 5: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
+	56, // 6: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
 	13, // 7: ferry.v1.UseConsoleRequest.after:type_name -> ferry.v1.ConsolePosition
 	13, // 8: ferry.v1.UseConsoleResponse.end:type_name -> ferry.v1.ConsolePosition
-	56, // 9: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
-	54, // 10: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
-	54, // 11: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
-	57, // 12: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
-	57, // 13: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
-	57, // 14: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
-	57, // 15: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
-	58, // 16: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
-	55, // 17: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
-	59, // 18: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
-	38, // 19: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
-	42, // 20: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
-	41, // 21: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
-	60, // 22: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	55, // 23: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
-	61, // 24: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	61, // 25: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	61, // 26: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	61, // 27: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	61, // 28: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,  // 29: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	62, // 30: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
-	2,  // 31: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	5,  // 32: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	7,  // 33: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
-	9,  // 34: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
-	11, // 35: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
-	14, // 36: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	16, // 37: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
-	18, // 38: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	20, // 39: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	22, // 40: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	24, // 41: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	26, // 42: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	28, // 43: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	30, // 44: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
-	32, // 45: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
-	34, // 46: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	36, // 47: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	39, // 48: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	43, // 49: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	45, // 50: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	47, // 51: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	49, // 52: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	51, // 53: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 54: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	63, // 55: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
-	4,  // 56: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	6,  // 57: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	8,  // 58: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
-	10, // 59: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
-	12, // 60: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
-	15, // 61: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	17, // 62: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
-	19, // 63: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	21, // 64: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	23, // 65: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	25, // 66: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	27, // 67: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	29, // 68: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	31, // 69: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
-	33, // 70: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
-	35, // 71: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	37, // 72: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	40, // 73: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	44, // 74: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	46, // 75: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	48, // 76: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	50, // 77: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	52, // 78: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	54, // [54:79] is the sub-list for method output_type
-	29, // [29:54] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	58, // 9: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
+	56, // 10: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
+	56, // 11: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
+	56, // 12: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
+	59, // 13: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
+	59, // 14: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
+	59, // 15: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
+	59, // 16: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
+	60, // 17: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
+	57, // 18: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
+	61, // 19: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
+	40, // 20: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
+	44, // 21: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
+	43, // 22: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
+	62, // 23: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	57, // 24: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
+	63, // 25: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	63, // 26: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	63, // 27: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	63, // 28: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	63, // 29: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,  // 30: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	64, // 31: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
+	2,  // 32: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	5,  // 33: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	7,  // 34: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
+	9,  // 35: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
+	11, // 36: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
+	14, // 37: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	16, // 38: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
+	18, // 39: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	20, // 40: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
+	22, // 41: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	24, // 42: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	26, // 43: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	28, // 44: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	30, // 45: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	32, // 46: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
+	34, // 47: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
+	36, // 48: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	38, // 49: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	41, // 50: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	45, // 51: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	47, // 52: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	49, // 53: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	51, // 54: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	53, // 55: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	1,  // 56: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	65, // 57: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
+	4,  // 58: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	6,  // 59: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	8,  // 60: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
+	10, // 61: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
+	12, // 62: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
+	15, // 63: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	17, // 64: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	19, // 65: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	21, // 66: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
+	23, // 67: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	25, // 68: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	27, // 69: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	29, // 70: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	31, // 71: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	33, // 72: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
+	35, // 73: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
+	37, // 74: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	39, // 75: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	42, // 76: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	46, // 77: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	48, // 78: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	50, // 79: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	52, // 80: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	54, // 81: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	56, // [56:82] is the sub-list for method output_type
+	30, // [30:56] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }
@@ -3111,15 +3229,15 @@ func file_api_ferry_v1_service_proto_init() {
 	file_api_ferry_v1_event_proto_init()
 	file_api_ferry_v1_fleet_proto_init()
 	file_api_ferry_v1_job_proto_init()
-	file_api_ferry_v1_service_proto_msgTypes[28].OneofWrappers = []any{}
-	file_api_ferry_v1_service_proto_msgTypes[47].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_service_proto_rawDesc), len(file_api_ferry_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,12 +43,13 @@ func (c *Copy) giveUpClaim(conflict error) error {
 	return fmt.Errorf("%s runs on %s, but %w", c.spec.Name, c.host.Self.Name, conflict)
 }
 
-// agree takes the record's sequence and policy. The keeper learns them before the fabric
+// agree takes the record's sequence, policy and virtual addresses. The keeper learns them before the fabric
 // does, so that after a restore no sequence in use is unknown to the next claim.
 func (c *Copy) agree(record handover.Record) error {
 	old := c.State().Label
 	label := c.withLabel(old.Agree(record))
 	label.Policy = record.VM.Policy
+	label.Virtual = record.VM.Virtual
 	if label != old {
 		if err := c.holder.Relabel(label.bytes()); err != nil {
 			return err
@@ -57,7 +58,7 @@ func (c *Copy) agree(record handover.Record) error {
 	c.update(func(s *State) { s.Label, s.Claimed = label, true })
 	c.advertise(label.Sequence)
 	c.host.Agreed(c, record.VM.Move)
-	return nil
+	return c.port.Allow(label.Virtual)
 }
 
 func (c *Copy) advertise(sequence uint32) {

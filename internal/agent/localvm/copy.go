@@ -88,9 +88,10 @@ type Label struct {
 	Digest    uint64    `json:"digest,omitzero"` // of a released copy's pages, as they were sent
 	DigestKey keyed.Key `json:"digest_key,omitzero"`
 
-	// Policy is the ledger's, when the copy last read its record. It is zero until
-	// then, and the policy that the copy was launched with holds.
-	Policy fleet.Policy `json:"policy,omitzero"`
+	// Policy and Virtual are the ledger's, when the copy last read its record. Until
+	// then Policy is zero, and what the copy was launched with holds.
+	Policy  fleet.Policy `json:"policy,omitzero"`
+	Virtual fleet.Addrs  `json:"virtual,omitzero"`
 
 	// MissedWrite means that something has written to the copy's memory without tracking
 	// seeing it. That could happen again in any move, and be noticed only after the commit.
@@ -113,17 +114,20 @@ func (h *Host) newCopy(spec fleet.Spec, held holder, port Port, gate fleet.Gate,
 	}
 }
 
-// Spec says what the VM is, with the latest policy that the copy has heard of.
+// Spec says what the VM is, with the latest policy and virtual addresses that the copy has heard of.
 func (c *Copy) Spec() fleet.Spec {
 	spec := c.spec
-	spec.Policy = cmp.Or(c.State().Label.Policy, spec.Policy)
+	if label := c.State().Label; label.Policy != (fleet.Policy{}) {
+		spec.Policy = label.Policy
+		spec.Virtual = label.Virtual
+	}
 	return spec
 }
 
 // withLabel returns the copy's label as a step of a handover changes it.
 func (c *Copy) withLabel(next handover.Label) Label {
 	old := c.State().Label
-	return Label{Label: next, Policy: old.Policy, MissedWrite: old.MissedWrite, Bursts: old.Bursts}
+	return Label{Label: next, Policy: old.Policy, Virtual: old.Virtual, MissedWrite: old.MissedWrite, Bursts: old.Bursts}
 }
 
 // NoteMissedWrite sets the label's MissedWrite, for as long as the copy lives. Only the

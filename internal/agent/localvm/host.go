@@ -10,6 +10,7 @@ package localvm
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -55,9 +56,10 @@ type Network interface {
 
 // A Port is one copy's connection to its tenant's network.
 type Port interface {
-	Expect(source netip.Addr) error // hold the packets that this host redirects
-	Deliver() error                 // take all the VM's packets
-	Redirect() error                // pass waiting and later packets to the VM's new host
+	Expect(source netip.Addr) error  // hold the packets that this host redirects
+	Deliver() error                  // take all the VM's packets
+	Redirect() error                 // pass waiting and later packets to the VM's new host
+	Allow(virtual fleet.Addrs) error // let the VM hold these addresses, and no others but its own
 	InterfaceRemoved() bool
 	Close() error
 }
@@ -182,9 +184,10 @@ func (h *Host) launch(ctx context.Context, spec fleet.Spec, gate fleet.Gate, lab
 // Start gives a copy its goroutine. A copy that is staged or released is in the
 // middle of a move, and finishMove carries that to its end first.
 func (h *Host) Start(c *Copy, finishMove func()) (err error) {
+	err = c.port.Allow(c.Spec().Virtual)
 	if now := c.State(); now.Gate == fleet.Running {
 		// A running copy's own sequence is true, whatever the store says.
-		err = c.port.Deliver()
+		err = errors.Join(err, c.port.Deliver())
 		c.advertise(now.Label.Sequence)
 	}
 	h.room.occupy(c)

@@ -84,6 +84,7 @@ type noNetwork struct {
 
 func (n noNetwork) Attach(string, fleet.NIC) (localvm.Port, error) { return n, nil }
 func (noNetwork) Deliver() error                                   { return nil }
+func (noNetwork) Allow(fleet.Addrs) error                          { return nil }
 func (noNetwork) InterfaceRemoved() bool                           { return false }
 func (noNetwork) Advertise(location.Route) error                   { return nil }
 func (noNetwork) Learn(location.Route) error                       { return nil }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -34,6 +35,10 @@ func VM(w io.Writer, vm *ferryv1.VM, create string) {
 	row("group", s.Group)
 	row("tenant", s.Tenant)
 	row("ip", s.Ip)
+	row("virtual IPs", strings.Join(s.VirtualIps, " "))
+	if s.Router {
+		row("router", "yes")
+	}
 	row("mac", s.Mac)
 	row("sequence", vm.Sequence)
 	row("memory", sizeOrDash(s.Memory))
@@ -54,6 +59,16 @@ func Policies(w io.Writer, vms []*ferryv1.VM) {
 	for _, vm := range vms {
 		p := vm.Spec.Policy
 		t.row(vm.Spec.Name, cmp.Or(vm.Spec.Group, "-"), span(p.GetMaxSilence()), p.GetMaxSlowdown(), p.GetSpread(), p.GetSpreadRacks())
+	}
+	t.Flush()
+}
+
+// VirtualIPs lists the addresses that VMs may hold, in a table.
+func VirtualIPs(w io.Writer, vms []*ferryv1.VM) {
+	t := newTable(w, "NAME", "TENANT", "IP", "VIRTUAL_IPS")
+	for _, vm := range vms {
+		s := vm.Spec
+		t.row(s.Name, s.Tenant, s.Ip, cmp.Or(strings.Join(s.VirtualIps, " "), "-"))
 	}
 	t.Flush()
 }

@@ -6,10 +6,12 @@
 package address
 
 import (
+	"cmp"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -26,6 +28,7 @@ type network struct {
 	vni     uint32
 	macs    map[fleet.MAC]string // VMs, by address
 	ips     map[netip.Addr]string
+	virtual map[netip.Addr]string // one of the VMs that may hold each
 	highest netip.Addr
 }
 
@@ -38,6 +41,12 @@ func (b *Book) Note(vm fleet.Spec) {
 	b.owners[vm.VNI] = vm.Tenant
 	n.macs[vm.MAC] = vm.Name
 	n.ips[vm.IP] = vm.Name
+	if vm.IP6.IsValid() {
+		n.ips[vm.IP6] = vm.Name
+	}
+	for _, addr := range vm.Virtual.All() {
+		n.virtual[addr] = vm.Name
+	}
 	if n.highest.Less(vm.IP) {
 		n.highest = vm.IP
 	}
@@ -49,7 +58,7 @@ func (b *Book) NoteNetwork(vm fleet.Spec) { b.owners[vm.VNI] = vm.Tenant }
 
 func (b *Book) network(tenant string, vni uint32) *network {
 	if b.tenants[tenant] == nil {
-		b.tenants[tenant] = &network{vni, map[fleet.MAC]string{}, map[netip.Addr]string{}, fleet.TenantPrefix.Addr()}
+		b.tenants[tenant] = &network{vni, map[fleet.MAC]string{}, map[netip.Addr]string{}, map[netip.Addr]string{}, fleet.TenantPrefix.Addr()}
 	}
 	return b.tenants[tenant]
 }
@@ -65,14 +74,19 @@ func (b *Book) Assign(vm *fleet.Spec) (err error) {
 	if vm.MAC == (fleet.MAC{}) {
 		vm.MAC = n.freeMAC()
 	}
+	vm.Virtual = Change{}.Apply(vm.Virtual)
+	n.offerGateway(vm)
 	if !vm.IP.IsValid() {
-		vm.IP = n.freeIP()
+		vm.IP = n.freeIP(vm.Virtual.All())
 	}
 	if other := n.macs[vm.MAC]; other != "" {
 		return fmt.Errorf("%s already has %s; leave out --mac, and Ferry assigns one", other, vm.MAC)
 	}
 	if other := n.ips[vm.IP]; other != "" {
 		return fmt.Errorf("%s already has %s; leave out --ip, and Ferry assigns one", other, vm.IP)
+	}
+	if err := cmp.Or(n.checkNotVirtual(*vm), b.CheckVirtual(*vm)); err != nil {
+		return err
 	}
 	b.Note(*vm)
 	return nil
@@ -115,13 +129,16 @@ func (n *network) freeMAC() fleet.MAC {
 
 // freeIP fills gaps last, as neighbours may still have a deleted VM's address
 // in their ARP caches. If the range is full, it returns one that is taken.
-func (n *network) freeIP() netip.Addr {
+func (n *network) freeIP(avoid []netip.Addr) netip.Addr {
+	taken := func(ip netip.Addr) bool { return n.ips[ip] != "" || n.virtual[ip] != "" || slices.Contains(avoid, ip) }
 	usable := func(ip netip.Addr) bool { return fleet.TenantPrefix.Contains(ip.Next()) } // not the broadcast address
-	if next := n.highest.Next(); usable(next) {
-		return next
+	for next := n.highest.Next(); usable(next); next = next.Next() {
+		if !taken(next) {
+			return next
+		}
 	}
 	ip := fleet.TenantPrefix.Addr().Next()
-	for n.ips[ip] != "" && usable(ip.Next()) {
+	for taken(ip) && usable(ip.Next()) {
 		ip = ip.Next()
 	}
 	return ip

@@ -16,18 +16,19 @@ var (
 // kinds gives the operator's word for each call of the API. A call that is not listed
 // is recorded under its own name.
 var kinds = map[string]string{
-	"CreateVMs":   "vm.create",
-	"StopVMs":     "vm.stop",
-	"StartVMs":    "vm.start",
-	"UseConsole":  "vm.console",
-	"DeleteVMs":   "vm.delete",
-	"DiscardCopy": "vm.discard",
-	"SetPolicy":   "vm.policy",
-	"RecoverVM":   "vm.recover",
-	"AddHost":     "host.add",
-	"RemoveHost":  "host.remove",
-	"Undrain":     "maintenance.undrain",
-	"AuditRoutes": "routes.audit",
+	"CreateVMs":     "vm.create",
+	"StopVMs":       "vm.stop",
+	"StartVMs":      "vm.start",
+	"UseConsole":    "vm.console",
+	"DeleteVMs":     "vm.delete",
+	"DiscardCopy":   "vm.discard",
+	"SetPolicy":     "vm.policy",
+	"SetVirtualIPs": "vm.virtual-ip",
+	"RecoverVM":     "vm.recover",
+	"AddHost":       "host.add",
+	"RemoveHost":    "host.remove",
+	"Undrain":       "maintenance.undrain",
+	"AuditRoutes":   "routes.audit",
 }
 
 func (c Command) kind() string {

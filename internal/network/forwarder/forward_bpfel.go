@@ -123,6 +123,12 @@ type kernelTenant struct {
 	TooLarge uint32
 }
 
+type kernelVirtualIp struct {
+	_       structs.HostLayout
+	Ifindex uint32
+	Ip      kernelIp6
+}
+
 // Names of all BPF objects in the ELF.
 //
 // Used for safe lookups in a Collection or CollectionSpec.
@@ -137,11 +143,13 @@ const (
 	kernelMapPorts             = "ports"
 	kernelMapRequests          = "requests"
 	kernelMapRequestsSpent     = "requests_spent"
+	kernelMapRouters           = "routers"
 	kernelMapRoutes            = "routes"
 	kernelMapRoutes6           = "routes6"
 	kernelMapSpentUntil        = "spent_until"
 	kernelMapTenants           = "tenants"
 	kernelMapTotals            = "totals"
+	kernelMapVirtualIps        = "virtual_ips"
 	kernelProgFromTunnel       = "from_tunnel"
 	kernelProgFromVm           = "from_vm"
 	kernelVarRequestBurst      = "request_burst"
@@ -211,11 +219,13 @@ type kernelMapSpecs struct {
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
 	Requests      *ebpf.MapSpec `ebpf:"requests"`
 	RequestsSpent *ebpf.MapSpec `ebpf:"requests_spent"`
+	Routers       *ebpf.MapSpec `ebpf:"routers"`
 	Routes        *ebpf.MapSpec `ebpf:"routes"`
 	Routes6       *ebpf.MapSpec `ebpf:"routes6"`
 	SpentUntil    *ebpf.MapSpec `ebpf:"spent_until"`
 	Tenants       *ebpf.MapSpec `ebpf:"tenants"`
 	Totals        *ebpf.MapSpec `ebpf:"totals"`
+	VirtualIps    *ebpf.MapSpec `ebpf:"virtual_ips"`
 }
 
 // kernelVariableSpecs contains global variables before they are loaded into the kernel.
@@ -259,11 +269,13 @@ type kernelMaps struct {
 	Ports         *ebpf.Map `ebpf:"ports"`
 	Requests      *ebpf.Map `ebpf:"requests"`
 	RequestsSpent *ebpf.Map `ebpf:"requests_spent"`
+	Routers       *ebpf.Map `ebpf:"routers"`
 	Routes        *ebpf.Map `ebpf:"routes"`
 	Routes6       *ebpf.Map `ebpf:"routes6"`
 	SpentUntil    *ebpf.Map `ebpf:"spent_until"`
 	Tenants       *ebpf.Map `ebpf:"tenants"`
 	Totals        *ebpf.Map `ebpf:"totals"`
+	VirtualIps    *ebpf.Map `ebpf:"virtual_ips"`
 }
 
 func (m *kernelMaps) Close() error {
@@ -278,11 +290,13 @@ func (m *kernelMaps) Close() error {
 		m.Ports,
 		m.Requests,
 		m.RequestsSpent,
+		m.Routers,
 		m.Routes,
 		m.Routes6,
 		m.SpentUntil,
 		m.Tenants,
 		m.Totals,
+		m.VirtualIps,
 	)
 }
 

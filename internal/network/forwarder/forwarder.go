@@ -57,6 +57,8 @@ type Forwarder struct {
 	listing sync.Mutex             // makes a port wait while its tenant's members are being listed
 	tenants map[uint32]*memberList // by VNI; routing guards it
 
+	allowing sync.Mutex // keeps the virtual IPs from changing while a port reads them
+
 	porting sync.Mutex // keeps two copies of one VM from racing for its entry
 }
 

@@ -16,18 +16,21 @@ func (p *Port) describe() error {
 	if p.nic.IP6.IsValid() {
 		err = errors.Join(err, k.Guests6.Put(p.ifindex, kernelIp6{Bytes: p.nic.IP6.As16()}))
 	}
+	if p.nic.Router {
+		err = errors.Join(err, k.Routers.Put(p.ifindex, uint8(1)))
+	}
 	p.f.connected.Store(p.ifindex, p)
 	return err
 }
 
-// forget undoes describe and setGuest.
+// forget undoes describe, setGuest and Allow.
 func (p *Port) forget() (err error) {
 	p.f.connected.CompareAndDelete(p.ifindex, p)
 	k := &p.f.kernel
-	for _, table := range []*ebpf.Map{k.Guests, k.Guests6, k.Networks, k.RequestsSpent} {
+	for _, table := range []*ebpf.Map{k.Guests, k.Guests6, k.Networks, k.RequestsSpent, k.Routers} {
 		err = errors.Join(err, remove(table, p.ifindex))
 	}
-	return err
+	return errors.Join(err, p.Allow(""))
 }
 
 func networkOf(nic fleet.NIC) kernelNetwork {

@@ -35,9 +35,6 @@ struct option {
 static const struct ip6 default_router = {{0xfe, 0x80, [15] = 1}};
 static const struct ip6 all_nodes = {{0xff, 0x02, [15] = 1}};
 
-static __always_inline int is_unspecified(const struct ip6 *ip) { return same6(ip, &(struct ip6){}); }
-static __always_inline int is_link_local(const struct ip6 *ip) { return ip->bytes[0] == 0xfe && (ip->bytes[1] & 0xc0) == 0x80; }
-
 // resolve6 finds the VM whose route has that address, or whose MAC gives it.
 static __noinline int resolve6(__u32 vni, const struct ip6 *ip, struct mac *owner)
 {

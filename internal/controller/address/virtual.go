@@ -1,0 +1,88 @@
+package address
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// maxVirtual is how many virtual IPs one VM may have. It is a guess, for a load balancer.
+const maxVirtual = 64
+
+// A Change adds to a VM's virtual IPs, and takes from them.
+type Change struct{ allow, revoke []netip.Addr }
+
+// ParseChange reads the addresses that are to be allowed, and those to be revoked.
+func ParseChange(allow, revoke []string) (Change, error) {
+	allowed, errAllow := fleet.ParseAddrs(allow)
+	revoked, errRevoke := fleet.ParseAddrs(revoke)
+	change := Change{allowed.All(), revoked.All()}
+	for _, addr := range change.allow {
+		if slices.Contains(change.revoke, addr) {
+			return change, fmt.Errorf("%s is to be both allowed and revoked; leave one of the two out", addr)
+		}
+	}
+	return change, cmp.Or(errAllow, errRevoke)
+}
+
+// Apply returns the addresses after the change, in order and each once.
+func (c Change) Apply(virtual fleet.Addrs) fleet.Addrs {
+	addrs := append(virtual.All(), c.allow...)
+	addrs = slices.DeleteFunc(addrs, func(addr netip.Addr) bool { return slices.Contains(c.revoke, addr) })
+	slices.SortFunc(addrs, netip.Addr.Compare)
+	return fleet.AddrsOf(slices.Compact(addrs)...)
+}
+
+// CheckVirtual fails unless the VM may have its virtual IPs. The gateway's address
+// may be one, so that two routers can share it.
+func (b *Book) CheckVirtual(vm fleet.Spec) error {
+	addrs := vm.Virtual.All()
+	if len(addrs) > maxVirtual {
+		return fmt.Errorf("%d virtual IPs are too many; one VM may have %d", len(addrs), maxVirtual)
+	}
+	settings := vm.Network.OrDefault()
+	taken := b.network(vm.Tenant, vm.VNI).ips
+	for _, addr := range addrs {
+		switch {
+		case addr.Is6() && !settings.Subnet6.IsValid():
+			return fmt.Errorf("the network of tenant %s has no IPv6 subnet, so %s cannot be a virtual IP there", vm.Tenant, addr)
+		case addr.Is6() && !settings.Subnet6.Contains(addr):
+			return fmt.Errorf("the virtual IP %s is outside the subnet; choose one in %s", addr, settings.Subnet6)
+		case addr.Is4() && !settings.Subnet.Contains(addr):
+			return fmt.Errorf("the virtual IP %s is outside the subnet; choose one in %s", addr, settings.Subnet)
+		case addr == settings.Subnet.Addr(), addr == settings.Subnet6.Addr(), addr == settings.DHCPServer(), addr == settings.DHCPServer().Next():
+			return fmt.Errorf("the network itself uses %s; choose another virtual IP", addr)
+		case addr == vm.IP, addr == vm.IP6, taken[addr] != "":
+			return fmt.Errorf("%s is the address of %s; choose a virtual IP that no VM has as its own", addr, cmp.Or(taken[addr], vm.Name))
+		}
+	}
+	return nil
+}
+
+// checkNotVirtual fails if a new VM's own address is another's virtual IP.
+func (n *network) checkNotVirtual(vm fleet.Spec) error {
+	for _, addr := range []netip.Addr{vm.IP, vm.IP6} {
+		if holder := n.virtual[addr]; holder != "" {
+			return fmt.Errorf("%s is a virtual IP of %s; leave the address out, and Ferry assigns one", addr, holder)
+		}
+	}
+	return nil
+}
+
+// offerGateway gives a new router the gateway's addresses, unless it states addresses of its
+// own, another VM has the gateway's, or routers share them as virtual IPs.
+func (n *network) offerGateway(vm *fleet.Spec) {
+	if !vm.Router || vm.IP.IsValid() || vm.IP6.IsValid() {
+		return
+	}
+	free := func(addr netip.Addr) bool {
+		return n.ips[addr] == "" && n.virtual[addr] == "" && !slices.Contains(vm.Virtual.All(), addr)
+	}
+	if free(vm.Network.Gateway) && free(vm.Network.Gateway6) {
+		vm.IP = vm.Network.Gateway
+		vm.IP6 = vm.Network.Gateway6
+	}
+}
