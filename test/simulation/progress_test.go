@@ -85,13 +85,14 @@ func (w *world) checkOutcome(o *order, job *ferryv1.Job) {
 
 // checkRefusalForRoom fails if a drain that has been refused for lack of room plainly has some.
 func (w *world) checkRefusalForRoom(o *order) {
-	sharesWindow := func(other *order) bool {
-		return o.At != nil && other.At != nil && other.live() && other.At.AsTime().Before(o.closes()) && o.At.AsTime().Before(other.closes())
-	}
 	quiet := w.calmFor(time.Since(o.given)+settleTime) && w.lastChange.Before(o.given) && w.creating == 0
-	if quiet && o.Drain != "" && !o.Prepare && !slices.ContainsFunc(w.orders, sharesWindow) && w.couldGoOn(o) {
+	if quiet && o.Drain != "" && !o.Prepare && !slices.ContainsFunc(w.orders, o.sharesWindow) && w.couldGoOn(o) {
 		w.fail(ruleProgress, "%s is refused for lack of room, although its VMs would fit", o.Id)
 	}
+}
+
+func (o *order) sharesWindow(other *order) bool {
+	return o.At != nil && other.At != nil && other.live() && other.At.AsTime().Before(o.closes()) && o.At.AsTime().Before(other.closes())
 }
 
 // checkProgress fails if an order that could plainly go on does nothing.
@@ -187,7 +188,8 @@ func (w *world) checkWatch(o *order, job *ferryv1.Job) {
 	for _, room := range w.freeMemory(o) {
 		lacking -= max(room, 0)
 	}
-	hopeless := o.Drain != "" && o.certain && !o.opened && !o.Partial && lacking > 0
+	makesRoom := func(other *order) bool { return other.ReturnTo != "" && o.sharesWindow(other) }
+	hopeless := o.Drain != "" && o.certain && !o.opened && !o.Partial && lacking > 0 && !slices.ContainsFunc(w.orders, makesRoom)
 	if !hopeless || job.AtRisk != nil || !w.calmFor(settleTime) || w.reshaped || w.hasRival(o) {
 		o.hopelessSince = time.Time{}
 		return

@@ -25,6 +25,7 @@ type Announcement struct {
 	fleet.Move
 	VM          fleet.Spec
 	Author, Job string
+	Record      fleet.VM // as it is now, which tells how an earlier move has ended
 
 	// Ahead means that the move only copies ahead, and will not pause its VM without another notice.
 	Ahead bool
@@ -59,7 +60,7 @@ func (l *Log) Announce(ctx context.Context, m Announcement) error {
 			"tenant": m.VM.Tenant, "max_silence": m.VM.Policy.MaxSilence.String(),
 		},
 	}
-	written, err := l.announce(ctx, notice)
+	written, err := l.announce(ctx, notice, m.Record)
 	if err != nil {
 		return err
 	}
@@ -82,7 +83,7 @@ func (l *Log) Announced(m Announcement) bool {
 	}
 }
 
-func (l *Log) announce(ctx context.Context, notice *ferryv1.Event) (<-chan struct{}, error) {
+func (l *Log) announce(ctx context.Context, notice *ferryv1.Event, record fleet.VM) (<-chan struct{}, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if ctx.Err() != nil {
@@ -92,7 +93,7 @@ func (l *Log) announce(ctx context.Context, notice *ferryv1.Event) (<-chan struc
 	switch earlier := l.moves[vm]; {
 	case earlier == nil:
 	case earlier.id() != notice.Details["move"]:
-		l.finish(earlier, outcomeByHost(earlier.notice, notice.Details["from"]))
+		l.finish(earlier, earlier.outcomeBy(record))
 	case earlier.notice.Kind == notice.Kind:
 		earlier.unwatchedSince = time.Time{}
 		return earlier.written, nil
@@ -140,10 +141,14 @@ func outcomeEvent(notice *ferryv1.Event, report trace.Report) *ferryv1.Event {
 	}
 }
 
-// outcomeByHost is how a move has ended, given which host has had the VM since.
-func outcomeByHost(notice *ferryv1.Event, host string) trace.Report {
-	if host == notice.Details["to"] {
+// outcomeBy is how a move has ended, as far as its VM's record shows. A VM can also come to the
+// move's destination by being stopped and given to that host.
+func (o *owed) outcomeBy(record fleet.VM) trace.Report {
+	switch recorded := record.Move.ID == o.id(); {
+	case recorded && record.Move.State == fleet.Settled:
 		return trace.Report{Outcome: trace.Moved}
+	case !recorded && record.Host == o.notice.Details["to"]:
+		return trace.Report{Outcome: Unknown, Reason: "the move ended while no controller followed it; the VM now belongs to its destination"}
 	}
 	return trace.Report{Outcome: trace.Aborted, Reason: "the move ended while no controller followed it"}
 }
@@ -187,6 +192,6 @@ func (l *Log) finishIfEnded(vm string, o *owed, record fleet.VM) {
 	closed := opened && !record.Move.UnderWay()
 	neverOpened := !opened && time.Since(o.unwatchedSince) > moveOpeningTimeout
 	if closed || neverOpened {
-		l.finish(o, outcomeByHost(o.notice, record.Host))
+		l.finish(o, o.outcomeBy(record))
 	}
 }

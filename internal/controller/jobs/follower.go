@@ -100,7 +100,8 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 // notice says what the move's present job may do to the VM. It needs the runner's lock.
 func (f *follower) notice() events.Announcement {
 	j := f.task.Parent
-	return events.Announcement{Move: f.attempt.Move, VM: f.task.VM, Author: j.User, Job: j.ID(), Ahead: j.Ahead}
+	record, _ := f.runner.fleet.VM(f.vm)
+	return events.Announcement{Move: f.attempt.Move, VM: f.task.VM, Record: record, Author: j.User, Job: j.ID(), Ahead: j.Ahead}
 }
 
 func (f *follower) recordProgress(message *agentv1.Progress) {
