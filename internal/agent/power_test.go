@@ -33,6 +33,30 @@ func TestAShutdownIsRecordedThoughTheAgentAndTheStoreWereAway(t *testing.T) {
 	r.awaitStopped()
 }
 
+// The write of "stopped" may be on its way, and would land beside the new copy.
+func TestAVMIsNotBootedAgainWhileItsStopIsUnrecorded(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	const outage = 1000 // calls
+	r.a.killAgent()
+	kept := must.Get(must.Get(keeper.Orphans(r.a.keepers))[0].Adopt())
+	defer kept.Close()
+	must.Do(t, kept.ShutDown(time.Hour))
+	<-kept.Gone()
+	r.ledger.edit(func() { r.ledger.failures = outage })
+	r.a.startAgent()
+	r.await("the agent to try the store twice", func() (tried bool) {
+		r.ledger.edit(func() { tried = r.ledger.failures <= outage-2 })
+		return tried
+	})
+
+	r.ledger.edit(func() { r.ledger.failures = 0 })
+	if r.a.mover().vms.Boot(t.Context(), vmName) == nil {
+		t.Fatal("the VM was booted under the record that it had shut down under")
+	}
+	r.awaitStopped()
+}
+
 func TestAGuestThatShutsDownAbortsItsMoveAndIsNotLost(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

@@ -111,9 +111,13 @@ func (h *Host) Boot(ctx context.Context, name string) error {
 	if _, err := h.reserve(ctx, spec, ""); err != nil {
 		return err
 	}
-	// Only this second reading counts: with the room reserved, no copy can have
-	// run here and left since.
-	record, err = h.config.Records.Read(ctx, name)
+	// A write of "stopped" that had no answer may still land, and would then speak for the new copy.
+	err = h.recordStop(ctx, name)
+	if err == nil {
+		// Only this second reading counts: with the room reserved, no copy can have
+		// run here and left since.
+		record, err = h.config.Records.Read(ctx, name)
+	}
 	if err == nil && !handover.MayBoot(record, spec, h.config.Self.Name) {
 		err = fmt.Errorf("the ledger does not give %s to %s as a new VM", name, h.config.Self.Name)
 	}

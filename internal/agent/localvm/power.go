@@ -106,7 +106,7 @@ func (h *Host) RecordStops(ctx context.Context) (err error) {
 	return err
 }
 
-// recordStop must be called whileAbsent. A launch removes the note, so the note never speaks
+// recordStop must be called with the VM's room reserved, as in whileAbsent. A launch removes the note, so the note never speaks
 // for a later copy.
 func (h *Host) recordStop(ctx context.Context, vm string) error {
 	notes := h.config.Keepers.StopNotes
