@@ -114,3 +114,22 @@ func TestAVMThatMayBeBootingIsNotTakenForShutDown(t *testing.T) {
 	r.expect(3, "vm start stop --at r1", "may still be running", "--fenced")
 	r.expect(0, "vm start start stop --at r1 --fenced")
 }
+
+func TestAVMThatMayRunOnAnUnheardHostIsNotDeleted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for _, name := range []string{"here", "elsewhere"} {
+		r.expect(0, "vm create "+name+" --at r0h0")
+		r.editRecord(name, func(vm *fleet.VM) { vm.Reclaimed = true })
+	}
+	r.cutOffSinceTheRestore()
+	r.hold("r0h0", "elsewhere", nil)
+
+	r.expect(3, "vm delete here elsewhere", "elsewhere may run on a host that has not reported")
+	if r.record("here").Name == "" || r.record("elsewhere").Name == "" {
+		t.Fatal("a deletion that was refused has removed a record")
+	}
+	r.expect(0, "vm delete here")
+	r.expect(0, "host down "+contradictedHost)
+	r.expect(0, "vm delete elsewhere")
+}

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -53,6 +54,9 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 	if err != nil {
 		return nil, err
 	}
+	if err := c.checkDeletionsReachTheVMs(ctx, req.Names); err != nil {
+		return nil, err
+	}
 	var addresses audit.Addresses
 	var deletes errgroup.Group
 	deletes.SetLimit(maxParallelVMs)
@@ -68,6 +72,25 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 	err = deletes.Wait()
 	c.raiseSurvivors(ctx, &addresses)
 	return &ferryv1.DeleteVMsResponse{}, err
+}
+
+// checkDeletionsReachTheVMs fails if a VM would go on running after its deletion, on a host
+// that a restored record does not name. As in stop, a host that is declared down is no obstacle.
+func (c *Controller) checkDeletionsReachTheVMs(ctx context.Context, names []string) error {
+	unproven := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		vm, _ := c.fleet.VM(name)
+		_, mayRunElsewhere := c.fleet.MayAlsoRun(vm)
+		return !mayRunElsewhere || vm.Hypervisor == fleet.External
+	})
+	for _, vm := range fleet.InOrder(c.currentVMs(ctx, unproven...)) {
+		if host, _ := c.fleet.Host(vm.Host); runs(host, vm.Name) {
+			continue
+		}
+		if err := c.checkRunsNowhereElse(vm, true); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // delete stops a VM before it removes the record, so that none runs without
