@@ -73,12 +73,18 @@ The worst is first. Each was reproduced by a test that failed first, and each is
 For the old permit we also considered keeping the record open to newer permits for ever. The destination of any aborted move could then claim the VM, with no restore to excuse it.
 An older agent would drop the new field, so the protocol is now 4.
 
-**Left open,** all by reading:
+It found four more by reading. Three have since been fixed, each with a test.
 
-- A controller still permits a *move* of an unproven record, or one silent host would stop every drain after a restart of the store. A former host that lies can use that. [The threat model](../docs/threat-model.md#root-on-a-host) says so.
-- A record stays unproven until its VM moves or is started, because no controller records that every host has once reported. That is safe, and costs a `--fenced` whenever a host is off and the leader is new.
-- `vm delete` of an unproven record succeeds, though the VM may run on a host that has not reported.
-- A host's own write of "stopped" could land late, after the same record has been booted again. If the host is then cut off before it takes that back, and declared down, a start needs no `--fenced`.
+| Finding | The fix |
+| --- | --- |
+| `vm delete` of an unproven record succeeded, though the VM might run on a host that had not reported. | It makes the same check, unless the record's own host runs the VM. A host that is declared down is no obstacle, as for any deletion. |
+| A host's own write of "stopped" could land late, after the same record had been booted again. If the host was then cut off and declared down, a start needed no `--fenced`. *Reproduced,* as far as the boot. | A host finishes recording a stop before it boots that VM again, so the boot needs a new record. |
+| A new leader could not know that a host which was now powered off had once reported. Every VM that had not moved since a restart of the store then needed `--fenced`, for ever. | Each leader leaves the next a list of the hosts that have reported under the store's incarnation. |
+
+For the last we considered giving every record a new permit once all hosts have reported. That is 120,000 writes, and after a wipe no controller knows that it has heard from all hosts:
+a forgotten one would lose its right to overrule the record.
+
+**Left open:** a controller still permits a *move* of an unproven record, or one silent host would stop every drain after a restart of the store. A former host that lies can use that. [The threat model](../docs/threat-model.md#root-on-a-host) says so.
 
 **What held,** by reading alone:
 

@@ -96,6 +96,12 @@ func (c *Controller) lead(ctx context.Context) {
 	background.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
 	background.Go(func() { c.keepRetractingFalseDowns(ctx) })
 
+	if err := c.inheritVouched(ctx); err != nil {
+		slog.Warn("this controller was elected, but could not read which hosts have reported", "error", err)
+		return
+	}
+	background.Go(func() { c.keepSavingVouched(ctx) })
+
 	eventLog, err := events.Open(ctx, c.ledger, c.self.Name)
 	if err != nil {
 		slog.Warn("this controller was elected, but could not read the events", "error", err)

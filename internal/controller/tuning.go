@@ -53,6 +53,10 @@ const (
 	// retractDownInterval is how often the hosts that are declared down are compared with
 	// what their agents last said. It is as often as any agent is asked.
 	retractDownInterval = time.Second
+
+	// saveVouchedInterval is the least time between two writes of the list of hosts that have
+	// vouched, which takes about 50 kB for 4,000 hosts. It is a guess.
+	saveVouchedInterval = 2 * time.Second
 )
 
 // maxGrace bounds how long a guest may be given to shut down, since it cannot be moved meanwhile.

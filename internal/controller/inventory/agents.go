@@ -224,7 +224,7 @@ func (inv *Inventory) mayAlsoRun(vm fleet.VM) (other fleet.Host, found bool) {
 		return other, false
 	}
 	for _, h := range inv.hosts { // any order
-		if !h.HasAgent() || inv.hasVouched(h) {
+		if !h.HasAgent() || inv.hasVouchedToAnyLeader(h) {
 			continue
 		}
 		if !found || other.Down && !h.Down || other.Down == h.Down && h.Name < other.Name {

@@ -38,6 +38,7 @@ type Inventory struct {
 	stale       map[string]bool // VMs that no host has vouched for under this incarnation
 	booting     map[string]int  // how many calls are starting each VM
 	hosts       map[string]*host
+	inherited   Vouched // from an earlier leader
 }
 
 // A host may be known only as the place of some VMs, and then has no name.

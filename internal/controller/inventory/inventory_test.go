@@ -176,6 +176,25 @@ func TestAVMThatOnlyItsOwnHostHasVouchedForMayRunOnAnyOtherThatHasNot(t *testing
 	}
 }
 
+func TestAHostThatVouchedToAnEarlierLeaderNeedNotAnswerAgain(t *testing.T) {
+	var left Vouched
+	withRig(t, []fleet.Host{r0h0, r1h0}, nil, func(_ *testing.T, r *rig) { left = r.Vouched() })
+
+	db := vmOn("r0h0", "db")
+	db.Reclaimed = true
+	db.Stopped = true
+	withRig(t, []fleet.Host{r0h0}, []fleet.VM{db}, func(_ *testing.T, r *rig) {
+		r.says("r0h0", answer{incarnation: firstIncarnation})
+		r.apply(ledger.Update{Hosts: []fleet.Host{r1h0}})
+		r.awaitPoll()
+
+		r.InheritVouched(Vouched{Incarnation: "of a backup", Hosts: left.Hosts})
+		r.wantState("db", ferryv1.Unknown)
+		r.InheritVouched(left)
+		r.wantState("db", ferryv1.Stopped)
+	})
+}
+
 func TestAHostThatOffersNoMemoryIsStillDrained(t *testing.T) {
 	hosts := []fleet.Host{hostAt(1, "r0h0", "r0", 0), hostAt(2, "r0h1", "r0", 0), r1h0, gateway}
 	withRig(t, hosts, []fleet.VM{vmOn("r0h0", "db")}, func(t *testing.T, r *rig) {
