@@ -128,6 +128,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	go registration.keep(ctx, store, self, node.Log, mover.storeChanged)
 	go mover.receiver.Serve(listener)
 	go routes.Run(ctx)
+	go configureGuests(ctx, kernel, node.Log)
 	go releaseMemoryAfter(ctx, routes.Synced())
 	go releaseMemoryWhenIdle(ctx, mover.vms)
 	go metrics.follow(ctx, kernel)

@@ -143,6 +143,7 @@ func createCommand(vm *ferryv1.VM) ([]string, error) {
 	add("tenant", s.Tenant)
 	add("group", s.Group)
 	add("ip", s.IP)
+	add("ip6", vm.Spec.Ip6)
 	add("mac", s.MAC)
 	if s.Router {
 		add("router", true)

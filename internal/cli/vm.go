@@ -74,7 +74,8 @@ func specFlags(flags *pflag.FlagSet) *fleet.Spec {
 	flags.StringVar(&s.Tenant, "tenant", ferryv1.DefaultTenant, "the tenant whose network the VM joins")
 	flags.StringVar(&s.Group, "group", "", "the group that the VM belongs to; commands accept a group's name in place of its VMs")
 	flags.Var(sizeValue(&s.Memory), "memory", "how much memory the VM has")
-	flags.Func("ip", "the VM's IP `address`, in "+fleet.TenantPrefix.String()+" (default: assigned)", func(text string) error { return s.IP.UnmarshalText([]byte(text)) })
+	flags.Func("ip", "the VM's IPv4 `address`, in its tenant's subnet (default: assigned)", func(text string) error { return s.IP.UnmarshalText([]byte(text)) })
+	flags.Func("ip6", "the VM's IPv6 `address`, if its tenant has an IPv6 subnet (default: assigned)", func(text string) error { return s.IP6.UnmarshalText([]byte(text)) })
 	flags.Func("mac", "the VM's MAC `address` (default: assigned)", func(text string) error { return s.MAC.UnmarshalText([]byte(text)) })
 	flags.BoolVar(&s.Router, "router", false, "let the VM send from any address outside its subnets, and give it the gateway's address unless --ip names another")
 	flags.Func("virtual-ip", "an `address` that the VM may hold in turn with other VMs; may be repeated", func(text string) (err error) {
@@ -114,8 +115,8 @@ func expand(spec fleet.Spec, name string, count int, flags *pflag.FlagSet) ([]fl
 	case slices.ContainsFunc([]string{"cpus", "initrd", "cmdline", "device", "machine", "cpu", "accelerator"}, flags.Changed):
 		return nil, errors.New("these flags are for a QEMU guest, which needs --kernel or --disk")
 	}
-	if count > 1 && (flags.Changed("ip") || flags.Changed("mac") || flags.Changed("disk") || flags.Changed("interface")) {
-		return nil, errors.New("VMs cannot share an --ip, --mac, --disk or --interface; create them one by one")
+	if count > 1 && (flags.Changed("ip") || flags.Changed("ip6") || flags.Changed("mac") || flags.Changed("disk") || flags.Changed("interface")) {
+		return nil, errors.New("VMs cannot share an --ip, --ip6, --mac, --disk or --interface; create them one by one")
 	}
 	if count > 0 && spec.Group == "" {
 		spec.Group = name
@@ -254,6 +255,7 @@ type listedVM struct {
 	Tenant   string  `json:"tenant"`
 	VNI      uint32  `json:"vni"`
 	IP       string  `json:"ip"`
+	IP6      string  `json:"ip6,omitzero"`
 	MAC      string  `json:"mac"`
 	Sequence uint32  `json:"sequence"`
 	State    string  `json:"state"`
@@ -267,7 +269,7 @@ type listedVM struct {
 
 func vmJSON(vm *ferryv1.VM) listedVM {
 	s := vm.Spec
-	return listedVM{s.Name, vm.Host, s.Tenant, s.Vni, s.Ip, s.Mac, vm.Sequence, vm.State, s.Group, s.Memory, apiJSON{s.Policy}, s.Router, s.VirtualIps}
+	return listedVM{s.Name, vm.Host, s.Tenant, s.Vni, s.Ip, s.Ip6, s.Mac, vm.Sequence, vm.State, s.Group, s.Memory, apiJSON{s.Policy}, s.Router, s.VirtualIps}
 }
 
 func vmDiscardCommand() *cobra.Command {

@@ -120,7 +120,10 @@ type newVM struct {
 
 // draft gives each VM a host and addresses. If one cannot have them, none is made.
 func (c *Controller) draft(ctx context.Context, wanted []*ferryv1.NewVM, room plan.Fleet) ([]newVM, error) {
-	book := c.addresses(wanted)
+	book, err := c.addressBook(ctx, tenantsOf(wanted))
+	if err != nil {
+		return nil, err
+	}
 	site := newSite(room)
 	vms := make([]newVM, len(wanted))
 	named := map[string]bool{}
@@ -146,21 +149,12 @@ func (c *Controller) draft(ctx context.Context, wanted []*ferryv1.NewVM, room pl
 	return vms, nil
 }
 
-// addresses notes what is taken, as far as it could concern the new VMs.
-func (c *Controller) addresses(wanted []*ferryv1.NewVM) *address.Book {
-	book := address.NewBook()
+func tenantsOf(wanted []*ferryv1.NewVM) map[string]bool {
 	tenants := map[string]bool{}
 	for _, w := range wanted {
 		tenants[cmp.Or(w.Spec.GetTenant(), ferryv1.DefaultTenant)] = true
 	}
-	for vm := range c.fleet.All() {
-		if tenants[vm.Tenant] {
-			book.Note(vm.Spec)
-		} else {
-			book.NoteNetwork(vm.Spec)
-		}
-	}
-	return book
+	return tenants
 }
 
 // satisfies reports whether have is what want asks for, with what it left out filled in.
@@ -192,7 +186,9 @@ func (c *Controller) draftOne(ctx context.Context, spec fleet.Spec, at string, s
 		vm.Guest.Accelerator = cmp.Or(spec.Guest.Accelerator, host.Accelerator)
 		vm.Guest.NetQueues = vm.Guest.UsualNetQueues()
 	}
-	if err := book.Assign(&vm.Spec); err != nil {
+	if err := book.Assign(&vm.Spec); errors.Is(err, address.ErrFull) {
+		return vm, errorf(connect.CodeResourceExhausted, "%s: %w", vm.Name, err)
+	} else if err != nil {
 		return vm, errorf(connect.CodeAlreadyExists, "%s: %w", vm.Name, err)
 	}
 	if spec.MAC == (fleet.MAC{}) {

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 )
 
@@ -17,6 +18,13 @@ type Network struct {
 
 	DNS Addrs `json:"dns,omitzero"`
 	MTU int   `json:"mtu"`
+}
+
+// A TenantNetwork is the ledger's record of a network.
+type TenantNetwork struct {
+	Tenant string `json:"tenant"`
+	VNI    uint32 `json:"vni"`
+	Network
 }
 
 // TenantPrefix is the subnet of every tenant that has no network of its own.
@@ -45,4 +53,23 @@ func (n Network) DHCPServer() netip.Addr {
 	broadcast := binary.BigEndian.Uint32(addr[:]) | ^uint32(0)>>subnet.Bits()
 	binary.BigEndian.PutUint32(addr[:], broadcast-1)
 	return netip.AddrFrom4(addr)
+}
+
+// CheckAddr says why no VM on the network can have addr, or returns nil.
+func (n Network) CheckAddr(addr netip.Addr) error {
+	subnet := n.OrDefault().Subnet
+	if addr.Is6() {
+		subnet = n.Subnet6
+	}
+	switch {
+	case !subnet.IsValid():
+		return fmt.Errorf("the tenant's network has no IPv6 subnet, so no VM can have %s", addr)
+	case !subnet.Contains(addr):
+		return fmt.Errorf("%s is outside the tenant's subnet; choose an address in %s", addr, subnet)
+	case addr == subnet.Addr(), addr == n.DHCPServer().Next():
+		return fmt.Errorf("%s stands for the whole subnet; choose another address in %s", addr, subnet)
+	case addr == n.DHCPServer():
+		return fmt.Errorf("%s is the address of the DHCP server; choose another in %s", addr, subnet)
+	}
+	return nil
 }

@@ -87,6 +87,13 @@ func PolicyOf(p fleet.Policy) *Policy {
 // Names end up in the ledger's keys and in the paths of sockets.
 var validName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
 
+func checkName(name string) error {
+	if !validName.MatchString(name) {
+		return fmt.Errorf("%q is not a name; use up to 63 letters, digits, dots, dashes and underscores", name)
+	}
+	return nil
+}
+
 // Fleet checks s and fills in its defaults. Parts of the NIC that s leaves out
 // stay zero, for the controller to assign.
 func (s *Spec) Fleet() (fleet.Spec, error) {
@@ -95,8 +102,8 @@ func (s *Spec) Fleet() (fleet.Spec, error) {
 		Memory: fleet.Bytes(s.GetMemory()),
 	}
 	for _, name := range []string{out.Name, out.Tenant, cmp.Or(out.Group, out.Name)} {
-		if !validName.MatchString(name) {
-			return out, fmt.Errorf("%q is not a name; use up to 63 letters, digits, dots, dashes and underscores", name)
+		if err := checkName(name); err != nil {
+			return out, err
 		}
 	}
 	var nicErr, virtualErr, policyErr error
@@ -120,10 +127,20 @@ func (s *Spec) nic() (nic fleet.NIC, err error) {
 		if nic.MAC[0]&1 != 0 {
 			return nic, fmt.Errorf("%s is a multicast address; start it with 02", s.Mac)
 		}
+		if nic.MAC == fleet.DHCPServerMAC {
+			return nic, fmt.Errorf("%s is the MAC of every network's DHCP server; choose another", s.Mac)
+		}
 	}
 	if s.Ip != "" {
-		if nic.IP, err = netip.ParseAddr(s.Ip); err != nil || !fleet.TenantPrefix.Contains(nic.IP) {
-			return nic, fmt.Errorf("%q is not an address in %s", s.Ip, fleet.TenantPrefix)
+		nic.IP, err = netip.ParseAddr(s.Ip)
+		if err != nil || !nic.IP.Is4() {
+			return nic, fmt.Errorf("%q is not an IPv4 address; write it like 10.1.0.5", s.Ip)
+		}
+	}
+	if s.Ip6 != "" {
+		nic.IP6, err = netip.ParseAddr(s.Ip6)
+		if err != nil || !nic.IP6.Is6() {
+			return nic, fmt.Errorf("%q is not an IPv6 address; write it like fd00:1::5", s.Ip6)
 		}
 	}
 	nic.Router = s.Router

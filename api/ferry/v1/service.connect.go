@@ -58,6 +58,15 @@ const (
 	FerryServiceSetVirtualIPsProcedure = "/ferry.v1.FerryService/SetVirtualIPs"
 	// FerryServiceRecoverVMProcedure is the fully-qualified name of the FerryService's RecoverVM RPC.
 	FerryServiceRecoverVMProcedure = "/ferry.v1.FerryService/RecoverVM"
+	// FerryServiceCreateNetworkProcedure is the fully-qualified name of the FerryService's
+	// CreateNetwork RPC.
+	FerryServiceCreateNetworkProcedure = "/ferry.v1.FerryService/CreateNetwork"
+	// FerryServiceListNetworksProcedure is the fully-qualified name of the FerryService's ListNetworks
+	// RPC.
+	FerryServiceListNetworksProcedure = "/ferry.v1.FerryService/ListNetworks"
+	// FerryServiceDeleteNetworkProcedure is the fully-qualified name of the FerryService's
+	// DeleteNetwork RPC.
+	FerryServiceDeleteNetworkProcedure = "/ferry.v1.FerryService/DeleteNetwork"
 	// FerryServiceListHostsProcedure is the fully-qualified name of the FerryService's ListHosts RPC.
 	FerryServiceListHostsProcedure = "/ferry.v1.FerryService/ListHosts"
 	// FerryServiceAddHostProcedure is the fully-qualified name of the FerryService's AddHost RPC.
@@ -125,6 +134,14 @@ type FerryServiceClient interface {
 	// or lost VM again. It is `failed_precondition` while the destination could
 	// still be running the VM.
 	RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error)
+	// CreateNetwork gives a tenant that has no VMs addresses of its own. If the tenant
+	// has another network, that is `already_exists`.
+	CreateNetwork(context.Context, *CreateNetworkRequest) (*CreateNetworkResponse, error)
+	// ListNetworks lists the networks that tenants have of their own, by tenant.
+	ListNetworks(context.Context, *ListNetworksRequest) (*ListNetworksResponse, error)
+	// DeleteNetwork forgets a tenant's network. It is `failed_precondition` while a VM
+	// is on the network. One that is already gone is no error.
+	DeleteNetwork(context.Context, *DeleteNetworkRequest) (*DeleteNetworkResponse, error)
 	// ListHosts lists hosts by rack and name.
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	// AddHost registers another EVPN speaker as an endpoint. Agents register
@@ -250,6 +267,25 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(ferryServiceMethods.ByName("RecoverVM")),
 			connect.WithClientOptions(opts...),
 		),
+		createNetwork: connect.NewClient[CreateNetworkRequest, CreateNetworkResponse](
+			httpClient,
+			baseURL+FerryServiceCreateNetworkProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("CreateNetwork")),
+			connect.WithClientOptions(opts...),
+		),
+		listNetworks: connect.NewClient[ListNetworksRequest, ListNetworksResponse](
+			httpClient,
+			baseURL+FerryServiceListNetworksProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("ListNetworks")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		deleteNetwork: connect.NewClient[DeleteNetworkRequest, DeleteNetworkResponse](
+			httpClient,
+			baseURL+FerryServiceDeleteNetworkProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("DeleteNetwork")),
+			connect.WithClientOptions(opts...),
+		),
 		listHosts: connect.NewClient[ListHostsRequest, ListHostsResponse](
 			httpClient,
 			baseURL+FerryServiceListHostsProcedure,
@@ -358,6 +394,9 @@ type ferryServiceClient struct {
 	setPolicy        *connect.Client[SetPolicyRequest, SetPolicyResponse]
 	setVirtualIPs    *connect.Client[SetVirtualIPsRequest, SetVirtualIPsResponse]
 	recoverVM        *connect.Client[RecoverVMRequest, RecoverVMResponse]
+	createNetwork    *connect.Client[CreateNetworkRequest, CreateNetworkResponse]
+	listNetworks     *connect.Client[ListNetworksRequest, ListNetworksResponse]
+	deleteNetwork    *connect.Client[DeleteNetworkRequest, DeleteNetworkResponse]
 	listHosts        *connect.Client[ListHostsRequest, ListHostsResponse]
 	addHost          *connect.Client[AddHostRequest, AddHostResponse]
 	removeHost       *connect.Client[RemoveHostRequest, RemoveHostResponse]
@@ -476,6 +515,33 @@ func (c *ferryServiceClient) SetVirtualIPs(ctx context.Context, req *SetVirtualI
 // RecoverVM calls ferry.v1.FerryService.RecoverVM.
 func (c *ferryServiceClient) RecoverVM(ctx context.Context, req *RecoverVMRequest) (*RecoverVMResponse, error) {
 	response, err := c.recoverVM.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CreateNetwork calls ferry.v1.FerryService.CreateNetwork.
+func (c *ferryServiceClient) CreateNetwork(ctx context.Context, req *CreateNetworkRequest) (*CreateNetworkResponse, error) {
+	response, err := c.createNetwork.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListNetworks calls ferry.v1.FerryService.ListNetworks.
+func (c *ferryServiceClient) ListNetworks(ctx context.Context, req *ListNetworksRequest) (*ListNetworksResponse, error) {
+	response, err := c.listNetworks.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteNetwork calls ferry.v1.FerryService.DeleteNetwork.
+func (c *ferryServiceClient) DeleteNetwork(ctx context.Context, req *DeleteNetworkRequest) (*DeleteNetworkResponse, error) {
+	response, err := c.deleteNetwork.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -637,6 +703,14 @@ type FerryServiceHandler interface {
 	// or lost VM again. It is `failed_precondition` while the destination could
 	// still be running the VM.
 	RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error)
+	// CreateNetwork gives a tenant that has no VMs addresses of its own. If the tenant
+	// has another network, that is `already_exists`.
+	CreateNetwork(context.Context, *CreateNetworkRequest) (*CreateNetworkResponse, error)
+	// ListNetworks lists the networks that tenants have of their own, by tenant.
+	ListNetworks(context.Context, *ListNetworksRequest) (*ListNetworksResponse, error)
+	// DeleteNetwork forgets a tenant's network. It is `failed_precondition` while a VM
+	// is on the network. One that is already gone is no error.
+	DeleteNetwork(context.Context, *DeleteNetworkRequest) (*DeleteNetworkResponse, error)
 	// ListHosts lists hosts by rack and name.
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	// AddHost registers another EVPN speaker as an endpoint. Agents register
@@ -758,6 +832,25 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(ferryServiceMethods.ByName("RecoverVM")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ferryServiceCreateNetworkHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceCreateNetworkProcedure,
+		svc.CreateNetwork,
+		connect.WithSchema(ferryServiceMethods.ByName("CreateNetwork")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceListNetworksHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceListNetworksProcedure,
+		svc.ListNetworks,
+		connect.WithSchema(ferryServiceMethods.ByName("ListNetworks")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceDeleteNetworkHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceDeleteNetworkProcedure,
+		svc.DeleteNetwork,
+		connect.WithSchema(ferryServiceMethods.ByName("DeleteNetwork")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ferryServiceListHostsHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceListHostsProcedure,
 		svc.ListHosts,
@@ -875,6 +968,12 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceSetVirtualIPsHandler.ServeHTTP(w, r)
 		case FerryServiceRecoverVMProcedure:
 			ferryServiceRecoverVMHandler.ServeHTTP(w, r)
+		case FerryServiceCreateNetworkProcedure:
+			ferryServiceCreateNetworkHandler.ServeHTTP(w, r)
+		case FerryServiceListNetworksProcedure:
+			ferryServiceListNetworksHandler.ServeHTTP(w, r)
+		case FerryServiceDeleteNetworkProcedure:
+			ferryServiceDeleteNetworkHandler.ServeHTTP(w, r)
 		case FerryServiceListHostsProcedure:
 			ferryServiceListHostsHandler.ServeHTTP(w, r)
 		case FerryServiceAddHostProcedure:
@@ -958,6 +1057,18 @@ func (UnimplementedFerryServiceHandler) SetVirtualIPs(context.Context, *SetVirtu
 
 func (UnimplementedFerryServiceHandler) RecoverVM(context.Context, *RecoverVMRequest) (*RecoverVMResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.RecoverVM is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) CreateNetwork(context.Context, *CreateNetworkRequest) (*CreateNetworkResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.CreateNetwork is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) ListNetworks(context.Context, *ListNetworksRequest) (*ListNetworksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListNetworks is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) DeleteNetwork(context.Context, *DeleteNetworkRequest) (*DeleteNetworkResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.DeleteNetwork is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error) {

@@ -2857,7 +2857,7 @@ var File_api_ferry_v1_service_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/ferry/v1/service.proto\x12\bferry.v1\x1a\x18api/ferry/v1/event.proto\x1a\x18api/ferry/v1/fleet.proto\x1a\x16api/ferry/v1/job.proto\x1a\x1egoogle/protobuf/duration.proto\"\x12\n" +
+	"\x1aapi/ferry/v1/service.proto\x12\bferry.v1\x1a\x18api/ferry/v1/event.proto\x1a\x18api/ferry/v1/fleet.proto\x1a\x16api/ferry/v1/job.proto\x1a\x1aapi/ferry/v1/network.proto\x1a\x1egoogle/protobuf/duration.proto\"\x12\n" +
 	"\x10GetLeaderRequest\"A\n" +
 	"\x11GetLeaderResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -3018,7 +3018,7 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xf9\x0e\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xf1\x10\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
@@ -3033,7 +3033,10 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\vDiscardCopy\x12\x1c.ferry.v1.DiscardCopyRequest\x1a\x1d.ferry.v1.DiscardCopyResponse\x12D\n" +
 	"\tSetPolicy\x12\x1a.ferry.v1.SetPolicyRequest\x1a\x1b.ferry.v1.SetPolicyResponse\x12P\n" +
 	"\rSetVirtualIPs\x12\x1e.ferry.v1.SetVirtualIPsRequest\x1a\x1f.ferry.v1.SetVirtualIPsResponse\x12D\n" +
-	"\tRecoverVM\x12\x1a.ferry.v1.RecoverVMRequest\x1a\x1b.ferry.v1.RecoverVMResponse\x12I\n" +
+	"\tRecoverVM\x12\x1a.ferry.v1.RecoverVMRequest\x1a\x1b.ferry.v1.RecoverVMResponse\x12P\n" +
+	"\rCreateNetwork\x12\x1e.ferry.v1.CreateNetworkRequest\x1a\x1f.ferry.v1.CreateNetworkResponse\x12R\n" +
+	"\fListNetworks\x12\x1d.ferry.v1.ListNetworksRequest\x1a\x1e.ferry.v1.ListNetworksResponse\"\x03\x90\x02\x01\x12P\n" +
+	"\rDeleteNetwork\x12\x1e.ferry.v1.DeleteNetworkRequest\x1a\x1f.ferry.v1.DeleteNetworkResponse\x12I\n" +
 	"\tListHosts\x12\x1a.ferry.v1.ListHostsRequest\x1a\x1b.ferry.v1.ListHostsResponse\"\x03\x90\x02\x01\x12>\n" +
 	"\aAddHost\x12\x18.ferry.v1.AddHostRequest\x1a\x19.ferry.v1.AddHostResponse\x12G\n" +
 	"\n" +
@@ -3129,7 +3132,13 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*Order)(nil),                    // 62: ferry.v1.Order
 	(*Job)(nil),                      // 63: ferry.v1.Job
 	(*ListEventsRequest)(nil),        // 64: ferry.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),       // 65: ferry.v1.ListEventsResponse
+	(*CreateNetworkRequest)(nil),     // 65: ferry.v1.CreateNetworkRequest
+	(*ListNetworksRequest)(nil),      // 66: ferry.v1.ListNetworksRequest
+	(*DeleteNetworkRequest)(nil),     // 67: ferry.v1.DeleteNetworkRequest
+	(*ListEventsResponse)(nil),       // 68: ferry.v1.ListEventsResponse
+	(*CreateNetworkResponse)(nil),    // 69: ferry.v1.CreateNetworkResponse
+	(*ListNetworksResponse)(nil),     // 70: ferry.v1.ListNetworksResponse
+	(*DeleteNetworkResponse)(nil),    // 71: ferry.v1.DeleteNetworkResponse
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	3,  // 0: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
@@ -3174,48 +3183,54 @@ var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	18, // 39: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
 	20, // 40: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
 	22, // 41: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	24, // 42: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	26, // 43: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	28, // 44: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	30, // 45: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	32, // 46: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
-	34, // 47: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
-	36, // 48: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	38, // 49: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	41, // 50: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	45, // 51: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	47, // 52: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	49, // 53: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	51, // 54: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	53, // 55: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 56: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	65, // 57: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
-	4,  // 58: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	6,  // 59: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	8,  // 60: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
-	10, // 61: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
-	12, // 62: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
-	15, // 63: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	17, // 64: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
-	19, // 65: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	21, // 66: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
-	23, // 67: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	25, // 68: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	27, // 69: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	29, // 70: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	31, // 71: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	33, // 72: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
-	35, // 73: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
-	37, // 74: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	39, // 75: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	42, // 76: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	46, // 77: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	48, // 78: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	50, // 79: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	52, // 80: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	54, // 81: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	56, // [56:82] is the sub-list for method output_type
-	30, // [30:56] is the sub-list for method input_type
+	65, // 42: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
+	66, // 43: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
+	67, // 44: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
+	24, // 45: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	26, // 46: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	28, // 47: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	30, // 48: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	32, // 49: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
+	34, // 50: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
+	36, // 51: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	38, // 52: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	41, // 53: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	45, // 54: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	47, // 55: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	49, // 56: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	51, // 57: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	53, // 58: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	1,  // 59: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	68, // 60: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
+	4,  // 61: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	6,  // 62: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	8,  // 63: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
+	10, // 64: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
+	12, // 65: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
+	15, // 66: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	17, // 67: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	19, // 68: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	21, // 69: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
+	23, // 70: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	69, // 71: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
+	70, // 72: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
+	71, // 73: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
+	25, // 74: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	27, // 75: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	29, // 76: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	31, // 77: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	33, // 78: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
+	35, // 79: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
+	37, // 80: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	39, // 81: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	42, // 82: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	46, // 83: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	48, // 84: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	50, // 85: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	52, // 86: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	54, // 87: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	59, // [59:88] is the sub-list for method output_type
+	30, // [30:59] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
 	30, // [30:30] is the sub-list for extension extendee
 	0,  // [0:30] is the sub-list for field type_name
@@ -3229,6 +3244,7 @@ func file_api_ferry_v1_service_proto_init() {
 	file_api_ferry_v1_event_proto_init()
 	file_api_ferry_v1_fleet_proto_init()
 	file_api_ferry_v1_job_proto_init()
+	file_api_ferry_v1_network_proto_init()
 	file_api_ferry_v1_service_proto_msgTypes[30].OneofWrappers = []any{}
 	file_api_ferry_v1_service_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}

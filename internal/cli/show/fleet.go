@@ -35,6 +35,7 @@ func VM(w io.Writer, vm *ferryv1.VM, create string) {
 	row("group", s.Group)
 	row("tenant", s.Tenant)
 	row("ip", s.Ip)
+	row("ip6", s.Ip6)
 	row("virtual IPs", strings.Join(s.VirtualIps, " "))
 	if s.Router {
 		row("router", "yes")
@@ -51,6 +52,15 @@ func VM(w io.Writer, vm *ferryv1.VM, create string) {
 	row("max_slowdown", s.Policy.GetMaxSlowdown())
 	t.Flush()
 	fmt.Fprintf(w, "\nTo create it again:\n  %s\n", create)
+}
+
+// Networks lists networks in a table.
+func Networks(w io.Writer, networks []*ferryv1.Network) {
+	t := newTable(w, "TENANT", "VNI", "SUBNET", "GATEWAY", "SUBNET6", "GATEWAY6", "DNS", "MTU", "VMS")
+	for _, n := range networks {
+		t.row(n.Tenant, n.Vni, n.Subnet, n.Gateway, cmp.Or(n.Subnet6, "-"), cmp.Or(n.Gateway6, "-"), cmp.Or(strings.Join(n.Dns, ","), "-"), n.Mtu, n.Vms)
+	}
+	t.Flush()
 }
 
 // Policies lists VMs' policies in a table.

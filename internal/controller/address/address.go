@@ -7,6 +7,7 @@ package address
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
@@ -25,20 +26,31 @@ type Book struct {
 }
 
 type network struct {
-	vni     uint32
-	macs    map[fleet.MAC]string // VMs, by address
-	ips     map[netip.Addr]string
-	virtual map[netip.Addr]string // one of the VMs that may hold each
-	highest netip.Addr
+	vni      uint32
+	settings fleet.Network // zero unless the tenant has a network of its own
+	usage    Usage
+	macs     map[fleet.MAC]string // VMs, by address
+	ips      map[netip.Addr]string
+	virtual  map[netip.Addr]string // one of the VMs that may hold each
+	highest  netip.Addr
 }
 
-// NewBook returns a book in which nothing is taken.
-func NewBook() *Book { return &Book{map[string]*network{}, map[uint32]string{}} }
+// ErrFull is in the error of a VM for which its tenant's subnet has no address left.
+var ErrFull = errors.New("no address is left")
+
+// NewBook returns a book of those networks, in which no address is taken.
+func NewBook(networks ...fleet.TenantNetwork) *Book {
+	b := &Book{map[string]*network{}, map[uint32]string{}}
+	for _, n := range networks {
+		b.network(n.Tenant, n.VNI).settings = n.Network
+	}
+	return b
+}
 
 // Note marks an existing VM's addresses as taken.
 func (b *Book) Note(vm fleet.Spec) {
-	n := b.network(vm.Tenant, vm.VNI)
-	b.owners[vm.VNI] = vm.Tenant
+	b.NoteNetwork(vm)
+	n := b.tenants[vm.Tenant]
 	n.macs[vm.MAC] = vm.Name
 	n.ips[vm.IP] = vm.Name
 	if vm.IP6.IsValid() {
@@ -52,15 +64,32 @@ func (b *Book) Note(vm fleet.Spec) {
 	}
 }
 
-// NoteNetwork marks only a VM's VNI as taken. That is enough, and far quicker,
+// NoteNetwork notes only which network a VM is on. That is enough, and far quicker,
 // for a tenant that will be assigned nothing.
-func (b *Book) NoteNetwork(vm fleet.Spec) { b.owners[vm.VNI] = vm.Tenant }
+//
+// A VM's copy of its network outranks the network's own record. They differ only if the
+// store has lost writes, and hosts put back the records of VMs alone.
+func (b *Book) NoteNetwork(vm fleet.Spec) {
+	n := b.network(vm.Tenant, vm.VNI)
+	if n.vni != vm.VNI {
+		n.vni = vm.VNI
+		b.owners[vm.VNI] = vm.Tenant
+	}
+	n.settings = vm.Network
+	n.usage.Count++
+	if n.usage.First == "" || vm.Name < n.usage.First {
+		n.usage.First = vm.Name
+	}
+}
 
 func (b *Book) network(tenant string, vni uint32) *network {
-	if b.tenants[tenant] == nil {
-		b.tenants[tenant] = &network{vni, map[fleet.MAC]string{}, map[netip.Addr]string{}, map[netip.Addr]string{}, fleet.TenantPrefix.Addr()}
+	n := b.tenants[tenant]
+	if n == nil {
+		n = &network{vni: vni, macs: map[fleet.MAC]string{}, ips: map[netip.Addr]string{}, virtual: map[netip.Addr]string{}}
+		b.tenants[tenant] = n
+		b.owners[vni] = tenant
 	}
-	return b.tenants[tenant]
+	return n
 }
 
 // Assign fills in what a new VM leaves out of its NIC, checks what it states,
@@ -74,22 +103,43 @@ func (b *Book) Assign(vm *fleet.Spec) (err error) {
 	if vm.MAC == (fleet.MAC{}) {
 		vm.MAC = n.freeMAC()
 	}
+	vm.Network = n.settings
 	vm.Virtual = Change{}.Apply(vm.Virtual)
 	n.offerGateway(vm)
 	if !vm.IP.IsValid() {
-		vm.IP = n.freeIP(vm.Virtual.All())
+		vm.IP = n.freeIP(*vm)
+	}
+	if !vm.IP.IsValid() {
+		return fmt.Errorf("%w in %s; delete a VM of tenant %s, or use another tenant", ErrFull, n.settings.OrDefault().Subnet, vm.Tenant)
+	}
+	if !vm.IP6.IsValid() && n.settings.Subnet6.IsValid() {
+		vm.IP6 = n.freeIP6(*vm)
+		if !vm.IP6.IsValid() {
+			return fmt.Errorf("%w in %s; delete a VM of tenant %s, or use another tenant", ErrFull, n.settings.Subnet6, vm.Tenant)
+		}
 	}
 	if other := n.macs[vm.MAC]; other != "" {
 		return fmt.Errorf("%s already has %s; leave out --mac, and Ferry assigns one", other, vm.MAC)
 	}
-	if other := n.ips[vm.IP]; other != "" {
-		return fmt.Errorf("%s already has %s; leave out --ip, and Ferry assigns one", other, vm.IP)
+	if err := cmp.Or(n.check(vm.IP, "--ip"), n.check(vm.IP6, "--ip6")); err != nil {
+		return err
 	}
 	if err := cmp.Or(n.checkNotVirtual(*vm), b.CheckVirtual(*vm)); err != nil {
 		return err
 	}
 	b.Note(*vm)
 	return nil
+}
+
+// check says why a new VM cannot have ip, which flag sets.
+func (n *network) check(ip netip.Addr, flag string) error {
+	if !ip.IsValid() {
+		return nil
+	}
+	if other := n.ips[ip]; other != "" {
+		return fmt.Errorf("%s already has %s; leave out %s, and Ferry assigns one", other, ip, flag)
+	}
+	return n.settings.CheckAddr(ip)
 }
 
 // vni starts from a hash of the tenant's name, so that a tenant keeps its
@@ -127,19 +177,44 @@ func (n *network) freeMAC() fleet.MAC {
 	}
 }
 
+// isUnused reports whether ip is neither the address nor a virtual IP of any VM, the new one included.
+func (n *network) isUnused(ip netip.Addr, vm fleet.Spec) bool {
+	return n.ips[ip] == "" && n.virtual[ip] == "" && !slices.Contains(vm.Virtual.All(), ip)
+}
+
+// isFree reports whether ip may go to a VM that did not ask for it.
+func (n *network) isFree(ip netip.Addr, vm fleet.Spec) bool {
+	return n.isUnused(ip, vm) && ip != n.settings.Gateway && ip != n.settings.Gateway6
+}
+
 // freeIP fills gaps last, as neighbours may still have a deleted VM's address
-// in their ARP caches. If the range is full, it returns one that is taken.
-func (n *network) freeIP(avoid []netip.Addr) netip.Addr {
-	taken := func(ip netip.Addr) bool { return n.ips[ip] != "" || n.virtual[ip] != "" || slices.Contains(avoid, ip) }
-	usable := func(ip netip.Addr) bool { return fleet.TenantPrefix.Contains(ip.Next()) } // not the broadcast address
-	for next := n.highest.Next(); usable(next); next = next.Next() {
-		if !taken(next) {
-			return next
+// in their ARP caches. If the subnet is full, it returns the zero Addr.
+func (n *network) freeIP(vm fleet.Spec) netip.Addr {
+	subnet, end := n.settings.OrDefault().Subnet, n.settings.DHCPServer()
+	for _, after := range []netip.Addr{n.highest, subnet.Addr()} {
+		for ip := after.Next(); subnet.Contains(ip) && ip.Less(end); ip = ip.Next() {
+			if n.isFree(ip, vm) {
+				return ip
+			}
 		}
 	}
-	ip := fleet.TenantPrefix.Addr().Next()
-	for taken(ip) && usable(ip.Next()) {
-		ip = ip.Next()
+	return netip.Addr{}
+}
+
+// freeIP6 prefers the address that a guest derives from its MAC, which needs no
+// DHCPv6 client. If the subnet is full, it returns the zero Addr.
+func (n *network) freeIP6(vm fleet.Spec) netip.Addr {
+	subnet := n.settings.Subnet6
+	if vm.IP == n.settings.Gateway && n.isUnused(n.settings.Gateway6, vm) {
+		return n.settings.Gateway6
 	}
-	return ip
+	if ip := vm.MAC.Address6(subnet); subnet.Bits() <= 64 && n.isFree(ip, vm) {
+		return ip
+	}
+	for ip := subnet.Addr().Next(); subnet.Contains(ip); ip = ip.Next() {
+		if n.isFree(ip, vm) {
+			return ip
+		}
+	}
+	return netip.Addr{}
 }

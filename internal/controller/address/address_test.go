@@ -23,6 +23,7 @@ func TestAssign(t *testing.T) {
 		{"another tenant starts afresh", vm("a", "acme", 7, "100.64.0.9"), vm("b", "shop", 0, ""), "100.64.0.1"},
 		{"past the end, the first gap", vm("a", "acme", 7, "100.127.255.254"), vm("b", "acme", 0, ""), "100.64.0.1"},
 		{"an address that is taken", vm("a", "acme", 7, "100.64.0.9"), vm("b", "acme", 0, "100.64.0.9"), "a already has"},
+		{"an address outside the subnet", vm("a", "acme", 7, "100.64.0.9"), vm("b", "acme", 0, "10.0.0.1"), "100.64.0.0/10"},
 		{"another tenant's network", vm("a", "acme", 7, "100.64.0.9"), vm("b", "shop", 7, ""), "belongs to tenant acme"},
 		{"a second network for one tenant", vm("a", "acme", 7, "100.64.0.9"), vm("b", "acme", 8, ""), "has VNI 7"},
 	}

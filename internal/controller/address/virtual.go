@@ -43,19 +43,12 @@ func (b *Book) CheckVirtual(vm fleet.Spec) error {
 	if len(addrs) > maxVirtual {
 		return fmt.Errorf("%d virtual IPs are too many; one VM may have %d", len(addrs), maxVirtual)
 	}
-	settings := vm.Network.OrDefault()
 	taken := b.network(vm.Tenant, vm.VNI).ips
 	for _, addr := range addrs {
-		switch {
-		case addr.Is6() && !settings.Subnet6.IsValid():
-			return fmt.Errorf("the network of tenant %s has no IPv6 subnet, so %s cannot be a virtual IP there", vm.Tenant, addr)
-		case addr.Is6() && !settings.Subnet6.Contains(addr):
-			return fmt.Errorf("the virtual IP %s is outside the subnet; choose one in %s", addr, settings.Subnet6)
-		case addr.Is4() && !settings.Subnet.Contains(addr):
-			return fmt.Errorf("the virtual IP %s is outside the subnet; choose one in %s", addr, settings.Subnet)
-		case addr == settings.Subnet.Addr(), addr == settings.Subnet6.Addr(), addr == settings.DHCPServer(), addr == settings.DHCPServer().Next():
-			return fmt.Errorf("the network itself uses %s; choose another virtual IP", addr)
-		case addr == vm.IP, addr == vm.IP6, taken[addr] != "":
+		if err := vm.Network.CheckAddr(addr); err != nil {
+			return fmt.Errorf("a virtual IP: %w", err)
+		}
+		if addr == vm.IP || addr == vm.IP6 || taken[addr] != "" {
 			return fmt.Errorf("%s is the address of %s; choose a virtual IP that no VM has as its own", addr, cmp.Or(taken[addr], vm.Name))
 		}
 	}
@@ -72,17 +65,10 @@ func (n *network) checkNotVirtual(vm fleet.Spec) error {
 	return nil
 }
 
-// offerGateway gives a new router the gateway's addresses, unless it states addresses of its
-// own, another VM has the gateway's, or routers share them as virtual IPs.
+// offerGateway gives a new router the gateway's address, unless it states one of its own, another
+// VM has the gateway's, or routers share that as a virtual IP. The IPv6 address follows in freeIP6.
 func (n *network) offerGateway(vm *fleet.Spec) {
-	if !vm.Router || vm.IP.IsValid() || vm.IP6.IsValid() {
-		return
-	}
-	free := func(addr netip.Addr) bool {
-		return n.ips[addr] == "" && n.virtual[addr] == "" && !slices.Contains(vm.Virtual.All(), addr)
-	}
-	if free(vm.Network.Gateway) && free(vm.Network.Gateway6) {
-		vm.IP = vm.Network.Gateway
-		vm.IP6 = vm.Network.Gateway6
+	if vm.Router && !vm.IP.IsValid() && n.isUnused(n.settings.Gateway, *vm) {
+		vm.IP = n.settings.Gateway
 	}
 }

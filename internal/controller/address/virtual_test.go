@@ -40,11 +40,11 @@ func TestWhichVirtualIPsAreRefused(t *testing.T) {
 		"100.64.0.100":    "",
 		"100.64.9.1":      "",
 		"100.64.0.7":      "is the address of other",
-		"10.0.0.1":        "outside the subnet",
+		"10.0.0.1":        "outside the tenant's subnet",
 		"fd00::1":         "no IPv6 subnet",
-		"100.64.0.0":      "the network itself uses",
-		"100.127.255.254": "the network itself uses",
-		"100.127.255.255": "the network itself uses",
+		"100.64.0.0":      "the whole subnet",
+		"100.127.255.254": "the DHCP server",
+		"100.127.255.255": "the whole subnet",
 	} {
 		err := book.CheckVirtual(routedVM("vm", virtual))
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
@@ -63,7 +63,7 @@ func TestOnlyTheFirstRouterIsGivenTheGatewaysAddress(t *testing.T) {
 		{"two routers that share it", "100.64.9.1", []bool{false, false}},
 	}
 	for _, tt := range tests {
-		book := NewBook()
+		book := NewBook(fleet.TenantNetwork{Tenant: "acme", VNI: 7, Network: routed})
 		for i, want := range tt.want {
 			vm := routedVM(string(rune('a'+i)), tt.virtual)
 			vm.Router = true

@@ -81,19 +81,30 @@ type address struct {
 	ip  netip.Addr
 }
 
-func addressesOf(nic fleet.NIC) (mac, ip address) {
-	return address{vni: nic.VNI, mac: nic.MAC}, address{vni: nic.VNI, ip: nic.IP}
+func addressesOf(nic fleet.NIC) []address {
+	addresses := []address{{vni: nic.VNI, mac: nic.MAC}}
+	for _, ip := range []netip.Addr{nic.IP, nic.IP6} {
+		if ip.IsValid() {
+			addresses = append(addresses, address{vni: nic.VNI, ip: ip})
+		}
+	}
+	return addresses
+}
+
+func (a address) String() string {
+	if a.ip.IsValid() {
+		return a.ip.String()
+	}
+	return a.mac.String()
 }
 
 // Find returns a VM that has one of the NIC's addresses, and that address. The
 // address is empty if there is no such VM.
 func (a *Addresses) Find(nic fleet.NIC) (other Owner, shared string) {
-	mac, ip := addressesOf(nic)
-	if other, taken := a.owners[mac]; taken {
-		return other, nic.MAC.String()
-	}
-	if other, taken := a.owners[ip]; taken && nic.IP.IsValid() {
-		return other, nic.IP.String()
+	for _, address := range addressesOf(nic) {
+		if other, taken := a.owners[address]; taken {
+			return other, address.String()
+		}
 	}
 	return Owner{}, ""
 }
@@ -104,10 +115,9 @@ func (a *Addresses) Add(vm fleet.VM) (other Owner, shared string) {
 		a.owners = map[address]Owner{}
 	}
 	other, shared = a.Find(vm.NIC)
-	mac, ip := addressesOf(vm.NIC)
-	owner := Owner{vm.Name, vm.Host, vm.Sequence}
-	a.owners[mac] = owner
-	a.owners[ip] = owner
+	for _, address := range addressesOf(vm.NIC) {
+		a.owners[address] = Owner{vm.Name, vm.Host, vm.Sequence}
+	}
 	return other, shared
 }
 

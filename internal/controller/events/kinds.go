@@ -25,6 +25,8 @@ var kinds = map[string]string{
 	"SetPolicy":     "vm.policy",
 	"SetVirtualIPs": "vm.virtual-ip",
 	"RecoverVM":     "vm.recover",
+	"CreateNetwork": "network.create",
+	"DeleteNetwork": "network.delete",
 	"AddHost":       "host.add",
 	"RemoveHost":    "host.remove",
 	"Undrain":       "maintenance.undrain",

@@ -11,6 +11,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
+	"github.com/tallowmere/ferry/internal/controller/address"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/layout"
 	"github.com/tallowmere/ferry/internal/lab/machine"
@@ -50,7 +51,19 @@ func (b *Testbed) OpenPort(ctx context.Context, tenant, host string) (*Port, err
 		return nil, fmt.Errorf("this lab has no host %s; it has %s", host, show.Names(hosts))
 	}
 	p := &Port{Spec: b.nextPortSpec(tenant), Host: b.Node(host)}
-	if err := p.Host.Plug(p.Spec); err != nil {
+	network, own, err := b.networkOf(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
+	if own {
+		b.choosingAddress.Lock() // until the port is registered
+		defer b.choosingAddress.Unlock()
+		p.Spec.NIC, err = b.freeNIC(ctx, network)
+	}
+	if err == nil {
+		err = p.Host.Plug(p.Spec)
+	}
+	if err != nil {
 		return nil, err
 	}
 	vni, err := b.registerPort(ctx, p)
@@ -59,6 +72,41 @@ func (b *Testbed) OpenPort(ctx context.Context, tenant, host string) (*Port, err
 	}
 	p.Spec.VNI = vni
 	return p, nil
+}
+
+func (b *Testbed) networkOf(ctx context.Context, tenant string) (network fleet.TenantNetwork, own bool, err error) {
+	networks, err := b.Ledger.Networks(ctx)
+	i := slices.IndexFunc(networks, func(n fleet.TenantNetwork) bool { return n.Tenant == tenant })
+	if i < 0 {
+		return network, false, err
+	}
+	return networks[i], true, nil
+}
+
+// freeNIC chooses a port's addresses, which it needs before it is registered. It takes them
+// from the top of the tenant's subnet, out of the way of the VMs. The MAC follows from the
+// address, because a guest may still remember the last port that had that address.
+func (b *Testbed) freeNIC(ctx context.Context, network fleet.TenantNetwork) (fleet.NIC, error) {
+	vms, err := b.API.ListVMs(ctx, &ferryv1.ListVMsRequest{})
+	if err != nil {
+		return fleet.NIC{}, err
+	}
+	book := address.NewBook(network)
+	for _, vm := range vms.Vms {
+		if spec, err := vm.Spec.Fleet(); err == nil && spec.Tenant == network.Tenant {
+			spec.Network = network.Network
+			book.Note(spec)
+		}
+	}
+	for ip := network.DHCPServer().Prev(); network.Subnet.Contains(ip); ip = ip.Prev() {
+		port := fleet.Spec{Name: "port", Tenant: network.Tenant}
+		port.IP = ip
+		port.MAC = fleet.MAC(append([]byte{0x02, 0x1a}, ip.AsSlice()...))
+		if ip != network.Gateway && book.Assign(&port) == nil {
+			return port.NIC, nil
+		}
+	}
+	return fleet.NIC{}, fmt.Errorf("the subnet %s of tenant %s has no address left for a port", network.Subnet, network.Tenant)
 }
 
 // ClosePort undoes OpenPort.

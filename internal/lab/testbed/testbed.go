@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -44,6 +45,8 @@ type Testbed struct {
 	followers   []*multimachine.Remote // parts 1 and up
 	nodes       map[string]*Node
 	portsOpened atomic.Uint32
+
+	choosingAddress sync.Mutex
 }
 
 // Boot starts everything in the order in which it is needed. It returns once the

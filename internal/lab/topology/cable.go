@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// underlayMTU leaves room for VXLAN around tenantMTU.
+	// underlayMTU leaves room for VXLAN around a tenant's MTU of up to 8950.
 	underlayMTU = 9000
-	tenantMTU   = 1500
 
 	// nicName is what a node, or a rack's switch, calls its one way out.
 	nicName = "eth0"
@@ -143,7 +142,7 @@ func Replug(guest, host *Namespace, name string, nic fleet.NIC) error {
 
 func plug(guest, host *Namespace, name string, nic fleet.NIC) error {
 	outside := &netlink.Veth{
-		LinkAttrs: netlink.LinkAttrs{Name: name, MTU: tenantMTU, NumTxQueues: 1, NumRxQueues: 1},
+		LinkAttrs: netlink.LinkAttrs{Name: name, MTU: nic.Network.OrDefault().MTU, NumTxQueues: 1, NumRxQueues: 1},
 		PeerName:  nicName, PeerHardwareAddr: nic.MAC[:], PeerNamespace: netlink.NsFd(guest.file.Fd()),
 	}
 	if err := host.netlink.LinkAdd(outside); err != nil {
@@ -153,10 +152,28 @@ func plug(guest, host *Namespace, name string, nic fleet.NIC) error {
 	if err != nil {
 		return err
 	}
-	addr := &netlink.Addr{IPNet: ipNet(netip.PrefixFrom(nic.IP, fleet.TenantPrefix.Bits()))}
-	return errors.Join(guest.netlink.AddrAdd(inside, addr), host.bringUp(outside), guest.bringUp(inside))
+	if err := errors.Join(host.bringUp(outside), guest.bringUp(inside)); err != nil {
+		return err
+	}
+	network := nic.Network.OrDefault()
+	err = guest.configure(inside, netip.PrefixFrom(nic.IP, network.Subnet.Bits()), network.Gateway)
+	if !nic.IP6.IsValid() {
+		return err
+	}
+	return errors.Join(err,
+		guest.configure(inside, netip.PrefixFrom(nic.MAC.LinkLocal(), 64), netip.Addr{}),
+		guest.configure(inside, netip.PrefixFrom(nic.IP6, network.Subnet6.Bits()), network.Gateway6))
+}
+
+// configure gives link an address that can be used at once, and a default route if there is a gateway.
+func (ns *Namespace) configure(link netlink.Link, addr netip.Prefix, gateway netip.Addr) error {
+	err := ns.netlink.AddrAdd(link, &netlink.Addr{IPNet: ipNet(addr), Flags: unix.IFA_F_NODAD})
+	if err != nil || !gateway.IsValid() || gateway == addr.Addr() {
+		return err
+	}
+	return ns.netlink.RouteReplace(&netlink.Route{LinkIndex: link.Attrs().Index, Gw: gateway.AsSlice()})
 }
 
 func ipNet(p netip.Prefix) *net.IPNet {
-	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), 32)}
+	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), p.Addr().BitLen())}
 }

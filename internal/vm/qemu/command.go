@@ -48,8 +48,7 @@ func NewCommandLine(spec fleet.Spec, dirs guestfile.Dirs) *CommandLine {
 		c.Add("-device", device)
 	}
 	if g.Kernel != "" {
-		mask := net.IP(net.CIDRMask(fleet.TenantPrefix.Bits(), 32))
-		c.Add("-kernel", c.open(dirs, g.Kernel), "-append", fmt.Sprintf("ip=%v:::%v::eth0:off %s", spec.IP, mask, g.Cmdline))
+		c.Add("-kernel", c.open(dirs, g.Kernel), "-append", ipParameter(spec.NIC)+" "+g.Cmdline)
 	}
 	if g.Initrd != "" {
 		c.Add("-initrd", c.open(dirs, g.Initrd))
@@ -82,4 +81,14 @@ func (c *CommandLine) open(dirs guestfile.Dirs, path string) string {
 		c.err = err
 	}
 	return fmt.Sprint("/proc/self/fd/", c.Pass(file))
+}
+
+// ipParameter gives a kernel that QEMU boots directly its address, with no need for DHCP.
+func ipParameter(nic fleet.NIC) string {
+	network := nic.Network.OrDefault()
+	gateway := ""
+	if network.Gateway.IsValid() && network.Gateway != nic.IP {
+		gateway = network.Gateway.String()
+	}
+	return fmt.Sprintf("ip=%v::%s:%v::eth0:off", nic.IP, gateway, net.IP(net.CIDRMask(network.Subnet.Bits(), 32)))
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/checksum"
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
 
@@ -41,6 +42,10 @@ func respond(frame []byte, nic fleet.NIC, serve func(message []byte) bool) []byt
 		answered = respondARP(packet, nic)
 	case unix.ETH_P_IP:
 		answered = fleet.MAC(frame) == nic.MAC && respondIP(packet, nic.IP.As4(), serve)
+	case unix.ETH_P_IPV6:
+		packet = respondIPv6(packet, nic)
+		answered = packet != nil
+		frame = frame[:ethernetHeader+len(packet)]
 	}
 	if !answered {
 		return nil
@@ -86,7 +91,7 @@ func respondICMP(message []byte) bool {
 	}
 	message[0] = icmpEchoReply
 	be.PutUint16(message[2:], 0)
-	be.PutUint16(message[2:], checksum(message))
+	be.PutUint16(message[2:], checksum.Of(message))
 	return true
 }
 
@@ -103,19 +108,4 @@ func swap(a, b []byte) {
 	for i := range a {
 		a[i], b[i] = b[i], a[i]
 	}
-}
-
-// checksum is that of RFC 1071.
-func checksum(b []byte) uint16 {
-	var sum uint32
-	for ; len(b) >= 2; b = b[2:] {
-		sum += uint32(be.Uint16(b))
-	}
-	if len(b) == 1 {
-		sum += uint32(b[0]) << 8
-	}
-	for sum>>16 != 0 {
-		sum = sum>>16 + sum&0xffff
-	}
-	return ^uint16(sum)
 }
