@@ -298,7 +298,7 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.Unknown
 	case inv.lacks(h, vm) && vm.Hypervisor == fleet.External:
 		return ferryv1.Disconnected
-	case vm.IsShutDown() && !inv.hasFreshReport(h, vm), inv.lacks(h, vm) && (!vm.Move.UnderWay() || inv.destinationLacks(vm)):
+	case vm.IsShutDown() && !inv.hasFreshReport(h, vm), inv.isAbsent(vm):
 		return inv.stateWithoutCopy(vm)
 	case vm.Move.UnderWay() && !inv.ahead[vm.Move.ID]:
 		return ferryv1.Moving
@@ -330,6 +330,11 @@ func (inv *Inventory) hasFreshReport(h *host, vm fleet.VM) bool {
 // lacks reports whether the host is known to hold no copy of the VM.
 func (inv *Inventory) lacks(h *host, vm fleet.VM) bool {
 	return inv.hasFreshReport(h, vm) && h.report.CopyOf(vm.Name) == nil
+}
+
+// isAbsent reports whether the hosts that the VM's record names are known to hold no copy.
+func (inv *Inventory) isAbsent(vm fleet.VM) bool {
+	return inv.lacks(inv.hosts[vm.Host], vm) && (!vm.Move.UnderWay() || inv.destinationLacks(vm))
 }
 
 // destinationLacks reports whether the destination of the VM's open move is known to

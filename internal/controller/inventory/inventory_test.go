@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 )
@@ -155,6 +157,24 @@ func TestAfterARestoreAVMIsNotLostWhileAnyHostMayHoldIt(t *testing.T) {
 			r.wantState("db", ferryv1.Lost)
 		})
 	}
+}
+
+func TestADrainLeavesOutAVMThatItsPlaceLacksThoughAnotherHostMayHoldIt(t *testing.T) {
+	hosts := []fleet.Host{r0h0, r1h0}
+	db, web := vmOn("r0h0", "db"), vmOn("r0h0", "web")
+	withRig(t, hosts, []fleet.VM{db, web}, func(t *testing.T, r *rig) {
+		web.Incarnation = "second"
+		r.apply(ledger.Update{Reset: true, Incarnation: "second", Hosts: hosts, VMs: []fleet.VM{db, web}})
+		r.says("r0h0", answer{incarnation: "second", copies: []*agentv1.Copy{copyOf(web)}})
+		r.silence("r1h0")
+		r.awaitPoll()
+
+		view := r.View(job.Scope{Places: []string{"r0"}})
+		drain := job.New(&ferryv1.Order{Id: "drain", Drain: "r0"}, "ann", time.Now())
+		job.NewState(&maintenance.Book{}, nil, nil).Assign(drain, map[string][]string{"r0": {"r0h0"}}, view)
+		drain.AddVMsToDrain(view)
+		wantKeys(t, "the VMs to drain", drain.ByVM, "web")
+	})
 }
 
 // A controller that starts late sees no old record. Only the mark on this one tells of the restore.

@@ -10,14 +10,14 @@ import (
 )
 
 // AddVMsToDrain gives a drain or a preparation a task for each VM that is in its place now, however
-// the VM came there. It leaves out VMs that are stopped, or already lost.
+// the VM came there. It leaves out VMs that are stopped, or of which the place holds no copy.
 func (j *Job) AddVMsToDrain(v *View) {
 	if !j.HasPlace() || j.Preparation.Ending != "" {
 		return
 	}
 	var found []string
 	for name, vm := range v.VMs { // any order
-		if vm.State == ferryv1.Lost || vm.Stopped || !j.Has(vm.Host) {
+		if vm.Absent || vm.Stopped || !j.Has(vm.Host) {
 			continue
 		}
 		t := j.ByVM[name]

@@ -51,6 +51,10 @@ type VM struct {
 	State string // in the API's words
 	Stale bool   // its host has not confirmed the record since the store was restored
 
+	// Absent means that the hosts which the record names are known to hold no copy. The state is
+	// then still unknown, and not lost, if some other host has not reported since a restore.
+	Absent bool
+
 	SpareAt string // the host that has kept the memory of its last move, if one has
 }
 
