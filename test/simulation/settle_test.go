@@ -83,7 +83,7 @@ func (w *world) deleteLostVMs() error {
 func (w *world) everyMaintenanceRests() error {
 	list, r := ask(w, ferryv1.FerryServiceClient.ListMaintenances, &ferryv1.ListMaintenancesRequest{})
 	for _, m := range list.GetMaintenances() {
-		empty := !slices.ContainsFunc(slices.Concat(m.Hosts, w.hostsIn(m.Place)), func(name string) bool {
+		empty := !slices.ContainsFunc(slices.Concat(m.Hosts, w.hostsMeantBy(m.Place)), func(name string) bool {
 			return len(w.host(name).copies) > 0 || !w.store.hosts[name].Cordoned
 		})
 		if m.Stage != "safe" && (m.Stage != "partial" || empty) {
