@@ -47,11 +47,27 @@ the client could submit the second job, and did so at whatever time either came 
 
 - The store cannot tell a restart of all its members from disks that were rewound behind its back. Both make every schedule wait for an operator, and both let a running drain go on,
   even if a rewind has lost its cancellation.
-- A schedule that opens after another's window, while that one's hosts are still held, sees the shortage only once the other has taken the room. A hold has no end that Ferry knows of.
-  Counting every earlier schedule would mark most of a rolling upgrade at risk.
+- A hold has no end that Ferry knows of, so it guesses that a place stays out of service for four hours after its window. A schedule that opens later than that sees a shortage
+  only once the other has taken the room. Counting every earlier schedule would mark most of a rolling upgrade at risk.
 - A return cannot be ordered before its drain has ended. Ferry would have to guess that the work on the rack is done.
-- The controller grew. The record, the holds, the schedule and their refusals added about 1,800 lines, and only a few hundred could be deleted for them.
-  Merging `admission` and `reconcile` into `job` removed two borders and no code. `attempt` and `health` stayed apart, because each keeps its state to itself.
+- The controller grew, although deleting was to pay for most of this work.
+
+## How plain the controller is
+
+The counts are of `internal/controller`, without tests. A parallel assignment has several values on its right, and an `if` header changes state if it assigns to a variable that exists.
+
+| | At 4f10028 | Now |
+| --- | --- | --- |
+| Lines | 10,848 | about 16,700 |
+| Lines, less the commits for networks, power, disks, pacing and distrust of hosts | 10,848 | about 14,350 |
+| Parallel assignments in 1,000 lines | 12.8 | 0.2 |
+| The same, in all of `internal` | 8.8 | 4.8 |
+| `if` headers that change state | 35 | 0 |
+| Types called Move, in all of Ferry | 4 | 1 |
+
+Of the 3,500 lines that remain, events and webhooks are about 1,200, and the record, its holds, schedules and their refusals about 2,300. Three rules of the planner paid back 153 lines,
+and merging the runner's layers 100. Merging `admission` and `reconcile` into `job` removed two borders and no code. `attempt` and `health` stayed apart, because each keeps its state to itself.
+A search for repeated runs of five lines finds only imports, constants and the opening lines of handlers, and no function is unused.
 
 ## The progress bar
 

@@ -57,8 +57,15 @@ These were in code that had passed its unit tests and its labs.
 | `window` | A slow store lengthened a deadline, in two places. |
 | `window` | A candidate took a restored heartbeat for the time, which put off every deadline by the backup's age. |
 
-One finding is only documented. If the store is wiped, a controller with a slow clock moves a VM, and an older backup is then restored, the backup's permit outranks the
-running copy's. No VM runs twice, but the record stays wrong. Permits of two histories have nothing but clocks to order them, so runs leave that case out.
+A second round took out the exceptions that the rules had made for known defects, and fixed those. The later rows are from longer searches afterwards.
+
+| Rule | The defect |
+| --- | --- |
+| `homes` | A VM lost its home when one of two maintenances of its host ended. |
+| `window` | A leader whose term outlasted a short restore let a restored schedule go on. |
+| `rest` | After a wipe, a move by a slow clock and the restore of an older backup, the backup's permit outranked the running copy's, and the VM stayed `unknown`. |
+| `events` | An event called a move committed because its VM was now at the destination, where a drain had put it after it was stopped. |
+| `progress` | After a restore, a drain wanted room for a VM that its host was known to lack, for as long as any host in the fleet had not reported. |
 
 ## Wrong guesses
 

@@ -37,8 +37,14 @@ incarnation, and every schedule waited for an operator.
 
 Clock corrections, a restore from a backup and an agent that changes its rack were not tried.
 
+## Fixed later
+
+| Finding | Change |
+| --- | --- |
+| A schedule did not foresee that the rack of an earlier window might still be out of service. | It is at risk if it opens within four hours of that window, and fits only if the rack is back. Four hours is a guess. |
+| The event of a schedule that expired gave its maintenance the stage `cancelled`. | The stage is `expired`. |
+| Once, ten VMs of 16 MiB were reported as 144 MiB sent, after retries while the store had no leader. | A new leader asks the sources about the moves whose end was not recorded. That lab was not played again. |
+
 ## What is still wrong
 
-- A schedule does not foresee that the rack of an earlier window may still be out of service. It is marked at risk only once that rack is closed.
-- The event of a schedule that expires gives its maintenance the stage `cancelled`.
-- Once, ten VMs of 16 MiB were reported as 144 MiB sent, after retries while the store had no leader. After a new incarnation, cancelling a preparation reported that nothing had been sent. Neither was traced.
+- After a new incarnation of the store, cancelling a preparation once reported that nothing had been sent. That was not traced.
