@@ -114,6 +114,9 @@ steps:
 	if report.Endpoints != 600 || report.Routes != 1200 {
 		t.Errorf("the report counts %d endpoints and %d routes", report.Endpoints, report.Routes)
 	}
+	if report.Paths == nil {
+		t.Error("the report says nothing of the paths between the machines")
+	}
 }
 
 // Each machine has a whole rack here, and a share of the services.

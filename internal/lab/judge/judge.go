@@ -65,6 +65,7 @@ type checker struct {
 	moves   []*move // in order of their start
 	faults  []*fault
 	periods []period
+	stalls  map[hop][]record.Stall
 
 	report  *Report
 	excused map[excuseKey]*Excuse
@@ -82,6 +83,7 @@ func newChecker(run *record.Run, options Options) *checker {
 	c.gatherMoves()
 	c.gatherFaults()
 	c.gatherTables()
+	c.gatherStalls()
 	return c
 }
 

@@ -33,7 +33,7 @@ func (c *checker) checkLoss() {
 
 func (c *checker) countLost(v *vm, k conversation) {
 	packets, excuses := &c.report.Packets, c.clientExcuses(v, k)
-	var outsideMoves, onOldRoute, stalled []int64
+	var allUnexcused, outsideMoves, onOldRoute, stalled []int64
 	lastLost := map[excuse]int64{}
 	for _, r := range k.requests {
 		if !c.judged.holds(r.Sent) {
@@ -53,6 +53,7 @@ func (c *checker) countLost(v *vm, k conversation) {
 			lastLost[e] = r.Sent
 			continue
 		}
+		allUnexcused = append(allUnexcused, r.Sent)
 		_, inStall := firstExcuse(excuses, waiting)
 		late := inStall || c.sentToDeadHost(v, k, waiting)
 		switch m := v.moveAt(r.Sent); {
@@ -69,6 +70,7 @@ func (c *checker) countLost(v *vm, k conversation) {
 		}
 	}
 
+	c.noteLostRequests(v, k, allUnexcused)
 	for _, e := range excuses {
 		if last, ok := lastLost[e]; ok {
 			c.excuse(Loss, v, k.heardAfter(last), e)

@@ -68,6 +68,7 @@ type Report struct {
 
 	// ClockError is how far times from two machines may disagree. It is zero on one.
 	ClockError Millis `json:"clock_error_ms,omitzero"`
+	Paths      *Paths `json:"paths,omitzero"` // nil on one machine
 
 	Packets Packets      `json:"packets"`
 	Moves   []MoveReport `json:"moves"`

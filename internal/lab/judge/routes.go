@@ -149,6 +149,7 @@ func (c *checker) checkConvergenceOf(m *move, tables [][]record.Install) {
 	var worst time.Duration
 	var slowest string
 	var missed []string
+	var overLimit []lateRoute
 	for i, table := range tables {
 		endpoint, installed := c.Hosts[i].Name, never
 		if len(table) > 0 {
@@ -158,6 +159,9 @@ func (c *checker) checkConvergenceOf(m *move, tables [][]record.Install) {
 		wait := span{m.resumed, min(installed+int64(c.ClockError), c.judged.to)}
 		away := c.endpointExcuses(endpoint, wait)
 		late, used := unexcused(wait, slices.Concat(away, fabric))
+		if late > convergenceLimit {
+			overLimit = append(overLimit, lateRoute{endpoint, wait, late})
+		}
 
 		if installed != never && !slices.ContainsFunc(away, func(e excuse) bool { return e.overlaps(wait) }) {
 			m.convergence, m.converged = max(m.convergence, span{m.resumed, installed + int64(c.ClockError)}.length()), true
@@ -173,6 +177,7 @@ func (c *checker) checkConvergenceOf(m *move, tables [][]record.Install) {
 			c.excuse(Convergence, m.vm, installed, used...)
 		}
 	}
+	c.noteLateRoutes(m, overLimit)
 	if len(missed) > 0 {
 		c.fail(Convergence, "the move of %s, sequence %d, never reached %s, such as %s", m, m.sequence, show.Count(len(missed), "endpoint"), missed[0])
 	}

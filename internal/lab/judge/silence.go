@@ -65,7 +65,11 @@ func (c *checker) judgeSilence(v *vm, k conversation, gap span, excuses []excuse
 	if recovered != never {
 		recovered = gap.to
 	}
-	switch left, used := unexcused(gap, excuses); {
+	left, used := unexcused(gap, excuses)
+	if left > v.Policy.MaxSilence {
+		c.noteLongGap(v, k, gap, left)
+	}
+	switch {
 	case left <= v.Policy.MaxSilence:
 		c.excuse(Silence, v, recovered, used...)
 	case recovered == never && left > time.Second:

@@ -27,6 +27,9 @@ func (r *Report) Table() string {
 	if r.ClockError > 0 {
 		fmt.Fprintf(&b, "times from different machines agree to within %s\n", r.ClockError)
 	}
+	if r.Paths != nil {
+		r.Paths.write(&b)
+	}
 	r.writeExcuses(&b)
 	r.writeFailures(&b)
 	fmt.Fprintf(&b, "%s %s: %s, %s, %s; seed %d\n",

@@ -104,6 +104,22 @@ func dealOut(parts []int, groups ...[]Node) {
 	}
 }
 
+// PartsOfNodes says which machine has each daemon and each simulated host.
+func (l *Layout) PartsOfNodes() map[string]int {
+	parts := map[string]int{}
+	for _, n := range l.Daemons() {
+		parts[n.Name] = n.Part
+	}
+	for _, h := range simhosts.Hosts(l.SimHostCount()) {
+		for _, n := range l.SimNodes {
+			if n.Block.Contains(h.Addr) {
+				parts[h.Name] = n.Part
+			}
+		}
+	}
+	return parts
+}
+
 // Here lists those of the nodes that are on this machine.
 func (l *Layout) Here(nodes []Node) (here []Node) {
 	for _, n := range nodes {

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/layout"
 	"github.com/tallowmere/ferry/internal/lab/linux"
+	"github.com/tallowmere/ferry/internal/lab/pathprobe"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
@@ -46,6 +47,7 @@ type Local struct {
 	fillers  int             // VMs of all the simulated hosts
 	clients  traffic.Group
 	tables   *tables.Watcher
+	paths    *pathprobe.Probe // nil unless there are other machines
 }
 
 // NewLocal starts the machine's record, if the lab is to have one. It calls fail if

@@ -9,6 +9,7 @@ import (
 	"net"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/pathprobe"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/tables"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -21,6 +22,22 @@ func (m *Local) BeginRecording(ctx context.Context, vms []fleet.VM, listener Lis
 		return err
 	}
 	go m.acceptAgents(listener)
+	return m.probePaths(ctx)
+}
+
+// probePaths records the stalls of the real network from the other machines, if there are any.
+func (m *Local) probePaths(ctx context.Context) error {
+	if m.outside == nil {
+		return nil
+	}
+	err := m.outside.Do(func() (err error) {
+		m.paths, err = pathprobe.Listen(m.layout.Peers, m.layout.Part)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	m.paths.Start(ctx, func(s record.Stall) { m.log.Add(record.Entry{Stall: &s}) })
 	return nil
 }
 
@@ -93,6 +110,9 @@ func (m *Local) Notify(events []trace.Event) {
 // EndRecording stops the clients and the simulated hosts, and closes the record.
 func (m *Local) EndRecording() error {
 	err := cmp.Or(m.clients.Stop(), m.tables.Close())
+	if m.paths != nil {
+		m.paths.Stop()
+	}
 	if m.simHosts != nil {
 		err = cmp.Or(err, m.simHosts.Stop())
 	}

@@ -31,6 +31,7 @@ type Run struct {
 	Blackouts []Blackout
 
 	Comparisons []Comparison
+	Stalls      []Stall
 
 	Clients   []History
 	Installs  []Install
@@ -160,6 +161,9 @@ func (r *Run) add(e Entry, clock timeline) {
 	case e.Comparison != nil:
 		clock.correct(&e.Comparison.At)
 		r.Comparisons = append(r.Comparisons, *e.Comparison)
+	case e.Stall != nil:
+		clock.correct(&e.Stall.Start, &e.Stall.End)
+		r.Stalls = append(r.Stalls, *e.Stall)
 	case e.Blackout != nil:
 		clock.correct(&e.Blackout.At)
 		r.Blackouts = append(r.Blackouts, *e.Blackout)

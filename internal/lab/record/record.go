@@ -35,6 +35,7 @@ type Entry struct {
 
 	Blackout   *Blackout   `json:"blackout,omitzero"`
 	Comparison *Comparison `json:"comparison,omitzero"`
+	Stall      *Stall      `json:"stall,omitzero"`
 
 	// Leaks are what the fleet still held of its moves, long after they ended.
 	Leaks []string `json:"leaks,omitzero"`
@@ -56,6 +57,11 @@ type Setup struct {
 
 	// Followers is how many other machines played the run. They are parts 1 and up.
 	Followers int `json:"followers,omitzero"`
+
+	// If there are any, Parts says which machine has each endpoint and daemon, and
+	// ProbeInterval how often each path between two machines is probed.
+	Parts         map[string]int `json:"parts,omitzero"`
+	ProbeInterval time.Duration  `json:"probe_interval,omitzero"`
 
 	// ComparesMemory means that the lab tries to log a Comparison for each move of a stand-in.
 	ComparesMemory bool `json:"compares_memory,omitzero"`
@@ -140,6 +146,18 @@ type Comparison struct {
 	Move      string    `json:"move"`
 	Different int       `json:"different"`     // how many pages are
 	Last      int       `json:"last,omitzero"` // the number of the last of those
+}
+
+// A Stall is a time during which the plain datagrams from one machine to another were
+// late or lost. The machine that they were sent to logs it. If From and To are the same,
+// that machine itself stood still.
+type Stall struct {
+	From  int           `json:"from"` // a part
+	To    int           `json:"to"`
+	Start time.Time     `json:"start"`
+	End   time.Time     `json:"end"`
+	Held  time.Duration `json:"held"` // the longest that a datagram was overdue
+	Lost  int           `json:"lost,omitzero"`
 }
 
 // A Change is a VM's record as the ledger came to have it. The last one of

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/layout"
 	"github.com/tallowmere/ferry/internal/lab/machine"
+	"github.com/tallowmere/ferry/internal/lab/pathprobe"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/testbed"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -56,6 +57,10 @@ func (r *Recorder) Begin(ctx context.Context, atPhase func(trace.Event)) (setup 
 	}
 	for _, n := range bed.Hosts {
 		setup.Hosts = append(setup.Hosts, bed.HostRecord(n))
+	}
+	if setup.Followers > 0 {
+		setup.Parts = bed.PartsOfNodes()
+		setup.ProbeInterval = pathprobe.Interval(len(bed.Machines))
 	}
 	if setup.Routes, err = r.watchLedger(ctx); err != nil {
 		return setup, err
