@@ -46,13 +46,32 @@ func (q Quota) Limit(handler http.Handler) http.Handler {
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := daemon.Caller(r.Context())
-		if allowanceOf(caller).inTurn(r.Context(), func() { handler.ServeHTTP(w, r) }) || r.Context().Err() != nil {
+		left := allowanceOf(caller)
+		r = r.WithContext(context.WithValue(r.Context(), allowanceKey{}, left))
+		if left.inTurn(r.Context(), func() { handler.ServeHTTP(w, r) }) || r.Context().Err() != nil {
 			return
 		}
 		err := fmt.Errorf("%s is over its quota of %d calls at once and %v a second", caller, q.AtOnce, q.PerSecond)
 		LogRefusal(caller, r.URL.Path, err)
 		connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnavailable, err))
 	})
+}
+
+type allowanceKey struct{}
+
+// CountAs makes a call that is being served count against its caller's quota as that many
+// calls. It fails as Unavailable if the quota has no room for them.
+func CountAs(ctx context.Context, calls int) error {
+	left, limited := ctx.Value(allowanceKey{}).(*allowance)
+	if !limited || calls <= 1 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWaitForTurn)
+	defer cancel()
+	if left.pace.WaitN(ctx, calls-1) != nil {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%s is over its quota of %v a second", daemon.Caller(ctx), left.pace.Limit()))
+	}
+	return nil
 }
 
 // inTurn serves a call, and reports false if its turn did not come in time.

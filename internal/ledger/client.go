@@ -32,6 +32,8 @@ import (
 // ErrUnavailable is in the error of a call that no member answered.
 var ErrUnavailable = errors.New("the store did not answer")
 
+var errNoReply = errors.New("no member replied")
+
 // A Client talks to all the store's members. It is safe for concurrent use.
 type Client struct {
 	id        *pki.Identity
@@ -41,6 +43,8 @@ type Client struct {
 	members   []ledgerv1.LedgerClient
 	preferred atomic.Int32 // the member that last said it leads
 	stop      context.CancelFunc
+
+	routineReads, routineWrites batcher
 
 	hints struct {
 		sync.Mutex
@@ -98,7 +102,7 @@ func ask[Req, Resp any](ctx context.Context, c *Client, hedge time.Duration, met
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	if ctx.Value(routineKey{}) != nil {
+	if isRoutine(ctx) {
 		return askInTurn(ctx, c, method, req)
 	}
 
@@ -123,7 +127,7 @@ func ask[Req, Resp any](ctx context.Context, c *Client, hedge time.Duration, met
 	first := int(c.preferred.Load())
 	timer := time.NewTimer(hedge)
 	defer timer.Stop()
-	last := errors.New("no member replied")
+	last := errNoReply
 	for asked := 0; ; asked++ {
 		if asked < len(c.members) {
 			go keepAsking(c.members[(first+asked)%len(c.members)])

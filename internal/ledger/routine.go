@@ -15,8 +15,11 @@ type routineKey struct{}
 
 // Routine marks the calls made under a context as ones that no move waits for, and that
 // every host may be making at once, as after the store has restarted. They are put to
-// one member at a time, are retried slowly, and give way to all others in the store.
+// one member at a time, are retried slowly, and give way to all others in the store. Those
+// that read or swap VMs' records at the same time share a call.
 func Routine(ctx context.Context) context.Context { return context.WithValue(ctx, routineKey{}, true) }
+
+func isRoutine(ctx context.Context) bool { return ctx.Value(routineKey{}) != nil }
 
 // askInTurn puts a routine question to one member after another, until one answers.
 func askInTurn[Req, Resp any](ctx context.Context, c *Client, method call[Req, Resp], msg *Req) (*Resp, error) {

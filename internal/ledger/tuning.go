@@ -23,6 +23,9 @@ const (
 	// For a routine call it grows until 4,000 hosts make about 3,000 tries a second.
 	firstRoutineRetry, lastRoutineRetry = 50 * time.Millisecond, 2 * time.Second
 
+	// gatherTime is how long a routine read or swap waits for others to share its call.
+	gatherTime = 10 * time.Millisecond
+
 	// routineTryTimeout outlasts the second for which a busy member lets a call queue.
 	// Each try is allowed that much longer than the last, or a store that is slower
 	// still would do nothing but work that its callers have given up.

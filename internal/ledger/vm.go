@@ -33,7 +33,7 @@ var ErrExists = errors.New("there is already a VM of that name")
 
 // VM reads a VM's entry.
 func (c *Client) VM(ctx context.Context, name string) (Entry, error) {
-	found, err := c.read(ctx, hedgeUrgent, ledgerv1.VMPrefix+name)
+	found, err := c.readOne(ctx, ledgerv1.VMPrefix+name)
 	if err != nil {
 		return Entry{}, fmt.Errorf("look up %s: %w", name, err)
 	}
@@ -44,7 +44,7 @@ func (c *Client) VM(ctx context.Context, name string) (Entry, error) {
 // are still as in old. Either way it returns the entry as it now is, after one
 // round trip. Finding next already there counts as having swapped.
 func (c *Client) Swap(ctx context.Context, old Entry, next fleet.VM) (now Entry, swapped bool, err error) {
-	found, err := c.write(ctx, hedgeUrgent, old.Incarnation, change(old.record(next.Name), encode(next)))
+	found, err := c.writeOne(ctx, old.Incarnation, change(old.record(next.Name), encode(next)))
 	if err != nil {
 		return Entry{}, false, fmt.Errorf("swap the record of %s: %w", next.Name, err)
 	}

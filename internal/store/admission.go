@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/ferry/internal/daemon"
-	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
@@ -55,7 +54,7 @@ func (a *admission) paceHandshake(hello *tls.ClientHelloInfo) (*tls.Config, erro
 
 // enter waits for a call's turn, which lasts until leave is called. A call is turned away
 // while its caller is still waiting, so that no work is done for one that has given up.
-func (a *admission) enter(ctx context.Context, caller pki.Role, routine bool) (leave func(), err error) {
+func (a *admission) enter(ctx context.Context, caller pki.Role, routine bool, records int) (leave func(), err error) {
 	if caller != pki.Host {
 		return func() {}, nil
 	}
@@ -63,21 +62,22 @@ func (a *admission) enter(ctx context.Context, caller pki.Role, routine bool) (l
 	if routine {
 		queue = a.routine
 	}
+	places := int64(1 + records/recordsPerPlace)
 	waiting, cancel := context.WithTimeout(ctx, maxCallWait)
 	defer cancel()
-	if queue.Acquire(waiting, 1) != nil {
+	if queue.Acquire(waiting, places) != nil {
 		if ctx.Err() == nil {
 			a.shed.Inc()
 		}
 		return nil, connect.NewError(connect.CodeUnavailable, errBusy)
 	}
-	return func() { queue.Release(1) }, nil
+	return func() { queue.Release(places) }, nil
 }
 
 // limit is an interceptor that gives each read and write its turn.
 func (a *admission) limit(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		leave, err := a.enter(ctx, daemon.Caller(ctx).Role, req.Header().Get(ledgerv1.RoutineHeader) != "")
+		leave, err := a.enter(ctx, daemon.Caller(ctx).Role, isRoutine(req.Header()), countRecords(req))
 		if err != nil {
 			return nil, err
 		}

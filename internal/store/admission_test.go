@@ -16,7 +16,7 @@ func TestRoutineCallsKeepNobodyElseWaiting(t *testing.T) {
 		a := newAdmission(prometheus.NewCounter(prometheus.CounterOpts{Name: "shed"}))
 		admitted := func(role pki.Role, routine bool, calls int) (n int) {
 			for range calls {
-				if _, err := a.enter(context.Background(), role, routine); err == nil {
+				if _, err := a.enter(context.Background(), role, routine, 1); err == nil {
 					n++
 				} else if connect.CodeOf(err) != connect.CodeUnavailable {
 					t.Fatalf("a caller would not try again after %v", err)

@@ -21,7 +21,7 @@ import (
 func newHandler(s service, a *admission) http.Handler {
 	serve := func(maxBytes int) http.Handler {
 		_, handler := ledgerv1.NewLedgerHandler(s, boundary.Requests(maxBytes), connect.WithCompression("gzip", nil, nil),
-			connect.WithInterceptors(connect.UnaryInterceptorFunc(oneRecordForHosts), connect.UnaryInterceptorFunc(a.limit)))
+			connect.WithInterceptors(connect.UnaryInterceptorFunc(fewRecordsForHosts), connect.UnaryInterceptorFunc(a.limit)))
 		return handler
 	}
 	trusted := serve(ledgerv1.MaxWriteBytes)
@@ -43,7 +43,7 @@ func newHandler(s service, a *admission) http.Handler {
 			streams.ServeHTTP(w, r)
 		case r.URL.Path != ledgerv1.LedgerReadProcedure && r.URL.Path != ledgerv1.LedgerWriteProcedure:
 			connect.NewErrorWriter().Write(w, r, refuse(caller, r.URL.Path, errors.New("a host may not list or watch records")))
-		case r.Header.Get(ledgerv1.RoutineHeader) != "":
+		case isRoutine(r.Header):
 			routine.ServeHTTP(w, r)
 		default:
 			urgent.ServeHTTP(w, r)
@@ -51,22 +51,40 @@ func newHandler(s service, a *admission) http.Handler {
 	})
 }
 
-// oneRecordForHosts is an interceptor that keeps a host's calls as small as an agent's are.
-func oneRecordForHosts(next connect.UnaryFunc) connect.UnaryFunc {
+// fewRecordsForHosts is an interceptor that keeps a host's calls as small as an agent's are. Each
+// record counts against the host's quota as a call does.
+func fewRecordsForHosts(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		caller := daemon.Caller(ctx)
+		if caller.Role != pki.Host {
+			return next(ctx, req)
+		}
+		allowed := 1
+		if isRoutine(req.Header()) {
+			allowed = ledgerv1.MaxHostRecords
+		}
 		read, _ := req.Any().(*ledgerv1.ReadRequest)
-		write, _ := req.Any().(*ledgerv1.WriteRequest)
 		isDocument := func(key string) bool { return strings.HasPrefix(key, ledgerv1.DocumentPrefix) }
-		switch records := len(read.GetKeys()) + len(write.GetChanges()); {
-		case caller.Role != pki.Host:
-		case records > 1:
-			return nil, refuse(caller, req.Spec().Procedure, fmt.Errorf("a host may name one record in a call, not %d", records))
+		records := countRecords(req)
+		switch {
+		case records > allowed:
+			return nil, refuse(caller, req.Spec().Procedure, fmt.Errorf("the call names %d records, and a host may name %d", records, allowed))
 		case slices.ContainsFunc(read.GetKeys(), isDocument):
 			return nil, refuse(caller, req.Spec().Procedure, errors.New("a host may not read the controllers' documents"))
 		}
+		if err := boundary.CountAs(ctx, records); err != nil {
+			return nil, err
+		}
 		return next(ctx, req)
 	}
+}
+
+func isRoutine(header http.Header) bool { return header.Get(ledgerv1.RoutineHeader) != "" }
+
+func countRecords(req connect.AnyRequest) int {
+	read, _ := req.Any().(*ledgerv1.ReadRequest)
+	write, _ := req.Any().(*ledgerv1.WriteRequest)
+	return len(read.GetKeys()) + len(write.GetChanges())
 }
 
 func refuse(caller pki.Peer, call string, why error) error {

@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -14,10 +18,12 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store"
 	"github.com/tallowmere/ferry/internal/store/storetest"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 func rawClient(s *storetest.Store, host string) ledgerv1.LedgerClient {
@@ -103,5 +109,115 @@ func TestADocumentThatWasWrittenCanBeReplaced(t *testing.T) {
 	}
 	if err := client.PutDocument(t.Context(), "larger", make([]byte, ledger.MaxDocumentBytes+1)); !ledger.Hopeless(err) {
 		t.Errorf("a document that is too large gave %v", err)
+	}
+}
+
+// claimAll has a host confirm the records of its VMs at once, as its agent does.
+func claimAll(ctx context.Context, host *ledger.Client, vms []fleet.VM) []error {
+	errs := make([]error, len(vms))
+	var claims sync.WaitGroup
+	for i, vm := range vms {
+		claims.Go(func() {
+			entry, err := host.VM(ledger.Routine(ctx), vm.Name)
+			if err != nil {
+				errs[i] = err
+				return
+			}
+			want, _ := handover.Claim(handover.Record(entry), vm.Spec, handover.Label{Sequence: vm.Sequence}, vm.Host)
+			_, swapped, err := host.Swap(ledger.Routine(ctx), entry, want)
+			if err == nil && !swapped {
+				err = errors.New("the record was not swapped")
+			}
+			errs[i] = err
+		})
+	}
+	claims.Wait()
+	return errs
+}
+
+// restartUnder restarts a store in which each of some hosts has that many VMs.
+func restartUnder(t testing.TB, hosts, each int) (*storetest.Store, [][]fleet.VM) {
+	s := storetest.Start(t)
+	operator := s.Client(pki.Operator, "dana")
+	incarnation := must.Get(operator.Incarnation(t.Context()))
+	var vms []fleet.VM
+	for i := range hosts * each {
+		spec := fleet.Spec{Name: fmt.Sprint("vm-", i), NIC: fleet.NIC{VNI: uint32(1 + i)}}
+		vms = append(vms, fleet.VM{Spec: spec, Host: fmt.Sprint("h", i/each), Sequence: 1, Incarnation: incarnation})
+	}
+	must.Do(t, operator.Create(t.Context(), vms...))
+	s.Restart()
+	must.Get(operator.NextIncarnation(t.Context(), incarnation))
+	return s, slices.Collect(slices.Chunk(vms, each))
+}
+
+func TestAHostVouchesForItsVMsInFewCalls(t *testing.T) {
+	const vms = 3 * ledgerv1.MaxHostRecords
+	s, byHost := restartUnder(t, 1, vms)
+	before := s.Metric("ferry_store_calls_total")
+	must.Do(t, errors.Join(claimAll(t.Context(), s.Client(pki.Host, "h0"), byHost[0])...))
+	// Six calls are the least. A machine that stalls splits some of them.
+	if calls := s.Metric("ferry_store_calls_total") - before; calls > vms/2 {
+		t.Errorf("%d claims took %v calls", vms, calls)
+	}
+}
+
+func TestAClaimThatIsRefusedSpoilsNoOther(t *testing.T) {
+	s, byHost := restartUnder(t, 2, 30)
+	vms := slices.Insert(slices.Clone(byHost[0]), 7, byHost[1][0])
+	for i, err := range claimAll(t.Context(), s.Client(pki.Host, "h0"), vms) {
+		if isOwn := vms[i].Host == "h0"; isOwn && err != nil || !isOwn && !ledger.Denied(err) {
+			t.Errorf("h0 claimed a VM of %s, with error %v", vms[i].Host, err)
+		}
+	}
+}
+
+// Whatever is wrong with the other swaps in its call, each ends as it would have alone.
+func TestSwapsThatShareACallEndAsTheyWouldAlone(t *testing.T) {
+	s, byHost := restartUnder(t, 1, 40)
+	host := s.Client(pki.Host, "h0")
+	var swaps sync.WaitGroup
+	start := make(chan struct{})
+	for i, vm := range byHost[0] {
+		old := must.Get(host.VM(t.Context(), vm.Name))
+		next, _ := handover.Claim(handover.Record(old), vm.Spec, handover.Label{Sequence: vm.Sequence}, vm.Host)
+		want := next
+		switch i % 4 {
+		case 1: // a duplicate has landed
+			_, _, err := host.Swap(t.Context(), old, next)
+			must.Do(t, err)
+		case 2: // another write has landed
+			want.Sequence++
+			_, _, err := s.Client(pki.Operator, "dana").Swap(t.Context(), old, want)
+			must.Do(t, err)
+		case 3: // the swap is from another incarnation
+			want = old.VM
+			old.Incarnation = "other"
+			next.Incarnation = "other"
+		}
+		swaps.Go(func() {
+			<-start
+			now, swapped, err := host.Swap(ledger.Routine(t.Context()), old, next)
+			stored, _ := host.VM(t.Context(), vm.Name)
+			if err != nil || swapped != (want == next) || now.VM != want || stored.VM != want {
+				t.Errorf("case %d: swapped %v to %+v, with error %v; want %+v", i%4, swapped, now.VM, err, want)
+			}
+		})
+	}
+	close(start)
+	swaps.Wait()
+}
+
+// BenchmarkClaimsAfterARestart is a tenth of the fleet, with the hosts in the store's process.
+func BenchmarkClaimsAfterARestart(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		s, byHost := restartUnder(b, 400, 30)
+		b.StartTimer()
+		wait.Do(byHost, func(vms []fleet.VM) {
+			host := s.Client(pki.Host, vms[0].Host)
+			for errors.Join(claimAll(b.Context(), host, vms)...) != nil {
+			}
+		})
 	}
 }

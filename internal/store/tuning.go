@@ -17,7 +17,8 @@ var (
 )
 
 const (
-	// maxUntrustedRequestBytes holds two versions of a VM's record, with a very long command line.
+	// maxUntrustedRequestBytes holds two versions of a VM's record with a very long command line,
+	// or of each of a host's usual records.
 	maxUntrustedRequestBytes = 256 << 10
 )
 
@@ -35,6 +36,10 @@ const (
 	// maxRoutineCalls is enough writes to share each sync of the disk, and few enough
 	// that a write for a move waits only milliseconds behind them in Raft's log.
 	maxRoutineCalls = 64
+
+	// A call takes the place of one more for every recordsPerPlace that it names, so at
+	// most 256 records are ahead of a move's.
+	recordsPerPlace = 4
 
 	// maxUrgentCalls is a guess at more calls than a drain's moves make at one instant.
 	maxUrgentCalls = 256

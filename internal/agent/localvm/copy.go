@@ -202,8 +202,8 @@ func (c *Copy) Reached(move fleet.Move, e trace.Event) {
 //
 // The claim that ends a move is made at once. Any other is routine: after the store or
 // the agents have restarted, every copy in the fleet makes one. A host's copies
-// take turns at those, by way of routineTurn.
-func (c *Copy) serve(ctx context.Context, afterMove bool, routineTurn chan struct{}) {
+// make those together, in rounds.
+func (c *Copy) serve(ctx context.Context, afterMove bool, rounds *claimRounds) {
 	var retry, sampleDue <-chan time.Time
 	var restorer *restorer
 	if kept := c.Keeper(); kept != nil && c.State().Gate == fleet.Running {
@@ -214,30 +214,30 @@ func (c *Copy) serve(ctx context.Context, afterMove bool, routineTurn chan struc
 		}
 	}
 	backoff := wait.Backoff{First: StoreRetryInterval, Last: lastClaimRetry}
-	claim := func(ctx context.Context) {
-		if _, err := c.Claim(ctx); err != nil && !c.State().Claimed {
+	retryAfter := func(err error) {
+		if err != nil && !c.State().Claimed {
 			retry = time.After(backoff.Next())
 		}
 	}
 	for c.State().Gate == fleet.Running && ctx.Err() == nil {
-		var turn chan<- struct{}
+		var round <-chan struct{}
 		switch {
 		case c.State().Claimed:
 			afterMove = false
 			backoff.Reset()
 		case retry == nil && afterMove:
-			claim(ctx)
+			_, err := c.Claim(ctx)
+			retryAfter(err)
 			afterMove = retry != nil
 		case retry == nil:
-			turn = routineTurn
+			round = rounds.next()
 		}
 		select {
-		case turn <- struct{}{}:
-			endTurn := sync.OnceFunc(func() { <-routineTurn })
-			stuck := time.AfterFunc(StoreTimeout, endTurn) // one stuck keeper must not hold up the others
-			claim(ledger.Routine(ctx))
-			stuck.Stop()
-			endTurn()
+		case <-round:
+			_, err := c.Claim(ledger.Routine(ctx))
+			if storeAway := rounds.noteResult(err); !storeAway {
+				retryAfter(err)
+			}
 		case task := <-c.tasks:
 			claimed := c.State().Claimed
 			task()

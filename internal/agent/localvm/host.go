@@ -82,13 +82,13 @@ type Host struct {
 
 	allowances allowances
 
-	routineTurn chan struct{} // holds a token while a copy makes a routine claim
+	claimRounds *claimRounds
 	keeperEnded chan struct{} // the keeper may have left a note that its VM has shut down
 }
 
 // NewHost returns a host with no copies. Call Adopt before anybody is answered.
 func NewHost(ctx context.Context, config Config) *Host {
-	return &Host{ctx: ctx, config: config, room: newRoom(config.Self.Memory), routineTurn: make(chan struct{}, 1), keeperEnded: make(chan struct{}, 1)}
+	return &Host{ctx: ctx, config: config, room: newRoom(config.Self.Memory), claimRounds: newClaimRounds(), keeperEnded: make(chan struct{}, 1)}
 }
 
 // Find returns the host's copy of a VM, or nil if there is certainly none. It fails
@@ -201,7 +201,7 @@ func (h *Host) Start(c *Copy, finishMove func()) (err error) {
 			finishMove()
 			go c.learnWarmUp(h.ctx)
 		}
-		c.serve(h.ctx, finishMove != nil, h.routineTurn)
+		c.serve(h.ctx, finishMove != nil, h.claimRounds)
 		if h.ctx.Err() == nil {
 			h.remove(c)
 		}

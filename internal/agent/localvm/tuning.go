@@ -19,6 +19,9 @@ const (
 	// The wait before a claim is tried again doubles up to lastClaimRetry. It is a guess.
 	lastClaimRetry = time.Second
 
+	// claimRoundDelay lets all a host's copies hear of a reason to claim before any does. It is a guess.
+	claimRoundDelay = 5 * time.Millisecond
+
 	// roomTimeout bounds the wait for other copies to leave and free their memory.
 	// Freeing takes about 200ms for each GiB.
 	roomTimeout = 10 * time.Second

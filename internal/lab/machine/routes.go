@@ -33,6 +33,10 @@ func (m *Local) StartSimHosts(ctx context.Context) error {
 		Authority:  l.AuthorityDir(),
 		Record:     l.Record,
 	}
+	// One machine has no room for three more connections from each of thousands of hosts.
+	if len(l.Peers) > 1 {
+		config.Store = layout.Addrs(l.Stores)
+	}
 	ctx, cancel := context.WithTimeout(ctx, BootTimeout)
 	defer cancel()
 	m.fillers = len(fillers)

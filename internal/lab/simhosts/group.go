@@ -31,6 +31,9 @@ type Config struct {
 	// the hosts speak plain BGP.
 	Authority string
 
+	// Store has the members at which the hosts claim their VMs after it has restarted, if they are to.
+	Store []netip.Addr
+
 	// Record is the directory of the run's record, if there is one.
 	Record string
 }
@@ -51,6 +54,10 @@ type process struct {
 // sessions. The command must run Verb, and start must start it where Block is.
 func Start(ctx context.Context, config Config, command func() *exec.Cmd, start func(*exec.Cmd) error) (*Group, error) {
 	routes := routesByHost(config)
+	names := map[string][]string{}
+	for _, vm := range config.VMs {
+		names[vm.Host] = append(names[vm.Host], vm.Name)
+	}
 	g := new(Group)
 	for hosts := range slices.Chunk(config.Hosts, perProcess) {
 		p, err := startProcess(command(), start)
@@ -58,9 +65,10 @@ func Start(ctx context.Context, config Config, command func() *exec.Cmd, start f
 			return nil, errors.Join(err, g.Stop())
 		}
 		g.processes = append(g.processes, p)
-		s := share{Hosts: hosts, Reflectors: config.Reflectors, Authority: config.Authority, Record: config.Record}
+		s := share{Hosts: hosts, Reflectors: config.Reflectors, Authority: config.Authority, Record: config.Record, Store: config.Store}
 		for _, host := range hosts {
 			s.Routes = append(s.Routes, routes[host.Name]...)
+			s.Fillers = append(s.Fillers, names[host.Name])
 		}
 		p.tell(s)
 	}

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -22,6 +23,8 @@ import (
 // A share is the part of a Group that one process holds.
 type share struct {
 	Hosts      []fleet.Host
+	Fillers    [][]string // the names of each host's
+	Store      []netip.Addr
 	Routes     []location.Route
 	Reflectors []netip.Addr
 	Authority  string
@@ -73,6 +76,7 @@ func Serve(in io.Reader, out io.Writer) (err error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	s.startClaiming(ctx, assigned)
 	for {
 		var o order
 		if orders.Decode(&o) != nil {
@@ -106,6 +110,19 @@ func newServer(assigned share, installs *record.Installs) (*server, error) {
 		h.connect()
 	}
 	return s, nil
+}
+
+// startClaiming gives every vmsPerAgent fillers their own connections to the store, so that it
+// is loaded as by real hosts, however few the simulated ones are.
+func (s *server) startClaiming(ctx context.Context, assigned share) {
+	if len(assigned.Store) == 0 {
+		return
+	}
+	for i, host := range assigned.Hosts {
+		for fillers := range slices.Chunk(assigned.Fillers[i], vmsPerAgent) {
+			go keepClaimed(ctx, s.hosts[host.Addr].config.Identity, host.Name, assigned.Store, fillers)
+		}
+	}
 }
 
 func (s *server) move(routes []location.Route) {

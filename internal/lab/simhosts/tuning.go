@@ -15,3 +15,10 @@ const (
 	// steadyGCPercent is the garbage collector's target once the tables are full.
 	steadyGCPercent = 5
 )
+
+// Claims are made as an agent makes them, which has about vmsPerAgent VMs.
+const (
+	vmsPerAgent     = 31
+	firstClaimRetry = 100 * time.Millisecond
+	lastClaimRetry  = time.Second
+)

@@ -37,3 +37,7 @@ func TombstoneKey(nic fleet.NIC) string {
 // RestoreMark is a document that `ferry store restore` adds to the backup's records. It tells
 // the next leader, which deletes it, that the jobs in the ledger may be long out of date.
 const RestoreMark = "restored"
+
+// MaxHostRecords is the most records that a host may name in a routine call, and twice the VMs
+// of a usual host. In any other call it may name one.
+const MaxHostRecords = 64

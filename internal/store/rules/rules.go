@@ -189,30 +189,44 @@ func checkHost(name string, host versions[fleet.Host]) error {
 	return nil
 }
 
-// checkAgainstRecords makes the checks of a host's change that need a read. It returns an
-// error, or the record that stands in the change's way, or neither.
-func checkAgainstRecords(ctx context.Context, read func(context.Context, []string) (*ledgerv1.ReadResponse, error), change *ledgerv1.Change) (*ledgerv1.ReadResponse, error) {
+// checkAgainstRecords makes the checks of a host's changes that need a read. It returns an
+// error, or the records that the changes name if one stands in their way, or neither.
+func checkAgainstRecords(ctx context.Context, read func(context.Context, []string) (*ledgerv1.ReadResponse, error), changes []*ledgerv1.Change) (*ledgerv1.ReadResponse, error) {
 	// A write enters Raft's log even if its condition fails, and every member keeps the log
-	// in memory. So a condition that is unusually large must first be seen to hold.
-	if old := change.Old; len(old.Value) > maxUncheckedBytes {
-		found, err := read(ctx, []string{old.Key})
-		if err != nil || !bytes.Equal(found.Records[0].Value, old.Value) {
+	// in memory. So conditions that are many, or unusually large, must first be seen to hold.
+	if len(changes) > 1 || len(changes[0].Old.Value) > maxUncheckedBytes {
+		found, err := read(ctx, keysOf(changes))
+		holds := func(record *ledgerv1.Record, change *ledgerv1.Change) bool {
+			return bytes.Equal(record.Value, change.Old.Value) && (change.Old.Revision == 0 || change.Old.Revision == record.Revision)
+		}
+		if err != nil || !slices.EqualFunc(found.Records, changes, holds) {
 			return found, err
 		}
 	}
+	for _, change := range changes {
+		if !strings.HasPrefix(change.Old.Key, ledgerv1.HostPrefix) {
+			continue
+		}
+		if err := checkRackName(ctx, read, change); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
 
-	// In a rack with another host's name, a host would receive the VMs that are sent to that
-	// one. If the other host registers later, package inventory finds the clash.
+// checkRackName refuses a rack with another host's name, in which a host would receive the VMs that
+// are sent to that one. If the other host registers later, package inventory finds the clash.
+func checkRackName(ctx context.Context, read func(context.Context, []string) (*ledgerv1.ReadResponse, error), change *ledgerv1.Change) error {
 	e, err := parseEdit(change)
 	old, next := e.host.old, e.host.next
 	if err != nil || next == nil || old != nil && old.Rack == next.Rack {
-		return nil, err
+		return err
 	}
 	found, err := read(ctx, []string{ledgerv1.HostPrefix + next.Rack})
 	if err == nil && len(found.Records[0].Value) > 0 {
-		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s cannot be in the rack %s, because a host has that name; give the rack another", next.Name, next.Rack))
+		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s cannot be in the rack %s, because a host has that name; give the rack another", next.Name, next.Rack))
 	}
-	return nil, err
+	return err
 }
 
 // aboveTombstones checks that each added VM is above the tombstone of its route,

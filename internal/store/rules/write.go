@@ -43,14 +43,10 @@ func Check(self *pki.Identity, caller pki.Peer, req *ledgerv1.WriteRequest) (Wri
 func (w Write) Apply(ctx context.Context, r Records, incarnation string) (*ledgerv1.ReadResponse, error) {
 	changes := w.req.Changes
 	if w.req.Incarnation != incarnation {
-		var keys []string
-		for _, change := range changes {
-			keys = append(keys, change.Old.Key)
-		}
-		return r.Read(ctx, keys)
+		return r.Read(ctx, keysOf(changes))
 	}
 	if w.caller.Role == pki.Host {
-		if found, err := checkAgainstRecords(ctx, r.Read, changes[0]); found != nil || err != nil {
+		if found, err := checkAgainstRecords(ctx, r.Read, changes); found != nil || err != nil {
 			return found, err
 		}
 	}
@@ -67,4 +63,11 @@ func (w Write) Apply(ctx context.Context, r Records, incarnation string) (*ledge
 		found.Records = found.Records[:len(changes)]
 	}
 	return found, err
+}
+
+func keysOf(changes []*ledgerv1.Change) (keys []string) {
+	for _, change := range changes {
+		keys = append(keys, change.Old.Key)
+	}
+	return keys
 }
