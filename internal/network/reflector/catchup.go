@@ -57,9 +57,15 @@ func (p *peer) sendLatest(buckets []int) {
 	p.r.mu.Unlock()
 	p.r.quota.charge(p.Addr, fleet.Bytes(len(updates)), time.Now())
 
-	p.sending.Lock()
-	p.send(evpn.AppendRecompare(updates))
-	p.sending.Unlock()
+	for updates = evpn.AppendRecompare(updates); len(updates) > 0 && p.Err() == nil; {
+		piece := evpn.Cut(updates, max(int(p.r.egress.pieceSize()), evpn.MaxSize))
+		updates = updates[len(piece):]
+		p.r.egress.download(p, fleet.Bytes(len(piece)), func() {
+			p.sending.Lock()
+			defer p.sending.Unlock()
+			p.send(piece)
+		})
+	}
 	wait.Wake(p.backlogged)
 }
 
@@ -144,18 +150,29 @@ func (p *peer) takeTurn(buckets []int) []int {
 // buckets that are left. The log goes first, so a fresh move overtakes the
 // download.
 func (p *peer) sendBuckets(buffer []byte, buckets []int) ([]byte, []int) {
-	p.sending.Lock()
-	defer p.sending.Unlock()
+	count, size := p.r.bucketsFor(p.r.egress.pieceSize(), buckets)
+	p.r.quota.charge(p.Addr, size, time.Now())
+	p.r.egress.download(p, size, func() {
+		p.sending.Lock()
+		defer p.sending.Unlock()
+		p.r.mu.Lock()
+		for _, bucket := range buckets[:count] {
+			buffer = append(buffer, p.r.routes.encoded(bucket)...)
+		}
+		p.r.mu.Unlock()
+		if p.sendLog(p.sendUpdates) {
+			p.sendUpdates(buffer)
+		}
+	})
+	return buffer, buckets[count:]
+}
 
-	p.r.mu.Lock()
-	for ; len(buckets) > 0 && len(buffer) < maxWrite; buckets = buckets[1:] {
-		buffer = append(buffer, p.r.routes.encoded(buckets[0])...)
+// bucketsFor returns how many of the first buckets it takes to pass a size, and their own size.
+func (r *Reflector) bucketsFor(wanted fleet.Bytes, buckets []int) (count int, size fleet.Bytes) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for ; count < len(buckets) && size <= wanted; count++ {
+		size += fleet.Bytes(len(r.routes.encoded(buckets[count])))
 	}
-	p.r.mu.Unlock()
-	p.r.quota.charge(p.Addr, fleet.Bytes(len(buffer)), time.Now())
-
-	if p.sendLog(p.sendUpdates) {
-		p.sendUpdates(buffer)
-	}
-	return buffer, buckets
+	return count, size
 }

@@ -148,3 +148,26 @@ func TestAPeerThatFallsBehindTheLogKeepsItsSession(t *testing.T) {
 		t.Errorf("the session has ended: %v", err)
 	}
 }
+
+func TestDownloadsKeepToTheirShareWhileSweepsWait(t *testing.T) {
+	const update, piece = 212, 12 * fleet.KiB
+	var s shares
+	var swept, downloaded fleet.Bytes
+	now := time.Unix(1e9, 0)
+	for range 100_000 {
+		s.sweepWaited = now
+		for s.admitDownload(piece, now) {
+			downloaded += piece
+		}
+		s.noteSweep(update)
+		swept += update
+	}
+	if share := float64(swept) / float64(swept+downloaded); share < usableSpeed-0.01 || share > usableSpeed+0.01 {
+		t.Errorf("sweeps had %.2f of the link, want %v", share, usableSpeed)
+	}
+	for range 100 {
+		if !s.admitDownload(piece, now.Add(2*sweepPriority)) {
+			t.Fatal("a download had to wait although no sweep did")
+		}
+	}
+}

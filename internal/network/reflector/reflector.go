@@ -91,6 +91,7 @@ type Reflector struct {
 // New makes a reflector that knows nothing yet.
 func New(config Config) *Reflector {
 	r := &Reflector{
+		egress:        egress{nextDownload: make(chan struct{}, 1)},
 		config:        config,
 		caughtUp:      make(chan struct{}),
 		registry:      newRegistry(),

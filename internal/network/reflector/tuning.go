@@ -102,6 +102,13 @@ const (
 	// 400 endpoints downloaded, a new route took at most 115ms to reach the others.
 	maxDownloads = 12
 
+	// One write of a download is what the link carries in pieceTime, so that minWindowWrites
+	// of them are about the window's headroom.
+	pieceTime = 2 * time.Millisecond
+
+	// Downloads keep to their share of the link for sweepPriority after a sweep has had to wait.
+	sweepPriority = 5 * windowPoll
+
 	// After downloadBurst, which is four tables of 120,000 routes, one endpoint is sent the
 	// table no faster than downloadRate on average. It gets new routes meanwhile.
 	downloadBurst            = 64 * fleet.MiB

@@ -54,10 +54,14 @@ func (r *Reflector) sweep(ctx context.Context, w *sendWorker) {
 
 		place := r.log.Load().end()
 		for _, p := range peers {
-			r.egress.serve(p)
+			if !r.egress.serve(ctx, p) {
+				return
+			}
 		}
 		for len(w.wake) == 0 && r.egress.hasTail() {
-			time.Sleep(windowPoll)
+			if !wait.For(ctx, windowPoll) {
+				return
+			}
 		}
 		w.swept.Store(place)
 	}
