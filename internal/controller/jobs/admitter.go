@@ -199,18 +199,22 @@ func (r *Runner) admit(draft *job.Job, decide func(*job.Trial) error) error {
 	measuring.Go(func() { r.pacer.measure(r.term) })
 	r.profile(pending, draft.Tasks, true)
 	measuring.Wait()
+	room := &r.room
+	if draft.Order.DryRun {
+		room = new(sync.Mutex) // a dry run books nothing, so it need not queue behind other jobs' plans
+	}
 	var trial *job.Trial
 	for {
-		r.room.Lock()
+		room.Lock()
 		if trial == nil || !trial.StillRefuses() {
 			trial = r.plan(pending, draft)
 		}
 		step := pending.Next(trial, time.Now())
 		if step.Kind == job.Decide || r.term.Err() != nil {
-			defer r.room.Unlock()
+			defer room.Unlock()
 			break
 		}
-		r.room.Unlock()
+		room.Unlock()
 
 		switch step.Kind {
 		case job.ProfileAgain:

@@ -15,6 +15,8 @@ type Forecast struct {
 	jobs  []*Job // of each move
 	asOf  time.Time
 
+	derated plan.Fleet // with the link rates that slow hosts seem to have now
+
 	left   map[*Job]time.Duration // without the jobs of which no move can end
 	drains map[*Job]plan.Drain    // what each preparation's drain would take if it began now
 }
@@ -27,7 +29,7 @@ func (s *State) Forecast(v *View, pace float64, now time.Time) Forecast {
 	}
 	s.showHolds(v)
 	booked := s.Bookings(v).Tasks
-	f := Forecast{hosts: s.health.Derate(v.Fleet), moves: plan.Clone(Moves(booked)), asOf: now}
+	f := Forecast{hosts: v.Fleet, derated: s.health.Derate(v.Fleet), moves: plan.Clone(Moves(booked)), asOf: now}
 	for _, t := range booked {
 		f.jobs = append(f.jobs, t.Parent)
 	}
@@ -38,7 +40,7 @@ func (s *State) Forecast(v *View, pace float64, now time.Time) Forecast {
 func (f *Forecast) Simulate() {
 	f.left = map[*Job]time.Duration{}
 	ahead := map[*Job][]*plan.Transfer{}
-	for i, end := range plan.Simulate(f.hosts, f.moves) {
+	for i, end := range plan.Simulate(f.derated, f.moves) {
 		j := f.jobs[i]
 		if end < fleet.Forever {
 			f.left[j] = max(f.left[j], end)
@@ -49,7 +51,7 @@ func (f *Forecast) Simulate() {
 	}
 	f.drains = map[*Job]plan.Drain{}
 	for j, moves := range ahead { // any order
-		f.drains[j] = plan.DrainNow(f.hosts, moves)
+		f.drains[j] = plan.DrainNow(f.hosts, moves) // by the configured rates, as the drain's own estimate will be
 	}
 }
 
