@@ -121,7 +121,7 @@ func (in *Injector) AtPhase(e trace.Event) {
 	in.mu.Lock()
 	ctx := in.ctx
 	for i, fault := range in.bed.Scenario.Faults {
-		if ctx != nil && in.matches(fault.When, e) {
+		if ctx != nil && in.bed.Scenario.Awaits(fault, e) {
 			if in.seen[i]++; in.seen[i] == fault.When.Nth {
 				due = append(due, i)
 			}
@@ -133,10 +133,6 @@ func (in *Injector) AtPhase(e trace.Event) {
 		in.fire(ctx, i, in.randomFor(i), e)
 		in.active.Done()
 	}
-}
-
-func (in *Injector) matches(when scenario.When, e trace.Event) bool {
-	return when.Phase == e.Phase && (when.VM == scenario.AnyVM || slices.Contains(in.bed.Scenario.Members(when.VM), e.VM))
 }
 
 // fire returns as soon as the fault has taken effect, and sees to the rest of it

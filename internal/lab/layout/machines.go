@@ -82,16 +82,45 @@ func simNodes(f scenario.Fleet, machines int) []Node {
 	return nodes
 }
 
-// assignMachines gives every node to one of the machines. The racks' hosts are spread
-// over theirs in order and evenly. The other nodes go round theirs, so that replicas
-// are apart.
+// assignMachines gives every node to one of the machines. The racks' hosts are spread over
+// theirs in order. The other nodes go round theirs, so that replicas are apart.
 func (l *Layout) assignMachines(machines division) {
 	racked := l.Scenario.Fleet.Racks * l.Scenario.Fleet.HostsPerRack
-	for i := range racked {
-		l.Hosts[i].Part = machines.racks[i*len(machines.racks)/racked]
+	hasVMs := map[string]bool{}
+	for _, vm := range l.Scenario.VMs() {
+		hasVMs[vm.Host] = true
 	}
+	// In a large fleet with its VMs on a few hosts, those hosts do most of the work.
+	parts := machines.racks
+	busyHostsApart := len(parts) < racked && len(hasVMs) <= len(parts)/2
+	var sharing []*Node
+	for i := range racked {
+		if host := &l.Hosts[i]; busyHostsApart && hasVMs[host.Name] {
+			host.Part, parts = parts[0], parts[1:]
+		} else {
+			sharing = append(sharing, host)
+		}
+	}
+	spread(sharing, parts)
 	dealOut(machines.controlPlane, l.Stores, l.Controllers, l.Reflectors)
 	dealOut(machines.extras, l.Hosts[racked:], l.SimNodes)
+}
+
+// spread divides hosts evenly among parts. It keeps each rack whole if there are racks
+// enough, because an uplink that is in pieces has to be arbitrated.
+func spread(hosts []*Node, parts []int) {
+	var racks []string
+	for _, host := range hosts {
+		racks = append(racks, host.Rack)
+	}
+	racks = slices.Compact(racks)
+	for i, host := range hosts {
+		if len(racks) >= len(parts) {
+			host.Part = parts[slices.Index(racks, host.Rack)*len(parts)/len(racks)]
+		} else {
+			host.Part = parts[i*len(parts)/len(hosts)]
+		}
+	}
 }
 
 func dealOut(parts []int, groups ...[]Node) {

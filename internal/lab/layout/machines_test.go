@@ -78,7 +78,7 @@ func TestServicesHaveMachinesOfTheirOwn(t *testing.T) {
 		{"a rack on four, by the flag", 2, 18, 10, 10, 10},
 	}
 	for _, tt := range tests {
-		s, err := scenario.Parse(fmt.Appendf(nil, `{fleet: {racks: %d, hosts_per_rack: 40, host_memory: 1GiB}, vms: [{group: web, count: 1200, at: r0, memory: 16MiB}]}`, tt.racks))
+		s, err := scenario.Parse(fmt.Appendf(nil, `{fleet: {racks: %d, hosts_per_rack: 40, host_memory: 1GiB}, vms: [{group: web, count: 1200, at: [r0, r1], memory: 16MiB}]}`, tt.racks))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -99,6 +99,28 @@ func TestServicesHaveMachinesOfTheirOwn(t *testing.T) {
 			if nodes[part] != tt.hostsOnEach {
 				t.Errorf("%s: part %d has %d hosts, want %d", tt.name, part, nodes[part], tt.hostsOnEach)
 			}
+		}
+	}
+}
+
+func TestTheFewHostsWithVMsHaveAMachineEach(t *testing.T) {
+	s, err := scenario.Parse([]byte(`{fleet: {racks: 100, hosts_per_rack: 40, host_memory: 1GiB}, vms: [{group: web, count: 1200, at: r0, memory: 16MiB}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	lay := New(Config{Scenario: s, Record: "record", Peers: make([]netip.Addr, 110), ServiceMachines: 20})
+	hostsOn := map[int]int{}
+	for _, n := range lay.Hosts {
+		hostsOn[n.Part]++
+	}
+	for part := 20; part < 60; part++ {
+		if host := lay.Hosts[part-20]; host.Part != part || hostsOn[part] != 1 {
+			t.Errorf("%s is on part %d, and part %d has %d hosts", host.Name, host.Part, part, hostsOn[part])
+		}
+	}
+	for part := 60; part < 110; part++ {
+		if hostsOn[part] != 40 && hostsOn[part] != 80 {
+			t.Errorf("part %d has %d hosts, and not one or two whole racks", part, hostsOn[part])
 		}
 	}
 }

@@ -127,17 +127,20 @@ func (f *follower) BeginRecording(vms []fleet.VM, _ *Nothing) error {
 		return err
 	}
 	go leader.SendEvents(f.ctx, f.layout.Part, f.fail)
-	return f.local.BeginRecording(f.ctx, vms, remoteListener{leader, f.fail})
+	return f.local.BeginRecording(f.ctx, vms, remoteListener{leader, f.layout.Scenario, f.fail})
 }
 
 // A remoteListener is the machine.Listener of part 0, as a follower reaches it.
 type remoteListener struct {
-	leader *Peer
-	fail   func(error)
+	leader   *Peer
+	scenario *scenario.Scenario
+	fail     func(error)
 }
 
+// AtPhase holds a move for a round trip to part 0 only if a fault waits for its VM.
 func (l remoteListener) AtPhase(e trace.Event) {
-	if !e.Held { // no fault waits for it
+	awaits := func(f scenario.Fault) bool { return l.scenario.Awaits(f, e) }
+	if !slices.ContainsFunc(l.scenario.Faults, awaits) {
 		return
 	}
 	if err := l.leader.Call("AtPhase", e, nil); err != nil {

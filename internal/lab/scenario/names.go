@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
 // RackName is the name of rack r.
@@ -103,6 +104,11 @@ func (s *Scenario) Members(name string) []string {
 		}
 	}
 	return members
+}
+
+// Awaits reports whether a fault counts an event towards its nth.
+func (s *Scenario) Awaits(f Fault, e trace.Event) bool {
+	return f.When.Phase == e.Phase && (f.When.VM == AnyVM || slices.Contains(s.Members(f.When.VM), e.VM))
 }
 
 func (g Group) vmName(n int) string { return g.Name + "-" + strconv.Itoa(n) }
