@@ -1,10 +1,18 @@
-.PHONY: ferry check lint generated-is-current unit simulation test test-ci test-simulation test-hosts test-all rig bench bench-faults generate generate-proto generate-ebpf docs
+.PHONY: ferry package check lint generated-is-current unit simulation test test-ci test-simulation test-hosts test-all rig bench bench-faults generate generate-proto generate-ebpf docs
 
 # Tests share out the machine's cores, so two targets must not run at once.
 .NOTPARALLEL:
 
 ferry:
 	go build -o ferry ./cmd/ferry
+
+# package builds a static binary and a Debian package of it. It needs only Go. Without Git, the
+# version names no commit.
+OUT = out
+COMMIT = $(shell TZ=UTC git log -1 --format=%cd.%h --date=format-local:%Y%m%d%H%M%S 2>/dev/null)
+package:
+	CGO_ENABLED=0 go build -trimpath -buildvcs=false -ldflags '-s -w -X github.com/tallowmere/ferry/internal/daemon.commit=$(COMMIT)' -o $(OUT)/ferry ./cmd/ferry
+	deploy/debian/build $(OUT)/ferry $(OUT)/ferry.deb
 
 TOOL = go tool -modfile=tools/go.mod
 UNITS = ./api/... ./cmd/... ./internal/...

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -54,11 +55,12 @@ func runOnMachines(t *testing.T, script string, addresses []string) (machines st
 	tools, _ := filepath.Abs("testdata/machines")
 
 	built := filepath.Dir(binary(t))
+	deb := debianPackage(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "unshare", "--net", "--pid", "--mount-proc", "--kill-child", filepath.Join(tools, "build"), path)
 	cmd.Args = append(cmd.Args, addresses...)
-	cmd.Env = []string{"MACHINES=" + machines, "BUILT=" + built, "PATH=" + tools + ":/usr/sbin:/usr/bin"}
+	cmd.Env = []string{"MACHINES=" + machines, "BUILT=" + built, "PACKAGE=" + deb, "PATH=" + tools + ":/usr/sbin:/usr/bin"}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	makeRoomForPings(t, "MACHINES="+machines)
 	out, err = cmd.CombinedOutput()
@@ -67,6 +69,28 @@ func runOnMachines(t *testing.T, script string, addresses []string) (machines st
 		t.Fatalf("%v; the machines' files and logs are in %s", err, machines)
 	}
 	return machines, out
+}
+
+var packaged struct {
+	sync.Once
+	path string
+	out  []byte
+	err  error
+}
+
+// debianPackage packages the binary that the other tests use.
+func debianPackage(t *testing.T) string {
+	ferry := binary(t)
+	packaged.Do(func() {
+		packaged.path = ferry + ".deb"
+		cmd := exec.Command("deploy/debian/build", ferry, packaged.path)
+		cmd.Dir = ".."
+		packaged.out, packaged.err = cmd.CombinedOutput()
+	})
+	if packaged.err != nil {
+		t.Fatalf("build the package: %v\n%s", packaged.err, packaged.out)
+	}
+	return packaged.path
 }
 
 // commandsOf joins the sh blocks of a document.

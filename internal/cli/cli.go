@@ -53,10 +53,11 @@ var chapters = []struct{ title, verbs string }{
 func Main(args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	return execute(ctx, rootCommand(), args)
+	return execute(ctx, Root(), args)
 }
 
-func rootCommand() *cobra.Command {
+// Root is the ferry command, with every verb.
+func Root() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "ferry",
 		Short: "Live-migrate VMs between hosts, and move their network routes with them",

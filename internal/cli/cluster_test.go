@@ -68,7 +68,7 @@ func TestNamingTheClusterNeverSpoilsJSON(t *testing.T) {
 	}
 
 	both := must.Get(os.Create(filepath.Join(t.TempDir(), "both")))
-	root := rootCommand()
+	root := Root()
 	root.SetOut(both)
 	root.SetErr(both)
 	execute(t.Context(), root, strings.Fields(line))

@@ -45,7 +45,7 @@ WARNING: DIR holds every key of the cluster. Lock it away or delete it afterward
 		return c.print(machines, func(w io.Writer) {
 			for _, addr := range slices.SortedFunc(maps.Keys(machines), netip.Addr.Compare) {
 				fmt.Fprintf(w, "copy %s to %s on %s, and there run\n  systemctl enable --now %s\n",
-					filepath.Join(dir, addr.String()), install.ConfigDir, addr, install.Units(install.ConfigDir, machines[addr]...))
+					filepath.Join(dir, addr.String()), install.ConfigDir, addr, install.Units(machines[addr]...))
 			}
 			fmt.Fprintf(w, "copy %s to ~/.config/ferry, and add hosts with `ferry token`\n", filepath.Join(dir, install.OperatorDir))
 			fmt.Fprintf(w, "WARNING: %s holds every key of the cluster. Lock it away or delete it afterwards.\n", dir)

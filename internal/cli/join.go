@@ -20,8 +20,8 @@ func joinCommand() *cobra.Command {
 		Use:   "join TOKEN",
 		Short: "Add this machine to a cluster, with a token from an operator",
 		Long: `Join creates a private key on this machine, has a controller sign a certificate for
-it, and writes the configuration for the token's role. A daemon also gets a systemd
-unit. Give - as the token to read it from standard input.
+it, and writes the configuration for the token's role. Give - as the token to read it
+from standard input.
 
 To replace an expired or revoked certificate, join again with a token from
 "ferry token --role ROLE --name NAME". The machine keeps every setting that you do
@@ -66,11 +66,14 @@ cordon it: the store accepts those changes only from a cordoned host.`,
 func showJoin(w io.Writer, join install.Join) {
 	joined, next := "joined", "ferry host list"
 	if join.Again {
-		joined, next = "joined again", "systemctl restart ferry-"+install.Verb(join.Role)
+		joined, next = "joined again", "systemctl restart "+install.Units(join.Role)
 	} else if join.IsDaemon() {
-		next = "systemctl enable --now " + install.UnitFile(join.Dir, join.Role)
+		next = "systemctl enable --now " + install.Units(join.Role)
 	}
 	fmt.Fprintf(w, "%s as %s %s; its settings are in %s\n  next: %s\n", joined, join.Role, join.Name, join.ConfigFile(), next)
+	if join.IsDaemon() && join.Dir != install.ConfigDir {
+		fmt.Fprintf(w, "  The packaged unit reads %s. Change its paths first, with `systemctl edit --full %s`.\n", install.ConfigDir, install.Units(join.Role))
+	}
 	if join.OldAddr.IsValid() && join.Role == pki.Host {
 		fmt.Fprintf(w, "  WARNING: the routes to this host's VMs still lead to %s. Run `ferry cordon` on this host before the restart, since only a cordoned host may change its address. Afterwards run `ferry audit` to renew the routes, and `ferry uncordon`.\n", join.OldAddr)
 	}

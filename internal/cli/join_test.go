@@ -32,15 +32,13 @@ func appendTo(path, text string) {
 func TestJoiningAgainKeepsAHostsSettings(t *testing.T) {
 	t.Parallel()
 	r, dir := newRig(t), t.TempDir()
-	config, unit := filepath.Join(dir, "agent.yaml"), filepath.Join(dir, "ferry-agent.service")
+	config := filepath.Join(dir, "agent.yaml")
 	expect(t, 0, "join "+r.token("")+" --name r2h0 --addr 10.0.2.1 --rack r2 --memory 480GiB --link 25Gbit --uplink 100Gbit --dir "+dir, "systemctl enable")
 	appendTo(config, "# until the flapping is understood\nlog-level: debug\n")
-	appendTo(unit, "# edited by hand\n")
 	kept := []string{"addr: 10.0.2.1", "rack: r2", "link: 25Gbit", "uplink: 100Gbit", "# until the flapping is understood", "log-level: debug"}
 
 	again := ferry(t, "join "+r.token("--name r2h0")+" --dir "+dir)
 	wantLines(t, config, append(kept, "memory: 480GiB")...)
-	wantLines(t, unit, "# edited by hand")
 	if !strings.Contains(again.stdout, "systemctl restart ferry-agent") {
 		t.Errorf("joining again does not say to restart the agent: %+v", again)
 	}

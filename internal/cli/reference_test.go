@@ -45,7 +45,7 @@ func generated(t *testing.T, path, want string) {
 
 func TestCommandReference(t *testing.T) {
 	var contents, sections strings.Builder
-	root := rootCommand()
+	root := Root()
 	for _, cmd := range root.Commands() {
 		if cmd.GroupID == "" && !cmd.Hidden {
 			t.Errorf("ferry %s is in no chapter; add it to one in cli.go", cmd.Name())
@@ -110,7 +110,7 @@ func TestConfigurationReference(t *testing.T) {
 	new(daemon.Config).AddFlags(shared)
 	section("Every daemon", shared, new(pflag.FlagSet))
 	for _, role := range install.Daemons {
-		cmd, _, _ := rootCommand().Find([]string{install.Verb(role)})
+		cmd, _, _ := Root().Find([]string{install.Verb(role)})
 		section("The "+cmd.Name(), cmd.Flags(), shared)
 	}
 	generated(t, "docs/reference/configuration.md", doc.String())
@@ -156,7 +156,7 @@ func documents(t *testing.T) []string {
 }
 
 func TestDocumentsNameOnlyCommandsAndFlagsThatExist(t *testing.T) {
-	root := rootCommand()
+	root := Root()
 	root.InitDefaultCompletionCmd()
 	mention := regexp.MustCompile("(?m)(?:^ *|[`$&] ?|\\./|sudo |try: )ferry ([a-z][^`|&;#>\n]*)")
 	for _, path := range documents(t) {

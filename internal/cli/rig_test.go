@@ -96,7 +96,7 @@ type result struct {
 // ferry runs a command line as it is given.
 func ferry(t *testing.T, line string) result {
 	var stdout, stderr strings.Builder
-	root := rootCommand()
+	root := Root()
 	root.SetOut(&stdout)
 	root.SetErr(&stderr)
 	code := execute(t.Context(), root, strings.Fields(line))

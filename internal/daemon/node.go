@@ -17,7 +17,6 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
-	"runtime/debug"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -87,14 +86,6 @@ func (n *Node) registerMetrics(role pki.Role) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ferry_certificate_expiry_time_seconds", Help: "When the daemon's certificate runs out. It is renewed four months before.",
 	}, func() float64 { return float64(n.Identity.Expiry().Unix()) })
-}
-
-// Version is the release that this binary was built from, or else its commit.
-func Version() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
-	}
-	return "unknown"
 }
 
 // Check adds a condition for /healthz. The error says what is wrong.

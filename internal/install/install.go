@@ -1,12 +1,11 @@
 // Package install writes what a machine needs in order to be part of a cluster:
-// for each daemon its certificates, its configuration file and its systemd unit.
+// for each daemon its certificates and its configuration file.
 //
-// It writes only inside the directory that it is given, and starts nothing.
+// It writes only inside the directory that it is given, and starts nothing. The
+// systemd units are in deploy/systemd, and come with the package.
 package install
 
 import (
-	"bytes"
-	_ "embed"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -14,7 +13,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"text/template"
 
 	"github.com/spf13/pflag"
 	"github.com/zeebo/xxh3"
@@ -45,11 +43,6 @@ func Verb(role pki.Role) string {
 
 // ConfigFile is the path of a daemon's configuration, inside dir.
 func ConfigFile(dir string, role pki.Role) string { return filepath.Join(dir, Verb(role)+".yaml") }
-
-// UnitFile is the path of a daemon's systemd unit, inside dir.
-func UnitFile(dir string, role pki.Role) string {
-	return filepath.Join(dir, "ferry-"+Verb(role)+".service")
-}
 
 // CertsDir is the path of a holder's certificates, inside dir.
 func CertsDir(dir string, role pki.Role) string { return filepath.Join(dir, Verb(role)) }
@@ -144,11 +137,8 @@ type settings struct {
 	Mesh        []netip.Addr `yaml:"mesh,flow,omitempty"`
 }
 
-//go:embed unit.tmpl
-var unitTemplate string
-
-// WriteDaemon writes a daemon's configuration and unit into dir, which will be
-// at home on its machine. It keeps what an operator has added to either file.
+// WriteDaemon writes a daemon's configuration into dir, which will be at home on
+// its machine. It keeps what an operator has added to the file.
 func (c Cluster) WriteDaemon(dir, home string, node Node) error {
 	verb := Verb(node.Role)
 	s := settings{
@@ -163,18 +153,7 @@ func (c Cluster) WriteDaemon(dir, home string, node Node) error {
 	case node.Role == pki.Reflector && len(c.Reflectors) > 2:
 		s.Mesh = c.Reflectors
 	}
-	if err := writeSettings(ConfigFile(dir, node.Role), s); err != nil {
-		return err
-	}
-	if _, err := os.Stat(UnitFile(dir, node.Role)); err == nil {
-		return nil
-	}
-	var unit bytes.Buffer
-	fields := map[string]string{"Daemon": verb, "Config": ConfigFile(home, node.Role), "Certs": s.Certs}
-	if err := template.Must(template.New("").Parse(unitTemplate)).Execute(&unit, fields); err != nil {
-		return err
-	}
-	return os.WriteFile(UnitFile(dir, node.Role), unit.Bytes(), 0o644)
+	return writeSettings(ConfigFile(dir, node.Role), s)
 }
 
 // pairFor shares hosts out among the pairs of reflectors.
@@ -221,11 +200,11 @@ func (n Node) TakesVMs() bool {
 	return err == nil && memory > 0
 }
 
-// Units is the paths of the daemons' units on their machine, for a command line.
-func Units(home string, roles ...pki.Role) string {
-	paths := make([]string, len(roles))
+// Units names the daemons' systemd units, for a command line.
+func Units(roles ...pki.Role) string {
+	names := make([]string, len(roles))
 	for i, role := range roles {
-		paths[i] = UnitFile(home, role)
+		names[i] = "ferry-" + Verb(role)
 	}
-	return strings.Join(paths, " ")
+	return strings.Join(names, " ")
 }

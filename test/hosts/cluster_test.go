@@ -46,6 +46,12 @@ type cluster struct {
 // newCluster makes t parallel, and returns when the hosts, which are names in addressOf, can take VMs.
 func newCluster(t *testing.T, hosts ...string) *cluster {
 	t.Helper()
+	return newClusterOf(t, "ferry.deb", hosts...)
+}
+
+// newClusterOf is newCluster with another package than this tree's.
+func newClusterOf(t *testing.T, deb string, hosts ...string) *cluster {
+	t.Helper()
 	flagsOf := map[string]string{gateway: "--name gateway"}
 	for _, host := range hosts {
 		// The link is far faster than the host. A lower setting would narrow a move's window, since
@@ -55,16 +61,13 @@ func newCluster(t *testing.T, hosts ...string) *cluster {
 	agents := slices.Sorted(maps.Keys(flagsOf))
 	c := &cluster{site: newSite(t, append(agents, control, rig.Storage)...)}
 
-	must.Do(t, wait.Each(append(agents, control), func(address string) error {
-		_, err := c.try(`scp "$(command -v ferry)" root@%s:/usr/local/bin/`, address)
-		return err
-	}))
+	c.install(deb, append(agents, control)...)
 	c.run(`
 		ferry init cluster --store %s --controllers %[1]s --reflectors %[1]s
 		mkdir .config
 		cp -r cluster/operator .config/ferry
 		scp -r cluster/%[1]s root@%[1]s:/etc/ferry
-		ssh root@%[1]s 'systemctl enable --no-reload --now /etc/ferry/*.service; ferry doctor --wait 2m'`, control)
+		ssh root@%[1]s 'systemctl enable --no-reload --now ferry-store ferry-controller ferry-reflector; ferry doctor --wait 2m'`, control)
 	c.until(func() error {
 		_, err := c.try("ferry host list") // a controller leads
 		return err
@@ -73,7 +76,7 @@ func newCluster(t *testing.T, hosts ...string) *cluster {
 	token := strings.TrimSpace(c.run("ferry token"))
 	must.Do(t, wait.Each(agents, func(address string) error {
 		// An operator's machine would have been up for longer than it takes to write its files out.
-		_, err := c.tryOn(address, "ferry join %s %s; systemctl enable --no-reload --now /etc/ferry/ferry-agent.service; sync; ferry doctor --wait 2m", token, flagsOf[address])
+		_, err := c.tryOn(address, "ferry join %s %s; systemctl enable --no-reload --now ferry-agent; sync; ferry doctor --wait 2m", token, flagsOf[address])
 		return err
 	}))
 

@@ -35,16 +35,18 @@ func TestMain(m *testing.M) {
 
 var image = sync.OnceValues(func() (rig.Image, error) { return rig.Build(context.Background()) })
 
-// binary builds a ferry that needs no library of this machine's.
-var binary = sync.OnceValues(func() (string, error) {
-	path := filepath.Join(workDir, "bin", "ferry")
-	cmd := exec.Command("go", "build", "-o", path, "-ldflags", "-s -w", "../../cmd/ferry")
-	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if out, err := cmd.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build ferry: %w\n%s", err, out)
+// built is the directory that holds this tree's ferry and ferry.deb.
+var built = sync.OnceValues(func() (string, error) { return buildPackage("../..", "current") })
+
+// buildPackage runs `make package` in a source tree, and returns the directory of its output.
+func buildPackage(tree, name string, variables ...string) (string, error) {
+	dir := filepath.Join(workDir, "bin", name)
+	args := append([]string{"-C", tree, "package", "OUT=" + dir}, variables...)
+	if out, err := exec.Command("make", args...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build the %s package: %w\n%s", name, err, out)
 	}
-	return path, nil
-})
+	return dir, nil
+}
 
 // Tests share out the cores, at two for every three machines: seldom are more of them busy.
 // GOMAXPROCS follows taskset and a container's quota.
@@ -60,7 +62,8 @@ type site struct {
 	began time.Time
 }
 
-// newSite makes t parallel, and boots machines that have nothing of Ferry's. The workstation has ferry.
+// newSite makes t parallel, and boots machines that have nothing of Ferry's. The workstation has ferry,
+// and ferry.deb in its home directory.
 func newSite(t *testing.T, addresses ...string) *site {
 	t.Helper()
 	t.Parallel()
@@ -68,10 +71,10 @@ func newSite(t *testing.T, addresses ...string) *site {
 	must.Do(t, freeCores.Acquire(t.Context(), share))
 	t.Cleanup(func() { freeCores.Release(share) })
 
-	go binary()
+	go built()
 	image, err := image()
 	must.Do(t, err)
-	ferry, err := binary()
+	build, err := built()
 	must.Do(t, err)
 	dir := must.Get(os.MkdirTemp(workDir, strings.ReplaceAll(t.Name(), "/", "-")+"-"))
 	r, err := rig.New(image, dir)
@@ -79,7 +82,8 @@ func newSite(t *testing.T, addresses ...string) *site {
 
 	s := &site{Rig: r, t: t, began: time.Now()}
 	t.Cleanup(func() { s.clean(dir) })
-	must.Do(t, s.AddProgram(ferry))
+	must.Do(t, s.AddProgram(filepath.Join(build, "ferry")))
+	must.Do(t, os.Symlink(filepath.Join(build, "ferry.deb"), filepath.Join(s.Home(), "ferry.deb")))
 	s.boot(addresses...)
 	return s
 }
@@ -127,6 +131,15 @@ func (s *site) boot(addresses ...string) {
 	s.t.Helper()
 	must.Do(s.t, s.Boot(s.context(), addresses...))
 	s.logf("booted %s", strings.Join(addresses, ", "))
+}
+
+// install installs a package of the workstation's on machines. It restarts nothing.
+func (s *site) install(deb string, addresses ...string) {
+	s.t.Helper()
+	must.Do(s.t, wait.Each(addresses, func(address string) error {
+		_, err := s.try("scp %s root@%s:ferry.deb; ssh root@%[2]s dpkg --install ferry.deb", deb, address)
+		return err
+	}))
 }
 
 // run runs a script on the workstation, and returns its standard output.

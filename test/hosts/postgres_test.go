@@ -191,9 +191,7 @@ func (db *database) upgradeAgents() {
 	c.t.Helper()
 	must.Do(c.t, wait.Each([]string{db.here, db.there}, func(host string) error {
 		_, err := c.tryOn(addressOf[host], `
-			cd /usr/local/bin
-			cp ferry ferry.new
-			mv ferry.new ferry
+			dpkg --install ferry.deb
 			sync
 			systemctl restart ferry-agent
 			ferry doctor --wait 2m`)

@@ -36,7 +36,7 @@ has_risen() { [[ $(sequence_of "$1") -gt $2 ]]; }
 
 reaches() { ssh $gateway ip netns exec client ping -c 1 -W 1 "$1" > /dev/null; }
 
-start_agent() { ssh "$1" 'systemctl enable --now /etc/ferry/ferry-agent.service && ferry doctor --wait 3m'; }
+start_agent() { ssh "$1" 'systemctl enable --now ferry-agent && ferry doctor --wait 3m'; }
 
 restart_agent() { ssh "$1" 'systemctl restart ferry-agent && ferry doctor --wait 3m'; }
 
@@ -47,10 +47,10 @@ make_client_interface() {
         ip -n client link set eth0 up'
 }
 
-for machine in $control $r0h0 $r1h0 $gateway; do scp "$(command -v ferry)" $machine:/usr/local/bin/ferry; done
+for machine in $control $r0h0 $r1h0 $gateway; do ssh $machine dpkg --install "$PWD/ferry.deb"; done
 ferry init cluster --store $control --controllers $control --reflectors $control
 scp -r cluster/$control $control:/etc/ferry
-ssh $control 'systemctl enable --now /etc/ferry/*.service && ferry doctor --wait 3m'
+ssh $control 'systemctl enable --now ferry-store ferry-controller ferry-reflector && ferry doctor --wait 3m'
 mkdir -p ~/.config
 cp -r cluster/operator ~/.config/ferry
 

@@ -1,0 +1,27 @@
+# The Debian package. The script `build`, beside this file, sets VERSION and STAGE.
+name: ferry
+version: ${VERSION}
+version_schema: none
+arch: amd64
+section: admin
+maintainer: The Ferry maintainers <ferry@tallowmere.example>
+license: Apache-2.0
+description: |-
+  live migration of VMs, with their EVPN routes
+  Ferry drains a rack by moving its running VMs to other hosts. This package holds
+  the operator's command and the four daemons, and starts none of them.
+suggests: [qemu-system-x86, qemu-utils]
+deb:
+  compression: zstd
+scripts:
+  postinstall: deploy/debian/postinst
+  preremove: deploy/debian/prerm
+contents:
+  - {src: "${STAGE}/ferry", dst: /usr/bin/ferry, expand: true, file_info: {mode: 0755}}
+  - {src: deploy/systemd/*.service, dst: /usr/lib/systemd/system/}
+  - {src: "${STAGE}/man/*.1.gz", dst: /usr/share/man/man1/, expand: true}
+  - {src: "${STAGE}/bash", dst: /usr/share/bash-completion/completions/ferry, expand: true}
+  - {src: "${STAGE}/zsh", dst: /usr/share/zsh/vendor-completions/_ferry, expand: true}
+  - {src: "${STAGE}/fish", dst: /usr/share/fish/vendor_completions.d/ferry.fish, expand: true}
+  - {src: deploy/alerts.yaml, dst: /usr/share/ferry/alerts.yaml}
+  - {src: LICENSE, dst: /usr/share/doc/ferry/copyright}
