@@ -104,7 +104,10 @@ func (r Record) yieldsTo(permit fleet.Permit) bool {
 // for the same VM after a restore or a wipe that the backup does not know. Such a permit is the
 // newer of the two even if its serial is lower, as it is when its controller's clock was slow.
 func (r Record) precedesRestoreSeenBy(spec fleet.Spec, permit fleet.Permit) bool {
-	return r.Exists && r.stale() && r.VM.NIC == spec.NIC && int64(permit.Sequence) >= int64(r.VM.Sequence)+restoreJump
+	sameVM := r.Exists && r.VM.NIC == spec.NIC
+	// A host that puts a record back chooses its sequence, but cannot choose its permit's.
+	known := max(r.VM.Sequence, r.VM.Permit.Sequence)
+	return sameVM && r.stale() && int64(permit.Sequence) >= int64(known)+restoreJump
 }
 
 // mayBeConfirmedBy reports whether the record is from before the store began again, and has the

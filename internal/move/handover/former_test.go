@@ -9,15 +9,20 @@ import (
 // A former host keeps every permit that ever named it. Whatever it writes with them after a
 // restore, the record must go on yielding to the host that runs the VM.
 func TestNoWritesOfAFormerHostLockTheTrueHostOut(t *testing.T) {
+	t.Run("a young VM", func(t *testing.T) { tryToLockTheTrueHostOut(t, 4) })
+	t.Run("one that has outlived a wipe before", func(t *testing.T) { tryToLockTheTrueHostOut(t, 4+restoreJump) })
+}
+
+func tryToLockTheTrueHostOut(t *testing.T, sequence uint32) {
 	// The VM was created on Z. One move to A was aborted, the next settled, and it may have gone on to B.
 	db := fleet.Spec{Name: "db", NIC: fleet.NIC{VNI: 1}}
-	onZ := fleet.Permit{Serial: 1, Sequence: 4, Host: "Z"}
-	abortedToA := fleet.Permit{Serial: 2, Sequence: 4, Host: "Z", MoveID: "1", To: "A"}
-	toA := fleet.Permit{Serial: 3, Sequence: 4, Host: "Z", MoveID: "2", To: "A"}
-	toB := fleet.Permit{Serial: 4, Sequence: 5, Host: "A", MoveID: "3", To: "B"}
+	onZ := fleet.Permit{Serial: 1, Sequence: sequence, Host: "Z"}
+	abortedToA := fleet.Permit{Serial: 2, Sequence: sequence, Host: "Z", MoveID: "1", To: "A"}
+	toA := fleet.Permit{Serial: 3, Sequence: sequence, Host: "Z", MoveID: "2", To: "A"}
+	toB := fleet.Permit{Serial: 4, Sequence: sequence + 1, Host: "A", MoveID: "3", To: "B"}
 
 	backup := func(vm fleet.VM) Record {
-		vm.Sequence = 4
+		vm.Sequence = sequence
 		vm.Incarnation = "then"
 		return Record{vm, true, "now"}
 	}
@@ -44,6 +49,8 @@ func TestNoWritesOfAFormerHostLockTheTrueHostOut(t *testing.T) {
 // recordsThatAHostCanMake tries every kind of write, in every order, and returns the records
 // that the store would take.
 func recordsThatAHostCanMake(host string, first Record, spec fleet.Spec, permits []fleet.Permit) []Record {
+	withAnotherPolicy := spec // which no permit covers
+	withAnotherPolicy.Policy.MaxSilence++
 	records := []Record{first}
 	seen := map[Record]bool{first: true}
 	for i := 0; i < len(records); i++ {
@@ -53,10 +60,16 @@ func recordsThatAHostCanMake(host string, first Record, spec fleet.Spec, permits
 			confirmed(r.VM, r.Incarnation), reclaimed(r.VM, host, r.Incarnation, r.VM.Sequence),
 		}
 		for _, permit := range permits {
-			waiting := rebuilt(spec, permit)
-			waiting.Sequence = permit.Sequence
-			waiting.Incarnation = "then"
-			writes = append(writes, Open(r, permit), waiting, reclaimed(rebuilt(spec, permit), host, r.Incarnation, r.VM.Sequence))
+			writes = append(writes, Open(r, permit))
+			for _, spec := range []fleet.Spec{spec, withAnotherPolicy} {
+				writes = append(writes, reclaimed(rebuilt(spec, permit), host, r.Incarnation, r.VM.Sequence))
+				for _, sequence := range []uint32{0, permit.Sequence} {
+					waiting := rebuilt(spec, permit)
+					waiting.Sequence = sequence
+					waiting.Incarnation = "then"
+					writes = append(writes, waiting)
+				}
+			}
 		}
 		for _, write := range writes {
 			next := Record{write, true, r.Incarnation}
