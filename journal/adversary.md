@@ -94,3 +94,22 @@ a forgotten one would lose its right to overrule the record.
 - **Kept sequences.** A record is confirmed only if the copy has its very sequence and permit.
 - **Turns.** A one-off policy lengthens the turn too, and a new leader assumes that each inherited move has one.
 - **The boundary.** No answer was found that passes it and harms another host's VMs, beyond the threat model's list.
+
+## A fourth review
+
+A fourth independent review, at 927f6a1, read the third's fixes and the new disk IDs. It found three more members of the same class, and one defect in a fix.
+Each was reproduced by a test that failed first, and each is fixed.
+
+| Finding | The fix |
+| --- | --- |
+| **Two copies, with honest hosts.** A host joins after a backup, and a VM moves to it. The backup is restored while that host cannot reach the store, and a new controller leads. The guard asked only the hosts that it knew, so the VM seemed lost, and `vm start` booted it again without `--fenced`. | The guard also reads a few hosts' routes, as a drain does, and refuses while any leads to a host that the store has forgotten. |
+| **Identifying a disk gave a former host a new permit.** The liar puts back the VM's first record, which has no disk ID, and reports a copy whose keeper does not answer. A repeated `vm create` then signed that record, and locked the true host out. | Every new permit to run is now behind the one guard: a boot, a disk's ID, an audit's repair, and a drain of a stopped VM. |
+| **So did `recover --boot`,** if the liar reported a copy in doubt. | The same. |
+| **A former source could have the true host's claim refused.** The rule for a copy that has outlived a wipe compared sequences, and a host that puts a record back chooses its sequence. With sequence 0 and another policy, the true host wrote a claim that the store does not take. | The rule also goes by the sequence in the record's permit, which is signed. The test's liar now chooses the sequence and the policy too. |
+
+**Left open,** by reading:
+
+- A permit covers neither a VM's policy nor its virtual IPs, so the source of a forgotten move can change them. Letting the true host's own copy win would lose an
+  operator's change whenever the store restarts during a prepared move. [The threat model](../docs/threat-model.md#root-on-a-host) says so.
+- A forgotten host is found only by routes. If every host that is asked has rebooted since the restore, or does not answer, nothing shows that it exists.
+- `vm list` calls such a VM lost, because only the commands that would boot it read the routes.

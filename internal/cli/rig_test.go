@@ -50,6 +50,7 @@ type rig struct {
 	allowances map[string]map[string]*agentv1.Allowance // what each host has learnt
 
 	wrongRoutes []reflector.Difference // what an audit finds
+	nextHops    []string               // where every host's routes lead
 }
 
 // newRig starts a cluster with the hosts r0h0, r0h1 and r1h0, of 1GiB each.
@@ -198,7 +199,9 @@ func (a listAgent) Status(context.Context, *connect.Request[agentv1.StatusReques
 }
 
 func (a listAgent) NextHops(context.Context, *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {
-	return connect.NewResponse(&agentv1.NextHopsResponse{}), nil
+	a.rig.mu.Lock()
+	defer a.rig.mu.Unlock()
+	return connect.NewResponse(&agentv1.NextHopsResponse{Addrs: a.rig.nextHops}), nil
 }
 
 func (a listAgent) Admit(context.Context, *connect.Request[agentv1.AdmitRequest]) (*connect.Response[agentv1.AdmitResponse], error) {

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector"
@@ -19,37 +21,97 @@ func (r *rig) cutOffSinceTheRestore() {
 // Each VM may have left r0h0 in a move that the restored store has forgotten.
 func TestNoCommandBootsOrStopsAVMThatMayRunOnAnUnheardHost(t *testing.T) {
 	t.Parallel()
+	r := newRig(t)
+	names := r.createUnprovenVMs(r.cutOffSinceTheRestore)
+	r.expectRefusals(names, "silent")
+	r.expect(0, "host down "+contradictedHost)
+	r.expectRefusals(names, "down")
+	r.wantNoCopies("r0h0")
+}
+
+// The host joined after the backup was taken, and has not reached the store since. Only the other
+// hosts' routes still show that it exists.
+func TestNoVMIsBootedThatMayRunOnAHostWhichTheStoreHasForgotten(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	names := r.createUnprovenVMs(func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.nextHops = []string{"10.0.0.99"}
+	})
+	for _, name := range names {
+		before := r.record(name)
+		for _, command := range []string{"vm start %s", "vm start %s --fenced", "vm create %s --at r0h0", "recover %s --boot"} {
+			r.expect(3, fmt.Sprintf(command, name))
+		}
+		if r.record(name) != before {
+			t.Errorf("the record of %s has changed", name)
+		}
+	}
+	r.wantNoCopies("r0h0")
+	r.expect(3, "vm start reclaimed", "forgotten the host at 10.0.0.99")
+	r.expect(0, "host add gone --addr 10.0.0.99")
+	r.expect(0, "host down gone")
+	r.expect(0, "vm start reclaimed")
+}
+
+// A former host can put back the record that the VM had before its disk was identified, and can
+// say what it likes of a copy. With a new permit it would lock the true host out.
+func TestAFormerHostGetsNoNewPermitByClaimingToHoldACopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0 --disk /d")
+	r.cutOffSinceTheRestore()
+	r.editRecord("db", func(vm *fleet.VM) {
+		vm.Guest.DiskID = ""
+		vm.Reclaimed = true
+	})
+	before := r.record("db")
+
+	r.hold("r0h0", "db", &agentv1.Copy{Vm: "db", Gate: string(fleet.GateUnknown)})
+	if got := ferry(t, "vm create db --at r0h0 --disk /d --config "+r.config); got.code != 3 || r.record("db") != before {
+		t.Errorf("vm create ended with code %d, and left %+v", got.code, r.record("db"))
+	}
+
+	r.editRecord("db", func(vm *fleet.VM) { vm.Move = fleet.Move{ID: "m", From: "r0h0", To: "r1h0", State: fleet.Aborted} })
+	before = r.record("db")
+	r.hold("r0h0", "db", &agentv1.Copy{Vm: "db", Gate: string(fleet.Released), InDoubt: true})
+	if got := ferry(t, "recover db --boot --config "+r.config); got.code != 3 || r.record("db") != before {
+		t.Errorf("recover ended with code %d, and left %+v", got.code, r.record("db"))
+	}
+}
+
+// createUnprovenVMs leaves r0h0 with each kind of unproven record, and with no copy.
+func (r *rig) createUnprovenVMs(restore func()) (names []string) {
 	records := map[string]func(*fleet.VM){
 		"restored":              func(vm *fleet.VM) { vm.Incarnation = "old" },
 		"restored-and-stopped":  func(vm *fleet.VM) { vm.Incarnation, vm.Stopped = "old", true },
 		"reclaimed":             func(vm *fleet.VM) { vm.Reclaimed = true },
 		"reclaimed-and-stopped": func(vm *fleet.VM) { vm.Reclaimed, vm.Stopped = true, true },
 	}
-	commands := map[string]string{"vm start ": "", "vm stop ": "", "vm reboot ": "", "vm create ": " --at r0h0", "recover ": " --boot"}
-	r := newRig(t)
 	for kind := range records {
 		r.expect(0, "vm create "+kind+" --at r0h0")
 	}
-	r.cutOffSinceTheRestore()
+	restore()
 	for kind, edit := range records {
 		r.hold("r0h0", kind, nil)
 		r.editRecord(kind, edit)
+		names = append(names, kind)
 	}
-	expectRefusals := func(unheardHostIs string) {
-		for name := range records {
-			for verb, flags := range commands {
-				before := r.record(name)
-				got := ferry(t, verb+name+flags+" --config "+r.config)
-				if changed := r.record(name) != before; got.code != 3 || changed {
-					t.Errorf("beside a %s host, %s%s ended with code %d, and the record changed: %v\n%s", unheardHostIs, verb, name, got.code, changed, got.stderr)
-				}
+	return names
+}
+
+func (r *rig) expectRefusals(names []string, unheardHostIs string) {
+	commands := map[string]string{"vm start ": "", "vm stop ": "", "vm reboot ": "", "vm create ": " --at r0h0", "recover ": " --boot"}
+	for _, name := range names {
+		for verb, flags := range commands {
+			before := r.record(name)
+			got := ferry(r.T, verb+name+flags+" --config "+r.config)
+			if changed := r.record(name) != before; got.code != 3 || changed {
+				r.Errorf("beside a %s host, %s%s ended with code %d, and the record changed: %v\n%s", unheardHostIs, verb, name, got.code, changed, got.stderr)
 			}
 		}
 	}
-	expectRefusals("silent")
-	r.expect(0, "host down "+contradictedHost)
-	expectRefusals("down")
-	r.wantNoCopies("r0h0")
 }
 
 func (r *rig) wantNoCopies(host string) {

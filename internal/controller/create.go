@@ -82,7 +82,7 @@ func (c *Controller) ensureRunning(ctx context.Context, t *term, vm inventory.VM
 		record, _ := c.fleet.VM(vm.Name)
 		return ferryv1.VMOf(record, ferryv1.Running), err
 	case vm.State == ferryv1.Lost:
-		if err := c.checkLostMayBoot(vm, false); err != nil {
+		if err := c.checkLostMayBoot(ctx, vm, false); err != nil {
 			return nil, err
 		}
 		record, err := c.reboot(ctx, vm.VM)
@@ -90,7 +90,7 @@ func (c *Controller) ensureRunning(ctx context.Context, t *term, vm inventory.VM
 	case host.Report.Silent():
 		return nil, ownerSilent(vm.VM)
 	case host.Report.CopyOf(vm.Name) == nil:
-		if err := c.checkRunsNowhereElse(vm, false); err != nil {
+		if err := c.checkRunsNowhereElse(ctx, vm.VM, false); err != nil {
 			return nil, err
 		}
 	}

@@ -23,6 +23,9 @@ func (c *Controller) identifyDisk(ctx context.Context, vm fleet.VM) (fleet.VM, e
 	if vm.Guest.Disk == "" || vm.Guest.DiskID != "" || vm.Move.ID != "" {
 		return vm, nil
 	}
+	if err := c.checkRunsNowhereElse(ctx, vm, false); err != nil {
+		return vm, err
+	}
 	agent, err := c.fleet.Agent(vm.Host)
 	if err != nil {
 		return vm, err

@@ -63,8 +63,8 @@ func errorf(code connect.Code, format string, args ...any) error {
 func fromAgent(doing, host string, err error) error {
 	var answer *connect.Error
 	switch {
-	case errors.Is(err, errDeviceTaken), errors.Is(err, errRecordChanged):
-		return err
+	case !connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeFailedPrecondition, errors.Is(err, errRecordChanged):
+		return err // the controller's own
 	case !connect.IsWireError(err) || !errors.As(err, &answer):
 		return errorf(connect.CodeAborted, "%s: the agent of %s does not answer: %v\n  try: %s; then repeat this command", doing, host, err, inventory.Revive(host))
 	case answer.Code() == connect.CodeFailedPrecondition || answer.Code() == connect.CodeUnavailable:

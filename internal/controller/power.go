@@ -115,12 +115,12 @@ func (c *Controller) stopVM(ctx context.Context, t *term, name string, grace tim
 		return ownerSilent(vm.VM)
 	}
 	if host.Report.CopyOf(vm.Name) == nil {
-		if err := c.checkRunsNowhereElse(vm, false); err != nil {
+		if err := c.checkRunsNowhereElse(ctx, vm.VM, false); err != nil {
 			return err
 		}
 	}
 	if toStartAgain {
-		if err := c.checkMayStartAgain(t, vm, host); err != nil {
+		if err := c.checkMayStartAgain(ctx, t, vm, host); err != nil {
 			return errorf(connect.CodeFailedPrecondition, "%s was left running, because it could not be started again: %s", vm.Name, messageOf(err))
 		}
 	}
@@ -134,7 +134,7 @@ func (c *Controller) stopVM(ctx context.Context, t *term, name string, grace tim
 	case vm.State != ferryv1.Lost:
 		return errorf(connect.CodeAborted, "%s is %s, and not stopped: something else is starting or moving it; repeat this command", name, vm.State)
 	}
-	if err := c.checkNoCopyRuns(vm, false); err != nil {
+	if err := c.checkNoCopyRuns(ctx, vm, false); err != nil {
 		return err
 	}
 	_, err = c.markStopped(ctx, vm.VM)
@@ -142,8 +142,8 @@ func (c *Controller) stopVM(ctx context.Context, t *term, name string, grace tim
 }
 
 // checkMayStartAgain foresees what would refuse the start of a VM that is about to be stopped.
-func (c *Controller) checkMayStartAgain(t *term, vm inventory.VM, host inventory.Host) error {
-	if err := c.checkRunsNowhereElse(vm, false); err != nil || !host.Cordoned && !host.Down {
+func (c *Controller) checkMayStartAgain(ctx context.Context, t *term, vm inventory.VM, host inventory.Host) error {
+	if err := c.checkRunsNowhereElse(ctx, vm.VM, false); err != nil || !host.Cordoned && !host.Down {
 		return err
 	}
 	return t.jobs.WithRoom(func(room plan.Fleet) error {
@@ -179,7 +179,7 @@ func (c *Controller) startVM(ctx context.Context, t *term, name string, req *fer
 	} else if runs {
 		return errorf(connect.CodeFailedPrecondition, "%s is already running, on %s\n  try: ferry move %[1]s --to %[3]s", name, vm.Host, at)
 	}
-	if err := c.checkNoCopyRuns(vm, req.Fenced); err != nil {
+	if err := c.checkNoCopyRuns(ctx, vm, req.Fenced); err != nil {
 		return err
 	}
 	record := vm.VM
@@ -220,7 +220,7 @@ func (c *Controller) noteFailedBoot(ctx context.Context, vm fleet.VM, refusal er
 
 // checkNoCopyRuns fails unless the VM is known not to run. A host that does not answer may only
 // be cut off, so for a VM that was running there that takes the operator's word.
-func (c *Controller) checkNoCopyRuns(vm inventory.VM, fenced bool) error {
+func (c *Controller) checkNoCopyRuns(ctx context.Context, vm inventory.VM, fenced bool) error {
 	if vm.State == ferryv1.InDoubt {
 		return stillInDoubt(vm.Name)
 	}
@@ -235,19 +235,7 @@ func (c *Controller) checkNoCopyRuns(vm inventory.VM, fenced bool) error {
 			return errorf(connect.CodeFailedPrecondition, "%s was not shut down, and may still be running on %s, which is declared down and does not answer\n  try: confirm that %[2]s is powered off, and then run ferry vm start %[1]s --fenced", vm.Name, name)
 		}
 	}
-	return c.checkRunsNowhereElse(vm, fenced)
-}
-
-// checkRunsNowhereElse must pass before any VM is booted afresh. A restored record does not show
-// where its VM has been started or moved since, and a host that is declared down may only be cut off.
-func (c *Controller) checkRunsNowhereElse(vm inventory.VM, fenced bool) error {
-	switch other, mayRun := c.fleet.MayAlsoRun(vm.VM); {
-	case mayRun && !other.Down:
-		return errorf(connect.CodeFailedPrecondition, "the store has been restored, and %s may run on a host that has not reported since, such as %s\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", vm.Name, other.Name)
-	case mayRun && !fenced:
-		return errorf(connect.CodeFailedPrecondition, "the store has been restored, and %s may run on %s, which is declared down and has not reported since\n  try: confirm that every host that is declared down is powered off, and then run ferry vm start %[1]s --fenced", vm.Name, other.Name)
-	}
-	return nil
+	return c.checkRunsNowhereElse(ctx, vm.VM, fenced)
 }
 
 // markStopped is steps 1 and 2, for a VM that was not shut down by its host. A host's report
@@ -291,6 +279,9 @@ func (c *Controller) assign(ctx context.Context, t *term, vm fleet.VM, at string
 
 // reassign is steps 2 and 3 for a drain, which leaves the VM stopped.
 func (c *Controller) reassign(ctx context.Context, vm fleet.VM, to string) error {
+	if err := c.checkRunsNowhereElse(ctx, vm, false); err != nil {
+		return err
+	}
 	if err := c.confirmAbsent(ctx, vm); err != nil {
 		return err
 	}

@@ -135,9 +135,9 @@ func (c *Controller) recoverByBooting(ctx context.Context, vm inventory.VM, fenc
 	var err error
 	switch vm.State {
 	case ferryv1.InDoubt:
-		err = c.checkDestinationGone(vm, fenced)
+		err = c.checkDestinationGone(ctx, vm, fenced)
 	case ferryv1.Lost:
-		err = c.checkLostMayBoot(vm, fenced)
+		err = c.checkLostMayBoot(ctx, vm, fenced)
 	default:
 		err = c.notRecoverable(vm)
 	}
@@ -166,7 +166,7 @@ func (c *Controller) outbidOldRoutes(ctx context.Context) {
 
 // checkDestinationGone fails unless the destination of an in-doubt VM cannot be
 // running it. It asks for the same proof as a source that is told to resume.
-func (c *Controller) checkDestinationGone(vm inventory.VM, fenced bool) error {
+func (c *Controller) checkDestinationGone(ctx context.Context, vm inventory.VM, fenced bool) error {
 	to, known := c.fleet.Host(vm.Move.To)
 	answered := known && !to.Report.Asked.IsZero() && !to.Report.Silent()
 	switch {
@@ -179,12 +179,12 @@ func (c *Controller) checkDestinationGone(vm inventory.VM, fenced bool) error {
 	case !answered:
 		return errorf(connect.CodeFailedPrecondition, "%s may be running on %s, whose agent does not answer\n  try: reboot %[2]s; or power it off, confirm that it is off, and add --fenced", vm.Name, vm.Move.To)
 	}
-	return nil
+	return c.checkRunsNowhereElse(ctx, vm.VM, false)
 }
 
 // checkLostMayBoot keeps a lost VM from being booted on a host that may soon lose power,
 // or beside a copy on a destination that was declared down by mistake.
-func (c *Controller) checkLostMayBoot(vm inventory.VM, fenced bool) error {
+func (c *Controller) checkLostMayBoot(ctx context.Context, vm inventory.VM, fenced bool) error {
 	if to, _ := c.fleet.Host(vm.Move.To); vm.Move.UnderWay() && to.Report.Silent() && !fenced {
 		return errorf(connect.CodeFailedPrecondition, "%s may be running on %s, which is declared down and does not answer\n  try: confirm that %[2]s is powered off, and then run ferry recover %[1]s --boot --fenced", vm.Name, to.Name)
 	}
@@ -193,7 +193,7 @@ func (c *Controller) checkLostMayBoot(vm inventory.VM, fenced bool) error {
   try: ferry status, to see what holds %[2]s; then reopen it, and repeat this command
   To boot it on another host: ferry vm start %[1]s`, vm.Name, vm.Host)
 	}
-	return c.checkRunsNowhereElse(vm, fenced)
+	return c.checkRunsNowhereElse(ctx, vm.VM, fenced)
 }
 
 // reboot boots a VM afresh on the host that owns it, and returns its new record. The

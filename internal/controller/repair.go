@@ -162,7 +162,7 @@ func (c *Controller) raise(ctx context.Context, name string, above uint32) (done
 		return "", err
 	}
 	// The route that is outbid may be the true one, of a host that has yet to claim the VM.
-	if _, mayRunElsewhere := c.fleet.MayAlsoRun(vm); !mayRunElsewhere || vm.Hypervisor == fleet.External {
+	if vm.Hypervisor == fleet.External || c.checkRunsNowhereElse(ctx, vm, false) == nil {
 		vm = c.vouchFor(vm)
 	}
 	return c.rewrite(ctx, entry, vm)

@@ -86,7 +86,7 @@ func (c *Controller) checkDeletionsReachTheVMs(ctx context.Context, names []stri
 		if host, _ := c.fleet.Host(vm.Host); runs(host, vm.Name) {
 			continue
 		}
-		if err := c.checkRunsNowhereElse(vm, true); err != nil {
+		if err := c.checkRunsNowhereElse(ctx, vm.VM, true); err != nil {
 			return err
 		}
 	}

@@ -219,8 +219,10 @@ func (inv *Inventory) MayAlsoRun(vm fleet.VM) (other fleet.Host, found bool) {
 	return inv.mayAlsoRun(vm)
 }
 
+func (inv *Inventory) isUnproven(vm fleet.VM) bool { return inv.stale[vm.Name] || vm.Reclaimed }
+
 func (inv *Inventory) mayAlsoRun(vm fleet.VM) (other fleet.Host, found bool) {
-	if unproven := inv.stale[vm.Name] || vm.Reclaimed; !unproven {
+	if !inv.isUnproven(vm) {
 		return other, false
 	}
 	for _, h := range inv.hosts { // any order

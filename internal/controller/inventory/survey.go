@@ -9,6 +9,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // Survey looks for VMs in a place that the ledger may not show there, and returns a
@@ -60,6 +61,23 @@ func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Block
 		blockers = append(blockers, forgottenHost(addr, unregistered[addr], claimants[addr], place))
 	}
 	return blockers
+}
+
+// FindForgottenHost returns the address of a host that the store has forgotten, and that may be
+// running the VM, or "". MayAlsoRun cannot know such a host, unless this controller saw its record.
+func (inv *Inventory) FindForgottenHost(ctx context.Context, vm fleet.VM) (addr string) {
+	inv.mu.RLock()
+	unproven := inv.isUnproven(vm)
+	inv.mu.RUnlock()
+	if !unproven {
+		return ""
+	}
+	for _, blocker := range inv.Survey(ctx, vm.Host) {
+		if blocker.Kind == ferryv1.BlockedByStranger {
+			return blocker.Subject
+		}
+	}
+	return ""
 }
 
 // provedItsAddress reports whether a host's record explains all routes that lead to its
