@@ -97,3 +97,15 @@ At the end of a run the lab also finds every guest's memory file that any proces
 
 A refused drain was once charged with a move that a preparation had opened. The judge had taken a preparation to end when *any* later drain began, though a drain that fails
 hands the copies back. One function, `owns`, now says which step a move belongs to.
+
+## Two excuses that were too wide
+
+The judge let its own comparison be missing in any scenario that had a fault, even a dead reflector. It now asks for the fault that took a copy away: a power cut on
+either host during the move, or a stopped source whose VM had left its destination again before the source came back.
+
+A timed fault that stopped a source's agent after `transferred` was excused, though the agent might not have released the VM yet. A broken watchdog could hide there.
+The agent's own `released` event would not do as evidence, since the very fault can lose it. The keeper outlives the agent, so it now records each release beside the
+hypervisor's witness, and only a release in that pause, before the fault ended, is an excuse.
+
+A timed fault on the *destination* between `transferred` and the release is still excused, if the release follows. The destination has by then said that it
+can run the VM, and no source can know that it has died since.

@@ -18,10 +18,17 @@ func TestTransferredIsBeforeLettingGo(t *testing.T) {
 	judgeStories(t, []storyCase{
 		{"the source's service dies at transferred", "silence broken", func(s *story) { s.fault(2002, 3000, "kill r0h0 at transferred"); s.abort(3000) }},
 		{"or by the clock, with the last pages on their way", "silence broken", func(s *story) { s.fault(2001, 3000, "kill r0h0"); s.abort(3000) }},
-		{"a fault that took effect only after them", "silence excused", func(s *story) {
+		{"or after transferred, but before the release", "silence broken", func(s *story) { s.fault(2003, 3000, "kill r0h0"); s.abort(3000) }},
+		{"or it freezes there, and releases the VM once it has thawed", "silence broken", func(s *story) {
+			s.fault(2003, 3000, "freeze r0h0")
+			s.abort(3010)
+			s.releases(3001)
+		}},
+		{"a fault that took effect only after the release", "silence excused", func(s *story) {
 			s.fault(2001, 3000, "kill r0h0")
-			s.Faults[0].Struck = at(2003)
+			s.Faults[0].Struck = at(2004)
 			s.abort(3000)
+			s.releases(2003)
 		}},
 	})
 }
@@ -37,8 +44,9 @@ func TestAnEarlierPauseIsJudgedLikeTheLast(t *testing.T) {
 		s.runs("r0h0", -500, 1200, 1600, 2000)
 	}
 	judgeStories(t, []storyCase{
-		{"the source's service freezes after it may have let go", "silence excused", func(s *story) { calledOff(s); s.fault(1203, 1595, "freeze r0h0") }},
-		{"or before", "silence broken", func(s *story) { calledOff(s); s.fault(1201, 1595, "freeze r0h0") }},
+		{"the source's service freezes after it has let go", "silence excused", func(s *story) { calledOff(s); s.releases(1203); s.fault(1204, 1595, "freeze r0h0") }},
+		{"or just before", "silence broken", func(s *story) { calledOff(s); s.fault(1203, 1595, "freeze r0h0") }},
+		{"or before transferred", "silence broken", func(s *story) { calledOff(s); s.fault(1201, 1595, "freeze r0h0") }},
 		{"or on the phase transferred", "silence broken", func(s *story) { calledOff(s); s.fault(1202, 1595, "freeze r0h0 at transferred") }},
 		{"the destination's service freezes, and never commits", "silence broken", func(s *story) { calledOff(s); s.fault(1203, 1595, "freeze r1h0") }},
 	})
@@ -172,6 +180,21 @@ func TestAFaultHidesNoOtherFailure(t *testing.T) {
 			s.Steps = append(s.Steps, record.Step{Index: 1, Start: at(4000), PoweredOff: at(7000), End: at(7100), Outcome: scenario.Done})
 			s.drop(4000, finish+10, "r2h0")
 		}},
+	})
+}
+
+func TestOnlyALostCopyExcusesTheLabsOwnComparison(t *testing.T) {
+	uncompared := func(from int, fault string) func(*story) {
+		return func(s *story) {
+			s.ComparesMemory = true
+			s.fault(from, 3000, fault)
+		}
+	}
+	judgeStories(t, []storyCase{
+		{"a reflector dies", "identical_memory unchecked", uncompared(1500, "kill ra")},
+		{"the source's service dies, and its copy stays", "identical_memory unchecked", uncompared(2050, "kill r0h0")},
+		{"the source loses power after the move", "identical_memory unchecked", uncompared(2500, "crash r0h0")},
+		{"or during the comparison", "", uncompared(2091, "crash r0h0")},
 	})
 }
 

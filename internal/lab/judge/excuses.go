@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
 // This file is the table "What a fault excuses" of docs/scenarios.md, a function
@@ -139,7 +140,7 @@ func (c *checker) calledOffExcuses(m *move, k conversation) (excuses []excuse) {
 		i := slices.IndexFunc(m.transferred, func(at int64) bool { return pause.from <= at && at < pause.to })
 		for _, f := range c.faults {
 			struck := !f.planned && f.move != m.ID && (f.stopsServiceOf(m.From) || f.isolates(m.From))
-			if struck && i >= 0 && f.struck >= m.transferred[i] && f.from < pause.to {
+			if struck && i >= 0 && f.struck >= m.transferred[i] && f.from < pause.to && c.releasedDespite(f, m.vm, pause) {
 				excuses = append(excuses, untilHeard(k, pause.to, f, sourceStruckAfterRelease))
 			}
 		}
@@ -164,7 +165,7 @@ func (c *checker) handoverExcuses(m *move, k conversation) []excuse {
 				e.to = min(k.heardAfter(pause.to), pause.to+recoveryLimit)
 			}
 			excuses = append(excuses, e)
-		case m.struckAfterLettingGo(f, pause):
+		case c.struckAfterLettingGo(m, f, pause):
 			excuses = append(excuses, untilHeard(k, pause.to, f, sourceStruckAfterRelease))
 		}
 	}
@@ -172,8 +173,7 @@ func (c *checker) handoverExcuses(m *move, k conversation) []excuse {
 }
 
 // mayLetGo is the first instant at which the source can have let go: when the
-// destination held every byte. Nobody reports the letting go itself, or the
-// instant of the commit.
+// destination held every byte. Nobody reports the instant of the commit.
 func (m *move) mayLetGo() int64 {
 	transferred, ok := m.phases[trace.Transferred]
 	if earlier := len(m.paused) - 2; ok && (earlier < 0 || transferred >= m.vm.runsAgain(m.paused[earlier])) {
@@ -200,17 +200,29 @@ func (m *move) struckWhileCommitted(f *fault, pause span) bool {
 // struckAfterLettingGo does the same for the source's service, which a fault strikes
 // by stopping it or by cutting it off from all. A fault that lands on transferred
 // comes before the source hears of that, and so before it lets go.
-func (m *move) struckAfterLettingGo(f *fault, pause span) bool {
+func (c *checker) struckAfterLettingGo(m *move, f *fault, pause span) bool {
 	if !f.stopsServiceOf(m.From) && !f.isolates(m.From) {
 		return false
 	}
 	if f.move == m.ID {
 		return slices.Contains([]trace.Phase{trace.Committed, trace.Resumed, trace.Advertised}, f.When.Phase)
 	}
+	if !c.releasedDespite(f, m.vm, pause) {
+		return false
+	}
 	if m.resumed == never { // the source may take the VM back, and then has not let go of it
 		return f.struck >= m.mayLetGo() && f.from < pause.to
 	}
 	return f.struck >= m.mayLetGo() && f.from < m.window().to
+}
+
+// releasedDespite reports whether the VM's keeper released it in this pause, and before the fault
+// was over. An agent that was struck can have asked for that only beforehand. If it had not, the
+// keeper's watchdog had to resume the VM, and nothing is excused.
+func (c *checker) releasedDespite(f *fault, v *vm, pause span) bool {
+	return slices.ContainsFunc(c.Releases, func(r witness.Release) bool {
+		return r.VM == v.Name && pause.holds(r.At.UnixNano()) && r.At.UnixNano() < f.undone
+	})
 }
 
 // endpointExcuses are those for convergence at one endpoint.

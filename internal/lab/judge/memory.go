@@ -39,7 +39,7 @@ func (c *checker) checkDigests() {
 }
 
 // checkComparisons goes by the bytes that the lab has compared itself, in a run that is
-// small enough. Only a fault can take a copy away before that.
+// small enough.
 func (c *checker) checkComparisons() {
 	for _, m := range c.moves {
 		if !c.ComparesMemory || m.resumed == never || m.vm.Hypervisor == fleet.QEMU {
@@ -55,10 +55,29 @@ func (c *checker) checkComparisons() {
 				c.fail(IdenticalMemory, "the lab compared both memories in the move of %s, and %d pages differ, such as page %d", m, comparison.Different, comparison.Last)
 			}
 		}
-		if !compared && len(c.Scenario.Faults) == 0 {
+		if !compared && !c.faultTookACopy(m) {
 			c.cannotCheck(IdenticalMemory, "the lab could not compare both memories in the move of %s", m)
 		}
 	}
+}
+
+// faultTookACopy reports whether a fault left the lab without both of a move's memories. The lab
+// compares them when the source has hashed its own, and checkDigests judges a source that never has.
+func (c *checker) faultTookACopy(m *move) bool {
+	if m.frozen == 0 {
+		return true
+	}
+	during := span{m.from, m.to}
+	if m.report == nil {
+		during.to = never
+	}
+	if cmp.Or(c.powerLoss(m.From, during), c.powerLoss(m.To, during)) != nil {
+		return true
+	}
+	// While a fault holds the source up, the VM can leave its destination again.
+	heldUp := slices.ContainsFunc(c.faults, func(f *fault) bool { return f.stopsServiceOf(m.From) && f.overlaps(during) })
+	movedOn := slices.ContainsFunc(m.vm.moves, func(next *move) bool { return m.resumed < next.resumed && next.resumed < during.to })
+	return heldUp && movedOn
 }
 
 // checkEveryCopyWasMoved asks that each copy that ran, but for the first, came by

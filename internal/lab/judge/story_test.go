@@ -83,6 +83,7 @@ func newStory(t *testing.T) *story {
 	s.pass(1000, trace.Copying)
 	s.pass(2000, trace.Paused)
 	s.pass(2002, trace.Transferred).Digest = 42
+	s.releases(2003)
 	s.pass(2004, trace.Committed).Sequence = 2
 
 	s.pass(2005, trace.Resumed)
@@ -107,6 +108,11 @@ func (s *story) pass(ms int, phase trace.Phase) *trace.Event {
 }
 
 func (s *story) report() *trace.Report { return s.Trace[len(s.Trace)-1].Report }
+
+// releases has db-0's keeper release it.
+func (s *story) releases(ms int) {
+	s.Releases = append(s.Releases, witness.Release{VM: "db-0", At: at(ms)})
+}
 
 // omit takes phases out of the move.
 func (s *story) omit(phases ...trace.Phase) {
@@ -164,6 +170,7 @@ func (s *story) carry(host string, ms int, total fleet.Bytes) {
 func (s *story) stopAfter(ms int) {
 	s.Trace = slices.DeleteFunc(s.Trace, func(e trace.Event) bool { return e.At.After(at(ms)) })
 	s.Ledger = slices.DeleteFunc(s.Ledger, func(c record.Change) bool { return c.At.After(at(ms)) })
+	s.Releases = slices.DeleteFunc(s.Releases, func(r witness.Release) bool { return r.At.After(at(ms)) })
 	s.runs("r1h0")
 	s.converge(forGood)
 	s.Steps[0].Outcome, s.Scenario.Steps[0].Expect = scenario.Failed, []scenario.Outcome{scenario.Any}

@@ -36,6 +36,7 @@ type Run struct {
 	Clients   []History
 	Installs  []Install
 	Witnesses []Witness
+	Releases  []witness.Release
 
 	// ClockError is the most by which times from two machines can disagree.
 	ClockError time.Duration
@@ -215,7 +216,12 @@ func (r *Run) loadWitnesses(dir string, clock timeline) error {
 		}
 		r.Witnesses = append(r.Witnesses, Witness{filepath.Base(dir), c, clock.error})
 	}
-	return err
+	releases, releasesErr := witness.ReadReleases(dir)
+	for _, release := range releases {
+		clock.correct(&release.At)
+		r.Releases = append(r.Releases, release)
+	}
+	return errors.Join(err, releasesErr)
 }
 
 // eachIn visits what is in dir, which a machine with no such part never made.

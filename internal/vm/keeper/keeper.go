@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
 // A keeper is the process. One goroutine does everything in turn, which is what
@@ -171,9 +172,7 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 	case opSave:
 		return k.save()
 	case opRelease:
-		if !k.gate.release(time.Now(), q.Label) {
-			err = ErrNotPaused
-		}
+		err = k.release(q.Label)
 	case opLoad:
 		err = k.load(given)
 	case opUnload:
@@ -230,6 +229,16 @@ func (k *keeper) pause(watchdog time.Duration) error {
 	}
 	k.resumePending = false
 	k.gate.pause(time.Now().Add(watchdog))
+	return nil
+}
+
+func (k *keeper) release(label []byte) error {
+	now := time.Now()
+	if !k.gate.release(now, label) {
+		return ErrNotPaused
+	}
+	// Without the record, a lab's judge only excuses less.
+	_ = witness.NoteRelease(k.machine.Witness, witness.Release{VM: k.machine.Spec.Name, At: now})
 	return nil
 }
 
