@@ -16,23 +16,34 @@ const (
 	bounces        = 30
 	faultsPerRound = 18
 	roundTime      = 10 * time.Second
+
+	// One round in roundsPerLinux has two Linux guests. They boot under an emulator, which
+	// makes such a round several times as dear.
+	roundsPerLinux = 4
+	linuxBounces   = 8
 )
 
 // Round is the text of the scenario that a seed stands for. VMs bounce between
 // the hosts of two racks, and a third is drained, powered off and filled again,
 // all while faults overlap. Half of the drains are prepared, half are scheduled, and half are
-// followed by a return. Whatever the outcomes, the promises must hold. A VM in
+// followed by a return. Some rounds have real guests, with disks. Whatever the outcomes, the promises must hold. A VM in
 // doubt is left so: it may have answered from its destination, and recovering it
 // would undo that.
 func Round(seed uint64) string {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	ahead := dice{rand.New(rand.NewPCG(seed, 1))} // dice of its own, so that old seeds keep their faults
 	windows := dice{rand.New(rand.NewPCG(seed, 2))}
+	guests := dice{rand.New(rand.NewPCG(seed, 3))}
+	withLinux := seed%roundsPerLinux == roundsPerLinux-1
 	var b strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
 	line("name: soak-%d\nseed: %[1]d", seed)
+	hostMemory := pick(d, 128, 256)
+	if withLinux {
+		hostMemory += 384
+	}
 	line("fleet: {racks: 3, hosts_per_rack: 3, host_memory: %dMiB, host_link: 2Gbit, endpoints: 30, routes: 300, store_members: %d, controllers: %d}",
-		pick(d, 128, 256), pick(d, 1, 3, 3, 3, 5), pick(d, 1, 2, 2, 3))
+		hostMemory, pick(d, 1, 3, 3, 3, 5), pick(d, 1, 2, 2, 3))
 
 	routes := make([][]string, bouncers)
 	line("vms:")
@@ -43,13 +54,25 @@ func Round(seed uint64) string {
 	}
 	line("  - {group: web, count: 6, at: r2, memory: 16MiB, dirty: {rate: 2MB/s}}")
 	line("  - {group: db, count: 2, at: r2, memory: 16MiB, dirty: {rate: 20MB/s}, policy: {spread: %s}}", pick(windows, "true", "rack"))
+	linuxRoute := guests.route()
+	if withLinux { // one guest bounces, and the other is prepared, drained and brought home
+		const guest = "memory: 192MiB, hypervisor: qemu, disk: true, fill: {zero: 0.9}, dirty: {rate: 2MB/s, working_set: 0.1}, policy: {max_silence: 500ms}"
+		line("  - {group: nomad, at: %s, %s}", linuxRoute[len(linuxRoute)-1], guest)
+		line("  - {group: linux, at: r2, %s}", guest)
+	}
 	line("traffic:\n  - {to: web, from: %s, rate: 300}", d.host())
+	if withLinux {
+		line("  - {to: nomad, from: %s, rate: 50}\n  - {to: linux, from: %s, rate: 50}", guests.host(), guests.host())
+	}
 	for i := range routes {
 		line("  - {to: vm%d, from: [%s, %s], rate: 300}", i, d.host(), d.host())
 	}
 	line("steps:")
 	for i, route := range routes {
 		line("  - {at: 0s, bounce: vm%d-0, via: [%s], moves: %d, deadline: 2m, expect: any}", i, strings.Join(route, ", "), bounces)
+	}
+	if withLinux {
+		line("  - {at: 0s, bounce: nomad-0, via: [%s], moves: %d, deadline: 2m, expect: any}", strings.Join(linuxRoute, ", "), linuxBounces)
 	}
 	line("  - {at: 0s, wait: %v}", d.time(0, time.Second))
 	for range 2 {
@@ -63,6 +86,9 @@ func Round(seed uint64) string {
 		}
 		line("  - {undrain: r2, deadline: 15s, expect: any}")
 		line("  - {move: web, to: r2, deadline: 15s, expect: any}\n  - {move: db, to: r2, deadline: 15s, expect: any}")
+		if withLinux {
+			line("  - {move: linux, to: r2, deadline: 15s, expect: any}")
+		}
 	}
 	if ahead.IntN(2) == 0 { // the bouncing VMs then take over, or cancel, copies that were made ahead
 		line("  - {at: %v, prepare: %s, deadline: 5s, expect: any}", ahead.time(0, roundTime/2), ahead.host())
@@ -70,6 +96,11 @@ func Round(seed uint64) string {
 	line("faults:")
 	for range faultsPerRound {
 		line("  - %s", d.fault())
+	}
+	if withLinux { // few of the faults above land on a guest's moves
+		for _, vm := range []string{"nomad", "nomad", "linux"} {
+			line("  - %s", guests.faultInAMoveOf(vm))
+		}
 	}
 	return b.String()
 }
@@ -128,4 +159,9 @@ func (d dice) fault() string {
 	}
 	length := pick(d, d.time(5*time.Millisecond, 100*time.Millisecond), d.time(100*time.Millisecond, 2500*time.Millisecond))
 	return fmt.Sprintf("{when: %s, do: %s, target: %s%s, for: %v}", when, do, target, how, length)
+}
+
+func (d dice) faultInAMoveOf(vm string) string {
+	return fmt.Sprintf("{when: {vm: %s, phase: %s, nth: %d}, do: %s, target: %s, for: %v}", vm, pick(d, scenario.Phases...), 1+d.IntN(3),
+		pick(d, scenario.Kill, scenario.Freeze, scenario.Cut), pick(d, scenario.Source, scenario.Destination), d.time(5*time.Millisecond, 1500*time.Millisecond))
 }

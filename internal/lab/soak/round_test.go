@@ -1,6 +1,8 @@
 package soak
 
 import (
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/lab/scenario"
@@ -20,5 +22,17 @@ func TestASeedIsAScenario(t *testing.T) {
 	}
 	if len(kinds) != 9 {
 		t.Errorf("of the nine kinds of fault, only these are drawn: %v", kinds)
+	}
+}
+
+func TestAShortSoakHasEveryKindOfMaintenanceAndOfGuest(t *testing.T) {
+	var all strings.Builder
+	for seed := range uint64(2 * roundsPerLinux) {
+		all.WriteString(Round(seed))
+	}
+	for _, wanted := range []string{`prepare: r2`, `drain: r2.* in: [1-9]`, `return: true`, `power_off`, `hypervisor: qemu, disk: true`, `vm: linux, phase`} {
+		if !regexp.MustCompile(wanted).MatchString(all.String()) {
+			t.Errorf("no round has %q", wanted)
+		}
 	}
 }
