@@ -83,6 +83,7 @@ test-ci: check test
 
 test-simulation:
 	go test -count=1 -timeout 3h ./test/simulation -steps 1000000
+	GOGC=25 go test -count=1 -timeout 3h ./internal/move/handover -run TestEveryHistory -deep
 
 test-hosts: rig
 	@echo "go test (the tests on real hosts)"

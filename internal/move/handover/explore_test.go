@@ -22,23 +22,24 @@ type bounds struct {
 	liar          bool // a former owner of the VM is hostile
 }
 
-var deep = flag.Bool("deep", false, "explore with one more fault, which takes many minutes and tens of GiB")
+var deep = flag.Bool("deep", false, "also retry a pause under two faults and a liar, which takes minutes and several GiB")
 
 // TestEveryHistory visits every state that the real state machines can reach.
 // Lost, late and repeated messages, late store writes, early timeouts and the
 // watchdog are unlimited, and are not counted as faults.
 func TestEveryHistory(t *testing.T) {
-	for _, b := range []bounds{
+	searches := []bounds{
 		{moves: 3, faults: 1, restores: true}, // a move, its retry, and the move back
 		{moves: 1, faults: 2, restores: true},
 		{moves: 2, faults: 1, restores: true, liar: true},
-		{moves: 1, faults: 1, restores: true, retries: 1},
+		{moves: 1, faults: 1, restores: true, retries: 1, liar: true},
 		{moves: 1, retries: 2},
 		{moves: 2, retries: 1},
-	} {
-		if *deep {
-			b.faults++
-		}
+	}
+	if *deep {
+		searches = append(searches, bounds{moves: 1, faults: 2, restores: true, retries: 1, liar: true})
+	}
+	for _, b := range searches {
 		states, problem := explore(b, bug{})
 		t.Logf("%+v: %d states", b, states)
 		if problem != "" {
@@ -141,50 +142,42 @@ func TestTheExplorationCanFail(t *testing.T) {
 // explore returns how many states there are, and the shortest history that
 // breaks a promise.
 func explore(b bounds, bug bug) (states int, problem string) {
-	type origin struct {
-		from int32
-		who  int
-		step any
-	}
 	clear(transitions)
-	worlds, origins := []world{newWorld()}, []origin{{}}
-	seen := map[world]int32{worlds[0]: 0}
-	into := [][]edge{nil} // for each state, the steps that reach it with no fault or new move
-	history := func(n int32) (steps []string) {
-		for ; n != 0; n = origins[n].from {
-			steps = append(steps, describe(origins[n].who, origins[n].step))
+	g := newGraph(newWorld())
+	stepsFrom := func(n int32, yield func(next world, needs need, who int, step any)) {
+		(&stepper{from: *g.world(n), bounds: b, bug: bug, yield: yield}).all()
+	}
+	failAt := func(n int32, failure string) (int, string) {
+		var history []string
+		for ; n != 0; n = g.parents[n] {
+			var found string
+			stepsFrom(g.parents[n], func(next world, _ need, who int, step any) {
+				if found == "" && next == *g.world(n) {
+					found = describe(who, step)
+				}
+			})
+			history = append(history, found)
 		}
-		slices.Reverse(steps)
-		return steps
+		slices.Reverse(history)
+		return g.size(), fmt.Sprintf("%s after:\n%s", failure, strings.Join(history, "\n"))
 	}
 
-	for n := int32(0); int(n) < len(worlds); n++ {
-		if broken := worlds[n].broken; broken != 0 {
-			return len(worlds), fmt.Sprintf("%s after:\n%s", broken.value(), strings.Join(history(n), "\n"))
+	for n := int32(0); int(n) < g.size(); n++ {
+		if broken := g.world(n).broken; broken != 0 {
+			return failAt(n, broken.value())
 		}
-		s := stepper{from: worlds[n], bounds: b, bug: bug}
-		s.yield = func(next world, needs need, who int, step any) {
-			m, known := seen[next]
-			if !known {
-				m = int32(len(worlds))
-				seen[next] = m
-				worlds = append(worlds, next)
-				into = append(into, nil)
-				origins = append(origins, origin{n, who, step})
+		stepsFrom(n, func(next world, needs need, _ int, _ any) {
+			if m := g.add(next, n); needs != disturbance && m != n {
+				g.link(n, m, needs)
 			}
-			if needs != disturbance && m != n {
-				into[m] = append(into[m], edge{n, needs})
-			}
-		}
-		s.all()
+		})
 	}
-
 	for _, goal := range goals {
-		if stuck := goal.unreachableFrom(worlds, into); stuck >= 0 {
-			return len(worlds), fmt.Sprintf("%s after:\n%s", goal.failure, strings.Join(history(int32(stuck)), "\n"))
+		if stuck := goal.unreachableFrom(g); stuck >= 0 {
+			return failAt(stuck, goal.failure)
 		}
 	}
-	return len(worlds), ""
+	return g.size(), ""
 }
 
 func describe(who int, step any) string {

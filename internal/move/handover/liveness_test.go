@@ -32,11 +32,6 @@ func neededFor(e Event) need {
 	return 0
 }
 
-type edge struct {
-	from  int32
-	needs need
-}
-
 // A goal must stay within reach of every state that is not excused. Each step towards it
 // that can be lost is repeated for as long as it is needed, so what can be reached will be.
 type goal struct {
@@ -67,25 +62,25 @@ var goals = []goal{
 
 // unreachableFrom returns the first state from which the goal cannot be reached, or -1. It
 // walks back from the states that have reached it.
-func (g goal) unreachableFrom(worlds []world, into [][]edge) int {
-	reaches := make([]bool, len(worlds))
+func (g goal) unreachableFrom(states *graph) int32 {
+	reaches := make([]bool, states.size())
 	var found []int32
-	for n := range worlds {
-		if g.reached(&worlds[n]) {
+	for n := range int32(states.size()) {
+		if g.reached(states.world(n)) {
 			reaches[n] = true
-			found = append(found, int32(n))
+			found = append(found, n)
 		}
 	}
 	for i := 0; i < len(found); i++ {
-		for _, step := range into[found[i]] {
+		for step := range states.edgesInto(found[i]) {
 			if !reaches[step.from] && step.needs&g.without == 0 {
 				reaches[step.from] = true
 				found = append(found, step.from)
 			}
 		}
 	}
-	for n := range worlds {
-		if !reaches[n] && !g.excused(&worlds[n]) {
+	for n := range int32(states.size()) {
+		if !reaches[n] && !g.excused(states.world(n)) {
 			return n
 		}
 	}
