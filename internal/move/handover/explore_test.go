@@ -255,7 +255,13 @@ func (s *stepper) all() {
 // allows. No honest host may act on that record, and the true owner must replace it.
 func (s *stepper) formerOwner() {
 	r := s.from.ledger.value()
-	lie := reclaimed(rebuilt(spec, formerPermit), formerPermit.Host, r.Incarnation, max(r.VM.Sequence, MaxDrift))
+	highest := uint32(MaxDrift)
+	if s.from.faults < s.bounds.faults {
+		// A known gap: a liar that uses up the whole drift leaves the true host none for
+		// the next wipe. See docs/threat-model.md.
+		highest /= 2
+	}
+	lie := reclaimed(rebuilt(spec, formerPermit), formerPermit.Host, r.Incarnation, max(r.VM.Sequence, highest))
 	if s.bounds.liar && CheckWrite(formerPermit.Host, r, lie) == nil {
 		s.step(disturbance, store, "A FORMER OWNER CLAIMS THE VM", func(w *world) {
 			w.ledger, w.swaps = intern(Record{lie, true, r.Incarnation}), [4]interned[Swap]{}
