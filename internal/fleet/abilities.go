@@ -17,12 +17,18 @@ type Abilities struct {
 // An Engine is a way to copy a running VM to another host.
 type Engine string
 
-// PageEngine is Ferry's own, which reads and tracks the VM's memory from outside its hypervisor.
-const PageEngine Engine = "ferry"
+const (
+	// PageEngine is Ferry's own, which reads and tracks the VM's memory from outside its hypervisor.
+	PageEngine Engine = "ferry"
+
+	// StreamEngine is QEMU's, whose stream Ferry carries without looking into it.
+	StreamEngine Engine = "qemu"
+)
 
 var abilities = map[Hypervisor]Abilities{
 	Standin:  {Engine: PageEngine, Boots: true},
 	QEMU:     {Engine: PageEngine, Boots: true, Machine: true},
+	Libvirt:  {Engine: StreamEngine, Machine: true},
 	External: {},
 }
 
@@ -31,3 +37,12 @@ func (h Hypervisor) Abilities() Abilities { return abilities[h] }
 
 // Moves reports whether the VM can be moved at all.
 func (a Abilities) Moves() bool { return a.Engine != "" }
+
+// CopiesAhead reports whether the engine can copy a VM ahead of a drain, and keep that copy fresh.
+func (e Engine) CopiesAhead() bool { return e == PageEngine }
+
+// Throttles reports whether the engine can slow a VM that writes too fast for its move.
+func (e Engine) Throttles() bool { return e == PageEngine }
+
+// VerifiesMemory reports whether Ferry checks that both copies of a VM hold the same memory.
+func (e Engine) VerifiesMemory() bool { return e == PageEngine }

@@ -21,6 +21,7 @@ type Spec struct {
 
 	Workload  Workload `json:"workload,omitzero"`  // for Standin
 	Guest     Guest    `json:"guest,omitzero"`     // for QEMU
+	Domain    Domain   `json:"domain,omitzero"`    // for Libvirt, with Guest.CPUs
 	Interface string   `json:"interface,omitzero"` // for External: its name on the host
 }
 
@@ -30,6 +31,9 @@ type Hypervisor string
 const (
 	Standin Hypervisor = "standin"
 	QEMU    Hypervisor = "qemu"
+
+	// Libvirt is a domain that libvirt runs, and that Ferry has adopted in order to move it.
+	Libvirt Hypervisor = "libvirt"
 
 	// External is something that Ferry does not run, such as a container or a
 	// gateway. Ferry connects its interface to the tenant, and never moves it.

@@ -45,6 +45,13 @@ type Hello struct {
 	Bursts precopy.Bursts `json:"bursts,omitzero"`
 }
 
+// An Acceptance is how a destination answers the definition of a domain, on the channel that then
+// carries QEMU's stream. See package pipe.
+type Acceptance struct {
+	Cookie  []byte `json:"cookie,omitzero"` // for the source's libvirt
+	Refusal string `json:"refusal,omitzero"`
+}
+
 // maxNameBytes is the most that a controller puts in the name of a VM or a move.
 const maxNameBytes = 64
 

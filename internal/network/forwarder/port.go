@@ -24,6 +24,8 @@ type Port struct {
 	nic     fleet.NIC
 	ifindex uint32
 
+	handOverForeign func() error // nil unless the port is of another process's TAP
+
 	mu       sync.Mutex
 	tap      int           // the port's own descriptor, or noTAP
 	sweeping chan struct{} // closed to stop the sweeper; nil if there is none
@@ -72,6 +74,16 @@ func (f *Forwarder) Attach(ifname string, nic fleet.NIC) (*Port, error) {
 		return nil, fmt.Errorf("attach interface %s: %w", ifname, err)
 	}
 	return f.connect(nic, link, nil)
+}
+
+// AttachForeignTAP is Attach for a TAP that another process reads. Redirect calls handOver, which
+// must write the frames that wait there back into the TAP.
+func (f *Forwarder) AttachForeignTAP(ifname string, nic fleet.NIC, handOver func() error) (*Port, error) {
+	port, err := f.Attach(ifname, nic)
+	if err == nil {
+		port.handOverForeign = handOver
+	}
+	return port, err
 }
 
 // mayAttach keeps a mistyped name from cutting off the host or another VM.

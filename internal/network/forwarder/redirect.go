@@ -31,6 +31,9 @@ func (p *Port) Redirect() error {
 // by their address, and sends them through the tunnel. A flood that never lets
 // the TAP run dry costs order, but no more time than a full TAP does.
 func (p *Port) handOver() error {
+	if p.handOverForeign != nil {
+		return p.handOverForeign()
+	}
 	if p.tap == noTAP {
 		return nil
 	}

@@ -158,6 +158,13 @@ func (c *Conn) Shutdown() {
 	}
 }
 
+// ShutdownReading ends any Receive that is waiting, and leaves Send working. It may be called concurrently.
+func (c *Conn) ShutdownReading() {
+	if raw, err := c.file.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) }) // fails only if it has ended
+	}
+}
+
 // Close frees the socket.
 func (c *Conn) Close() error { return c.file.Close() }
 

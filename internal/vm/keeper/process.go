@@ -62,7 +62,7 @@ func keep() {
 	}
 	causes := append([]string{"the hypervisor " + how}, k.driver.ExitDetails()...)
 	if k.wasShutDown() {
-		if err := o.StopNotes.write(StopNote{k.machine.Spec, k.gate.label}); err != nil {
+		if err := o.StopNotes.Write(StopNote{k.machine.Spec, k.gate.label}); err != nil {
 			causes = append(causes, "the keeper could not note that the VM was shut down: "+err.Error())
 		}
 	}

@@ -137,7 +137,8 @@ const stopNoteSuffix = ".stopped"
 
 func (dir StopNotes) path(vm string) string { return filepath.Join(string(dir), vm+stopNoteSuffix) }
 
-func (dir StopNotes) write(note StopNote) error {
+// Write replaces the note of a VM.
+func (dir StopNotes) Write(note StopNote) error {
 	text, err := json.Marshal(note)
 	if err != nil || dir == "" {
 		return err

@@ -1,0 +1,12 @@
+package pipe
+
+const (
+	// frameSize is a little more than a unix socket holds, so that one read empties the hypervisor's.
+	frameSize = 256 << 10
+
+	// maxAnswer is far more than QEMU's return path carries at once.
+	maxAnswer = 4 << 10
+
+	// maxGreeting holds two definitions of a domain that has hundreds of devices.
+	maxGreeting = 2 << 20
+)

@@ -1,0 +1,323 @@
+package domain
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/priority"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/domain/tap"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+const processName = "ferry-domain-keeper"
+
+// Any program that can launch a keeper can be one, as in package keeper. The arguments are the
+// domain's name, for those who list processes, and its files.
+func init() {
+	if os.Args[0] == processName {
+		if err := keep(files(os.Args[2])); err != nil {
+			unix.Exit(1)
+		}
+		unix.Exit(0)
+	}
+}
+
+// A domainKeeper is the process. Requests change its note, and tend makes libvirt follow that.
+type domainKeeper struct {
+	files files
+
+	mu      sync.Mutex
+	note    note
+	changed wait.News
+	daemon  *libvirt.Conn // nil while libvirt does not answer
+
+	qemu     int  // a pidfd, or -1
+	qemuGone bool // it has exited
+
+	sending  *sending                   // nil unless libvirt may be sending the guest
+	backlogs map[fleet.MAC]*tap.Backlog // from the start of sending until the guest runs again
+	inbound  *os.File                   // the stream, while a staged copy is being loaded
+	staging  bool                       // a request is filling the staged copy
+
+	ended   string         // why, once the copy has
+	holders sync.WaitGroup // the agents that are yet to be told of that
+}
+
+// keep is the life of a keeper. It returns at once if the copy has another.
+func keep(f files) error {
+	lock, err := unix.Open(f.lock(), unix.O_CREAT|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := unix.Flock(lock, unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return err
+	}
+	k := &domainKeeper{files: f, qemu: -1}
+	if k.note, err = f.read(); err != nil {
+		return err
+	}
+	if err := k.watchQEMU(); err != nil {
+		return err
+	}
+	os.Remove(f.socket())
+	listener, err := ipc.Listen(f.socket())
+	if err != nil {
+		return err
+	}
+	priority.SetLowLatency()
+	go k.followDaemon()
+	go func() {
+		for {
+			if conn, err := ipc.Accept(listener); err == nil {
+				go k.serve(conn)
+			}
+		}
+	}()
+
+	why := k.tend()
+	os.Remove(f.socket())
+	if err := os.Remove(f.note()); err != nil {
+		return err
+	}
+	k.update(func() { k.ended = why })
+	k.holders.Wait()
+	return nil
+}
+
+// update changes what is not in the note.
+func (k *domainKeeper) update(change func()) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	change()
+	k.changed.Tell()
+}
+
+// edit changes the note, unless the change fails or cannot be written. The caller holds the lock.
+func (k *domainKeeper) edit(change func(*note)) error {
+	next := k.note
+	change(&next)
+	if err := k.files.write(next); err != nil {
+		return fmt.Errorf("write the keeper's note: %w", err)
+	}
+	k.note = next
+	k.changed.Tell()
+	return nil
+}
+
+// lockAndEdit is edit for a caller that does not hold the lock.
+func (k *domainKeeper) lockAndEdit(change func(*note)) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.edit(change)
+}
+
+// await returns once a condition holds, and reports whether that was in time. The caller holds the
+// lock, which is given up meanwhile.
+func (k *domainKeeper) await(limit time.Duration, met func() bool) bool {
+	timeout := time.NewTimer(limit)
+	defer timeout.Stop()
+	for !met() {
+		changed := k.changed.Next()
+		k.mu.Unlock()
+		select {
+		case <-changed:
+			k.mu.Lock()
+		case <-timeout.C:
+			k.mu.Lock()
+			return met()
+		}
+	}
+	return true
+}
+
+// watchQEMU notices the end of the note's process, whether or not libvirt is there to tell.
+func (k *domainKeeper) watchQEMU() error {
+	if k.note.QEMU == (process{}) {
+		return nil
+	}
+	handle, err := k.note.QEMU.open()
+	if errors.Is(err, os.ErrProcessDone) {
+		k.qemuGone = true
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	k.qemu = handle
+	go func() {
+		for !ipc.Await(handle, time.Now().Add(time.Hour)) {
+		}
+		k.update(func() { k.qemuGone = true })
+	}()
+	return nil
+}
+
+func (k *domainKeeper) serve(conn *ipc.Conn) {
+	defer conn.Close()
+	var q request
+	passed, err := conn.Receive(&q)
+	if err != nil {
+		return
+	}
+	defer ipc.CloseAll(passed)
+	var r reply
+	switch q.Op {
+	case opHold:
+		k.hold(conn, q)
+		return
+	case opSend:
+		r = replyOf(k.send(conn, q))
+	case opReceive:
+		r = replyOf(k.receive(conn, q, passed))
+	default:
+		r = k.answer(q)
+	}
+	_ = conn.Send(r) // the agent may have gone
+}
+
+// hold cuts off any earlier agent, unless the request is from the present one. So what it says of
+// the gate stays true.
+func (k *domainKeeper) hold(conn *ipc.Conn, q request) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.ended != "" {
+		return
+	}
+	k.holders.Add(1)
+	defer k.holders.Done()
+	var err error
+	if q.Session == 0 {
+		k.abortSending(errors.New("the agent has restarted"))
+		err = k.edit(func(n *note) { n.Session++ })
+	} else {
+		err = k.checkSession(q)
+	}
+	if err != nil {
+		_ = conn.Send(replyOf(err)) // the agent may have gone
+		return
+	}
+	session := k.note.Session
+	if conn.Send(k.state()) != nil {
+		return
+	}
+	k.await(fleet.Forever, func() bool { return k.ended != "" || k.note.Session != session })
+	if k.ended != "" {
+		_ = conn.Send(reply{Ended: k.ended}) // the agent may have gone
+	}
+}
+
+func (k *domainKeeper) checkSession(q request) error {
+	if q.Session != k.note.Session {
+		return keeper.ErrGone
+	}
+	return nil
+}
+
+// state needs the lock.
+func (k *domainKeeper) state() reply {
+	r := reply{Session: k.note.Session, Gate: k.note.Gate, Label: k.note.Label, TAPs: k.note.TAPs}
+	if k.note.Ending {
+		r.Gate = ""
+	}
+	return r
+}
+
+func (k *domainKeeper) answer(q request) reply {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err := k.checkSession(q); err != nil {
+		return replyOf(err)
+	}
+	if k.note.Ending && q.Op != opDestroy && q.Op != opHandOver {
+		return replyOf(keeper.ErrGone)
+	}
+	switch q.Op {
+	case opState:
+		return k.inspect()
+	case opRelabel:
+		return replyOf(k.edit(func(n *note) { n.Label = q.Label }))
+	case opRelease:
+		return replyOf(k.release(q.Label))
+	case opResume:
+		return replyOf(k.resume(q.Label))
+	case opDestroy:
+		k.abortSending(errors.New("the copy is given up"))
+		return replyOf(k.edit(func(n *note) { n.Ending = true }))
+	case opHandOver:
+		if backlog := k.backlogs[q.MAC]; backlog != nil && k.note.Gate == fleet.Released {
+			return replyOf(backlog.HandOver())
+		}
+		return reply{}
+	}
+	return replyOf(errors.New("the domain's keeper is too old for this request; release the domain, and adopt it again"))
+}
+
+// inspect does not vouch for a guest that has died, or has yet to run here: its source deletes its
+// own copy on that word.
+func (k *domainKeeper) inspect() reply {
+	switch {
+	case k.note.Gate != fleet.Running:
+	case k.qemuGone:
+		return replyOf(keeper.ErrGone)
+	case k.note.arriving():
+		return replyOf(errors.New("libvirt has yet to resume the guest"))
+	}
+	return k.state()
+}
+
+// release shuts the gate for good, if the guest is paused, its watchdog has not come first, and
+// libvirt will not resume it. It waits to learn the last.
+func (k *domainKeeper) release(label []byte) error {
+	if k.note.Gate == fleet.Released {
+		return nil // the keeper before this one did it
+	}
+	s := k.sending
+	if s == nil {
+		return keeper.ErrNotPaused
+	}
+	k.await(fleet.Forever, func() bool { return s.sealed || s.failure != nil })
+	if s.failure != nil || !time.Now().Before(s.deadline) {
+		return keeper.ErrNotPaused
+	}
+	err := k.edit(func(n *note) {
+		n.Gate = fleet.Released
+		n.Label = label
+	})
+	if err != nil {
+		k.abortSending(err)
+		return keeper.ErrNotPaused
+	}
+	return nil
+}
+
+// resume opens the gate. For a staged copy it waits until the guest runs, however long libvirt takes.
+func (k *domainKeeper) resume(label []byte) error {
+	if k.note.Gate == fleet.Staged && !k.note.Loaded {
+		return errors.New("the staged copy does not hold the whole guest")
+	}
+	k.abortSending(errors.New("the pause was called off"))
+	err := k.edit(func(n *note) {
+		n.Owed.Resume = n.Owed.Resume || n.Gate != fleet.Running
+		n.Gate = fleet.Running
+		n.Label = label
+	})
+	if err != nil {
+		return err
+	}
+	k.await(fleet.Forever, func() bool { return !k.note.arriving() || k.qemuGone })
+	if k.note.arriving() {
+		return keeper.ErrGone
+	}
+	// A guest that stays here runs again whatever comes of this wait, which only times its pause.
+	k.await(resumeWait, func() bool { return k.sending == nil && !k.note.Owed.Resume || k.qemuGone })
+	return nil
+}

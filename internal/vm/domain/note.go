@@ -1,0 +1,105 @@
+package domain
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	virt "github.com/digitalocean/go-libvirt"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/domain/tap"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// Config is how a host keeps its domains.
+type Config struct {
+	Daemon libvirt.Daemon
+
+	// Dir holds the keepers' notes and sockets. It must last as long as the host is up.
+	Dir string
+
+	// These must outlast a reboot of the host. Departed holds the last definition of each domain
+	// that has left, in case its destination is lost.
+	StopNotes keeper.StopNotes
+	Departed  string
+}
+
+// A note is all that a keeper knows which libvirt cannot tell it. It is written before the keeper
+// acts on it, so the next keeper carries on from there.
+type note struct {
+	Config Config     `json:"config"`
+	Spec   fleet.Spec `json:"spec"`
+
+	// Gate is never Paused here: to the next keeper that is Running, with something Owed.
+	Gate  fleet.Gate `json:"gate"`
+	Label []byte     `json:"label"`
+
+	// Session numbers the agents. Only the latest is obeyed.
+	Session int `json:"session"`
+
+	QEMU process   `json:"qemu,omitzero"` // zero until a staged copy has one
+	TAPs []tap.TAP `json:"taps,omitzero"` // those on a tenant's network
+
+	Owed owed `json:"owed,omitzero"`
+
+	// Loaded means that a staged copy holds the whole guest, and Defined that its move gave this
+	// host the domain's definition.
+	Loaded  bool `json:"loaded,omitzero"`
+	Defined bool `json:"defined,omitzero"`
+
+	// Ending means that the copy is given up. One whose gate is open is left running, and any other is ended.
+	Ending bool `json:"ending,omitzero"`
+}
+
+// owed is what a move has left to be done for a domain, once its gate is open and no stream is being sent.
+type owed struct {
+	Abort     bool   `json:"abort,omitzero"`     // libvirt may have a job of Ferry's open, and may have paused the guest
+	Resume    bool   `json:"resume,omitzero"`    // the guest is paused for Ferry's sake, whatever reason libvirt gives
+	Autostart bool   `json:"autostart,omitzero"` // it is off during a move, or a host that rebooted would start a second copy
+	Downtime  uint64 `json:"downtime,omitzero"`  // the limit that the domain had, in milliseconds
+}
+
+// arriving reports whether the guest has yet to run here for the first time.
+func (n note) arriving() bool { return n.Loaded && n.Owed.Resume }
+
+func (n note) handle() virt.Domain { return libvirt.Handle(n.Spec.Name, n.Spec.Domain.UUID) }
+
+// files is the start of the paths of one copy's files.
+type files string
+
+const noteSuffix = ".note"
+
+// filesOf hashes the name, since the path of a socket must be short.
+func (c Config) filesOf(vm string) files {
+	sum := sha256.Sum256([]byte(vm))
+	return files(filepath.Join(c.Dir, fmt.Sprintf("%x", sum[:6])))
+}
+
+func (f files) note() string   { return string(f) + noteSuffix }
+func (f files) lock() string   { return string(f) + ".lock" }
+func (f files) socket() string { return string(f) + ".keeper" }
+func (f files) stream() string { return string(f) + ".stream" }
+
+func (f files) read() (n note, err error) {
+	text, err := os.ReadFile(f.note())
+	if err == nil {
+		err = json.Unmarshal(text, &n)
+	}
+	return n, err
+}
+
+// write does not sync: the note need not outlast the host, and the domain does not.
+func (f files) write(n note) error {
+	text, err := json.Marshal(n)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(f.note()+".new", text, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(f.note()+".new", f.note())
+}

@@ -1,0 +1,114 @@
+package domain
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/domain/tap"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+)
+
+// Each connection to a keeper begins with a request. Most get one reply, and may be repeated if
+// the keeper dies first. Three go on:
+//
+//	hold    →  the session, the gate and the label; later, why the copy has ended
+//	send    →  an offer as a file
+//	  the destination's cookie as a file → the stream; then each pass, the pause, and its end
+//	  (meanwhile) limits
+//	receive, with an offer as a file → the cookie as a file, and the stream; later, that the guest is loaded
+//
+// A keeper may be older than its agent, so fields may be added but never changed.
+
+type op string
+
+const (
+	opHold     op = "hold"
+	opState    op = "inspect"
+	opRelabel  op = "relabel"
+	opRelease  op = "release"
+	opResume   op = "resume"
+	opDestroy  op = "give up"
+	opHandOver op = "hand over the frames of"
+	opSend     op = "send"
+	opReceive  op = "receive"
+)
+
+type request struct {
+	Op      op        `json:",omitempty"`
+	Session int       `json:",omitempty"`
+	Label   []byte    `json:",omitempty"`
+	MAC     fleet.MAC `json:",omitzero"`
+	Limits  Limits    `json:",omitzero"`
+}
+
+// Limits say when QEMU is to pause a guest, and for how long that may last.
+type Limits struct {
+	// Downtime has QEMU pause the guest once it expects to send the rest in that time.
+	Downtime time.Duration
+
+	// Watchdog is when a paused guest runs again by itself, unless it has been released.
+	Watchdog time.Duration
+}
+
+type reply struct {
+	Error   string     `json:",omitempty"`
+	Session int        `json:",omitempty"`
+	Gate    fleet.Gate `json:",omitempty"`
+	Label   []byte     `json:",omitempty"`
+	TAPs    []tap.TAP  `json:",omitempty"`
+	Ended   string     `json:",omitempty"` // why
+	News    News       `json:",omitzero"`
+}
+
+// News is how far QEMU has come with a stream. One field is set.
+type News struct {
+	PassEnded bool      `json:",omitempty"`
+	PausedAt  time.Time `json:",omitzero"`
+	Sent      bool      `json:",omitempty"` // the destination's QEMU has it all
+}
+
+func replyOf(err error) reply {
+	if err != nil {
+		return reply{Error: err.Error()}
+	}
+	return reply{}
+}
+
+func (r reply) err() error {
+	for _, known := range []error{keeper.ErrNotPaused, keeper.ErrGone} {
+		if r.Error == known.Error() {
+			return known
+		}
+	}
+	if r.Error != "" {
+		return errors.New(r.Error)
+	}
+	return nil
+}
+
+// pack puts a value that may be too large for a message into a file.
+func pack(value any) (*os.File, error) {
+	file, err := hypervisor.NewStateFile()
+	if err != nil {
+		return nil, err
+	}
+	if err := json.NewEncoder(file).Encode(value); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+// unpack undoes pack for the first of some files, and closes that.
+func unpack(passed []*os.File, value any) error {
+	if len(passed) == 0 {
+		return errors.New("a file is missing from a message (raise the agent's limit on open files)")
+	}
+	defer passed[0].Close()
+	return json.NewDecoder(io.NewSectionReader(passed[0], 0, 1<<62)).Decode(value)
+}

@@ -1,0 +1,88 @@
+package domain
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/domain/tap"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// A process is one run of a domain. A domain that is stopped and started again is another copy.
+type process struct {
+	Pid     int    `json:"pid"`
+	Started uint64 `json:"started"` // in ticks since the host booted; a number can be reused
+}
+
+func findProcess(pid int) (process, error) {
+	found, err := procfs.NewProc(pid)
+	if err != nil {
+		return process{}, err
+	}
+	stat, err := found.Stat()
+	return process{pid, stat.Starttime}, err
+}
+
+// open returns a pidfd, or os.ErrProcessDone.
+func (p process) open() (int, error) {
+	fd, err := unix.PidfdOpen(p.Pid, 0)
+	if errors.Is(err, unix.ESRCH) {
+		return -1, os.ErrProcessDone
+	}
+	if err != nil {
+		return -1, os.NewSyscallError("pidfd_open", err)
+	}
+	if now, err := findProcess(p.Pid); now != p {
+		unix.Close(fd)
+		if err == nil || errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) {
+			err = os.ErrProcessDone
+		}
+		return -1, err
+	}
+	return fd, nil
+}
+
+// inspect finds the QEMU of an active domain, and the TAPs of the interfaces that are to be on a tenant's network.
+func (n *note) inspect(daemon *libvirt.Conn) error {
+	definition, err := daemon.Definition(n.handle())
+	if err != nil {
+		return err
+	}
+	if err := definition.Is(n.Spec); err != nil {
+		return err
+	}
+	pid, err := n.Config.Daemon.Pid(n.Spec.Name)
+	if err != nil {
+		return err
+	}
+	if n.QEMU, err = findProcess(pid); err != nil {
+		return fmt.Errorf("find the QEMU of %s: %w", n.Spec.Name, err)
+	}
+	n.TAPs = nil
+	for _, nic := range n.Spec.NICs() {
+		found, err := findTAP(definition, nic.MAC)
+		if err != nil {
+			return err
+		}
+		n.TAPs = append(n.TAPs, found)
+	}
+	return nil
+}
+
+func findTAP(definition *libvirt.Definition, mac fleet.MAC) (tap.TAP, error) {
+	for _, card := range definition.Interfaces() {
+		switch {
+		case card.MAC != mac:
+		case card.Obstacle != "":
+			return tap.TAP{}, fmt.Errorf("the interface %s of %s cannot join a tenant's network: %s", mac, definition.Name(), card.Obstacle)
+		default:
+			return tap.Find(card.Device, mac)
+		}
+	}
+	return tap.TAP{}, fmt.Errorf("the domain %s has no interface with the MAC %s; run `ferry vm release %[1]s`, and adopt it again", definition.Name(), mac)
+}

@@ -1,0 +1,159 @@
+package domain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+
+	virt "github.com/digitalocean/go-libvirt"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file is the keeper's part in taking a domain. libvirt never resumes a destination by
+// itself. Until the guest is loaded, it ends that QEMU if the job's connection is lost.
+
+// receive fills a staged copy. It returns once the copy holds the whole guest, or never will.
+func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) error {
+	n, err := k.openReceiving(q)
+	if err != nil {
+		return err
+	}
+	defer k.update(func() {
+		k.staging = false
+		if k.inbound != nil {
+			k.inbound.Close()
+			k.inbound = nil
+		}
+	})
+	var offer libvirt.Offer
+	if err := unpack(passed, &offer); err != nil {
+		return err
+	}
+	ctx, hangUp := context.WithCancel(context.Background())
+	defer hangUp()
+	job, err := n.Config.Daemon.Dial(ctx)
+	if err != nil {
+		return err
+	}
+	if err := k.define(job, n, offer); err != nil {
+		return err
+	}
+	cookie, address, err := job.Prepare(offer)
+	if err != nil {
+		return fmt.Errorf("libvirt cannot start %s: %w", n.Spec.Name, err)
+	}
+	if err := k.takeQEMU(job, &n); err != nil {
+		return err
+	}
+	if err := k.connect(agent, n, address, cookie); err != nil {
+		return err
+	}
+	if err := job.Finish(n.handle()); err != nil {
+		return fmt.Errorf("libvirt could not load %s: %w", n.Spec.Name, err)
+	}
+	for _, device := range n.TAPs {
+		_ = device.FeedDecoy() // without it, one frame may be lost
+	}
+	return k.lockAndEdit(func(n *note) {
+		n.Loaded = true
+		n.Owed.Autostart = offer.Autostart
+	})
+}
+
+func (k *domainKeeper) openReceiving(q request) (note, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.checkSession(q) != nil || k.note.Ending {
+		return note{}, keeper.ErrGone
+	}
+	if k.note.Gate != fleet.Staged || k.staging || k.note.QEMU != (process{}) {
+		return note{}, errors.New("the copy has been offered a guest already")
+	}
+	k.staging = true
+	return k.note, nil
+}
+
+// define checks the offer, and gives this host the persistent definition now, when a failure costs nothing.
+func (k *domainKeeper) define(job *libvirt.Conn, n note, offer libvirt.Offer) error {
+	running, err := libvirt.Parse(offer.Running)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(running.Is(n.Spec), running.CheckMovable()); err != nil {
+		return err
+	}
+	status, err := job.Status(n.handle())
+	if err != nil {
+		return err
+	}
+	if status != libvirt.Absent {
+		return fmt.Errorf("libvirt already runs the domain %s here, without Ferry", n.Spec.Name)
+	}
+	if offer.Persistent == "" {
+		return nil
+	}
+	persistent, err := libvirt.Parse(offer.Persistent)
+	if err != nil {
+		return err
+	}
+	if persistent.Name() != running.Name() || persistent.UUID() != running.UUID() {
+		return fmt.Errorf("the persistent definition of %s is that of another domain", n.Spec.Name)
+	}
+	if _, err := job.DomainLookupByUUID(n.handle().UUID); virt.IsNotFound(err) {
+		if err := k.lockAndEdit(func(n *note) { n.Defined = true }); err != nil {
+			return err
+		}
+	}
+	if _, err := job.DomainDefineXML(offer.Persistent); err != nil {
+		return fmt.Errorf("libvirt cannot define %s: %w", n.Spec.Name, err)
+	}
+	return job.DomainSetAutostart(n.handle(), 0)
+}
+
+// takeQEMU notes the process that libvirt has started, and takes its TAPs.
+func (k *domainKeeper) takeQEMU(job *libvirt.Conn, found *note) error {
+	if err := found.inspect(job); err != nil {
+		return err
+	}
+	for _, device := range found.TAPs {
+		if err := device.Take(); err != nil {
+			return err
+		}
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	err := k.edit(func(n *note) {
+		n.QEMU = found.QEMU
+		n.TAPs = found.TAPs
+	})
+	if err != nil {
+		return err
+	}
+	return k.watchQEMU()
+}
+
+// connect gives the agent QEMU's stream. The keeper holds it too, to end it if the copy is given up.
+func (k *domainKeeper) connect(agent *ipc.Conn, n note, address string, cookie []byte) error {
+	conn, err := net.Dial("tcp", address)
+	if err != nil {
+		return fmt.Errorf("connect to the QEMU of %s: %w", n.Spec.Name, err)
+	}
+	defer conn.Close()
+	stream, err := conn.(*net.TCPConn).File()
+	if err != nil {
+		return err
+	}
+	k.update(func() { k.inbound = stream })
+	file, err := pack(cookie)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return agent.Send(reply{TAPs: n.TAPs}, file, stream)
+}

@@ -1,0 +1,327 @@
+package domain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	virt "github.com/digitalocean/go-libvirt"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/domain/tap"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file is the keeper's part in sending a domain away.
+//
+// For as long as libvirt has its job open, it resumes the guest by itself when anything goes wrong,
+// even after the last byte, and even as it restarts. So a copy is released only once it is sealed:
+// the job has been closed without its last phase, and libvirt has forgotten it.
+
+// A sending is one attempt. The keeper's lock guards it.
+type sending struct {
+	agent  *ipc.Conn
+	daemon *libvirt.Conn // the keeper's, on which the events come
+	limits Limits
+
+	ctx    context.Context // ends when the attempt fails, and cuts the job's connection
+	cancel context.CancelFunc
+	stream *os.File
+
+	deadline time.Time // zero until the guest is paused; then when the watchdog resumes it
+	sealed   bool
+	failure  error
+}
+
+// abortSending has the guest run on here, unless it has been released. The caller holds the lock.
+func (k *domainKeeper) abortSending(cause error) {
+	s := k.sending
+	if s == nil || s.failure != nil || k.note.Gate == fleet.Released {
+		return
+	}
+	s.failure = cause
+	if s.stream != nil {
+		shutDown(s.stream) // a QEMU that is stuck on it would not hear libvirt
+	}
+	s.cancel()
+	k.changed.Tell()
+}
+
+// send returns once the copy is released, or the attempt has failed. tend then puts the domain right.
+func (k *domainKeeper) send(agent *ipc.Conn, q request) error {
+	s, n, err := k.openSending(agent, q)
+	if err != nil {
+		return err
+	}
+	err = k.sendAndSeal(s, n)
+
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err != nil {
+		k.abortSending(err)
+	}
+	k.await(fleet.Forever, func() bool { return s.failure != nil || k.note.Gate == fleet.Released })
+	s.cancel()
+	if s.stream != nil {
+		s.stream.Close()
+	}
+	k.sending = nil
+	k.changed.Tell()
+	agent.ShutdownReading()
+	return s.failure
+}
+
+func (k *domainKeeper) openSending(agent *ipc.Conn, q request) (*sending, note, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	atRest := k.await(libvirt.CallTimeout, func() bool { return k.sending == nil && k.note.Owed == owed{} && k.daemon != nil })
+	switch {
+	case k.checkSession(q) != nil || k.note.Ending || k.qemuGone:
+		return nil, note{}, keeper.ErrGone
+	case k.note.Gate != fleet.Running:
+		return nil, note{}, fmt.Errorf("the copy is already %s", k.note.Gate)
+	case k.daemon == nil:
+		return nil, note{}, libvirt.ErrNoAnswer
+	case !atRest:
+		return nil, note{}, errors.New("libvirt has yet to end the domain's last move")
+	}
+	s := &sending{agent: agent, daemon: k.daemon, limits: q.Limits}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	k.sending = s
+	return s, k.note, nil
+}
+
+func (k *domainKeeper) sendAndSeal(s *sending, n note) error {
+	job, err := n.Config.Daemon.Dial(s.ctx)
+	if err != nil {
+		return err
+	}
+	cookie, err := k.offer(s, job, n)
+	if err != nil {
+		return err
+	}
+	go k.obeyAgent(s, n.handle())
+	if err := k.watchFrames(n); err != nil {
+		return err
+	}
+	if err := k.perform(s, job, n.handle(), cookie); err != nil {
+		return err
+	}
+	job.Close()
+	k.update(func() {
+		k.notePause(s) // in case its event is late
+		k.tell(s, News{Sent: true})
+	})
+	if err := seal(s.ctx, s.daemon, n.handle()); err != nil {
+		return err
+	}
+	k.update(func() { s.sealed = true })
+	return nil
+}
+
+// offer opens libvirt's job, and returns the destination's answer.
+func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []byte, err error) {
+	domain := n.handle()
+	if err := checkReadyToSend(job, domain); err != nil {
+		return nil, err
+	}
+	autostart, autostartErr := job.DomainGetAutostart(domain)
+	downtime, downtimeErr := job.DomainMigrateGetMaxDowntime(domain, 0)
+	if err := errors.Join(autostartErr, downtimeErr); err != nil {
+		return nil, err
+	}
+	if err := k.lockAndEdit(func(n *note) { n.Owed = owed{Abort: true, Autostart: autostart != 0, Downtime: downtime} }); err != nil {
+		return nil, err
+	}
+	if autostart != 0 {
+		if err := job.DomainSetAutostart(domain, 0); err != nil {
+			return nil, err
+		}
+	}
+	if err := job.DomainMigrateSetMaxDowntime(domain, milliseconds(s.limits.Downtime), 0); err != nil {
+		return nil, err
+	}
+	offer, err := job.Begin(domain)
+	if err != nil {
+		return nil, fmt.Errorf("libvirt will not move %s: %w", domain.Name, err)
+	}
+	offer.Autostart = autostart != 0
+	file, err := pack(offer)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := s.agent.Send(reply{}, file); err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(s.ctx, s.agent.ShutdownReading)()
+	passed, err := s.agent.Receive(new(request))
+	if err != nil {
+		return nil, err
+	}
+	return cookie, unpack(passed, &cookie)
+}
+
+func checkReadyToSend(job *libvirt.Conn, domain virt.Domain) error {
+	status, err := job.Status(domain)
+	if err != nil {
+		return err
+	}
+	if status != libvirt.Running {
+		return fmt.Errorf("the domain %s is paused, and Ferry moves only one that runs; see `virsh domstate --reason %[1]s`", domain.Name)
+	}
+	hasJob, err := job.HasJob(domain)
+	if err != nil {
+		return err
+	}
+	if hasJob {
+		return fmt.Errorf("libvirt is busy with another job for %s; see `virsh domjobinfo %[1]s`", domain.Name)
+	}
+	return job.CheckMovable(domain)
+}
+
+// milliseconds is never zero, with which QEMU would pause after one pass, whatever is left.
+func milliseconds(d time.Duration) uint64 { return uint64(max(d.Milliseconds(), 1)) }
+
+// obeyAgent applies new limits, and aborts the attempt when the agent hangs up or dies.
+func (k *domainKeeper) obeyAgent(s *sending, domain virt.Domain) {
+	for {
+		var q request
+		_, err := s.agent.Receive(&q)
+		if err == nil {
+			k.update(func() { s.limits = q.Limits })
+			// This fails only if the attempt is ending anyway.
+			_ = s.daemon.DomainMigrateSetMaxDowntime(domain, milliseconds(q.Limits.Downtime), 0)
+			continue
+		}
+		k.update(func() {
+			if k.sending == s {
+				k.abortSending(errors.New("the agent has given the move up"))
+			}
+		})
+		return
+	}
+}
+
+func (k *domainKeeper) watchFrames(n note) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.backlogs = map[fleet.MAC]*tap.Backlog{}
+	for _, device := range n.TAPs {
+		backlog, err := device.Watch(n.QEMU.Pid, k.qemu)
+		if err != nil {
+			return err
+		}
+		k.backlogs[device.MAC] = backlog
+	}
+	return nil
+}
+
+// perform gives the agent QEMU's stream, and returns when that has been sent whole.
+func (k *domainKeeper) perform(s *sending, job *libvirt.Conn, domain virt.Domain, cookie []byte) error {
+	passes, err := job.SubscribeEvents(s.ctx, virt.DomainEventIDMigrationIteration, nil)
+	if err != nil {
+		return err
+	}
+	go func() {
+		for event := range passes {
+			if pass, ok := event.(*virt.DomainEventCallbackMigrationIterationMsg); ok && pass.Dom.UUID == domain.UUID && pass.Iteration > 1 {
+				k.update(func() { k.tell(s, News{PassEnded: true}) })
+			}
+		}
+	}()
+
+	os.Remove(k.files.stream())
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: k.files.stream()})
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	go func() {
+		if conn, err := listener.AcceptUnix(); err == nil {
+			defer conn.Close()
+			k.update(func() { k.passStream(s, conn) })
+		}
+	}()
+	if err := job.Perform(domain, cookie, k.files.stream()); err != nil {
+		return fmt.Errorf("libvirt could not send %s: %w", domain.Name, err)
+	}
+	return nil
+}
+
+// passStream needs the lock. The keeper holds the stream too, to end it if the agent freezes.
+func (k *domainKeeper) passStream(s *sending, conn *net.UnixConn) {
+	if s.failure != nil {
+		return
+	}
+	stream, err := conn.File()
+	if err == nil {
+		s.stream = stream
+		err = s.agent.Send(reply{}, stream)
+	}
+	if err != nil {
+		k.abortSending(err)
+	}
+}
+
+// tell needs the lock. An agent that has long stopped reading is frozen, and loses the attempt.
+func (k *domainKeeper) tell(s *sending, news News) {
+	if k.sending != s || s.failure != nil {
+		return
+	}
+	if err := s.agent.Send(reply{News: news}); err != nil && !news.PassEnded {
+		k.abortSending(err)
+	}
+}
+
+// hearWhileSending needs the lock.
+func (k *domainKeeper) hearWhileSending(s *sending, event virt.DomainEventLifecycleMsg) {
+	switch kind := virt.DomainEventType(event.Event); {
+	case kind == virt.DomainEventSuspended && virt.DomainEventSuspendedDetailType(event.Detail) == virt.DomainEventSuspendedMigrated && s.stream != nil:
+		k.notePause(s)
+	case kind == virt.DomainEventResumed && !s.deadline.IsZero():
+		k.abortSending(errors.New("libvirt has resumed the guest"))
+	}
+}
+
+// notePause starts the watchdog. The caller holds the lock.
+func (k *domainKeeper) notePause(s *sending) {
+	if !s.deadline.IsZero() {
+		return
+	}
+	now := time.Now()
+	s.deadline = now.Add(s.limits.Watchdog)
+	time.AfterFunc(s.limits.Watchdog, func() {
+		k.update(func() {
+			if k.sending == s {
+				k.abortSending(keeper.ErrNotPaused)
+			}
+		})
+	})
+	k.tell(s, News{PausedAt: now})
+	for _, device := range k.note.TAPs {
+		_ = device.FeedDecoy() // without it, one frame may arrive twice
+	}
+}
+
+// seal returns once libvirt has forgotten the job whose connection has been closed, and the guest
+// is still paused. All of it is asked on one connection, so libvirt has not restarted meanwhile.
+func seal(ctx context.Context, daemon *libvirt.Conn, domain virt.Domain) error {
+	for hasJob := true; hasJob; {
+		var err error
+		hasJob, err = daemon.HasJob(domain)
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	status, err := daemon.Status(domain)
+	if err == nil && status != libvirt.PausedForMove {
+		err = errors.New("libvirt has resumed the guest")
+	}
+	return err
+}

@@ -1,0 +1,133 @@
+package domain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+
+	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// A Sending is the agent's end of one attempt to send a guest. Its methods are for one goroutine,
+// except SetLimits and Close.
+type Sending struct {
+	copy    *Copy
+	keeper  *ipc.Conn
+	closing sync.Once
+	reading sync.Mutex
+}
+
+// Send opens libvirt's job for a running domain. The attempt is aborted when ctx ends or it is
+// closed, unless the copy has been released. The guest then runs on here.
+func (c *Copy) Send(ctx context.Context, limits Limits) (s *Sending, offer libvirt.Offer, err error) {
+	conn, err := c.dial()
+	if err != nil {
+		return nil, offer, err
+	}
+	s = &Sending{copy: c, keeper: conn}
+	context.AfterFunc(ctx, conn.Shutdown)
+	_, passed, err := c.exchange(conn, request{Op: opSend, Limits: limits})
+	if err == nil {
+		err = unpack(passed, &offer)
+	}
+	if err != nil {
+		s.Close()
+		return nil, offer, err
+	}
+	return s, offer, nil
+}
+
+// Start takes the destination's answer to the offer, and returns the stream that QEMU writes.
+func (s *Sending) Start(cookie []byte) (net.Conn, error) {
+	file, err := pack(cookie)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	_, passed, err := s.copy.exchange(s.keeper, request{}, file)
+	if err != nil {
+		return nil, err
+	}
+	return streamIn(passed)
+}
+
+// Next waits for news. The error is keeper.ErrNotPaused if the watchdog has ended the attempt.
+func (s *Sending) Next() (News, error) {
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	r, _, err := s.copy.receive(s.keeper)
+	return r.News, err
+}
+
+// SetLimits does not wait. If the keeper has gone, Next says so.
+func (s *Sending) SetLimits(limits Limits) { _ = s.keeper.Send(request{Limits: limits}) }
+
+// Close aborts the attempt, unless the copy has been released.
+func (s *Sending) Close() {
+	s.closing.Do(func() {
+		s.keeper.Shutdown()
+		s.reading.Lock()
+		defer s.reading.Unlock()
+		s.keeper.Close()
+	})
+}
+
+// A Receiving is the agent's end of filling a staged copy.
+type Receiving struct {
+	Cookie []byte   // for the source
+	Stream net.Conn // that QEMU reads
+
+	// Loaded takes one value: nil once the copy holds the whole guest, or else why it never will.
+	Loaded <-chan error
+}
+
+// Receive has libvirt start the QEMU of a staged copy.
+func (c *Copy) Receive(offer libvirt.Offer) (*Receiving, error) {
+	file, err := pack(offer)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	conn, err := c.dial()
+	if err != nil {
+		return nil, err
+	}
+	loaded := make(chan error, 1)
+	receiving := &Receiving{Loaded: loaded}
+	r, passed, err := c.exchange(conn, request{Op: opReceive}, file)
+	if err == nil {
+		err = unpack(passed, &receiving.Cookie)
+	}
+	if err == nil {
+		receiving.Stream, err = streamIn(passed[1:])
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	c.mu.Lock()
+	c.first.TAPs = r.TAPs
+	c.mu.Unlock()
+	go func() {
+		defer conn.Close()
+		_, _, err := c.receive(conn)
+		loaded <- err
+	}()
+	return receiving, nil
+}
+
+func streamIn(passed []*os.File) (net.Conn, error) {
+	defer ipc.CloseAll(passed)
+	if len(passed) != 1 {
+		return nil, errors.New("the keeper passed no stream (raise the agent's limit on open files)")
+	}
+	stream, err := net.FileConn(passed[0])
+	if err != nil {
+		return nil, fmt.Errorf("take QEMU's stream: %w", err)
+	}
+	return stream, nil
+}

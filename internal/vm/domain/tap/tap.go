@@ -1,0 +1,110 @@
+// Package tap looks after the TAP of a domain that is on a tenant's network. libvirt made the
+// device, and QEMU reads it.
+//
+// Frames for a paused guest wait in the TAP's own queue, except for one: a QEMU whose guest has
+// stopped reads one more frame from each queue, and that is lost with it. QEMU chooses when to
+// pause, so frames cannot be held back beforehand. A [Backlog] gets that frame back on the source,
+// and [FeedDecoy] spares it on the destination.
+package tap
+
+import (
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A TAP is one device, and how libvirt had set it up.
+type TAP struct {
+	MAC    fleet.MAC `json:"mac"` // the guest's
+	Name   string    `json:"name"`
+	Index  int       `json:"index"`
+	Bridge string    `json:"bridge,omitzero"`
+	Queue  int       `json:"queue"` // its length, in frames
+}
+
+// Find notes how a device is set up now.
+func Find(name string, guest fleet.MAC) (TAP, error) {
+	link, err := netlink.LinkByName(name)
+	if err != nil {
+		return TAP{}, fmt.Errorf("find the device %q of the interface %s: %w", name, guest, err)
+	}
+	if link.Type() != "tuntap" {
+		return TAP{}, fmt.Errorf("the device %s of the interface %s is a %s, and only a TAP can join a tenant's network", name, guest, link.Type())
+	}
+	attrs := link.Attrs()
+	t := TAP{MAC: guest, Name: name, Index: attrs.Index, Queue: attrs.TxQLen}
+	if attrs.MasterIndex != 0 {
+		bridge, err := netlink.LinkByIndex(attrs.MasterIndex)
+		if err != nil {
+			return t, fmt.Errorf("find the bridge of %s: %w", name, err)
+		}
+		t.Bridge = bridge.Attrs().Name
+	}
+	return t, nil
+}
+
+// Take takes the device out of its bridge, and makes room for the frames of a pause. It can be
+// repeated, and must be: libvirtd puts the device back whenever it starts.
+func (t TAP) Take() error {
+	link, err := netlink.LinkByIndex(t.Index)
+	if err == nil && link.Attrs().MasterIndex != 0 {
+		err = netlink.LinkSetNoMaster(link)
+	}
+	if err == nil && link.Attrs().TxQLen < queueFrames {
+		err = netlink.LinkSetTxQLen(link, queueFrames)
+	}
+	if err != nil {
+		return fmt.Errorf("take %s out of its bridge: %w", t.Name, err)
+	}
+	return nil
+}
+
+// GiveBack undoes Take, and takes the forwarder's program off the device.
+func (t TAP) GiveBack() error {
+	link, err := netlink.LinkByIndex(t.Index)
+	if errors.As(err, new(netlink.LinkNotFoundError)) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	hook := &netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: t.Index, Parent: netlink.HANDLE_CLSACT, Handle: netlink.MakeHandle(0xffff, 0)}}
+	if err := netlink.QdiscDel(hook); err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EINVAL) {
+		return fmt.Errorf("take the forwarder off %s: %w", t.Name, err)
+	}
+	if err := netlink.LinkSetTxQLen(link, t.Queue); err != nil || t.Bridge == "" {
+		return err
+	}
+	bridge, err := netlink.LinkByName(t.Bridge)
+	if err == nil {
+		err = netlink.LinkSetMaster(link, bridge)
+	}
+	if err != nil {
+		return fmt.Errorf("put %s back into the bridge %s: %w", t.Name, t.Bridge, err)
+	}
+	return nil
+}
+
+// decoy is a frame that no guest takes: it is for a local address that Ferry never assigns, and
+// of the EtherType that IEEE 802 keeps for experiments.
+var decoy = append([]byte{6, 0, 0, 0, 0, 0, 6, 0, 0, 0, 0, 1, 0x88, 0xb5}, make([]byte, 46)...)
+
+// FeedDecoy gives a QEMU whose guest is stopped the one frame that it will read. Later frames wait
+// in the TAP. QEMU would drop that one frame as it starts vhost-net.
+func (t TAP) FeedDecoy() error {
+	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	err = unix.Sendto(fd, decoy, unix.MSG_DONTWAIT, &unix.SockaddrLinklayer{Ifindex: t.Index})
+	go unix.Close(fd) // which takes milliseconds
+	if err != nil {
+		return &net.OpError{Op: "send a frame to " + t.Name, Err: err}
+	}
+	return nil
+}

@@ -1,0 +1,15 @@
+package tap
+
+const (
+	// queueFrames is how many frames wait for a paused guest, as in the TAP of one of Ferry's own.
+	queueFrames = 16384
+
+	// maxFrame holds a frame of 64 KiB that has yet to be cut into segments, with its headers.
+	maxFrame = 66 << 10
+
+	// maxHistory must hold all that arrives in a pause: 50 ms at 10 Gb/s. If it does not, one frame is lost.
+	maxHistory = 64 << 20
+
+	// captureBuffer lets the reader of the capture fall behind by 10 ms at 10 Gb/s.
+	captureBuffer = 12 << 20
+)

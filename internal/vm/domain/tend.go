@@ -1,0 +1,295 @@
+package domain
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	virt "github.com/digitalocean/go-libvirt"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file makes libvirt follow the keeper's note. Any step can be repeated, so it does not matter
+// at which one the keeper or libvirt is killed.
+
+// followDaemon keeps a connection to libvirt, and passes on its events.
+func (k *domainKeeper) followDaemon() {
+	k.mu.Lock()
+	config, handle := k.note.Config, k.note.handle()
+	k.mu.Unlock()
+	for ; ; time.Sleep(redialInterval) {
+		ctx, hangUp := context.WithCancel(context.Background())
+		k.followConnection(ctx, config.Daemon, handle)
+		hangUp()
+		k.update(func() {
+			k.daemon = nil
+			k.abortSending(libvirt.ErrNoAnswer)
+		})
+	}
+}
+
+func (k *domainKeeper) followConnection(ctx context.Context, socket libvirt.Daemon, handle virt.Domain) {
+	daemon, err := socket.Dial(ctx)
+	if err != nil {
+		return
+	}
+	events, err := daemon.LifecycleEvents(ctx)
+	if err != nil {
+		return
+	}
+	k.update(func() { k.daemon = daemon })
+	for event := range events {
+		if event.Dom.UUID != handle.UUID {
+			continue
+		}
+		k.update(func() {
+			if s := k.sending; s != nil {
+				k.hearWhileSending(s, event)
+			}
+		})
+	}
+}
+
+// tend returns when the copy has ended, and says why.
+func (k *domainKeeper) tend() (why string) {
+	for {
+		k.mu.Lock()
+		now := situation{note: k.note, daemon: k.daemon, qemuGone: k.qemuGone, busy: k.sending != nil || k.staging}
+		changed := k.changed.Next()
+		if now.Ending && k.inbound != nil {
+			shutDown(k.inbound)
+		}
+		k.mu.Unlock()
+
+		rest := tendInterval
+		why, err := k.tendOnce(now)
+		if err != nil {
+			rest = retryInterval
+		} else if why != "" {
+			return why
+		}
+		select {
+		case <-changed:
+		case <-time.After(rest):
+		}
+	}
+}
+
+// A situation is what a keeper knew at one instant.
+type situation struct {
+	note
+	daemon   *libvirt.Conn
+	qemuGone bool
+	busy     bool // a request is sending or receiving the guest
+}
+
+// tendOnce says why the copy has ended, if it has. After an error it must soon be called again.
+func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
+	switch {
+	case now.busy:
+		return "", nil
+	case now.Ending && now.Gate != fleet.Running:
+		return "Ferry has ended the copy", k.endCopy(now)
+	case now.qemuGone && now.Gate == fleet.Running:
+		return "the domain has been shut down, destroyed or moved away, or its QEMU has died; see `virsh domstate --reason`", k.noteStop(now)
+	case now.qemuGone && now.Gate == fleet.Staged && !now.Loaded, now.Gate == fleet.Staged && now.QEMU == process{}:
+		return "", nil // the agent has yet to fill the copy, or is about to give it up
+	case now.qemuGone && now.Gate == fleet.Staged:
+		return "", k.lockAndEdit(func(n *note) { n.Ending = n.Gate == fleet.Staged })
+	case now.qemuGone:
+		return "", nil // whether the definition stays depends on how the move ends
+	case now.Gate != fleet.Running:
+		return "", k.keepPaused(now)
+	case now.Owed != owed{}:
+		return "", k.pay(now)
+	case now.Ending:
+		return "Ferry has released the domain", giveBackTAPs(now.note)
+	}
+	for _, device := range now.TAPs {
+		_ = device.Take() // the interface may have been unplugged
+	}
+	return "", nil
+}
+
+// keepPaused undoes a `virsh resume` of a copy that may not run. The guest has run twice by then,
+// so such a copy is never used: a staged one is ended.
+func (k *domainKeeper) keepPaused(now situation) error {
+	if now.daemon == nil {
+		return nil
+	}
+	status, err := now.daemon.Status(now.handle())
+	if err != nil || status != libvirt.Running {
+		return err
+	}
+	if err := now.daemon.DomainSuspend(now.handle()); err != nil {
+		return err
+	}
+	return k.lockAndEdit(func(n *note) {
+		n.Ending = n.Ending || n.Gate == fleet.Staged
+		n.Owed.Resume = n.Owed.Resume || n.Gate == fleet.Running // the gate has opened meanwhile
+	})
+}
+
+// pay does one step of what a move owes a domain whose gate is open. The guest comes first.
+func (k *domainKeeper) pay(now situation) error {
+	daemon, domain := now.daemon, now.handle()
+	switch {
+	case daemon == nil:
+		return libvirt.ErrNoAnswer
+	case now.Owed.Abort || now.Owed.Resume:
+		if err := makeRun(daemon, now.note); err != nil {
+			return err
+		}
+		k.closeBacklogs()
+		return k.lockAndEdit(func(n *note) {
+			n.Owed.Abort = false
+			n.Owed.Resume = false
+			n.Loaded = false
+		})
+	case now.Owed.Downtime != 0:
+		if err := daemon.DomainMigrateSetMaxDowntime(domain, now.Owed.Downtime, 0); err != nil {
+			return err
+		}
+		return k.lockAndEdit(func(n *note) { n.Owed.Downtime = 0 })
+	}
+	return k.restoreAutostart(now)
+}
+
+func (k *domainKeeper) restoreAutostart(now situation) error {
+	if now.daemon == nil {
+		return libvirt.ErrNoAnswer
+	}
+	// libvirt refuses only if the operator has undefined the domain meanwhile.
+	if err := now.daemon.DomainSetAutostart(now.handle(), 1); err != nil && !errors.As(err, new(virt.Error)) {
+		return err
+	}
+	return k.lockAndEdit(func(n *note) { n.Owed.Autostart = false })
+}
+
+// makeRun ends what is left of Ferry's job, and resumes the guest if the move has paused it.
+func makeRun(daemon *libvirt.Conn, n note) error {
+	if n.Owed.Abort {
+		hasJob, err := daemon.HasJob(n.handle())
+		if err != nil {
+			return err
+		}
+		if hasJob {
+			return errors.Join(errors.New("libvirt's job has yet to end"), daemon.DomainAbortJob(n.handle()))
+		}
+	}
+	status, err := daemon.Status(n.handle())
+	switch {
+	case err != nil:
+		return err
+	case status == libvirt.Absent:
+		return errors.New("the domain has ended")
+	case status == libvirt.PausedForMove, status == libvirt.Paused && n.Owed.Resume:
+		return daemon.DomainResume(n.handle())
+	}
+	return nil
+}
+
+func (k *domainKeeper) closeBacklogs() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, backlog := range k.backlogs {
+		backlog.Close()
+	}
+	k.backlogs = nil
+}
+
+func giveBackTAPs(n note) error {
+	for _, device := range n.TAPs {
+		_ = device.GiveBack() // fails if the operator has removed the bridge, and then no later try would do better
+	}
+	return nil
+}
+
+// noteStop leaves word that a domain has ended on this host, unless it never ran here.
+func (k *domainKeeper) noteStop(now situation) error {
+	if now.arriving() {
+		return k.undefineIfBrought(now)
+	}
+	if now.Owed.Autostart {
+		if err := k.restoreAutostart(now); err != nil {
+			return err
+		}
+	}
+	if now.Ending {
+		return nil
+	}
+	return now.Config.StopNotes.Write(keeper.StopNote{Spec: now.Spec, Label: now.Label})
+}
+
+// endCopy ends a copy that is staged or released, and takes the domain's definition off this host.
+func (k *domainKeeper) endCopy(now situation) error {
+	if now.QEMU != (process{}) && !now.qemuGone {
+		k.endQEMU(now)
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.await(tendInterval, func() bool { return k.qemuGone })
+		return errors.New("QEMU had yet to end")
+	}
+	if now.Gate == fleet.Staged {
+		return k.undefineIfBrought(now)
+	}
+	if now.daemon == nil {
+		return libvirt.ErrNoAnswer
+	}
+	if err := saveDefinition(now.daemon, now.note); err != nil {
+		return err
+	}
+	return now.daemon.Undefine(now.handle())
+}
+
+// endQEMU kills the process if libvirt will not end it.
+func (k *domainKeeper) endQEMU(now situation) {
+	ctx, cancel := context.WithTimeout(context.Background(), libvirt.CallTimeout)
+	defer cancel()
+	daemon, err := now.Config.Daemon.Dial(ctx)
+	if err == nil {
+		err = daemon.EndAsMoved(now.handle())
+	}
+	if err != nil {
+		_ = unix.PidfdSendSignal(k.qemu, unix.SIGKILL, nil, 0) // it may have ended by itself
+	}
+}
+
+func (k *domainKeeper) undefineIfBrought(now situation) error {
+	switch {
+	case !now.Defined:
+		return nil
+	case now.daemon == nil:
+		return libvirt.ErrNoAnswer
+	}
+	return now.daemon.Undefine(now.handle())
+}
+
+func saveDefinition(daemon *libvirt.Conn, n note) error {
+	text, err := daemon.DomainGetXMLDesc(n.handle(), virt.DomainXMLInactive|virt.DomainXMLSecure)
+	if virt.IsNotFound(err) || n.Config.Departed == "" {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	// A full disk must not keep the definition on this host, where it could be started a second time.
+	if os.MkdirAll(n.Config.Departed, 0o700) == nil {
+		_ = durable.WriteFile(filepath.Join(n.Config.Departed, n.Spec.Name+".xml"), []byte(text))
+	}
+	return nil
+}
+
+// shutDown ends a stream for every process that holds it.
+func shutDown(stream *os.File) {
+	if raw, err := stream.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RDWR) }) // fails only if it has ended
+	}
+}

@@ -1,0 +1,30 @@
+package domain
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/move/allowance"
+)
+
+// Allowance is what libvirt and QEMU add to the silence of a move, until a host has measured that.
+// See journal/libvirt.md.
+var Allowance = allowance.Allowance{Devices: 15 * time.Millisecond}
+
+// No promise about safety depends on these numbers, and all are guesses.
+const (
+	// tendInterval is how often a keeper checks a domain about which it has heard nothing. That is also
+	// for how long a TAP can be in its bridge again after libvirtd has restarted.
+	tendInterval = time.Second
+
+	// retryInterval is the rest after libvirt has failed to follow the gate. A paused guest may be waiting.
+	retryInterval = 2 * time.Millisecond
+
+	// redialInterval is how often a daemon or a keeper that is away is tried.
+	redialInterval = 50 * time.Millisecond
+
+	// replyTimeout is how long an agent waits for a keeper that has nothing to ask libvirt.
+	replyTimeout = 2 * time.Second
+
+	// resumeWait is how long an agent waits to see a guest run again on its source.
+	resumeWait = time.Second
+)

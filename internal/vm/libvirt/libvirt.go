@@ -1,0 +1,123 @@
+// Package libvirt is Ferry's client of a host's libvirt daemon, and its reader of domains' definitions.
+//
+// It keeps no state, and decides nothing about which copy may run: that is package domain.
+package libvirt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	virt "github.com/digitalocean/go-libvirt"
+	"github.com/digitalocean/go-libvirt/socket/dialers"
+	"github.com/google/uuid"
+)
+
+// A Daemon is the path of the socket of a host's libvirtd or virtqemud. It is empty if Ferry is to leave libvirt alone.
+type Daemon string
+
+// DefaultDaemon is where libvirtd listens.
+const DefaultDaemon Daemon = "/run/libvirt/libvirt-sock"
+
+// ErrNoAnswer marks a failure to reach the daemon, which trying again may cure.
+var ErrNoAnswer = errors.New("libvirt does not answer")
+
+// A Conn is one connection to the daemon. It is safe for concurrent use.
+type Conn struct {
+	*virt.Libvirt
+	daemon Daemon
+	socket net.Conn
+}
+
+// Dial connects to the daemon. When ctx ends the connection is cut, and every call on it fails.
+func (d Daemon) Dial(ctx context.Context) (*Conn, error) {
+	if d == "" {
+		return nil, errors.New("the agent leaves libvirt alone; name its socket with --libvirt")
+	}
+	socket, err := new(net.Dialer).DialContext(ctx, "unix", string(d))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w (start libvirtd, or name its socket with the agent's --libvirt)", ErrNoAnswer, err)
+	}
+	context.AfterFunc(ctx, func() { socket.Close() })
+	c := &Conn{Libvirt: virt.NewWithDialer(dialers.NewAlreadyConnected(socket)), daemon: d, socket: socket}
+	if err := c.ConnectToURI(virt.QEMUSystem); err != nil {
+		socket.Close()
+		return nil, fmt.Errorf("%w: %w", ErrNoAnswer, err)
+	}
+	return c, nil
+}
+
+// Close hangs up without waiting for the daemon, which then ends any job that the connection began.
+func (c *Conn) Close() error { return c.socket.Close() }
+
+// Handle names a domain in calls. The daemon goes by the UUID alone.
+func Handle(name, id string) virt.Domain {
+	parsed, _ := uuid.Parse(id) // a bad one names no domain
+	return virt.Domain{Name: name, UUID: virt.UUID(parsed)}
+}
+
+// A Status is what a domain is doing, as far as Ferry cares.
+type Status int
+
+const (
+	Absent        Status = iota // it is shut off, or there is no such domain
+	Running                     // its vCPUs run, or its guest has put them to sleep
+	PausedForMove               // libvirt has paused it for a migration, or does not know why it is paused
+	Paused                      // for any other reason
+)
+
+// Status asks what a domain is doing.
+func (c *Conn) Status(domain virt.Domain) (Status, error) {
+	state, reason, err := c.DomainGetState(domain, 0)
+	if virt.IsNotFound(err) {
+		return Absent, nil
+	}
+	if err != nil {
+		return Absent, err
+	}
+	switch virt.DomainState(state) {
+	case virt.DomainShutoff:
+		return Absent, nil
+	case virt.DomainPaused, virt.DomainCrashed:
+		if why := virt.DomainPausedReason(reason); why == virt.DomainPausedMigration || why == virt.DomainPausedUnknown {
+			return PausedForMove, nil
+		}
+		return Paused, nil
+	}
+	return Running, nil
+}
+
+// HasJob reports whether the daemon has a migration or another long job open for a running domain.
+func (c *Conn) HasJob(domain virt.Domain) (bool, error) {
+	kind, _, err := c.DomainGetJobStats(domain, 0)
+	return virt.DomainJobType(kind) != virt.DomainJobNone, err
+}
+
+// Undefine removes a domain's definition, if it has one, and keeps all its files.
+func (c *Conn) Undefine(domain virt.Domain) error {
+	persistent, err := c.DomainIsPersistent(domain)
+	if virt.IsNotFound(err) || err == nil && persistent == 0 {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return c.DomainUndefineFlags(domain, virt.DomainUndefineKeepNvram|virt.DomainUndefineKeepTpm)
+}
+
+// pidFiles is where the daemon notes the process of each running domain.
+func (d Daemon) pidFiles() string { return filepath.Join(filepath.Dir(string(d)), "qemu") }
+
+// Pid returns the process of a running domain's QEMU.
+func (d Daemon) Pid(name string) (int, error) {
+	text, err := os.ReadFile(filepath.Join(d.pidFiles(), name+".pid"))
+	if err != nil {
+		return 0, fmt.Errorf("find the QEMU of %s: %w", name, err)
+	}
+	return strconv.Atoi(strings.TrimSpace(string(text)))
+}

@@ -1,0 +1,104 @@
+package libvirt
+
+import (
+	"fmt"
+	"net/url"
+
+	virt "github.com/digitalocean/go-libvirt"
+)
+
+// This file is the phases of libvirt's migration protocol, version 3. The calls of one side must
+// be made on one connection, since the daemon ties its job to that.
+
+// migration leaves both copies paused at the end, and lets nobody change the domain meanwhile.
+const migration = virt.MigrateLive | virt.MigratePaused | virt.MigrateChangeProtection | virt.MigrateAbortOnError
+
+// An Offer is all that a destination needs of a domain besides its memory and the state of its devices.
+type Offer struct {
+	Running    string `json:"running"`             // the XML with which it runs
+	Persistent string `json:"persistent,omitzero"` // that with which it would start; empty for a transient domain
+	Autostart  bool   `json:"autostart,omitzero"`
+	Cookie     []byte `json:"cookie"` // from one daemon to the other
+}
+
+// Begin opens the source's job. It fails if libvirt or QEMU knows a reason why the domain cannot move.
+func (c *Conn) Begin(domain virt.Domain) (offer Offer, err error) {
+	persistent, err := c.DomainIsPersistent(domain)
+	if err != nil {
+		return offer, err
+	}
+	if persistent != 0 {
+		offer.Persistent, err = c.DomainGetXMLDesc(domain, virt.DomainXMLInactive|virt.DomainXMLSecure|virt.DomainXMLMigratable)
+		if err != nil {
+			return offer, err
+		}
+	}
+	offer.Cookie, offer.Running, err = c.DomainMigrateBegin3Params(domain, nil, uint32(migration))
+	return offer, err
+}
+
+// CheckMovable asks what Begin would, and opens no job.
+func (c *Conn) CheckMovable(domain virt.Domain) error {
+	definition, err := c.Definition(domain)
+	if err != nil {
+		return err
+	}
+	if err := definition.CheckMovable(); err != nil {
+		return err
+	}
+	if snapshots, err := c.DomainSnapshotNum(domain, 0); err == nil && snapshots > 0 {
+		return fmt.Errorf("%s has snapshots, whose records would stay behind on its host; delete them with `virsh snapshot-delete`", domain.Name)
+	}
+	if _, _, err := c.DomainMigrateBegin3Params(domain, nil, uint32(migration&^virt.MigrateChangeProtection)); err != nil {
+		return fmt.Errorf("libvirt will not move %s: %w", domain.Name, err)
+	}
+	return nil
+}
+
+// Prepare starts the destination's QEMU, which then waits for its stream at a loopback address.
+// A unix socket would need a rule in the host's AppArmor or SELinux policy.
+func (c *Conn) Prepare(offer Offer) (cookie []byte, address string, err error) {
+	params := []virt.TypedParam{text("destination_xml", offer.Running), text("migrate_uri", "tcp://127.0.0.1"), text("listen_address", "127.0.0.1")}
+	cookie, uri, err := c.DomainMigratePrepare3Params(params, offer.Cookie, uint32(migration&^virt.MigrateChangeProtection))
+	if err != nil {
+		return nil, "", err
+	}
+	if len(uri) == 0 {
+		return nil, "", fmt.Errorf("libvirt has not said where its QEMU listens")
+	}
+	parsed, err := url.Parse(uri[0])
+	if err != nil {
+		return nil, "", err
+	}
+	return cookie, parsed.Host, nil
+}
+
+// Perform has the source's QEMU write its stream to a unix socket. It returns when QEMU has paused the
+// guest and sent it all. After an error, libvirt resumes the guest by itself.
+func (c *Conn) Perform(domain virt.Domain, cookie []byte, socket string) error {
+	params := []virt.TypedParam{text("migrate_uri", "unix://"+socket), {Field: "bandwidth", Value: *virt.NewTypedParamValueUllong(unlimitedBandwidth)}}
+	_, err := c.DomainMigratePerform3Params(domain, nil, params, cookie, migration)
+	return err
+}
+
+// Finish returns when the destination's QEMU has loaded the whole stream, and leaves the guest paused.
+// It can be called before Perform, and so is not in the pause. After an error, libvirt has ended that QEMU.
+func (c *Conn) Finish(domain virt.Domain) error {
+	_, _, err := c.DomainMigrateFinish3Params([]virt.TypedParam{text("destination_name", domain.Name)}, nil, uint32(migration&^virt.MigrateChangeProtection), 0)
+	return err
+}
+
+// EndAsMoved ends a paused domain whose guest is on another host. Destroying it would have libvirt
+// give its shared disks back to root, under the feet of the other copy. The job that this opens
+// never gets to a phase from which libvirt resumes a guest.
+func (c *Conn) EndAsMoved(domain virt.Domain) error {
+	const flags = uint32(virt.MigratePaused | virt.MigrateChangeProtection | virt.MigrateUnsafe)
+	if _, _, err := c.DomainMigrateBegin3Params(domain, nil, flags); err != nil {
+		return err
+	}
+	return c.DomainMigrateConfirm3Params(domain, nil, nil, flags, 0)
+}
+
+func text(field, value string) virt.TypedParam {
+	return virt.TypedParam{Field: field, Value: *virt.NewTypedParamValueString(value)}
+}

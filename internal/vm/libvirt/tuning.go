@@ -1,0 +1,18 @@
+package libvirt
+
+import "time"
+
+const (
+	// CallTimeout bounds a few calls that wait for no guest. It is a guess, with room for an emulated host.
+	CallTimeout = 20 * time.Second
+
+	// dirtyingPeriod is the shortest over which QEMU 7.2 measures. The result comes a little later.
+	dirtyingPeriod       = time.Second
+	dirtyingPollInterval = 50 * time.Millisecond
+
+	// maxAddresses bounds those that are reported for one interface. A guest can fill the ARP table with its own.
+	maxAddresses = 16
+
+	// unlimitedBandwidth, in MiB a second, is a terabyte. Ferry paces the stream itself.
+	unlimitedBandwidth = 1 << 20
+)
