@@ -38,8 +38,10 @@ import (
 	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/priority"
+	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
 )
@@ -57,6 +59,9 @@ type Config struct {
 
 	// GuestDirs are the only places from which guests' files are opened.
 	GuestDirs guestfile.Dirs
+
+	// Libvirt is the daemon whose domains may be adopted. It need not be installed.
+	Libvirt libvirt.Daemon
 
 	// Run is a directory that need not outlive the host's uptime.
 	Run string
@@ -107,10 +112,13 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	metrics, phases, hooks := newMetrics(node.Metrics), startPhaseLog(ctx, node.Log), rehearsal.Start(ctx, config.Rehearsal)
 	compression := compress.NewBudget(config.CompressionCores)
 	measureCompression(node.Metrics, compression)
+	stopNotes := keeper.StopNotes(filepath.Join(node.Data, "stopped"))
 	// Nobody is answered before every copy is accounted for: "I hold no such copy" must be true.
 	mover, err := startMover(ctx, node.Identity, storeDialer.HeardFrom, localvm.Config{
 		Self: self, Records: localvm.Records{Ledger: store}, Network: kernelNetwork{kernel}, Routes: routes, Log: node.Log, Compression: compression,
-		Keepers: keeper.Config{Dir: keepersDir, StopNotes: keeper.StopNotes(filepath.Join(node.Data, "stopped")), Witness: hooks.WitnessDir(), GuestDirs: config.GuestDirs}, ExternalsDir: externalsDir,
+		Keepers: keeper.Config{Dir: keepersDir, StopNotes: stopNotes, Witness: hooks.WitnessDir(), GuestDirs: config.GuestDirs}, ExternalsDir: externalsDir,
+		Domains:      domain.Config{Daemon: config.Libvirt, Dir: filepath.Join(config.Run, "domains"), StopNotes: stopNotes, Departed: filepath.Join(node.Data, "departed")},
+		AttachDomain: kernelNetwork{kernel}.attachDomain,
 		Observe: func(e trace.Event) {
 			metrics.observe(e)
 			phases.observe(e)
@@ -137,7 +145,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 
 	mux := http.NewServeMux()
 	mux.Handle(agentv1.NewAgentServiceHandler(&api{
-		self: self.Name, vms: mover.vms, sender: mover.sender, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs,
+		self: self.Name, vms: mover.vms, sender: mover.sender, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs, libvirt: config.Libvirt,
 		registration: registration, kernel: kernel, metrics: metrics, log: node.Log,
 	}, connect.WithCompressMinBytes(compressFrom)))
 	return node.Serve(ctx, fleet.AgentPort, relay.Serve(node.Store, daemon.Only(storeDialer.NoteCallers(mux), pki.Controller)))
@@ -188,4 +196,8 @@ func (n kernelNetwork) Adopt(nic fleet.NIC, tap *os.File) (localvm.Port, error) 
 
 func (n kernelNetwork) Attach(ifname string, nic fleet.NIC) (localvm.Port, error) {
 	return n.forwarder.Attach(ifname, nic)
+}
+
+func (n kernelNetwork) attachDomain(device string, nic fleet.NIC, handOver func() error) (localvm.Port, error) {
+	return n.forwarder.AttachForeignTAP(device, nic, handOver)
 }

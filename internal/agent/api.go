@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 // api answers the controller. agent.proto says what each call means.
@@ -31,6 +32,7 @@ type api struct {
 	sender       *source.Sender
 	records      localvm.Records
 	guestDirs    guestfile.Dirs
+	libvirt      libvirt.Daemon
 	registration *registration
 	kernel       *forwarder.Forwarder
 	metrics      *metrics
@@ -93,6 +95,7 @@ func (a *api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (
 	in, out := a.metrics.traffic()
 	status := &agentv1.StatusResponse{Incarnation: a.registration.incarnation(), Packets: packets, TenantIn: float64(in), TenantOut: float64(out)}
 	status.Allowances = agentv1.AllowancesOf(a.vms.Allowances())
+	unmanaged := a.vms.UnmanagedDomains()
 	unadopted := a.vms.Unadopted() // first, so that a copy that is adopted meanwhile is not missed
 	for _, vm := range a.vms.All() {
 		now := vm.State()
@@ -111,6 +114,9 @@ func (a *api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (
 		status.Copies = append(status.Copies, describeCopy(vm.Spec, localvm.State{Gate: fleet.GateUnknown}))
 	}
 	status.Spares = a.vms.Spares()
+	for _, domain := range unmanaged {
+		status.Unmanaged = append(status.Unmanaged, &agentv1.UnmanagedDomain{Name: domain.Name, Uuid: domain.UUID})
+	}
 	return reply(status, nil)
 }
 
@@ -181,6 +187,9 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 		record, err := a.records.Read(ctx, name)
 		if err != nil {
 			return reply[agentv1.AdmitResponse](nil, err)
+		}
+		if record.VM.Hypervisor == fleet.Libvirt {
+			continue
 		}
 		if err := keeper.Admit(record.VM.Spec, a.guestDirs); err != nil {
 			obstacles[name] = err.Error()

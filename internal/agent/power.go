@@ -40,7 +40,7 @@ func (a *api) IdentifyDisk(ctx context.Context, req *connect.Request[agentv1.Ide
 func (a *api) Console(_ context.Context, req *connect.Request[agentv1.ConsoleRequest]) (*connect.Response[agentv1.ConsoleResponse], error) {
 	vm, err := a.find(req.Msg.Vm)
 	if err == nil && vm.Keeper() == nil {
-		err = fmt.Errorf("%s is an external VM, and has no console", req.Msg.Vm)
+		err = fmt.Errorf("%s is not run by Ferry, which therefore does not have its console", req.Msg.Vm)
 	}
 	if err != nil {
 		return reply[agentv1.ConsoleResponse](nil, err)

@@ -133,6 +133,9 @@ type shownVM struct {
 // createCommand returns the words of the command that creates a VM. It states every default, since
 // a later version of Ferry may have others.
 func createCommand(vm *ferryv1.VM) ([]string, error) {
+	if vm.Spec.GetLibvirt() != nil {
+		return adoptCommand(vm), nil
+	}
 	s, err := vm.Spec.Fleet()
 	words := []string{"ferry", "vm", "create", s.Name}
 	add := func(flag string, value any) {

@@ -24,7 +24,7 @@ func init() { verbs = append(verbs, vmCommand) }
 
 func vmCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "vm", Short: "Create, list, stop, start and delete VMs, and set their migration policies"}
-	cmd.AddCommand(vmCreateCommand(), vmListCommand(), vmShowCommand(), vmStopCommand(), vmStartCommand(), vmRebootCommand(), vmConsoleCommand(), vmPolicyCommand(), vmVirtualIPCommand(), vmDeleteCommand(), vmDiscardCommand())
+	cmd.AddCommand(vmCreateCommand(), vmAdoptCommand(), vmReleaseCommand(), vmListCommand(), vmShowCommand(), vmStopCommand(), vmStartCommand(), vmRebootCommand(), vmConsoleCommand(), vmPolicyCommand(), vmVirtualIPCommand(), vmDeleteCommand(), vmDiscardCommand())
 	return cmd
 }
 
@@ -224,20 +224,26 @@ It does not delete their disk images.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
-		// The API would take a mistyped name for a VM that is already gone.
-		list, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args})
+		names, err := c.deleteVMs(ctx, args, &ferryv1.DeleteVMsRequest{})
 		if err != nil {
-			return err
-		}
-		var names []string
-		for _, vm := range list.Vms {
-			names = append(names, vm.Spec.Name)
-		}
-		if _, err := c.DeleteVMs(ctx, &ferryv1.DeleteVMsRequest{Names: names}); err != nil {
 			return err
 		}
 		return c.print(map[string][]string{"deleted": names}, func(w io.Writer) { fmt.Fprintln(w, "deleted:", show.Names(names)) })
 	})
+}
+
+// deleteVMs makes the request for the named VMs and groups, and returns the VMs' names.
+func (c *console) deleteVMs(ctx context.Context, args []string, request *ferryv1.DeleteVMsRequest) ([]string, error) {
+	// The API would take a mistyped name for a VM that is already gone.
+	list, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args})
+	if err != nil {
+		return nil, err
+	}
+	for _, vm := range list.Vms {
+		request.Names = append(request.Names, vm.Spec.Name)
+	}
+	_, err = c.DeleteVMs(ctx, request)
+	return request.Names, err
 }
 
 func (c *console) printVMs(vms []*ferryv1.VM, table func(io.Writer, []*ferryv1.VM)) error {

@@ -32,6 +32,7 @@ func (c *Controller) AuditRoutes(ctx context.Context, _ *ferryv1.AuditRoutesRequ
 	if err != nil {
 		return nil, err
 	}
+	misplaced = append(misplaced, c.auditDomains()...)
 	var hosts []fleet.Host
 	names := make(map[netip.Addr]string)
 	for _, h := range c.fleet.Hosts("") {
@@ -57,6 +58,19 @@ func (c *Controller) AuditRoutes(ctx context.Context, _ *ferryv1.AuditRoutesRequ
 		response.Wrong = append(response.Wrong, wrong)
 	}
 	return response, nil
+}
+
+// auditDomains finds the adopted domains that libvirt has started or moved elsewhere.
+func (c *Controller) auditDomains() (wrong []*ferryv1.WrongRecord) {
+	for _, h := range c.fleet.Hosts("") {
+		for _, vm := range c.fleet.Strayed(h.Name) {
+			wrong = append(wrong, &ferryv1.WrongRecord{
+				Vm: vm.Name, Problem: fmt.Sprintf("libvirt has the domain %s on %s, but the ledger has it on %s", vm.Name, h.Name, vm.Host),
+				Remedy: fmt.Sprintf("if it is meant to run there: ferry vm adopt %s --at %s; if not, end that copy with virsh", vm.Name, h.Name),
+			})
+		}
+	}
+	return wrong
 }
 
 // withSilentAgents adds the hosts whose copies could not be checked. An agent whose answer is

@@ -132,6 +132,9 @@ func (c *Controller) draft(ctx context.Context, wanted []*ferryv1.NewVM, room pl
 		if err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
+		if spec.Hypervisor == fleet.Libvirt {
+			return nil, errorf(connect.CodeInvalidArgument, "only libvirt can create the domain %s; start it with virsh, and then run `ferry vm adopt`", spec.Name)
+		}
 		if named[spec.Name] {
 			return nil, errorf(connect.CodeInvalidArgument, "the request names %s twice; give each VM its own name", spec.Name)
 		}
@@ -260,6 +263,10 @@ func (c *Controller) start(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 // reconnect puts an External VM back on its tenant's network, as after its host
 // has rebooted. Unlike a VM of Ferry's own, it has lost nothing that Ferry held.
 func (c *Controller) reconnect(ctx context.Context, vm fleet.VM) {
+	if vm.Hypervisor == fleet.Libvirt {
+		c.followRestart(ctx, vm)
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, reconnectTimeout)
 	defer cancel()
 	if err := c.boot(ctx, vm); err != nil {

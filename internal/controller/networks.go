@@ -85,10 +85,12 @@ func (c *Controller) addressBook(ctx context.Context, tenants map[string]bool) (
 	}
 	book := address.NewBook(networks...)
 	for vm := range c.fleet.All() {
-		if tenants[vm.Tenant] {
-			book.Note(vm.Spec)
-		} else {
-			book.NoteNetwork(vm.Spec)
+		for seen := range vm.PerNIC() {
+			if tenants[seen.Tenant] {
+				book.Note(seen)
+			} else {
+				book.NoteNetwork(seen)
+			}
 		}
 	}
 	return book, nil

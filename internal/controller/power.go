@@ -71,7 +71,7 @@ func (c *Controller) eachVM(ctx context.Context, names []string, do func(name st
 	var calls errgroup.Group
 	calls.SetLimit(maxParallelVMs)
 	for _, vm := range vms {
-		if host, _ := c.fleet.Host(vm.Host); vm.Hypervisor == fleet.External || host.Simulated {
+		if host, _ := c.fleet.Host(vm.Host); !vm.Hypervisor.Abilities().Boots || host.Simulated {
 			return nil, errorf(connect.CodeFailedPrecondition, "Ferry does not run %s, and so cannot stop or start it; use the tool that runs it", vm.Name)
 		}
 	}

@@ -186,6 +186,7 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 					})
 				}
 			}
+			blockers = append(blockers, c.fleet.Unmanaged(name)...)
 			for _, held := range h.Report.Copies {
 				vm, _ := c.fleet.VM(held.Vm)
 				switch blocker := copyBlocker(target, name, held, vm, c.fleet.Incarnation()); {
@@ -233,7 +234,9 @@ func copyBlocker(target, host string, held *agentv1.Copy, vm fleet.VM, incarnati
 func (c *Controller) movedRoutes() (routes []location.Route) {
 	for _, vm := range c.fleet.VMs(func(vm fleet.VM) bool { return vm.Move != (fleet.Move{}) }) {
 		if home, known := c.fleet.Host(vm.Host); known && !c.orphaned(vm, home) {
-			routes = append(routes, location.At(vm.NIC, home.Addr, vm.Sequence))
+			for _, nic := range vm.NICs() {
+				routes = append(routes, location.At(nic, home.Addr, vm.Sequence))
+			}
 		}
 	}
 	return routes

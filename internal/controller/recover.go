@@ -32,6 +32,8 @@ func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMReques
 		return nil, errorf(connect.CodeNotFound, "no VM is named %q; see `ferry vm list`", req.Name)
 	case ferryv1.Runs(vm.State):
 		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm.VM, vm.State)}, nil
+	case vm.Hypervisor == fleet.Libvirt && (req.Boot || vm.State == ferryv1.Lost || vm.State == ferryv1.Stopped):
+		return nil, onlyLibvirtBoots(vm)
 	case vm.State == ferryv1.Stopped:
 		return nil, errorf(connect.CodeFailedPrecondition, "%s was shut down, and needs no recovery\n  try: ferry vm start %[1]s", vm.Name)
 	case vm.State == ferryv1.Disconnected:
@@ -40,7 +42,7 @@ func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMReques
 		return nil, errorf(connect.CodeFailedPrecondition, "%s is lost, so there is no copy of its memory to resume\n  try: ferry recover %[1]s --boot, which boots it again on %s", vm.Name, vm.Host)
 	case req.Boot:
 		return c.recoverByBooting(ctx, vm, req.Fenced)
-	case vm.Guest.Disk != "" && !req.Resume:
+	case vm.HasDisk() && !req.Resume:
 		return nil, c.askForChoice(vm, req.Fenced)
 	}
 	return c.recoverByResuming(ctx, vm.VM, req.Fenced)
@@ -80,6 +82,12 @@ func (c *Controller) askForChoice(vm inventory.VM, fenced bool) error {
 	flag := ""
 	if fenced {
 		flag = " --fenced"
+	}
+	if vm.Hypervisor == fleet.Libvirt {
+		return errorf(connect.CodeFailedPrecondition, `%s may have written to its disks while it ran on %s
+  Those writes are still on the disks. Resuming the older memory on %s would then corrupt its file systems.
+  try: once %[2]s is powered off, ferry vm delete %[1]s discards the memory; then define and start the domain with virsh, and adopt it again
+  Pass --resume%[4]s instead only if you know that the disks have not changed since the VM was paused.`, vm.Name, vm.Move.To, vm.Host, flag)
 	}
 	return errorf(connect.CodeFailedPrecondition, `%s may have written to its disk, %s, while it ran on %s
   Those writes are still on the disk. Resuming the older memory on %s would then corrupt its file systems.

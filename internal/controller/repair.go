@@ -212,18 +212,30 @@ func (c *Controller) reassert(ctx context.Context, vm, hostName string) error {
 // one. The deletion has removed that address from every endpoint.
 func (c *Controller) raiseSurvivors(ctx context.Context, deleted *audit.Addresses) {
 	survives := func(vm fleet.VM) bool {
-		other, shared := deleted.Find(vm.NIC)
+		other, shared := deleted.Find(vm.NICs()...)
 		return shared != "" && other.Name != vm.Name
 	}
 	for _, vm := range c.fleet.VMs(survives) {
-		tombstone, err := c.ledger.Tombstone(ctx, vm.NIC)
+		deletedAt, err := c.highestTombstone(ctx, vm.Spec)
 		if err == nil {
-			_, err = c.raise(ctx, vm.Name, tombstone.Sequence)
+			_, err = c.raise(ctx, vm.Name, deletedAt)
 		}
 		if err != nil {
 			slog.Warn("cannot advertise a VM that shared an address with a deleted one; run `ferry audit`", "vm", vm.Name, "error", err)
 		}
 	}
+}
+
+// highestTombstone is the highest sequence at which a VM with one of this VM's MACs was deleted, or zero.
+func (c *Controller) highestTombstone(ctx context.Context, vm fleet.Spec) (sequence uint32, err error) {
+	for _, nic := range vm.Identities() {
+		tombstone, err := c.ledger.Tombstone(ctx, nic)
+		if err != nil {
+			return 0, err
+		}
+		sequence = max(sequence, tombstone.Sequence)
+	}
+	return sequence, nil
 }
 
 // outcomeOf turns the result of a repair into the API's fields.

@@ -61,3 +61,7 @@ const (
 
 // maxGrace bounds how long a guest may be given to shut down, since it cannot be moved meanwhile.
 const maxGrace = time.Hour
+
+// followRestartTimeout bounds one try at taking back a domain that libvirt has started again. It is a
+// guess, with room for an emulated host.
+const followRestartTimeout = 30 * time.Second

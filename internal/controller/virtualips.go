@@ -55,11 +55,16 @@ func (c *Controller) checkVirtualIPs(names []string, change address.Change) ([]f
 	}
 	book := address.NewBook()
 	for vm := range c.fleet.All() {
-		if vm.Tenant == vms[0].Tenant {
-			book.Note(vm.Spec)
+		for seen := range vm.PerNIC() {
+			if seen.Tenant == vms[0].Tenant {
+				book.Note(seen)
+			}
 		}
 	}
 	for _, vm := range vms {
+		if !vm.Attached() {
+			return nil, errorf(connect.CodeInvalidArgument, "%s is on no tenant's network, so Ferry does not limit its addresses", vm.Name)
+		}
 		if vm.Tenant != vms[0].Tenant {
 			return nil, errorf(connect.CodeInvalidArgument, "%s and %s belong to different tenants, so they cannot share an address; name the VMs of one tenant", vms[0].Name, vm.Name)
 		}

@@ -57,6 +57,9 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 	if err := c.checkDeletionsReachTheVMs(ctx, req.Names); err != nil {
 		return nil, err
 	}
+	if err := c.checkMayDelete(ctx, req); err != nil {
+		return nil, err
+	}
 	var addresses audit.Addresses
 	var deletes errgroup.Group
 	deletes.SetLimit(maxParallelVMs)

@@ -87,20 +87,27 @@ func (c *Client) create(ctx context.Context, vms []fleet.VM) error {
 	return nil
 }
 
-// Delete replaces a VM's record by a tombstone, if it is still as in old.
+// Delete replaces a VM's record by a tombstone for each of its NICs, if it is still as in old.
 func (c *Client) Delete(ctx context.Context, old Entry) (now Entry, deleted bool, err error) {
 	vm := old.VM
+	nics := vm.Identities()
+	keys := []string{ledgerv1.VMPrefix + vm.Name}
+	for _, nic := range nics {
+		keys = append(keys, ledgerv1.TombstoneKey(nic))
+	}
 	// The swap compares the stored bytes, so it works however they were encoded.
-	found, err := c.read(ctx, hedgeOrdinary, ledgerv1.VMPrefix+vm.Name, ledgerv1.TombstoneKey(vm.NIC))
+	found, err := c.read(ctx, hedgeOrdinary, keys...)
 	if err == nil {
 		if now, err = entryOf(found); err != nil || now != old {
 			return now, false, err
 		}
-		earlier, _ := decode[Tombstone]("", found.Records[1].Value) // a damaged one is replaced
 		next := min(vm.Sequence, math.MaxUint32-1) + 1
-		found, err = c.write(ctx, hedgeOrdinary, old.Incarnation,
-			change(found.Records[0], nil),
-			change(found.Records[1], encode(Tombstone{vm.Name, vm.NIC, max(next, earlier.Sequence)})))
+		changes := []*ledgerv1.Change{change(found.Records[0], nil)}
+		for i, record := range found.Records[1:] {
+			earlier, _ := decode[Tombstone]("", record.Value) // a damaged one is replaced
+			changes = append(changes, change(record, encode(Tombstone{vm.Name, nics[i], max(next, earlier.Sequence)})))
+		}
+		found, err = c.write(ctx, hedgeOrdinary, old.Incarnation, changes...)
 	}
 	if err != nil {
 		return Entry{}, false, fmt.Errorf("delete the record of %s: %w", vm.Name, err)

@@ -44,7 +44,7 @@ func VMOf(vm fleet.VM, state string) *VM {
 // SpecOf describes s. What s leaves zero is left out.
 func SpecOf(s fleet.Spec) *Spec {
 	out := &Spec{Name: s.Name, Group: s.Group, Tenant: s.Tenant, Vni: s.VNI, Memory: int64(s.Memory), Policy: PolicyOf(s.Policy)}
-	if s.MAC != (fleet.MAC{}) {
+	if s.MAC != (fleet.MAC{}) && s.Attached() {
 		out.Mac = s.MAC.String()
 	}
 	if s.IP.IsValid() {
@@ -62,6 +62,8 @@ func SpecOf(s fleet.Spec) *Spec {
 			Cpus: int32(g.CPUs), Kernel: g.Kernel, Initrd: g.Initrd, Cmdline: g.Cmdline, Disk: g.Disk,
 			Devices: strings.Fields(g.Devices), Machine: g.Machine, Cpu: g.CPU, Accelerator: string(g.Accelerator),
 		}}
+	case fleet.Libvirt:
+		out.Hypervisor = &Spec_Libvirt{libvirtOf(s)}
 	case fleet.External:
 		out.Hypervisor = &Spec_External{&External{Interface: s.Interface}}
 	default:
@@ -72,6 +74,15 @@ func SpecOf(s fleet.Spec) *Spec {
 			BytesPerPage: int32(d.BytesPerPage), Drift: span(d.Drift),
 			BurstRate: float64(d.Burst.Rate), BurstEvery: span(d.Burst.Every), BurstFor: span(d.Burst.For),
 		}}
+	}
+	return out
+}
+
+func libvirtOf(s fleet.Spec) *Libvirt {
+	out := &Libvirt{Uuid: s.Domain.UUID, Cpus: int32(s.Guest.CPUs), Bridged: int32(s.Domain.Bridged)}
+	for _, more := range s.Domain.More.All() {
+		seen := SpecOf(fleet.Spec{NIC: more.NIC})
+		out.More = append(out.More, &Attachment{Tenant: more.Tenant, Vni: seen.Vni, Mac: seen.Mac, Ip: seen.Ip, Ip6: seen.Ip6})
 	}
 	return out
 }
@@ -157,6 +168,12 @@ func (s *Spec) hypervisor(out *fleet.Spec) (err error) {
 	}
 	if out.Memory < fleet.MiB || out.Memory%fleet.PageSize != 0 {
 		return fmt.Errorf("memory is %d bytes; give it 1MiB or more, in whole pages of 4KiB", out.Memory)
+	}
+	if d := s.GetLibvirt(); d != nil {
+		out.Hypervisor = fleet.Libvirt
+		out.Domain.UUID = d.Uuid
+		out.Guest.CPUs = int(d.Cpus)
+		return nil
 	}
 	if q := s.GetQemu(); q != nil {
 		out.Hypervisor = fleet.QEMU

@@ -383,6 +383,7 @@ type Spec struct {
 	//	*Spec_Standin
 	//	*Spec_Qemu
 	//	*Spec_External
+	//	*Spec_Libvirt
 	Hypervisor isSpec_Hypervisor `protobuf_oneof:"hypervisor"`
 	// Only on a network that has an IPv6 subnet. Left out: assigned.
 	Ip6 string `protobuf:"bytes,12,opt,name=ip6,proto3" json:"ip6,omitempty"`
@@ -515,6 +516,15 @@ func (x *Spec) GetExternal() *External {
 	return nil
 }
 
+func (x *Spec) GetLibvirt() *Libvirt {
+	if x != nil {
+		if x, ok := x.Hypervisor.(*Spec_Libvirt); ok {
+			return x.Libvirt
+		}
+	}
+	return nil
+}
+
 func (x *Spec) GetIp6() string {
 	if x != nil {
 		return x.Ip6
@@ -552,11 +562,17 @@ type Spec_External struct {
 	External *External `protobuf:"bytes,11,opt,name=external,proto3,oneof"`
 }
 
+type Spec_Libvirt struct {
+	Libvirt *Libvirt `protobuf:"bytes,20,opt,name=libvirt,proto3,oneof"`
+}
+
 func (*Spec_Standin) isSpec_Hypervisor() {}
 
 func (*Spec_Qemu) isSpec_Hypervisor() {}
 
 func (*Spec_External) isSpec_Hypervisor() {}
+
+func (*Spec_Libvirt) isSpec_Hypervisor() {}
 
 // A Policy bounds what a move may do to a VM.
 type Policy struct {
@@ -923,6 +939,156 @@ func (x *External) GetInterface() string {
 	return ""
 }
 
+// Libvirt is a domain that libvirt runs, and that Ferry has adopted in order to move it. The
+// spec's own addresses are those of its first interface on a tenant's network. If it has no such
+// interface, the spec has no tenant and no addresses.
+type Libvirt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Uuid  string                 `protobuf:"bytes,1,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	Cpus  int32                  `protobuf:"varint,2,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	// Its other interfaces on tenants' networks.
+	More []*Attachment `protobuf:"bytes,3,rep,name=more,proto3" json:"more,omitempty"`
+	// How many interfaces stay on the operator's own networks. Ferry promises nothing about their packets.
+	Bridged       int32 `protobuf:"varint,4,opt,name=bridged,proto3" json:"bridged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Libvirt) Reset() {
+	*x = Libvirt{}
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Libvirt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Libvirt) ProtoMessage() {}
+
+func (x *Libvirt) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Libvirt.ProtoReflect.Descriptor instead.
+func (*Libvirt) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Libvirt) GetUuid() string {
+	if x != nil {
+		return x.Uuid
+	}
+	return ""
+}
+
+func (x *Libvirt) GetCpus() int32 {
+	if x != nil {
+		return x.Cpus
+	}
+	return 0
+}
+
+func (x *Libvirt) GetMore() []*Attachment {
+	if x != nil {
+		return x.More
+	}
+	return nil
+}
+
+func (x *Libvirt) GetBridged() int32 {
+	if x != nil {
+		return x.Bridged
+	}
+	return 0
+}
+
+// An Attachment is one interface on a tenant's network.
+type Attachment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Vni           uint32                 `protobuf:"varint,2,opt,name=vni,proto3" json:"vni,omitempty"`
+	Mac           string                 `protobuf:"bytes,3,opt,name=mac,proto3" json:"mac,omitempty"`
+	Ip            string                 `protobuf:"bytes,4,opt,name=ip,proto3" json:"ip,omitempty"`
+	Ip6           string                 `protobuf:"bytes,5,opt,name=ip6,proto3" json:"ip6,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attachment) Reset() {
+	*x = Attachment{}
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attachment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attachment) ProtoMessage() {}
+
+func (x *Attachment) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
+func (*Attachment) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Attachment) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Attachment) GetVni() uint32 {
+	if x != nil {
+		return x.Vni
+	}
+	return 0
+}
+
+func (x *Attachment) GetMac() string {
+	if x != nil {
+		return x.Mac
+	}
+	return ""
+}
+
+func (x *Attachment) GetIp() string {
+	if x != nil {
+		return x.Ip
+	}
+	return ""
+}
+
+func (x *Attachment) GetIp6() string {
+	if x != nil {
+		return x.Ip6
+	}
+	return ""
+}
+
 var File_api_ferry_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_fleet_proto_rawDesc = "" +
@@ -960,7 +1126,7 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\rR\bsequence\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\x12\x1b\n" +
-	"\tmoving_to\x18\x05 \x01(\tR\bmovingTo\"\x9e\x03\n" +
+	"\tmoving_to\x18\x05 \x01(\tR\bmovingTo\"\xcd\x03\n" +
 	"\x04Spec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
@@ -973,7 +1139,8 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\astandin\x18\t \x01(\v2\x11.ferry.v1.StandinH\x00R\astandin\x12$\n" +
 	"\x04qemu\x18\n" +
 	" \x01(\v2\x0e.ferry.v1.QemuH\x00R\x04qemu\x120\n" +
-	"\bexternal\x18\v \x01(\v2\x12.ferry.v1.ExternalH\x00R\bexternal\x12\x10\n" +
+	"\bexternal\x18\v \x01(\v2\x12.ferry.v1.ExternalH\x00R\bexternal\x12-\n" +
+	"\alibvirt\x18\x14 \x01(\v2\x11.ferry.v1.LibvirtH\x00R\alibvirt\x12\x10\n" +
 	"\x03ip6\x18\f \x01(\tR\x03ip6\x12\x16\n" +
 	"\x06router\x18\r \x01(\bR\x06router\x12\x1f\n" +
 	"\vvirtual_ips\x18\x0e \x03(\tR\n" +
@@ -1017,7 +1184,19 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\x03cpu\x18\b \x01(\tR\x03cpu\x12 \n" +
 	"\vaccelerator\x18\t \x01(\tR\vaccelerator\"(\n" +
 	"\bExternal\x12\x1c\n" +
-	"\tinterface\x18\x01 \x01(\tR\tinterfaceB2Z0github.com/tallowmere/ferry/api/ferry/v1;ferryv1b\x06proto3"
+	"\tinterface\x18\x01 \x01(\tR\tinterface\"u\n" +
+	"\aLibvirt\x12\x12\n" +
+	"\x04uuid\x18\x01 \x01(\tR\x04uuid\x12\x12\n" +
+	"\x04cpus\x18\x02 \x01(\x05R\x04cpus\x12(\n" +
+	"\x04more\x18\x03 \x03(\v2\x14.ferry.v1.AttachmentR\x04more\x12\x18\n" +
+	"\abridged\x18\x04 \x01(\x05R\abridged\"j\n" +
+	"\n" +
+	"Attachment\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +
+	"\x03vni\x18\x02 \x01(\rR\x03vni\x12\x10\n" +
+	"\x03mac\x18\x03 \x01(\tR\x03mac\x12\x0e\n" +
+	"\x02ip\x18\x04 \x01(\tR\x02ip\x12\x10\n" +
+	"\x03ip6\x18\x05 \x01(\tR\x03ip6B2Z0github.com/tallowmere/ferry/api/ferry/v1;ferryv1b\x06proto3"
 
 var (
 	file_api_ferry_v1_fleet_proto_rawDescOnce sync.Once
@@ -1031,7 +1210,7 @@ func file_api_ferry_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_fleet_proto_rawDescData
 }
 
-var file_api_ferry_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_ferry_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_ferry_v1_fleet_proto_goTypes = []any{
 	(*Host)(nil),                  // 0: ferry.v1.Host
 	(*Hold)(nil),                  // 1: ferry.v1.Hold
@@ -1041,26 +1220,30 @@ var file_api_ferry_v1_fleet_proto_goTypes = []any{
 	(*Standin)(nil),               // 5: ferry.v1.Standin
 	(*Qemu)(nil),                  // 6: ferry.v1.Qemu
 	(*External)(nil),              // 7: ferry.v1.External
-	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 9: google.protobuf.Duration
+	(*Libvirt)(nil),               // 8: ferry.v1.Libvirt
+	(*Attachment)(nil),            // 9: ferry.v1.Attachment
+	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 11: google.protobuf.Duration
 }
 var file_api_ferry_v1_fleet_proto_depIdxs = []int32{
 	1,  // 0: ferry.v1.Host.holds:type_name -> ferry.v1.Hold
-	8,  // 1: ferry.v1.Hold.since:type_name -> google.protobuf.Timestamp
+	10, // 1: ferry.v1.Hold.since:type_name -> google.protobuf.Timestamp
 	3,  // 2: ferry.v1.VM.spec:type_name -> ferry.v1.Spec
 	4,  // 3: ferry.v1.Spec.policy:type_name -> ferry.v1.Policy
 	5,  // 4: ferry.v1.Spec.standin:type_name -> ferry.v1.Standin
 	6,  // 5: ferry.v1.Spec.qemu:type_name -> ferry.v1.Qemu
 	7,  // 6: ferry.v1.Spec.external:type_name -> ferry.v1.External
-	9,  // 7: ferry.v1.Policy.max_silence:type_name -> google.protobuf.Duration
-	9,  // 8: ferry.v1.Standin.drift:type_name -> google.protobuf.Duration
-	9,  // 9: ferry.v1.Standin.burst_every:type_name -> google.protobuf.Duration
-	9,  // 10: ferry.v1.Standin.burst_for:type_name -> google.protobuf.Duration
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 7: ferry.v1.Spec.libvirt:type_name -> ferry.v1.Libvirt
+	11, // 8: ferry.v1.Policy.max_silence:type_name -> google.protobuf.Duration
+	11, // 9: ferry.v1.Standin.drift:type_name -> google.protobuf.Duration
+	11, // 10: ferry.v1.Standin.burst_every:type_name -> google.protobuf.Duration
+	11, // 11: ferry.v1.Standin.burst_for:type_name -> google.protobuf.Duration
+	9,  // 12: ferry.v1.Libvirt.more:type_name -> ferry.v1.Attachment
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_fleet_proto_init() }
@@ -1072,6 +1255,7 @@ func file_api_ferry_v1_fleet_proto_init() {
 		(*Spec_Standin)(nil),
 		(*Spec_Qemu)(nil),
 		(*Spec_External)(nil),
+		(*Spec_Libvirt)(nil),
 	}
 	file_api_ferry_v1_fleet_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
@@ -1080,7 +1264,7 @@ func file_api_ferry_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_fleet_proto_rawDesc), len(file_api_ferry_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

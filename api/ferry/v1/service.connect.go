@@ -38,6 +38,9 @@ const (
 	FerryServiceListEventsProcedure = "/ferry.v1.FerryService/ListEvents"
 	// FerryServiceCreateVMsProcedure is the fully-qualified name of the FerryService's CreateVMs RPC.
 	FerryServiceCreateVMsProcedure = "/ferry.v1.FerryService/CreateVMs"
+	// FerryServiceAdoptDomainsProcedure is the fully-qualified name of the FerryService's AdoptDomains
+	// RPC.
+	FerryServiceAdoptDomainsProcedure = "/ferry.v1.FerryService/AdoptDomains"
 	// FerryServiceListVMsProcedure is the fully-qualified name of the FerryService's ListVMs RPC.
 	FerryServiceListVMsProcedure = "/ferry.v1.FerryService/ListVMs"
 	// FerryServiceStopVMsProcedure is the fully-qualified name of the FerryService's StopVMs RPC.
@@ -111,6 +114,9 @@ type FerryServiceClient interface {
 	// with the same spec is left as it is, or booted again if it is stopped or lost.
 	// One with another spec is `already_exists`.
 	CreateVMs(context.Context, *CreateVMsRequest) (*CreateVMsResponse, error)
+	// AdoptDomains has Ferry manage domains that libvirt is running, with no reboot. One that is
+	// adopted already is left as it is. DeleteVMs releases them again.
+	AdoptDomains(context.Context, *AdoptDomainsRequest) (*AdoptDomainsResponse, error)
 	// ListVMs lists VMs by name.
 	ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error)
 	// StopVMs shuts VMs down, and returns when they are `stopped`.
@@ -210,6 +216,12 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+FerryServiceCreateVMsProcedure,
 			connect.WithSchema(ferryServiceMethods.ByName("CreateVMs")),
+			connect.WithClientOptions(opts...),
+		),
+		adoptDomains: connect.NewClient[AdoptDomainsRequest, AdoptDomainsResponse](
+			httpClient,
+			baseURL+FerryServiceAdoptDomainsProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("AdoptDomains")),
 			connect.WithClientOptions(opts...),
 		),
 		listVMs: connect.NewClient[ListVMsRequest, ListVMsResponse](
@@ -385,6 +397,7 @@ type ferryServiceClient struct {
 	getLeader        *connect.Client[GetLeaderRequest, GetLeaderResponse]
 	listEvents       *connect.Client[ListEventsRequest, ListEventsResponse]
 	createVMs        *connect.Client[CreateVMsRequest, CreateVMsResponse]
+	adoptDomains     *connect.Client[AdoptDomainsRequest, AdoptDomainsResponse]
 	listVMs          *connect.Client[ListVMsRequest, ListVMsResponse]
 	stopVMs          *connect.Client[StopVMsRequest, StopVMsResponse]
 	startVMs         *connect.Client[StartVMsRequest, StartVMsResponse]
@@ -434,6 +447,15 @@ func (c *ferryServiceClient) ListEvents(ctx context.Context, req *ListEventsRequ
 // CreateVMs calls ferry.v1.FerryService.CreateVMs.
 func (c *ferryServiceClient) CreateVMs(ctx context.Context, req *CreateVMsRequest) (*CreateVMsResponse, error) {
 	response, err := c.createVMs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AdoptDomains calls ferry.v1.FerryService.AdoptDomains.
+func (c *ferryServiceClient) AdoptDomains(ctx context.Context, req *AdoptDomainsRequest) (*AdoptDomainsResponse, error) {
+	response, err := c.adoptDomains.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -680,6 +702,9 @@ type FerryServiceHandler interface {
 	// with the same spec is left as it is, or booted again if it is stopped or lost.
 	// One with another spec is `already_exists`.
 	CreateVMs(context.Context, *CreateVMsRequest) (*CreateVMsResponse, error)
+	// AdoptDomains has Ferry manage domains that libvirt is running, with no reboot. One that is
+	// adopted already is left as it is. DeleteVMs releases them again.
+	AdoptDomains(context.Context, *AdoptDomainsRequest) (*AdoptDomainsResponse, error)
 	// ListVMs lists VMs by name.
 	ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error)
 	// StopVMs shuts VMs down, and returns when they are `stopped`.
@@ -775,6 +800,12 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		FerryServiceCreateVMsProcedure,
 		svc.CreateVMs,
 		connect.WithSchema(ferryServiceMethods.ByName("CreateVMs")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceAdoptDomainsHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceAdoptDomainsProcedure,
+		svc.AdoptDomains,
+		connect.WithSchema(ferryServiceMethods.ByName("AdoptDomains")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ferryServiceListVMsHandler := connect.NewUnaryHandlerSimple(
@@ -950,6 +981,8 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceListEventsHandler.ServeHTTP(w, r)
 		case FerryServiceCreateVMsProcedure:
 			ferryServiceCreateVMsHandler.ServeHTTP(w, r)
+		case FerryServiceAdoptDomainsProcedure:
+			ferryServiceAdoptDomainsHandler.ServeHTTP(w, r)
 		case FerryServiceListVMsProcedure:
 			ferryServiceListVMsHandler.ServeHTTP(w, r)
 		case FerryServiceStopVMsProcedure:
@@ -1021,6 +1054,10 @@ func (UnimplementedFerryServiceHandler) ListEvents(context.Context, *ListEventsR
 
 func (UnimplementedFerryServiceHandler) CreateVMs(context.Context, *CreateVMsRequest) (*CreateVMsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.CreateVMs is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) AdoptDomains(context.Context, *AdoptDomainsRequest) (*AdoptDomainsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.AdoptDomains is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) ListVMs(context.Context, *ListVMsRequest) (*ListVMsResponse, error) {

@@ -112,6 +112,149 @@ func (x *GetLeaderResponse) GetLeading() bool {
 	return false
 }
 
+type AdoptDomainsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The host or rack whose libvirt runs them.
+	At string `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	// Empty: all that run there.
+	Names []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	// The tenant whose network an interface joins, by its MAC, or else by the bridge or libvirt
+	// network that it is on. Any other interface stays where it is.
+	Join map[string]string `protobuf:"bytes,3,rep,name=join,proto3" json:"join,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The addresses that the guests use, by MAC: one of IPv4, and perhaps one of IPv6 after a comma.
+	// Left out: the IPv4 address that libvirt knows.
+	Ips           map[string]string `protobuf:"bytes,4,rep,name=ips,proto3" json:"ips,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Policy        *Policy           `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
+	Group         string            `protobuf:"bytes,6,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptDomainsRequest) Reset() {
+	*x = AdoptDomainsRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptDomainsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptDomainsRequest) ProtoMessage() {}
+
+func (x *AdoptDomainsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptDomainsRequest.ProtoReflect.Descriptor instead.
+func (*AdoptDomainsRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AdoptDomainsRequest) GetAt() string {
+	if x != nil {
+		return x.At
+	}
+	return ""
+}
+
+func (x *AdoptDomainsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *AdoptDomainsRequest) GetJoin() map[string]string {
+	if x != nil {
+		return x.Join
+	}
+	return nil
+}
+
+func (x *AdoptDomainsRequest) GetIps() map[string]string {
+	if x != nil {
+		return x.Ips
+	}
+	return nil
+}
+
+func (x *AdoptDomainsRequest) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *AdoptDomainsRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+type AdoptDomainsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vms   []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	// Why a domain was not adopted, by its name. It runs on as it did.
+	Failures      map[string]string `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptDomainsResponse) Reset() {
+	*x = AdoptDomainsResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptDomainsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptDomainsResponse) ProtoMessage() {}
+
+func (x *AdoptDomainsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptDomainsResponse.ProtoReflect.Descriptor instead.
+func (*AdoptDomainsResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AdoptDomainsResponse) GetVms() []*VM {
+	if x != nil {
+		return x.Vms
+	}
+	return nil
+}
+
+func (x *AdoptDomainsResponse) GetFailures() map[string]string {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
 type CreateVMsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vms           []*NewVM               `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
@@ -121,7 +264,7 @@ type CreateVMsRequest struct {
 
 func (x *CreateVMsRequest) Reset() {
 	*x = CreateVMsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[2]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -133,7 +276,7 @@ func (x *CreateVMsRequest) String() string {
 func (*CreateVMsRequest) ProtoMessage() {}
 
 func (x *CreateVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[2]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -146,7 +289,7 @@ func (x *CreateVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMsRequest.ProtoReflect.Descriptor instead.
 func (*CreateVMsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{2}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateVMsRequest) GetVms() []*NewVM {
@@ -168,7 +311,7 @@ type NewVM struct {
 
 func (x *NewVM) Reset() {
 	*x = NewVM{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[3]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +323,7 @@ func (x *NewVM) String() string {
 func (*NewVM) ProtoMessage() {}
 
 func (x *NewVM) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[3]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +336,7 @@ func (x *NewVM) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewVM.ProtoReflect.Descriptor instead.
 func (*NewVM) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{3}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NewVM) GetSpec() *Spec {
@@ -220,7 +363,7 @@ type CreateVMsResponse struct {
 
 func (x *CreateVMsResponse) Reset() {
 	*x = CreateVMsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[4]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +375,7 @@ func (x *CreateVMsResponse) String() string {
 func (*CreateVMsResponse) ProtoMessage() {}
 
 func (x *CreateVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[4]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +388,7 @@ func (x *CreateVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVMsResponse.ProtoReflect.Descriptor instead.
 func (*CreateVMsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{4}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateVMsResponse) GetVms() []*VM {
@@ -269,7 +412,7 @@ type ListVMsRequest struct {
 
 func (x *ListVMsRequest) Reset() {
 	*x = ListVMsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[5]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +424,7 @@ func (x *ListVMsRequest) String() string {
 func (*ListVMsRequest) ProtoMessage() {}
 
 func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[5]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +437,7 @@ func (x *ListVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsRequest.ProtoReflect.Descriptor instead.
 func (*ListVMsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{5}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListVMsRequest) GetAt() string {
@@ -327,7 +470,7 @@ type ListVMsResponse struct {
 
 func (x *ListVMsResponse) Reset() {
 	*x = ListVMsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[6]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +482,7 @@ func (x *ListVMsResponse) String() string {
 func (*ListVMsResponse) ProtoMessage() {}
 
 func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[6]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +495,7 @@ func (x *ListVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVMsResponse.ProtoReflect.Descriptor instead.
 func (*ListVMsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{6}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListVMsResponse) GetVms() []*VM {
@@ -376,7 +519,7 @@ type StopVMsRequest struct {
 
 func (x *StopVMsRequest) Reset() {
 	*x = StopVMsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[7]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +531,7 @@ func (x *StopVMsRequest) String() string {
 func (*StopVMsRequest) ProtoMessage() {}
 
 func (x *StopVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[7]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +544,7 @@ func (x *StopVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMsRequest.ProtoReflect.Descriptor instead.
 func (*StopVMsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{7}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StopVMsRequest) GetNames() []string {
@@ -434,7 +577,7 @@ type StopVMsResponse struct {
 
 func (x *StopVMsResponse) Reset() {
 	*x = StopVMsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[8]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +589,7 @@ func (x *StopVMsResponse) String() string {
 func (*StopVMsResponse) ProtoMessage() {}
 
 func (x *StopVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[8]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +602,7 @@ func (x *StopVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopVMsResponse.ProtoReflect.Descriptor instead.
 func (*StopVMsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{8}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StopVMsResponse) GetVms() []*VM {
@@ -485,7 +628,7 @@ type StartVMsRequest struct {
 
 func (x *StartVMsRequest) Reset() {
 	*x = StartVMsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +640,7 @@ func (x *StartVMsRequest) String() string {
 func (*StartVMsRequest) ProtoMessage() {}
 
 func (x *StartVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +653,7 @@ func (x *StartVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMsRequest.ProtoReflect.Descriptor instead.
 func (*StartVMsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{9}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StartVMsRequest) GetNames() []string {
@@ -550,7 +693,7 @@ type StartVMsResponse struct {
 
 func (x *StartVMsResponse) Reset() {
 	*x = StartVMsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +705,7 @@ func (x *StartVMsResponse) String() string {
 func (*StartVMsResponse) ProtoMessage() {}
 
 func (x *StartVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[10]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +718,7 @@ func (x *StartVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartVMsResponse.ProtoReflect.Descriptor instead.
 func (*StartVMsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{10}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StartVMsResponse) GetVms() []*VM {
@@ -598,7 +741,7 @@ type UseConsoleRequest struct {
 
 func (x *UseConsoleRequest) Reset() {
 	*x = UseConsoleRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +753,7 @@ func (x *UseConsoleRequest) String() string {
 func (*UseConsoleRequest) ProtoMessage() {}
 
 func (x *UseConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[11]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +766,7 @@ func (x *UseConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UseConsoleRequest.ProtoReflect.Descriptor instead.
 func (*UseConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{11}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UseConsoleRequest) GetName() string {
@@ -658,7 +801,7 @@ type UseConsoleResponse struct {
 
 func (x *UseConsoleResponse) Reset() {
 	*x = UseConsoleResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +813,7 @@ func (x *UseConsoleResponse) String() string {
 func (*UseConsoleResponse) ProtoMessage() {}
 
 func (x *UseConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[12]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +826,7 @@ func (x *UseConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UseConsoleResponse.ProtoReflect.Descriptor instead.
 func (*UseConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{12}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UseConsoleResponse) GetOutput() []byte {
@@ -711,7 +854,7 @@ type ConsolePosition struct {
 
 func (x *ConsolePosition) Reset() {
 	*x = ConsolePosition{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +866,7 @@ func (x *ConsolePosition) String() string {
 func (*ConsolePosition) ProtoMessage() {}
 
 func (x *ConsolePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +879,7 @@ func (x *ConsolePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsolePosition.ProtoReflect.Descriptor instead.
 func (*ConsolePosition) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{13}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConsolePosition) GetSequence() uint32 {
@@ -754,15 +897,18 @@ func (x *ConsolePosition) GetOffset() int64 {
 }
 
 type DeleteVMsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// They are libvirt's domains, and are to be left running. Without it, a domain that runs is
+	// `failed_precondition`.
+	Release       bool `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteVMsRequest) Reset() {
 	*x = DeleteVMsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +920,7 @@ func (x *DeleteVMsRequest) String() string {
 func (*DeleteVMsRequest) ProtoMessage() {}
 
 func (x *DeleteVMsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[14]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +933,7 @@ func (x *DeleteVMsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVMsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{14}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteVMsRequest) GetNames() []string {
@@ -795,6 +941,13 @@ func (x *DeleteVMsRequest) GetNames() []string {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *DeleteVMsRequest) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
 }
 
 type DeleteVMsResponse struct {
@@ -805,7 +958,7 @@ type DeleteVMsResponse struct {
 
 func (x *DeleteVMsResponse) Reset() {
 	*x = DeleteVMsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +970,7 @@ func (x *DeleteVMsResponse) String() string {
 func (*DeleteVMsResponse) ProtoMessage() {}
 
 func (x *DeleteVMsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[15]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +983,7 @@ func (x *DeleteVMsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVMsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteVMsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{15}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{17}
 }
 
 type DiscardCopyRequest struct {
@@ -843,7 +996,7 @@ type DiscardCopyRequest struct {
 
 func (x *DiscardCopyRequest) Reset() {
 	*x = DiscardCopyRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +1008,7 @@ func (x *DiscardCopyRequest) String() string {
 func (*DiscardCopyRequest) ProtoMessage() {}
 
 func (x *DiscardCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[16]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1021,7 @@ func (x *DiscardCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardCopyRequest.ProtoReflect.Descriptor instead.
 func (*DiscardCopyRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{16}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DiscardCopyRequest) GetVm() string {
@@ -893,7 +1046,7 @@ type DiscardCopyResponse struct {
 
 func (x *DiscardCopyResponse) Reset() {
 	*x = DiscardCopyResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1058,7 @@ func (x *DiscardCopyResponse) String() string {
 func (*DiscardCopyResponse) ProtoMessage() {}
 
 func (x *DiscardCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[17]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1071,7 @@ func (x *DiscardCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardCopyResponse.ProtoReflect.Descriptor instead.
 func (*DiscardCopyResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{17}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{19}
 }
 
 type SetPolicyRequest struct {
@@ -933,7 +1086,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1098,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[18]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1111,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{18}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetPolicyRequest) GetNames() []string {
@@ -984,7 +1137,7 @@ type SetPolicyResponse struct {
 
 func (x *SetPolicyResponse) Reset() {
 	*x = SetPolicyResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1149,7 @@ func (x *SetPolicyResponse) String() string {
 func (*SetPolicyResponse) ProtoMessage() {}
 
 func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[19]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1162,7 @@ func (x *SetPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyResponse.ProtoReflect.Descriptor instead.
 func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{19}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetPolicyResponse) GetVms() []*VM {
@@ -1032,7 +1185,7 @@ type SetVirtualIPsRequest struct {
 
 func (x *SetVirtualIPsRequest) Reset() {
 	*x = SetVirtualIPsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1197,7 @@ func (x *SetVirtualIPsRequest) String() string {
 func (*SetVirtualIPsRequest) ProtoMessage() {}
 
 func (x *SetVirtualIPsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[20]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1210,7 @@ func (x *SetVirtualIPsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVirtualIPsRequest.ProtoReflect.Descriptor instead.
 func (*SetVirtualIPsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{20}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetVirtualIPsRequest) GetNames() []string {
@@ -1090,7 +1243,7 @@ type SetVirtualIPsResponse struct {
 
 func (x *SetVirtualIPsResponse) Reset() {
 	*x = SetVirtualIPsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1255,7 @@ func (x *SetVirtualIPsResponse) String() string {
 func (*SetVirtualIPsResponse) ProtoMessage() {}
 
 func (x *SetVirtualIPsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[21]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1268,7 @@ func (x *SetVirtualIPsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVirtualIPsResponse.ProtoReflect.Descriptor instead.
 func (*SetVirtualIPsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{21}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetVirtualIPsResponse) GetVms() []*VM {
@@ -1141,7 +1294,7 @@ type RecoverVMRequest struct {
 
 func (x *RecoverVMRequest) Reset() {
 	*x = RecoverVMRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1306,7 @@ func (x *RecoverVMRequest) String() string {
 func (*RecoverVMRequest) ProtoMessage() {}
 
 func (x *RecoverVMRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[22]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1319,7 @@ func (x *RecoverVMRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVMRequest.ProtoReflect.Descriptor instead.
 func (*RecoverVMRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{22}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoverVMRequest) GetName() string {
@@ -1209,7 +1362,7 @@ type RecoverVMResponse struct {
 
 func (x *RecoverVMResponse) Reset() {
 	*x = RecoverVMResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1374,7 @@ func (x *RecoverVMResponse) String() string {
 func (*RecoverVMResponse) ProtoMessage() {}
 
 func (x *RecoverVMResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[23]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1387,7 @@ func (x *RecoverVMResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverVMResponse.ProtoReflect.Descriptor instead.
 func (*RecoverVMResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoverVMResponse) GetVm() *VM {
@@ -1268,7 +1421,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1433,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[24]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1446,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListHostsRequest) GetAt() string {
@@ -1312,7 +1465,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1477,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[25]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1490,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListHostsResponse) GetHosts() []*Host {
@@ -1359,7 +1512,7 @@ type AddHostRequest struct {
 
 func (x *AddHostRequest) Reset() {
 	*x = AddHostRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1524,7 @@ func (x *AddHostRequest) String() string {
 func (*AddHostRequest) ProtoMessage() {}
 
 func (x *AddHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[26]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1537,7 @@ func (x *AddHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHostRequest.ProtoReflect.Descriptor instead.
 func (*AddHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AddHostRequest) GetName() string {
@@ -1417,7 +1570,7 @@ type AddHostResponse struct {
 
 func (x *AddHostResponse) Reset() {
 	*x = AddHostResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1582,7 @@ func (x *AddHostResponse) String() string {
 func (*AddHostResponse) ProtoMessage() {}
 
 func (x *AddHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[27]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1595,7 @@ func (x *AddHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHostResponse.ProtoReflect.Descriptor instead.
 func (*AddHostResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddHostResponse) GetHost() *Host {
@@ -1461,7 +1614,7 @@ type RemoveHostRequest struct {
 
 func (x *RemoveHostRequest) Reset() {
 	*x = RemoveHostRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1626,7 @@ func (x *RemoveHostRequest) String() string {
 func (*RemoveHostRequest) ProtoMessage() {}
 
 func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[28]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1639,7 @@ func (x *RemoveHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostRequest.ProtoReflect.Descriptor instead.
 func (*RemoveHostRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemoveHostRequest) GetName() string {
@@ -1504,7 +1657,7 @@ type RemoveHostResponse struct {
 
 func (x *RemoveHostResponse) Reset() {
 	*x = RemoveHostResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1669,7 @@ func (x *RemoveHostResponse) String() string {
 func (*RemoveHostResponse) ProtoMessage() {}
 
 func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[29]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1682,7 @@ func (x *RemoveHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveHostResponse.ProtoReflect.Descriptor instead.
 func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 // A mark that is left out stays as it is.
@@ -1549,7 +1702,7 @@ type MarkHostsRequest struct {
 
 func (x *MarkHostsRequest) Reset() {
 	*x = MarkHostsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1714,7 @@ func (x *MarkHostsRequest) String() string {
 func (*MarkHostsRequest) ProtoMessage() {}
 
 func (x *MarkHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[30]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1727,7 @@ func (x *MarkHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkHostsRequest.ProtoReflect.Descriptor instead.
 func (*MarkHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MarkHostsRequest) GetTargets() []string {
@@ -1614,7 +1767,7 @@ type MarkHostsResponse struct {
 
 func (x *MarkHostsResponse) Reset() {
 	*x = MarkHostsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1779,7 @@ func (x *MarkHostsResponse) String() string {
 func (*MarkHostsResponse) ProtoMessage() {}
 
 func (x *MarkHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[31]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1792,7 @@ func (x *MarkHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkHostsResponse.ProtoReflect.Descriptor instead.
 func (*MarkHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MarkHostsResponse) GetHosts() []*Host {
@@ -1659,7 +1812,7 @@ type UndrainRequest struct {
 
 func (x *UndrainRequest) Reset() {
 	*x = UndrainRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1824,7 @@ func (x *UndrainRequest) String() string {
 func (*UndrainRequest) ProtoMessage() {}
 
 func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1837,7 @@ func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainRequest.ProtoReflect.Descriptor instead.
 func (*UndrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UndrainRequest) GetPlace() string {
@@ -1706,7 +1859,7 @@ type UndrainResponse struct {
 
 func (x *UndrainResponse) Reset() {
 	*x = UndrainResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1871,7 @@ func (x *UndrainResponse) String() string {
 func (*UndrainResponse) ProtoMessage() {}
 
 func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1884,7 @@ func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainResponse.ProtoReflect.Descriptor instead.
 func (*UndrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UndrainResponse) GetHosts() []*Host {
@@ -1756,7 +1909,7 @@ type ListMaintenancesRequest struct {
 
 func (x *ListMaintenancesRequest) Reset() {
 	*x = ListMaintenancesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1921,7 @@ func (x *ListMaintenancesRequest) String() string {
 func (*ListMaintenancesRequest) ProtoMessage() {}
 
 func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1934,7 @@ func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesRequest.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 type ListMaintenancesResponse struct {
@@ -1793,7 +1946,7 @@ type ListMaintenancesResponse struct {
 
 func (x *ListMaintenancesResponse) Reset() {
 	*x = ListMaintenancesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1958,7 @@ func (x *ListMaintenancesResponse) String() string {
 func (*ListMaintenancesResponse) ProtoMessage() {}
 
 func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1971,7 @@ func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesResponse.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListMaintenancesResponse) GetMaintenances() []*Maintenance {
@@ -1840,7 +1993,7 @@ type CheckPowerOffRequest struct {
 
 func (x *CheckPowerOffRequest) Reset() {
 	*x = CheckPowerOffRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2005,7 @@ func (x *CheckPowerOffRequest) String() string {
 func (*CheckPowerOffRequest) ProtoMessage() {}
 
 func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2018,7 @@ func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffRequest.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CheckPowerOffRequest) GetTarget() string {
@@ -1896,7 +2049,7 @@ type CheckPowerOffResponse struct {
 
 func (x *CheckPowerOffResponse) Reset() {
 	*x = CheckPowerOffResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2061,7 @@ func (x *CheckPowerOffResponse) String() string {
 func (*CheckPowerOffResponse) ProtoMessage() {}
 
 func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2074,7 @@ func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffResponse.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CheckPowerOffResponse) GetSafe() bool {
@@ -1953,7 +2106,7 @@ type ListLaggingRequest struct {
 
 func (x *ListLaggingRequest) Reset() {
 	*x = ListLaggingRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2118,7 @@ func (x *ListLaggingRequest) String() string {
 func (*ListLaggingRequest) ProtoMessage() {}
 
 func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2131,7 @@ func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingRequest.ProtoReflect.Descriptor instead.
 func (*ListLaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 type ListLaggingResponse struct {
@@ -1992,7 +2145,7 @@ type ListLaggingResponse struct {
 
 func (x *ListLaggingResponse) Reset() {
 	*x = ListLaggingResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2157,7 @@ func (x *ListLaggingResponse) String() string {
 func (*ListLaggingResponse) ProtoMessage() {}
 
 func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2170,7 @@ func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingResponse.ProtoReflect.Descriptor instead.
 func (*ListLaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListLaggingResponse) GetEndpoints() int32 {
@@ -2045,7 +2198,7 @@ type Laggard struct {
 
 func (x *Laggard) Reset() {
 	*x = Laggard{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2210,7 @@ func (x *Laggard) String() string {
 func (*Laggard) ProtoMessage() {}
 
 func (x *Laggard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2223,7 @@ func (x *Laggard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Laggard.ProtoReflect.Descriptor instead.
 func (*Laggard) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Laggard) GetName() string {
@@ -2095,7 +2248,7 @@ type AuditRoutesRequest struct {
 
 func (x *AuditRoutesRequest) Reset() {
 	*x = AuditRoutesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2260,7 @@ func (x *AuditRoutesRequest) String() string {
 func (*AuditRoutesRequest) ProtoMessage() {}
 
 func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2273,7 @@ func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesRequest.ProtoReflect.Descriptor instead.
 func (*AuditRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 type AuditRoutesResponse struct {
@@ -2137,7 +2290,7 @@ type AuditRoutesResponse struct {
 
 func (x *AuditRoutesResponse) Reset() {
 	*x = AuditRoutesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2302,7 @@ func (x *AuditRoutesResponse) String() string {
 func (*AuditRoutesResponse) ProtoMessage() {}
 
 func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2315,7 @@ func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesResponse.ProtoReflect.Descriptor instead.
 func (*AuditRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AuditRoutesResponse) GetEndpoints() int32 {
@@ -2208,7 +2361,7 @@ type WrongRecord struct {
 
 func (x *WrongRecord) Reset() {
 	*x = WrongRecord{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2373,7 @@ func (x *WrongRecord) String() string {
 func (*WrongRecord) ProtoMessage() {}
 
 func (x *WrongRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2386,7 @@ func (x *WrongRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRecord.ProtoReflect.Descriptor instead.
 func (*WrongRecord) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WrongRecord) GetVm() string {
@@ -2284,7 +2437,7 @@ type WrongRoute struct {
 
 func (x *WrongRoute) Reset() {
 	*x = WrongRoute{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2449,7 @@ func (x *WrongRoute) String() string {
 func (*WrongRoute) ProtoMessage() {}
 
 func (x *WrongRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2462,7 @@ func (x *WrongRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRoute.ProtoReflect.Descriptor instead.
 func (*WrongRoute) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WrongRoute) GetSubject() string {
@@ -2373,7 +2526,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2538,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2551,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SubmitJobRequest) GetOrder() *Order {
@@ -2426,7 +2579,7 @@ type SubmitJobResponse struct {
 
 func (x *SubmitJobResponse) Reset() {
 	*x = SubmitJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2591,7 @@ func (x *SubmitJobResponse) String() string {
 func (*SubmitJobResponse) ProtoMessage() {}
 
 func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2604,7 @@ func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobResponse.ProtoReflect.Descriptor instead.
 func (*SubmitJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SubmitJobResponse) GetJob() *Job {
@@ -2470,7 +2623,7 @@ type WatchJobRequest struct {
 
 func (x *WatchJobRequest) Reset() {
 	*x = WatchJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2635,7 @@ func (x *WatchJobRequest) String() string {
 func (*WatchJobRequest) ProtoMessage() {}
 
 func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2648,7 @@ func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WatchJobRequest) GetId() string {
@@ -2514,7 +2667,7 @@ type WatchJobResponse struct {
 
 func (x *WatchJobResponse) Reset() {
 	*x = WatchJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2679,7 @@ func (x *WatchJobResponse) String() string {
 func (*WatchJobResponse) ProtoMessage() {}
 
 func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2692,7 @@ func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WatchJobResponse) GetJob() *Job {
@@ -2566,7 +2719,7 @@ type SteerJobRequest struct {
 
 func (x *SteerJobRequest) Reset() {
 	*x = SteerJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2731,7 @@ func (x *SteerJobRequest) String() string {
 func (*SteerJobRequest) ProtoMessage() {}
 
 func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2744,7 @@ func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobRequest.ProtoReflect.Descriptor instead.
 func (*SteerJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SteerJobRequest) GetId() string {
@@ -2632,7 +2785,7 @@ type SteerJobResponse struct {
 
 func (x *SteerJobResponse) Reset() {
 	*x = SteerJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2797,7 @@ func (x *SteerJobResponse) String() string {
 func (*SteerJobResponse) ProtoMessage() {}
 
 func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2810,7 @@ func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobResponse.ProtoReflect.Descriptor instead.
 func (*SteerJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SteerJobResponse) GetJob() *Job {
@@ -2676,7 +2829,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2841,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2854,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -2720,7 +2873,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2885,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2898,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -2767,7 +2920,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2932,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2945,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListJobsRequest) GetVm() string {
@@ -2818,7 +2971,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2983,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2996,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -2861,7 +3014,26 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x10GetLeaderRequest\"A\n" +
 	"\x11GetLeaderResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aleading\x18\x02 \x01(\bR\aleading\"5\n" +
+	"\aleading\x18\x02 \x01(\bR\aleading\"\xe3\x02\n" +
+	"\x13AdoptDomainsRequest\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\tR\x02at\x12\x14\n" +
+	"\x05names\x18\x02 \x03(\tR\x05names\x12;\n" +
+	"\x04join\x18\x03 \x03(\v2'.ferry.v1.AdoptDomainsRequest.JoinEntryR\x04join\x128\n" +
+	"\x03ips\x18\x04 \x03(\v2&.ferry.v1.AdoptDomainsRequest.IpsEntryR\x03ips\x12(\n" +
+	"\x06policy\x18\x05 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\x12\x14\n" +
+	"\x05group\x18\x06 \x01(\tR\x05group\x1a7\n" +
+	"\tJoinEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
+	"\bIpsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbd\x01\n" +
+	"\x14AdoptDomainsResponse\x12\x1e\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\x12H\n" +
+	"\bfailures\x18\x02 \x03(\v2,.ferry.v1.AdoptDomainsResponse.FailuresEntryR\bfailures\x1a;\n" +
+	"\rFailuresEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"5\n" +
 	"\x10CreateVMsRequest\x12!\n" +
 	"\x03vms\x18\x01 \x03(\v2\x0f.ferry.v1.NewVMR\x03vms\";\n" +
 	"\x05NewVM\x12\"\n" +
@@ -2897,9 +3069,10 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\v2\x19.ferry.v1.ConsolePositionR\x03end\"E\n" +
 	"\x0fConsolePosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"(\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"B\n" +
 	"\x10DeleteVMsRequest\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\x13\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\"\x13\n" +
 	"\x11DeleteVMsResponse\"8\n" +
 	"\x12DiscardCopyRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
@@ -3018,12 +3191,13 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xf1\x10\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xc0\x11\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
 	"ListEvents\x12\x1b.ferry.v1.ListEventsRequest\x1a\x1c.ferry.v1.ListEventsResponse\"\x03\x90\x02\x01\x12D\n" +
-	"\tCreateVMs\x12\x1a.ferry.v1.CreateVMsRequest\x1a\x1b.ferry.v1.CreateVMsResponse\x12C\n" +
+	"\tCreateVMs\x12\x1a.ferry.v1.CreateVMsRequest\x1a\x1b.ferry.v1.CreateVMsResponse\x12M\n" +
+	"\fAdoptDomains\x12\x1d.ferry.v1.AdoptDomainsRequest\x1a\x1e.ferry.v1.AdoptDomainsResponse\x12C\n" +
 	"\aListVMs\x12\x18.ferry.v1.ListVMsRequest\x1a\x19.ferry.v1.ListVMsResponse\"\x03\x90\x02\x01\x12>\n" +
 	"\aStopVMs\x12\x18.ferry.v1.StopVMsRequest\x1a\x19.ferry.v1.StopVMsResponse\x12A\n" +
 	"\bStartVMs\x12\x19.ferry.v1.StartVMsRequest\x1a\x1a.ferry.v1.StartVMsResponse\x12G\n" +
@@ -3065,175 +3239,187 @@ func file_api_ferry_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_service_proto_rawDescData
 }
 
-var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),         // 0: ferry.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),        // 1: ferry.v1.GetLeaderResponse
-	(*CreateVMsRequest)(nil),         // 2: ferry.v1.CreateVMsRequest
-	(*NewVM)(nil),                    // 3: ferry.v1.NewVM
-	(*CreateVMsResponse)(nil),        // 4: ferry.v1.CreateVMsResponse
-	(*ListVMsRequest)(nil),           // 5: ferry.v1.ListVMsRequest
-	(*ListVMsResponse)(nil),          // 6: ferry.v1.ListVMsResponse
-	(*StopVMsRequest)(nil),           // 7: ferry.v1.StopVMsRequest
-	(*StopVMsResponse)(nil),          // 8: ferry.v1.StopVMsResponse
-	(*StartVMsRequest)(nil),          // 9: ferry.v1.StartVMsRequest
-	(*StartVMsResponse)(nil),         // 10: ferry.v1.StartVMsResponse
-	(*UseConsoleRequest)(nil),        // 11: ferry.v1.UseConsoleRequest
-	(*UseConsoleResponse)(nil),       // 12: ferry.v1.UseConsoleResponse
-	(*ConsolePosition)(nil),          // 13: ferry.v1.ConsolePosition
-	(*DeleteVMsRequest)(nil),         // 14: ferry.v1.DeleteVMsRequest
-	(*DeleteVMsResponse)(nil),        // 15: ferry.v1.DeleteVMsResponse
-	(*DiscardCopyRequest)(nil),       // 16: ferry.v1.DiscardCopyRequest
-	(*DiscardCopyResponse)(nil),      // 17: ferry.v1.DiscardCopyResponse
-	(*SetPolicyRequest)(nil),         // 18: ferry.v1.SetPolicyRequest
-	(*SetPolicyResponse)(nil),        // 19: ferry.v1.SetPolicyResponse
-	(*SetVirtualIPsRequest)(nil),     // 20: ferry.v1.SetVirtualIPsRequest
-	(*SetVirtualIPsResponse)(nil),    // 21: ferry.v1.SetVirtualIPsResponse
-	(*RecoverVMRequest)(nil),         // 22: ferry.v1.RecoverVMRequest
-	(*RecoverVMResponse)(nil),        // 23: ferry.v1.RecoverVMResponse
-	(*ListHostsRequest)(nil),         // 24: ferry.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),        // 25: ferry.v1.ListHostsResponse
-	(*AddHostRequest)(nil),           // 26: ferry.v1.AddHostRequest
-	(*AddHostResponse)(nil),          // 27: ferry.v1.AddHostResponse
-	(*RemoveHostRequest)(nil),        // 28: ferry.v1.RemoveHostRequest
-	(*RemoveHostResponse)(nil),       // 29: ferry.v1.RemoveHostResponse
-	(*MarkHostsRequest)(nil),         // 30: ferry.v1.MarkHostsRequest
-	(*MarkHostsResponse)(nil),        // 31: ferry.v1.MarkHostsResponse
-	(*UndrainRequest)(nil),           // 32: ferry.v1.UndrainRequest
-	(*UndrainResponse)(nil),          // 33: ferry.v1.UndrainResponse
-	(*ListMaintenancesRequest)(nil),  // 34: ferry.v1.ListMaintenancesRequest
-	(*ListMaintenancesResponse)(nil), // 35: ferry.v1.ListMaintenancesResponse
-	(*CheckPowerOffRequest)(nil),     // 36: ferry.v1.CheckPowerOffRequest
-	(*CheckPowerOffResponse)(nil),    // 37: ferry.v1.CheckPowerOffResponse
-	(*ListLaggingRequest)(nil),       // 38: ferry.v1.ListLaggingRequest
-	(*ListLaggingResponse)(nil),      // 39: ferry.v1.ListLaggingResponse
-	(*Laggard)(nil),                  // 40: ferry.v1.Laggard
-	(*AuditRoutesRequest)(nil),       // 41: ferry.v1.AuditRoutesRequest
-	(*AuditRoutesResponse)(nil),      // 42: ferry.v1.AuditRoutesResponse
-	(*WrongRecord)(nil),              // 43: ferry.v1.WrongRecord
-	(*WrongRoute)(nil),               // 44: ferry.v1.WrongRoute
-	(*SubmitJobRequest)(nil),         // 45: ferry.v1.SubmitJobRequest
-	(*SubmitJobResponse)(nil),        // 46: ferry.v1.SubmitJobResponse
-	(*WatchJobRequest)(nil),          // 47: ferry.v1.WatchJobRequest
-	(*WatchJobResponse)(nil),         // 48: ferry.v1.WatchJobResponse
-	(*SteerJobRequest)(nil),          // 49: ferry.v1.SteerJobRequest
-	(*SteerJobResponse)(nil),         // 50: ferry.v1.SteerJobResponse
-	(*GetJobRequest)(nil),            // 51: ferry.v1.GetJobRequest
-	(*GetJobResponse)(nil),           // 52: ferry.v1.GetJobResponse
-	(*ListJobsRequest)(nil),          // 53: ferry.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 54: ferry.v1.ListJobsResponse
-	(*Spec)(nil),                     // 55: ferry.v1.Spec
-	(*VM)(nil),                       // 56: ferry.v1.VM
-	(*durationpb.Duration)(nil),      // 57: google.protobuf.Duration
-	(*Policy)(nil),                   // 58: ferry.v1.Policy
-	(*Host)(nil),                     // 59: ferry.v1.Host
-	(*Maintenance)(nil),              // 60: ferry.v1.Maintenance
-	(*Blocker)(nil),                  // 61: ferry.v1.Blocker
-	(*Order)(nil),                    // 62: ferry.v1.Order
-	(*Job)(nil),                      // 63: ferry.v1.Job
-	(*ListEventsRequest)(nil),        // 64: ferry.v1.ListEventsRequest
-	(*CreateNetworkRequest)(nil),     // 65: ferry.v1.CreateNetworkRequest
-	(*ListNetworksRequest)(nil),      // 66: ferry.v1.ListNetworksRequest
-	(*DeleteNetworkRequest)(nil),     // 67: ferry.v1.DeleteNetworkRequest
-	(*ListEventsResponse)(nil),       // 68: ferry.v1.ListEventsResponse
-	(*CreateNetworkResponse)(nil),    // 69: ferry.v1.CreateNetworkResponse
-	(*ListNetworksResponse)(nil),     // 70: ferry.v1.ListNetworksResponse
-	(*DeleteNetworkResponse)(nil),    // 71: ferry.v1.DeleteNetworkResponse
+	(*AdoptDomainsRequest)(nil),      // 2: ferry.v1.AdoptDomainsRequest
+	(*AdoptDomainsResponse)(nil),     // 3: ferry.v1.AdoptDomainsResponse
+	(*CreateVMsRequest)(nil),         // 4: ferry.v1.CreateVMsRequest
+	(*NewVM)(nil),                    // 5: ferry.v1.NewVM
+	(*CreateVMsResponse)(nil),        // 6: ferry.v1.CreateVMsResponse
+	(*ListVMsRequest)(nil),           // 7: ferry.v1.ListVMsRequest
+	(*ListVMsResponse)(nil),          // 8: ferry.v1.ListVMsResponse
+	(*StopVMsRequest)(nil),           // 9: ferry.v1.StopVMsRequest
+	(*StopVMsResponse)(nil),          // 10: ferry.v1.StopVMsResponse
+	(*StartVMsRequest)(nil),          // 11: ferry.v1.StartVMsRequest
+	(*StartVMsResponse)(nil),         // 12: ferry.v1.StartVMsResponse
+	(*UseConsoleRequest)(nil),        // 13: ferry.v1.UseConsoleRequest
+	(*UseConsoleResponse)(nil),       // 14: ferry.v1.UseConsoleResponse
+	(*ConsolePosition)(nil),          // 15: ferry.v1.ConsolePosition
+	(*DeleteVMsRequest)(nil),         // 16: ferry.v1.DeleteVMsRequest
+	(*DeleteVMsResponse)(nil),        // 17: ferry.v1.DeleteVMsResponse
+	(*DiscardCopyRequest)(nil),       // 18: ferry.v1.DiscardCopyRequest
+	(*DiscardCopyResponse)(nil),      // 19: ferry.v1.DiscardCopyResponse
+	(*SetPolicyRequest)(nil),         // 20: ferry.v1.SetPolicyRequest
+	(*SetPolicyResponse)(nil),        // 21: ferry.v1.SetPolicyResponse
+	(*SetVirtualIPsRequest)(nil),     // 22: ferry.v1.SetVirtualIPsRequest
+	(*SetVirtualIPsResponse)(nil),    // 23: ferry.v1.SetVirtualIPsResponse
+	(*RecoverVMRequest)(nil),         // 24: ferry.v1.RecoverVMRequest
+	(*RecoverVMResponse)(nil),        // 25: ferry.v1.RecoverVMResponse
+	(*ListHostsRequest)(nil),         // 26: ferry.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),        // 27: ferry.v1.ListHostsResponse
+	(*AddHostRequest)(nil),           // 28: ferry.v1.AddHostRequest
+	(*AddHostResponse)(nil),          // 29: ferry.v1.AddHostResponse
+	(*RemoveHostRequest)(nil),        // 30: ferry.v1.RemoveHostRequest
+	(*RemoveHostResponse)(nil),       // 31: ferry.v1.RemoveHostResponse
+	(*MarkHostsRequest)(nil),         // 32: ferry.v1.MarkHostsRequest
+	(*MarkHostsResponse)(nil),        // 33: ferry.v1.MarkHostsResponse
+	(*UndrainRequest)(nil),           // 34: ferry.v1.UndrainRequest
+	(*UndrainResponse)(nil),          // 35: ferry.v1.UndrainResponse
+	(*ListMaintenancesRequest)(nil),  // 36: ferry.v1.ListMaintenancesRequest
+	(*ListMaintenancesResponse)(nil), // 37: ferry.v1.ListMaintenancesResponse
+	(*CheckPowerOffRequest)(nil),     // 38: ferry.v1.CheckPowerOffRequest
+	(*CheckPowerOffResponse)(nil),    // 39: ferry.v1.CheckPowerOffResponse
+	(*ListLaggingRequest)(nil),       // 40: ferry.v1.ListLaggingRequest
+	(*ListLaggingResponse)(nil),      // 41: ferry.v1.ListLaggingResponse
+	(*Laggard)(nil),                  // 42: ferry.v1.Laggard
+	(*AuditRoutesRequest)(nil),       // 43: ferry.v1.AuditRoutesRequest
+	(*AuditRoutesResponse)(nil),      // 44: ferry.v1.AuditRoutesResponse
+	(*WrongRecord)(nil),              // 45: ferry.v1.WrongRecord
+	(*WrongRoute)(nil),               // 46: ferry.v1.WrongRoute
+	(*SubmitJobRequest)(nil),         // 47: ferry.v1.SubmitJobRequest
+	(*SubmitJobResponse)(nil),        // 48: ferry.v1.SubmitJobResponse
+	(*WatchJobRequest)(nil),          // 49: ferry.v1.WatchJobRequest
+	(*WatchJobResponse)(nil),         // 50: ferry.v1.WatchJobResponse
+	(*SteerJobRequest)(nil),          // 51: ferry.v1.SteerJobRequest
+	(*SteerJobResponse)(nil),         // 52: ferry.v1.SteerJobResponse
+	(*GetJobRequest)(nil),            // 53: ferry.v1.GetJobRequest
+	(*GetJobResponse)(nil),           // 54: ferry.v1.GetJobResponse
+	(*ListJobsRequest)(nil),          // 55: ferry.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 56: ferry.v1.ListJobsResponse
+	nil,                              // 57: ferry.v1.AdoptDomainsRequest.JoinEntry
+	nil,                              // 58: ferry.v1.AdoptDomainsRequest.IpsEntry
+	nil,                              // 59: ferry.v1.AdoptDomainsResponse.FailuresEntry
+	(*Policy)(nil),                   // 60: ferry.v1.Policy
+	(*VM)(nil),                       // 61: ferry.v1.VM
+	(*Spec)(nil),                     // 62: ferry.v1.Spec
+	(*durationpb.Duration)(nil),      // 63: google.protobuf.Duration
+	(*Host)(nil),                     // 64: ferry.v1.Host
+	(*Maintenance)(nil),              // 65: ferry.v1.Maintenance
+	(*Blocker)(nil),                  // 66: ferry.v1.Blocker
+	(*Order)(nil),                    // 67: ferry.v1.Order
+	(*Job)(nil),                      // 68: ferry.v1.Job
+	(*ListEventsRequest)(nil),        // 69: ferry.v1.ListEventsRequest
+	(*CreateNetworkRequest)(nil),     // 70: ferry.v1.CreateNetworkRequest
+	(*ListNetworksRequest)(nil),      // 71: ferry.v1.ListNetworksRequest
+	(*DeleteNetworkRequest)(nil),     // 72: ferry.v1.DeleteNetworkRequest
+	(*ListEventsResponse)(nil),       // 73: ferry.v1.ListEventsResponse
+	(*CreateNetworkResponse)(nil),    // 74: ferry.v1.CreateNetworkResponse
+	(*ListNetworksResponse)(nil),     // 75: ferry.v1.ListNetworksResponse
+	(*DeleteNetworkResponse)(nil),    // 76: ferry.v1.DeleteNetworkResponse
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
-	3,  // 0: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
-	55, // 1: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
-	56, // 2: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
-	56, // 3: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
-	57, // 4: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
-	56, // 5: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
-	56, // 6: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
-	13, // 7: ferry.v1.UseConsoleRequest.after:type_name -> ferry.v1.ConsolePosition
-	13, // 8: ferry.v1.UseConsoleResponse.end:type_name -> ferry.v1.ConsolePosition
-	58, // 9: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
-	56, // 10: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
-	56, // 11: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
-	56, // 12: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
-	59, // 13: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
-	59, // 14: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
-	59, // 15: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
-	59, // 16: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
-	60, // 17: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
-	57, // 18: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
-	61, // 19: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
-	40, // 20: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
-	44, // 21: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
-	43, // 22: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
-	62, // 23: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	57, // 24: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
-	63, // 25: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	63, // 26: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	63, // 27: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	63, // 28: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	63, // 29: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,  // 30: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	64, // 31: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
-	2,  // 32: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	5,  // 33: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	7,  // 34: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
-	9,  // 35: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
-	11, // 36: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
-	14, // 37: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	16, // 38: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
-	18, // 39: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	20, // 40: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
-	22, // 41: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	65, // 42: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
-	66, // 43: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
-	67, // 44: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
-	24, // 45: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	26, // 46: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	28, // 47: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	30, // 48: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	32, // 49: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
-	34, // 50: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
-	36, // 51: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	38, // 52: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	41, // 53: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	45, // 54: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	47, // 55: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	49, // 56: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	51, // 57: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	53, // 58: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 59: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	68, // 60: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
-	4,  // 61: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	6,  // 62: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	8,  // 63: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
-	10, // 64: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
-	12, // 65: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
-	15, // 66: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	17, // 67: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
-	19, // 68: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	21, // 69: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
-	23, // 70: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	69, // 71: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
-	70, // 72: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
-	71, // 73: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
-	25, // 74: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	27, // 75: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	29, // 76: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	31, // 77: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	33, // 78: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
-	35, // 79: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
-	37, // 80: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	39, // 81: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	42, // 82: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	46, // 83: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	48, // 84: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	50, // 85: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	52, // 86: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	54, // 87: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	59, // [59:88] is the sub-list for method output_type
-	30, // [30:59] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	57, // 0: ferry.v1.AdoptDomainsRequest.join:type_name -> ferry.v1.AdoptDomainsRequest.JoinEntry
+	58, // 1: ferry.v1.AdoptDomainsRequest.ips:type_name -> ferry.v1.AdoptDomainsRequest.IpsEntry
+	60, // 2: ferry.v1.AdoptDomainsRequest.policy:type_name -> ferry.v1.Policy
+	61, // 3: ferry.v1.AdoptDomainsResponse.vms:type_name -> ferry.v1.VM
+	59, // 4: ferry.v1.AdoptDomainsResponse.failures:type_name -> ferry.v1.AdoptDomainsResponse.FailuresEntry
+	5,  // 5: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
+	62, // 6: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
+	61, // 7: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
+	61, // 8: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
+	63, // 9: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
+	61, // 10: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
+	61, // 11: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
+	15, // 12: ferry.v1.UseConsoleRequest.after:type_name -> ferry.v1.ConsolePosition
+	15, // 13: ferry.v1.UseConsoleResponse.end:type_name -> ferry.v1.ConsolePosition
+	60, // 14: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
+	61, // 15: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
+	61, // 16: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
+	61, // 17: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
+	64, // 18: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
+	64, // 19: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
+	64, // 20: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
+	64, // 21: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
+	65, // 22: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
+	63, // 23: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
+	66, // 24: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
+	42, // 25: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
+	46, // 26: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
+	45, // 27: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
+	67, // 28: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	63, // 29: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
+	68, // 30: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	68, // 31: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	68, // 32: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	68, // 33: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	68, // 34: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,  // 35: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	69, // 36: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
+	4,  // 37: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	2,  // 38: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
+	7,  // 39: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	9,  // 40: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
+	11, // 41: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
+	13, // 42: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
+	16, // 43: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	18, // 44: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
+	20, // 45: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	22, // 46: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
+	24, // 47: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	70, // 48: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
+	71, // 49: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
+	72, // 50: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
+	26, // 51: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	28, // 52: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	30, // 53: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	32, // 54: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	34, // 55: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
+	36, // 56: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
+	38, // 57: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	40, // 58: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	43, // 59: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	47, // 60: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	49, // 61: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	51, // 62: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	53, // 63: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	55, // 64: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	1,  // 65: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	73, // 66: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
+	6,  // 67: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	3,  // 68: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
+	8,  // 69: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	10, // 70: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
+	12, // 71: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
+	14, // 72: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
+	17, // 73: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	19, // 74: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	21, // 75: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	23, // 76: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
+	25, // 77: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	74, // 78: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
+	75, // 79: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
+	76, // 80: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
+	27, // 81: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	29, // 82: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	31, // 83: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	33, // 84: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	35, // 85: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
+	37, // 86: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
+	39, // 87: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	41, // 88: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	44, // 89: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	48, // 90: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	50, // 91: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	52, // 92: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	54, // 93: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	56, // 94: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	65, // [65:95] is the sub-list for method output_type
+	35, // [35:65] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }
@@ -3245,15 +3431,15 @@ func file_api_ferry_v1_service_proto_init() {
 	file_api_ferry_v1_fleet_proto_init()
 	file_api_ferry_v1_job_proto_init()
 	file_api_ferry_v1_network_proto_init()
-	file_api_ferry_v1_service_proto_msgTypes[30].OneofWrappers = []any{}
-	file_api_ferry_v1_service_proto_msgTypes[49].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_service_proto_rawDesc), len(file_api_ferry_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   55,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -74,6 +74,7 @@ func Runs(state string) bool { return state == Running || state == DiskError }
 // are listed in job.proto.
 const (
 	BlockedByCopy     = "copy"
+	BlockedByDomain   = "domain"
 	BlockedByHost     = "host"
 	BlockedByOpen     = "open"
 	BlockedByRoutes   = "routes"

@@ -52,6 +52,9 @@ const (
 	AgentServiceIdentifyDiskProcedure = "/ferry.agent.v1.AgentService/IdentifyDisk"
 	// AgentServiceConsoleProcedure is the fully-qualified name of the AgentService's Console RPC.
 	AgentServiceConsoleProcedure = "/ferry.agent.v1.AgentService/Console"
+	// AgentServiceDescribeDomainsProcedure is the fully-qualified name of the AgentService's
+	// DescribeDomains RPC.
+	AgentServiceDescribeDomainsProcedure = "/ferry.agent.v1.AgentService/DescribeDomains"
 	// AgentServiceStatusProcedure is the fully-qualified name of the AgentService's Status RPC.
 	AgentServiceStatusProcedure = "/ferry.agent.v1.AgentService/Status"
 	// AgentServiceNextHopsProcedure is the fully-qualified name of the AgentService's NextHops RPC.
@@ -87,6 +90,8 @@ type AgentServiceClient interface {
 	IdentifyDisk(context.Context, *connect.Request[IdentifyDiskRequest]) (*connect.Response[IdentifyDiskResponse], error)
 	// Console types on a VM's serial console, and returns the next piece of its output.
 	Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error)
+	// DescribeDomains says what libvirt runs on this host, whether or not Ferry manages it.
+	DescribeDomains(context.Context, *connect.Request[DescribeDomainsRequest]) (*connect.Response[DescribeDomainsResponse], error)
 	// Status lists the copies that this host holds.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
 	// NextHops lists the addresses of the hosts that this one's routes lead to.
@@ -155,6 +160,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("Console")),
 			connect.WithClientOptions(opts...),
 		),
+		describeDomains: connect.NewClient[DescribeDomainsRequest, DescribeDomainsResponse](
+			httpClient,
+			baseURL+AgentServiceDescribeDomainsProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("DescribeDomains")),
+			connect.WithClientOptions(opts...),
+		),
 		status: connect.NewClient[StatusRequest, StatusResponse](
 			httpClient,
 			baseURL+AgentServiceStatusProcedure,
@@ -214,21 +225,22 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // agentServiceClient implements AgentServiceClient.
 type agentServiceClient struct {
-	start         *connect.Client[StartRequest, StartResponse]
-	stop          *connect.Client[StopRequest, StopResponse]
-	shutDown      *connect.Client[ShutDownRequest, ShutDownResponse]
-	confirmAbsent *connect.Client[ConfirmAbsentRequest, ConfirmAbsentResponse]
-	identifyDisk  *connect.Client[IdentifyDiskRequest, IdentifyDiskResponse]
-	console       *connect.Client[ConsoleRequest, ConsoleResponse]
-	status        *connect.Client[StatusRequest, StatusResponse]
-	nextHops      *connect.Client[NextHopsRequest, NextHopsResponse]
-	profile       *connect.Client[ProfileRequest, ProfileResponse]
-	admit         *connect.Client[AdmitRequest, AdmitResponse]
-	send          *connect.Client[SendRequest, Progress]
-	grant         *connect.Client[GrantRequest, GrantResponse]
-	cancel        *connect.Client[CancelRequest, CancelResponse]
-	recover       *connect.Client[RecoverRequest, RecoverResponse]
-	reassert      *connect.Client[ReassertRequest, ReassertResponse]
+	start           *connect.Client[StartRequest, StartResponse]
+	stop            *connect.Client[StopRequest, StopResponse]
+	shutDown        *connect.Client[ShutDownRequest, ShutDownResponse]
+	confirmAbsent   *connect.Client[ConfirmAbsentRequest, ConfirmAbsentResponse]
+	identifyDisk    *connect.Client[IdentifyDiskRequest, IdentifyDiskResponse]
+	console         *connect.Client[ConsoleRequest, ConsoleResponse]
+	describeDomains *connect.Client[DescribeDomainsRequest, DescribeDomainsResponse]
+	status          *connect.Client[StatusRequest, StatusResponse]
+	nextHops        *connect.Client[NextHopsRequest, NextHopsResponse]
+	profile         *connect.Client[ProfileRequest, ProfileResponse]
+	admit           *connect.Client[AdmitRequest, AdmitResponse]
+	send            *connect.Client[SendRequest, Progress]
+	grant           *connect.Client[GrantRequest, GrantResponse]
+	cancel          *connect.Client[CancelRequest, CancelResponse]
+	recover         *connect.Client[RecoverRequest, RecoverResponse]
+	reassert        *connect.Client[ReassertRequest, ReassertResponse]
 }
 
 // Start calls ferry.agent.v1.AgentService.Start.
@@ -259,6 +271,11 @@ func (c *agentServiceClient) IdentifyDisk(ctx context.Context, req *connect.Requ
 // Console calls ferry.agent.v1.AgentService.Console.
 func (c *agentServiceClient) Console(ctx context.Context, req *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error) {
 	return c.console.CallUnary(ctx, req)
+}
+
+// DescribeDomains calls ferry.agent.v1.AgentService.DescribeDomains.
+func (c *agentServiceClient) DescribeDomains(ctx context.Context, req *connect.Request[DescribeDomainsRequest]) (*connect.Response[DescribeDomainsResponse], error) {
+	return c.describeDomains.CallUnary(ctx, req)
 }
 
 // Status calls ferry.agent.v1.AgentService.Status.
@@ -321,6 +338,8 @@ type AgentServiceHandler interface {
 	IdentifyDisk(context.Context, *connect.Request[IdentifyDiskRequest]) (*connect.Response[IdentifyDiskResponse], error)
 	// Console types on a VM's serial console, and returns the next piece of its output.
 	Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error)
+	// DescribeDomains says what libvirt runs on this host, whether or not Ferry manages it.
+	DescribeDomains(context.Context, *connect.Request[DescribeDomainsRequest]) (*connect.Response[DescribeDomainsResponse], error)
 	// Status lists the copies that this host holds.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
 	// NextHops lists the addresses of the hosts that this one's routes lead to.
@@ -383,6 +402,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceConsoleProcedure,
 		svc.Console,
 		connect.WithSchema(agentServiceMethods.ByName("Console")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceDescribeDomainsHandler := connect.NewUnaryHandler(
+		AgentServiceDescribeDomainsProcedure,
+		svc.DescribeDomains,
+		connect.WithSchema(agentServiceMethods.ByName("DescribeDomains")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceStatusHandler := connect.NewUnaryHandler(
@@ -453,6 +478,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceIdentifyDiskHandler.ServeHTTP(w, r)
 		case AgentServiceConsoleProcedure:
 			agentServiceConsoleHandler.ServeHTTP(w, r)
+		case AgentServiceDescribeDomainsProcedure:
+			agentServiceDescribeDomainsHandler.ServeHTTP(w, r)
 		case AgentServiceStatusProcedure:
 			agentServiceStatusHandler.ServeHTTP(w, r)
 		case AgentServiceNextHopsProcedure:
@@ -502,6 +529,10 @@ func (UnimplementedAgentServiceHandler) IdentifyDisk(context.Context, *connect.R
 
 func (UnimplementedAgentServiceHandler) Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Console is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) DescribeDomains(context.Context, *connect.Request[DescribeDomainsRequest]) (*connect.Response[DescribeDomainsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.DescribeDomains is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error) {

@@ -15,7 +15,8 @@ import (
 type engine func(vm *localvm.Copy, reused bool, offer stream.Hello) (transfer, error)
 
 var engines = map[fleet.Engine]engine{
-	fleet.PageEngine: receivePages,
+	fleet.PageEngine:   receivePages,
+	fleet.StreamEngine: receiveStream,
 }
 
 // A transfer is an engine's work on one move. Calls of check and undo do not overlap.

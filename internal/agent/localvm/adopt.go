@@ -45,12 +45,17 @@ func (h *Host) Adopt(finisher Finisher) error {
 	for _, orphan := range orphans {
 		adoptions = append(adoptions, h.beginAdoption(orphan, finisher))
 	}
+	ofDomains, err := h.adoptDomains(finisher)
+	if err != nil {
+		return err
+	}
+	adoptions = append(adoptions, ofDomains...)
 	waiting, cancel := context.WithTimeout(h.ctx, adoptionWait)
 	defer cancel()
 	for i, ended := range adoptions {
 		// The keeper of an older agent could hold any VM. Until it has answered, no
 		// answer of this agent about any VM would be true.
-		if orphans[i].Spec.Name == "" {
+		if i < len(orphans) && orphans[i].Spec.Name == "" {
 			<-ended
 		}
 		select {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/move/allowance"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
@@ -28,7 +29,11 @@ func (h *Host) Allowances() map[allowance.Kind]allowance.Allowance { return h.al
 
 // Allowance is what this host expects the VM's hypervisor to add to the silence of a move.
 func (c *Copy) Allowance() allowance.Allowance {
-	return c.allowances.all()[allowance.KindOf(c.spec)].Or(keeper.Allowance(c.spec))
+	learnt := c.allowances.all()[allowance.KindOf(c.spec)]
+	if c.Domain() != nil {
+		return learnt.Or(domain.Allowance)
+	}
+	return learnt.Or(keeper.Allowance(c.spec))
 }
 
 // NoteMeasured adds what one move of the VM has shown to what the host has learnt.
@@ -40,7 +45,7 @@ func (c *Copy) NoteMeasured(measured allowance.Allowance) {
 
 // learnWarmUp asks the keeper of a guest that has just arrived how long the guest took to answer.
 func (c *Copy) learnWarmUp(ctx context.Context) {
-	for try := 0; try < warmUpTries && allowance.KindOf(c.spec) != "" && wait.For(ctx, warmUpInterval); try++ {
+	for try := 0; try < warmUpTries && c.Keeper() != nil && allowance.KindOf(c.spec) != "" && wait.For(ctx, warmUpInterval); try++ {
 		warmUp, err := c.Keeper().WarmUp()
 		if err != nil || warmUp > 0 {
 			c.NoteMeasured(allowance.Allowance{WarmUp: warmUp})

@@ -62,8 +62,10 @@ func (c *Copy) agree(record handover.Record) error {
 }
 
 func (c *Copy) advertise(sequence uint32) {
-	if err := c.host.Routes.Advertise(location.At(c.spec.NIC, c.host.Self.Addr, sequence)); err != nil {
-		c.log.Warn("cannot install the VM's own route", "error", err)
+	for _, nic := range c.spec.NICs() {
+		if err := c.host.Routes.Advertise(location.At(nic, c.host.Self.Addr, sequence)); err != nil {
+			c.log.Warn("cannot install the VM's own route", "error", err)
+		}
 	}
 }
 

@@ -53,7 +53,7 @@ type Copy struct {
 	state State
 }
 
-// A holder is what outlives the agent: a keeper, or an External VM's note.
+// A holder is what outlives the agent: a keeper, a domain's keeper, or an External VM's note.
 type holder interface {
 	Relabel(label []byte) error
 	Destroy() error
@@ -292,6 +292,9 @@ func (c *Copy) Stop(ctx context.Context) error {
 
 // Profile watches how the VM writes, and keeps the result in the copy's State.
 func (c *Copy) Profile(ctx context.Context) error {
+	if c.Domain() != nil {
+		return c.profileDomain(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, profileWait)
 	defer cancel()
 	return c.Do(ctx, func() error {

@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
@@ -34,7 +35,12 @@ type Config struct {
 	Log     *slog.Logger
 
 	Keepers      keeper.Config
+	Domains      domain.Config
 	ExternalsDir string // holds a note for each External VM
+
+	// AttachDomain is Network.Attach for a TAP that another process reads. In a redirect, handOver
+	// must write the frames that wait there back into it.
+	AttachDomain func(device string, nic fleet.NIC, handOver func() error) (Port, error)
 
 	// Compression is shared by the moves from this host.
 	Compression *compress.Budget
@@ -169,8 +175,11 @@ func (h *Host) launch(ctx context.Context, spec fleet.Spec, gate fleet.Gate, lab
 			h.room.vacate(spec)()
 		}
 	}()
-	if spec.Hypervisor == fleet.External {
+	switch spec.Hypervisor {
+	case fleet.External:
 		return h.attachExternal(spec, label)
+	case fleet.Libvirt:
+		return h.launchDomain(ctx, spec, gate, label)
 	}
 	port, tap, err := h.config.Network.NewTAP(spec.NIC)
 	if err != nil {
@@ -212,7 +221,9 @@ func (h *Host) Start(c *Copy, finishMove func()) (err error) {
 // remove clears up after a copy that has ended. Its route stays in the table, so
 // packets that still come here are redirected.
 func (h *Host) remove(c *Copy) {
-	h.config.Routes.Withdraw(location.KeyOf(c.spec.NIC))
+	for _, nic := range c.spec.NICs() {
+		h.config.Routes.Withdraw(location.KeyOf(nic))
+	}
 	if err := c.port.Close(); err != nil {
 		c.log.Warn("cannot close the VM's port", "error", err)
 	}

@@ -19,7 +19,7 @@ import (
 // that a request which is late cannot stop a VM that has been started again.
 func (c *Copy) ShutDown(ctx context.Context, sequence uint32, grace time.Duration) error {
 	if c.Keeper() == nil {
-		return fmt.Errorf("%s is an external VM, which Ferry does not run", c.spec.Name)
+		return fmt.Errorf("%s is not run by Ferry, which therefore cannot shut it down", c.spec.Name)
 	}
 	err := c.Do(ctx, func() error {
 		if c.State().Label.Sequence > sequence {

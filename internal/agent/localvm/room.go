@@ -58,7 +58,7 @@ func (r *room) reserve(ctx context.Context, spec fleet.Spec, from string) (*spar
 func (r *room) tryReserve(spec fleet.Spec, from string) (own *spare, temporary bool, obstacle error) {
 	own = r.makeRoomAmongSpares(spec, from)
 	needs := spec.Memory
-	if own != nil {
+	if alreadyRuns := from == "" && !spec.Hypervisor.Abilities().Boots; own != nil || alreadyRuns {
 		needs = 0
 	}
 	temporary, obstacle = r.obstacle(spec, needs, from != "")

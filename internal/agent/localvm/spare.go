@@ -41,6 +41,9 @@ func (s *spare) mayBeWanted(r handover.Record, host string) bool {
 // DestroyButKeepMemory is Destroy for a staged copy whose memory is to become a spare. Nothing may
 // write to that memory once the copy's move has returned.
 func (c *Copy) DestroyButKeepMemory() error {
+	if c.Keeper() == nil {
+		return c.Destroy() // only libvirt holds the memory of a domain
+	}
 	if err := c.Keeper().DestroyButKeepMemory(); err != nil {
 		return err
 	}

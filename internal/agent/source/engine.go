@@ -24,7 +24,8 @@ type engine struct {
 }
 
 var engines = map[fleet.Engine]engine{
-	fleet.PageEngine: {channels: pages.Channels, start: (*Outbound).newCopier, checkMemory: (*Outbound).checkMemory},
+	fleet.PageEngine:   {channels: pages.Channels, start: (*Outbound).newCopier, checkMemory: (*Outbound).checkMemory},
+	fleet.StreamEngine: {channels: func(fleet.Bytes, fleet.Rate) int { return 1 }, start: (*Outbound).newStreamer, checkMemory: leaveUnchecked},
 }
 
 // A transfer is an engine's work on one move, from the VM's first page to its last.

@@ -255,7 +255,9 @@ func (h *sourceHandover) redirect(to handover.Redirect) {
 	h.redirectedAt, h.stats.Sequence = time.Now(), to.Sequence
 	host, err := h.peer.resolve(h.ctx, to.Host)
 	if err == nil {
-		err = h.learnRoute(location.At(h.spec.NIC, host.Addr, to.Sequence))
+		for _, nic := range h.spec.NICs() {
+			err = errors.Join(err, h.learnRoute(location.At(nic, host.Addr, to.Sequence)))
+		}
 	}
 	if err = errors.Join(err, h.vm.Port().Redirect()); err != nil {
 		h.log.Error("cannot redirect the VM's packets", "to", to.Host, "error", err)

@@ -306,8 +306,7 @@ func (c *copier) round(pass func(context.Context) error) (time.Duration, error) 
 	round := trace.Round{Sent: c.sender.Sent() - before, Took: time.Since(began)}
 
 	c.stats.Sent = c.sender.Sent()
-	c.stats.Rounds = append(c.stats.Rounds[:min(len(c.stats.Rounds), maxRoundsReported-1)], round)
-	c.progress.update(func(p *Progress) { p.Round, p.Left, p.goal = p.Round+1, p.Grant.Profile.Written(round.Took), 0 })
+	c.progress.noteRound(c.stats, round)
 	return round.Took, err
 }
 

@@ -130,6 +130,16 @@ func (p *progress) update(edit func(*Progress)) {
 	p.changed.Tell()
 }
 
+// noteRound counts a pass that has ended.
+func (p *progress) noteRound(stats *trace.Report, round trace.Round) {
+	stats.Rounds = append(stats.Rounds[:min(len(stats.Rounds), maxRoundsReported-1)], round)
+	p.update(func(now *Progress) {
+		now.Round++
+		now.Left = now.Grant.Profile.Written(round.Took)
+		now.goal = 0
+	})
+}
+
 func (p *progress) enter(stage control.Stage) {
 	p.update(func(now *Progress) {
 		if now.Stage != control.Ended { // a move in doubt goes on after its report

@@ -1,9 +1,8 @@
 // Package source is the side of a move that sends the VM away.
 //
 // To follow a move, start at [Move.run] in move.go, which lists its phases.
-// How the VM is copied is up to an engine (engine.go). Package precopy decides when to pause,
-// and package handover decides which copy
-// may run; this package does what they decide.
+// How the VM is copied is up to an engine (engine.go). Package precopy decides when to
+// pause, and package handover decides which copy may run; this package does what they decide.
 //
 // Until it has let go, a source can always abort, and the VM runs on where it was.
 package source

@@ -38,7 +38,10 @@ func Records(vms []fleet.VM, tombstones []ledger.Tombstone) (problems []Problem)
 	}
 	var addresses Addresses
 	for _, vm := range vms {
-		deleted, hasTombstone := deletedAt[location.KeyOf(vm.NIC)]
+		var deleted uint32
+		for _, nic := range vm.NICs() {
+			deleted = max(deleted, deletedAt[location.KeyOf(nic)])
+		}
 		switch other, address := addresses.Add(vm); {
 		case address != "":
 			problems = append(problems, Problem{
@@ -50,7 +53,7 @@ func Records(vms []fleet.VM, tombstones []ledger.Tombstone) (problems []Problem)
 				VM: vm.Name, Description: fmt.Sprintf("%s on %s is at sequence %d, which no honest history reaches", vm.Name, vm.Host, vm.Sequence),
 				Remedy: RemedyForExhaustion(vm.Name),
 			})
-		case hasTombstone && deleted >= vm.Sequence:
+		case deleted > 0 && deleted >= vm.Sequence:
 			problems = append(problems, Problem{
 				VM: vm.Name, Description: fmt.Sprintf("%s has no route, because another VM with its MAC was deleted at sequence %d", vm.Name, deleted), Above: deleted,
 			})
@@ -81,11 +84,13 @@ type address struct {
 	ip  netip.Addr
 }
 
-func addressesOf(nic fleet.NIC) []address {
-	addresses := []address{{vni: nic.VNI, mac: nic.MAC}}
-	for _, ip := range []netip.Addr{nic.IP, nic.IP6} {
-		if ip.IsValid() {
-			addresses = append(addresses, address{vni: nic.VNI, ip: ip})
+func addressesOf(nics []fleet.NIC) (addresses []address) {
+	for _, nic := range nics {
+		addresses = append(addresses, address{vni: nic.VNI, mac: nic.MAC})
+		for _, ip := range []netip.Addr{nic.IP, nic.IP6} {
+			if ip.IsValid() {
+				addresses = append(addresses, address{vni: nic.VNI, ip: ip})
+			}
 		}
 	}
 	return addresses
@@ -98,10 +103,10 @@ func (a address) String() string {
 	return a.mac.String()
 }
 
-// Find returns a VM that has one of the NIC's addresses, and that address. The
+// Find returns a VM that has one of the NICs' addresses, and that address. The
 // address is empty if there is no such VM.
-func (a *Addresses) Find(nic fleet.NIC) (other Owner, shared string) {
-	for _, address := range addressesOf(nic) {
+func (a *Addresses) Find(nics ...fleet.NIC) (other Owner, shared string) {
+	for _, address := range addressesOf(nics) {
 		if other, taken := a.owners[address]; taken {
 			return other, address.String()
 		}
@@ -114,8 +119,8 @@ func (a *Addresses) Add(vm fleet.VM) (other Owner, shared string) {
 	if a.owners == nil {
 		a.owners = map[address]Owner{}
 	}
-	other, shared = a.Find(vm.NIC)
-	for _, address := range addressesOf(vm.NIC) {
+	other, shared = a.Find(vm.NICs()...)
+	for _, address := range addressesOf(vm.NICs()) {
 		a.owners[address] = Owner{vm.Name, vm.Host, vm.Sequence}
 	}
 	return other, shared

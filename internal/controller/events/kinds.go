@@ -17,6 +17,7 @@ var (
 // is recorded under its own name.
 var kinds = map[string]string{
 	"CreateVMs":     "vm.create",
+	"AdoptDomains":  "vm.adopt",
 	"StopVMs":       "vm.stop",
 	"StartVMs":      "vm.start",
 	"UseConsole":    "vm.console",
@@ -39,6 +40,10 @@ func (c Command) kind() string {
 		return kindOfMark(request)
 	case *ferryv1.SubmitJobRequest:
 		return kindOfOrder(request.Order)
+	case *ferryv1.DeleteVMsRequest:
+		if request.Release {
+			return "vm.release"
+		}
 	case *ferryv1.SteerJobRequest:
 		return kindOfSteering(request)
 	}

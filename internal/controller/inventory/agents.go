@@ -25,6 +25,7 @@ type Report struct {
 
 	Addr                netip.Addr // at which it answered, and so proved the address to be its own
 	Copies              []*agentv1.Copy
+	Unmanaged           []*agentv1.UnmanagedDomain
 	Spares              []string // the VMs whose memory it has kept from an aborted move
 	Incarnation         string   // under which the ledger agrees with them
 	TenantIn, TenantOut fleet.Rate
@@ -60,7 +61,7 @@ func (inv *Inventory) Agent(name string) (agentv1.AgentServiceClient, error) {
 }
 
 // Poll keeps every agent's report fresh, until ctx ends. It calls reconnect for each
-// External VM that is disconnected.
+// External VM that is disconnected, and each domain that libvirt has started again.
 func (inv *Inventory) Poll(ctx context.Context, reconnect func(context.Context, fleet.VM)) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
@@ -68,7 +69,7 @@ func (inv *Inventory) Poll(ctx context.Context, reconnect func(context.Context, 
 		for _, h := range inv.due() {
 			polls.Go(func() {
 				inv.ask(ctx, h)
-				for _, vm := range inv.disconnected(h) {
+				for _, vm := range append(inv.disconnected(h), inv.restarted(h)...) {
 					reconnect(ctx, vm)
 				}
 				inv.mu.Lock()
@@ -154,6 +155,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 			TenantIn: min(fleet.Rate(status.TenantIn), record.Link), TenantOut: min(fleet.Rate(status.TenantOut), record.Link),
 		}
 		h.report.Allowances = status.Allowances
+		h.report.Unmanaged = status.Unmanaged
 	} else if !before.Silent() {
 		h.report.Failing = time.Now()
 	}

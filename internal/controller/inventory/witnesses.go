@@ -131,7 +131,11 @@ func (inv *Inventory) nicsOn(host string) map[routeKey]bool {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
 	nics := map[routeKey]bool{}
-	add := func(vm fleet.VM) { nics[routeKey{vm.VNI, vm.MAC}] = true }
+	add := func(vm fleet.VM) {
+		for _, nic := range vm.NICs() {
+			nics[routeKey{nic.VNI, nic.MAC}] = true
+		}
+	}
 	if h := inv.hosts[host]; h != nil {
 		for name := range h.vms {
 			add(inv.vms[name])

@@ -93,13 +93,17 @@ func (g *registry) update(u ledger.Update) (facts []location.Route, removed []ne
 		}
 	}
 	for _, t := range u.Tombstones {
-		note(record{name: t.Name, nic: addressesOf(t.NIC), sequence: t.Sequence, firm: true})
+		if t.VNI != 0 { // or it is of a domain that never had a route
+			note(record{name: t.Name, nic: addressesOf(t.NIC), sequence: t.Sequence, firm: true})
+		}
 	}
 	for _, vm := range u.VMs {
 		if vm.Host == "" {
 			continue
 		}
-		note(recordOf(vm, u.Incarnation))
+		for seen := range vm.PerNIC() {
+			note(recordOf(vm, seen.NIC, u.Incarnation))
+		}
 	}
 	for key := range g.parked {
 		facts = append(facts, g.unpark(key, g.vms[key])...)
@@ -125,8 +129,8 @@ func (g *registry) arrivals() map[evpn.FloodRoute]bool {
 	return arrivals
 }
 
-func recordOf(vm fleet.VM, incarnation string) record {
-	rec := record{name: vm.Name, nic: addressesOf(vm.NIC), host: vm.Host, sequence: vm.Sequence}
+func recordOf(vm fleet.VM, nic fleet.NIC, incarnation string) record {
+	rec := record{name: vm.Name, nic: addressesOf(nic), host: vm.Host, sequence: vm.Sequence}
 	// What never moves cannot have moved in a write that was lost.
 	rec.firm = vm.Incarnation == incarnation || vm.Hypervisor == fleet.External
 	if vm.Move.State == fleet.Open {

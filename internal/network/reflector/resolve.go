@@ -43,7 +43,9 @@ func (r *Reflector) lookUp(ctx context.Context, names []string) {
 			if err == nil && entry.Exists {
 				r.mu.Lock()
 				defer r.mu.Unlock()
-				r.publish(r.registry.unpark(location.KeyOf(entry.VM.NIC), recordOf(entry.VM, entry.Incarnation)))
+				for _, nic := range entry.VM.NICs() {
+					r.publish(r.registry.unpark(location.KeyOf(nic), recordOf(entry.VM, nic, entry.Incarnation)))
+				}
 			}
 			return err
 		})

@@ -27,6 +27,7 @@ func arrivalsOf(caller pki.Peer, req *ledgerv1.WriteRequest) (arrivals []arrival
 		e, _ := parseEdit(change)
 		switch old, next := e.vm.old, e.vm.next; {
 		case next == nil || next.Hypervisor == fleet.External:
+		case caller.Role != pki.Host && next.Hypervisor == fleet.Libvirt: // it runs there already, and can leave only once it is adopted
 		case caller.Role != pki.Host && (old == nil || old.Stopped && (!next.Stopped || old.Host != next.Host)):
 			arrivals = append(arrivals, arrival{next.Name, next.Host, change, connect.CodeFailedPrecondition})
 		case old != nil && opensMove(*next, req.Incarnation) && old.Move.ID != next.Move.ID:

@@ -32,14 +32,22 @@ const (
 	maxLinkRate   = 100_000 * fleet.Gbit
 )
 
-// A newRoute is a VM that a write adds to the ledger.
+// A newRoute is one NIC of a VM that a write adds to the ledger.
 type newRoute struct {
-	vm fleet.VM
+	vm  string
+	nic fleet.NIC
 
 	// sequence must be above the tombstone of the VM's MAC. For a host's write it is
 	// the permit's, so a permit from before the VM was deleted cannot bring it back.
 	sequence uint32
 	refusal  connect.Code
+}
+
+func routesOf(vm *fleet.VM, sequence uint32, refusal connect.Code) (routes []newRoute) {
+	for _, nic := range vm.Identities() {
+		routes = append(routes, newRoute{vm.Name, nic, sequence, refusal})
+	}
+	return routes
 }
 
 // checkWrite checks that a write is well formed and that the caller may make it,
@@ -68,9 +76,9 @@ func checkWrite(self *pki.Identity, caller pki.Peer, req *ledgerv1.WriteRequest)
 		switch old, next := e.vm.old, e.vm.next; {
 		case next == nil:
 		case caller.Role == pki.Host && (old == nil || old.Permit != next.Permit) && !opensMove(*next, req.Incarnation):
-			added = append(added, newRoute{*next, next.Permit.Sequence, connect.CodePermissionDenied})
+			added = append(added, routesOf(next, next.Permit.Sequence, connect.CodePermissionDenied)...)
 		case old == nil:
-			added = append(added, newRoute{*next, next.Sequence, connect.CodeFailedPrecondition})
+			added = append(added, routesOf(next, next.Sequence, connect.CodeFailedPrecondition)...)
 		}
 	}
 	return added, nil
@@ -238,7 +246,7 @@ func aboveTombstones(ctx context.Context, r Records, added []newRoute) (guards [
 	}
 	keys := make([]string, len(added))
 	for i, route := range added {
-		keys[i] = ledgerv1.TombstoneKey(route.vm.NIC)
+		keys[i] = ledgerv1.TombstoneKey(route.nic)
 	}
 	found, err := r.Read(ctx, keys)
 	if err != nil {
@@ -248,7 +256,7 @@ func aboveTombstones(ctx context.Context, r Records, added []newRoute) (guards [
 		var tombstone ledger.Tombstone
 		if route := added[i]; json.Unmarshal(record.Value, &tombstone) == nil && route.sequence <= tombstone.Sequence {
 			return nil, connect.NewError(route.refusal, fmt.Errorf("%s is at sequence %d, but the VM with its MAC %s was deleted at %d",
-				route.vm.Name, route.sequence, route.vm.MAC, tombstone.Sequence))
+				route.vm, route.sequence, route.nic.MAC, tombstone.Sequence))
 		}
 		guards = append(guards, &ledgerv1.Change{Old: record})
 	}

@@ -25,7 +25,7 @@ func (Reassign) action() {}
 func (j *Job) reassignments(v *View) (all []Reassign) {
 	var stopped []fleet.VM
 	for _, vm := range v.VMs { // any order
-		if vm.State == ferryv1.Stopped && j.Has(vm.Host) {
+		if vm.State == ferryv1.Stopped && j.Has(vm.Host) && vm.Hypervisor.Abilities().Boots { // a domain stays with its definition
 			stopped = append(stopped, vm.VM)
 		}
 	}
@@ -57,7 +57,7 @@ func (s *State) homecomings(j *Job, v *View) (all []Reassign) {
 			t.SetState(TaskSkipped, why)
 		case vm.Host == t.Within:
 			t.SetState(TaskSkipped, ferryv1.HomeAgain)
-		case j.Has(t.Within):
+		case j.Has(t.Within) && vm.Hypervisor.Abilities().Boots:
 			all = append(all, Reassign{vm.VM, t.Within})
 		}
 	}

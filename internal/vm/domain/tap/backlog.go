@@ -41,8 +41,14 @@ func (t TAP) Watch(pid, pidfd int) (*Backlog, error) {
 		b.Close()
 		return nil, fmt.Errorf("watch the frames of %s: %w", t.Name, err)
 	}
-	raw, _ := b.capture.SyscallConn() // it is open
-	go raw.Read(func(fd uintptr) (ended bool) {
+	go b.keepRecording(b.capture)
+	return b, nil
+}
+
+// keepRecording lasts until the capture is closed.
+func (b *Backlog) keepRecording(capture *os.File) {
+	raw, _ := capture.SyscallConn() // it is not nil
+	_ = raw.Read(func(fd uintptr) (ended bool) {
 		for more := true; more; {
 			b.mu.Lock()
 			more = b.capture != nil && b.recordOne(int(fd))
@@ -50,7 +56,6 @@ func (t TAP) Watch(pid, pidfd int) (*Backlog, error) {
 		}
 		return false
 	})
-	return b, nil
 }
 
 func (b *Backlog) borrowQueues(device string, pid, pidfd int) error {

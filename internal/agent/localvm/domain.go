@@ -1,0 +1,216 @@
+package localvm
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/domain"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file is the copies that are libvirt's domains.
+
+// Domain returns the keeper of a libvirt domain, and nil for any other VM.
+func (c *Copy) Domain() *domain.Copy {
+	kept, _ := c.holder.(*domain.Copy)
+	return kept
+}
+
+// UnmanagedDomains returns the domains that libvirt runs on this host without Ferry.
+func (h *Host) UnmanagedDomains() []libvirt.Active { return h.config.Domains.Unmanaged() }
+
+// launchDomain takes a domain that runs, or stages a copy of one.
+func (h *Host) launchDomain(ctx context.Context, spec fleet.Spec, gate fleet.Gate, label Label) (*Copy, error) {
+	launch := domain.Take
+	if gate == fleet.Staged {
+		launch = domain.Stage
+	}
+	kept, err := launch(ctx, h.config.Domains, spec, label.bytes())
+	if err != nil {
+		return nil, err
+	}
+	c, err := h.copyOfDomain(kept, spec)
+	if err == nil {
+		err = c.connectDomain()
+	}
+	if err != nil {
+		return nil, errors.Join(err, kept.Destroy(), kept.Close())
+	}
+	return c, nil
+}
+
+// copyOfDomain returns a copy whose ports are not connected yet.
+func (h *Host) copyOfDomain(kept *domain.Copy, spec fleet.Spec) (*Copy, error) {
+	gate, text := kept.Found()
+	var label Label
+	if err := json.Unmarshal(text, &label); err != nil {
+		return nil, fmt.Errorf("read the copy's label: %w", err)
+	}
+	ports := &domainPorts{kept: kept, nics: spec.NICs(), attach: h.config.AttachDomain}
+	go func() {
+		select {
+		case <-h.ctx.Done():
+			kept.Close()
+		case <-kept.Gone():
+		}
+	}()
+	return h.newCopy(spec, kept, ports, gate, label), nil
+}
+
+// adoptDomains is Adopt for the domains. Each channel is closed when one adoption has ended.
+func (h *Host) adoptDomains(finisher Finisher) (adoptions []<-chan struct{}, err error) {
+	orphans, err := domain.Orphans(h.config.Domains)
+	for _, orphan := range orphans {
+		unadopted := h.room.addUnadopted(orphan.Spec)
+		ctx, end := context.WithCancel(h.ctx)
+		adoptions = append(adoptions, ctx.Done())
+		go h.watchUnadopted(ctx, unadopted, h.config.Domains.Dir)
+		go func() {
+			defer end()
+			if err := h.adoptDomain(orphan, finisher); err != nil {
+				h.config.Log.Error("cannot adopt a domain's copy", "vm", orphan.Spec.Name, "error", err)
+				return
+			}
+			h.room.removeUnadopted(unadopted)
+			wait.Wake(h.keeperEnded)
+		}()
+	}
+	return adoptions, err
+}
+
+func (h *Host) adoptDomain(orphan domain.Orphan, finisher Finisher) error {
+	kept, err := orphan.Adopt(h.ctx)
+	if errors.Is(err, keeper.ErrGone) {
+		return h.ctx.Err()
+	}
+	if err != nil {
+		return err
+	}
+	c, err := h.copyOfDomain(kept, orphan.Spec)
+	if err != nil {
+		return errors.Join(err, kept.Close())
+	}
+	if err := c.connectDomain(); err != nil { // the domain may have just ended, or lost an interface
+		c.log.Error("cannot connect the domain to its tenant's network", "error", err)
+	}
+	c.log.Info("adopted", "gate", c.State().Gate, "sequence", c.State().Label.Sequence)
+	if err := h.Start(c, finisher(c)); err != nil {
+		c.log.Error("cannot deliver the VM's packets", "error", err)
+	}
+	return nil
+}
+
+func (c *Copy) connectDomain() error { return c.port.(*domainPorts).connect() }
+
+// ReceiveDomain has libvirt start the QEMU of a staged copy, and connects its interfaces.
+func (c *Copy) ReceiveDomain(offer libvirt.Offer) (*domain.Receiving, error) {
+	receiving, err := c.Domain().Receive(offer)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.connectDomain(); err != nil {
+		receiving.Stream.Close()
+		return nil, err
+	}
+	return receiving, nil
+}
+
+// profileDomain needs nothing of the copy's goroutine, since QEMU does the measuring.
+func (c *Copy) profileDomain(ctx context.Context) error {
+	dirtying, err := c.Domain().MeasureDirtying(ctx)
+	if err != nil {
+		return err
+	}
+	profile := precopy.Profile{Memory: c.spec.Memory, NonZero: c.spec.Memory}
+	if dirtying.Resident > 0 {
+		profile.NonZero = min(dirtying.Resident, c.spec.Memory)
+	}
+	profile.Curve = []precopy.Point{{Within: dirtying.Within, Written: min(dirtying.Written, c.spec.Memory)}}
+	c.KeepProfile(profile)
+	return nil
+}
+
+// domainPorts is the ports of all those interfaces of a domain that are on a tenant's network. A staged
+// copy has none until libvirt has started its QEMU.
+type domainPorts struct {
+	kept   *domain.Copy
+	nics   []fleet.NIC
+	attach func(device string, nic fleet.NIC, handOver func() error) (Port, error)
+
+	mu      sync.Mutex
+	ports   []Port
+	source  netip.Addr  // that Expect was given
+	virtual fleet.Addrs // that Allow was given
+	closed  bool
+}
+
+// connect gives each of the keeper's TAPs its port.
+func (d *domainPorts) connect() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.closed {
+		return errors.New("the copy has been given up")
+	}
+	for i, device := range d.kept.TAPs() {
+		port, err := d.attach(device.Name, d.nics[i], func() error { return d.kept.HandOver(device.MAC) })
+		if err != nil {
+			return err
+		}
+		d.ports = append(d.ports, port)
+		if d.source.IsValid() {
+			if err := port.Expect(d.source); err != nil {
+				return err
+			}
+		}
+	}
+	if len(d.ports) == 0 {
+		return nil
+	}
+	return d.ports[0].Allow(d.virtual)
+}
+
+func (d *domainPorts) each(do func(Port) error) (err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, port := range d.ports {
+		err = errors.Join(err, do(port))
+	}
+	return err
+}
+
+func (d *domainPorts) Expect(source netip.Addr) error {
+	d.mu.Lock()
+	d.source = source
+	d.mu.Unlock()
+	return d.each(func(port Port) error { return port.Expect(source) })
+}
+
+func (d *domainPorts) Deliver() error         { return d.each(Port.Deliver) }
+func (d *domainPorts) Redirect() error        { return d.each(Port.Redirect) }
+func (d *domainPorts) InterfaceRemoved() bool { return false }
+
+// Allow is for the first interface, whose network the virtual addresses are on.
+func (d *domainPorts) Allow(virtual fleet.Addrs) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.virtual = virtual
+	if len(d.ports) == 0 {
+		return nil
+	}
+	return d.ports[0].Allow(virtual)
+}
+
+func (d *domainPorts) Close() error {
+	d.mu.Lock()
+	d.closed = true
+	d.mu.Unlock()
+	return d.each(Port.Close)
+}

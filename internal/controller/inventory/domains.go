@@ -1,0 +1,74 @@
+package inventory
+
+import (
+	"fmt"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// This file is the domains that libvirt runs without Ferry.
+
+// Unmanaged returns a blocker for each such domain of a host.
+func (inv *Inventory) Unmanaged(host string) []*ferryv1.Blocker {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.unmanaged(inv.hosts[host])
+}
+
+func (inv *Inventory) unmanaged(h *host) (blockers []*ferryv1.Blocker) {
+	if h == nil || h.report.Silent() {
+		return nil
+	}
+	for _, domain := range h.report.Unmanaged {
+		b := &ferryv1.Blocker{
+			Kind: ferryv1.BlockedByDomain, Subject: domain.Name,
+			Reason: fmt.Sprintf("libvirt runs the domain %s on %s, and Ferry does not manage it", domain.Name, h.Name),
+			Cure:   fmt.Sprintf("ferry vm adopt %s --at %s; or move it or shut it down with virsh", domain.Name, h.Name),
+		}
+		if vm, adopted := inv.recordOf(domain); adopted && vm.Host != h.Name {
+			b.Reason = fmt.Sprintf("the domain %s has been started on %s, or moved there, behind Ferry's back: the ledger has it on %s", domain.Name, h.Name, vm.Host)
+		}
+		blockers = append(blockers, b)
+	}
+	return blockers
+}
+
+// recordOf returns the record of a domain that has been adopted before.
+func (inv *Inventory) recordOf(domain *agentv1.UnmanagedDomain) (fleet.VM, bool) {
+	vm := inv.vms[domain.Name]
+	return vm, vm.Hypervisor == fleet.Libvirt && vm.Domain.UUID == domain.Uuid
+}
+
+// Strayed returns the records of the adopted domains that libvirt runs on a host to which the ledger does not give them.
+func (inv *Inventory) Strayed(host string) (vms []fleet.VM) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	if h := inv.hosts[host]; h != nil && !h.report.Silent() {
+		for _, domain := range h.report.Unmanaged {
+			if vm, adopted := inv.recordOf(domain); adopted && vm.Host != host {
+				vms = append(vms, vm)
+			}
+		}
+	}
+	return vms
+}
+
+// restarted lists a host's adopted domains that have ended, and that libvirt now runs there again. A
+// domain of another host is left to an operator, or any host could take a stopped VM's addresses.
+func (inv *Inventory) restarted(name string) (vms []fleet.VM) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	h := inv.hosts[name]
+	if h == nil || h.report.Silent() {
+		return nil
+	}
+	for _, domain := range h.report.Unmanaged {
+		vm, adopted := inv.recordOf(domain)
+		if state := inv.state(vm); adopted && vm.Host == name && (state == ferryv1.Stopped || state == ferryv1.Lost) {
+			vms = append(vms, vm)
+		}
+	}
+	return vms
+}
