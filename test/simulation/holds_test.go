@@ -186,7 +186,7 @@ func (w *world) checkMaintenances() {
 		if slices.ContainsFunc(w.orders, func(o *order) bool { return o.Id == m.Job && !o.denied }) != (m.Job != "") {
 			w.fail(ruleDryRun, "the maintenance %s has the job %s, which was refused", m.Name, m.Job)
 		}
-		if m.Stage == "safe" && time.Since(w.restored) > 2*time.Second {
+		if m.Stage == "safe" && time.Since(w.restored) > oldTermTimeout {
 			w.checkSafe("the maintenance "+m.Name, m.Hosts, false)
 		}
 	}

@@ -273,7 +273,7 @@ func (w *world) objection(o *order, lasts time.Duration, sent dispatch) string {
 		return "was refused"
 	case !o.live() && sent.at.Sub(o.ended) > grantSlack:
 		return "was cancelled, replaced or over"
-	case o.withheld && sent.at.Sub(w.restored) > 2*time.Second:
+	case o.withheld && sent.at.Sub(w.restored) > oldTermTimeout:
 		return "comes from a backup, and no operator has resumed it"
 	case !o.opened:
 		return "is scheduled for later"

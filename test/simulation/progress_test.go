@@ -23,6 +23,9 @@ const (
 	// settleTime is how long a fault may still slow the controller down.
 	settleTime = 6 * time.Second
 
+	// oldTermTimeout is how long after a restore the leader may still answer from what it knew before.
+	oldTermTimeout = 2 * time.Second
+
 	// stuckTimeout is how long an order that could plainly go on may do nothing.
 	stuckTimeout = 8 * time.Second
 
@@ -46,7 +49,7 @@ func (w *world) checkJobs() {
 			w.fail(ruleProgress, "%s was accepted, and has vanished", o.Id)
 		case connect.CodeOf(err) == connect.CodeNotFound && w.calmFor(settleTime):
 			o.ended = time.Now()
-		case job.Over() && w.calmFor(0): // or the ledger may not have heard of its end
+		case job.Over() && w.calmFor(0) && time.Since(w.restored) > oldTermTimeout: // or the ledger may not have its end
 			o.ended = time.Now()
 			w.note("%s has ended: %s", o.Id, job.Outcome)
 			w.count("jobs " + job.Outcome)
