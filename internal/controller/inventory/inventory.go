@@ -116,9 +116,21 @@ func (inv *Inventory) apply(u ledger.Update) {
 		inv.remove(name)
 	}
 	for _, vm := range u.VMs {
+		changed := time.Now()
+		if old, known := inv.vms[vm.Name]; known && onlySettingsDiffer(old, vm) {
+			changed = inv.hosts[vm.Host].vms[vm.Name]
+		}
 		inv.remove(vm.Name)
-		inv.add(vm)
+		inv.add(vm, changed)
 	}
+}
+
+// onlySettingsDiffer reports whether a change of a record leaves the VM's copies as they were, so
+// that what its hosts have said still holds.
+func onlySettingsDiffer(old, next fleet.VM) bool {
+	old.Policy = next.Policy
+	old.Virtual = next.Virtual
+	return old == next
 }
 
 // reset forgets the records. If the store may have lost writes it remembers the
@@ -153,7 +165,7 @@ func (inv *Inventory) host(name string) *host {
 	return inv.hosts[name]
 }
 
-func (inv *Inventory) add(vm fleet.VM) {
+func (inv *Inventory) add(vm fleet.VM, changed time.Time) {
 	inv.vms[vm.Name] = vm
 	if vm.Move.UnderWay() {
 		inv.underWay[vm.Name] = true
@@ -162,7 +174,7 @@ func (inv *Inventory) add(vm fleet.VM) {
 		inv.stale[vm.Name] = true
 	}
 	h := inv.host(vm.Host)
-	h.vms[vm.Name] = time.Now()
+	h.vms[vm.Name] = changed
 	h.heldVMs = h.heldVMs || vm.Memory > 0
 	h.count(vm, 1)
 }

@@ -62,6 +62,17 @@ func TestAReportFromBeforeAMoveDoesNotMakeTheVMLost(t *testing.T) {
 	})
 }
 
+func TestALostVMStaysLostWhenItsPolicyChanges(t *testing.T) {
+	db := vmOn("r0h0", "db")
+	withRig(t, allHosts, []fleet.VM{db}, func(_ *testing.T, r *rig) {
+		r.says("r0h0", answer{incarnation: firstIncarnation})
+		r.awaitPoll()
+		db.Policy.MaxSilence = time.Second
+		r.apply(ledger.Update{VMs: []fleet.VM{db}})
+		r.wantState("db", ferryv1.Lost)
+	})
+}
+
 func TestAVMIsNotLostWhileItBoots(t *testing.T) {
 	withRig(t, allHosts, nil, func(_ *testing.T, r *rig) {
 		done := r.Booting("db")
