@@ -94,15 +94,19 @@ func debianPackage(t *testing.T) string {
 }
 
 // commandsOf joins the sh blocks of a document.
-func commandsOf(t *testing.T, path string) (script string) {
+func commandsOf(t *testing.T, path string) string {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(text, -1) {
-		script += string(block[1])
+	return strings.Join(shellBlocks(string(text)), "")
+}
+
+func shellBlocks(page string) (blocks []string) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(page, -1) {
+		blocks = append(blocks, block[1])
 	}
-	return script
+	return blocks
 }
 
 // checkPingLog fails unless each request has one reply, but for the last few,

@@ -109,10 +109,10 @@ func findIn(dirs []string) (Config, error) {
 	return Config{}, fmt.Errorf("found %d clusters, and will not guess which one you mean; nothing was done%s\n  try: %s", len(found), choices, cure)
 }
 
-// sameCluster reports whether both trust the same certificate authority.
+// sameCluster reports whether both belong to one cluster.
 func (c Config) sameCluster(other Config) bool {
-	ours, err := pki.ReadFingerprint(c.Certs)
-	theirs, errOther := pki.ReadFingerprint(other.Certs)
+	ours, err := pki.ReadCluster(c.Certs)
+	theirs, errOther := pki.ReadCluster(other.Certs)
 	return err == nil && errOther == nil && ours == theirs
 }
 

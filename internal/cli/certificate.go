@@ -18,8 +18,9 @@ func init() { verbs = append(verbs, tokenCommand, renewCommand, revokeCommand) }
 // An enrollment is one run of a verb about certificates.
 type enrollment struct {
 	*console
-	client enroll.Client
-	certs  string
+	client   enroll.Client
+	certs    string
+	identity *pki.Identity
 }
 
 func asEnrollment(cmd *cobra.Command, run func(ctx context.Context, e enrollment, args []string) error) *cobra.Command {
@@ -40,7 +41,7 @@ func asEnrollment(cmd *cobra.Command, run func(ctx context.Context, e enrollment
 		if config.Lab {
 			return badInput(errors.New("a lab makes its own certificates, and this command does not work on one; name a real cluster with --config"))
 		}
-		return run(cmd.Context(), enrollment{c, enroll.NewClient(id, config.Controllers), config.Certs}, args)
+		return run(cmd.Context(), enrollment{c, enroll.NewClient(id, config.Controllers), config.Certs, id}, args)
 	})
 }
 

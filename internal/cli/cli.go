@@ -44,7 +44,7 @@ var chapters = []struct{ title, verbs string }{
 	{"Maintenance", "drain undrain status move cordon uncordon"},
 	{"A drain or move under way", "attach pause resume cap cancel"},
 	{"The fleet", "vm host network events history explain page recover audit"},
-	{"Installing", "init token join renew reissue revoke doctor trial version"},
+	{"Installing", "init token join renew reissue revoke authority doctor trial version"},
 	{"Daemons", "agent controller reflector store"},
 	{"Rehearsing and measuring", "lab bench"},
 }

@@ -44,3 +44,7 @@ const (
 	// maxConsolePieces is twice what a host keeps, so that printing a guest that never stops writing ends.
 	maxConsolePieces = 32
 )
+
+// The rests between two surveys of `ferry authority check --wait`. A survey shakes hands with
+// every daemon. Both are guesses.
+const firstSurveyRest, lastSurveyRest = time.Second, 15 * time.Second

@@ -111,7 +111,7 @@ func (j *Join) chooseName() error {
 	var current string
 	for _, role := range pki.Roles {
 		certs := CertsDir(j.Dir, role)
-		if authority, err := pki.ReadFingerprint(certs); err == nil && authority != j.token.Authority {
+		if cluster, err := pki.ReadCluster(certs); err == nil && cluster != j.token.Cluster {
 			return fmt.Errorf("%s holds the certificates of another cluster\n  try: name a new directory with --dir; or, to leave that cluster for good, remove %s", certs, j.Dir)
 		}
 		if id, err := pki.Load(certs); err == nil && role == j.Role {

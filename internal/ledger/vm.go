@@ -40,6 +40,15 @@ func (c *Client) VM(ctx context.Context, name string) (Entry, error) {
 	return entryOf(found)
 }
 
+// VMs reads every VM's record.
+func (c *Client) VMs(ctx context.Context) ([]fleet.VM, error) {
+	all, err := c.list(ctx, ledgerv1.VMPrefix)
+	if err != nil {
+		return nil, fmt.Errorf("list the VMs: %w", err)
+	}
+	return decodeAll[fleet.VM](all.Records), nil
+}
+
 // Swap writes next if the record, or its absence, and the store's incarnation
 // are still as in old. Either way it returns the entry as it now is, after one
 // round trip. Finding next already there counts as having swapped.

@@ -40,7 +40,10 @@ type Authority struct {
 }
 
 // NewAuthority makes the authority of a new cluster.
-func NewAuthority() (*Authority, error) {
+func NewAuthority() (*Authority, error) { return newAuthority(nil) }
+
+// newAuthority makes the successor of an authority, or if that is nil, a new cluster's first.
+func newAuthority(predecessor *x509.Certificate) (*Authority, error) {
 	key := newKey()
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Ferry cluster " + rand.Text()[:8]},
@@ -50,6 +53,13 @@ func NewAuthority() (*Authority, error) {
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
+	}
+	if predecessor != nil {
+		template.Subject.SerialNumber = fmt.Sprintf("%x", clusterOf(predecessor))
+		// NotBefore orders a cluster's authorities, whatever this machine's clock says.
+		if earliest := predecessor.NotBefore.Add(time.Second); template.NotBefore.Before(earliest) {
+			template.NotBefore = earliest
+		}
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
@@ -109,15 +119,20 @@ func (a *Authority) Reissue(dir string) (*Identity, error) {
 	if err := oldCert.CheckSignatureFrom(a.cert); err != nil {
 		return nil, fmt.Errorf("the certificate of %s in %s was not issued by this cluster's authority: %w", old.Peer, dir, err)
 	}
-	request := NewRequest()
-	cert, err := a.Sign(grantIn(oldCert), request.PublicKey())
-	if err != nil {
-		return nil, err
-	}
-	if err := request.Save(dir, cert); err != nil {
+	if err := a.replace(dir, oldCert); err != nil {
 		return nil, err
 	}
 	return Load(dir)
+}
+
+// replace writes a new key into dir, with a certificate that grants what old did.
+func (a *Authority) replace(dir string, old *x509.Certificate) error {
+	request := NewRequest()
+	cert, err := a.Sign(grantIn(old), request.PublicKey())
+	if err != nil {
+		return err
+	}
+	return request.Replace(dir, cert.Holder)
 }
 
 // Identity issues an identity that is kept only in memory.
@@ -127,7 +142,7 @@ func (a *Authority) Identity(role Role, name string, addrs ...netip.Addr) (*Iden
 	if err != nil {
 		return nil, err
 	}
-	return parseIdentity(encodeCert(cert.Authority), request.pair(cert))
+	return parseIdentity(cert.Authorities, request.pair(cert.Holder))
 }
 
 // Sign certifies that the holder of a Request's key has what is granted.
@@ -151,7 +166,7 @@ func (a *Authority) Sign(grant Grant, publicKey []byte) (Certificate, error) {
 	if err != nil {
 		return Certificate{}, fmt.Errorf("issue a certificate to %s: %w", grant.Peer, err)
 	}
-	return Certificate{Holder: der, Authority: a.cert.Raw}, nil
+	return Certificate{Holder: der, Authorities: encodeCert(a.cert.Raw)}, nil
 }
 
 // newKey uses P-256, the one curve that browsers accept too.

@@ -1,7 +1,7 @@
 // Package pki says who is at the other end of a connection.
 //
-// A cluster has one authority. Each node and each person holds a certificate
-// from it that states a role and a name, and both ends of every connection
+// A cluster has one authority, or two while that is rotated. Each node and each person
+// holds a certificate that states a role and a name, and both ends of every connection
 // prove theirs. An address proves nothing. What a role may do is left to the
 // server that is asked, and who gets a certificate to package enroll.
 package pki
@@ -9,7 +9,6 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -88,12 +87,12 @@ func holder(cert *x509.Certificate) Peer {
 	return Peer{Role(cert.Subject.OrganizationalUnit[0]), cert.Subject.CommonName}
 }
 
-// An Identity is one holder's certificate and key, and the authority it trusts.
+// An Identity is one holder's certificate and key, and the authorities that it trusts.
 type Identity struct {
 	Peer
-	authority *x509.Certificate
-	roots     *x509.CertPool // the authority alone
-	cert      atomic.Pointer[tls.Certificate]
+	authorities authorities
+	roots       *x509.CertPool // of the authorities
+	cert        atomic.Pointer[tls.Certificate]
 
 	trust struct {
 		sync.Mutex
@@ -119,15 +118,13 @@ func Load(dir string) (*Identity, error) {
 func parseIdentity(authority, pair []byte) (*Identity, error) {
 	id := &Identity{roots: x509.NewCertPool()}
 	id.trust.revoked = Revocations{}
-	block, _ := pem.Decode(authority)
-	if block == nil {
-		return nil, errors.New(AuthorityFile + " holds no certificate")
-	}
 	var err error
-	if id.authority, err = x509.ParseCertificate(block.Bytes); err != nil {
+	if id.authorities, err = parseAuthorities(authority); err != nil {
 		return nil, fmt.Errorf("read %s: %w", AuthorityFile, err)
 	}
-	id.roots.AddCert(id.authority)
+	for _, cert := range id.authorities {
+		id.roots.AddCert(cert)
+	}
 	cert, err := tls.X509KeyPair(pair, pair)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -29,6 +30,13 @@ func (a *Authority) PermitToMove(vm fleet.VM, move fleet.Move) fleet.Permit {
 	if vm.Reclaimed {
 		permit.Incarnation = vm.Incarnation
 	}
+	vm.Permit = permit
+	return a.Countersign(vm)
+}
+
+// Countersign returns a record's permit with a's signature in place of the one that it has.
+func (a *Authority) Countersign(vm fleet.VM) fleet.Permit {
+	permit := vm.Permit
 	digest := sha256.Sum256(permit.SignedText(vm.Spec))
 	signature, err := ecdsa.SignASN1(rand.Reader, a.key, digest[:])
 	if err != nil {
@@ -38,9 +46,22 @@ func (a *Authority) PermitToMove(vm fleet.VM, move fleet.Move) fleet.Permit {
 	return permit
 }
 
-// VerifyPermit fails unless the cluster's authority issued a record's permit for
+// VerifyPermit fails unless an authority that id trusts issued a record's permit for
 // that record's Spec.
-func (id *Identity) VerifyPermit(vm fleet.VM) error { return verifyPermit(id.authority, vm) }
+func (id *Identity) VerifyPermit(vm fleet.VM) (err error) {
+	for _, authority := range slices.Backward(id.authorities) {
+		if err = verifyPermit(authority, vm); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// HasOldPermit reports whether a record's permit is from an authority that id trusts, other than the newest.
+func (id *Identity) HasOldPermit(vm fleet.VM) bool {
+	older := id.authorities[:len(id.authorities)-1]
+	return slices.ContainsFunc(older, func(authority *x509.Certificate) bool { return verifyPermit(authority, vm) == nil })
+}
 
 // VerifyPermit fails unless a issued a record's permit for that record's Spec.
 func (a *Authority) VerifyPermit(vm fleet.VM) error { return verifyPermit(a.cert, vm) }

@@ -35,8 +35,8 @@ func FuzzParseIdentity(f *testing.F) {
 	authority, _ := NewAuthority()
 	request := NewRequest()
 	cert, _ := authority.Sign(Grant{Peer: Peer{Host, "a"}}, request.PublicKey())
-	f.Add(encodeCert(cert.Authority), request.pair(cert))
-	f.Add(encodeCert(cert.Authority), authority.Marshal())
+	f.Add(cert.Authorities, request.pair(cert.Holder))
+	f.Add(cert.Authorities, authority.Marshal())
 	f.Fuzz(func(t *testing.T, authority, pair []byte) {
 		if id, err := parseIdentity(authority, pair); err == nil && !id.Role.Known() {
 			t.Errorf("accepted %v", id.Peer)

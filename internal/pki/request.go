@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -30,19 +29,36 @@ func (r Request) PublicKey() []byte {
 	return der
 }
 
-// Save writes the identity into dir, given what the Authority answered.
+// Save writes a new holder's identity into dir, given what the Authority answered.
 func (r Request) Save(dir string, c Certificate) error {
-	pair := r.pair(c)
-	if _, err := parseIdentity(encodeCert(c.Authority), pair); err != nil {
+	pair := r.pair(c.Holder)
+	if _, err := parseIdentity(c.Authorities, pair); err != nil {
 		return fmt.Errorf("the new certificate is unusable: %w", err)
 	}
-	return errors.Join(writeFile(dir, AuthorityFile, encodeCert(c.Authority)), writeFile(dir, IdentityFile, pair))
+	return errors.Join(writeFile(dir, AuthorityFile, c.Authorities), writeFile(dir, IdentityFile, pair))
 }
 
-func (r Request) pair(c Certificate) []byte { return append(encodeCert(c.Holder), encodeKey(r.key)...) }
+// Replace writes a renewed identity into dir, given its certificate in DER. It leaves
+// alone which authorities the holder trusts.
+func (r Request) Replace(dir string, der []byte) error {
+	trusted, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
+	if err != nil {
+		return err
+	}
+	id, err := parseIdentity(trusted, r.pair(der))
+	if err != nil {
+		return fmt.Errorf("the new certificate is unusable: %w", err)
+	}
+	if !id.authorities.haveIssued(id.cert.Load().Leaf) {
+		return fmt.Errorf("the new certificate is from %s, which %s does not trust; run `ferry authority trust` first", id.Issuer(), id.Peer)
+	}
+	return writeFile(dir, IdentityFile, r.pair(der))
+}
 
-// A Certificate is a holder's, with its authority's. Both are in DER.
-type Certificate struct{ Holder, Authority []byte }
+func (r Request) pair(der []byte) []byte { return append(encodeCert(der), encodeKey(r.key)...) }
+
+// A Certificate is a holder's, in DER, with those of the authorities that it is to trust, in PEM.
+type Certificate struct{ Holder, Authorities []byte }
 
 // A Grant is what a certificate is to say.
 type Grant struct {
@@ -89,25 +105,11 @@ func (id *Identity) Reload(dir string) error {
 // A Fingerprint names an authority to a machine that does not know it yet.
 type Fingerprint [sha256.Size]byte
 
+// Certificate is the authority's own, in DER.
+func (a *Authority) Certificate() []byte { return a.cert.Raw }
+
 // Fingerprint is that of the authority's certificate.
 func (a *Authority) Fingerprint() Fingerprint { return sha256.Sum256(a.cert.Raw) }
-
-// Cluster is the fingerprint of the authority that issued the identity.
-func (id *Identity) Cluster() Fingerprint { return sha256.Sum256(id.authority.Raw) }
-
-// ReadFingerprint is that of the authority which the identity in dir trusts.
-func ReadFingerprint(dir string) (Fingerprint, error) {
-	path := filepath.Join(dir, AuthorityFile)
-	file, err := os.ReadFile(path)
-	if err != nil {
-		return Fingerprint{}, err
-	}
-	block, _ := pem.Decode(file)
-	if block == nil {
-		return Fingerprint{}, fmt.Errorf("%s holds no certificate", path)
-	}
-	return sha256.Sum256(block.Bytes), nil
-}
 
 // WelcomeTLS is ServerTLS for a server that also talks to callers with no
 // certificate. It shows them the authority's, to check by its Fingerprint.

@@ -1,7 +1,9 @@
 package enroll
 
 import (
+	"cmp"
 	"context"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net/http"
@@ -27,17 +29,24 @@ const (
 	// callTimeout ends a call to a controller that is waiting for the store, which it
 	// would do for ever. It is a guess.
 	callTimeout = 10 * time.Second
+
+	// A daemon looks often at first whether its certificate is due, because each stage of a
+	// rotation begins with a restart. At the last rate, 4,000 hosts renew ten times a second.
+	firstRenewalCheck = 2 * time.Second
+	lastRenewalCheck  = 10 * time.Minute
 )
 
 // A Client asks the controllers in turn.
 type Client struct {
 	controllers []netip.Addr
 	http        *http.Client
+	cluster     pki.Fingerprint
+	timeout     time.Duration // of one call; zero means callTimeout
 }
 
 // NewClient asks as the holder of id.
 func NewClient(id *pki.Identity, controllers []netip.Addr) Client {
-	return Client{controllers, daemon.Client(id, pki.Controller, "")}
+	return Client{controllers: controllers, http: daemon.Client(id, pki.Controller, ""), cluster: id.Cluster()}
 }
 
 func ask[Req, Resp any](ctx context.Context, c Client, method func(enrollv1.EnrollClient, context.Context, *Req) (*Resp, error), req *Req) (*Resp, error) {
@@ -46,7 +55,7 @@ func ask[Req, Resp any](ctx context.Context, c Client, method func(enrollv1.Enro
 	for deadline := time.Now().Add(enrollTimeout); len(c.controllers) > 0 && time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 		for _, addr := range c.controllers {
 			var resp *Resp
-			call, cancel := context.WithTimeout(ctx, callTimeout)
+			call, cancel := context.WithTimeout(ctx, cmp.Or(c.timeout, callTimeout))
 			resp, err = method(enrollv1.NewEnrollClient(c.http, daemon.URL(addr, fleet.EnrollPort)), call, req)
 			cancel()
 			code := connect.CodeOf(err)
@@ -61,7 +70,7 @@ func ask[Req, Resp any](ctx context.Context, c Client, method func(enrollv1.Enro
 // Invite makes a token for a holder or, if its name is empty, for new hosts.
 func (c Client) Invite(ctx context.Context, holder pki.Peer, lifetime time.Duration) (Token, error) {
 	resp, err := ask(ctx, c, enrollv1.EnrollClient.Invite, &enrollv1.InviteRequest{Role: string(holder.Role), Name: holder.Name, Lifetime: durationpb.New(lifetime)})
-	token := Token{Role: holder.Role, Name: holder.Name, Controllers: c.controllers, Secret: resp.GetSecret()}
+	token := Token{Role: holder.Role, Name: holder.Name, Controllers: c.controllers, Secret: resp.GetSecret(), Cluster: c.cluster}
 	copy(token.Authority[:], resp.GetAuthorityFingerprint())
 	return token, err
 }
@@ -79,7 +88,7 @@ func (c Client) Renew(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	return request.Save(dir, pki.Certificate{Holder: resp.Holder, Authority: resp.Authority})
+	return request.Replace(dir, resp.Holder)
 }
 
 // Joined is what the cluster tells a machine that has joined it.
@@ -90,7 +99,7 @@ type Joined struct {
 
 // Join writes a new identity into dir.
 func Join(ctx context.Context, token Token, name string, addr netip.Addr, dir string) (joined Joined, err error) {
-	c := Client{token.Controllers, daemon.ClientTLS(nil, pki.StrangerTLS(token.Authority))}
+	c := Client{controllers: token.Controllers, http: daemon.ClientTLS(nil, pki.StrangerTLS(token.Authority))}
 	request := pki.NewRequest()
 	resp, err := ask(ctx, c, enrollv1.EnrollClient.Join, &enrollv1.JoinRequest{Secret: token.Secret, Name: name, PublicKey: request.PublicKey(), Addr: addr.String()})
 	if err != nil {
@@ -105,8 +114,11 @@ func Join(ctx context.Context, token Token, name string, addr netip.Addr, dir st
 			return joined, err
 		}
 	}
+	if len(resp.Authorities) == 0 { // the controller is older than rotations
+		resp.Authorities = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: resp.Certificate.GetAuthority()})
+	}
 	err = errors.Join(
-		request.Save(dir, pki.Certificate{Holder: resp.Certificate.GetHolder(), Authority: resp.Certificate.GetAuthority()}),
+		request.Save(dir, pki.Certificate{Holder: resp.Certificate.GetHolder(), Authorities: resp.Authorities}),
 		(*daemon.Addrs)(&joined.Store).Set(strings.Join(resp.Store, ",")),
 		(*daemon.Addrs)(&joined.Reflectors).Set(strings.Join(resp.Reflectors, ",")))
 	host := resp.Host
@@ -118,17 +130,20 @@ func Join(ctx context.Context, token Token, name string, addr netip.Addr, dir st
 // leaves months in which to notice that renewal is failing.
 const RenewWithin = pki.Lifetime / 3
 
-// KeepFresh renews a daemon's certificate when it is due, until ctx ends.
+// KeepFresh renews a daemon's certificate when it is due, until ctx ends. In a rotation it is due
+// until it is from the newest authority. A controller's is replaced by `ferry authority switch`.
 func KeepFresh(ctx context.Context, node *daemon.Node) {
+	id, rests := node.Identity, wait.Backoff{First: firstRenewalCheck, Last: lastRenewalCheck}
 	for {
-		if time.Until(node.Identity.Expiry()) < RenewWithin {
+		outgoing := id.Role != pki.Controller && id.Issuer() != id.NewestAuthority()
+		if outgoing || time.Until(id.Expiry()) < RenewWithin {
 			if err := renew(ctx, node); err != nil {
-				node.Log.Warn("cannot renew the certificate", "expires", node.Identity.Expiry(), "error", err)
+				node.Log.Warn("cannot renew the certificate", "expires", id.Expiry(), "error", err)
 			} else {
-				node.Log.Info("renewed the certificate", "expires", node.Identity.Expiry())
+				node.Log.Info("renewed the certificate", "expires", id.Expiry(), "issuer", id.Issuer())
 			}
 		}
-		if !wait.For(ctx, 10*time.Minute) {
+		if !wait.For(ctx, rests.Next()) {
 			return
 		}
 	}

@@ -93,7 +93,7 @@ func TestJoining(t *testing.T) {
 
 func TestOnlyAnOperatorInvitesAndRevokes(t *testing.T) {
 	r := newRig(t)
-	callers := map[string]Client{"a stranger": {r.controllers, daemon.ClientTLS(nil, pki.StrangerTLS(r.store.Authority.Fingerprint()))}}
+	callers := map[string]Client{"a stranger": {controllers: r.controllers, http: daemon.ClientTLS(nil, pki.StrangerTLS(r.store.Authority.Fingerprint()))}}
 	for _, role := range []pki.Role{pki.Viewer, pki.Host, pki.Reflector} {
 		callers[string(role)] = NewClient(r.store.Identity(role, "eve"), r.controllers)
 	}

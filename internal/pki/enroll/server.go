@@ -1,5 +1,5 @@
 // Package enroll gives out a cluster's certificates, renews them and takes them
-// back.
+// back. It also does the controllers' share of a rotation of the authority.
 //
 // A machine joins with a token that expires, and its key never leaves it. A
 // token that names nobody admits only hosts, under names that no one has had.
@@ -79,6 +79,7 @@ func (s Server) Serve(ctx context.Context, node *daemon.Node) error {
 	mux := http.NewServeMux()
 	mux.Handle("/", handler)
 	mux.Handle(enrollv1.EnrollRenewProcedure, renewalQuota.Limit(handler))
+	go s.keepPermitsCurrent(ctx)
 	return daemon.ServeTLS(ctx, listener, s.Identity, s.Identity.WelcomeTLS(s.Authority), mux)
 }
 
@@ -150,7 +151,7 @@ func (s Server) Join(ctx context.Context, req *enrollv1.JoinRequest) (*enrollv1.
 	if err != nil {
 		return nil, err
 	}
-	resp := &enrollv1.JoinResponse{Certificate: certificate, Store: texts(s.Store), Reflectors: texts(s.Reflectors)}
+	resp := &enrollv1.JoinResponse{Certificate: certificate, Authorities: s.Identity.MarshalAuthorities(), Store: texts(s.Store), Reflectors: texts(s.Reflectors)}
 	if holder.Role == pki.Controller {
 		resp.AuthorityKey = s.Authority.Marshal()
 	}
@@ -234,7 +235,7 @@ func (s Server) sign(grant pki.Grant, publicKey []byte) (*enrollv1.Certificate, 
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	slog.Info("issued a certificate", "role", grant.Role, "name", grant.Name, "generation", grant.Generation)
-	return &enrollv1.Certificate{Holder: certificate.Holder, Authority: certificate.Authority}, nil
+	return &enrollv1.Certificate{Holder: certificate.Holder, Authority: s.Authority.Certificate()}, nil
 }
 
 // Revoke implements enrollv1.

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -18,11 +19,18 @@ type Token struct {
 	Controllers []netip.Addr
 	Authority   pki.Fingerprint
 	Secret      string
+
+	// Cluster differs from Authority once the authority has been rotated.
+	Cluster pki.Fingerprint
 }
 
 // String is one word that a shell leaves alone.
 func (t Token) String() string {
-	authority := base64.RawURLEncoding.EncodeToString(t.Authority[:])
+	fingerprints := t.Authority[:]
+	if t.Cluster != t.Authority {
+		fingerprints = slices.Concat(fingerprints, t.Cluster[:])
+	}
+	authority := base64.RawURLEncoding.EncodeToString(fingerprints)
 	return strings.Join([]string{"ferry", string(t.Role), t.Name, daemon.Addrs(t.Controllers).String(), authority, t.Secret}, ":")
 }
 
@@ -35,9 +43,10 @@ func ParseToken(text string) (Token, error) {
 	}
 	t := Token{Role: pki.Role(fields[1]), Name: fields[2], Secret: fields[5]}
 	authority, err := base64.RawURLEncoding.DecodeString(fields[4])
-	if err != nil || len(authority) != len(t.Authority) || !t.Role.Known() || (*daemon.Addrs)(&t.Controllers).Set(fields[3]) != nil {
+	size := len(t.Authority)
+	if err != nil || len(authority) != size && len(authority) != 2*size || !t.Role.Known() || (*daemon.Addrs)(&t.Controllers).Set(fields[3]) != nil {
 		return Token{}, bad
 	}
-	t.Authority = pki.Fingerprint(authority)
+	t.Authority, t.Cluster = pki.Fingerprint(authority), pki.Fingerprint(authority[len(authority)-size:])
 	return t, nil
 }

@@ -40,6 +40,8 @@ const (
 	EnrollRenewProcedure = "/ferry.enroll.v1.Enroll/Renew"
 	// EnrollRevokeProcedure is the fully-qualified name of the Enroll's Revoke RPC.
 	EnrollRevokeProcedure = "/ferry.enroll.v1.Enroll/Revoke"
+	// EnrollSurveyProcedure is the fully-qualified name of the Enroll's Survey RPC.
+	EnrollSurveyProcedure = "/ferry.enroll.v1.Enroll/Survey"
 )
 
 // EnrollClient is a client for the ferry.enroll.v1.Enroll service.
@@ -53,6 +55,8 @@ type EnrollClient interface {
 	Renew(context.Context, *RenewRequest) (*Certificate, error)
 	// Revoke ends all of a holder's certificates. It takes an operator.
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
+	// Survey says which authorities each daemon uses and trusts. It takes an operator.
+	Survey(context.Context, *SurveyRequest) (*SurveyResponse, error)
 }
 
 // NewEnrollClient constructs a client for the ferry.enroll.v1.Enroll service. By default, it uses
@@ -90,6 +94,12 @@ func NewEnrollClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 			connect.WithSchema(enrollMethods.ByName("Revoke")),
 			connect.WithClientOptions(opts...),
 		),
+		survey: connect.NewClient[SurveyRequest, SurveyResponse](
+			httpClient,
+			baseURL+EnrollSurveyProcedure,
+			connect.WithSchema(enrollMethods.ByName("Survey")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -99,6 +109,7 @@ type enrollClient struct {
 	join   *connect.Client[JoinRequest, JoinResponse]
 	renew  *connect.Client[RenewRequest, Certificate]
 	revoke *connect.Client[RevokeRequest, RevokeResponse]
+	survey *connect.Client[SurveyRequest, SurveyResponse]
 }
 
 // Invite calls ferry.enroll.v1.Enroll.Invite.
@@ -137,6 +148,15 @@ func (c *enrollClient) Revoke(ctx context.Context, req *RevokeRequest) (*RevokeR
 	return nil, err
 }
 
+// Survey calls ferry.enroll.v1.Enroll.Survey.
+func (c *enrollClient) Survey(ctx context.Context, req *SurveyRequest) (*SurveyResponse, error) {
+	response, err := c.survey.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // EnrollHandler is an implementation of the ferry.enroll.v1.Enroll service.
 type EnrollHandler interface {
 	// Invite makes a token. It takes an operator.
@@ -148,6 +168,8 @@ type EnrollHandler interface {
 	Renew(context.Context, *RenewRequest) (*Certificate, error)
 	// Revoke ends all of a holder's certificates. It takes an operator.
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
+	// Survey says which authorities each daemon uses and trusts. It takes an operator.
+	Survey(context.Context, *SurveyRequest) (*SurveyResponse, error)
 }
 
 // NewEnrollHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -181,6 +203,12 @@ func NewEnrollHandler(svc EnrollHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(enrollMethods.ByName("Revoke")),
 		connect.WithHandlerOptions(opts...),
 	)
+	enrollSurveyHandler := connect.NewUnaryHandlerSimple(
+		EnrollSurveyProcedure,
+		svc.Survey,
+		connect.WithSchema(enrollMethods.ByName("Survey")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/ferry.enroll.v1.Enroll/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case EnrollInviteProcedure:
@@ -191,6 +219,8 @@ func NewEnrollHandler(svc EnrollHandler, opts ...connect.HandlerOption) (string,
 			enrollRenewHandler.ServeHTTP(w, r)
 		case EnrollRevokeProcedure:
 			enrollRevokeHandler.ServeHTTP(w, r)
+		case EnrollSurveyProcedure:
+			enrollSurveyHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -214,4 +244,8 @@ func (UnimplementedEnrollHandler) Renew(context.Context, *RenewRequest) (*Certif
 
 func (UnimplementedEnrollHandler) Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.enroll.v1.Enroll.Revoke is not implemented"))
+}
+
+func (UnimplementedEnrollHandler) Survey(context.Context, *SurveyRequest) (*SurveyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.enroll.v1.Enroll.Survey is not implemented"))
 }

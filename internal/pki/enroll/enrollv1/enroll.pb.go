@@ -210,6 +210,7 @@ type JoinResponse struct {
 	Reflectors    []string               `protobuf:"bytes,3,rep,name=reflectors,proto3" json:"reflectors,omitempty"`
 	AuthorityKey  []byte                 `protobuf:"bytes,4,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"` // only for a controller
 	Host          *HostSettings          `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`                                     // only for a host that has registered before
+	Authorities   []byte                 `protobuf:"bytes,6,opt,name=authorities,proto3" json:"authorities,omitempty"`                       // all that the holder is to trust, in PEM; two during a rotation
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +276,13 @@ func (x *JoinResponse) GetAuthorityKey() []byte {
 func (x *JoinResponse) GetHost() *HostSettings {
 	if x != nil {
 		return x.Host
+	}
+	return nil
+}
+
+func (x *JoinResponse) GetAuthorities() []byte {
+	if x != nil {
+		return x.Authorities
 	}
 	return nil
 }
@@ -394,8 +402,8 @@ func (x *RenewRequest) GetPublicKey() []byte {
 
 type Certificate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holder        []byte                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"` // X.509, in DER
-	Authority     []byte                 `protobuf:"bytes,2,opt,name=authority,proto3" json:"authority,omitempty"`
+	Holder        []byte                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`       // X.509, in DER
+	Authority     []byte                 `protobuf:"bytes,2,opt,name=authority,proto3" json:"authority,omitempty"` // the issuer's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +549,188 @@ func (*RevokeResponse) Descriptor() ([]byte, []int) {
 	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{8}
 }
 
+type SurveyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A controller knows the addresses of all daemons but the other controllers.
+	Controllers   []string `protobuf:"bytes,1,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyRequest) Reset() {
+	*x = SurveyRequest{}
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyRequest) ProtoMessage() {}
+
+func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
+func (*SurveyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SurveyRequest) GetControllers() []string {
+	if x != nil {
+		return x.Controllers
+	}
+	return nil
+}
+
+type SurveyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Daemons       []*DaemonTrust         `protobuf:"bytes,1,rep,name=daemons,proto3" json:"daemons,omitempty"`
+	OldPermits    int32                  `protobuf:"varint,2,opt,name=old_permits,json=oldPermits,proto3" json:"old_permits,omitempty"` // VMs whose permits are not from the newest authority
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyResponse) Reset() {
+	*x = SurveyResponse{}
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyResponse) ProtoMessage() {}
+
+func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
+func (*SurveyResponse) Descriptor() ([]byte, []int) {
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SurveyResponse) GetDaemons() []*DaemonTrust {
+	if x != nil {
+		return x.Daemons
+	}
+	return nil
+}
+
+func (x *SurveyResponse) GetOldPermits() int32 {
+	if x != nil {
+		return x.OldPermits
+	}
+	return 0
+}
+
+// DaemonTrust is what one daemon showed in a handshake. Authorities are given by name.
+type DaemonTrust struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`       // with the role, for people
+	Issuers       []string               `protobuf:"bytes,3,rep,name=issuers,proto3" json:"issuers,omitempty"` // of its certificate and, for a controller, of those that it signs
+	Trusted       []string               `protobuf:"bytes,4,rep,name=trusted,proto3" json:"trusted,omitempty"` // the oldest first
+	Error         string                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`     // why there was no handshake
+	Down          bool                   `protobuf:"varint,6,opt,name=down,proto3" json:"down,omitempty"`      // an operator has declared the host down
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DaemonTrust) Reset() {
+	*x = DaemonTrust{}
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DaemonTrust) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DaemonTrust) ProtoMessage() {}
+
+func (x *DaemonTrust) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DaemonTrust.ProtoReflect.Descriptor instead.
+func (*DaemonTrust) Descriptor() ([]byte, []int) {
+	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DaemonTrust) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *DaemonTrust) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DaemonTrust) GetIssuers() []string {
+	if x != nil {
+		return x.Issuers
+	}
+	return nil
+}
+
+func (x *DaemonTrust) GetTrusted() []string {
+	if x != nil {
+		return x.Trusted
+	}
+	return nil
+}
+
+func (x *DaemonTrust) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *DaemonTrust) GetDown() bool {
+	if x != nil {
+		return x.Down
+	}
+	return false
+}
+
 var File_internal_pki_enroll_enrollv1_enroll_proto protoreflect.FileDescriptor
 
 const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
@@ -558,7 +748,7 @@ const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12'\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fB\b\xbaH\x05z\x03\x18\x80 R\tpublicKey\x12\x1c\n" +
-	"\x04addr\x18\x04 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04addr\"\xdc\x01\n" +
+	"\x04addr\x18\x04 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04addr\"\xfe\x01\n" +
 	"\fJoinResponse\x12>\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1c.ferry.enroll.v1.CertificateR\vcertificate\x12\x14\n" +
 	"\x05store\x18\x02 \x03(\tR\x05store\x12\x1e\n" +
@@ -566,7 +756,8 @@ const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"reflectors\x18\x03 \x03(\tR\n" +
 	"reflectors\x12#\n" +
 	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\x121\n" +
-	"\x04host\x18\x05 \x01(\v2\x1d.ferry.enroll.v1.HostSettingsR\x04host\"f\n" +
+	"\x04host\x18\x05 \x01(\v2\x1d.ferry.enroll.v1.HostSettingsR\x04host\x12 \n" +
+	"\vauthorities\x18\x06 \x01(\fR\vauthorities\"f\n" +
 	"\fHostSettings\x12\x12\n" +
 	"\x04rack\x18\x01 \x01(\tR\x04rack\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\x03R\x06memory\x12\x12\n" +
@@ -582,12 +773,26 @@ const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"\x04role\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04role\x12\x1c\n" +
 	"\x04name\x18\x02 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"\x10\n" +
-	"\x0eRevokeResponse2\xa9\x02\n" +
+	"\x0eRevokeResponse\"A\n" +
+	"\rSurveyRequest\x120\n" +
+	"\vcontrollers\x18\x01 \x03(\tB\x0e\xbaH\v\x92\x01\b\x10@\"\x04r\x02(@R\vcontrollers\"i\n" +
+	"\x0eSurveyResponse\x126\n" +
+	"\adaemons\x18\x01 \x03(\v2\x1c.ferry.enroll.v1.DaemonTrustR\adaemons\x12\x1f\n" +
+	"\vold_permits\x18\x02 \x01(\x05R\n" +
+	"oldPermits\"\x93\x01\n" +
+	"\vDaemonTrust\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aissuers\x18\x03 \x03(\tR\aissuers\x12\x18\n" +
+	"\atrusted\x18\x04 \x03(\tR\atrusted\x12\x14\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x12\x12\n" +
+	"\x04down\x18\x06 \x01(\bR\x04down2\xf4\x02\n" +
 	"\x06Enroll\x12I\n" +
 	"\x06Invite\x12\x1e.ferry.enroll.v1.InviteRequest\x1a\x1f.ferry.enroll.v1.InviteResponse\x12C\n" +
 	"\x04Join\x12\x1c.ferry.enroll.v1.JoinRequest\x1a\x1d.ferry.enroll.v1.JoinResponse\x12D\n" +
 	"\x05Renew\x12\x1d.ferry.enroll.v1.RenewRequest\x1a\x1c.ferry.enroll.v1.Certificate\x12I\n" +
-	"\x06Revoke\x12\x1e.ferry.enroll.v1.RevokeRequest\x1a\x1f.ferry.enroll.v1.RevokeResponseB:Z8github.com/tallowmere/ferry/internal/pki/enroll/enrollv1b\x06proto3"
+	"\x06Revoke\x12\x1e.ferry.enroll.v1.RevokeRequest\x1a\x1f.ferry.enroll.v1.RevokeResponse\x12I\n" +
+	"\x06Survey\x12\x1e.ferry.enroll.v1.SurveyRequest\x1a\x1f.ferry.enroll.v1.SurveyResponseB:Z8github.com/tallowmere/ferry/internal/pki/enroll/enrollv1b\x06proto3"
 
 var (
 	file_internal_pki_enroll_enrollv1_enroll_proto_rawDescOnce sync.Once
@@ -601,7 +806,7 @@ func file_internal_pki_enroll_enrollv1_enroll_proto_rawDescGZIP() []byte {
 	return file_internal_pki_enroll_enrollv1_enroll_proto_rawDescData
 }
 
-var file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_pki_enroll_enrollv1_enroll_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_pki_enroll_enrollv1_enroll_proto_goTypes = []any{
 	(*InviteRequest)(nil),       // 0: ferry.enroll.v1.InviteRequest
 	(*InviteResponse)(nil),      // 1: ferry.enroll.v1.InviteResponse
@@ -612,25 +817,31 @@ var file_internal_pki_enroll_enrollv1_enroll_proto_goTypes = []any{
 	(*Certificate)(nil),         // 6: ferry.enroll.v1.Certificate
 	(*RevokeRequest)(nil),       // 7: ferry.enroll.v1.RevokeRequest
 	(*RevokeResponse)(nil),      // 8: ferry.enroll.v1.RevokeResponse
-	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
+	(*SurveyRequest)(nil),       // 9: ferry.enroll.v1.SurveyRequest
+	(*SurveyResponse)(nil),      // 10: ferry.enroll.v1.SurveyResponse
+	(*DaemonTrust)(nil),         // 11: ferry.enroll.v1.DaemonTrust
+	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
 }
 var file_internal_pki_enroll_enrollv1_enroll_proto_depIdxs = []int32{
-	9, // 0: ferry.enroll.v1.InviteRequest.lifetime:type_name -> google.protobuf.Duration
-	6, // 1: ferry.enroll.v1.JoinResponse.certificate:type_name -> ferry.enroll.v1.Certificate
-	4, // 2: ferry.enroll.v1.JoinResponse.host:type_name -> ferry.enroll.v1.HostSettings
-	0, // 3: ferry.enroll.v1.Enroll.Invite:input_type -> ferry.enroll.v1.InviteRequest
-	2, // 4: ferry.enroll.v1.Enroll.Join:input_type -> ferry.enroll.v1.JoinRequest
-	5, // 5: ferry.enroll.v1.Enroll.Renew:input_type -> ferry.enroll.v1.RenewRequest
-	7, // 6: ferry.enroll.v1.Enroll.Revoke:input_type -> ferry.enroll.v1.RevokeRequest
-	1, // 7: ferry.enroll.v1.Enroll.Invite:output_type -> ferry.enroll.v1.InviteResponse
-	3, // 8: ferry.enroll.v1.Enroll.Join:output_type -> ferry.enroll.v1.JoinResponse
-	6, // 9: ferry.enroll.v1.Enroll.Renew:output_type -> ferry.enroll.v1.Certificate
-	8, // 10: ferry.enroll.v1.Enroll.Revoke:output_type -> ferry.enroll.v1.RevokeResponse
-	7, // [7:11] is the sub-list for method output_type
-	3, // [3:7] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	12, // 0: ferry.enroll.v1.InviteRequest.lifetime:type_name -> google.protobuf.Duration
+	6,  // 1: ferry.enroll.v1.JoinResponse.certificate:type_name -> ferry.enroll.v1.Certificate
+	4,  // 2: ferry.enroll.v1.JoinResponse.host:type_name -> ferry.enroll.v1.HostSettings
+	11, // 3: ferry.enroll.v1.SurveyResponse.daemons:type_name -> ferry.enroll.v1.DaemonTrust
+	0,  // 4: ferry.enroll.v1.Enroll.Invite:input_type -> ferry.enroll.v1.InviteRequest
+	2,  // 5: ferry.enroll.v1.Enroll.Join:input_type -> ferry.enroll.v1.JoinRequest
+	5,  // 6: ferry.enroll.v1.Enroll.Renew:input_type -> ferry.enroll.v1.RenewRequest
+	7,  // 7: ferry.enroll.v1.Enroll.Revoke:input_type -> ferry.enroll.v1.RevokeRequest
+	9,  // 8: ferry.enroll.v1.Enroll.Survey:input_type -> ferry.enroll.v1.SurveyRequest
+	1,  // 9: ferry.enroll.v1.Enroll.Invite:output_type -> ferry.enroll.v1.InviteResponse
+	3,  // 10: ferry.enroll.v1.Enroll.Join:output_type -> ferry.enroll.v1.JoinResponse
+	6,  // 11: ferry.enroll.v1.Enroll.Renew:output_type -> ferry.enroll.v1.Certificate
+	8,  // 12: ferry.enroll.v1.Enroll.Revoke:output_type -> ferry.enroll.v1.RevokeResponse
+	10, // 13: ferry.enroll.v1.Enroll.Survey:output_type -> ferry.enroll.v1.SurveyResponse
+	9,  // [9:14] is the sub-list for method output_type
+	4,  // [4:9] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_pki_enroll_enrollv1_enroll_proto_init() }
@@ -644,7 +855,7 @@ func file_internal_pki_enroll_enrollv1_enroll_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc), len(file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
