@@ -1,4 +1,4 @@
-.PHONY: ferry package check lint generated-is-current unit simulation test test-ci test-simulation test-hosts test-all rig bench bench-faults generate generate-proto generate-ebpf docs
+.PHONY: ferry package check lint generated-is-current unit simulation test test-ci test-simulation test-hosts test-upgrade test-all record-release vulnerabilities rig bench bench-faults generate generate-proto generate-ebpf docs
 
 # Tests share out the machine's cores, so two targets must not run at once.
 .NOTPARALLEL:
@@ -40,6 +40,7 @@ lint:
 	$(TOOL) staticcheck ./...
 	$(TOOL) errcheck -ignoretests -ignore '^Close$$' -exclude tools/errcheck-exclude.txt ./...
 	$(TOOL) buf lint
+	$(TOOL) buf build --output - | $(TOOL) buf breaking - --against test/released/protos.binpb.gz
 
 # Compiling eBPF needs clang, so the object is checked by the hashes that generate-ebpf records.
 generated-is-current:
@@ -88,6 +89,20 @@ test-simulation:
 test-hosts: rig
 	@echo "go test (the tests on real hosts)"
 	@$(LABS) ./test/hosts
+
+# test-upgrade is one of test-hosts. It upgrades a fleet from the package of an earlier commit.
+FROM = HEAD^
+test-upgrade: rig
+	@$(LABS) ./test/hosts -v -run TestAFleetIsUpgradedUnderADrain -from '$(FROM)'
+
+# record-release notes what later versions must stay compatible with. Run it only for a release.
+record-release:
+	$(TOOL) buf build --exclude-source-info --output test/released/protos.binpb.gz
+	go test ./cmd/ferry -run LastRelease -record-release
+
+# vulnerabilities needs vuln.go.dev, so no other target runs it.
+vulnerabilities:
+	go run golang.org/x/vuln/cmd/govulncheck@v1.10.0 ./...
 
 # rig builds the image of the real hosts, unless it is cached.
 rig:

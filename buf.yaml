@@ -5,6 +5,8 @@ modules:
   - path: tools/proto
     lint:
       ignore: [tools/proto]
+    breaking:
+      ignore: [tools/proto]
 lint:
   use: [STANDARD]
   except:
@@ -17,3 +19,8 @@ lint:
     RPC_REQUEST_RESPONSE_UNIQUE: [internal/ledger]
     RPC_RESPONSE_STANDARD_NAME: [internal/agent, internal/ledger, internal/pki]
     SERVICE_SUFFIX: [internal/ledger, internal/pki]
+breaking:
+  use: [FILE, FIELD_NO_DELETE_UNLESS_NUMBER_RESERVED]
+  # Nobody else compiles against the protocols between Ferry's own nodes.
+  ignore_only:
+    FIELD_NO_DELETE: [internal]

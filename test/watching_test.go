@@ -101,6 +101,7 @@ func TestMetricsAreAsDocumented(t *testing.T) {
 		}
 	}
 	l.shell("promtool check rules ../deploy/alerts.yaml && promtool test rules ../deploy/alerts_test.yaml")
+	l.checkDashboard(families)
 }
 
 func metricsReference(families map[string]*dto.MetricFamily) string {
@@ -111,7 +112,7 @@ func metricsReference(families map[string]*dto.MetricFamily) string {
 
 Every daemon serves ` + "`/metrics` and `/healthz`" + ` on its metrics-port (7409 unless set), over plain HTTP, and logs JSON lines to standard
 error. Go's and the process's usual metrics are there too.
-[deploy/alerts.yaml](../../deploy/alerts.yaml) has example alerts.
+[deploy/alerts.yaml](../../deploy/alerts.yaml) has example alerts, and [deploy/dashboard.json](../../deploy/dashboard.json) is a dashboard to import into Grafana.
 `)
 	for _, daemon := range []string{"", "controller", "agent", "reflector", "store"} {
 		title := "Every daemon"

@@ -24,4 +24,6 @@ contents:
   - {src: "${STAGE}/zsh", dst: /usr/share/zsh/vendor-completions/_ferry, expand: true}
   - {src: "${STAGE}/fish", dst: /usr/share/fish/vendor_completions.d/ferry.fish, expand: true}
   - {src: deploy/alerts.yaml, dst: /usr/share/ferry/alerts.yaml}
+  - {src: deploy/dashboard.json, dst: /usr/share/ferry/dashboard.json}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/ferry/CHANGELOG.md}
   - {src: LICENSE, dst: /usr/share/doc/ferry/copyright}

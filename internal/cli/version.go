@@ -16,8 +16,8 @@ func versionCommand() *cobra.Command {
 	return asLocal(&cobra.Command{
 		Use:   "version",
 		Short: "Print this binary's version, and its protocol version",
-		Long: `Versions of Ferry with the same protocol version work together. Others refuse to talk to
-each other, and say so.`,
+		Long: `Each release of Ferry works with the one before it. Versions whose protocols are further
+apart refuse to talk to each other, and say so.`,
 		Args: cobra.NoArgs,
 	}, func(_ *cobra.Command, c *console, _ []string) error {
 		return c.print(map[string]string{"version": daemon.Version(), "protocol": daemon.Protocol, "go": runtime.Version()}, func(w io.Writer) {

@@ -21,6 +21,11 @@ import (
 // only when a change would make an older node misunderstand a newer one.
 const Protocol = "4"
 
+// AcceptedProtocols are those that a node understands. A fleet is upgraded one machine at a time,
+// so the protocol takes two releases to rise: the first accepts the new number, and the second
+// speaks it and still accepts the old one. test/released holds each release to that.
+var AcceptedProtocols = []string{Protocol}
+
 const protocolHeader = "Ferry-Protocol"
 
 // HostHint is a name that a host adds to the protocols in its TLS hello. It lets a
@@ -170,7 +175,7 @@ func limitConnections() func(net.Conn, http.ConnState) {
 // know what it is doing.
 func admit(id *pki.Identity, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if theirs := r.Header.Get(protocolHeader); theirs != "" && theirs != Protocol {
+		if theirs := r.Header.Get(protocolHeader); theirs != "" && !slices.Contains(AcceptedProtocols, theirs) {
 			err := fmt.Errorf("the caller speaks protocol %s and this node speaks %s; compare `ferry version` on both, and upgrade the older", theirs, Protocol)
 			connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeFailedPrecondition, err))
 			return

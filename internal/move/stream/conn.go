@@ -21,6 +21,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -116,7 +117,7 @@ func Accept(socket net.Conn, id *pki.Identity) (c *Conn, from string, hello Hell
 		err = fmt.Errorf("%v is not a host", peer)
 	case max(len(hello.VM), len(hello.Move)) > maxNameBytes:
 		err = fmt.Errorf("%s names a VM or a move with more than %d bytes", peer.Name, maxNameBytes)
-	case hello.Protocol != daemon.Protocol:
+	case !slices.Contains(daemon.AcceptedProtocols, hello.Protocol):
 		err = fmt.Errorf("%s speaks protocol %q and %s speaks %q; upgrade the older one", peer.Name, hello.Protocol, id.Name, daemon.Protocol)
 		err = errors.Join(err, c.send(Message{Reason: err.Error()}, nil))
 	}

@@ -40,6 +40,13 @@ func layerOptions(layers []disk.Layer, n int, kind string) Object {
 	return node
 }
 
+// DiskDevice is the disk as the guest sees it.
+//
+// After any error QEMU stops the guest, keeps the request in the device's state, and
+// retries it when the guest resumes, on this host or the next. The guest may not turn the
+// write cache off, because the next QEMU would not know, and the guest would not flush.
+const DiskDevice = "virtio-blk-pci,drive=disk0,write-cache=on,config-wce=off,werror=stop,rerror=stop"
+
 // addDisk gives the guest a virtio disk, backed by sockets to the keeper.
 func (c *CommandLine) addDisk(served *disk.Disk) error {
 	layers := served.Layers()
@@ -55,10 +62,7 @@ func (c *CommandLine) addDisk(served *disk.Disk) error {
 			c.Add("-blockdev", string(blockdev))
 		}
 	}
-	// After any error QEMU stops the guest, keeps the request in the device's state, and
-	// retries it when the guest resumes, on this host or the next. The guest may not turn the
-	// write cache off, because the next QEMU would not know, and the guest would not flush.
-	c.Add("-device", "virtio-blk-pci,drive=disk0,write-cache=on,config-wce=off,werror=stop,rerror=stop")
+	c.Add("-device", DiskDevice)
 	return nil
 }
 
