@@ -75,6 +75,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Store recovery](store-recovery.md) | A restarted member never votes with the disk that it finds. |
 | [The cost of a ledger write](store-swap.md) | Ferry puts its own protocol in front of etcd, and keeps etcd's flush setting. |
 | [Certificates](certificates.md) | Controllers issue certificates, and revoke them by generation. |
+| [Rotating the certificate authority](rotation.md) | The operator carries the new authority to each machine, and a handshake shows what each daemon trusts. |
 | [The whole fleet](whole-fleet.md) | Hosts hear of each other from the reflectors, and the store queues what they all do at once. |
 | [What a host may say](boundary.md) | Every field that a host fills in has a declared rule, every caller a quota, and a leader yields only on lasting evidence. |
 | [An adversary's review](adversary.md) | An independent review of those fixes found one way to run a VM twice, and that nothing bounded what one host says to another. |
@@ -93,6 +94,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Tests that failed by chance](chance-failures.md) | Tests must pass on a machine that stalls. |
 | [Three sets of tests](test-sets.md) | `make check`, `make test` and `make test-all` divide the tests by two lists, and CI runs all but those on real hosts. |
 | [Real hosts](real-hosts.md) | Tests run on emulated Debian hosts with systemd, KVM and NFS, and two commands check an operator's own. |
+| [A release that can be upgraded](releases.md) | Ferry ships as a package, and a record of the last release guards what running guests and older daemons rely on. |
 | [The stand-in](stand-in.md) | The lab's VM is a process whose threads avoid Go's scheduler. |
 | [The lab's sandbox](lab-sandbox.md) | The whole lab runs inside namespaces, so that it cannot leak. |
 | [One interface to every machine](lab-machines.md) | The lab does the same things to this computer and to any other. |

@@ -1,0 +1,30 @@
+# Rotating the certificate authority
+
+The operator carries a new authority to each machine and restarts its daemons, in three stages: trusted, renewed, retired. Ferry renews the certificates, signs the
+permits again, and says when a stage is finished.
+
+**The problem.** Every controller holds the authority's key, and the only cure for a lost controller's disk was a new cluster, which means restarting every VM.
+
+| Option | |
+| --- | --- |
+| The new authority travels through the ledger, and daemons take it up as they run | Only considered. It is one command, but whoever has the old key could give that command too. A restored backup would bring the old authority back, and etcd reads its roots only when it starts. |
+| The old authority signs the new one | Only considered. Existing authorities have a path length of zero, so they cannot. |
+| **Files and restarts** | Chosen. It costs two rolling restarts, which an operator already does for an upgrade. A restart also closes every connection that the old authority admitted. |
+
+**Knowing that a stage is finished.** Retiring too early cuts a host off, so somebody must know what 4,000 running daemons trust. Their files do not say, since a daemon may
+not have been restarted. A TLS handshake does: the server shows its certificate's issuer, and lists the issuers that it accepts. So `ferry authority check` has a controller shake
+hands with every daemon, and no daemon needed a new call.
+
+**Permits.** The authority also signs each VM's [permit](permits.md), which its host needs to put the record back into a store that has lost it. Keeping the old authority for
+permits alone would let its key go on forging them. A new permit would have a higher serial, and so could outrank the true host's claim after a restore. The controllers
+therefore replace only the signature, and only one that the old authority really made.
+
+**The cluster's name.** Backups, `ferry join` and the search for a configuration all knew a cluster by its authority's fingerprint. After a rotation, every earlier backup would have been
+"of another cluster". Each new authority now carries the first one's fingerprint.
+
+**What was run.** `TestTheAuthorityIsRotatedWhileVMsMove` runs [the guide](../docs/rotation.md) on three control machines and five hosts, with a VM moving to and fro throughout. In its first two runs that VM
+moved 62 and 58 times, and a VM at rest lost none of 1,707 and 2,217 pings. Afterwards each kind of daemon refused an old certificate, and the hosts put back into a wiped store VMs that had never moved.
+The moving VM's packets are not counted, and no rotation has been tried on thousands of hosts, or under the real systemd.
+
+**Left open.** While both authorities are trusted, the old key can make a certificate and have a controller renew it. Renewal would have to check the caller's key against a register, and
+the certificates of `ferry init` are in none. So a rotation shuts out a thief who comes afterwards, but one who is active during it must first be kept off the network.
