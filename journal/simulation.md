@@ -67,6 +67,7 @@ A second round took out the exceptions that the rules had made for known defects
 | `events` | An event called a move committed because its VM was now at the destination, where a drain had put it after it was stopped. |
 | `progress` | After a restore, a drain wanted room for a VM that its host was known to lack, for as long as any host in the fleet had not reported. |
 | `outcome` | A new policy made a lost VM seem to run until its host was next asked. A drain took it on meanwhile, and ended `partial`. |
+| `progress` | Next week's schedule was refused for lack of the room that a cancelled drain was just giving up. |
 
 ## Wrong guesses
 

@@ -80,7 +80,10 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 			}
 		}
 	}
-	t.booked = slices.DeleteFunc(slices.Clone(running.Tasks), func(other *Task) bool { return takenOver[other.VM.Name] })
+	t.booked = slices.DeleteFunc(slices.Clone(running.Tasks), func(other *Task) bool {
+		freesRoomInTime := a.draft.Scheduled() && other.Parent.Cancellation() != nil
+		return takenOver[other.VM.Name] || freesRoomInTime
+	})
 	t.clones = CloneWithoutBackoffs(t.booked)
 	for i, other := range t.booked {
 		if a.draft.Scheduled() && other.Parent.Scheduled() && other.Parent.overlaps(a.draft) {
