@@ -58,6 +58,11 @@ func (h *host) startAgent() {
 // killAgent leaves the VMs running. Only a move whose source has let go outlives it.
 func (h *host) killAgent() {
 	h.agent.kill()
+	for _, m := range fleet.InOrder(h.moves) {
+		if m.stage == control.Staging && m.source == nil {
+			m.abort(errors.New("the agent was killed"))
+		}
+	}
 	h.moves = map[string]*move{}
 	for name, c := range fleet.InOrder(h.copies) {
 		c.claimed = false
