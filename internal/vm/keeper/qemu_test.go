@@ -475,8 +475,9 @@ func BenchmarkQEMUHandover(b *testing.B) {
 		var devices []byte
 		s.time("launch", func() { destination = start(b, spec, true) })
 		source.wantCounting()
+		must.Do(b, destination.VerifyDisk(b.Context(), must.Get(source.DiskStatus()).Identity, time.Hour))
 		s.time("prepare", func() { source.beginMigration(time.Hour) })
-		s.time("pause", func() { must.Do(b, source.Pause(time.Hour)) })
+		s.time("pause", func() { must.Do(b, source.Copy.Pause(time.Hour)) })
 		s.time("save", func() { devices, _ = source.SaveDevices() })
 		must.Do(b, errors.Join(destination.Memory().Clear(), destination.Memory().Fill(0, source.dump())))
 		s.time("load", func() { must.Do(b, destination.LoadDevices(devices)) })
