@@ -130,13 +130,20 @@ func headerSizeOf(tap int) int {
 
 // setUp brings the guest's TAP up with no queue but its own, so that an empty TAP has no frame waiting.
 func setUp(links *netlink.Handle, link netlink.Link) error {
-	const noAddresses = 1 // IN6_ADDR_GEN_MODE_NONE: the host has nothing of its own to say there
+	none := &netlink.GenericQdisc{QdiscType: "noqueue", QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT}}
+	if err := errors.Join(links.LinkSetTxQLen(link, queueFrames), links.LinkSetMTU(link, largestMTU), links.QdiscReplace(none)); err != nil {
+		return fmt.Errorf("set up %s: %w", link.Attrs().Name, err)
+	}
+	return bringUp(links, link)
+}
+
+// bringUp starts a device on which the host has nothing of its own to say.
+func bringUp(links *netlink.Handle, link netlink.Link) error {
+	const noAddresses = 1 // IN6_ADDR_GEN_MODE_NONE
 	if err := links.LinkSetIP6AddrGenMode(link, noAddresses); err != nil && !errors.Is(err, unix.EAFNOSUPPORT) {
 		return fmt.Errorf("keep IPv6 off %s: %w", link.Attrs().Name, err)
 	}
-	none := &netlink.GenericQdisc{QdiscType: "noqueue", QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT}}
-	err := errors.Join(links.LinkSetTxQLen(link, queueFrames), links.LinkSetMTU(link, largestMTU), links.QdiscReplace(none), links.LinkSetUp(link))
-	if err != nil {
+	if err := links.LinkSetUp(link); err != nil {
 		return fmt.Errorf("bring up %s: %w", link.Attrs().Name, err)
 	}
 	return nil
