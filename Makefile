@@ -1,4 +1,4 @@
-.PHONY: ferry package check lint generated-is-current unit simulation test test-ci test-simulation test-hosts test-upgrade test-all record-release vulnerabilities rig bench bench-faults generate generate-proto generate-ebpf docs
+.PHONY: ferry package check lint generated-is-current unit simulation test test-ci test-simulation test-hosts test-upgrade test-all record-release vulnerabilities rig bench bench-faults bench-network generate generate-proto generate-ebpf docs
 
 # Tests share out the machine's cores, so two targets must not run at once.
 .NOTPARALLEL:
@@ -122,6 +122,10 @@ bench: ferry
 # bench-faults strikes sixty paused VMs, and fails if any is silent for 50 ms.
 bench-faults: ferry
 	@verdict=0; for file in scenarios/faults/*.yaml; do ./ferry lab run $$file || verdict=1; done; exit $$verdict
+
+# bench-network compares one TCP flow between two TAPs with a plain Linux bridge and VXLAN.
+bench-network:
+	go test ./test/throughput -run '^$$' -bench OneFlow -benchtime 7x
 
 # Generated code is checked in.
 generate: generate-proto generate-ebpf

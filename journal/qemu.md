@@ -1,7 +1,7 @@
 # Driving QEMU
 
 **Decision.** Ferry copies an unmodified QEMU's memory from outside, and uses QEMU's own migration only for the device state
-of a guest that is already stopped. The guest's keeper relays its network frames, so that a move loses none.
+of a guest that is already stopped. The guest's keeper relayed its network frames, until [a TAP of its own](guest-tap.md) replaced that.
 
 **The problem.** Ferry must copy a real guest's memory from outside, keep a gate that QEMU cannot open, and lose no
 frame, with an unmodified QEMU and a build that needs only Go. Everything here ran under emulation. The machine has a
@@ -42,7 +42,7 @@ keeper whether that happened (`pause.go`), and it sends its own copy along. A gu
 full, is the test. A QEMU that was only short of CPU once passed for one that was stuck, and its guest got a write twice.
 The keeper now queries QEMU twice before it concludes that the guest's ring is full.
 
-The relay costs a wake-up each way and rules out vhost. For guests that need 10 Gb/s, it is the next thing to replace.
+The relay cost a wake-up each way, ruled out vhost, and could still give a guest a frame twice. It has been [replaced](guest-tap.md).
 
 ## Most of the silence is the emulator's
 
