@@ -65,6 +65,9 @@ type Disk struct {
 
 var never time.Time
 
+// processorsAtStart is what a keeper has before it opens its one disk.
+var processorsAtStart = runtime.GOMAXPROCS(0)
+
 // Open opens an image. A copy that is about to boot locks it, and must be its only user. A
 // staged copy only lets its QEMU see the image's size, and must then call Rest.
 func Open(dirs guestfile.Dirs, path string, id fleet.DiskID, staged bool) (*Disk, error) {
@@ -82,7 +85,7 @@ func Open(dirs guestfile.Dirs, path string, id fleet.DiskID, staged bool) (*Disk
 	d.changed.L = &d.mu
 	// A goroutine keeps its processor for a while after it blocks in the kernel. Without
 	// processors of their own, the workers could keep the gate waiting for one.
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + workers*len(d.layers))
+	runtime.GOMAXPROCS(processorsAtStart + workers*len(d.layers))
 	return d, nil
 }
 
