@@ -59,8 +59,18 @@ Our first version asked for 3 s, and counted only jobs as a reason to hurry. The
 gave up before the leader had yielded. And a drain lost about 8 of the 10 s for which it waits for a silent host. The leader now calls its silent hosts while the
 standby does, and a check counts too.
 
-In a model where each controller misses each host one time in five, one finding makes the leader yield, and lasting evidence never does in an hour. We could not show the
-same in a lab: with 30% of eight hosts' packets dropped for four minutes, on an overloaded machine, neither the old code nor the new yielded.
+In a model where each controller misses each host one time in five, one finding makes the leader yield, and lasting evidence never does in an hour. That model was too kind. It drew
+each miss afresh, but a call goes over a TCP connection, which falls silent for seconds after a few losses in a row. A lab showed it, on an overloaded machine, with six hosts, a
+drain under way, and a share of the agents' packets dropped at both controllers (`TestNoLeaderYieldsForLossThatBothControllersSuffer`):
+
+| The leader yields on | Loss | Minutes | Yields |
+| --- | --- | --- | --- |
+| one finding | 30 to 50% | 3 | 3 |
+| lasting evidence | 30 to 50% | 18 | 2 |
+| lasting evidence, after 32 new connections | 40% | 13 | 0 |
+
+A leader that is about to yield now opens 32 TCP connections at once to the silent hosts. If one succeeds, the path is lossy and not cut, and the evidence must span 20 s.
+A true cut takes 250 ms longer to act on. Those counts are small, and a connection that stays stuck for 20 s can still cost a change of leader.
 
 ## A forgotten host's address
 

@@ -51,6 +51,7 @@ func controllerCommand() *cobra.Command {
 		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, authority, store,
 			controller.Agents(node.Identity), reflector.NewClient(node.Identity, reflectors))
 		c.Webhooks = webhooks
+		c.Connects = controller.AgentConnects
 		node.Check(c.Ready)
 		node.Metrics.MustRegister(c.Metrics())
 

@@ -39,6 +39,10 @@ type Controller struct {
 	// Webhooks get every event. Set them before Run.
 	Webhooks []*events.Webhook
 
+	// Connects tells a path that loses packets from one that is cut. On a real network, set it to
+	// AgentConnects before Run. Otherwise every silent host counts as cut off.
+	Connects func(context.Context, fleet.Host) bool
+
 	self   ledger.Leader
 	ledger *ledger.Client
 	fleet  *inventory.Inventory // a standby keeps it too, to take over at once
@@ -68,8 +72,10 @@ type term struct {
 func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, agents inventory.Dial, routes Routes) *Controller {
 	hosts := inventory.New(store, agents)
 	confirmed := &confirmations{routes: routes, inventory: hosts}
-	candidate := &reach.Candidate{Self: self, Ledger: store, Fleet: reachableFleet{hosts, confirmed}}
-	return &Controller{self: self, ledger: store, fleet: hosts, routes: routes, confirmed: confirmed, reach: candidate, authority: authority}
+	c := &Controller{self: self, ledger: store, fleet: hosts, routes: routes, confirmed: confirmed, authority: authority}
+	connects := func(ctx context.Context, h fleet.Host) bool { return c.Connects != nil && c.Connects(ctx, h) }
+	c.reach = &reach.Candidate{Self: self, Ledger: store, Fleet: reachableFleet{hosts, confirmed, connects}}
+	return c
 }
 
 // Agents reaches each host's agent at its port, and checks that it is that host.

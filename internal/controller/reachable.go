@@ -2,7 +2,10 @@ package controller
 
 import (
 	"context"
+	"net"
+	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +19,7 @@ import (
 type reachableFleet struct {
 	inventory *inventory.Inventory
 	routes    *confirmations
+	connects  func(context.Context, fleet.Host) bool
 }
 
 func (f reachableFleet) Hosts() []string {
@@ -44,6 +48,34 @@ func (f reachableFleet) Probe(ctx context.Context, hosts []string) (silent []str
 		}
 	}
 	return silent
+}
+
+func (f reachableFleet) AnyPacketPasses(ctx context.Context, hosts []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	var passed atomic.Bool
+	var tries sync.WaitGroup
+	for i := 0; i < connectTries && len(hosts) > 0; i++ {
+		if h, known := f.inventory.Host(hosts[i%len(hosts)]); known {
+			tries.Go(func() {
+				if f.connects(ctx, h.Host) {
+					passed.Store(true)
+					cancel()
+				}
+			})
+		}
+	}
+	tries.Wait()
+	return passed.Load()
+}
+
+// AgentConnects reports whether a new TCP connection reaches the host's agent. That takes one packet each way.
+func AgentConnects(ctx context.Context, h fleet.Host) bool {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", netip.AddrPortFrom(h.Addr, fleet.AgentPort).String())
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
 }
 
 // answers goes by a host's latest report, and asks the reflectors afresh.

@@ -35,6 +35,11 @@ const (
 	// takes to restart.
 	yieldAfterSilence = time.Second
 
+	// Before it yields, a leader opens connectTries connections at once to the silent hosts. If half
+	// of all packets are lost each way, all of them fail one time in 10,000. connectTimeout is a guess.
+	connectTries   = 32
+	connectTimeout = 250 * time.Millisecond
+
 	// maxParallelProbes bounds the hosts that are called at a time to find that out. It
 	// is a guess, and about what the leader polls in half a second.
 	maxParallelProbes = 256

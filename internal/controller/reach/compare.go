@@ -48,7 +48,7 @@ type evidence struct {
 	rounds int
 
 	silent   []string             // at the last look
-	returned map[string]time.Time // when each host last stopped being silent
+	returned map[string]time.Time // when each host was last found not to be cut off, after a silence
 }
 
 func (e *evidence) forget() {
@@ -75,6 +75,13 @@ func (e *evidence) noteSilent(silent []string, now time.Time) {
 	e.leaderLacks = slices.DeleteFunc(e.leaderLacks, answers)
 	if len(e.leaderLacks) == 0 {
 		e.forget()
+	}
+}
+
+// noteLossy is for a path that fails calls and yet carries some packets, and so is not cut.
+func (e *evidence) noteLossy(now time.Time) {
+	for _, host := range e.onlyStandbyReaches() {
+		e.returned[host] = now
 	}
 }
 

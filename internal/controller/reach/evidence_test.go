@@ -56,6 +56,20 @@ func TestALeaderDoesNotYieldForLossThatBothControllersSuffer(t *testing.T) {
 	}
 }
 
+func TestAHostThatSomePacketsReachNeedsLongEvidence(t *testing.T) {
+	var e evidence
+	start := time.Unix(1e9, 0)
+	for after := time.Duration(0); after <= longEvidence; after += time.Second {
+		now := start.Add(after)
+		e.noteSilent([]string{"a"}, now)
+		e.add(finding{ledger.Leader{Name: "c1"}, []string{"a"}, nil}, nil, now)
+		e.noteLossy(now)
+		if yields := e.lasting(true, now); yields != (after == longEvidence) {
+			t.Errorf("after %v, whether the leader yields is %v", after, yields)
+		}
+	}
+}
+
 func TestOneHostChangesTheLeaderOnlyOnce(t *testing.T) {
 	causes, start := loneCauses{}, time.Unix(1e9, 0)
 	tests := []struct {

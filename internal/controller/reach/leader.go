@@ -31,6 +31,9 @@ func (c *Candidate) YieldIfOutdone(term context.Context, jobs Jobs) {
 		}
 		found, answered := c.findBetterStandby(term, lacks, jobs)
 		gathered.add(found, jobs.Needed(), time.Now())
+		if gathered.lasting(jobs.Busy(), time.Now()) && c.Fleet.AnyPacketPasses(term, gathered.onlyStandbyReaches()) {
+			gathered.noteLossy(time.Now())
+		}
 		if gathered.lasting(jobs.Busy(), time.Now()) {
 			if c.believes(term, gathered.onlyStandbyReaches()) && c.yield(term, gathered.standby) {
 				return

@@ -32,6 +32,10 @@ type Fleet interface {
 
 	// Probe calls the hosts now, and names those that do not answer.
 	Probe(ctx context.Context, hosts []string) []string
+
+	// AnyPacketPasses reports whether any of many packets gets to one of the hosts and back. Calls
+	// cannot show that: after a few losses in a row, TCP sends nothing for seconds.
+	AnyPacketPasses(ctx context.Context, hosts []string) bool
 }
 
 // Jobs is what a leader is working on.

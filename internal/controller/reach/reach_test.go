@@ -97,6 +97,8 @@ func (v *view) Probe(_ context.Context, hosts []string) []string {
 	return slices.DeleteFunc(slices.Clone(hosts), func(h string) bool { return !slices.Contains(v.lacks, h) })
 }
 
+func (*view) AnyPacketPasses(context.Context, []string) bool { return false }
+
 type noJobs struct{}
 
 func (noJobs) Busy() bool              { return false }
