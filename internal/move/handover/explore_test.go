@@ -37,7 +37,7 @@ func TestEveryHistory(t *testing.T) {
 		{moves: 2, retries: 1},
 	}
 	if *deep {
-		searches = append(searches, bounds{moves: 1, faults: 2, restores: true, retries: 1, liar: true})
+		searches = append(searches, bounds{moves: 1, faults: 2, retries: 1, liar: true}) // with backups too, it outgrows 9 GiB
 	}
 	for _, b := range searches {
 		states, problem := explore(b, bug{})
