@@ -50,7 +50,10 @@ A host keeps the last 256KiB that the guest has written since it booted or arriv
 			if err != nil {
 				return fmt.Errorf("take over the terminal: %w", err)
 			}
-			defer func() { _ = term.Restore(keyboard, settings) }() // fails only if the terminal has gone
+			defer func() {
+				_ = term.Restore(keyboard, settings) // fails only if the terminal has gone
+				fmt.Fprintf(c.status, "\nleft the console of %s\n", port.vm)
+			}()
 		}
 		return port.attach(ctx, cmd.InOrStdin())
 	})
@@ -117,7 +120,14 @@ func (p *serialPort) attach(ctx context.Context, keyboard io.Reader) error {
 			return nil
 		}
 		input, _, detach := bytes.Cut(input, []byte{detachKey})
+		if detach && len(input) == 0 {
+			return nil
+		}
 		output, err := p.exchange(ctx, input)
+		if err != nil && len(input) > 0 {
+			// To send it again could type it twice.
+			fmt.Fprintf(p.cluster.status, "\r\nwarning: what you last typed may not have reached %s\r\n", p.vm)
+		}
 		rest = consolePollInterval
 		switch {
 		case detach:
