@@ -14,8 +14,9 @@ const (
 	// usually takes 104 to 129 µs (journal/stand-in.md).
 	frameOverdue = 500 * time.Microsecond
 
-	// maxBatch is how many requests share one write to the disk, inside Linux. It is a guess.
-	maxBatch = 64
+	// maxBatch is how many requests share one write to the disk, inside Linux. A guest keeps up
+	// with a thousand requests a second for as long as a write takes less than a second.
+	maxBatch = 1024
 
 	// receiveBuffer holds all the requests that waited through a pause, which arrive
 	// at once. It is a guess.
