@@ -1,4 +1,4 @@
-.PHONY: ferry package check lint generated-is-current unit simulation test test-ci test-simulation test-hosts test-upgrade test-all record-release vulnerabilities rig bench bench-faults bench-network generate generate-proto generate-ebpf docs
+.PHONY: ferry package check lint generated-is-current unit simulation test test-ci test-simulation test-hosts test-upgrade test-all record-release vulnerabilities rig bench bench-faults bench-disk bench-network generate generate-proto generate-ebpf docs
 
 # Tests share out the machine's cores, so two targets must not run at once.
 .NOTPARALLEL:
@@ -126,6 +126,11 @@ bench-faults: ferry
 # bench-network compares one TCP flow between two TAPs with a plain Linux bridge and VXLAN.
 bench-network:
 	go test ./test/throughput -run '^$$' -bench OneFlow -benchtime 7x
+
+# bench-disk compares a guest's disk under Ferry and under plain QEMU. It takes about five minutes, and 10 GB of /var/tmp.
+bench-disk:
+	.ci/install
+	go test ./test -run '^$$' -bench '^BenchmarkDisk$$' -benchtime 1x
 
 # Generated code is checked in.
 generate: generate-proto generate-ebpf

@@ -21,7 +21,7 @@ copies differ. `TestTrackingSeesAReadThatOutlastsAPass` shows that on the direct
 - **Run the qcow2 driver in `qemu-storage-daemon` during a move.** No pause would ever touch the storage. But the guest's QEMU would have to open
   the image again afterwards, with the guest silent for several reads. We did not build it.
 
-`BenchmarkDisk` runs one emulated guest under each, in turns of a second. These are four runs, on four cores of a very busy machine. The
+`BenchmarkDisk` (`make bench-disk`) ran one emulated guest under each, in turns of a second; it has since dropped the bouncing driver. These are four runs, on four cores of a very busy machine. The
 emulator, and not the storage, limits every rate, and a share varies by about ten points between runs.
 
 | Load | Plain QEMU, a second | Ferry, not moving | Bouncing for life | Ferry, moving or prepared | Longest gap in ms: usual | switching | switching back |
@@ -45,6 +45,21 @@ allocating writes one at a time, one run had gaps of 96 and 65 ms for the two sw
   tenants' images to it. On NFS and FUSE, a seccomp filter hands that one call to the keeper.
 - **The guest may not turn its write cache off.** As we read it, QEMU does not apply that setting when it loads the device, so a moved guest
   would stop flushing a disk that had a cache again.
+
+## A switch is rehearsed
+
+On an overloaded machine, guests with disks twice lost requests outside any move, in silences of up to 2 s. We blamed the flush of the switch back. Nothing can
+cut a switch short, so the keeper now times its own flush and probe, adds the mean time of the guest's requests meanwhile, and switches only if the sum fits the
+VM's `max_silence`. Otherwise a move waits for a better moment, and a disk that has moved stays on the keeper's path.
+
+That bounds the silence, unless the storage stalls just after a rehearsal. A silence alone should lose nothing, and two other things did:
+
+- Frames for a QEMU whose main loop waits now overflow into the VM's port, which holds 16,384. `TestAGuestLosesNoFrameWhileItsDiskChangesPath` stalls the storage
+  inside a switch, and sends four times what the guest's TAP holds.
+- The lab's own guest answered at most 64 requests for each write to its disk. At a thousand requests a second, it fell behind for good once a write took 64 ms. In one
+  overloaded run it was 7 s behind when its own socket overflowed, and the forwarder had dropped nothing. It now answers up to 1,024.
+
+We did not reproduce the two first failures, so we do not know which of these caused them.
 
 ## The seven defects
 
@@ -87,7 +102,7 @@ its own copy of the image at the same path. Block devices were tried only as loo
 ## What is left
 
 - A prepared VM pays the price of a moving one for as long as it waits. The bouncing driver would suit that time, at the cost of one more switch.
-- Each switch silences the guest for as long as its queue of requests takes, and for all of a stall that begins just then.
+- A switch silences the guest for all of a stall that begins just after its rehearsal.
 - A guest that is filling a qcow2 image has its pause lengthened by a few writes. If that ends the move, the reason names the storage.
 - If the NFS server restarts in the second or so for which both hosts have the image open, the source may still lose its locks. The guest then
   waits in `disk-error`.

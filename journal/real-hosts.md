@@ -50,6 +50,9 @@ The Debian guest no longer runs systemd. The hosts do, and they are where Ferry 
 - **A trial lost requests**: 3 of 3,351 while its starved guest was silent for 19 and 32 s, and in another run 7 of 832 with a silence of 6 s. We
   first suspected that the guest gave up on ARP, but the second run had a fixed entry. We now suspect `fq_codel`, which drops packets that
   have waited, so the guest and the hosts use plain queues. No counter has confirmed that.
+- **A nested guest hung once, and that is not cured.** It had never been moved or tracked. Its only CPU spun on a lock with interrupts off, and its memory held an
+  interrupt's frame with `RFLAGS` of `0x46`, at an instruction that crosses a page. So it was interrupted while interrupts were off, which we take for the emulator's fault.
+  The sign is a guest that answers nothing, while its host's `irq_exits` rises and `irq_injections` does not.
 - **The tests do not run beside the labs.** Each set shares out all the cores, so together they would overload the machine, and the labs
   would pay for that.
 

@@ -1,7 +1,7 @@
 # A review of the storage
 
 An independent review broke the storage under [the disks' design](disks-between-moves.md), at 8616a4f, and looked for a lost write, a second writer
-or wrong memory. It found two ways to lose a confirmed write: the first is closed for a move and remains QEMU's own between moves, and the second is open.
+or wrong memory. It found two ways to lose a confirmed write, and both are now closed.
 
 ## QEMU ignores a failed read
 
@@ -34,20 +34,33 @@ The class is "QEMU acts on a read that the keeper has failed", and a read that a
 | Accept any alignment, and merge blocks in the keeper | Considered. It needs locks on ranges, which QEMU has already. |
 | **Fail the next write to a block whose read has failed** | Chosen. QEMU then tries both again. An innocent write is only delayed. |
 
-`TestQEMUDoesNotRuinABlockThatItFailedToRead` makes nine kinds of partial write with `qemu-io`, and all nine did damage before the fix. On the direct path the
-keeper sees no request, so a guest between moves has plain QEMU's risk, and [the guide](../docs/qemu.md#disks) warns of it.
+`TestQEMUDoesNotRuinABlockThatItFailedToRead` makes nine kinds of partial write with `qemu-io`, and all nine did damage before the fix.
 
-## What is open
+### Between moves
 
-- **A stopped VM starts from another host's file.** *Reproduced* on Debian hosts that each had their own file at the disk's path. After `ferry vm stop` and
-  `ferry vm start --at`, a flushed write was missing, and `ferry audit` was clean. A move proves identity by a lock, and a stopped VM holds none. A cure could
-  mark a local image with an extended attribute at its first boot, and refuse a later boot without it.
-- **A block device can get two writers.** *By reading.* Its lock is on a file on NFS. A host that loses that lock is fenced from the file, but not from the device.
-- **`ferry recover --resume` gives QEMU the qcow2 tables from before the pause.** *By reading.* If the destination has written, the image itself is then at risk,
-  and not only the guest's file systems. The command already warns of corruption.
-- **An image that is ruined already ends its QEMU.** *Reproduced.* The keeper repeats a `cont` that was refused for the image's sake, and the next
-  `blockdev-reopen` fails an assertion.
-- **The two switches of a move are silences that nothing forecasts.** *By reading:* QEMU's main loop, which also carries the guest's frames, waits for the disk's queue.
+On the direct path the keeper sees no request, so a guest that was not moving kept plain QEMU's risk.
+
+| Option | Verdict |
+| --- | --- |
+| Stay on the keeper's path wherever QEMU reads in order to write | Considered. That is every qcow2 image that is not on NFS, and it costs half the disk's speed. |
+| Give the guest a disk with larger blocks | Considered. A guest's partitions depend on that size, and QEMU's own writes to its tables would remain. |
+| Have QEMU's `blkdebug` filter fail a write that follows a failed read | Considered. It has no event for a failed read, and one state for all requests. |
+| **Hand those reads to the keeper with a seccomp filter** | Chosen. The keeper repeats a read until it works. |
+
+The filter must not catch the guest's own reads of 4 KiB, which look the same but for their buffer. So it is added only once QEMU has mapped the guest's
+memory, and passes every read into that. The keeper cannot fail the write here, as it does during a move, because the filter would then have to catch every
+write. A read that never works therefore holds its request for good; the VM shows `disk-error` meanwhile.
+`TestAFailedReadDoesNotRuinTheRestOfABlock` has a guest write single sectors while reads fail.
+
+## The review's other findings
+
+| Finding | Now |
+| --- | --- |
+| A stopped VM started from another host's file at the same path, and a flushed write was missing. | The VM's record says which disk it has, and it boots from no other. |
+| A host that loses its NFS lock on a block device's lock file can still write to the device. | Ferry refuses a device that is on record as another VM's. Nothing but the lock keeps other programs, or another cluster, away. |
+| `ferry recover --resume` gave QEMU the qcow2 tables from before the pause, although the destination might have written. | A source forgets its tables when it releases the guest. |
+| QEMU failed an assertion when it was told to reopen an image that it had given up. | The keeper switches no such image, and refuses to boot one. Damage that QEMU first meets during a switch still ends it. |
+| The two switches of a move were silences that nothing bounded. | Each is [rehearsed](disks-between-moves.md#a-switch-is-rehearsed). No dry run forecasts them. |
 
 ## What held
 

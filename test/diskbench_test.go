@@ -20,7 +20,7 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/qemu"
 )
 
-// BenchmarkDisk gives the figures in journal/disks-between-moves.md; run it with -benchtime 1x. The same
+// BenchmarkDisk gives the figures in journal/disks-between-moves.md; `make bench-disk` runs it. The same
 // emulated guest runs each load under Ferry and under plain QEMU with cache=none. They take
 // turns of a second, so that they meet the same noise.
 func BenchmarkDisk(b *testing.B) {
@@ -58,8 +58,6 @@ func (l diskLoad) measure(b *testing.B, g *diskGuest) {
 	contenders := map[string]loadedGuest{
 		"ferry": ferry,
 		"plain": g.startPlain(fmt.Sprintf("format=%s,file=%s", l.format, l.newImage(g, "plain"))),
-		// The quorum driver reads into its own buffer, and so would keep tracking true for life.
-		"quorum": g.startPlain(fmt.Sprintf("driver=quorum,vote-threshold=1,children.0.driver=%s,children.0.file.filename=%s", l.format, l.newImage(g, "quorum"))),
 	}
 	g.awaitDirect(vm)
 	for _, c := range contenders {
@@ -77,10 +75,11 @@ func (l diskLoad) measure(b *testing.B, g *diskGuest) {
 	for name := range contenders {
 		b.ReportMetric(median(rates[name]), name+"-IOPS")
 	}
+	b.ReportMetric(100*median(rates["ferry"])/median(rates["plain"]), "%-of-plain")
 
 	ferry.watch(1, func() { ferry.signal(unix.SIGCONT) })
 	b.ReportMetric(ferry.watch(2, func() {}).gap, "usual-gap-ms")
-	b.ReportMetric(ferry.watch(1, func() { must.Do(b, vm.PrepareTracking(b.Context())) }).gap, "switch-gap-ms")
+	b.ReportMetric(ferry.watch(1, func() { must.Do(b, vm.PrepareTracking(b.Context(), time.Hour)) }).gap, "switch-gap-ms")
 	b.ReportMetric(median(ferry.watch(5, func() {}).rates), "moving-IOPS")
 
 	g.pause(vm)

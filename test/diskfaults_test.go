@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"crypto/rand"
+	encoding "encoding/binary"
 	"errors"
 	"os"
 	"os/exec"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -102,7 +104,7 @@ func TestAGuestWaitsOutItsStoragesErrors(t *testing.T) {
 		}
 		g.awaitDirect(vm)
 		strike()
-		must.Do(g, vm.PrepareTracking(g.Context()))
+		must.Do(g, vm.PrepareTracking(g.Context(), time.Hour))
 		strike()
 		g.awaitLines(g.move(vm, g.image), "checked", 8)
 	})
@@ -232,4 +234,152 @@ func TestTrackingSeesAReadThatOutlastsAPass(t *testing.T) {
 	if missed := missedPages(); missed > 0 { // the pause has left the disk on the served path
 		t.Errorf("tracking missed %d pages", missed)
 	}
+}
+
+// writeSectors is a guest's script. It keeps writing the second sector of each block of 4 KiB.
+const writeSectors = `
+yes new | head -c 512 >/tmp/sector
+for round in $(seq 100000); do
+	dd if=/tmp/sector of=/dev/vda seek=$((round % 64 * 8 + 1)) oflag=direct status=none || echo "FAILED to write"
+	echo checked
+done`
+
+// QEMU takes FUSE to have blocks of 4 KiB, so it reads a block for each of this guest's writes.
+func TestAFailedReadDoesNotRuinTheRestOfABlock(t *testing.T) {
+	g := newDiskGuest(t, "raw", writeSectors, 0o600)
+	old := bytes.Repeat([]byte("old "), 1<<20)
+	must.Do(t, os.WriteFile(g.image, old, 0))
+	here := mountImage(t, g.image)
+	vm := g.launch(here.path, false)
+	g.awaitDirect(vm)
+	g.awaitLines(vm, "checked", 2)
+
+	here.failReads.Store(true)
+	reads := here.read.Load()
+	g.await("reads fail", func() bool { return here.read.Load() > reads+4 })
+	g.await("the keeper reports that", func() bool { return strings.Contains(must.Get(vm.DiskStatus()).Fault, "a read failed") })
+	here.failReads.Store(false)
+	g.awaitLines(vm, "checked", 2)
+
+	const sector = 512
+	image := must.Get(os.ReadFile(g.image))
+	for at := 0; at < len(old); at += sector {
+		if at%fleet.PageSize != sector && !bytes.Equal(image[at:][:sector], old[:sector]) {
+			t.Fatalf("the sector at %d has changed, and the guest never wrote it", at)
+		}
+	}
+}
+
+// The storage stalls at the worst moment, when QEMU has begun to switch, and for longer than a
+// client would need to fill the guest's TAP.
+func TestAGuestLosesNoFrameWhileItsDiskChangesPath(t *testing.T) {
+	reserve(t, 2, fleet.GiB)
+	dir := must.Get(os.MkdirTemp(workDir, "disk-"))
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	image := filepath.Join(dir, "disk.raw")
+	must.Do(t, os.WriteFile(image, make([]byte, fleet.MiB), 0o600))
+	here := mountImage(t, image)
+	c := newFrameClient(t, func(g *fleet.Guest) { g.Disk = here.path })
+	waiter := diskGuest{TB: t}
+
+	must.Do(t, c.running.PrepareTracking(t.Context(), time.Hour))
+	here.stallOnlyProbes.Store(true)
+	here.stall()
+	must.Do(t, c.running.EndTracking())
+	waiter.await("QEMU's main loop waits for the storage", func() bool { return here.waiting.Load() > 0 })
+	c.add(4000)
+	here.endStall()
+	c.awaitReplies(c.sent)
+	waiter.awaitDirect(c.running.Copy)
+}
+
+// The storage works, but is slower than the guest's policy allows a switch to be.
+func TestADiskChangesItsPathOnlyWhenThatFitsThePolicy(t *testing.T) {
+	g := newDiskGuest(t, "qcow2", checkDisk, 0o600)
+	const maxSilence = time.Second
+	here := mountImage(t, g.image)
+	vm := g.launch(here.path, false)
+	g.awaitLines(vm, "checked", 8)
+	g.awaitDirect(vm)
+
+	here.latency.Store(int64(maxSilence))
+	if err := vm.PrepareTracking(t.Context(), maxSilence); err == nil || !strings.Contains(err.Error(), here.path) || !isDirect(vm) {
+		t.Fatalf("want the disk to stay as it is, and the error to name it: %v", err)
+	}
+	here.latency.Store(0)
+	g.await("the disk changes over", func() bool { return vm.PrepareTracking(t.Context(), maxSilence) == nil })
+
+	here.latency.Store(int64(maxSilence))
+	must.Do(t, vm.EndTracking())
+	for end := time.Now().Add(8 * maxSilence); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if isDirect(vm) {
+			t.Fatal("the disk went back to the direct path on slow storage")
+		}
+	}
+	here.latency.Store(0)
+	g.awaitDirect(vm)
+	g.awaitLines(vm, "checked", 8)
+}
+
+// ruinCluster makes a qcow2 image's entry for one of its first clusters point into the middle of another.
+func (g *diskGuest) ruinCluster(n uint64) {
+	const firstTableOffset, entrySize, flags = 40, 8, 1 << 63
+	must.Do(g, exec.Command("qemu-io", "-c", "write 0 1M", g.image).Run())
+	image := must.Get(os.ReadFile(g.image))
+	follow := func(offset uint64) uint64 { return encoding.BigEndian.Uint64(image[offset:]) &^ flags }
+	entry := follow(follow(firstTableOffset)) + n*entrySize
+	encoding.BigEndian.PutUint64(image[entry:], (follow(entry)+512)|flags)
+	must.Do(g, os.WriteFile(g.image, image, 0))
+}
+
+func TestAnImageThatQEMUGivesUpAsItStartsIsRefused(t *testing.T) {
+	g := newDiskGuest(t, "qcow2", "", 0o600)
+	g.ruinCluster(0)
+	g.spec.Guest.Disk = g.image
+	tap := idlePort(g)
+	defer tap.Close()
+	vm, err := keeper.Launch(t.Context(), keeper.Config{Dir: g.dir, GuestDirs: guestfile.Anywhere}, g.spec, nil, tap, false)
+	if err == nil {
+		vm.Destroy()
+	}
+	if err == nil || !strings.Contains(err.Error(), "qemu-img check") {
+		t.Errorf("booting gave %v", err)
+	}
+}
+
+func TestARuinedImageDoesNotEndItsGuest(t *testing.T) {
+	g := newDiskGuest(t, "qcow2", "echo booted; read go; dd if=/dev/vda of=/dev/null bs=64k skip=9 count=1 iflag=direct; sleep 1h", 0o600)
+	g.ruinCluster(9)
+	vm := g.launch(g.image, false)
+	g.await("the guest has booted", func() bool { return strings.Contains(g.console(vm), "booted") })
+	g.awaitDirect(vm)
+	must.Get(vm.Console(0, []byte("\n")))
+	g.await("the keeper reports the damage", func() bool {
+		g.console(vm) // which says why, if the guest has died
+		status, _ := vm.DiskStatus()
+		return status.Fault != ""
+	})
+	if err := vm.PrepareTracking(t.Context(), time.Hour); err == nil || !strings.Contains(err.Error(), "qemu-img check") {
+		t.Errorf("preparing a move gave %v", err)
+	}
+	must.Get(vm.DiskStatus())
+}
+
+// An operator resumes the source's memory, although the destination has run and written.
+func TestASourceThatResumesAfterItsReleaseReadsTheImagesTablesAgain(t *testing.T) {
+	g := newDiskGuest(t, "qcow2", "echo booted; read go; dd if=/dev/urandom of=/dev/vda bs=64k count=8 oflag=direct; echo wrote; sleep 1h", 0o600)
+	source := g.launch(g.image, false)
+	g.await("the guest has booted", func() bool { return strings.Contains(g.console(source), "booted") })
+	destination := g.launch(g.image, true)
+	must.Do(t, g.verify(source, destination))
+	must.Do(t, g.load(source, destination, g.pause(source)))
+	must.Do(t, source.Release(nil))
+	for _, vm := range []*keeper.Copy{destination, source} {
+		must.Do(t, vm.Resume(nil))
+		must.Get(vm.Console(0, []byte("\n")))
+		g.await("the guest has written", func() bool { return strings.Contains(g.console(vm), "wrote") })
+		g.pause(vm) // which writes the tables out
+		must.Do(t, vm.Destroy())
+	}
+	g.qemuImg("check", "--force-share", g.image)
 }

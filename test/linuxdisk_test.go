@@ -159,7 +159,7 @@ func (g *diskGuest) pause(source *keeper.Copy) (devices []byte) {
 
 func (g *diskGuest) prepare(source *keeper.Copy) {
 	g.Helper()
-	must.Do(g, source.PrepareTracking(g.Context()))
+	must.Do(g, source.PrepareTracking(g.Context(), time.Hour))
 	g.await("the guest is ready to pause", func() bool {
 		ready, err := source.PreparePause(time.Hour)
 		must.Do(g, err)
@@ -175,15 +175,17 @@ func (g *diskGuest) verify(source, destination *keeper.Copy) error {
 // awaitDirect returns once QEMU has the image open itself, and is using it.
 func (g *diskGuest) awaitDirect(vm *keeper.Copy) {
 	g.Helper()
-	g.await("QEMU opens the image", func() bool {
-		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", vm.Memory().Pid))
-		images := slices.DeleteFunc(descriptors, func(link string) bool {
-			target, _ := os.Readlink(link)
-			return target != vm.Spec().Guest.Disk
-		})
-		return len(images) > 1 // the first is the one that the keeper passed
-	})
+	g.await("QEMU opens the image", func() bool { return isDirect(vm) })
 	must.Get(vm.DiskStatus()) // the keeper answers when it has finished the switch
+}
+
+func isDirect(vm *keeper.Copy) bool {
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", vm.Memory().Pid))
+	images := slices.DeleteFunc(descriptors, func(link string) bool {
+		target, _ := os.Readlink(link)
+		return target != vm.Spec().Guest.Disk
+	})
+	return len(images) > 1 // the first is the one that the keeper passed
 }
 
 // load gives a staged copy all of a paused one. That is the last step before the commit.
@@ -351,7 +353,7 @@ func TestAGuestIsNotPausedWhileItsStorageIsStalled(t *testing.T) {
 		here := mountImage(g, g.image)
 		vm := g.launch(here.path, false)
 		g.awaitLines(vm, "checked", 8)
-		must.Do(g, vm.PrepareTracking(g.Context()))
+		must.Do(g, vm.PrepareTracking(g.Context(), time.Hour))
 		here.stall()
 		defer here.endStall()
 		g.await("a request is stuck", func() bool { return here.waiting.Load() > 0 })

@@ -31,7 +31,7 @@ func TestAGuestWithAFullRingGetsEveryFrameOnce(t *testing.T) {
 	for _, queues := range []int{0, 2} {          // the NIC of an earlier Ferry, and one with several queues
 		t.Run(fmt.Sprint("queues=", queues), func(t *testing.T) {
 			reserve(t, 2, fleet.GiB)
-			c := newFrameClient(t, queues)
+			c := newFrameClient(t, func(g *fleet.Guest) { g.NetQueues = queues })
 			for pause := 1; pause <= pauses; pause++ {
 				next := c.running
 				if pause%movesEvery == 0 {
@@ -72,7 +72,7 @@ type wiredCopy struct {
 var frameClientNIC = fleet.NIC{MAC: fleet.MAC{2, 0, 0, 0, 0, 2}, IP: netip.MustParseAddr("100.64.0.2")}
 
 // newFrameClient returns once the guest answers.
-func newFrameClient(t *testing.T, queues int) *frameClient {
+func newFrameClient(t *testing.T, configure func(*fleet.Guest)) *frameClient {
 	c := &frameClient{T: t, dir: must.Get(os.MkdirTemp(workDir, "frames-"))}
 	t.Cleanup(func() { os.RemoveAll(c.dir) })
 	image := must.Get(linux.Recipe{Ferry: binary(t)}.Build(filepath.Join(c.dir, "initrd")))
@@ -80,7 +80,7 @@ func newFrameClient(t *testing.T, queues int) *frameClient {
 	c.spec.Memory = linux.MinMemory
 	c.spec.Guest = image.Guest("linux", fleet.Workload{})
 	c.spec.Guest.Accelerator = fleet.TCG
-	c.spec.Guest.NetQueues = queues
+	configure(&c.spec.Guest)
 	c.running = c.launch(false)
 	for deadline := time.Now().Add(writerTimeout); ; {
 		c.send(service.Request{Op: service.Read})

@@ -39,7 +39,7 @@ type mount struct {
 	opened  atomic.Int32 // files that are open
 	latency atomic.Int64 // of each read and write
 
-	failReads, stallOnlyWrites, full atomic.Bool
+	failReads, stallOnlyWrites, stallOnlyProbes, full atomic.Bool
 }
 
 func mountImage(t testing.TB, image string) *mount {
@@ -103,12 +103,12 @@ func (m *mount) endStall() {
 }
 
 func (m *mount) waitOutStall() {
-	if !m.stallOnlyWrites.Load() {
-		m.waitToWrite()
+	if !m.stallOnlyWrites.Load() && !m.stallOnlyProbes.Load() {
+		m.waitUntilResumed()
 	}
 }
 
-func (m *mount) waitToWrite() {
+func (m *mount) waitUntilResumed() {
 	m.mu.Lock()
 	resumed := m.resumed
 	m.mu.Unlock()
@@ -164,7 +164,7 @@ func (m *mount) Getlk(_ context.Context, own fs.FileHandle, _ uint64, lock *fuse
 }
 
 func (m *mount) Allocate(ctx context.Context, _ fs.FileHandle, offset, size uint64, mode uint32) syscall.Errno {
-	m.waitToWrite()
+	m.waitUntilResumed()
 	if caller, _ := fuse.FromContext(ctx); caller.Uid != 0 && !m.writableByAll() {
 		return syscall.EACCES
 	}
@@ -181,6 +181,9 @@ func (m *mount) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) s
 
 func (m *mount) Read(_ context.Context, _ fs.FileHandle, into []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	m.waitOutStall()
+	if m.stallOnlyProbes.Load() && len(into) == 1 { // QEMU looks for the size of a block as it opens a file
+		m.waitUntilResumed()
+	}
 	m.read.Add(1)
 	time.Sleep(time.Duration(m.latency.Load()))
 	if m.failReads.Load() {
@@ -194,7 +197,7 @@ func (m *mount) Read(_ context.Context, _ fs.FileHandle, into []byte, offset int
 }
 
 func (m *mount) Write(_ context.Context, _ fs.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
-	m.waitToWrite()
+	m.waitUntilResumed()
 	time.Sleep(time.Duration(m.latency.Load()))
 	if m.full.Load() {
 		return 0, syscall.ENOSPC

@@ -30,7 +30,8 @@ func (m *Outbound) checkDisk() (*diskCheck, error) {
 	if !vm.HasDisk() {
 		return nil, nil
 	}
-	if err := vm.PrepareTracking(m.copying); err != nil {
+	policy := m.progress.grant().PolicyFor(m.spec.Policy)
+	if err := vm.PrepareTracking(m.copying, policy.MaxSilence); err != nil {
 		return nil, err
 	}
 	status, err := vm.DiskStatus()

@@ -12,13 +12,17 @@ import (
 type Storage interface {
 	// PrepareTracking makes every write that the disk makes to the guest's memory one that
 	// tracking sees, until EndTracking. That slows the disk. Pause fails without it.
-	PrepareTracking() (ready bool, err error)
+	// It fails if changing the disk over would keep the guest silent for longer than maxSilence.
+	PrepareTracking(maxSilence time.Duration) (ready bool, err error)
 	EndTracking()
 
 	// VerifyDisk proves that a staged copy has the very disk whose identity is given, and
 	// that the disk works. LoadDevices must follow within the lease. At any other time
 	// a staged copy does not have its disk open.
 	VerifyDisk(identity []byte, lease time.Duration) (ready bool, err error)
+
+	// ReleaseDisk says that another copy may write to a paused guest's disk from now on.
+	ReleaseDisk()
 
 	DiskStatus() DiskStatus
 
@@ -42,11 +46,12 @@ type DiskStatus struct {
 // Diskless is the Storage of a driver whose guests have none.
 type Diskless struct{}
 
-func (Diskless) PrepareTracking() (bool, error) { return true, nil }
-func (Diskless) EndTracking()                   {}
-func (Diskless) DiskStatus() DiskStatus         { return DiskStatus{} }
-func (Diskless) Tend() time.Duration            { return fleet.Forever }
-func (Diskless) EventFd() int                   { return -1 }
+func (Diskless) PrepareTracking(time.Duration) (bool, error) { return true, nil }
+func (Diskless) ReleaseDisk()                                {}
+func (Diskless) EndTracking()                                {}
+func (Diskless) DiskStatus() DiskStatus                      { return DiskStatus{} }
+func (Diskless) Tend() time.Duration                         { return fleet.Forever }
+func (Diskless) EventFd() int                                { return -1 }
 
 func (Diskless) VerifyDisk([]byte, time.Duration) (bool, error) {
 	return false, errors.New("the VM has no disk")

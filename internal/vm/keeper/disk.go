@@ -21,12 +21,13 @@ func (o op) isAboutDisk() bool {
 func (c *Copy) HasDisk() bool { return c.spec.Guest.Disk != "" }
 
 // PrepareTracking returns once tracking would see all that the VM's disk writes to its
-// memory. That lasts until EndTracking, or until this Copy is closed.
-func (c *Copy) PrepareTracking(ctx context.Context) error {
+// memory. That lasts until EndTracking, or until this Copy is closed. The guest is silent as its
+// disk changes over, so PrepareTracking waits for a moment when that fits maxSilence.
+func (c *Copy) PrepareTracking(ctx context.Context, maxSilence time.Duration) error {
 	if !c.HasDisk() {
 		return nil
 	}
-	err := c.doUntilReady(ctx, request{Op: opPrepareTracking})
+	err := c.doUntilReady(ctx, request{Op: opPrepareTracking, For: maxSilence})
 	if errors.Is(err, errTooOld) {
 		return fmt.Errorf("%s was started by a version of Ferry that cannot prove which disk it has; shut the guest down and start it again", c.spec.Name)
 	}
@@ -79,13 +80,13 @@ func (k *keeper) tendDisk() (fd int, next time.Duration) {
 	return k.driver.EventFd(), k.driver.Tend()
 }
 
-func (k *keeper) prepareTracking() error {
+func (k *keeper) prepareTracking(maxSilence time.Duration) error {
 	k.throttle.end()
 	k.runTimers()
 	if !k.guestMayRun() {
 		return errors.New("the guest is not running")
 	}
-	return unlessReady(k.driver.PrepareTracking())
+	return unlessReady(k.driver.PrepareTracking(maxSilence))
 }
 
 func (k *keeper) verifyDisk(identity []byte, lease time.Duration) error {

@@ -156,7 +156,7 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 	case opShutDown:
 		err = k.shutDown(q.For)
 	case opPrepareTracking:
-		err = k.prepareTracking()
+		err = k.prepareTracking(q.For)
 	case opEndTracking:
 		k.driver.EndTracking()
 	case opVerifyDisk:
@@ -237,6 +237,7 @@ func (k *keeper) release(label []byte) error {
 	if !k.gate.release(now, label) {
 		return ErrNotPaused
 	}
+	k.driver.ReleaseDisk()
 	// Without the record, a lab's judge only excuses less.
 	_ = witness.NoteRelease(k.machine.Witness, witness.Release{VM: k.machine.Spec.Name, At: now})
 	return nil

@@ -62,7 +62,7 @@ const (
 type request struct {
 	Op    op
 	Label []byte        `json:",omitempty"`
-	For   time.Duration `json:",omitempty"` // the watchdog, the lease, or the grace
+	For   time.Duration `json:",omitempty"` // the watchdog, the lease, the grace, or the longest silence
 	Share float64       `json:",omitempty"`
 
 	Offset     int64  `json:",omitempty"` // in the console's output

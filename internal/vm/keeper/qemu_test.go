@@ -62,7 +62,7 @@ func (r *rig) wantCounting() {
 
 // Pause first does what any move does to a VM's disk.
 func (r *rig) Pause(watchdog time.Duration) error {
-	if err := r.PrepareTracking(r.Context()); err != nil {
+	if err := r.PrepareTracking(r.Context(), time.Hour); err != nil {
 		return err
 	}
 	return r.Copy.Pause(watchdog)
@@ -235,7 +235,7 @@ func TestQEMUStaysPausedWhenItsMigrationFails(t *testing.T) {
 // beginMigration returns once QEMU has set up its migration, ahead of a pause.
 func (r *rig) beginMigration(lease time.Duration) {
 	r.Helper()
-	must.Do(r, r.PrepareTracking(r.Context()))
+	must.Do(r, r.PrepareTracking(r.Context(), time.Hour))
 	r.eventually("the VM is ready to pause", func() bool { return must.Get(r.PreparePause(lease)) })
 }
 
@@ -329,7 +329,7 @@ func TestQEMUIsResumedByTheWatchdog(t *testing.T) {
 	r := start(t, counting(t), false)
 	for range 3 {
 		r.wantCounting()
-		must.Do(t, r.PrepareTracking(t.Context()))
+		must.Do(t, r.PrepareTracking(t.Context(), time.Hour))
 		must.Do(t, r.Throttle(0.5, time.Hour))
 		must.Do(t, r.Copy.Pause(20*time.Millisecond))
 		if _, err := r.SaveDevices(); !errors.Is(err, ErrNotPaused) {
@@ -341,7 +341,7 @@ func TestQEMUIsResumedByTheWatchdog(t *testing.T) {
 
 func TestQEMUIsNotPausedIfItsDiskCouldHaveWrittenUnseen(t *testing.T) {
 	r := start(t, counting(t), false)
-	must.Do(t, r.PrepareTracking(t.Context()))
+	must.Do(t, r.PrepareTracking(t.Context(), time.Hour))
 	r.Close()
 	r.restartAgent()
 	if err := r.Copy.Pause(time.Hour); err == nil || !strings.Contains(err.Error(), "unseen") {

@@ -3,13 +3,7 @@ package qemu
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"os"
-	"path/filepath"
-	"slices"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
@@ -17,9 +11,7 @@ import (
 
 // Between moves QEMU reads and writes the image itself, as it would with cache=none. This
 // file switches between that and the keeper's sockets: see the drawing in disk.go.
-//
-// To switch, QEMU waits for the requests that are under way and flushes the image, and its
-// guest is silent meanwhile. So the keeper first sees to it that there is little to wait for.
+// The guest is silent during a switch, so each is first rehearsed: see rehearsal.go.
 
 // A route is the way that the guest's requests take to the storage.
 type route struct {
@@ -27,8 +19,12 @@ type route struct {
 	tracked bool      // a move needs the served path, and has it
 	due     time.Time // when to take the direct path, unless tracked
 
+	maxSilence time.Duration // of a switch; zero for no limit
+	rehearsal  *rehearsal    // nil unless one has begun
+	slowSince  time.Time     // zero unless a move is waiting for a rehearsal that fits
+
 	filesPassed int           // how many layers' descriptors QEMU has
-	flusher     *disk.Flusher // nil until the first move, or if QEMU could not be given one
+	flusher     *disk.Flusher // nil until the first rehearsal, or if QEMU could not be given one
 }
 
 type path int
@@ -40,27 +36,52 @@ const (
 )
 
 // PrepareTracking puts the disk on the served path, and keeps it there until EndTracking.
-func (d *driver) PrepareTracking() (ready bool, err error) {
+func (d *driver) PrepareTracking(maxSilence time.Duration) (ready bool, err error) {
 	if d.disk == nil {
 		return true, nil
 	}
+	if err := d.checkImage(); err != nil {
+		return false, err
+	}
+	d.route.maxSilence = maxSilence
 	d.route.due = time.Now().Add(directDelay)
 	d.connectFlusher()
 	if d.route.path != served {
-		flusher, pid := d.route.flusher, d.Pid
-		if err := d.disk.Settle(func() { flusher.Flush(); awaitStorageCalls(pid) }); err != nil {
-			return isReady(err)
-		}
-		if err := d.switchToServed(); err != nil {
-			return false, fmt.Errorf("QEMU could not hand the disk %s to its keeper, for want of an answer from the storage or of room there: %w", d.machine.Spec.Guest.Disk, err)
+		if ready, err := d.stepToServed(); !ready {
+			return false, err
 		}
 	}
+	d.route.rehearsal = nil
 	d.route.tracked = true
+	return true, nil
+}
+
+func (d *driver) stepToServed() (ready bool, err error) {
+	if err := d.rehearse(); err != nil {
+		return isReady(err)
+	}
+	err = d.endRehearsal()
+	if errors.As(err, new(tooSlow)) {
+		if d.route.slowSince.IsZero() {
+			d.route.slowSince = time.Now()
+		}
+		if time.Since(d.route.slowSince) < disk.StallLimit {
+			return false, nil
+		}
+	}
+	d.route.slowSince = time.Time{}
+	if err != nil {
+		return false, err
+	}
+	if err := d.switchToServed(); err != nil {
+		return false, fmt.Errorf("QEMU could not hand the disk %s to its keeper, for want of an answer from the storage or of room there: %w", d.machine.Spec.Guest.Disk, err)
+	}
 	return true, nil
 }
 
 // EndTracking lets the disk go back to the direct path soon.
 func (d *driver) EndTracking() {
+	d.route.slowSince = time.Time{}
 	if d.route.tracked {
 		d.route.tracked = false
 		d.route.due = time.Now().Add(directDelay)
@@ -99,7 +120,7 @@ func (d *driver) switchToServed() error {
 
 // tendRoute takes a step towards the direct path, and says when the next is due.
 func (d *driver) tendRoute() time.Duration {
-	if d.route.tracked || d.route.path == direct || d.migrationWaits() { // tendMigration needs the served path
+	if d.route.tracked || d.route.path == direct || d.faults.ruined || d.migrationWaits() { // tendMigration needs the served path
 		return fleet.Forever
 	}
 	if wait := time.Until(d.route.due); wait > 0 {
@@ -109,8 +130,9 @@ func (d *driver) tendRoute() time.Duration {
 	if busy := new(disk.Busy); errors.As(err, busy) {
 		return min(busy.For/4, holdLease/2)
 	}
+	d.route.rehearsal = nil
 	switch {
-	case d.route.path == unknown: // and the image may be unable to grow meanwhile
+	case d.route.path == unknown, errors.As(err, new(tooSlow)): // an image on an unknown path may be unable to grow
 		d.route.due = time.Now().Add(directDelay)
 	case err != nil:
 		d.route.due = time.Now().Add(directRetryInterval)
@@ -119,15 +141,22 @@ func (d *driver) tendRoute() time.Duration {
 }
 
 func (d *driver) stepToDirect() error {
+	if err := d.checkImage(); err != nil {
+		return err
+	}
 	if d.route.path == unknown { // a direct node may be left over, with the wrong length
 		return d.switchToServed()
 	}
-	if !d.disk.Holding() {
-		if err := d.disk.Settle(d.route.flusher.Flush); err != nil {
+	if !d.disk.Holding() || d.route.rehearsal == nil {
+		if err := d.rehearse(); err != nil {
 			return err
 		}
 	}
 	if err := d.disk.Hold(disk.PollTime, holdLease); err != nil {
+		return err
+	}
+	if err := d.endRehearsal(); err != nil {
+		d.disk.Release()
 		return err
 	}
 	if !d.disk.FixSize() {
@@ -182,6 +211,9 @@ func (d *driver) deleteDirectNodes() {
 
 // reopen gives every layer a file of one kind, or none of them.
 func (d *driver) reopen(kind string) error {
+	if err := d.checkImage(); err != nil {
+		return err
+	}
 	var options []Object
 	for n := range d.disk.Layers() {
 		options = append(options, layerOptions(d.disk.Layers(), n, kind))
@@ -191,27 +223,4 @@ func (d *driver) reopen(kind string) error {
 		d.route.path = unknown
 	}
 	return err
-}
-
-// awaitStorageCalls returns once each call to the storage that a process is in has ended. A
-// read that the storage answers does not show that an earlier write is not stuck.
-func awaitStorageCalls(pid int) {
-	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", pid)) // the pattern is well formed
-	storageCalls := []int{unix.SYS_PREAD64, unix.SYS_PWRITE64, unix.SYS_PREADV, unix.SYS_PWRITEV, unix.SYS_PREADV2, unix.SYS_PWRITEV2, unix.SYS_FDATASYNC, unix.SYS_FALLOCATE}
-	callOf := func(thread string) string {
-		text, _ := os.ReadFile(thread) // the thread may have ended
-		return string(text)
-	}
-	calls := map[string]string{} // the number and the arguments, by thread
-	for _, thread := range threads {
-		var number int
-		call := callOf(thread)
-		if _, err := fmt.Sscan(call, &number); err == nil && slices.Contains(storageCalls, number) {
-			calls[thread] = call
-		}
-	}
-	for began := time.Now(); len(calls) > 0; {
-		time.Sleep(disk.PollTime + min(time.Since(began)/8, holdLease))
-		maps.DeleteFunc(calls, func(thread, call string) bool { return callOf(thread) != call })
-	}
 }

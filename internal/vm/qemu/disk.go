@@ -84,10 +84,20 @@ func (d *driver) VerifyDisk(identity []byte, lease time.Duration) (ready bool, e
 	return isReady(d.disk.Verify(source, lease))
 }
 
+// ReleaseDisk makes a guest that resumes here after all read the image's tables from the storage.
+func (d *driver) ReleaseDisk() {
+	if d.disk != nil {
+		d.disk.ForgetTables()
+	}
+}
+
 // DiskStatus is empty if the guest has no disk.
 func (d *driver) DiskStatus() hypervisor.DiskStatus {
 	if d.disk == nil {
 		return hypervisor.DiskStatus{}
+	}
+	if failure := d.disk.TakeFailedRead(); failure != nil {
+		d.faults.record("read", failure.Err.Error(), failure.At)
 	}
 	identity, _ := json.Marshal(d.disk.Identity()) // of plain fields, so it cannot fail
 	return hypervisor.DiskStatus{Identity: identity, Fault: d.faults.current(), Faults: d.faults.count, WaitedInPause: d.disk.WaitedInPause()}

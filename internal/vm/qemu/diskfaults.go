@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -18,6 +19,9 @@ type faults struct {
 	halted  bool // a request has failed since the guest last resumed
 	retryAt time.Time
 
+	ruined      bool // QEMU has given the image up for good
+	mayBeRuined bool // QEMU has refused to resume the guest, perhaps for that reason
+
 	count        int // of spells, each of which may have many errors
 	what         string
 	since, until time.Time // the first and the last error of the latest spell
@@ -29,21 +33,47 @@ func (f *faults) note(e Event) {
 	if strings.EqualFold(e.Reason, disk.Returned.Error()) {
 		return
 	}
-	if f.current() == "" {
-		f.count++
-		f.since = now
-	}
-	f.what = fmt.Sprintf("a %s failed: %s", e.Operation, e.Reason)
-	f.until = now
+	f.record(e.Operation, e.Reason, now)
 	f.retryAt = now.Add(min(max(now.Sub(f.since), firstDiskRetry), lastDiskRetry))
+}
+
+func (f *faults) record(operation, reason string, at time.Time) {
+	if at.Before(f.until) {
+		return
+	}
+	if at.Sub(f.until) > faultLifetime {
+		f.count++
+		f.since = at
+	}
+	f.what = fmt.Sprintf("a %s failed: %s", operation, reason)
+	f.until = at
 }
 
 // current is empty unless the storage has failed so lately that it may be failing still.
 func (f *faults) current() string {
-	if time.Since(f.until) > 2*lastDiskRetry {
+	if f.ruined {
+		return errRuined.Error()
+	}
+	if time.Since(f.until) > faultLifetime {
 		return ""
 	}
 	return f.what
+}
+
+var errRuined = errors.New("the guest's qcow2 image is damaged, and QEMU has given it up; stop the VM with --force if it runs, and repair the image with qemu-img check -r all")
+
+// checkImage must pass before a switch, since QEMU aborts if it is told to reopen an image
+// that it has given up.
+func (d *driver) checkImage() error {
+	d.monitor.HearEvents()
+	if d.faults.mayBeRuined {
+		d.faults.mayBeRuined = false
+		d.faults.ruined = d.faults.ruined || errors.As(d.checkDiskLoaded(), new(Refusal))
+	}
+	if d.faults.ruined {
+		return errRuined
+	}
+	return nil
 }
 
 // EventFd is QEMU's monitor, if there is a disk that QEMU may have news of.

@@ -57,6 +57,8 @@ func (d *driver) handleEvent(e Event) {
 		d.witness.Resumed(e.At)
 	case "BLOCK_IO_ERROR":
 		d.faults.note(e)
+	case "BLOCK_IMAGE_CORRUPTED":
+		d.faults.ruined = d.faults.ruined || e.Fatal
 	case "MIGRATION":
 		d.migration = e.Status
 		d.migrated = d.migrated || e.Status == "completed"
@@ -129,6 +131,7 @@ func (d *driver) cont() error {
 		if err := d.monitor.Run(Command{Name: "cont"}); !errors.As(err, new(Refusal)) || time.Now().After(deadline) {
 			return err
 		}
+		d.faults.mayBeRuined = true
 	}
 }
 

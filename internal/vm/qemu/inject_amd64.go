@@ -2,63 +2,80 @@ package qemu
 
 import (
 	"errors"
-	"fmt"
+	"math"
 	"os"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/memory"
-	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
-// takeFaults gets the userfaultfd by which QEMU's writes are tracked. Only QEMU's
-// own process can open one for its memory, so, while it is stopped at exec, it
-// is made to run a system call of ours. Then it is let go. The disk may be nil.
-func takeFaults(p *hypervisor.Process, served *disk.Disk) (*os.File, error) {
+// A tracee is a QEMU that can be made to run a system call of ours.
+type tracee struct {
+	*hypervisor.Process
+	entry uint64 // the address of its first instruction, which no thread comes to twice
+}
+
+// traceFromExec is for a process that is traced, and about to stop at exec.
+func traceFromExec(p *hypervisor.Process) (tracee, error) {
 	if err := awaitTrap(p.Pid); err != nil {
-		return nil, err
+		return tracee{}, err
 	}
-	if served != nil && served.ChecksUsers() {
-		if err := delegateFallocate(p, served); err != nil {
-			return nil, fmt.Errorf("filter QEMU's calls of fallocate: %w", err)
-		}
-	}
-	ours, err := takeDescriptor(p, unix.SYS_USERFAULTFD, memory.FaultsFlags)
+	var regs unix.PtraceRegs
+	err := unix.PtraceGetRegs(p.Pid, &regs)
+	return tracee{p, regs.Rip}, err
+}
+
+// takeFaults gets the userfaultfd by which QEMU's writes are tracked, and lets QEMU go. Only
+// QEMU's own process can open one for its memory.
+func (t tracee) takeFaults() (*os.File, error) {
+	ours, err := t.takeDescriptor(unix.SYS_USERFAULTFD, memory.FaultsFlags)
 	if err != nil {
 		return nil, err
 	}
-	return os.NewFile(uintptr(ours), "userfaultfd"), unix.PtraceDetach(p.Pid)
+	return os.NewFile(uintptr(ours), "userfaultfd"), unix.PtraceDetach(t.Pid)
+}
+
+// interrupt stops and traces the main thread of a QEMU that has been let go.
+func (t tracee) interrupt() error {
+	if err := errors.Join(unix.PtraceSeize(t.Pid), unix.PtraceInterrupt(t.Pid)); err != nil {
+		return err
+	}
+	_, err := awaitStop(t.Pid)
+	return err
 }
 
 // takeDescriptor injects a system call, and takes the descriptor that it returns. QEMU
 // must not keep that, or a guest that broke out could use it, as to hide its writes.
-func takeDescriptor(p *hypervisor.Process, call uint64, arguments ...uint64) (int, error) {
-	theirs, err := inject(p.Pid, call, arguments...)
+func (t tracee) takeDescriptor(call uint64, arguments ...uint64) (int, error) {
+	theirs, err := t.inject(call, arguments...)
 	if err != nil {
 		return 0, err
 	}
-	ours, err := unix.PidfdGetfd(p.Handle, theirs, 0)
+	ours, err := unix.PidfdGetfd(t.Handle, theirs, 0)
 	if err == nil {
-		_, err = inject(p.Pid, unix.SYS_CLOSE, uint64(theirs))
+		_, err = t.inject(unix.SYS_CLOSE, uint64(theirs))
 	}
 	return ours, err
 }
 
-// inject makes a stopped process run a system call, and puts everything back.
-func inject(pid int, call uint64, arguments ...uint64) (result int, err error) {
+// inject makes a stopped thread run a system call, and puts everything back.
+func (t tracee) inject(call uint64, arguments ...uint64) (result int, err error) {
+	pid, at := t.Pid, uintptr(t.entry)
 	var saved unix.PtraceRegs
 	var text [2]byte
 	if err := unix.PtraceGetRegs(pid, &saved); err != nil {
 		return 0, err
 	}
-	at := uintptr(saved.Rip)
 	if _, err := unix.PtracePeekText(pid, at, text[:]); err != nil {
 		return 0, err
 	}
 
 	regs := saved
+	regs.Rip = t.entry
 	regs.Rax = call
+	regs.Orig_rax = math.MaxUint64 // a call that was interrupted is restarted only afterwards
 	arguments = append(arguments, make([]uint64, 5)...)
 	for i, register := range []*uint64{&regs.Rdi, &regs.Rsi, &regs.Rdx, &regs.R10, &regs.R8} {
 		*register = arguments[i]
@@ -81,19 +98,22 @@ func inject(pid int, call uint64, arguments ...uint64) (result int, err error) {
 // the process first, such as the SIGSTOP of a host being frozen, is dropped.
 func awaitTrap(pid int) error {
 	for {
-		var status unix.WaitStatus
-		switch _, err := unix.Wait4(pid, &status, 0, nil); {
-		case err == unix.EINTR:
-		case err != nil:
+		status, err := awaitStop(pid)
+		if err != nil || status.StopSignal() == unix.SIGTRAP && status.TrapCause() == 0 {
 			return err
-		case !status.Stopped():
-			return errEnded
-		case status.StopSignal() == unix.SIGTRAP:
-			return nil
-		default:
-			if err := unix.PtraceSingleStep(pid); err != nil {
-				return err
-			}
+		}
+		if err := unix.PtraceSingleStep(pid); err != nil {
+			return err
 		}
 	}
+}
+
+func awaitStop(pid int) (status unix.WaitStatus, err error) {
+	for err = unix.EINTR; err == unix.EINTR; {
+		_, err = unix.Wait4(pid, &status, 0, nil)
+	}
+	if err == nil && !status.Stopped() {
+		err = errEnded
+	}
+	return status, err
 }

@@ -6,10 +6,15 @@ import (
 	"errors"
 	"os"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
-func takeFaults(*hypervisor.Process, *disk.Disk) (*os.File, error) {
-	return nil, errors.New("QEMU guests need an x86-64 host")
-}
+type tracee struct{}
+
+var errArchitecture = errors.New("QEMU guests need an x86-64 host")
+
+func traceFromExec(*hypervisor.Process) (tracee, error)             { return tracee{}, errArchitecture }
+func (tracee) takeFaults() (*os.File, error)                        { return nil, errArchitecture }
+func (tracee) delegateCalls(*disk.Disk, uintptr, fleet.Bytes) error { return errArchitecture }

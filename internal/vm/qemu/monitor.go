@@ -44,6 +44,7 @@ type Event struct {
 	Status    string // of a migration
 	Reason    string // for a shutdown, or for a disk's error
 	Operation string // that failed on a disk
+	Fatal     bool   // QEMU has given up an image that is damaged
 }
 
 // A Refusal is QEMU's answer to a command that it did not carry out.
@@ -53,11 +54,14 @@ func (r Refusal) Error() string { return fmt.Sprintf("QEMU refused to %s: %s", r
 
 // A message is any line from QEMU.
 type message struct {
-	ID        int
-	Return    json.RawMessage
-	Error     *struct{ Desc string }
-	Event     string
-	Data      struct{ Status, Reason, Operation string }
+	ID     int
+	Return json.RawMessage
+	Error  *struct{ Desc string }
+	Event  string
+	Data   struct {
+		Status, Reason, Operation string
+		Fatal                     bool
+	}
 	Timestamp struct{ Seconds, Microseconds int64 }
 }
 
@@ -157,7 +161,7 @@ func (m *Monitor) next() (msg message, err error) {
 		return msg, fmt.Errorf("read QEMU's answer: %w", err)
 	}
 	if msg.Event != "" {
-		m.onEvent(Event{msg.Event, time.Unix(msg.Timestamp.Seconds, 1000*msg.Timestamp.Microseconds), msg.Data.Status, msg.Data.Reason, msg.Data.Operation})
+		m.onEvent(Event{msg.Event, time.Unix(msg.Timestamp.Seconds, 1000*msg.Timestamp.Microseconds), msg.Data.Status, msg.Data.Reason, msg.Data.Operation, msg.Data.Fatal})
 	}
 	return msg, nil
 }

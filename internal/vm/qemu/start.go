@@ -23,7 +23,7 @@ import (
 // It must be called on a thread that lasts as long as the guest is to. After an
 // error, it is left to the end of that thread to clear up.
 func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
-	d := &driver{machine: m, empty: m.Staged}
+	d := &driver{machine: m, empty: m.Staged, route: route{maxSilence: m.Spec.Policy.MaxSilence}}
 	var err error
 	if d.witness, err = witness.Create(m.Witness, m.Spec.Name); err != nil {
 		return nil, err
@@ -96,7 +96,11 @@ func (d *driver) start(ram memory.Region) error {
 	if err != nil {
 		return err
 	}
-	if ram.Faults, err = takeFaults(d.Process, d.disk); err != nil {
+	traced, err := traceFromExec(d.Process)
+	if err == nil {
+		ram.Faults, err = traced.takeFaults()
+	}
+	if err != nil {
 		return fmt.Errorf("open a userfaultfd inside QEMU: %w (the agent needs CAP_SYS_PTRACE)", err)
 	}
 	if d.monitor, err = NewMonitor(monitor, d.handleEvent); err != nil {
@@ -118,6 +122,8 @@ func (d *driver) start(ram memory.Region) error {
 	)
 	if err == nil && m.Staged {
 		err = d.beginMigration("migrate-incoming") // which waits for LoadDevices
+	} else if err == nil && errors.As(d.checkDiskLoaded(), new(Refusal)) {
+		err = errRuined // as QEMU read the first sector, when no event could tell of that
 	}
 	if err != nil {
 		return err
@@ -133,6 +139,11 @@ func (d *driver) start(ram memory.Region) error {
 	d.setRealtime()
 	if ram.Base, err = findMemory(string(maps)); err != nil {
 		return err
+	}
+	if d.disk != nil {
+		if err := traced.delegateCalls(d.disk, ram.Base, ram.Size); err != nil {
+			return fmt.Errorf("filter QEMU's calls to the storage: %w", err)
+		}
 	}
 	return d.AttachMemory(ram, m.Staged)
 }

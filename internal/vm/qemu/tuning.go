@@ -70,9 +70,12 @@ const (
 	firstDiskRetry = 10 * time.Millisecond
 	lastDiskRetry  = time.Second
 
-	// maxFallocates is how many discards and writes of zeros the keeper makes for QEMU at
+	// faultLifetime is how long after an error the storage is taken to be failing still.
+	faultLifetime = 2 * lastDiskRetry
+
+	// maxDelegatedCalls is how many system calls the keeper makes for QEMU at
 	// once. QEMU has that many threads for its disk.
-	maxFallocates = 64
+	maxDelegatedCalls = 64
 )
 
 // Starting QEMU, and its output.

@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // This file is what the keeper does for a QEMU that uses the image's descriptor itself.
@@ -25,25 +28,66 @@ func (d *Disk) Settle(work func()) error {
 
 // ChecksUsers reports whether the storage judges fallocate by the user who calls it, and not
 // by the one who opened the file. It would then refuse QEMU's discards and its writes of zeros.
-func (d *Disk) ChecksUsers() bool { return d.checksUsers }
-
-func (i *image) checksUsers() bool {
-	return slices.Contains([]int64{unknownFileSystem, unix.NFS_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC}, i.fileSystem())
+func (d *Disk) ChecksUsers() bool {
+	return slices.Contains([]int64{unknownFileSystem, unix.NFS_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC}, d.fileSystem)
 }
 
-// Allocate calls fallocate for another process, if the descriptor that the process named is
-// the image and this copy may write. Otherwise it reports false.
-func (d *Disk) Allocate(pid, fd int, mode uint32, offset, size int64) (done bool, err error) {
+// NeedsWholeBlocks reports whether QEMU reads a block of this storage in order to write part of it.
+func (d *Disk) NeedsWholeBlocks() bool { return d.fileSystem != unix.NFS_SUPER_MAGIC }
+
+// LongestBlockRead is the most that QEMU reads for that. Where it cannot find the size
+// of a block, it takes that of a page.
+func (d *Disk) LongestBlockRead() int64 {
+	return mostBlocksRead * max(fleet.PageSize, d.layers[0].alignment)
+}
+
+// IsWritableImage reports whether another process's descriptor is the image, and this copy may write.
+func (d *Disk) IsWritableImage(pid, fd int) bool {
 	d.mu.Lock()
 	c, writable := d.chain, d.writable
 	d.mu.Unlock()
 	if !writable {
-		return false, nil
+		return false
 	}
 	theirs, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, fd))
 	ours, err := os.Readlink(fmt.Sprint("/proc/self/fd/", c.top().fd()))
-	if err != nil || theirs != ours {
-		return false, nil
-	}
-	return true, unix.Fallocate(c.top().fd(), mode, offset, size)
+	return err == nil && theirs == ours
 }
+
+// Allocate calls fallocate on an image that is writable.
+func (d *Disk) Allocate(mode uint32, offset, size int64) error {
+	return unix.Fallocate(int(d.File(0).Fd()), mode, offset, size)
+}
+
+// ReadBlocks calls pread on an image that is writable, until the storage does not fail it. It
+// uses a buffer that is aligned as the given one is, and gives up on a call that is not aligned
+// well enough, because that is how QEMU finds what the storage needs.
+func (d *Disk) ReadBlocks(offset, size int64, like uintptr) ([]byte, error) {
+	pages, err := alignedBuffer(int(size) + fleet.PageSize)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Munmap(pages)
+	buffer := pages[like%fleet.PageSize:][:size]
+	for {
+		switch n, err := unix.Pread(int(d.File(0).Fd()), buffer, offset); err {
+		case nil:
+			return slices.Clone(buffer[:n]), nil
+		case unix.EINVAL:
+			return nil, err
+		case unix.EINTR:
+		default:
+			d.failedRead.Store(&Failure{err, time.Now()})
+			time.Sleep(readRetryInterval)
+		}
+	}
+}
+
+// A Failure is an error of the storage's.
+type Failure struct {
+	Err error
+	At  time.Time
+}
+
+// TakeFailedRead returns the latest error that ReadBlocks has kept from QEMU, once, or nil.
+func (d *Disk) TakeFailedRead() *Failure { return d.failedRead.Swap(nil) }

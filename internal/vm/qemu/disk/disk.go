@@ -25,6 +25,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -32,13 +33,14 @@ import (
 )
 
 // A Disk is one copy's use of an image. It lasts as long as its process. Its exported
-// methods are called one at a time, except for Allocate.
+// methods are called one at a time, except for those that make a system call for QEMU.
 type Disk struct {
 	dirs   guestfile.Dirs
 	path   string
 	layers []Layer
 
-	checksUsers bool // see ChecksUsers
+	fileSystem int64 // the magic number of the one that holds the image
+	failedRead atomic.Pointer[Failure]
 
 	verifying, settling *errand // nil unless one is under way
 
@@ -81,7 +83,7 @@ func Open(dirs guestfile.Dirs, path string, id fleet.DiskID, staged bool) (*Disk
 			return nil, err
 		}
 	}
-	d := &Disk{dirs: dirs, path: path, layers: c.shape(), checksUsers: c.top().checksUsers(), chain: c, writable: !staged, unread: unreadBlocks{}, writeLimit: math.MaxInt64}
+	d := &Disk{dirs: dirs, path: path, layers: c.shape(), fileSystem: c.top().fileSystem(), chain: c, writable: !staged, unread: unreadBlocks{}, writeLimit: math.MaxInt64}
 	d.changed.L = &d.mu
 	// A goroutine keeps its processor for a while after it blocks in the kernel. Without
 	// processors of their own, the workers could keep the gate waiting for one.

@@ -125,6 +125,13 @@ func (d *Disk) SaveTables() []byte {
 	return d.tables.encode()
 }
 
+// ForgetTables is for a source whose destination may change them.
+func (d *Disk) ForgetTables() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.tables = nil
+}
+
 // Expect readies a staged copy for its device state, and keeps its image open from now on.
 func (d *Disk) Expect(saved io.Reader) error {
 	loaded, err := decodeTables(saved)

@@ -6,6 +6,10 @@ import "maps"
 // a qcow2 image's header and reference counts, and for a guest's small writes to storage with
 // large blocks. QEMU 7.2 does not notice if that read fails: it writes whatever its buffer held,
 // and reports success. So the keeper fails the write too, and QEMU tries both again.
+// On the direct path the keeper sees no write, and so repeats the read instead: see ReadBlocks.
+
+// mostBlocksRead is for a write whose first and last blocks are neighbours, and are read at once.
+const mostBlocksRead = 2
 
 // unreadBlocks holds, by offset, the error of each block whose latest read has failed.
 //
@@ -15,11 +19,10 @@ type unreadBlocks map[int64]error
 
 // noteRead takes the outcome of a read of the top layer.
 func (u unreadBlocks) noteRead(offset, size, blockSize int64, outcome error) {
-	const mostBlocks = 2 // QEMU reads the first and the last block of a write at once, if they are neighbours
 	switch {
 	case outcome == nil:
 		u.forget(offset, size)
-	case size <= mostBlocks*blockSize:
+	case size <= mostBlocksRead*blockSize:
 		for block := offset; block < offset+size; block += blockSize {
 			u[block] = outcome
 		}
