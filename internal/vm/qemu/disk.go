@@ -69,10 +69,14 @@ func (c *CommandLine) addDisk(served *disk.Disk) error {
 // isReady turns an error of package disk into the answer of a method that is called until it
 // says ready.
 func isReady(outcome error) (ready bool, err error) {
-	if busy := new(disk.Busy); errors.As(outcome, busy) && busy.For < disk.StallLimit {
+	var busy disk.Busy
+	switch {
+	case !errors.As(outcome, &busy):
+		return outcome == nil, outcome
+	case busy.For < disk.StallLimit:
 		return false, nil
 	}
-	return outcome == nil, outcome
+	return false, fmt.Errorf("%w; the guest was not paused", outcome)
 }
 
 // VerifyDisk is for a staged copy.
