@@ -37,6 +37,9 @@ func restartServer(grace time.Duration) string {
 	return fmt.Sprintf("rpc.nfsd 0; rpc.nfsd --no-nfs-version 3 --lease-time 20 --grace-time %.0f 8", grace.Seconds())
 }
 
+// awaitEndOfGrace is a script too. Until it ends no host can open a file, and so no VM can be created.
+const awaitEndOfGrace = "until grep -q Y /proc/fs/nfsd/v4_end_grace; do sleep 1; done"
+
 // cutFromStorage drops all that a host sends to the NFS server, until mend is called.
 func (c *cluster) cutFromStorage(host string) (mend func()) {
 	c.t.Helper()
@@ -61,6 +64,7 @@ func (g *guest) wantNoMove(command, why string) {
 func TestADiskOnNFSSurvivesItsServersFaults(t *testing.T) {
 	c := newCluster(t, "r0h0", "r1h0")
 	c.on(rig.Storage, "%s", restartServer(time.Hour)+`
+		`+awaitEndOfGrace+`
 		cd `+rig.Export+`
 		umask 077
 		truncate -s 64M base.img
@@ -111,7 +115,7 @@ func TestADiskOnNFSSurvivesItsServersFaults(t *testing.T) {
 	// The guest's own host misses a restart of the server, and so loses its locks.
 	g.run("echo confirmed | dd of=/dev/vda bs=1M seek=63 conv=fsync")
 	mend = c.cutFromStorage("r0h0")
-	c.on(rig.Storage, "%s; until grep -q Y /proc/fs/nfsd/v4_end_grace; do sleep 1; done", restartServer(10*time.Second))
+	c.on(rig.Storage, "%s; %s", restartServer(10*time.Second), awaitEndOfGrace)
 	mend()
 	c.awaitState("db", "disk-error")
 	c.run("ferry vm stop --force db")
