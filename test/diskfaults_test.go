@@ -236,18 +236,19 @@ func TestTrackingSeesAReadThatOutlastsAPass(t *testing.T) {
 	}
 }
 
-// writeSectors is a guest's script. It keeps writing the second sector of each block of 4 KiB.
+// writeSectors is a guest's script. It keeps writing the first nine sectors of every sixteen. With
+// fewer than eight, BusyBox's dd would write through the guest's page cache.
 const writeSectors = `
-yes new | head -c 512 >/tmp/sector
 for round in $(seq 100000); do
-	dd if=/tmp/sector of=/dev/vda seek=$((round % 64 * 8 + 1)) oflag=direct status=none || echo "FAILED to write"
+	dd if=/dev/zero of=/dev/vda bs=4608 count=1 seek=$((round % 64 * 8192)) oflag=direct,seek_bytes status=none || echo "FAILED to write"
 	echo checked
 done`
 
 // QEMU takes FUSE to have blocks of 4 KiB, so it reads a block for each of this guest's writes.
 func TestAFailedReadDoesNotRuinTheRestOfABlock(t *testing.T) {
 	g := newDiskGuest(t, "raw", writeSectors, 0o600)
-	old := bytes.Repeat([]byte("old "), 1<<20)
+	old := make([]byte, fleet.MiB)
+	rand.Read(old) // QEMU's buffer may still hold another block
 	must.Do(t, os.WriteFile(g.image, old, 0))
 	here := mountImage(t, g.image)
 	vm := g.launch(here.path, false)
@@ -264,7 +265,7 @@ func TestAFailedReadDoesNotRuinTheRestOfABlock(t *testing.T) {
 	const sector = 512
 	image := must.Get(os.ReadFile(g.image))
 	for at := 0; at < len(old); at += sector {
-		if at%fleet.PageSize != sector && !bytes.Equal(image[at:][:sector], old[:sector]) {
+		if at/sector%16 >= 9 && !bytes.Equal(image[at:][:sector], old[at:][:sector]) {
 			t.Fatalf("the sector at %d has changed, and the guest never wrote it", at)
 		}
 	}
