@@ -64,11 +64,14 @@ func (g *guest) wantNoMove(command, why string) {
 func TestADiskOnNFSSurvivesItsServersFaults(t *testing.T) {
 	c := newCluster(t, "r0h0", "r1h0")
 	c.on(rig.Storage, "%s", restartServer(time.Hour)+`
-		`+awaitEndOfGrace+`
 		cd `+rig.Export+`
 		umask 077
 		truncate -s 64M base.img
 		qemu-img create -q -f qcow2 -F raw -b base.img disk.qcow2`)
+	for _, host := range []string{addressOf["r0h0"], addressOf["r1h0"], gateway} {
+		c.on(host, "stat --file-system %s/", rig.Guests) // or an idle host would take minutes to notice the restart
+	}
+	c.on(rig.Storage, "%s", awaitEndOfGrace)
 	g := c.createGuest("db", "r0h0", smallGuest+" --disk "+rig.Guests+"/disk.qcow2")
 	g.run("%s", keepChecking)
 	g.awaitGoodRounds()
