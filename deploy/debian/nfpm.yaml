@@ -1,8 +1,8 @@
-# The Debian package. The script `build`, beside this file, sets VERSION and STAGE.
+# The Debian package. The script `build`, beside this file, sets VERSION, ARCH and STAGE.
 name: ferry
 version: ${VERSION}
 version_schema: none
-arch: amd64
+arch: ${ARCH}
 section: admin
 maintainer: The Ferry maintainers <ferry@tallowmere.example>
 license: Apache-2.0

@@ -83,6 +83,10 @@ func TestAFleetIsUpgradedUnderADrain(t *testing.T) {
 		t.Errorf("the guests' notes are %q", notes)
 	}
 	c.run("ferry audit")
+
+	// Removing the package stops the agent, and still no guest.
+	c.on(source, "dpkg --remove ferry; test $(systemctl show -P ActiveState ferry-agent) = inactive")
+	early.run("true")
 }
 
 // listKeepers prints the process number and the program of each keeper.

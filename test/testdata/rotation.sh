@@ -61,6 +61,7 @@ after_rotation() {
     : 'The store loses everything. The hosts put back even the VMs that have not moved since the old authority made them.'
     for machine in $control; do ssh root@$machine 'systemctl stop ferry-store && rm -r /var/lib/ferry/store'; done
     for machine in $control; do ssh root@$machine systemctl start ferry-store; done
+    eventually ferry move web-1 --to r1
     eventually all_run
 
     : 'A backup from before the rotation is still one of this cluster.'
