@@ -33,6 +33,17 @@ The record cannot see a change of meaning, and the first of the two breaks was o
 a keeper fails the check until its author has written down how old keepers' VMs move, and only the two-build test can show that to be true. The record also leaves out
 the binary frames of memory pages, Ferry's BGP attributes, the eBPF maps that a new agent takes over, and the controller's own documents.
 
+## An old agent and a new VM
+
+Control machines are upgraded first, so for a while a new controller creates VMs on old agents. By reading, an agent from before `NetQueues` drops that field, and boots a guest with
+the old NIC under a record that describes the new one. No destination could then take the guest. From 0.1.0 on, an agent neither boots nor receives a VM whose record has a field that it does not know.
+
+## What was run
+
+`make test-upgrade` was run from f05d656, with the packaging added, to the commit "hosts: upgrade a fleet from an earlier commit's package, under a drain". Between the two, QEMU's NIC was wired
+anew and the forwarder changed. It passed at its first run, in 425 s on three cores of a loaded machine. An old agent moved a guest to a new one. Then every daemon was upgraded or restarted under a prepared
+drain, and the old keepers of a Debian guest and a stand-in were moved. The source sent 4 MiB after the preparation, where a fresh copy is 147 MiB. That is one run, and it counts no packets.
+
 ## govulncheck
 
 It was not run: its database, `vuln.go.dev`, could not be reached from the machines that built this release. `make vulnerabilities` is there for those who can reach it, is

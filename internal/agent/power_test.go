@@ -2,6 +2,7 @@ package agent
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,4 +89,13 @@ func TestARunningCopyIsNeitherConfirmedAbsentNorStoppedByALateRequest(t *testing
 	}
 	must.Do(t, r.a.copy().ShutDown(t.Context(), math.MaxUint32, 0))
 	r.awaitStopped()
+}
+
+func TestAVMThatOnlyALaterVersionUnderstandsIsNotBooted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.ledger.edit(func() { r.ledger.entry.VM.Host, r.ledger.entry.VM.TooNew = "B", true })
+	if err := r.b.mover().vms.Boot(t.Context(), vmName); err == nil || !strings.Contains(err.Error(), "too old") {
+		t.Errorf("booting ended with %v", err)
+	}
 }

@@ -90,6 +90,10 @@ type VM struct {
 	// MayBeBooting means that a controller set Stopped, and that Host has not yet confirmed it.
 	// Host may have begun a boot just before, and may be running the VM by now.
 	MayBeBooting bool `json:"may_be_booting,omitzero"`
+
+	// TooNew is not stored. It is set on reading a record that a later version of Ferry
+	// wrote, with fields that this type lacks.
+	TooNew bool `json:"-"`
 }
 
 // IsShutDown reports whether the record says that the VM is stopped, and its host has confirmed that.

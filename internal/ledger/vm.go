@@ -158,5 +158,8 @@ func (e Entry) record(name string) *ledgerv1.Record {
 func entryOf(found *ledgerv1.ReadResponse) (Entry, error) {
 	record := found.Records[0]
 	vm, err := decode[fleet.VM](record.Key, record.Value)
-	return Entry{VM: vm, Exists: len(record.Value) > 0, Incarnation: found.Incarnation}, err
+	exists := len(record.Value) > 0
+	// Every version writes the fields that it knows in the same way, and omits those that are zero.
+	vm.TooNew = exists && err == nil && len(encode(vm)) < len(record.Value)
+	return Entry{VM: vm, Exists: exists, Incarnation: found.Incarnation}, err
 }

@@ -167,6 +167,9 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 		return nil, fmt.Errorf("%s offered %s without the keys to hash its memory with", from, offer.VM)
 	}
 
+	if opened.VM.TooNew {
+		return nil, fmt.Errorf("%s has settings that the agent of %s is too old to understand; upgrade that host", offer.VM, self)
+	}
 	if err := r.config.Identity.VerifyPermit(opened.VM); err != nil {
 		return nil, err
 	}

@@ -113,6 +113,10 @@ func (h *Host) Boot(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	// This agent would build another machine than the record describes, and no destination could take it.
+	if record.VM.TooNew {
+		return fmt.Errorf("%s has settings that the agent of %s is too old to understand; upgrade that host, or choose another", name, h.config.Self.Name)
+	}
 	spec := record.VM.Spec
 	if _, err := h.reserve(ctx, spec, ""); err != nil {
 		return err
