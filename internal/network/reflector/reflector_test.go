@@ -260,7 +260,10 @@ func TestAReturningEndpointIsSentOnlyWhatDiffers(t *testing.T) {
 	must.Do(r, err)
 	must.Do(r, conn.Send(evpn.AppendDigest(nil, evpn.Catchup, &digest)))
 	var heard []location.Route
-	conn.Receive(func(m evpn.Message) (err error) {
+	ended := conn.Receive(func(m evpn.Message) (err error) {
+		if m.Type != evpn.Update {
+			return nil // the list of hosts may come first
+		}
 		var whole bool
 		if heard, whole, err = evpn.DecodeUpdate(heard, m.Body); whole {
 			return io.EOF
@@ -268,7 +271,7 @@ func TestAReturningEndpointIsSentOnlyWhatDiffers(t *testing.T) {
 		return err
 	})
 	if len(heard) != 10 || !slices.Contains(heard, last) {
-		t.Errorf("it was sent %d routes, want the 10 of one bucket", len(heard))
+		t.Errorf("it was sent %d routes, want the 10 of one bucket; the session ended with %v", len(heard), ended)
 	}
 }
 
