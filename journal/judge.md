@@ -101,7 +101,7 @@ hands the copies back. One function, `owns`, now says which step a move belongs 
 ## Two excuses that were too wide
 
 The judge let its own comparison be missing in any scenario that had a fault, even a dead reflector. It now asks for the fault that took a copy away: a power cut on
-either host during the move, or a stopped source whose VM had left its destination again before the source came back.
+either host during the move, or a fault after which the VM left its destination again before its source had ended the move.
 
 A timed fault that stopped a source's agent after `transferred` was excused, though the agent might not have released the VM yet. A broken watchdog could hide there.
 The agent's own `released` event would not do as evidence, since the very fault can lose it. The keeper outlives the agent, so it now records each release beside the

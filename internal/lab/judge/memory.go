@@ -74,10 +74,11 @@ func (c *checker) faultTookACopy(m *move) bool {
 	if cmp.Or(c.powerLoss(m.From, during), c.powerLoss(m.To, during)) != nil {
 		return true
 	}
-	// While a fault holds the source up, the VM can leave its destination again.
-	heldUp := slices.ContainsFunc(c.faults, func(f *fault) bool { return f.stopsServiceOf(m.From) && f.overlaps(during) })
+	// A controller that a fault keeps from hearing the source goes by the ledger. The VM can
+	// then leave its destination again before the source has made its check.
+	unheard := slices.ContainsFunc(c.faults, func(f *fault) bool { return !f.planned && f.from < during.to })
 	movedOn := slices.ContainsFunc(m.vm.moves, func(next *move) bool { return m.resumed < next.resumed && next.resumed < during.to })
-	return heldUp && movedOn
+	return unheard && movedOn
 }
 
 // checkEveryCopyWasMoved asks that each copy that ran, but for the first, came by
