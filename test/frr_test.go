@@ -102,17 +102,30 @@ func (b *bystander) startFRR(vni uint32) {
 	b.sh(b.ns, "vtysh --vty_socket . -f frr.conf")
 }
 
-// An unmodified FRR joins as docs/evpn.md says, and tshark reads what it is sent.
-func TestFRRFollowsAVM(t *testing.T) {
-	const moves = 30
-	l := newLab(t, smallFabric).up()
-	b, db := l.bystander(), l.vm("db-0")
+// captureBGP records what the reflectors send to the bystander, for tshark.
+func (b *bystander) captureBGP() *exec.Cmd {
+	capture := b.daemon("dumpcap", "-q", "-i", "any", "-f", "tcp src port 179", "-w", "bgp.pcap")
+	b.until("dumpcap captures", func() bool { _, err := os.Stat(filepath.Join(b.dir, "bgp.pcap")); return err == nil })
+	return capture
+}
+
+// hostAddresses gives each host's address, by its name.
+func (l *lab) hostAddresses() map[string]string {
 	var hosts []struct{ Name, Addr string }
 	must.Do(l.t, json.Unmarshal([]byte(l.ferry("host", "list", "--json")), &hosts))
 	addrs := map[string]string{}
 	for _, h := range hosts {
 		addrs[h.Name] = h.Addr
 	}
+	return addrs
+}
+
+// An unmodified FRR joins as docs/evpn.md says, and tshark reads what it is sent.
+func TestFRRFollowsAVM(t *testing.T) {
+	const moves = 30
+	l := newLab(t, smallFabric).up()
+	b, db := l.bystander(), l.vm("db-0")
+	addrs := l.hostAddresses()
 
 	nic := fleet.NIC{MAC: fleet.MAC{2, 0, 0, 0, 0xf, 0xf}, IP: netip.MustParseAddr("100.100.0.1")}
 	l.ferry("host", "add", "frr", "--addr", "10.0.0.1")
@@ -122,8 +135,7 @@ func TestFRRFollowsAVM(t *testing.T) {
 	defer server.Close()
 	b.sh(b.ns, b.documented("sh", db.VNI))
 
-	capture := b.daemon("dumpcap", "-q", "-i", "any", "-f", "tcp src port 179", "-w", "bgp.pcap")
-	l.until("dumpcap captures", func() bool { _, err := os.Stat(filepath.Join(b.dir, "bgp.pcap")); return err == nil })
+	capture := b.captureBGP()
 	b.startFRR(db.VNI)
 	defer func() {
 		if t.Failed() {

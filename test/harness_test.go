@@ -209,8 +209,8 @@ func (l *lab) up() *lab {
 
 // A listedVM is an item of `ferry vm list --json`.
 type listedVM struct {
-	Name, Host, Tenant, IP, MAC, State string
-	Sequence, VNI                      uint32
+	Name, Host, Tenant, IP, IP6, MAC, State string
+	Sequence, VNI                           uint32
 }
 
 // vm is what the lab that is up says of one VM.

@@ -92,8 +92,8 @@ func newClusterOf(t *testing.T, deb string, hosts ...string) *cluster {
 
 // A listedVM is an item of `ferry vm list --json`.
 type listedVM struct {
-	Name, Host, IP, State string
-	Sequence              uint32
+	Name, Host, IP, IP6, State string
+	Sequence                   uint32
 }
 
 func (c *cluster) vm(name string) listedVM {

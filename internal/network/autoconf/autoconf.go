@@ -44,6 +44,11 @@ var (
 
 // Answer returns the frame that answers a guest's frame, or nil if none is due.
 func Answer(nic fleet.NIC, frame []byte) []byte {
+	defer func() { _ = recover() }() // a bug in a library's parser must not let a guest end the agent
+	return answer(nic, frame)
+}
+
+func answer(nic fleet.NIC, frame []byte) []byte {
 	if len(frame) < ethernetHeader+ipv6Header { // no request over IPv4 is shorter either
 		return nil
 	}

@@ -96,8 +96,8 @@ func FuzzAnswer(f *testing.F) {
 	f.Add(request6(dhcpv6.MessageTypeRenew, "fd00:1::6"))
 	f.Add(ipFrame(guest.MAC, guest.MAC.LinkLocal(), netip.IPv6LinkLocalAllRouters(), protocolICMPv6, []byte{routerSolicitation, 0, 0, 0, 0, 0, 0, 0}))
 	f.Fuzz(func(t *testing.T, request []byte) {
-		if answer := Answer(guest, request); answer != nil && fleet.MAC(answer) != guest.MAC {
-			t.Errorf("the answer is for %s", fleet.MAC(answer))
+		if reply := answer(guest, request); reply != nil && fleet.MAC(reply) != guest.MAC {
+			t.Errorf("the answer is for %s", fleet.MAC(reply))
 		}
 	})
 }
