@@ -21,6 +21,7 @@
 // A tenant's members are numbered from 0. A member keeps its number for as long
 // as it exists, so that no change to the list makes a frame skip or repeat another.
 struct member {
+	__u32 bits;
 	__u32 vni;
 	__u32 number;
 };
@@ -39,7 +40,7 @@ struct sender {
 
 // Only the tenants that have a port on this host are listed.
 TABLE(tenants, __u32, struct tenant, 1 << 12);
-TABLE(members, struct member, struct mac, 1 << 19);
+TRIE(members, struct member, struct mac, 1 << 19);
 TABLE(spent_until, struct sender, __u64, 1 << 13); // on the kernel's clock
 
 // charge takes the cost of a frame from its sender, and says whether it could.
@@ -72,7 +73,7 @@ struct flooding {
 // none or it is the sender.
 static __always_inline int find_recipient(const struct flooding *flooding, __u32 number, struct key *to)
 {
-	struct member member = {flooding->from.vni, number};
+	struct member member = {ALL_BITS(member), flooding->from.vni, number};
 	to->vni = member.vni;
 	return lookup(&members, &member, &to->mac) && !same_mac(&to->mac, &flooding->from.mac);
 }

@@ -20,9 +20,10 @@ type kernelAddress struct {
 }
 
 type kernelAddress6 struct {
-	_   structs.HostLayout
-	Vni uint32
-	Ip  kernelIp6
+	_    structs.HostLayout
+	Bits uint32
+	Vni  uint32
+	Ip   kernelIp6
 }
 
 type kernelCounter uint32
@@ -77,6 +78,12 @@ type kernelKey struct {
 	Zero uint16
 }
 
+type kernelKey6 struct {
+	_    structs.HostLayout
+	Bits uint32
+	Key  kernelKey
+}
+
 type kernelMac struct {
 	_     structs.HostLayout
 	Bytes [6]uint8
@@ -84,6 +91,7 @@ type kernelMac struct {
 
 type kernelMember struct {
 	_      structs.HostLayout
+	Bits   uint32
 	Vni    uint32
 	Number uint32
 }

@@ -181,3 +181,6 @@ func remove(table *ebpf.Map, key any) error {
 	}
 	return nil
 }
+
+// allBits is ALL_BITS of tables.h, for the key of a trie.
+func allBits[Key any]() uint32 { return 8 * uint32(reflect.TypeFor[Key]().Size()-4) }

@@ -27,6 +27,10 @@ func newMemberList() *memberList {
 // span is one more than the highest number that a member has had.
 func (l *memberList) span() uint32 { return uint32(len(l.numbers) + len(l.free)) }
 
+func memberOf(vni, number uint32) kernelMember {
+	return kernelMember{Bits: allBits[kernelMember](), Vni: vni, Number: number}
+}
+
 // joinTenant notes a port, and lists its tenant's members unless they are listed.
 func (f *Forwarder) joinTenant(vni, ifindex uint32) error {
 	f.listing.Lock()
@@ -96,7 +100,7 @@ func (f *Forwarder) addMember(key location.Key) error {
 	if len(list.free) > 0 {
 		number = list.free[0]
 	}
-	if err := f.kernel.Members.Put(kernelMember{Vni: key.VNI, Number: number}, kernelMac{Bytes: key.MAC}); err != nil {
+	if err := f.kernel.Members.Put(memberOf(key.VNI, number), kernelMac{Bytes: key.MAC}); err != nil {
 		return err
 	}
 	list.numbers[key.MAC] = number
@@ -118,7 +122,7 @@ func (f *Forwarder) removeMember(key location.Key) error {
 		delete(list.waiting, key.MAC)
 		return f.putTenant(key.VNI)
 	}
-	if err := remove(f.kernel.Members, kernelMember{Vni: key.VNI, Number: number}); err != nil {
+	if err := remove(f.kernel.Members, memberOf(key.VNI, number)); err != nil {
 		return err
 	}
 	delete(list.numbers, key.MAC)
@@ -161,7 +165,7 @@ func (f *Forwarder) leaveTenant(vni, ifindex uint32) error {
 func (f *Forwarder) dropList(vni uint32) error {
 	err := remove(f.kernel.Tenants, vni)
 	for _, number := range f.tenants[vni].numbers {
-		err = errors.Join(err, remove(f.kernel.Members, kernelMember{Vni: vni, Number: number}))
+		err = errors.Join(err, remove(f.kernel.Members, memberOf(vni, number)))
 	}
 	delete(f.tenants, vni)
 	return errors.Join(err, remove(f.kernel.SpentUntil, kernelSender{Ifindex: uint32(f.tunnel.Attrs().Index), Vni: vni}))

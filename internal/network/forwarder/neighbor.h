@@ -39,14 +39,14 @@ static const struct ip6 all_nodes = {{0xff, 0x02, [15] = 1}};
 static __noinline int resolve6(__u32 vni, const struct ip6 *ip, struct mac *owner)
 {
 	const __u8 *b = ip->bytes;
-	struct key key = {.vni = vni, .mac = {{b[8] ^ 2, b[9], b[10], b[13], b[14], b[15]}}};
-	struct ip6 scratch = link_local(&key.mac);
+	struct key6 route = {ALL_BITS(route), {.vni = vni, .mac = {{b[8] ^ 2, b[9], b[10], b[13], b[14], b[15]}}}};
+	struct ip6 scratch = link_local(&route.key.mac);
 	keep_whole(&scratch);
 	if (same6(ip, &scratch)) {
-		*owner = key.mac;
-		return lookup(&routes6, &key, &scratch);
+		*owner = route.key.mac;
+		return lookup(&routes6, &route, &scratch);
 	}
-	struct address6 address = {.vni = vni, .ip = *ip};
+	struct address6 address = {ALL_BITS(address), vni, *ip};
 	return lookup(&addresses6, &address, owner);
 }
 

@@ -18,7 +18,7 @@ func (t *Table) ip6Of(key location.Key) (netip.Addr, error) {
 		return netip.Addr{}, nil
 	}
 	var ip kernelIp6
-	err := t.routes6.Lookup(keyOf(key), &ip)
+	err := t.routes6.Lookup(key6Of(key), &ip)
 	if errors.Is(err, ebpf.ErrKeyNotExist) {
 		return netip.Addr{}, nil
 	}
@@ -29,17 +29,13 @@ func (t *Table) ip6Of(key location.Key) (netip.Addr, error) {
 }
 
 // addIP6s fills in the IPv6 addresses of routes.
-func (t *Table) addIP6s(routes []location.Route) error {
-	if t.routes6 == nil {
+func (t *Table) addIP6s(routes []location.Route) (err error) {
+	if t.routes6 == nil || errors.Is(t.routes6.NextKey(nil, new(kernelKey6)), ebpf.ErrKeyNotExist) {
 		return nil
 	}
-	ips := make(map[kernelKey]kernelIp6)
-	if err := readAll(t.routes6, func(key kernelKey, ip kernelIp6) { ips[key] = ip }); err != nil {
-		return fmt.Errorf("read the installed routes' IPv6 addresses: %w", err)
-	}
 	for i, route := range routes {
-		if ip, ok := ips[keyOf(route.Key)]; ok {
-			routes[i].IP6 = netip.AddrFrom16(ip.Bytes)
+		if routes[i].IP6, err = t.ip6Of(route.Key); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -50,7 +46,7 @@ func (f *Forwarder) bind6(route location.Route) error {
 	if err := f.kernel.Addresses6.Put(address6Of(route), kernelMac{Bytes: route.MAC}); err != nil {
 		return err
 	}
-	return f.routes6.Put(keyOf(route.Key), kernelIp6{Bytes: route.IP6.As16()})
+	return f.routes6.Put(key6Of(route.Key), kernelIp6{Bytes: route.IP6.As16()})
 }
 
 // unbind6 undoes bind6.
@@ -58,9 +54,13 @@ func (f *Forwarder) unbind6(route location.Route) error {
 	if err := unbind(f.kernel.Addresses6, address6Of(route), route.MAC); err != nil {
 		return err
 	}
-	return remove(f.routes6, keyOf(route.Key))
+	return remove(f.routes6, key6Of(route.Key))
 }
 
 func address6Of(route location.Route) kernelAddress6 {
-	return kernelAddress6{Vni: route.VNI, Ip: kernelIp6{Bytes: route.IP6.As16()}}
+	return kernelAddress6{Bits: allBits[kernelAddress6](), Vni: route.VNI, Ip: kernelIp6{Bytes: route.IP6.As16()}}
+}
+
+func key6Of(key location.Key) kernelKey6 {
+	return kernelKey6{Bits: allBits[kernelKey6](), Key: keyOf(key)}
 }

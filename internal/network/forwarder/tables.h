@@ -41,7 +41,16 @@ struct ip6 {
 	__u8 bytes[16];
 } __attribute__((aligned(4)));
 
+// The key of a trie begins with how many of its bits count, which here is all.
+#define ALL_BITS(key) (8 * (sizeof(key) - sizeof(__u32)))
+
+struct key6 {
+	__u32 bits;
+	struct key key;
+};
+
 struct address6 {
+	__u32 bits;
 	__u32 vni;
 	struct ip6 ip;
 };
@@ -100,17 +109,22 @@ enum counter {
 	COUNTERS,
 };
 
-#define TABLE(name, key_type, value_type, size)        \
+#define MAP(kind, name, key_type, value_type, size)    \
 	struct {                                       \
-		__uint(type, BPF_MAP_TYPE_HASH);       \
+		__uint(type, kind);                    \
 		__uint(map_flags, BPF_F_NO_PREALLOC);  \
 		__uint(max_entries, size);             \
 		__type(key, key_type);                 \
 		__type(value, value_type);             \
 	} name SEC(".maps")
 
+// An unused entry costs 16 bytes in a TABLE, and nothing in a TRIE, which is slower.
+// So a TRIE is for what is large, often empty, and not needed by every frame.
+#define TABLE(...) MAP(BPF_MAP_TYPE_HASH, __VA_ARGS__)
+#define TRIE(...) MAP(BPF_MAP_TYPE_LPM_TRIE, __VA_ARGS__)
+
 // The sizes are four times a fleet of 120,000 VMs, and more than any has hosts
-// or any host VMs. An unused entry costs 16 bytes.
+// or any host VMs.
 TABLE(routes, struct key, struct route, 1 << 19);
 TABLE(addresses, struct address, struct mac, 1 << 19);
 TABLE(hosts, __u32, __u8, 1 << 17);
@@ -118,8 +132,8 @@ TABLE(ports, struct key, struct port, 1 << 12);
 TABLE(guests, __u32, struct guest, 1 << 12); // by interface index, as are the next two
 TABLE(guests6, __u32, struct ip6, 1 << 12);
 TABLE(networks, __u32, struct network, 1 << 12);
-TABLE(routes6, struct key, struct ip6, 1 << 19);
-TABLE(addresses6, struct address6, struct mac, 1 << 19);
+TRIE(routes6, struct key6, struct ip6, 1 << 19);
+TRIE(addresses6, struct address6, struct mac, 1 << 19);
 
 struct {
 	__uint(type, BPF_MAP_TYPE_PERCPU_ARRAY);
