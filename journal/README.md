@@ -64,6 +64,9 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | Entry | Decision |
 | --- | --- |
 | [The forwarder](forwarder.md) | Forwarding state lives in the kernel, and a paused VM's frames wait in its TAP device. |
+| [Tenants' networks](tenant-networks.md) | Each VM's record holds its network, so its own host answers DHCP with no lease, and IPv6 costs little until it is used. |
+| [Flooding](flooding.md) | A broadcast is copied once for each VM, and not for each host, so that a move can neither lose nor double it. |
+| [Virtual IPs and routers](virtual-ips.md) | Ferry says who may hold an address, and the guests decide who does. |
 | [The reflector](reflector.md) | Ferry has its own route reflector, which checks each route against the ledger. |
 | [The fabric's pace](fabric-pace.md) | Reflectors keep the network's queue short and measure its speed, and VMs are handed over no faster. |
 | [Catching up](catching-up.md) | An endpoint that reconnects compares checksums, and downloads only what differs. |

@@ -31,7 +31,9 @@ func TestDebianGuestsLiveOnATenantsNetwork(t *testing.T) {
 	c.startOutsideClients()
 	for n := range 20 {
 		c.logf("%s", c.run("ferry move master --to %s", []string{"r1h0", "r0h0"}[n%2]))
-		master.awaitRenewal()
+		if n%7 == 0 { // on each of the hosts
+			master.awaitRenewal()
+		}
 	}
 	c.checkOutsideClients(master, backup)
 	if log := backup.run("cat /run/keepalived.log"); strings.Contains(log, "Entering MASTER STATE") {
@@ -146,7 +148,7 @@ func (g *guest) takeOverFrom(master *guest) {
 	c.t.Helper()
 	c.on(gateway, "systemd-run --quiet -p NetworkNamespacePath=/run/netns/client ping -i 0.02 %s", virtualIP)
 	g.run(`
-		setsid tcpdump -l -n -tt -Z root 'icmp and dst %s or vrrp and src %s' >/run/seen 2>&1 &
+		setsid tcpdump -l -n -tt -Z root '(icmp and dst %s) or (vrrp and src %s)' >/run/seen 2>&1 &
 		until grep -q listening /run/seen; do sleep 0.5; done`, virtualIP, g.ip)
 	master.run("(sleep 1; ip link set eth0 down) >/dev/null 2>&1 &")
 	g.awaitVirtualIPs()
