@@ -1,4 +1,4 @@
-.PHONY: ferry package check lint generated-is-current unit simulation test test-ci test-simulation test-hosts test-upgrade test-all record-release vulnerabilities rig bench bench-faults bench-disk bench-network generate generate-proto generate-ebpf docs
+.PHONY: ferry package check lint generated-is-current unit simulation test test-ci test-simulation test-hosts test-upgrade test-all record-release vulnerabilities rig bench bench-faults bench-disk bench-network bench-pause generate generate-proto generate-ebpf docs
 
 # Tests share out the machine's cores, so two targets must not run at once.
 .NOTPARALLEL:
@@ -131,6 +131,11 @@ bench-network:
 bench-disk:
 	.ci/install
 	go test ./test -run '^$$' -bench '^BenchmarkDisk$$' -benchtime 1x
+
+# bench-pause lists the pauses of two real guests in ms: how long no copy ran, and the source's account of its parts.
+bench-pause:
+	@$(MAKE) --no-print-directory bench SCENARIO=linux-pause
+	@jq -c '.moves[] | {vm, stopped_ms, pause_ms}' out/linux-pause.json
 
 # Generated code is checked in.
 generate: generate-proto generate-ebpf
