@@ -44,6 +44,31 @@ untouched, three times. Both wrote 20 MB/s and answered 1,000 requests a second.
 | 512 MiB | 17.7, 18.5, 19.4 (26.6) | 12.8, 18.1, 14.2 (23.9) | 8: **missed** |
 | 32 GiB | 33.4, 23.6, 38.4 (44.1) | 15.2, 18.6, 19.1 (41.3) | 12: **missed** |
 
+## A second look
+
+[A guest's own TAP](guest-tap.md) took the relay's markers and queries out of the pause. `sudo make bench-pause` now times both guests. We traced QEMU again on four Intel vCPUs that other work was
+using. The two shortest of nine pauses of a 512 MiB guest without a disk took 9.2 and 9.4 ms, and their median was 13.8. So **8 ms is still missed**. The 9.4 ms were:
+
+| | ms |
+| --- | --- |
+| From `stop` until the agent has asked for the devices, and QEMU has written the ROMs | 0.8 |
+| QEMU saves the devices. Its second sync of its own dirty log is about 0.3 of that. | 1.8 |
+| 325 kB, three quarters of it ROMs, go through both keepers and both agents | 2.0 |
+| QEMU loads the devices | 2.6 |
+| The source lets go, and the destination commits and says `cont` | 2.2 |
+
+Each virtio device takes about 0.65 ms to save and as long to load, so a disk adds 1.3 ms. By reading, QEMU goes through all 1,024 queues that such a device could have.
+
+With 32 GiB, QEMU took much the same: 2.2 to 2.7 ms to save, and under 3 to load. But the last pages took 12 to 58 ms, and the pause 19 to 73. Ferry [scans every page table](large-vms.md), which is
+19 ms of a core at that size, and its channels had four crowded cores. So a large guest's pause depends on how many cores are free, and **12 ms is not shown** either.
+
+| Option | Result |
+| --- | --- |
+| Widen the socket right after `stop`, so that QEMU saves without waiting for the agent | Tried with the next two, in three alternating runs of `BenchmarkQEMUHandover`. The fastest tenth of each step added up to 6.6, 7.2 and 6.7 ms, against 7.2, 7.0 and 7.2. We kept none: the gain is within the spread. |
+| End QEMU's real-time priority while the source lets go, and not in the resume | A resume took 0.56 to 0.75 ms, against 0.72 to 0.76. |
+| Grow and touch QEMU's heap before the load | A load took 3.3 to 3.4 ms, against 3.2 to 3.3. |
+| Send the ROMs while QEMU saves the devices | Considered. It could save about 1.5 ms, but device state would have to travel in pieces, between keepers and agents of different versions. It is the next thing to try. |
+
 ## Learning the allowance
 
 Forecasts added 8 ms for devices and 30 for an emulator, whatever the guest. Guests with the default 50 ms were admitted, and then silent for 58.
