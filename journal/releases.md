@@ -26,12 +26,13 @@ version stamp was the first choice, but without a tag it says `v0.0.0`.
 | Upgrade from an old build in CI | Needs the history too, and the real hosts are [not in CI](test-sets.md). It is `make test-upgrade`, and part of `make test-all`. |
 | **A record of the release, in the tree** | Chosen. It takes about two seconds, and needs neither Git nor a network. |
 
-The record has the compiled protos for `buf breaking`, the protocol number, the shape of the JSON, and QEMU's machine for three guests.
+The record has the compiled protos for `buf breaking`, the protocol number, the shape of the JSON, QEMU's machine for three guests, and the forwarder's eBPF tables.
+The tables were left out at first. Within minutes three of them were made into tries, which would have kept an upgraded agent from starting.
 [Its page](../test/released/README.md) says what fails. The protocol can now rise only over two releases.
 
 The record cannot see a change of meaning, and the first of the two breaks was one: the agent handled the old keeper's refusal, by giving up. So a new request to
 a keeper fails the check until its author has written down how old keepers' VMs move, and only the two-build test can show that to be true. The record also leaves out
-the binary frames of memory pages, Ferry's BGP attributes, the eBPF maps that a new agent takes over, and the controller's own documents.
+the binary frames of memory pages, Ferry's BGP attributes, and the controller's own documents.
 
 ## An old agent and a new VM
 

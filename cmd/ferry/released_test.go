@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"go/constant"
 	"go/types"
+	"maps"
 	"os"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/btf"
 	"golang.org/x/tools/go/packages"
 
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -74,6 +77,34 @@ func machineOf(spec fleet.Spec) string {
 		args = append(args, "-device", qemu.DiskDevice)
 	}
 	return strings.Join(args, " ")
+}
+
+// A new agent loads its programs around the tables that the old one has filled, and cannot start if one differs.
+func TestTheForwarderCanTakeOverTheTablesOfTheLastRelease(t *testing.T) {
+	object := must.Get(ebpf.LoadCollectionSpec("../../internal/network/forwarder/forward_bpfel.o"))
+	shapes := map[string]string{}
+	for name, table := range object.Maps {
+		if !strings.HasPrefix(name, ".") { // those hold a program's variables, and are not taken over
+			shapes[name] = fmt.Sprintf("%s %v, %d entries, flags %d, key %d%s, value %d%s", name, table.Type, table.MaxEntries, table.Flags,
+				table.KeySize, layoutOf(table.Key), table.ValueSize, layoutOf(table.Value))
+		}
+	}
+	for _, was := range released(t, "tables.txt", slices.Sorted(maps.Values(shapes))) {
+		name, _, _ := strings.Cut(was, " ")
+		if now, kept := shapes[name]; kept && now != was {
+			t.Errorf("an upgraded agent could not take over a table of the forwarder. Give the table a new name, and fill it from the old one.\nwas: %s\nnow: %s", was, now)
+		}
+	}
+}
+
+// layoutOf gives the offset of each field of a struct.
+func layoutOf(typ btf.Type) (layout string) {
+	if fields, isStruct := btf.As[*btf.Struct](typ); isStruct {
+		for _, field := range fields.Members {
+			layout += fmt.Sprintf(" %s@%d", field.Name, field.Offset.Bytes())
+		}
+	}
+	return layout
 }
 
 // The types that one version writes as JSON and another reads. A record is also signed, or
