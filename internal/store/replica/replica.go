@@ -24,6 +24,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
@@ -227,7 +228,11 @@ func (r *Replica) load(ctx context.Context, records []*ledgerv1.Record) error {
 		if size += len(record.Key) + len(record.Value); size < ledgerv1.MaxWriteBytes/4 && i < len(records)-1 {
 			continue
 		}
-		if _, err := r.Txn(ctx, txn); err != nil {
+		_, err := r.Txn(ctx, txn)
+		for errors.Is(err, etcderrors.ErrTimeout) && ctx.Err() == nil {
+			_, err = r.Txn(ctx, txn) // the machine is slow, and to put the same records twice does no harm
+		}
+		if err != nil {
 			return err
 		}
 		txn, size = new(pb.TxnRequest), 0
