@@ -172,39 +172,72 @@ func TestAClaimThatIsRefusedSpoilsNoOther(t *testing.T) {
 	}
 }
 
-// Whatever is wrong with the other swaps in its call, each ends as it would have alone.
-func TestSwapsThatShareACallEndAsTheyWouldAlone(t *testing.T) {
-	s, byHost := restartUnder(t, 1, 40)
-	host := s.Client(pki.Host, "h0")
-	var swaps sync.WaitGroup
-	start := make(chan struct{})
-	for i, vm := range byHost[0] {
-		old := must.Get(host.VM(t.Context(), vm.Name))
-		next, _ := handover.Claim(handover.Record(old), vm.Spec, handover.Label{Sequence: vm.Sequence}, vm.Host)
-		want := next
-		switch i % 4 {
-		case 1: // a duplicate has landed
-			_, _, err := host.Swap(t.Context(), old, next)
-			must.Do(t, err)
-		case 2: // another write has landed
-			want.Sequence++
-			_, _, err := s.Client(pki.Operator, "dana").Swap(t.Context(), old, want)
-			must.Do(t, err)
-		case 3: // the swap is from another incarnation
-			want = old.VM
-			old.Incarnation = "other"
-			next.Incarnation = "other"
-		}
-		swaps.Go(func() {
-			<-start
-			now, swapped, err := host.Swap(ledger.Routine(t.Context()), old, next)
-			stored, _ := host.VM(t.Context(), vm.Name)
-			if err != nil || swapped != (want == next) || now.VM != want || stored.VM != want {
-				t.Errorf("case %d: swapped %v to %+v, with error %v; want %+v", i%4, swapped, now.VM, err, want)
-			}
-		})
+// What a swap may meet when it reaches the store.
+const (
+	unhindered = iota
+	duplicateHasLanded
+	otherWriteHasLanded
+	fromOtherIncarnation
+	forbidden
+	swapCases
+)
+
+// A swapTrial is a swap, and how it must end.
+type swapTrial struct {
+	meets      int
+	old        ledger.Entry
+	next, want fleet.VM
+}
+
+func newSwapTrial(t *testing.T, host, operator *ledger.Client, vm fleet.VM, meets int) swapTrial {
+	old := must.Get(host.VM(t.Context(), vm.Name))
+	next, _ := handover.Claim(handover.Record(old), vm.Spec, handover.Label{Sequence: vm.Sequence}, vm.Host)
+	trial := swapTrial{meets: meets, old: old, next: next, want: next}
+	var err error
+	switch meets {
+	case duplicateHasLanded:
+		_, _, err = host.Swap(t.Context(), old, next)
+	case otherWriteHasLanded:
+		trial.want.Sequence++
+		_, _, err = operator.Swap(t.Context(), old, trial.want)
+	case fromOtherIncarnation:
+		trial.want = old.VM
+		trial.old.Incarnation = "other"
+		trial.next.Incarnation = "other"
+	case forbidden:
+		trial.want = old.VM
+		trial.next.Host = "elsewhere"
 	}
-	close(start)
+	must.Do(t, err)
+	return trial
+}
+
+// The handover's exploration follows one VM, and takes each swap to succeed or fail by itself.
+// This test shows that to hold in every company of three swaps that share a call.
+func TestSwapsThatShareACallEndAsTheyWouldAlone(t *testing.T) {
+	const together, companies = 3, swapCases * swapCases * swapCases
+	s, byHost := restartUnder(t, companies, together)
+	operator := s.Client(pki.Operator, "dana")
+	var swaps sync.WaitGroup
+	for company, vms := range byHost {
+		host := s.Client(pki.Host, vms[0].Host)
+		var trials []swapTrial
+		for digits := company; len(trials) < together; digits /= swapCases {
+			trials = append(trials, newSwapTrial(t, host, operator, vms[len(trials)], digits%swapCases))
+		}
+		for _, trial := range trials {
+			swaps.Go(func() {
+				now, swapped, err := host.Swap(ledger.Routine(t.Context()), trial.old, trial.next)
+				answered := err == nil && now.VM == trial.want && swapped == (trial.want == trial.next)
+				if trial.meets == forbidden {
+					answered = ledger.Denied(err)
+				}
+				if stored, _ := host.VM(t.Context(), trial.next.Name); !answered || stored.VM != trial.want {
+					t.Errorf("company %d, case %d: swapped %v, with error %v; the store has %+v, want %+v", company, trial.meets, swapped, err, stored.VM, trial.want)
+				}
+			})
+		}
+	}
 	swaps.Wait()
 }
 
