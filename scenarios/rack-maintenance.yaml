@@ -1,7 +1,7 @@
 # A whole maintenance of a full rack, as one job among 4,000 real agents. The drain is scheduled and copied ahead. In the middle
 # of it a destination loses power, and the store's leader is killed. The rack is then powered off, and its VMs come home
 # while the whole store restarts under 120,000 claims. The 200 extra endpoints have the routes of the other VMs.
-# For 109 machines, with --service-machines 19 --judge safety: see journal/rack-maintenance.md.
+# For 110 machines, with --service-machines 20 --judge safety: see journal/rack-maintenance.md.
 # The VMs are those of full-rack with half their memory, and rates are 0.06 of that file's. Wire bound 225 s.
 name: rack-maintenance
 fleet: {racks: 100, hosts_per_rack: 40, host_memory: 6656MiB, host_link: 600Mbit, rack_uplink: 8Gbit, endpoints: 4200, routes: 120000}
@@ -35,7 +35,7 @@ traffic:
   - {to: web, from: [r31h39, r33h39, r35h39, r37h39], rate: 8000, skew: 0.9}
 steps:
   - wait: 15s
-  - {drain: r0, in: 330s, deadline: 5m}
+  - {drain: r0, in: 6m, deadline: 5m}
   - power_off: r0
   - {undrain: r0, return: true, deadline: 8m}
 faults:

@@ -40,7 +40,8 @@ type Config struct {
 
 // A Group is the processes that hold the hosts.
 type Group struct {
-	processes []*process
+	processes []*process // that hold hosts
+	claimers  []*process
 }
 
 type process struct {
@@ -54,10 +55,6 @@ type process struct {
 // sessions. The command must run Verb, and start must start it where Block is.
 func Start(ctx context.Context, config Config, command func() *exec.Cmd, start func(*exec.Cmd) error) (*Group, error) {
 	routes := routesByHost(config)
-	names := map[string][]string{}
-	for _, vm := range config.VMs {
-		names[vm.Host] = append(names[vm.Host], vm.Name)
-	}
 	g := new(Group)
 	for hosts := range slices.Chunk(config.Hosts, perProcess) {
 		p, err := startProcess(command(), start)
@@ -65,17 +62,38 @@ func Start(ctx context.Context, config Config, command func() *exec.Cmd, start f
 			return nil, errors.Join(err, g.Stop())
 		}
 		g.processes = append(g.processes, p)
-		s := share{Hosts: hosts, Reflectors: config.Reflectors, Authority: config.Authority, Record: config.Record, Store: config.Store}
+		s := share{Hosts: hosts, Reflectors: config.Reflectors, Authority: config.Authority, Record: config.Record}
 		for _, host := range hosts {
 			s.Routes = append(s.Routes, routes[host.Name]...)
-			s.Fillers = append(s.Fillers, names[host.Name])
 		}
 		p.tell(s)
 	}
 	if _, err := g.Await(ctx, 0); err != nil {
 		return nil, errors.Join(err, g.Stop())
 	}
+	if len(config.Store) > 0 {
+		p, err := startProcess(command(), start)
+		if err != nil {
+			return nil, errors.Join(err, g.Stop())
+		}
+		g.claimers = append(g.claimers, p)
+		p.tell(share{Claims: &claims{Store: config.Store, Authority: config.Authority, Fillers: fillersByHost(config)}})
+	}
 	return g, nil
+}
+
+// fillersByHost leaves out the hosts of other groups.
+func fillersByHost(config Config) map[string][]string {
+	fillers := map[string][]string{}
+	for _, host := range config.Hosts {
+		fillers[host.Name] = nil
+	}
+	for _, vm := range config.VMs {
+		if names, isHere := fillers[vm.Host]; isHere {
+			fillers[vm.Host] = append(names, vm.Name)
+		}
+	}
+	return fillers
 }
 
 func routesByHost(config Config) map[string][]location.Route {
@@ -166,14 +184,15 @@ func (g *Group) Pids() (pids []int) {
 
 // Stop ends the hosts, and returns once their record is whole.
 func (g *Group) Stop() (err error) {
-	for _, p := range g.processes {
+	all := slices.Concat(g.processes, g.claimers)
+	for _, p := range all {
 		p.orders.Close()
 	}
-	for _, p := range g.processes {
+	for _, p := range all {
 		if exit := p.cmd.Wait(); exit != nil {
 			err = errors.Join(err, fmt.Errorf("a process of simulated hosts: %w: %.2000s", exit, bytes.TrimSpace(p.stderr.Bytes())))
 		}
 	}
-	g.processes = nil
+	*g = Group{}
 	return err
 }

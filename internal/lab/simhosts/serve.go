@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -23,12 +22,13 @@ import (
 // A share is the part of a Group that one process holds.
 type share struct {
 	Hosts      []fleet.Host
-	Fillers    [][]string // the names of each host's
-	Store      []netip.Addr
 	Routes     []location.Route
 	Reflectors []netip.Addr
 	Authority  string
 	Record     string
+
+	// A process that has Claims holds no hosts, and only makes those.
+	Claims *claims
 }
 
 // An order is what a process is told after its share. Only Await is answered.
@@ -54,15 +54,19 @@ type server struct {
 
 // Serve is one process of a Group. It returns when in ends.
 func Serve(in io.Reader, out io.Writer) (err error) {
-	// A move wakes every process at once. Each need not also wake every core.
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), threadsPerProcess))
-	priority.SetLowLatency() // as an agent is
-
 	orders := json.NewDecoder(in)
 	var assigned share
 	if err := orders.Decode(&assigned); err != nil {
 		return fmt.Errorf("read which hosts to simulate: %w", err)
 	}
+	if assigned.Claims != nil {
+		return assigned.Claims.serve(in)
+	}
+
+	// A move wakes every process at once. Each need not also wake every core.
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), threadsPerProcess))
+	priority.SetLowLatency() // as an agent is
+
 	var installs *record.Installs
 	if assigned.Record != "" {
 		if installs, err = record.CreateInstalls(assigned.Record, assigned.Hosts[0].Name); err != nil {
@@ -76,7 +80,6 @@ func Serve(in io.Reader, out io.Writer) (err error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	s.startClaiming(ctx, assigned)
 	for {
 		var o order
 		if orders.Decode(&o) != nil {
@@ -110,19 +113,6 @@ func newServer(assigned share, installs *record.Installs) (*server, error) {
 		h.connect()
 	}
 	return s, nil
-}
-
-// startClaiming gives every vmsPerAgent fillers their own connections to the store, so that it
-// is loaded as by real hosts, however few the simulated ones are.
-func (s *server) startClaiming(ctx context.Context, assigned share) {
-	if len(assigned.Store) == 0 {
-		return
-	}
-	for i, host := range assigned.Hosts {
-		for fillers := range slices.Chunk(assigned.Fillers[i], vmsPerAgent) {
-			go keepClaimed(ctx, s.hosts[host.Addr].config.Identity, host.Name, assigned.Store, fillers)
-		}
-	}
 }
 
 func (s *server) move(routes []location.Route) {
