@@ -68,6 +68,7 @@ A second round took out the exceptions that the rules had made for known defects
 | `progress` | After a restore, a drain wanted room for a VM that its host was known to lack, for as long as any host in the fleet had not reported. |
 | `outcome` | A new policy made a lost VM seem to run until its host was next asked. A drain took it on meanwhile, and ended `partial`. |
 | `progress` | Next week's schedule was refused for lack of the room that a cancelled drain was just giving up. |
+| `rest` | A move whose source lost power had no outcome in the events until an operator booted or deleted its VM. |
 
 ## Wrong guesses
 

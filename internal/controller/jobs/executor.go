@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -37,6 +38,8 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 		r.events.End(a.Task.VM.Name, a.Attempt.ID, a.Report)
 		r.fleet.SetCopyingAhead(a.Attempt.ID, false)
 		slog.Info("a move has ended", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID(), "outcome", a.Report.Outcome, "reason", a.Report.Reason)
+	case job.MoveLost:
+		r.events.End(a.VM, a.Move.ID, trace.Report{Outcome: trace.Lost, Reason: fmt.Sprintf("neither %s nor %s holds a copy of the VM", a.Move.From, a.Move.To)})
 	case job.FetchProfiles:
 		r.startOnce("profile "+a.Host, func() {
 			if all := r.refreshProfiles(a.Tasks); !all {

@@ -176,15 +176,18 @@ func (f *follower) sendInstructions(ctx context.Context) {
 			notice       events.Announcement
 			cancelReason string
 			ended        bool
+			orphaned     bool
 		)
 		f.runner.with(func(*job.State, time.Time) {
 			grant = f.task.Grant()
 			notice = f.notice()
 			cancelReason = f.attempt.CancelReason()
 			ended = f.task.Attempt != f.attempt || f.attempt.HasReport()
+			orphaned = f.attempt.Orphaned()
 		})
 		switch {
 		case ended:
+		case cancelReason == "" && orphaned && !f.runner.events.Announced(notice): // it may have had its outcome
 		case cancelReason == "" && !f.runner.events.Announced(notice): // as when a drain has taken the move over
 			if f.runner.events.Announce(ctx, notice) == nil {
 				wait.Wake(f.instruct) // the grant may have changed meanwhile

@@ -118,6 +118,9 @@ func (s *State) reviewAttempts(t turn) {
 			s.closeAttempt(task, a.FinalReport(vm.VM, vm.Stale, t.now), t.now)
 			continue
 		}
+		if a.Orphaned() && vm.State == ferryv1.Lost {
+			s.out.add(MoveLost{name, a.Move})
+		}
 
 		if reason := s.cancelReason(task, next[name], t); reason != "" {
 			s.out.cancel(a, reason)
@@ -300,3 +303,12 @@ func retryDelay(t *Task) time.Duration {
 	}
 	return min(delay, longest)
 }
+
+// MoveLost says that neither host of a move holds its VM. The ledger has such a move open until an
+// operator boots or deletes the VM, and the action is repeated at every turn until then.
+type MoveLost struct {
+	VM   string
+	Move fleet.Move
+}
+
+func (MoveLost) action() {}
