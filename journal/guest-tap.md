@@ -32,8 +32,8 @@ In a test, a guest's UDP source port passed as 7 and arrived as 61,397. In the s
 | Offer no offloads for sending, and drop frames that use them | Considered. The guest would then cut up all its own traffic. |
 | **Send frames across a link without offloads first** | Built. The kernel writes the checksum there, and the forwarder sees the final bytes. |
 
-A frame that has yet to be cut up skips that step. We rely on the kernel to check the place of its checksum as it cuts it up, which by reading it does from Linux 6.11 and in the stable
-series. No test shows that. An interface that an operator attaches with `--interface` does not cross the link, so a program there with `CAP_NET_RAW` can still forge in this way.
+A frame that has yet to be cut up skips that step. We rely on the kernel to check the place of its checksum as it cuts it up. A test shows that on Linux 6.12 and 7.3, and we have tried no older
+kernel. An interface that an operator attaches with `--interface` does not cross the link, so a program there with `CAP_NET_RAW` can still forge in this way.
 
 ## Speed
 
@@ -55,5 +55,5 @@ A VM's record says which NIC it has, and `TestAGuestWithAFullRingGetsEveryFrameO
 
 ## A loss that was not the network's
 
-With four cores shared by two labs and five emulated hosts, one run of `TestFaultsWithLinuxGuests` lost 848 requests. The forwarders had dropped none. The guest had fallen 7 s behind, and the loss began when
-about 5,400 requests were waiting, which is what its own socket holds. We left the test as it is.
+With four cores shared by two labs and five emulated hosts, two of 19 cases of `TestFaultsWithLinuxGuests` lost requests. The forwarders had dropped none. Each guest had fallen over 5 s behind, and the loss began when
+about 5,400 requests were waiting, which is about what its own socket holds. The lab's guest then answered only 64 requests for each write to its disk.

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/network/guesttap/guesttaptest"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -63,5 +64,40 @@ func TestALargeFrameReachesTheForwarderWhole(t *testing.T) {
 	binary.BigEndian.PutUint16(frame[16:], length-14)
 	if seen, _ := r.sendAndReceive(append(header, frame...)); !bytes.HasSuffix(seen, frame) {
 		t.Errorf("the forwarder saw %d bytes of %d", len(seen), length)
+	}
+}
+
+// A large frame's checksum is not written before the forwarder's checks, so Ferry relies on this.
+func TestTheKernelCutsUpNoFrameWhoseChecksumIsMisplaced(t *testing.T) {
+	const ipOptions, transport, data, segment = 34, 74, 3000, 1000
+	kinds := []struct {
+		offload, protocol byte
+		header            []byte
+		checksum          int
+	}{
+		{unix.VIRTIO_NET_HDR_GSO_TCPV4, unix.IPPROTO_TCP, []byte{1: 7, 3: 7, 12: 5 << 4, 19: 0}, 16},
+		{unix.VIRTIO_NET_HDR_GSO_UDP_L4, unix.IPPROTO_UDP, []byte{1: 7, 3: 7, 7: 0}, 6},
+	}
+	r := newRig(t, 1, 1)
+	for _, kind := range kinds {
+		frame := slices.Concat(numbered(0)[:ipOptions], bytes.Repeat([]byte{1}, transport-ipOptions), kind.header, make([]byte, data))
+		frame[14] = 0x4f // the longest IP header, in which a checksum could claim to begin
+		frame[23] = kind.protocol
+		binary.BigEndian.PutUint16(frame[16:], uint16(len(frame)-14))
+		for start := 0; start <= transport; start += 2 {
+			header := leaveChecksum(start, start+kind.checksum)
+			header[1] = kind.offload
+			binary.NativeEndian.PutUint16(header[4:], segment)
+			_ = send(r.behind, header, frame) // the port has no offloads
+			pieces := guesttaptest.Waiting(r.port)
+			if start == transport && len(pieces) != data/segment {
+				t.Errorf("an honest frame of protocol %d was cut into %d pieces", kind.protocol, len(pieces))
+			}
+			for _, piece := range pieces {
+				if !bytes.Equal(piece[26:transport+4], frame[26:transport+4]) {
+					t.Fatalf("a checksum from byte %d has overwritten an address or a port: %.80x", start, piece)
+				}
+			}
+		}
 	}
 }
