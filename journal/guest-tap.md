@@ -30,10 +30,11 @@ In a test, a guest's UDP source port passed as 7 and arrived as 61,397. In the s
 | Read the checksum's place in the forwarder | Considered. That needs the kernel's BTF in every agent, and a helper that is only for GPL programs. |
 | Infer it, since `bpf_skb_change_tail` refuses to cut a checksum off | Tried. Older kernels' source says so, but Linux 7.3 made the cut, and all TCP stopped. |
 | Offer no offloads for sending, and drop frames that use them | Considered. The guest would then cut up all its own traffic. |
-| **Send frames across a link without offloads first** | Built. The kernel writes the checksum there, and the forwarder sees the final bytes. |
+| Send the frames of QEMU's TAP across a link without offloads first | Built ("guesttap: write a guest's checksums before the forwarder judges its frames"). The kernel writes the checksum there, and the forwarder sees the final bytes. But libvirt's guests and attached interfaces could still forge. |
+| **Have the forwarder send such frames across that link, from any port** | Built. It costs one more pass through the kernel's queue of received frames. |
 
 A frame that has yet to be cut up skips that step. We rely on the kernel to check the place of its checksum as it cuts it up. A test shows that on Linux 6.12 and 7.3, and we have tried no older
-kernel. An interface that an operator attaches with `--interface` does not cross the link, so a program there with `CAP_NET_RAW` can still forge in this way.
+kernel.
 
 ## Speed
 

@@ -104,6 +104,11 @@ func attach(links *netlink.Handle, link netlink.Link, program *ebpf.Program) err
 	if err := links.FilterReplace(filter); err != nil {
 		return fmt.Errorf("attach the forwarder to %s: %w", name, err)
 	}
+	return bringUp(links, link)
+}
+
+func bringUp(links *netlink.Handle, link netlink.Link) error {
+	name := link.Attrs().Name
 	// Without an IPv6 address, the host has nothing of its own to say there.
 	const noAddresses = 1 // IN6_ADDR_GEN_MODE_NONE
 	if err := links.LinkSetIP6AddrGenMode(link, noAddresses); err != nil && !errors.Is(err, unix.EAFNOSUPPORT) {

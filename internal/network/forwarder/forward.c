@@ -5,6 +5,7 @@
 // through to the host's own network stack, and every drop is counted.
 
 #include "arp.h"
+#include "checksums.h"
 #include "flood.h"
 #include "ipv6.h"
 #include "route.h"
@@ -27,6 +28,8 @@ static __always_inline int check(struct __sk_buff *skb, const struct guest *gues
 SEC("tc")
 int from_vm(struct __sk_buff *skb)
 {
+	if (needs_detour(skb))
+		return detour(skb);
 	__u32 ifindex = skb->ifindex;
 	struct guest entry = {};
 	if (!lookup(&guests, &ifindex, &entry))

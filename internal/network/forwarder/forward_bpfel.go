@@ -158,8 +158,11 @@ const (
 	kernelMapTenants           = "tenants"
 	kernelMapTotals            = "totals"
 	kernelMapVirtualIps        = "virtual_ips"
+	kernelProgBackToPort       = "back_to_port"
 	kernelProgFromTunnel       = "from_tunnel"
 	kernelProgFromVm           = "from_vm"
+	kernelVarChecksumEntrance  = "checksum_entrance"
+	kernelVarChecksumExit      = "checksum_exit"
 	kernelVarRequestBurst      = "request_burst"
 	kernelVarRequestIntervalNs = "request_interval_ns"
 	kernelVarSelf              = "self"
@@ -209,6 +212,7 @@ type kernelSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type kernelProgramSpecs struct {
+	BackToPort *ebpf.ProgramSpec `ebpf:"back_to_port"`
 	FromTunnel *ebpf.ProgramSpec `ebpf:"from_tunnel"`
 	FromVm     *ebpf.ProgramSpec `ebpf:"from_vm"`
 }
@@ -240,6 +244,8 @@ type kernelMapSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type kernelVariableSpecs struct {
+	ChecksumEntrance  *ebpf.VariableSpec `ebpf:"checksum_entrance"`
+	ChecksumExit      *ebpf.VariableSpec `ebpf:"checksum_exit"`
 	RequestBurst      *ebpf.VariableSpec `ebpf:"request_burst"`
 	RequestIntervalNs *ebpf.VariableSpec `ebpf:"request_interval_ns"`
 	Self              *ebpf.VariableSpec `ebpf:"self"`
@@ -312,6 +318,8 @@ func (m *kernelMaps) Close() error {
 //
 // It can be passed to loadKernelObjects or ebpf.CollectionSpec.LoadAndAssign.
 type kernelVariables struct {
+	ChecksumEntrance  *ebpf.Variable `ebpf:"checksum_entrance"`
+	ChecksumExit      *ebpf.Variable `ebpf:"checksum_exit"`
 	RequestBurst      *ebpf.Variable `ebpf:"request_burst"`
 	RequestIntervalNs *ebpf.Variable `ebpf:"request_interval_ns"`
 	Self              *ebpf.Variable `ebpf:"self"`
@@ -323,12 +331,14 @@ type kernelVariables struct {
 //
 // It can be passed to loadKernelObjects or ebpf.CollectionSpec.LoadAndAssign.
 type kernelPrograms struct {
+	BackToPort *ebpf.Program `ebpf:"back_to_port"`
 	FromTunnel *ebpf.Program `ebpf:"from_tunnel"`
 	FromVm     *ebpf.Program `ebpf:"from_vm"`
 }
 
 func (p *kernelPrograms) Close() error {
 	return _KernelClose(
+		p.BackToPort,
 		p.FromTunnel,
 		p.FromVm,
 	)

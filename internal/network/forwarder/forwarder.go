@@ -9,7 +9,8 @@
 // redirects, up to a hop limit. Tenants are isolated, a VM can send only as
 // itself, ARP and neighbour discovery are answered from the routes, DHCP goes to
 // the agent, and every drop has a counter. A broadcast or multicast becomes one
-// frame for each VM of the tenant (flood.h).
+// frame for each VM of the tenant (flood.h). A checksum that a guest has left open
+// is written before any check (checksums.go).
 //
 // The programs and their tables belong to the tunnel device, not to a process:
 // forwarding carries on without the agent, and Open takes it over as it is.
@@ -58,6 +59,9 @@ type Forwarder struct {
 	tenants map[uint32]*memberList // by VNI; routing guards it
 
 	allowing sync.Mutex // keeps the virtual IPs from changing while a port reads them
+
+	linking         sync.Mutex // guards hasChecksumLink
+	hasChecksumLink bool
 
 	porting sync.Mutex // keeps two copies of one VM from racing for its entry
 }

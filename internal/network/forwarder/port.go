@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/cilium/ebpf"
@@ -92,7 +93,7 @@ func (f *Forwarder) mayAttach(link netlink.Link, nic fleet.NIC) error {
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return err
 	}
-	if len(addrs) > 0 || link.Attrs().Name == tunnelName {
+	if len(addrs) > 0 || slices.Contains([]string{tunnelName, checksumEntrance, checksumExit}, link.Attrs().Name) {
 		return errors.New("the host itself uses that interface; name one that has no address")
 	}
 	var guest kernelGuest
@@ -107,7 +108,7 @@ func (f *Forwarder) connect(nic fleet.NIC, link netlink.Link, tap *os.File) (*Po
 		return nil, fmt.Errorf("connect %s: its address %s is not IPv4", nic.MAC, nic.IP)
 	}
 	p := &Port{f: f, nic: nic, ifindex: uint32(link.Attrs().Index), tap: noTAP}
-	err := errors.Join(f.links.LinkSetMTU(link, nic.Network.OrDefault().MTU), f.joinTenant(nic.VNI, p.ifindex), p.describe(), p.setGuest(false))
+	err := errors.Join(f.openChecksumLink(), f.links.LinkSetMTU(link, nic.Network.OrDefault().MTU), f.joinTenant(nic.VNI, p.ifindex), p.describe(), p.setGuest(false))
 	if err == nil {
 		err = attach(f.links, link, f.kernel.FromVm)
 	}

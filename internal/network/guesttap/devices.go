@@ -130,20 +130,13 @@ func headerSizeOf(tap int) int {
 
 // setUp brings the guest's TAP up with no queue but its own, so that an empty TAP has no frame waiting.
 func setUp(links *netlink.Handle, link netlink.Link) error {
-	none := &netlink.GenericQdisc{QdiscType: "noqueue", QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT}}
-	if err := errors.Join(links.LinkSetTxQLen(link, queueFrames), links.LinkSetMTU(link, largestMTU), links.QdiscReplace(none)); err != nil {
-		return fmt.Errorf("set up %s: %w", link.Attrs().Name, err)
-	}
-	return bringUp(links, link)
-}
-
-// bringUp starts a device on which the host has nothing of its own to say.
-func bringUp(links *netlink.Handle, link netlink.Link) error {
-	const noAddresses = 1 // IN6_ADDR_GEN_MODE_NONE
+	const noAddresses = 1 // IN6_ADDR_GEN_MODE_NONE: the host has nothing of its own to say there
 	if err := links.LinkSetIP6AddrGenMode(link, noAddresses); err != nil && !errors.Is(err, unix.EAFNOSUPPORT) {
 		return fmt.Errorf("keep IPv6 off %s: %w", link.Attrs().Name, err)
 	}
-	if err := links.LinkSetUp(link); err != nil {
+	none := &netlink.GenericQdisc{QdiscType: "noqueue", QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT}}
+	err := errors.Join(links.LinkSetTxQLen(link, queueFrames), links.LinkSetMTU(link, largestMTU), links.QdiscReplace(none), links.LinkSetUp(link))
+	if err != nil {
 		return fmt.Errorf("bring up %s: %w", link.Attrs().Name, err)
 	}
 	return nil

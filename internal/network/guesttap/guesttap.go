@@ -134,11 +134,7 @@ func (t *TAP) splice() (err error) {
 		return err
 	}
 	t.index = guest.Attrs().Index
-	entrance, exit, err := openChecksumLink(t.links)
-	if err != nil {
-		return err
-	}
-	if err := t.load(port, entrance, exit); err != nil {
+	if err := t.load(port.Attrs().Index); err != nil {
 		return fmt.Errorf("load the eBPF programs: %w", err)
 	}
 	if t.direct, err = packetSocket(port, directMark); err != nil {
@@ -148,14 +144,11 @@ func (t *TAP) splice() (err error) {
 		return err
 	}
 	t.steerByHash()
-	// The guest's frames are claimed before any device is up, so the host never hears one.
-	if err := attach(t.links, exit, netlink.HANDLE_MIN_INGRESS, t.kernel.ToPort); err != nil {
-		return err
-	}
+	// The guest's frames are claimed before its TAP is up, so the host never hears one.
 	if err := attach(t.links, guest, netlink.HANDLE_MIN_INGRESS, t.kernel.FromGuest); err != nil {
 		return err
 	}
-	if err := errors.Join(bringUp(t.links, exit), bringUp(t.links, entrance), setUp(t.links, guest)); err != nil {
+	if err := setUp(t.links, guest); err != nil {
 		return err
 	}
 	if err := t.links.LinkSetMTU(port, largestMTU); err != nil { // or it would refuse to replay a jumbo frame
@@ -164,15 +157,13 @@ func (t *TAP) splice() (err error) {
 	return attach(t.links, port, netlink.HANDLE_MIN_EGRESS, t.kernel.ToGuest)
 }
 
-func (t *TAP) load(port, checksumEntrance, checksumExit netlink.Link) error {
+func (t *TAP) load(portIndex int) error {
 	spec, err := loadKernel()
 	if err != nil {
 		return err
 	}
 	err = errors.Join(
-		spec.Variables["port"].Set(uint32(port.Attrs().Index)),
-		spec.Variables["checksum_entrance"].Set(uint32(checksumEntrance.Attrs().Index)),
-		spec.Variables["checksum_exit"].Set(uint32(checksumExit.Attrs().Index)),
+		spec.Variables["port"].Set(uint32(portIndex)),
 		spec.Variables["guest"].Set(uint32(t.index)),
 		spec.Variables["direct_mark"].Set(uint32(directMark)),
 		spec.Variables["held_mark"].Set(uint32(heldMark)),

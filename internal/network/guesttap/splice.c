@@ -1,7 +1,8 @@
 //go:build ignore
 
 // The kernel's half of a guest's TAP: it joins that TAP to the VM's port, in both
-// directions. A frame that is too large for the wire stays so until a device needs it cut up.
+// directions. Frames are only ever passed on, so one that is too large for the wire, or
+// that lacks its checksum, stays so until a device needs it otherwise.
 
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
@@ -13,8 +14,6 @@ volatile const __u32 port;        // the port's index
 volatile const __u32 guest;       // and that of the guest's TAP
 volatile const __u32 direct_mark; // on a frame that goes to the guest even while others are held
 volatile const __u32 held_mark;   // on one that is to wait in the port
-
-volatile const __u32 checksum_entrance, checksum_exit; // the two ends of the link in checksums.go
 
 volatile const __u64 prompt_answer; // in nanoseconds
 
@@ -106,8 +105,7 @@ static __always_inline void time_answer(volatile struct state *state, __u64 now)
 		state->answers_wanted = wanted - 1;
 }
 
-// from_guest sends every frame of the guest's towards the port, where the forwarder judges it.
-// Both ways lead through the same queues, so no frame overtakes another.
+// from_guest gives the port every frame of the guest's. The forwarder judges it there.
 SEC("tc")
 int from_guest(struct __sk_buff *skb)
 {
@@ -117,17 +115,7 @@ int from_guest(struct __sk_buff *skb)
 		state->last_sent = now;
 		time_answer(state, now);
 	}
-	skb->mark = port;
-	return skb->gso_size ? bpf_redirect(checksum_exit, BPF_F_INGRESS) : bpf_redirect(checksum_entrance, 0);
-}
-
-// to_port runs at the exit of the checksum link, for all of the host's guests.
-SEC("tc")
-int to_port(struct __sk_buff *skb)
-{
-	__u32 its_port = skb->mark;
-	skb->mark = 0;
-	return bpf_redirect(its_port, BPF_F_INGRESS);
+	return bpf_redirect(port, BPF_F_INGRESS);
 }
 
 // steer chooses among the queues of the guest's TAP. The kernel takes the remainder.

@@ -26,18 +26,15 @@ type kernelState struct {
 //
 // Used for safe lookups in a Collection or CollectionSpec.
 const (
-	kernelMapShared           = "shared"
-	kernelProgFromGuest       = "from_guest"
-	kernelProgSteer           = "steer"
-	kernelProgToGuest         = "to_guest"
-	kernelProgToPort          = "to_port"
-	kernelVarChecksumEntrance = "checksum_entrance"
-	kernelVarChecksumExit     = "checksum_exit"
-	kernelVarDirectMark       = "direct_mark"
-	kernelVarGuest            = "guest"
-	kernelVarHeldMark         = "held_mark"
-	kernelVarPort             = "port"
-	kernelVarPromptAnswer     = "prompt_answer"
+	kernelMapShared       = "shared"
+	kernelProgFromGuest   = "from_guest"
+	kernelProgSteer       = "steer"
+	kernelProgToGuest     = "to_guest"
+	kernelVarDirectMark   = "direct_mark"
+	kernelVarGuest        = "guest"
+	kernelVarHeldMark     = "held_mark"
+	kernelVarPort         = "port"
+	kernelVarPromptAnswer = "prompt_answer"
 )
 
 // loadKernel returns the embedded CollectionSpec for kernel.
@@ -85,7 +82,6 @@ type kernelProgramSpecs struct {
 	FromGuest *ebpf.ProgramSpec `ebpf:"from_guest"`
 	Steer     *ebpf.ProgramSpec `ebpf:"steer"`
 	ToGuest   *ebpf.ProgramSpec `ebpf:"to_guest"`
-	ToPort    *ebpf.ProgramSpec `ebpf:"to_port"`
 }
 
 // kernelMapSpecs contains maps before they are loaded into the kernel.
@@ -99,13 +95,11 @@ type kernelMapSpecs struct {
 //
 // It can be passed ebpf.CollectionSpec.Assign.
 type kernelVariableSpecs struct {
-	ChecksumEntrance *ebpf.VariableSpec `ebpf:"checksum_entrance"`
-	ChecksumExit     *ebpf.VariableSpec `ebpf:"checksum_exit"`
-	DirectMark       *ebpf.VariableSpec `ebpf:"direct_mark"`
-	Guest            *ebpf.VariableSpec `ebpf:"guest"`
-	HeldMark         *ebpf.VariableSpec `ebpf:"held_mark"`
-	Port             *ebpf.VariableSpec `ebpf:"port"`
-	PromptAnswer     *ebpf.VariableSpec `ebpf:"prompt_answer"`
+	DirectMark   *ebpf.VariableSpec `ebpf:"direct_mark"`
+	Guest        *ebpf.VariableSpec `ebpf:"guest"`
+	HeldMark     *ebpf.VariableSpec `ebpf:"held_mark"`
+	Port         *ebpf.VariableSpec `ebpf:"port"`
+	PromptAnswer *ebpf.VariableSpec `ebpf:"prompt_answer"`
 }
 
 // kernelObjects contains all objects after they have been loaded into the kernel.
@@ -141,13 +135,11 @@ func (m *kernelMaps) Close() error {
 //
 // It can be passed to loadKernelObjects or ebpf.CollectionSpec.LoadAndAssign.
 type kernelVariables struct {
-	ChecksumEntrance *ebpf.Variable `ebpf:"checksum_entrance"`
-	ChecksumExit     *ebpf.Variable `ebpf:"checksum_exit"`
-	DirectMark       *ebpf.Variable `ebpf:"direct_mark"`
-	Guest            *ebpf.Variable `ebpf:"guest"`
-	HeldMark         *ebpf.Variable `ebpf:"held_mark"`
-	Port             *ebpf.Variable `ebpf:"port"`
-	PromptAnswer     *ebpf.Variable `ebpf:"prompt_answer"`
+	DirectMark   *ebpf.Variable `ebpf:"direct_mark"`
+	Guest        *ebpf.Variable `ebpf:"guest"`
+	HeldMark     *ebpf.Variable `ebpf:"held_mark"`
+	Port         *ebpf.Variable `ebpf:"port"`
+	PromptAnswer *ebpf.Variable `ebpf:"prompt_answer"`
 }
 
 // kernelPrograms contains all programs after they have been loaded into the kernel.
@@ -157,7 +149,6 @@ type kernelPrograms struct {
 	FromGuest *ebpf.Program `ebpf:"from_guest"`
 	Steer     *ebpf.Program `ebpf:"steer"`
 	ToGuest   *ebpf.Program `ebpf:"to_guest"`
-	ToPort    *ebpf.Program `ebpf:"to_port"`
 }
 
 func (p *kernelPrograms) Close() error {
@@ -165,7 +156,6 @@ func (p *kernelPrograms) Close() error {
 		p.FromGuest,
 		p.Steer,
 		p.ToGuest,
-		p.ToPort,
 	)
 }
 
