@@ -41,7 +41,13 @@ kernel.
 `sudo make bench-network` runs iperf3 between two TAPs on two hosts, alternately through Ferry and through a Linux bridge with VXLAN. A pair of threads stands in for vhost-net at each TAP,
 and the links have no limit. Each of Ferry's flows then goes through ten moves, and the bytes and packets that were sent must equal those that came.
 
-On four cores that other work was using, the bridge carried 5.6, 5.8 and 6.1 Gb/s, and Ferry 4.3, 5.2 and 5.3. That was before the link for checksums. No packet was lost in 30 moves.
+| Gb/s in each round, on Intel vCPUs | The bridge | Ferry | Ferry, while moving | Ferry's share of the bridge (90% wanted) |
+| --- | --- | --- | --- | --- |
+| One core, at real-time priority | 7.7, 7.7, 7.8 | 7.6, 7.4, 7.5 | 6.4, 6.4, 6.4 | 96% |
+| Four cores that other work was using | 6.0, 7.5, 8.6, 6.3, 6.1 | 7.7, 7.2, 6.4, 5.2, 9.2 | 5.0, 5.6, 4.5, 2.0, 4.8 | 114%, which is noise |
+| The same, before the link for checksums | 5.6, 5.8, 6.1 | 4.3, 5.2, 5.3 | 2.2, 3.1, 3.2 | 91% |
+
+No packet was lost in those 110 moves. The first row compares the whole cost of a byte, most of which is copying that both contenders do.
 
 ## Under KVM
 
