@@ -69,14 +69,10 @@ func (c *CommandLine) addDisk(served *disk.Disk) error {
 // isReady turns an error of package disk into the answer of a method that is called until it
 // says ready.
 func isReady(outcome error) (ready bool, err error) {
-	var busy disk.Busy
-	switch {
-	case !errors.As(outcome, &busy):
-		return outcome == nil, outcome
-	case busy.For < disk.StallLimit:
+	if busy := new(disk.Busy); errors.As(outcome, busy) && busy.For < disk.StallLimit {
 		return false, nil
 	}
-	return false, fmt.Errorf("%w; the guest was not paused", outcome)
+	return outcome == nil, outcome
 }
 
 // VerifyDisk is for a staged copy.

@@ -66,5 +66,5 @@ type Busy struct {
 }
 
 func (b Busy) Error() string {
-	return fmt.Sprintf("the storage of the disk %s has not answered for %v", b.Path, b.For.Round(time.Millisecond))
+	return fmt.Sprintf("the storage of the disk %s has not answered for %v; the guest was not paused", b.Path, b.For.Round(time.Millisecond))
 }
