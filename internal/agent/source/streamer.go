@@ -36,8 +36,9 @@ type streamer struct {
 
 	limits    domain.Limits
 	passBegan time.Time
-	first     domain.News // that ended the first pass
-	late      error       // why the only pause came to nothing
+	lastTook  time.Duration // of the latest pass that has ended
+	first     domain.News   // that ended the first pass
+	late      error         // why the only pause came to nothing
 }
 
 func (m *Outbound) newStreamer(channels []*stream.Conn) (transfer, error) {
@@ -143,6 +144,7 @@ func (s *streamer) endPass() time.Duration {
 	round := trace.Round{Sent: sent - s.stats.Sent, Took: time.Since(s.passBegan)}
 	s.passBegan = time.Now()
 	s.stats.Sent = sent
+	s.lastTook = round.Took
 	s.progress.noteRound(&s.stats, round)
 	return round.Took
 }
@@ -200,7 +202,7 @@ func (s *streamer) followPause(pausedAt time.Time) (lastPass, error) {
 		s.log.Warn("the pause is called off", "after", time.Since(pausedAt), "error", errors.Join(err, resumed))
 		return lastPass{}, s.explain(err)
 	}
-	return lastPass{pausedAt: pausedAt, policy: policy, paused: stream.Message{Due: pausedAt.Add(precopy.Overdue(policy))}}, nil
+	return lastPass{pausedAt: pausedAt, policy: policy, took: min(s.lastTook, s.limits.Downtime), paused: stream.Message{Due: pausedAt.Add(precopy.Overdue(policy))}}, nil
 }
 
 func (s *streamer) restAfterLatePause() { s.late = s.explain(keeper.ErrNotPaused) }

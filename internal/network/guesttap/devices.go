@@ -4,9 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
 
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
@@ -54,32 +51,6 @@ func makeQueues(options Options) (queues []int, err error) {
 	return queues, nil
 }
 
-// borrowQueues copies every descriptor that a process has of a TAP.
-func borrowQueues(pid int, name string) (queues []int, err error) {
-	process, err := unix.PidfdOpen(pid, 0)
-	if err != nil {
-		return nil, fmt.Errorf("find the hypervisor's process %d: %w", pid, err)
-	}
-	defer unix.Close(process)
-	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", pid)) // the pattern is well formed
-	for _, file := range files {
-		info, _ := os.ReadFile(file) // the descriptor may have been closed
-		if !strings.Contains(string(info), "\niff:\t"+name+"\n") {
-			continue
-		}
-		number, _ := strconv.Atoi(filepath.Base(file)) // the kernel named the file
-		queue, err := unix.PidfdGetfd(process, number, 0)
-		if err != nil {
-			return queues, fmt.Errorf("borrow a queue of %s from process %d: %w (the agent needs CAP_SYS_PTRACE)", name, pid, err)
-		}
-		queues = append(queues, queue)
-	}
-	if len(queues) == 0 {
-		return nil, fmt.Errorf("process %d does not have the TAP %s open", pid, name)
-	}
-	return queues, nil
-}
-
 // duplicate never makes the file blocking, as File.Fd would for every process that has it.
 func duplicate(file *os.File) (fd int, err error) {
 	raw, err := file.SyscallConn()
@@ -118,8 +89,8 @@ func linkOf(links *netlink.Handle, tap int) (netlink.Link, error) {
 	return link, nil
 }
 
-// headerSizeOf is how many bytes a TAP puts before each frame.
-func headerSizeOf(tap int) int {
+// HeaderSizeOf is how many bytes a TAP puts before each frame.
+func HeaderSizeOf(tap int) int {
 	var request unix.Ifreq
 	if unix.IoctlIfreq(tap, unix.TUNGETIFF, &request) != nil || request.Uint16()&unix.IFF_VNET_HDR == 0 {
 		return 0

@@ -84,18 +84,8 @@ type Options struct {
 // New makes a TAP for a hypervisor that has yet to start, in the network namespace of port,
 // which is the file of a VM's port. The caller keeps port.
 func New(port *os.File, options Options) (*TAP, error) {
-	return join(port, func() ([]int, error) { return makeQueues(options) })
-}
-
-// Borrow takes charge of a TAP that another program made, and that the process pid has open.
-// If an earlier owner has died, its held frames are kept. The caller keeps port.
-func Borrow(port *os.File, pid int, name string) (*TAP, error) {
-	return join(port, func() ([]int, error) { return borrowQueues(pid, name) })
-}
-
-func join(port *os.File, getQueues func() ([]int, error)) (*TAP, error) {
 	t := &TAP{port: -1, direct: -1, behind: -1, wakeup: -1}
-	if err := t.open(port, getQueues); err != nil {
+	if err := t.open(port, options); err != nil {
 		t.Close()
 		return nil, fmt.Errorf("connect the guest's TAP: %w", err)
 	}
@@ -103,7 +93,7 @@ func join(port *os.File, getQueues func() ([]int, error)) (*TAP, error) {
 	return t, nil
 }
 
-func (t *TAP) open(port *os.File, getQueues func() ([]int, error)) (err error) {
+func (t *TAP) open(port *os.File, options Options) (err error) {
 	if t.port, err = duplicate(port); err != nil {
 		return err
 	}
@@ -116,7 +106,7 @@ func (t *TAP) open(port *os.File, getQueues func() ([]int, error)) (err error) {
 	}
 	defer ns.Close()
 	return namespace.Inside(ns, func() (err error) {
-		if t.queues, err = getQueues(); err != nil {
+		if t.queues, err = makeQueues(options); err != nil {
 			return err
 		}
 		return t.splice()

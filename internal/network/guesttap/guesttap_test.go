@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -180,25 +179,6 @@ func TestTheFramesOfADeafGuestGoBackToThePort(t *testing.T) {
 	r.wantOnceAndInOrder(100)
 }
 
-func TestANewOwnerOfABorrowedTAPKeepsTheHeldFrames(t *testing.T) {
-	r := newRig(t, 2, 1)
-	r.send(0, 100)
-	dead := r.TAP
-	name := must.Get(linkOf(dead.links, dead.queues[0])).Attrs().Name
-
-	// Only the hypervisor's descriptors of that TAP are left.
-	hypervisor := startHolder(t, dead.queues)
-	dead.Close()
-	r.TAP = must.Get(Borrow(r.port, hypervisor, name))
-	if len(r.Queues()) != 2 {
-		t.Fatalf("borrowed %d queues of 2", len(r.Queues()))
-	}
-	r.Hold()
-	r.send(100, 200)
-	r.Release()
-	r.wantOnceAndInOrder(200)
-}
-
 func TestAGuestsWaitCountsOnlyIfItThenAnswersPromptly(t *testing.T) {
 	r := newRig(t, 1, 1)
 	r.Release()
@@ -228,18 +208,3 @@ func TestAGuestsWaitCountsOnlyIfItThenAnswersPromptly(t *testing.T) {
 	}
 }
 
-// startHolder starts a process that has the descriptors open, and returns its number.
-func startHolder(t *testing.T, fds []int) int {
-	cmd := exec.Command("sleep", "600")
-	for _, fd := range fds {
-		file := os.NewFile(uintptr(must.Get(unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0))), "queue")
-		defer file.Close()
-		cmd.ExtraFiles = append(cmd.ExtraFiles, file)
-	}
-	must.Do(t, cmd.Start())
-	t.Cleanup(func() {
-		cmd.Process.Kill()
-		cmd.Wait()
-	})
-	return cmd.Process.Pid
-}

@@ -127,7 +127,7 @@ func (t *TAP) guestIsDeaf() bool {
 func (t *TAP) takeBack() {
 	buffer := make([]byte, maxFrame)
 	for _, queue := range t.queues {
-		size := headerSizeOf(queue)
+		size := HeaderSizeOf(queue)
 		for n := read(queue, buffer); n > size; n = read(queue, buffer) {
 			if frame := buffer[size:n]; !isMarker(frame) {
 				_ = send(t.behind, buffer[:size], frame) // as for any frame, the port may be full

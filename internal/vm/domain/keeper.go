@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,7 +62,7 @@ func keep(f files) error {
 	if err := unix.Flock(lock, unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return err
 	}
-	k := &domainKeeper{files: f, qemu: -1}
+	k := &domainKeeper{files: f, qemu: -1, backlogs: map[fleet.MAC]*tap.Backlog{}}
 	if k.note, err = f.read(); err != nil {
 		return err
 	}
@@ -253,10 +254,7 @@ func (k *domainKeeper) answer(q request) reply {
 		k.abortSending(errors.New("the copy is given up"))
 		return replyOf(k.edit(func(n *note) { n.Ending = true }))
 	case opHandOver:
-		if backlog := k.backlogs[q.MAC]; backlog != nil && k.note.Gate == fleet.Released {
-			return replyOf(backlog.HandOver())
-		}
-		return reply{}
+		return replyOf(k.handOver(q.MAC))
 	}
 	return replyOf(errors.New("the domain's keeper is too old for this request; release the domain, and adopt it again"))
 }
@@ -297,6 +295,23 @@ func (k *domainKeeper) release(label []byte) error {
 		return keeper.ErrNotPaused
 	}
 	return nil
+}
+
+// handOver passes on the frames that wait for a released guest. If another keeper sent the guest, the one
+// frame that QEMU has swallowed is lost.
+func (k *domainKeeper) handOver(mac fleet.MAC) error {
+	i := slices.IndexFunc(k.note.TAPs, func(device tap.TAP) bool { return device.MAC == mac })
+	if i < 0 || k.note.Gate != fleet.Released || k.qemuGone {
+		return nil
+	}
+	if k.backlogs[mac] == nil {
+		backlog, err := k.note.TAPs[i].Borrow(k.note.QEMU.Pid)
+		if err != nil {
+			return err
+		}
+		k.backlogs[mac] = backlog
+	}
+	return k.backlogs[mac].HandOver()
 }
 
 // resume opens the gate. For a staged copy it waits until the guest runs, however long libvirt takes.

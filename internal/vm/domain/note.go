@@ -44,6 +44,9 @@ type note struct {
 	QEMU process   `json:"qemu,omitzero"` // zero until a staged copy has one
 	TAPs []tap.TAP `json:"taps,omitzero"` // those on a tenant's network
 
+	// SharesFiles means that the domain writes files which its other copy has open too.
+	SharesFiles bool `json:"shares_files,omitzero"`
+
 	Owed owed `json:"owed,omitzero"`
 
 	// Loaded means that a staged copy holds the whole guest, and Defined that its move gave this
@@ -53,6 +56,9 @@ type note struct {
 
 	// Ending means that the copy is given up. One whose gate is open is left running, and any other is ended.
 	Ending bool `json:"ending,omitzero"`
+
+	// Unsealed means that a job has been opened in order to end the copy. See endQEMU.
+	Unsealed bool `json:"unsealed,omitzero"`
 }
 
 // owed is what a move has left to be done for a domain, once its gate is open and no stream is being sent.

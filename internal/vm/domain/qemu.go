@@ -63,6 +63,7 @@ func (n *note) inspect(daemon *libvirt.Conn) error {
 	if n.QEMU, err = findProcess(pid); err != nil {
 		return fmt.Errorf("find the QEMU of %s: %w", n.Spec.Name, err)
 	}
+	n.SharesFiles = len(definition.WritableFiles()) > 0
 	n.TAPs = nil
 	for _, nic := range n.Spec.NICs() {
 		found, err := findTAP(definition, nic.MAC)
@@ -81,7 +82,7 @@ func findTAP(definition *libvirt.Definition, mac fleet.MAC) (tap.TAP, error) {
 		case card.Obstacle != "":
 			return tap.TAP{}, fmt.Errorf("the interface %s of %s cannot join a tenant's network: %s", mac, definition.Name(), card.Obstacle)
 		default:
-			return tap.Find(card.Device, mac)
+			return tap.Find(card.Device, mac, card.Queues)
 		}
 	}
 	return tap.TAP{}, fmt.Errorf("the domain %s has no interface with the MAC %s; run `ferry vm release %[1]s`, and adopt it again", definition.Name(), mac)

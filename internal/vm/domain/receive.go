@@ -58,7 +58,7 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) er
 		return fmt.Errorf("libvirt could not load %s: %w", n.Spec.Name, err)
 	}
 	for _, device := range n.TAPs {
-		_ = device.FeedDecoy() // without it, one frame may be lost
+		_ = device.FeedDecoys() // without them, one frame may be lost
 	}
 	return k.lockAndEdit(func(n *note) {
 		n.Loaded = true
@@ -85,7 +85,7 @@ func (k *domainKeeper) define(job *libvirt.Conn, n note, offer libvirt.Offer) er
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(running.Is(n.Spec), running.CheckMovable()); err != nil {
+	if err := errors.Join(running.Is(n.Spec), running.CheckMovable(), libvirt.CheckFiles(offer.Files)); err != nil {
 		return err
 	}
 	status, err := job.Status(n.handle())
@@ -131,6 +131,7 @@ func (k *domainKeeper) takeQEMU(job *libvirt.Conn, found *note) error {
 	err := k.edit(func(n *note) {
 		n.QEMU = found.QEMU
 		n.TAPs = found.TAPs
+		n.SharesFiles = found.SharesFiles
 	})
 	if err != nil {
 		return err

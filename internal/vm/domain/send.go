@@ -11,7 +11,6 @@ import (
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/vm/domain/tap"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -211,9 +210,8 @@ func (k *domainKeeper) obeyAgent(s *sending, domain virt.Domain) {
 func (k *domainKeeper) watchFrames(n note) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.backlogs = map[fleet.MAC]*tap.Backlog{}
 	for _, device := range n.TAPs {
-		backlog, err := device.Watch(n.QEMU.Pid, k.qemu)
+		backlog, err := device.Watch(n.QEMU.Pid)
 		if err != nil {
 			return err
 		}
@@ -305,7 +303,7 @@ func (k *domainKeeper) notePause(s *sending) {
 	})
 	k.tell(s, News{PausedAt: now})
 	for _, device := range k.note.TAPs {
-		_ = device.FeedDecoy() // without it, one frame may arrive twice
+		_ = device.FeedDecoys() // without them, one frame may be lost
 	}
 }
 

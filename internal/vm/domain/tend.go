@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
@@ -59,6 +60,7 @@ func (k *domainKeeper) followConnection(ctx context.Context, socket libvirt.Daem
 
 // tend returns when the copy has ended, and says why.
 func (k *domainKeeper) tend() (why string) {
+	backoff := wait.Backoff{First: retryInterval, Last: redialInterval}
 	for {
 		k.mu.Lock()
 		now := situation{note: k.note, daemon: k.daemon, qemuGone: k.qemuGone, busy: k.sending != nil || k.staging}
@@ -70,10 +72,13 @@ func (k *domainKeeper) tend() (why string) {
 
 		rest := tendInterval
 		why, err := k.tendOnce(now)
-		if err != nil {
-			rest = retryInterval
-		} else if why != "" {
+		switch {
+		case err != nil:
+			rest = backoff.Next()
+		case why != "":
 			return why
+		default:
+			backoff.Reset()
 		}
 		select {
 		case <-changed:
@@ -202,7 +207,7 @@ func (k *domainKeeper) closeBacklogs() {
 	for _, backlog := range k.backlogs {
 		backlog.Close()
 	}
-	k.backlogs = nil
+	clear(k.backlogs)
 }
 
 func giveBackTAPs(n note) error {
@@ -231,7 +236,9 @@ func (k *domainKeeper) noteStop(now situation) error {
 // endCopy ends a copy that is staged or released, and takes the domain's definition off this host.
 func (k *domainKeeper) endCopy(now situation) error {
 	if now.QEMU != (process{}) && !now.qemuGone {
-		k.endQEMU(now)
+		if err := k.endQEMU(now); err != nil {
+			return err
+		}
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		k.await(tendInterval, func() bool { return k.qemuGone })
@@ -249,17 +256,32 @@ func (k *domainKeeper) endCopy(now situation) error {
 	return now.daemon.Undefine(now.handle())
 }
 
-// endQEMU kills the process if libvirt will not end it.
-func (k *domainKeeper) endQEMU(now situation) {
+// endQEMU ends a paused QEMU whose guest runs on another host, or may.
+//
+// When a QEMU is destroyed, libvirt gives its files back to root, under the feet of the other copy. So
+// one that shares files is ended as the last phase of a migration. That opens a job for a moment, and a
+// libvirt that restarts then would resume the guest. The other copy's locks on those files refuse that,
+// and the keeper does not wait to see: once the job may be open, any failure has QEMU killed.
+func (k *domainKeeper) endQEMU(now situation) error {
 	ctx, cancel := context.WithTimeout(context.Background(), libvirt.CallTimeout)
 	defer cancel()
 	daemon, err := now.Config.Daemon.Dial(ctx)
-	if err == nil {
+	switch {
+	case err != nil && now.SharesFiles && !now.Unsealed:
+		return err // the copy stays paused until libvirt is back
+	case err != nil:
+	case now.SharesFiles:
+		if err := k.lockAndEdit(func(n *note) { n.Unsealed = true }); err != nil {
+			return err
+		}
 		err = daemon.EndAsMoved(now.handle())
+	default:
+		err = daemon.DomainDestroy(now.handle())
 	}
 	if err != nil {
-		_ = unix.PidfdSendSignal(k.qemu, unix.SIGKILL, nil, 0) // it may have ended by itself
+		return unix.PidfdSendSignal(k.qemu, unix.SIGKILL, nil, 0)
 	}
+	return nil
 }
 
 func (k *domainKeeper) undefineIfBrought(now situation) error {

@@ -16,7 +16,7 @@ const (
 	// for how long a TAP can be in its bridge again after libvirtd has restarted.
 	tendInterval = time.Second
 
-	// retryInterval is the rest after libvirt has failed to follow the gate. A paused guest may be waiting.
+	// retryInterval is the first rest after libvirt has failed to follow the gate. A paused guest may be waiting.
 	retryInterval = 2 * time.Millisecond
 
 	// redialInterval is how often a daemon or a keeper that is away is tried.

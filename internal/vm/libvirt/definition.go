@@ -70,11 +70,27 @@ func (d *Definition) Disks() (n int) {
 	return n
 }
 
+// WritableFiles returns the images that the guest alone can write. That of a disk in one of libvirt's
+// storage pools has no path here.
+func (d *Definition) WritableFiles() (paths []string) {
+	for _, disk := range d.xml.Devices.Disks {
+		switch source := disk.Source; {
+		case disk.ReadOnly != nil || disk.Shareable != nil || source == nil:
+		case source.File != nil && source.File.File != "":
+			paths = append(paths, source.File.File)
+		case source.Volume != nil:
+			paths = append(paths, "")
+		}
+	}
+	return paths
+}
+
 // An Interface is one of a domain's network cards.
 type Interface struct {
 	MAC    fleet.MAC
 	Bridge string // or the libvirt network that it is on
 	Device string // the TAP on the host, while the domain runs
+	Queues int
 
 	// Obstacle says why the interface cannot join a tenant's network, if it cannot.
 	Obstacle string
@@ -83,7 +99,10 @@ type Interface struct {
 // Interfaces returns the domain's, in order.
 func (d *Definition) Interfaces() (interfaces []Interface) {
 	for _, described := range d.xml.Devices.Interfaces {
-		card := Interface{Obstacle: obstacleToJoining(described)}
+		card := Interface{Obstacle: obstacleToJoining(described), Queues: 1}
+		if described.Driver != nil {
+			card.Queues = max(int(described.Driver.Queues), 1)
+		}
 		if described.MAC != nil {
 			_ = card.MAC.UnmarshalText([]byte(described.MAC.Address)) // the daemon has checked it
 		}

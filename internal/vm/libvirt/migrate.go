@@ -18,6 +18,7 @@ type Offer struct {
 	Running    string `json:"running"`             // the XML with which it runs
 	Persistent string `json:"persistent,omitzero"` // that with which it would start; empty for a transient domain
 	Autostart  bool   `json:"autostart,omitzero"`
+	Files      []File `json:"files,omitzero"`
 	Cookie     []byte `json:"cookie"` // from one daemon to the other
 }
 
@@ -34,6 +35,14 @@ func (c *Conn) Begin(domain virt.Domain) (offer Offer, err error) {
 		}
 	}
 	offer.Cookie, offer.Running, err = c.DomainMigrateBegin3Params(domain, nil, uint32(migration))
+	if err != nil {
+		return offer, err
+	}
+	running, err := Parse(offer.Running)
+	if err != nil {
+		return offer, err
+	}
+	offer.Files, err = identifyFiles(running)
 	return offer, err
 }
 
@@ -88,9 +97,8 @@ func (c *Conn) Finish(domain virt.Domain) error {
 	return err
 }
 
-// EndAsMoved ends a paused domain whose guest is on another host. Destroying it would have libvirt
-// give its shared disks back to root, under the feet of the other copy. The job that this opens
-// never gets to a phase from which libvirt resumes a guest.
+// EndAsMoved ends a paused domain whose guest is on another host. Unlike destroying it, that leaves
+// the owners of its shared files alone. Warning: if the connection is lost midway, libvirt may resume the guest.
 func (c *Conn) EndAsMoved(domain virt.Domain) error {
 	const flags = uint32(virt.MigratePaused | virt.MigrateChangeProtection | virt.MigrateUnsafe)
 	if _, _, err := c.DomainMigrateBegin3Params(domain, nil, flags); err != nil {

@@ -1,17 +1,18 @@
 package tap
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/network/guesttap"
 )
 
 // A Backlog is the frames that a guest has not received when it leaves its host. It is safe for
@@ -20,129 +21,76 @@ type Backlog struct {
 	queues     []int // QEMU's own descriptors of the TAP
 	headerSize int   // of the virtio header before each frame there
 
-	mu      sync.Mutex
-	capture *os.File // a packet socket; nil once the lost frames have been found
-	history [][]byte // the latest frames that were queued, oldest first, each after a header of captureHeader
-	held    int      // bytes in history
-	buffer  []byte
+	mu       sync.Mutex
+	captures []*capture // one for each queue, until the swallowed frames have been found
 }
 
-// captureHeader is the size of a virtio_net_hdr. That of a TAP may be longer.
-const captureHeader = 10
-
-// Watch begins to note the frames that are queued for the guest of a QEMU, until Close. It does not delay them.
-func (t TAP) Watch(pid, pidfd int) (*Backlog, error) {
-	b := &Backlog{buffer: make([]byte, maxFrame)}
-	err := b.borrowQueues(t.Name, pid, pidfd)
-	if err == nil {
-		b.capture, err = openCapture(t.Index)
-	}
+// Borrow takes a share in the queues of the TAP, which the process pid has open.
+func (t TAP) Borrow(pid int) (*Backlog, error) {
+	queues, err := borrowQueues(pid, t.Name)
+	b := &Backlog{queues: queues}
 	if err != nil {
 		b.Close()
-		return nil, fmt.Errorf("watch the frames of %s: %w", t.Name, err)
+		return nil, fmt.Errorf("%w; if the interface %s has been unplugged, release the domain and adopt it again", err, t.MAC)
 	}
-	go b.keepRecording(b.capture)
+	b.headerSize = guesttap.HeaderSizeOf(queues[0])
 	return b, nil
 }
 
-// keepRecording lasts until the capture is closed.
-func (b *Backlog) keepRecording(capture *os.File) {
-	raw, _ := capture.SyscallConn() // it is not nil
-	_ = raw.Read(func(fd uintptr) (ended bool) {
-		for more := true; more; {
-			b.mu.Lock()
-			more = b.capture != nil && b.recordOne(int(fd))
-			b.mu.Unlock()
-		}
-		return false
-	})
-}
-
-func (b *Backlog) borrowQueues(device string, pid, pidfd int) error {
-	infos, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", pid)) // the pattern is well formed
-	for _, path := range infos {
-		if info, _ := os.ReadFile(path); !bytes.Contains(info, []byte("\niff:\t"+device+"\n")) {
+// borrowQueues copies every descriptor that a process has of a TAP.
+func borrowQueues(pid int, name string) (queues []int, err error) {
+	process, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return nil, fmt.Errorf("find the hypervisor's process %d: %w", pid, err)
+	}
+	defer unix.Close(process)
+	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", pid)) // the pattern is well formed
+	for _, file := range files {
+		info, _ := os.ReadFile(file) // the descriptor may have been closed
+		if !strings.Contains(string(info), "\niff:\t"+name+"\n") {
 			continue
 		}
-		theirs, _ := strconv.Atoi(filepath.Base(path))
-		fd, err := unix.PidfdGetfd(pidfd, theirs, 0)
+		number, _ := strconv.Atoi(filepath.Base(file)) // the kernel named the file
+		queue, err := unix.PidfdGetfd(process, number, 0)
 		if err != nil {
-			return os.NewSyscallError("pidfd_getfd", err)
+			return queues, fmt.Errorf("borrow a queue of %s from process %d: %w (the agent needs CAP_SYS_PTRACE)", name, pid, err)
 		}
-		b.queues = append(b.queues, fd)
+		queues = append(queues, queue)
 	}
-	if len(b.queues) == 0 {
-		return errors.New("QEMU does not have the device open")
+	if len(queues) == 0 {
+		return nil, fmt.Errorf("process %d does not have the TAP %s open", pid, name)
 	}
-	var request unix.Ifreq
-	err := unix.IoctlIfreq(b.queues[0], unix.TUNGETIFF, &request)
-	if err == nil && request.Uint16()&unix.IFF_VNET_HDR != 0 {
-		b.headerSize, err = unix.IoctlGetInt(b.queues[0], unix.TUNGETVNETHDRSZ)
-	}
-	return err
+	return queues, nil
 }
 
-func openCapture(index int) (*os.File, error) {
-	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+// Watch is Borrow for a guest that still runs. It also notes the frames that are queued for the guest,
+// until Close. It does not delay them.
+func (t TAP) Watch(pid int) (*Backlog, error) {
+	b, err := t.Borrow(pid)
 	if err != nil {
 		return nil, err
 	}
-	const packetType = 0xfffff004 // SKF_AD_OFF + SKF_AD_PKTTYPE
-	onlyToGuest := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: packetType},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.PACKET_OUTGOING, Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: maxFrame},
-		{Code: unix.BPF_RET | unix.BPF_K},
+	for queue := range b.queues {
+		c, err := startCapture(t.Index, queue)
+		if err != nil {
+			b.Close()
+			return nil, fmt.Errorf("watch the frames of %s: %w", t.Name, err)
+		}
+		b.captures = append(b.captures, c)
 	}
-	everyProtocol := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ALL))
-	err = errors.Join(
-		unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(onlyToGuest)), Filter: &onlyToGuest[0]}),
-		unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, captureBuffer),
-		unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: index}),
-	)
-	if err != nil {
-		unix.Close(fd)
-		return nil, err
-	}
-	return os.NewFile(uintptr(fd), "capture"), nil
-}
-
-// recordOne reports whether there was a frame. The caller holds the lock.
-func (b *Backlog) recordOne(capture int) bool {
-	n, err := unix.Read(capture, b.buffer)
-	if err != nil || n < captureHeader {
-		return false
-	}
-	b.history = append(b.history, slices.Clone(b.buffer[:n]))
-	b.held += n
-	for len(b.history) > 2*queueFrames || b.held > maxHistory {
-		b.held -= len(b.history[0])
-		b.history[0] = nil
-		b.history = b.history[1:]
-	}
-	return true
+	return b, nil
 }
 
 // HandOver writes the waiting frames back into the TAP, in order, for the forwarder to send after
-// the guest. The guest must have stopped, and the TAP must have been fed a decoy since.
+// the guest. The guest must have stopped, and the TAP must have been fed decoys since.
 func (b *Backlog) HandOver() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	history := b.endCapture()
-	var waiting [][]byte
-	for _, queue := range b.queues {
-		for range queueFrames {
-			n, err := unix.Preadv2(queue, [][]byte{b.buffer}, -1, unix.RWF_NOWAIT)
-			if err != nil || n < b.headerSize {
-				break // the queue is empty, or the guest has not enabled it
-			}
-			waiting = append(waiting, slices.Clone(b.buffer[:n]))
-		}
-	}
+	histories := b.endCaptures()
+	waiting := b.readQueues()
 	var errs []error
-	for _, frame := range append(swallowed(history, waiting, len(b.queues), b.headerSize), waiting...) {
-		if !bytes.Equal(frame[b.headerSize:], decoy) {
+	for _, frame := range append(swallowed(histories, waiting, b.headerSize), waiting...) {
+		if !isDecoy(frame[b.headerSize:]) {
 			_, err := unix.Write(b.queues[0], frame)
 			errs = append(errs, err)
 		}
@@ -150,44 +98,57 @@ func (b *Backlog) HandOver() error {
 	return errors.Join(errs...)
 }
 
-// endCapture returns the history, the first time. The caller holds the lock.
-func (b *Backlog) endCapture() [][]byte {
-	if b.capture == nil {
-		return nil
-	}
-	raw, _ := b.capture.SyscallConn() // it is open
-	_ = raw.Control(func(fd uintptr) {
+func (b *Backlog) readQueues() (frames [][]byte) {
+	buffer := make([]byte, maxFrame)
+	for _, queue := range b.queues {
 		for range queueFrames {
-			if !b.recordOne(int(fd)) {
-				return
+			n, err := unix.Preadv2(queue, [][]byte{buffer}, -1, unix.RWF_NOWAIT)
+			if err != nil || n < b.headerSize {
+				break // the queue is empty, or the guest has not enabled it
 			}
+			frames = append(frames, slices.Clone(buffer[:n]))
 		}
-	})
-	history := b.history
-	go b.capture.Close() // which takes milliseconds
-	b.capture = nil
-	b.history = nil
-	return history
+	}
+	return frames
 }
 
-// swallowed returns the frames that QEMU read after its guest had stopped, with the TAP's header. They
-// are the last of the history that no longer wait. With one queue that is exact, since the decoy
-// gives QEMU something to read. A queue that got no frame in the pause makes it one too many.
-func swallowed(history, waiting [][]byte, queues, headerSize int) (frames [][]byte) {
+// endCaptures returns the history of each queue, the first time. The caller holds the lock.
+func (b *Backlog) endCaptures() (histories [][][]byte) {
+	for _, c := range b.captures {
+		histories = append(histories, c.end())
+	}
+	b.captures = nil
+	return histories
+}
+
+// swallowed returns the frames that QEMU read after its guest had stopped, with the TAP's header. QEMU
+// reads one from each queue that has any, and a decoy has seen to that. A queue is read in order, so that
+// frame is the last before those that still wait.
+func swallowed(histories [][][]byte, waiting [][]byte, headerSize int) (frames [][]byte) {
 	unread := map[string]int{}
 	for _, frame := range waiting {
 		unread[string(frame[headerSize:])]++
 	}
-	for _, captured := range slices.Backward(history) {
-		contents := captured[captureHeader:]
-		if unread[string(contents)] > 0 {
-			unread[string(contents)]--
-			continue
+	for _, history := range histories {
+		lastDecoy := -1
+		for i, captured := range history {
+			if isDecoy(captured[captureHeader:]) {
+				lastDecoy = i
+			}
 		}
-		header := make([]byte, headerSize)
-		copy(header, captured[:captureHeader])
-		frames = slices.Insert(frames, 0, append(header, contents...))
-		if len(frames) == queues {
+		// What came after the decoy was never read, and may still be on its way into the queue.
+		for _, captured := range history[lastDecoy+1:] {
+			unread[string(captured[captureHeader:])]--
+		}
+		for _, captured := range slices.Backward(history[:lastDecoy+1]) {
+			contents := captured[captureHeader:]
+			if unread[string(contents)] > 0 {
+				unread[string(contents)]--
+				continue
+			}
+			header := make([]byte, headerSize)
+			copy(header, captured[:captureHeader])
+			frames = append(frames, append(header, contents...))
 			break
 		}
 	}
@@ -198,7 +159,7 @@ func swallowed(history, waiting [][]byte, queues, headerSize int) (frames [][]by
 func (b *Backlog) Close() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.endCapture()
+	b.endCaptures()
 	for _, queue := range b.queues {
 		unix.Close(queue)
 	}

@@ -3,14 +3,13 @@
 //
 // Frames for a paused guest wait in the TAP's own queue, except for one: a QEMU whose guest has
 // stopped reads one more frame from each queue, and that is lost with it. QEMU chooses when to
-// pause, so frames cannot be held back beforehand. A [Backlog] gets that frame back on the source,
-// and [FeedDecoy] spares it on the destination.
+// pause, so frames cannot be held back beforehand, as package guesttap does. A [Backlog] gets that
+// frame back on the source, and [TAP.FeedDecoys] spares it on the destination.
 package tap
 
 import (
 	"errors"
 	"fmt"
-	"net"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -24,11 +23,13 @@ type TAP struct {
 	Name   string    `json:"name"`
 	Index  int       `json:"index"`
 	Bridge string    `json:"bridge,omitzero"`
-	Queue  int       `json:"queue"` // its length, in frames
+	Queue  int       `json:"queue"` // the length of each queue, in frames
+	Queues int       `json:"queues"`
+	MTU    int       `json:"mtu"`
 }
 
 // Find notes how a device is set up now.
-func Find(name string, guest fleet.MAC) (TAP, error) {
+func Find(name string, guest fleet.MAC, queues int) (TAP, error) {
 	link, err := netlink.LinkByName(name)
 	if err != nil {
 		return TAP{}, fmt.Errorf("find the device %q of the interface %s: %w", name, guest, err)
@@ -37,7 +38,7 @@ func Find(name string, guest fleet.MAC) (TAP, error) {
 		return TAP{}, fmt.Errorf("the device %s of the interface %s is a %s, and only a TAP can join a tenant's network", name, guest, link.Type())
 	}
 	attrs := link.Attrs()
-	t := TAP{MAC: guest, Name: name, Index: attrs.Index, Queue: attrs.TxQLen}
+	t := TAP{MAC: guest, Name: name, Index: attrs.Index, Queue: attrs.TxQLen, Queues: queues, MTU: attrs.MTU}
 	if attrs.MasterIndex != 0 {
 		bridge, err := netlink.LinkByIndex(attrs.MasterIndex)
 		if err != nil {
@@ -77,7 +78,7 @@ func (t TAP) GiveBack() error {
 	if err := netlink.QdiscDel(hook); err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EINVAL) {
 		return fmt.Errorf("take the forwarder off %s: %w", t.Name, err)
 	}
-	if err := netlink.LinkSetTxQLen(link, t.Queue); err != nil || t.Bridge == "" {
+	if err := errors.Join(netlink.LinkSetTxQLen(link, t.Queue), netlink.LinkSetMTU(link, t.MTU)); err != nil || t.Bridge == "" {
 		return err
 	}
 	bridge, err := netlink.LinkByName(t.Bridge)
@@ -86,25 +87,6 @@ func (t TAP) GiveBack() error {
 	}
 	if err != nil {
 		return fmt.Errorf("put %s back into the bridge %s: %w", t.Name, t.Bridge, err)
-	}
-	return nil
-}
-
-// decoy is a frame that no guest takes: it is for a local address that Ferry never assigns, and
-// of the EtherType that IEEE 802 keeps for experiments.
-var decoy = append([]byte{6, 0, 0, 0, 0, 0, 6, 0, 0, 0, 0, 1, 0x88, 0xb5}, make([]byte, 46)...)
-
-// FeedDecoy gives a QEMU whose guest is stopped the one frame that it will read. Later frames wait
-// in the TAP. QEMU would drop that one frame as it starts vhost-net.
-func (t TAP) FeedDecoy() error {
-	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	err = unix.Sendto(fd, decoy, unix.MSG_DONTWAIT, &unix.SockaddrLinklayer{Ifindex: t.Index})
-	go unix.Close(fd) // which takes milliseconds
-	if err != nil {
-		return &net.OpError{Op: "send a frame to " + t.Name, Err: err}
 	}
 	return nil
 }

@@ -4,10 +4,14 @@ const (
 	// queueFrames is how many frames wait for a paused guest, as in the TAP of one of Ferry's own.
 	queueFrames = 16384
 
+	// decoysPerQueue makes it all but certain that each of a TAP's queues, which are chosen by a hash, gets
+	// one: a queue gets none once in ten million times.
+	decoysPerQueue = 16
+
 	// maxFrame holds a frame of 64 KiB that has yet to be cut into segments, with its headers.
 	maxFrame = 66 << 10
 
-	// maxHistory must hold all that arrives in a pause: 50 ms at 10 Gb/s. If it does not, one frame is lost.
+	// maxHistory must hold all that arrives in a pause: 50 ms at 10 Gb/s. If it does not, one frame may be lost.
 	maxHistory = 64 << 20
 
 	// captureBuffer lets the reader of the capture fall behind by 10 ms at 10 Gb/s.

@@ -1,0 +1,220 @@
+package libvirt
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	virt "github.com/digitalocean/go-libvirt"
+	"golang.org/x/sys/unix"
+	"libvirt.org/go/libvirtxml"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// This file says, before anything is copied, why a domain cannot move or a host cannot run it.
+
+// Needs is what a running domain requires of its next host.
+type Needs struct {
+	Type    string `json:"type"` // such as kvm
+	Arch    string `json:"arch"`
+	Machine string `json:"machine"`
+	CPU     string `json:"cpu,omitzero"` // as XML
+
+	HugePages fleet.Bytes `json:"huge_pages,omitzero"`
+
+	Bridges  []string `json:"bridges,omitzero"`
+	Networks []string `json:"networks,omitzero"` // libvirt's own
+	Files    []File   `json:"files,omitzero"`
+}
+
+// A File is an image that a running domain writes, as its host sees that. libvirt only checks that
+// the path is on a shared file system, and would let the guest go on with another file of that name.
+type File struct {
+	Path   string `json:"path"`
+	Inode  uint64 `json:"inode"`
+	Locked bool   `json:"locked,omitzero"` // by QEMU
+}
+
+func identify(path string) (File, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(path, &stat); err != nil {
+		return File{}, &os.PathError{Op: "find the disk", Path: path, Err: err}
+	}
+	file := File{Path: path, Inode: stat.Ino}
+	if stat.Mode&unix.S_IFMT != unix.S_IFREG {
+		return File{Path: path}, nil // a device has another number on each host
+	}
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return file, nil // the server may not let root read it
+	}
+	defer unix.Close(fd)
+	qemusBytes := unix.Flock_t{Type: unix.F_WRLCK, Start: 100, Len: 200}
+	file.Locked = unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &qemusBytes) == nil && qemusBytes.Type != unix.F_UNLCK
+	return file, nil
+}
+
+func identifyFiles(d *Definition) (files []File, err error) {
+	for _, path := range d.WritableFiles() {
+		file, err := identify(path)
+		switch {
+		case path == "" || errors.Is(err, os.ErrPermission): // there is nothing to compare
+		case err != nil:
+			return nil, err
+		default:
+			files = append(files, file)
+		}
+	}
+	return files, nil
+}
+
+// CheckFiles fails unless this host has the very files that a domain is writing on another.
+func CheckFiles(files []File) error {
+	for _, theirs := range files {
+		switch ours, err := identify(theirs.Path); {
+		case err != nil:
+			return fmt.Errorf("%w; mount the shared storage at the same path on every host", err)
+		case ours.Inode != theirs.Inode:
+			return fmt.Errorf("%s is another file here than the one that the domain is writing; mount the same storage on every host", theirs.Path)
+		case theirs.Locked && !ours.Locked:
+			return fmt.Errorf("the domain's lock on %s is not seen here, so that is another file, or its storage does not share locks (as with NFS's nolock)", theirs.Path)
+		}
+	}
+	return nil
+}
+
+// NeedsOf fails if the domain can move nowhere.
+func (d Daemon) NeedsOf(ctx context.Context, domain virt.Domain) (needs Needs, err error) {
+	ctx, hangUp := context.WithTimeout(ctx, CallTimeout)
+	defer hangUp()
+	c, err := d.Dial(ctx)
+	if err != nil {
+		return needs, err
+	}
+	// The check would wait for the end of a job, which may well be a move of Ferry's.
+	if busy, err := c.HasJob(domain); err != nil {
+		return needs, err
+	} else if !busy {
+		if err := c.CheckMovable(domain); err != nil {
+			return needs, err
+		}
+	}
+	definition, err := c.Definition(domain)
+	if err != nil {
+		return needs, err
+	}
+	return c.needsOf(definition)
+}
+
+func (c *Conn) needsOf(d *Definition) (needs Needs, err error) {
+	needs.Type = d.xml.Type
+	if d.xml.OS != nil && d.xml.OS.Type != nil {
+		needs.Arch = d.xml.OS.Type.Arch
+		needs.Machine = d.xml.OS.Type.Machine
+	}
+	if backing := d.xml.MemoryBacking; backing != nil && backing.MemoryHugePages != nil {
+		forOneNode := func(page libvirtxml.DomainMemoryHugepage) bool { return page.Nodeset != "" }
+		if !slices.ContainsFunc(backing.MemoryHugePages.Hugepages, forOneNode) {
+			needs.HugePages = d.Memory()
+		}
+	}
+	for _, card := range d.xml.Devices.Interfaces {
+		switch source := card.Source; {
+		case source == nil:
+		case source.Bridge != nil:
+			needs.Bridges = append(needs.Bridges, source.Bridge.Bridge)
+		case source.Network != nil:
+			needs.Networks = append(needs.Networks, source.Network.Network)
+		}
+	}
+	if needs.Files, err = identifyFiles(d); err != nil {
+		return needs, err
+	}
+	cpu := d.xml.CPU
+	if cpu != nil && (cpu.Mode == "host-passthrough" || cpu.Mode == "maximum") {
+		if cpu, err = c.hostCPU(needs); err != nil {
+			return needs, err
+		}
+	}
+	if cpu != nil && cpu.Model != nil {
+		needs.CPU, err = (&libvirtxml.DomainCPU{Mode: "custom", Match: "exact", Model: cpu.Model, Vendor: cpu.Vendor, Features: cpu.Features}).Marshal()
+	}
+	return needs, err
+}
+
+func (c *Conn) capabilities(needs Needs) (string, error) {
+	return c.ConnectGetDomainCapabilities(nil, virt.OptString{needs.Arch}, virt.OptString{needs.Machine}, virt.OptString{needs.Type}, 0)
+}
+
+// hostCPU spells out what a guest gets that has its host's own CPU. libvirt itself would move such a guest anywhere.
+func (c *Conn) hostCPU(needs Needs) (*libvirtxml.DomainCPU, error) {
+	text, err := c.capabilities(needs)
+	if err != nil {
+		return nil, err
+	}
+	var capabilities libvirtxml.DomainCaps
+	if err := capabilities.Unmarshal(text); err != nil || capabilities.CPU == nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(capabilities.CPU.Modes, func(mode libvirtxml.DomainCapsCPUMode) bool { return mode.Name == "host-model" && len(mode.Models) > 0 })
+	if i < 0 {
+		return nil, nil
+	}
+	mode := capabilities.CPU.Modes[i]
+	cpu := &libvirtxml.DomainCPU{Model: &libvirtxml.DomainCPUModel{Value: mode.Models[0].Name}, Vendor: mode.Vendor}
+	for _, feature := range mode.Features {
+		cpu.Features = append(cpu.Features, libvirtxml.DomainCPUFeature{Policy: feature.Policy, Name: feature.Name})
+	}
+	return cpu, nil
+}
+
+// Admit says why this host could not run a domain.
+func (d Daemon) Admit(ctx context.Context, needs Needs) error {
+	ctx, hangUp := context.WithTimeout(ctx, CallTimeout)
+	defer hangUp()
+	c, err := d.Dial(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := c.capabilities(needs); err != nil {
+		return fmt.Errorf("its libvirt cannot run a %s domain on the machine type %s: %w", needs.Type, needs.Machine, err)
+	}
+	if needs.CPU != "" {
+		_, err := c.ConnectCompareHypervisorCPU(nil, virt.OptString{needs.Arch}, virt.OptString{needs.Machine}, virt.OptString{needs.Type}, needs.CPU, uint32(virt.ConnectCompareCPUFailIncompatible))
+		if err != nil {
+			return fmt.Errorf("its CPU lacks features that the guest has been given: %w", err)
+		}
+	}
+	if pool := hugePages(); pool < needs.HugePages {
+		return fmt.Errorf("it has %v of huge pages, and the domain needs %v", pool, needs.HugePages)
+	}
+	for _, bridge := range needs.Bridges {
+		if _, err := net.InterfaceByName(bridge); err != nil {
+			return fmt.Errorf("it has no bridge %s, which the domain's definition names", bridge)
+		}
+	}
+	for _, name := range needs.Networks {
+		network, err := c.NetworkLookupByName(name)
+		if active, _ := c.NetworkIsActive(network); err != nil || active == 0 {
+			return fmt.Errorf("its libvirt has no active network %s, which the domain's definition names", name)
+		}
+	}
+	return CheckFiles(needs.Files)
+}
+
+// hugePages is the most that this host's pools can hold. How much of that is free is only known when the move begins.
+func hugePages() (total fleet.Bytes) {
+	pools, _ := filepath.Glob("/sys/kernel/mm/hugepages/hugepages-*kB/nr_*hugepages") // the pattern is well formed
+	for _, path := range pools {
+		var kib, pages fleet.Bytes
+		count, _ := os.ReadFile(path) // a pool that cannot be read counts for nothing
+		_, _ = fmt.Sscanf(filepath.Base(filepath.Dir(path))+" "+string(count), "hugepages-%dkB %d", &kib, &pages)
+		total += pages * kib * fleet.KiB
+	}
+	return total
+}
