@@ -19,6 +19,7 @@ type bounds struct {
 	moves, faults uint8
 	retries       uint8 // pauses after a move's first; with none, a late pause ends its move
 	restores      bool
+	domain        bool // the VM is one of libvirt's; see libvirt_test.go
 	liar          bool // a former owner of the VM is hostile
 }
 
@@ -35,6 +36,8 @@ func TestEveryHistory(t *testing.T) {
 		{moves: 1, faults: 1, restores: true, retries: 1, liar: true},
 		{moves: 1, retries: 2},
 		{moves: 2, retries: 1},
+		{moves: 2, faults: 1, restores: true, domain: true},
+		{moves: 1, retries: 1, domain: true},
 	}
 	if *deep {
 		searches = append(searches, bounds{moves: 1, faults: 2, retries: 1, liar: true}) // with backups too, it outgrows 9 GiB
@@ -52,6 +55,8 @@ func TestEveryHistory(t *testing.T) {
 type bug struct {
 	source      func(*Source, Event) []Action
 	destination func(*Destination, Event) []Action
+
+	unsealed bool // a domain's keeper lets go while libvirt still has its job
 }
 
 // asIfOfPause makes a word about an earlier pause pass for one about this one.
@@ -222,7 +227,9 @@ func (s *stepper) all() {
 		if h.gate == fleet.Paused {
 			s.step(0, i, "the watchdog resumes", func(w *world) { w.hosts[i].gate = ""; w.run(i) })
 		}
+		s.libvirt(i)
 		switch {
+		case s.awaitsSeal(h):
 		case h.todo[0] != 0:
 			s.step(0, i, h.todo[0].value(), func(w *world) { w.act(i) })
 		case h.role == idle && h.gate == fleet.Running:
@@ -318,6 +325,7 @@ func (s *stepper) copier(i int) {
 				w.retries++
 			}
 			h.gate, h.role, h.source = fleet.Paused, releasing, intern(NewSource(opened, int(h.pause)))
+			h.jobOpen = s.bounds.domain
 			if other.in(h.move) && other.destination.value().Stage() == DestinationCopying {
 				other.fresh = true // in any other stage the copy takes no pages
 			}
@@ -354,6 +362,8 @@ func (s *stepper) handover(i int) {
 	switch {
 	case h.checking:
 		feed(Checked{}, func(h *host) { h.checking = false })
+	case h.reopening && s.bounds.domain: // QEMU takes a guest only once
+		feed(Failed{}, nothing)
 	case h.reopening:
 		feed(Reopened{}, func(h *host) { h.reopening = false })
 	}

@@ -69,6 +69,9 @@ type host struct {
 	label interned[Label]
 	fresh bool // the copy holds every write that the VM has ever made
 
+	// In libvirt: it has the job of a migration open for the paused guest, and may resume that guest at any time.
+	jobOpen bool
+
 	// In the agent, and lost with it:
 	role        role
 	move        uint8
@@ -240,6 +243,7 @@ func (w *world) run(i int) {
 		w.fail("%s runs an old copy", hostNames[i])
 	}
 	h.gate, other.fresh = fleet.Running, false
+	h.jobOpen = false
 }
 
 func (w *world) destroy(i int) {
@@ -302,7 +306,7 @@ func (w *world) write(vm fleet.VM) {
 func (w *world) restart(i int) {
 	h := &w.hosts[i]
 	w.forgot = w.forgot || h.discarded != 0
-	*h = host{gate: h.gate, label: h.label, fresh: h.fresh}
+	*h = host{gate: h.gate, label: h.label, fresh: h.fresh, jobOpen: h.jobOpen}
 	label := h.label.value()
 	switch h.gate {
 	case fleet.Paused, fleet.Running:
