@@ -189,9 +189,11 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 			return reply[agentv1.AdmitResponse](nil, err)
 		}
 		if record.VM.Hypervisor == fleet.Libvirt {
-			continue
+			err = a.admitDomain(ctx, req.Msg.Needs[name])
+		} else {
+			err = keeper.Admit(record.VM.Spec, a.guestDirs)
 		}
-		if err := keeper.Admit(record.VM.Spec, a.guestDirs); err != nil {
+		if err != nil {
 			obstacles[name] = err.Error()
 		}
 	}

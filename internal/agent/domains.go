@@ -2,6 +2,8 @@ package agent
 
 import (
 	"context"
+	"encoding/json"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -33,4 +35,37 @@ func describeDomain(d libvirt.Description) *agentv1.Domain {
 		out.Interfaces = append(out.Interfaces, described)
 	}
 	return out
+}
+
+func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsRequest]) (*connect.Response[agentv1.NeedsResponse], error) {
+	response := &agentv1.NeedsResponse{Needs: map[string][]byte{}, Obstacles: map[string]string{}}
+	var asks sync.WaitGroup
+	var mu sync.Mutex
+	for _, name := range req.Msg.Vms {
+		vm, _ := a.vms.Find(name)
+		if vm == nil || vm.Domain() == nil {
+			continue
+		}
+		asks.Go(func() {
+			needs, err := a.libvirt.NeedsOf(ctx, libvirt.Handle(name, vm.Spec().Domain.UUID))
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				response.Obstacles[name] = err.Error()
+			} else {
+				response.Needs[name], _ = json.Marshal(needs) // of plain fields, so it cannot fail
+			}
+		})
+	}
+	asks.Wait()
+	return reply(response, ctx.Err())
+}
+
+// admitDomain has no objection if the domain's host has not said what it needs. The move itself will find out.
+func (a *api) admitDomain(ctx context.Context, text []byte) error {
+	var needs libvirt.Needs
+	if json.Unmarshal(text, &needs) != nil {
+		return nil
+	}
+	return a.libvirt.Admit(ctx, needs)
 }

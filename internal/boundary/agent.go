@@ -1,6 +1,7 @@
 package boundary
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -33,6 +34,9 @@ func CheckAnswer(request, answer any) error {
 		return onlyAbout(request.(*agentv1.ProfileRequest).Vms, answer.Profiles)
 	case *agentv1.AdmitResponse:
 		return onlyAbout(request.(*agentv1.AdmitRequest).Vms, answer.Obstacles)
+	case *agentv1.NeedsResponse:
+		asked := request.(*agentv1.NeedsRequest).Vms
+		return cmp.Or(onlyAbout(asked, answer.Needs), onlyAbout(asked, answer.Obstacles))
 	case *agentv1.Progress:
 		return checkReport(answer)
 	}

@@ -161,6 +161,9 @@ func (c *console) conclude(ctx context.Context, job *ferryv1.Job) error {
 	if err := c.print(result, result.showPowerOff); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(result.powerOff().Blockers, func(b *ferryv1.Blocker) bool { return b.Kind == ferryv1.BlockedByDomain }) {
+		return exitError{code: exitFailed} // the place is not empty, as the check has just said
+	}
 	if result.isUndone() {
 		return fmt.Errorf("job %s has ended, but %s is no longer empty and closed, or holds a copy that no drain can move\n  try: follow the advice above; a new drain needs another --id", job.Order.Id, show.Names(job.Order.Places()))
 	}

@@ -38,11 +38,12 @@ func (h Hypervisor) Abilities() Abilities { return abilities[h] }
 // Moves reports whether the VM can be moved at all.
 func (a Abilities) Moves() bool { return a.Engine != "" }
 
-// CopiesAhead reports whether the engine can copy a VM ahead of a drain, and keep that copy fresh.
-func (e Engine) CopiesAhead() bool { return e == PageEngine }
+// CopiesAhead reports whether the VM can be copied ahead of a drain. QEMU cannot keep a copy waiting.
+func (a Abilities) CopiesAhead() bool { return a.Engine != StreamEngine }
 
-// Throttles reports whether the engine can slow a VM that writes too fast for its move.
-func (e Engine) Throttles() bool { return e == PageEngine }
+// Throttles reports whether the VM can be slowed if it writes too fast for its move.
+func (a Abilities) Throttles() bool { return a.Engine != StreamEngine }
 
-// VerifiesMemory reports whether Ferry checks that both copies of a VM hold the same memory.
-func (e Engine) VerifiesMemory() bool { return e == PageEngine }
+// PausesUnasked reports whether the VM may be paused before its move's turn. QEMU does that to a guest
+// that writes next to nothing.
+func (a Abilities) PausesUnasked() bool { return a.Engine == StreamEngine }

@@ -1010,6 +1010,9 @@ type Plan struct {
 	// has a copy. For a schedule: the same, with the copies that it will have by then.
 	DrainEstimate *durationpb.Duration `protobuf:"bytes,7,opt,name=drain_estimate,json=drainEstimate,proto3" json:"drain_estimate,omitempty"`
 	DrainBytes    int64                `protobuf:"varint,8,opt,name=drain_bytes,json=drainBytes,proto3" json:"drain_bytes,omitempty"`
+	// The domains that libvirt ran in the place without Ferry. They do not stop a drain, but
+	// the place is not safe to power off while they run.
+	Unmanaged     []*Blocker `protobuf:"bytes,30,rep,name=unmanaged,proto3" json:"unmanaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,12 +1103,19 @@ func (x *Plan) GetDrainBytes() int64 {
 	return 0
 }
 
+func (x *Plan) GetUnmanaged() []*Blocker {
+	if x != nil {
+		return x.Unmanaged
+	}
+	return nil
+}
+
 // A Blocker is one reason to refuse, for one VM or host or for the whole job.
 type Blocker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What to group it by: `deadline`, `room`, `spread`, `policy`, `hypervisor`,
 	// `host` (cordoned, down or unreachable), `busy`, `schedule` (the place has one), `open` (nothing holds
-	// the host), `copy` (a host still holds one),
+	// the host), `copy` (a host still holds one), `domain` (libvirt runs one without Ferry),
 	// `routes` (an endpoint has not confirmed them) or `stranger` (routes
 	// lead to a host that the store has forgotten).
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -1315,7 +1325,10 @@ type Task struct {
 	Within string `protobuf:"bytes,15,opt,name=within,proto3" json:"within,omitempty"`
 	// While copying: the source has released the VM, and cannot learn whether it runs on
 	// the destination. The job goes on waiting, and may yet see the move commit.
-	InDoubt       bool `protobuf:"varint,16,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	InDoubt bool `protobuf:"varint,16,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// Set if the VM is one of libvirt's domains. QEMU copies those: Ferry does not verify their
+	// memory, and can neither copy them ahead of a drain nor throttle them. Only `bridged` is filled in.
+	Domain        *Libvirt `protobuf:"bytes,30,opt,name=domain,proto3" json:"domain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1460,6 +1473,13 @@ func (x *Task) GetInDoubt() bool {
 		return x.InDoubt
 	}
 	return false
+}
+
+func (x *Task) GetDomain() *Libvirt {
+	if x != nil {
+		return x.Domain
+	}
+	return nil
 }
 
 // A Forecast is what a move was expected to cost, and why.
@@ -1982,7 +2002,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04what\x18\x03 \x01(\tR\x04what\"M\n" +
 	"\x06Sample\x12)\n" +
 	"\x02at\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x02at\x12\x18\n" +
-	"\acarried\x18\x02 \x01(\x03R\acarried\"\xe8\x02\n" +
+	"\acarried\x18\x02 \x01(\x03R\acarried\"\x99\x03\n" +
 	"\x04Plan\x125\n" +
 	"\bestimate\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bestimate\x128\n" +
 	"\n" +
@@ -1995,7 +2015,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\bblockers\x18\x06 \x03(\v2\x11.ferry.v1.BlockerR\bblockers\x12@\n" +
 	"\x0edrain_estimate\x18\a \x01(\v2\x19.google.protobuf.DurationR\rdrainEstimate\x12\x1f\n" +
 	"\vdrain_bytes\x18\b \x01(\x03R\n" +
-	"drainBytes\"{\n" +
+	"drainBytes\x12/\n" +
+	"\tunmanaged\x18\x1e \x03(\v2\x11.ferry.v1.BlockerR\tunmanaged\"{\n" +
 	"\aBlocker\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
@@ -2009,7 +2030,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04rate\x18\x05 \x01(\x01R\x04rate\x12\x12\n" +
 	"\x04done\x18\x06 \x01(\x01R\x04done\x12-\n" +
-	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\xc4\x03\n" +
+	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\xef\x03\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2027,7 +2048,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12(\n" +
 	"\x06policy\x18\x0e \x01(\v2\x10.ferry.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06within\x18\x0f \x01(\tR\x06within\x12\x19\n" +
-	"\bin_doubt\x18\x10 \x01(\bR\ainDoubt\"\xd8\x01\n" +
+	"\bin_doubt\x18\x10 \x01(\bR\ainDoubt\x12)\n" +
+	"\x06domain\x18\x1e \x01(\v2\x11.ferry.v1.LibvirtR\x06domain\"\xd8\x01\n" +
 	"\bForecast\x12\x1d\n" +
 	"\n" +
 	"write_rate\x18\x01 \x01(\x01R\twriteRate\x12\x1b\n" +
@@ -2101,6 +2123,7 @@ var file_api_ferry_v1_job_proto_goTypes = []any{
 	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
 	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
 	(*Policy)(nil),                // 18: ferry.v1.Policy
+	(*Libvirt)(nil),               // 19: ferry.v1.Libvirt
 }
 var file_api_ferry_v1_job_proto_depIdxs = []int32{
 	16, // 0: ferry.v1.Order.deadline:type_name -> google.protobuf.Duration
@@ -2139,30 +2162,32 @@ var file_api_ferry_v1_job_proto_depIdxs = []int32{
 	16, // 33: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
 	8,  // 34: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
 	16, // 35: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
-	16, // 36: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
-	11, // 37: ferry.v1.Task.forecast:type_name -> ferry.v1.Forecast
-	12, // 38: ferry.v1.Task.attempts:type_name -> ferry.v1.Attempt
-	17, // 39: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
-	18, // 40: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
-	16, // 41: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
-	16, // 42: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
-	17, // 43: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
-	16, // 44: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
-	16, // 45: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
-	13, // 46: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
-	14, // 47: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	14, // 48: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
-	13, // 49: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
-	16, // 50: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	16, // 51: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	16, // 52: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	16, // 53: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	16, // 54: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	8,  // 36: ferry.v1.Plan.unmanaged:type_name -> ferry.v1.Blocker
+	16, // 37: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
+	11, // 38: ferry.v1.Task.forecast:type_name -> ferry.v1.Forecast
+	12, // 39: ferry.v1.Task.attempts:type_name -> ferry.v1.Attempt
+	17, // 40: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
+	18, // 41: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
+	19, // 42: ferry.v1.Task.domain:type_name -> ferry.v1.Libvirt
+	16, // 43: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
+	16, // 44: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
+	17, // 45: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
+	16, // 46: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
+	16, // 47: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
+	13, // 48: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
+	14, // 49: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
+	14, // 50: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
+	13, // 51: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
+	16, // 52: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	16, // 53: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	16, // 54: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	16, // 55: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	16, // 56: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }

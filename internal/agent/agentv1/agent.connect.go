@@ -61,6 +61,8 @@ const (
 	AgentServiceNextHopsProcedure = "/ferry.agent.v1.AgentService/NextHops"
 	// AgentServiceProfileProcedure is the fully-qualified name of the AgentService's Profile RPC.
 	AgentServiceProfileProcedure = "/ferry.agent.v1.AgentService/Profile"
+	// AgentServiceNeedsProcedure is the fully-qualified name of the AgentService's Needs RPC.
+	AgentServiceNeedsProcedure = "/ferry.agent.v1.AgentService/Needs"
 	// AgentServiceAdmitProcedure is the fully-qualified name of the AgentService's Admit RPC.
 	AgentServiceAdmitProcedure = "/ferry.agent.v1.AgentService/Admit"
 	// AgentServiceSendProcedure is the fully-qualified name of the AgentService's Send RPC.
@@ -98,6 +100,8 @@ type AgentServiceClient interface {
 	NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error)
 	// Profile watches VMs for about a quarter of a second and says how they write.
 	Profile(context.Context, *connect.Request[ProfileRequest]) (*connect.Response[ProfileResponse], error)
+	// Needs says what domains require of their next hosts, or why they can move nowhere.
+	Needs(context.Context, *connect.Request[NeedsRequest]) (*connect.Response[NeedsResponse], error)
 	// Admit says why this host could not run a VM, before anything is copied.
 	Admit(context.Context, *connect.Request[AdmitRequest]) (*connect.Response[AdmitResponse], error)
 	// Send starts a move, or attaches to the one with that id, and follows it to
@@ -184,6 +188,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("Profile")),
 			connect.WithClientOptions(opts...),
 		),
+		needs: connect.NewClient[NeedsRequest, NeedsResponse](
+			httpClient,
+			baseURL+AgentServiceNeedsProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("Needs")),
+			connect.WithClientOptions(opts...),
+		),
 		admit: connect.NewClient[AdmitRequest, AdmitResponse](
 			httpClient,
 			baseURL+AgentServiceAdmitProcedure,
@@ -235,6 +245,7 @@ type agentServiceClient struct {
 	status          *connect.Client[StatusRequest, StatusResponse]
 	nextHops        *connect.Client[NextHopsRequest, NextHopsResponse]
 	profile         *connect.Client[ProfileRequest, ProfileResponse]
+	needs           *connect.Client[NeedsRequest, NeedsResponse]
 	admit           *connect.Client[AdmitRequest, AdmitResponse]
 	send            *connect.Client[SendRequest, Progress]
 	grant           *connect.Client[GrantRequest, GrantResponse]
@@ -293,6 +304,11 @@ func (c *agentServiceClient) Profile(ctx context.Context, req *connect.Request[P
 	return c.profile.CallUnary(ctx, req)
 }
 
+// Needs calls ferry.agent.v1.AgentService.Needs.
+func (c *agentServiceClient) Needs(ctx context.Context, req *connect.Request[NeedsRequest]) (*connect.Response[NeedsResponse], error) {
+	return c.needs.CallUnary(ctx, req)
+}
+
 // Admit calls ferry.agent.v1.AgentService.Admit.
 func (c *agentServiceClient) Admit(ctx context.Context, req *connect.Request[AdmitRequest]) (*connect.Response[AdmitResponse], error) {
 	return c.admit.CallUnary(ctx, req)
@@ -346,6 +362,8 @@ type AgentServiceHandler interface {
 	NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error)
 	// Profile watches VMs for about a quarter of a second and says how they write.
 	Profile(context.Context, *connect.Request[ProfileRequest]) (*connect.Response[ProfileResponse], error)
+	// Needs says what domains require of their next hosts, or why they can move nowhere.
+	Needs(context.Context, *connect.Request[NeedsRequest]) (*connect.Response[NeedsResponse], error)
 	// Admit says why this host could not run a VM, before anything is copied.
 	Admit(context.Context, *connect.Request[AdmitRequest]) (*connect.Response[AdmitResponse], error)
 	// Send starts a move, or attaches to the one with that id, and follows it to
@@ -428,6 +446,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("Profile")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceNeedsHandler := connect.NewUnaryHandler(
+		AgentServiceNeedsProcedure,
+		svc.Needs,
+		connect.WithSchema(agentServiceMethods.ByName("Needs")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceAdmitHandler := connect.NewUnaryHandler(
 		AgentServiceAdmitProcedure,
 		svc.Admit,
@@ -486,6 +510,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceNextHopsHandler.ServeHTTP(w, r)
 		case AgentServiceProfileProcedure:
 			agentServiceProfileHandler.ServeHTTP(w, r)
+		case AgentServiceNeedsProcedure:
+			agentServiceNeedsHandler.ServeHTTP(w, r)
 		case AgentServiceAdmitProcedure:
 			agentServiceAdmitHandler.ServeHTTP(w, r)
 		case AgentServiceSendProcedure:
@@ -545,6 +571,10 @@ func (UnimplementedAgentServiceHandler) NextHops(context.Context, *connect.Reque
 
 func (UnimplementedAgentServiceHandler) Profile(context.Context, *connect.Request[ProfileRequest]) (*connect.Response[ProfileResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Profile is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) Needs(context.Context, *connect.Request[NeedsRequest]) (*connect.Response[NeedsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Needs is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Admit(context.Context, *connect.Request[AdmitRequest]) (*connect.Response[AdmitResponse], error) {

@@ -54,7 +54,9 @@ func VM(w io.Writer, vm *ferryv1.VM, create string) {
 		for _, more := range d.More {
 			row("interface", fmt.Sprintf("%s has %s in tenant %s", more.Mac, more.Ip, more.Tenant))
 		}
-		row("bridged", Bridged(d))
+		if d.Bridged > 0 {
+			row("on your own networks", Count(int(d.Bridged), "interface"))
+		}
 	}
 	row("max_silence", span(s.Policy.GetMaxSilence()))
 	row("max_slowdown", s.Policy.GetMaxSlowdown())
@@ -69,27 +71,6 @@ func Networks(w io.Writer, networks []*ferryv1.Network) {
 		t.row(n.Tenant, n.Vni, n.Subnet, n.Gateway, cmp.Or(n.Subnet6, "-"), cmp.Or(n.Gateway6, "-"), cmp.Or(strings.Join(n.Dns, ","), "-"), n.Mtu, n.Vms)
 	}
 	t.Flush()
-}
-
-// Adopted lists domains that have been adopted, and warns of those that Ferry's network does not cover.
-func Adopted(w io.Writer, vms []*ferryv1.VM) {
-	VMs(w, vms)
-	for _, vm := range vms {
-		if warning := Bridged(vm.Spec.GetLibvirt()); warning != "" {
-			fmt.Fprintf(w, "note: %s: %s\n", vm.Spec.Name, warning)
-		}
-	}
-}
-
-// Bridged warns of a domain's interfaces that are on no tenant's network. It is empty if there are none.
-func Bridged(domain *ferryv1.Libvirt) string {
-	switch domain.GetBridged() {
-	case 0:
-		return ""
-	case 1:
-		return "1 interface stays on your own network, where a move loses the packets of its pause"
-	}
-	return fmt.Sprintf("%d interfaces stay on your own networks, where a move loses the packets of its pause", domain.Bridged)
 }
 
 // Policies lists VMs' policies in a table.

@@ -119,6 +119,7 @@ func ExplainMove(w io.Writer, job *ferryv1.Job, m *ferryv1.Task) {
 		fmt.Fprintf(w, "  %s writes %s and the path carries %s, so the forecast was to send %s in %s, with a silence of %s\n",
 			m.Vm, speed(f.WriteRate), speed(f.PathRate), size(f.Bytes), span(f.Time), span(f.Pause))
 	}
+	differences(w, []*ferryv1.Task{m})
 	since := cmp.Or(job.Opens, job.Started).AsTime()
 	for i, a := range m.Attempts {
 		fmt.Fprintf(w, "attempt %d, to %s: %s\n", i+1, a.To, a.Outcome)

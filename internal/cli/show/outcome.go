@@ -15,6 +15,7 @@ import (
 // Outcome says how a job ended, and where that leaves its VMs.
 func Outcome(w io.Writer, job *ferryv1.Job) {
 	defer warnOfBadCopies(w, job)
+	defer unmanaged(w, job)
 	switch job.Outcome {
 	case ferryv1.Refused:
 		refusal(w, job)
@@ -34,6 +35,7 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 		replaced(w, job)
 		beyondPolicy(w, job)
 		costs(w, job)
+		differences(w, inState(job, ferryv1.Committed))
 		copiedAhead(w, job)
 		leftBehind(w, job)
 		if job.Holdup != nil {
@@ -116,6 +118,8 @@ func headline(job *ferryv1.Job) string {
 		return fmt.Sprintf("%d of %s moved in %s", len(moved), all, Time(took(job)))
 	case job.Holdup != nil:
 		return fmt.Sprintf("%s moved in %s, and %s may not be empty", all, Time(took(job)), drain)
+	case len(job.Plan.GetUnmanaged()) > 0:
+		return fmt.Sprintf("%s moved in %s, and %s %s cordoned", all, Time(took(job)), drain, is)
 	case drain != "" && len(moved) == 0:
 		return fmt.Sprintf("%s had no VMs to move, and %s cordoned", drain, is)
 	case drain != "":
@@ -321,6 +325,7 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 	}
 	replaced(w, job)
 	plannedDrain(w, job)
+	differences(w, slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Task) bool { return m.State == ferryv1.Refused }))
 	skipped(w, job)
 	reasons(w, job.Plan.GetBlockers())
 	fmt.Fprintln(w, "  this was a dry run; nothing was changed")

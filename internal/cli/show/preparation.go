@@ -37,9 +37,11 @@ func plannedDrain(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "  the window: %s; no VM is paused outside it\n", window(job.Opens, job.Due))
 		fmt.Fprintf(w, "  copying ahead begins at %s and takes about %s; room is reserved from then on\n", Date(p.Begins), span(plan.GetEstimate()))
 		fmt.Fprintf(w, "  in the window, the %s should put about %s on the wire in %s\n", noun(job), size(plan.GetDrainBytes()), span(plan.GetDrainEstimate()))
+		notCopiedAhead(w, job)
 		atRisk(w, job)
 	case len(job.Moves) > 0:
 		fmt.Fprintf(w, "  once prepared, the %s should put about %s on the wire in %s\n", noun(job), size(plan.GetDrainBytes()), span(plan.GetDrainEstimate()))
+		notCopiedAhead(w, job)
 		drainNow(w, job)
 	}
 }
@@ -88,11 +90,13 @@ func preparationOutcome(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "  copying took %s, against an estimate of %s; %s has been sent so far\n", Time(p.Ready.AsTime().Sub(p.Begins.AsTime())), span(job.Plan.GetEstimate()), sent)
 	}
 	lacking := slices.Concat(inState(job, ferryv1.Refused), inState(job, ferryv1.Aborted), inState(job, ferryv1.Queued), inState(job, ferryv1.Copying))
+	lacking = slices.DeleteFunc(lacking, func(m *ferryv1.Task) bool { return m.Domain != nil && !m.Over() })
 	if job.Outcome == ferryv1.Partial {
 		for _, same := range groupBy(lacking, (*ferryv1.Task).GetReason, blockersShown) {
 			fmt.Fprintf(w, "  no copy of %s: %s\n", Names(each(same.items, (*ferryv1.Task).GetVm)), cmp.Or(same.key, "the copying goes on"))
 		}
 	}
+	notCopiedAhead(w, job)
 	copiedAhead(w, job)
 	drainNow(w, job)
 	skipped(w, job)

@@ -19,6 +19,7 @@ func (inv *Inventory) View(scope job.Scope) *job.View {
 	defer inv.mu.RUnlock()
 	v := &job.View{
 		Fleet: plan.Fleet{}, VMs: make(map[string]VM, len(scope.VMs)), Destinations: map[string]attempt.Destination{},
+		Unmanaged:   map[string][]*ferryv1.Blocker{},
 		SilentSince: map[string]time.Time{}, Unsure: map[string]*ferryv1.Blocker{}, Forgotten: map[string]bool{}, LostHolds: map[string][]fleet.Hold{},
 	}
 	wanted := map[string]bool{}
@@ -34,6 +35,7 @@ func (inv *Inventory) View(scope job.Scope) *job.View {
 		inv.show(h, v)
 		if inPlace {
 			vms = slices.AppendSeq(vms, maps.Keys(h.vms))
+			v.Unmanaged[name] = inv.unmanaged(h)
 		}
 	}
 	for _, name := range slices.AppendSeq(vms, maps.Keys(inv.underWay)) {

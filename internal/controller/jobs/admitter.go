@@ -284,15 +284,38 @@ func (r *Runner) profile(pending *job.Admission, tasks []*job.Task, useCache boo
 
 // checkHosts asks the tasks' destinations whether they can run the VMs.
 func (r *Runner) checkHosts(pending *job.Admission, tasks []*job.Task) {
+	r.askNeeds(tasks)
 	byHost := map[string][]string{}
+	needs := map[string][]byte{}
 	for _, t := range tasks {
 		byHost[t.To] = append(byHost[t.To], t.VM.Name)
+		needs[t.VM.Name] = t.Needs
 	}
 	answers := askAll(r.term, r.fleet, byHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.AdmitResponse], error) {
-		return agent.Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{Vms: vms}))
+		request := &agentv1.AdmitRequest{Vms: vms, Needs: map[string][]byte{}}
+		for _, vm := range vms {
+			request.Needs[vm] = needs[vm]
+		}
+		return agent.Admit(ctx, connect.NewRequest(request))
 	})
 	for _, t := range tasks {
 		pending.SetCompatibility(t, answers[t.To].GetObstacles()[t.VM.Name])
+	}
+}
+
+// askNeeds asks the hosts of domains what those need of a destination. The ledger says that only of VMs that Ferry boots.
+func (r *Runner) askNeeds(tasks []*job.Task) {
+	unasked := slices.DeleteFunc(slices.Clone(tasks), func(t *job.Task) bool { return t.VM.Hypervisor.Abilities().Boots || t.Needs != nil })
+	byHost := map[string][]string{}
+	for _, t := range unasked {
+		byHost[t.From] = append(byHost[t.From], t.VM.Name)
+	}
+	answers := askAll(r.term, r.fleet, byHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.NeedsResponse], error) {
+		return agent.Needs(ctx, connect.NewRequest(&agentv1.NeedsRequest{Vms: vms}))
+	})
+	for _, t := range unasked {
+		t.Needs = answers[t.From].GetNeeds()[t.VM.Name]
+		t.Pinned = answers[t.From].GetObstacles()[t.VM.Name]
 	}
 }
 

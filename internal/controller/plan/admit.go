@@ -108,11 +108,14 @@ func forecast(f Fleet, booked, wanted []*Transfer) (v Verdict) {
 	v.Estimate = Rank(f, slices.Concat(placed(booked), wanted))[wanted[0].Job]
 	v.WireBound = wireBound(f, wanted)
 	n := newNetwork(f)
-	for _, m := range wanted {
+	for _, m := range slices.DeleteFunc(slices.Clone(wanted), (*Transfer).OnlyHoldsRoom) {
 		path := n.cappedPath(m)
 		bytes := m.toSend(m.Cost())
 		path.add(bytes)
 		v.Bytes += bytes
+	}
+	if len(n.links) == 0 {
+		return v
 	}
 	busiest := slices.MaxFunc(n.links, func(a, b *link) int { return cmp.Compare(a.busyFor(0), b.busyFor(0)) })
 	if busiest.wire > 0 {

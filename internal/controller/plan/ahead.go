@@ -82,6 +82,11 @@ func (m *Transfer) staleAfter(wait time.Duration) fleet.Bytes {
 // idle reports whether the move only keeps its copy fresh, until another job takes it over.
 func (m *Transfer) idle() bool { return m.prepared && m.Job.Ahead }
 
+// OnlyHoldsRoom reports whether the move is to be copied ahead, and its VM cannot be. The drain will send all of it.
+func (m *Transfer) OnlyHoldsRoom() bool {
+	return m.Job.Ahead && !m.VM.Hypervisor.Abilities().CopiesAhead()
+}
+
 // goesLast reports whether a prepared flow should wait for the rest of its job. A VM that rewrites its
 // working set about as fast as that is sent loses nothing by waiting, while other copies grow staler. It
 // also needs its path and its host's processors to itself, and has both once the others have left.

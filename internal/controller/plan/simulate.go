@@ -47,7 +47,7 @@ func newSimulation(hosts Fleet, moves []*Transfer) *simulation {
 	}
 	for _, f := range slices.Clone(sim.flows) {
 		f.Held = false
-		if f.idle() || f.Evicted {
+		if f.idle() || f.Evicted || f.OnlyHoldsRoom() {
 			sim.ends[f.Transfer] = simulationStep
 			sim.remove(f)
 		} else if f.Stage != Queued {

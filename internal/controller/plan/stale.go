@@ -41,9 +41,10 @@ func DrainNow(f Fleet, moves []*Transfer) (d Drain) {
 // DrainOncePrepared forecasts the same drain for when every move is prepared, and the copies
 // that are yet to be made have reached that age. It is as good as the VMs' long curves: see precopy.Profile.Stale.
 func DrainOncePrepared(f Fleet, moves []*Transfer, age time.Duration) Drain {
-	moves = Clone(placed(moves))
+	all := Clone(placed(moves))
+	moves = slices.DeleteFunc(slices.Clone(all), (*Transfer).OnlyHoldsRoom)
 	if len(moves) == 0 {
-		return Drain{}
+		return DrainNow(f, all)
 	}
 	untilWindow := moves[0].Job.UntilWindow
 	oldest := age
@@ -64,7 +65,7 @@ func DrainOncePrepared(f Fleet, moves []*Transfer, age time.Duration) Drain {
 	if untilWindow > 0 {
 		sweep(f, moves, oldest)
 	}
-	return DrainNow(f, moves)
+	return DrainNow(f, all)
 }
 
 // sweep takes off what the moves of a job lack what their sweep will send.

@@ -121,3 +121,17 @@ func TestTheLogKeepsItsEndAndOldViewsStayWhole(t *testing.T) {
 		t.Errorf("the new view gives %q", got)
 	}
 }
+
+func TestEachJoinedInterfaceOfADomainHasARoute(t *testing.T) {
+	second := fleet.NIC{VNI: 8, MAC: nic.MAC, IP: nic.IP}
+	joined := fleet.Spec{Name: "joined", NIC: nic, Hypervisor: fleet.Libvirt, Domain: fleet.Domain{More: fleet.AttachmentsOf(fleet.Attachment{NIC: second})}}
+	bridged := fleet.Spec{Name: "bridged", NIC: fleet.NIC{MAC: nic.MAC}, Hypervisor: fleet.Libvirt}
+	g := registryOfThree()
+	facts, _ := g.update(ledger.Update{
+		Incarnation: "first", Tombstones: []ledger.Tombstone{{Name: "released", NIC: bridged.NIC, Sequence: 2}},
+		VMs: []fleet.VM{{Spec: joined, Host: "A", Sequence: 3, Incarnation: "first"}, {Spec: bridged, Host: "A", Sequence: 3, Incarnation: "first"}},
+	})
+	if want := []location.Route{location.At(nic, addrNamed("A"), 3), location.At(second, addrNamed("A"), 3)}; !slices.Equal(facts, want) {
+		t.Errorf("the routes are %v, want %v", facts, want)
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // This file decides whether a new job may start.
@@ -120,6 +121,12 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 		Estimate: durationpb.New(j.age(j.Expected)), WireBound: durationpb.New(t.WireBound),
 		Bottleneck: t.Bottleneck, BottleneckRate: float64(t.BottleneckRate), Bytes: int64(t.Bytes),
 	}
+	for host, domains := range fleet.InOrder(t.view.Unmanaged) {
+		if j.HasPlace() && j.Has(host) {
+			j.Plan.Unmanaged = append(j.Plan.Unmanaged, domains...)
+		}
+	}
+	j.Plan.Unmanaged = j.Plan.Unmanaged[:min(len(j.Plan.Unmanaged), maxUnmanagedListed)]
 	if j.Ahead {
 		j.PlanPreparation(t.drainNow, t.drainOncePrepared)
 	}

@@ -108,6 +108,7 @@ func (s *State) answerIfDue(j *Job, now time.Time) {
 		case task.State == TaskCommitted || task.State == TaskLost || task.State == TaskSkipped: // the VM is no longer there
 		case task.Over():
 			leftOut++
+		case task.OnlyHoldsRoom():
 		case holder != nil && holder.Prepared() && holder.Attempt.CancelReason() == "" && !holder.Attempt.SourceIsDone():
 			copies++
 		default:
@@ -155,7 +156,7 @@ func lostCopyReason(task *Task, t turn) string {
 // mustNotCopyAhead reports whether the task is a preparation's, and has to wait.
 func (s *State) mustNotCopyAhead(task *Task, now time.Time) bool {
 	p := task.Parent.Preparation
-	return task.Parent.Ahead && (now.Before(p.Begins) || p.Ending != "" || s.unprepared[task.VM.Name] > 0)
+	return task.Parent.Ahead && (now.Before(p.Begins) || p.Ending != "" || s.unprepared[task.VM.Name] > 0 || task.OnlyHoldsRoom())
 }
 
 // Unprepare cancels the move that copies a VM ahead, if there is one, and lets no other begin

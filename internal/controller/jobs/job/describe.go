@@ -60,6 +60,9 @@ func (t *Task) Describe() *ferryv1.Task {
 		Vm: t.VM.Name, From: t.Origin, To: t.To, Memory: int64(t.VM.Memory), Within: t.Within, Policy: ferryv1.PolicyOf(t.VM.Policy),
 		State: string(t.State), Reason: t.Reason, Forecast: t.forecast, Attempts: slices.Clip(t.attempts),
 	}
+	if t.VM.Hypervisor == fleet.Libvirt {
+		m.Domain = &ferryv1.Libvirt{Bridged: int32(t.VM.Domain.Bridged)}
+	}
 	m.To = cmp.Or(m.To, m.LastAttempt().GetTo())
 	if a := t.Attempt; a != nil && !t.Over() {
 		m.Sent = int64(a.SentForJob())
@@ -151,6 +154,10 @@ func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 	}
 	for _, m := range record.Moves {
 		t := j.Add(fleet.Spec{Name: m.Vm, Memory: fleet.Bytes(m.Memory)}, m.From)
+		if m.Domain != nil {
+			t.VM.Hypervisor = fleet.Libvirt
+			t.VM.Domain.Bridged = int(m.Domain.Bridged)
+		}
 		t.To = m.To
 		t.Within = m.Within
 		t.forecast = m.Forecast

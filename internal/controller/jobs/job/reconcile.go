@@ -119,7 +119,9 @@ func (s *State) shareLinks(booked []*Task, t turn) {
 	for _, grant := range plan.Schedule(t.derated, Moves(booked)) {
 		task := byMove[grant.Transfer]
 		if task.Attempt == nil {
-			s.startAttempt(task, grant, t.now)
+			if !s.mightPauseWithItsGroup(task) { // another of them may have started in this very loop
+				s.startAttempt(task, grant, t.now)
+			}
 			continue
 		}
 		if task.Attempt.ChangeShare(task.Share.Rate, grant.Share.Rate, t.now) {

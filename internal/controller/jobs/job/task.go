@@ -32,6 +32,8 @@ type Task struct {
 	Profiled       bool              // its profile was measured, and is still believed
 	NeedsWholePath bool              // it has failed while it shared its path
 	Incompatible   map[string]string // for each host that was asked, why it cannot run the VM; empty if it can
+	Needs          []byte            // what a domain requires of a destination, in its host's words
+	Pinned         string            // why a domain can move nowhere, in its host's words
 	NotBefore      time.Time         // no attempt starts before this
 	Failures       int               // attempts that aborted without being cancelled
 	LastFailure    string            // the reason for the latest of those that was not short of time
@@ -56,6 +58,9 @@ func (j *Job) Add(vm fleet.Spec, from string) *Task {
 func (j *Job) specOf(vm fleet.Spec) fleet.Spec {
 	if policy, err := j.Order.GetPolicy().Apply(vm.Policy); err == nil {
 		vm.Policy = policy
+	}
+	if !vm.Hypervisor.Abilities().Throttles() {
+		vm.Policy.MaxSlowdown = 0
 	}
 	return vm
 }

@@ -104,6 +104,11 @@ func findUnmovable(t *Task, vmState string) (b plan.Blocker, found bool) {
 		b.Kind = plan.Hypervisor
 		b.Reason = name + " is external: Ferry connects its network, but does not run it and cannot move it"
 		b.Cure = "delete " + name + ", and create it again on the other host"
+	case t.Pinned != "":
+		b.Kind = plan.Hypervisor
+		b.Reason = name + " cannot be moved"
+		b.Detail = t.Pinned
+		b.Cure = "change " + name + " with virsh, or shut it down; or add --partial to move the other VMs"
 	case vmState == ferryv1.InDoubt:
 		b.Reason = name + " is in doubt: the destination of its last move vanished"
 		b.Cure = "ferry recover " + name
@@ -222,7 +227,8 @@ func (t *Trial) planSchedule() {
 		Cure:   "raise --deadline, choose another --at, or add --partial to move what fits",
 	}
 	// How stale the copies will be is only a guess until they exist, and refuses no order.
-	if uncopied := time.Duration((1 - copied) * float64(t.drainNow.Time)); j.isRedraft || uncopied >= window {
+	neverCopied := plan.DrainNow(t.view.Fleet, slices.DeleteFunc(slices.Clone(t.wanted), func(m *plan.Transfer) bool { return !m.OnlyHoldsRoom() }))
+	if uncopied := max(time.Duration((1-copied)*float64(t.drainNow.Time)), neverCopied.Time); j.isRedraft || uncopied >= window {
 		t.Blockers = append(t.Blockers, late)
 	} else {
 		t.risk = describeBlocker(late)

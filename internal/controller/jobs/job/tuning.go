@@ -116,3 +116,6 @@ const (
 
 // reassignmentsAtOnce is how many stopped VMs a drain gives to other hosts at a time. It is a guess.
 const reassignmentsAtOnce = 32
+
+// maxUnmanagedListed keeps a job's record small whatever its hosts say. It is the domains of a full rack.
+const maxUnmanagedListed = 1200

@@ -35,6 +35,9 @@ type View struct {
 	// Unsure has a blocker for each host that may run VMs which the ledger does not show.
 	Unsure map[string]*ferryv1.Blocker
 
+	// Unmanaged has, by host, a blocker for each domain that libvirt runs without Ferry. It covers the places of the Scope.
+	Unmanaged map[string][]*ferryv1.Blocker
+
 	// Forgotten has the hosts that have no record to edit, since the store was restored or wiped.
 	Forgotten map[string]bool
 	// LostHolds has, by host, the holds that the store lost when it was restored or wiped.

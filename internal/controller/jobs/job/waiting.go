@@ -87,12 +87,28 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 			return
 		}
 	}
-	task.Held = !task.Profiled || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now)
+	task.Held = !task.Profiled || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now) || s.mightPauseWithItsGroup(task)
 	if task.To != "" {
 		task.ClearBlocked()
 	} else if task.Blocked() {
 		s.failIfStuck(task, TaskAborted, task.Reason, t)
 	}
+}
+
+// mightPauseWithItsGroup reports whether the task's move could pause its VM together with another of a
+// spread group. Turns see to that, unless either VM has an engine that may pause it out of turn.
+func (s *State) mightPauseWithItsGroup(task *Task) bool {
+	if task.VM.Group == "" || task.Parent.Ahead {
+		return false
+	}
+	for _, other := range s.moving { // any order
+		a, b := task.VM, other.VM
+		keptApart := a.Group == b.Group && a.Name != b.Name && (a.MustSpread() || b.MustSpread())
+		if keptApart && !other.Parent.Ahead && (a.Hypervisor.Abilities().PausesUnasked() || b.Hypervisor.Abilities().PausesUnasked()) {
+			return true
+		}
+	}
+	return false
 }
 
 // failIfStuck marks a task as blocked, and ends it in that state once it has been blocked

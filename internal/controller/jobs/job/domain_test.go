@@ -1,0 +1,66 @@
+package job
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+func TestAPreparationOnlyHoldsRoomForADomain(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0", Prepare: true, Keep: durationpb.New(time.Hour)})
+	s.vm.Hypervisor = fleet.Libvirt
+	s.expect(t, 0, "", ferryv1.Prepared)
+	if s.task.To == "" || s.task.VM.Policy.MaxSlowdown != 0 {
+		t.Errorf("the domain has room on %q, and is planned with a max_slowdown of %v", s.task.To, s.task.VM.Policy.MaxSlowdown)
+	}
+	if drain := plan.DrainOncePrepared(s.hosts, Moves(s.job.Tasks), time.Minute); drain.Bytes < s.task.Profile().NonZero-fleet.MiB {
+		t.Errorf("the drain is to send %v of the domain's %v", drain.Bytes, s.task.Profile().NonZero)
+	}
+
+	drain := s.submit(&ferryv1.Order{Drain: "r0"})
+	s.SetProfile(drain, s.task.Profile())
+	for range 3 {
+		s.turn(time.Second)
+	}
+	if drain.Attempt == nil {
+		t.Errorf("the drain has not begun to move the domain: %s", drain.Reason)
+	}
+}
+
+func TestDomainsOfASpreadGroupMoveOneAtATime(t *testing.T) {
+	r := newRack(8, 1)
+	var group []string
+	for i := range 4 {
+		name := fmt.Sprint("r0h", i, "-0")
+		vm := r.vms[name]
+		vm.Group = "db"
+		vm.Policy.Spread = true
+		if i > 0 { // one of Ferry's own must keep away from them too
+			vm.Hypervisor = fleet.Libvirt
+		}
+		r.vms[name] = vm
+		r.SetProfile(r.job.ByVM[name], precopy.Profile{Memory: vm.Memory, NonZero: vm.Memory})
+		group = append(group, name)
+	}
+	r.drain(func(r *rack) {
+		var moving []string
+		for _, name := range group {
+			if r.job.ByVM[name].Attempt != nil {
+				moving = append(moving, name)
+			}
+		}
+		if len(moving) > 1 {
+			t.Fatalf("%v move at once", moving)
+		}
+	})
+	if r.job.Outcome != JobDrained {
+		t.Errorf("the drain ended %s", r.job.Outcome)
+	}
+}
