@@ -22,9 +22,12 @@ var forEmulation = strings.NewReplacer(
 	"--wait 1m", "--wait 3m",
 )
 
-// afterGuide waits for more pings, so that none can have been lost at the very end unseen.
 const afterGuide = `
 (! ferry vm list --config dana/operator.yaml 2>&1) | grep 'viewer dana has been revoked'
+` + awaitMorePings
+
+// awaitMorePings ends a guide, so that no ping can have been lost at the very end unseen.
+const awaitMorePings = `
 ferry audit
 seen=$(wc -l < ping.log)
 timeout 300 sh -c "until [ \$(wc -l < ping.log) -gt $((seen + 200)) ]; do sleep 0.1; done"
