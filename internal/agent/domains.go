@@ -25,7 +25,7 @@ func (a *api) DescribeDomains(ctx context.Context, _ *connect.Request[agentv1.De
 
 func describeDomain(d libvirt.Description) *agentv1.Domain {
 	out := &agentv1.Domain{
-		Name: d.Name(), Uuid: d.UUID(), Memory: int64(d.Memory()), Cpus: int32(d.CPUs()), Disks: int32(d.Disks()), Paused: d.Status != libvirt.Running,
+		Name: d.Name(), Uuid: d.UUID(), Memory: int64(d.Memory()), Cpus: int32(d.CPUs()), Paused: d.Status != libvirt.Running,
 	}
 	for _, card := range d.Interfaces() {
 		described := &agentv1.DomainInterface{Mac: card.MAC[:], Bridge: card.Bridge, Obstacle: card.Obstacle}

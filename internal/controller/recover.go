@@ -42,7 +42,7 @@ func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMReques
 		return nil, errorf(connect.CodeFailedPrecondition, "%s is lost, so there is no copy of its memory to resume\n  try: ferry recover %[1]s --boot, which boots it again on %s", vm.Name, vm.Host)
 	case req.Boot:
 		return c.recoverByBooting(ctx, vm, req.Fenced)
-	case vm.HasDisk() && !req.Resume:
+	case vm.MayHaveDisk() && !req.Resume:
 		return nil, c.askForChoice(vm, req.Fenced)
 	}
 	return c.recoverByResuming(ctx, vm.VM, req.Fenced)

@@ -17,9 +17,6 @@ type Domain struct {
 
 	// Bridged counts the interfaces that stay on the operator's own networks. Ferry promises nothing about their packets.
 	Bridged int `json:"bridged,omitzero"`
-
-	// Disks counts those that it can write.
-	Disks int `json:"disks,omitzero"`
 }
 
 // An Attachment is one interface on a tenant's network.
@@ -99,5 +96,5 @@ func (s Spec) Identities() []NIC {
 	return s.NICs()
 }
 
-// HasDisk reports whether the VM can write to storage that outlasts it.
-func (s Spec) HasDisk() bool { return s.Guest.Disk != "" || s.Domain.Disks > 0 }
+// MayHaveDisk reports whether the VM may write to storage that outlasts it. A domain can be given a disk at any time.
+func (s Spec) MayHaveDisk() bool { return s.Guest.Disk != "" || s.Hypervisor == Libvirt }

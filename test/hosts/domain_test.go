@@ -37,7 +37,8 @@ type domainSpec struct {
 	disks     int
 	hugePages bool
 	uefi      bool
-	queues    int // and vCPUs, if more than one
+	nested    bool // its CPU can run guests of its own
+	queues    int  // and vCPUs, if more than one
 }
 
 func (d domainSpec) mac(nic int) string { return fmt.Sprintf("52:54:00:00:%02d:%02d", nic, d.n) }
@@ -50,7 +51,10 @@ const secondSubnet = "10.9.0.0/24"
 func (d domainSpec) disk(n int) string { return fmt.Sprintf("%s-%d.img", d.name, n) }
 
 func (d domainSpec) xml() string {
-	var backing, firmware, devices string
+	var backing, firmware, features, devices string
+	if d.nested {
+		features = "<feature policy='require' name='svm'/>"
+	}
 	if d.hugePages {
 		backing = "<memoryBacking><hugepages/></memoryBacking>"
 	}
@@ -74,12 +78,12 @@ func (d domainSpec) xml() string {
 			<cmdline>console=ttyS0 quiet no_timer_check cryptomgr.notests nokaslr ip=%[6]s</cmdline>
 		</os>
 		<features><acpi/></features>
-		<cpu mode='custom' check='none'><model>Nehalem</model><feature policy='disable' name='vme'/><feature policy='disable' name='cx16'/></cpu>
+		<cpu mode='custom' check='none'><model>Nehalem</model><feature policy='disable' name='vme'/><feature policy='disable' name='cx16'/>%[10]s</cpu>
 		<devices>
 			<controller type='usb' model='none'/> <memballoon model='none'/> %[7]s
 			<serial type='file'><source path='%[8]s' append='on'/></serial>
 		</devices>
-	</domain>`, d.name, max(d.queues, 1), backing, firmware, rig.Guests, d.ip(0), devices, d.serial(), memory)
+	</domain>`, d.name, max(d.queues, 1), backing, firmware, rig.Guests, d.ip(0), devices, d.serial(), memory, features)
 }
 
 // serial is where each host keeps what the domain wrote to its console while it ran there.

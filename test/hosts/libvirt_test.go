@@ -143,10 +143,15 @@ func TestFerryFollowsLibvirtAndNamesWhatCannotMove(t *testing.T) {
 	c.on(there, "virsh destroy db")
 	c.on(here, "virsh define /var/lib/ferry/agent/departed/db.xml; virsh start db")
 	c.refused(1, "ferry audit", "libvirt has the domain db on r0h0, but the ledger has it on r1h0")
-	c.refused(1, "ferry host check r0h0", "behind Ferry's back")
+	c.refused(3, "ferry host check r0h0", "behind Ferry's back")
 	c.run("ferry vm adopt db --at r0h0")
 	db.awaitShell()
 	c.run("ferry audit")
+
+	c.on(there, "modprobe -r kvm_amd; modprobe kvm_amd nested=0; systemctl restart libvirtd; virsh domcapabilities --virttype kvm >/dev/null")
+	c.startDomain(here, domainSpec{name: "nested", n: 62, nested: true})
+	c.run("ferry vm adopt nested --at r0h0 %s", emulatedPause)
+	c.refused(3, dryRun, "nested cannot run on any other host", "its CPU lacks")
 }
 
 func TestTheLibvirtGuideWorks(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 )
 
 // heldPhases are those at which an agent can be made to wait. The source has let go by Committed.
-var heldPhases = []trace.Phase{trace.Copying, trace.Paused, trace.Transferred, trace.Committed, trace.Resumed}
+var heldPhases = []trace.Phase{trace.Copying, trace.Paused, trace.Transferred, trace.Committed, trace.Resumed, trace.Ended}
 
 // Each of these returns when its victim has started again, and libvirt has taken its domains back.
 var domainFaults = []struct{ name, script string }{

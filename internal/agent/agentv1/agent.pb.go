@@ -782,15 +782,13 @@ func (x *DescribeDomainsResponse) GetDomains() []*Domain {
 }
 
 type Domain struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Uuid   string                 `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
-	Memory int64                  `protobuf:"varint,3,opt,name=memory,proto3" json:"memory,omitempty"`
-	Cpus   int32                  `protobuf:"varint,4,opt,name=cpus,proto3" json:"cpus,omitempty"`
-	// Those that the guest can write.
-	Disks         int32              `protobuf:"varint,5,opt,name=disks,proto3" json:"disks,omitempty"`
-	Paused        bool               `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`
-	Interfaces    []*DomainInterface `protobuf:"bytes,7,rep,name=interfaces,proto3" json:"interfaces,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Uuid          string                 `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	Memory        int64                  `protobuf:"varint,3,opt,name=memory,proto3" json:"memory,omitempty"`
+	Cpus          int32                  `protobuf:"varint,4,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	Paused        bool                   `protobuf:"varint,6,opt,name=paused,proto3" json:"paused,omitempty"`
+	Interfaces    []*DomainInterface     `protobuf:"bytes,7,rep,name=interfaces,proto3" json:"interfaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -849,13 +847,6 @@ func (x *Domain) GetMemory() int64 {
 func (x *Domain) GetCpus() int32 {
 	if x != nil {
 		return x.Cpus
-	}
-	return 0
-}
-
-func (x *Domain) GetDisks() int32 {
-	if x != nil {
-		return x.Disks
 	}
 	return 0
 }
@@ -2913,20 +2904,18 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x04next\"\x18\n" +
 	"\x16DescribeDomainsRequest\"V\n" +
 	"\x17DescribeDomainsResponse\x12;\n" +
-	"\adomains\x18\x01 \x03(\v2\x16.ferry.agent.v1.DomainB\t\xbaH\x06\x92\x01\x03\x10\x80 R\adomains\"\xa1\x02\n" +
+	"\adomains\x18\x01 \x03(\v2\x16.ferry.agent.v1.DomainB\t\xbaH\x06\x92\x01\x03\x10\x80 R\adomains\"\x85\x02\n" +
 	"\x06Domain\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12*\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x16\xbaH\x13r\x112\x0f^[0-9a-f-]{36}$R\x04uuid\x12'\n" +
 	"\x06memory\x18\x03 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x06memory\x12\x1e\n" +
 	"\x04cpus\x18\x04 \x01(\x05B\n" +
-	"\xbaH\a\x1a\x05\x18\x80 (\x00R\x04cpus\x12 \n" +
-	"\x05disks\x18\x05 \x01(\x05B\n" +
-	"\xbaH\a\x1a\x05\x18\x80 (\x00R\x05disks\x12\x16\n" +
+	"\xbaH\a\x1a\x05\x18\x80 (\x00R\x04cpus\x12\x16\n" +
 	"\x06paused\x18\x06 \x01(\bR\x06paused\x12J\n" +
 	"\n" +
 	"interfaces\x18\a \x03(\v2\x1f.ferry.agent.v1.DomainInterfaceB\t\xbaH\x06\x92\x01\x03\x10\x80\x02R\n" +
-	"interfaces\"\x96\x01\n" +
+	"interfacesJ\x04\b\x05\x10\x06\"\x96\x01\n" +
 	"\x0fDomainInterface\x12\x19\n" +
 	"\x03mac\x18\x01 \x01(\fB\a\xbaH\x04z\x02h\x06R\x03mac\x12 \n" +
 	"\x06bridge\x18\x02 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x06bridge\x12 \n" +

@@ -160,7 +160,6 @@ func Refresh(spec fleet.Spec, domain *agentv1.Domain) (fleet.Spec, error) {
 	}
 	spec.Memory = fleet.Bytes(domain.Memory)
 	spec.Guest.CPUs = int(domain.Cpus)
-	spec.Domain.Disks = int(domain.Disks)
 	spec.Domain.Bridged = len(domain.Interfaces) - len(nics)
 	return spec, nil
 }

@@ -16,7 +16,7 @@ import (
 const front, back = "52:54:00:00:00:0a", "52:54:00:00:00:0b"
 
 func newDomain() *agentv1.Domain {
-	return &agentv1.Domain{Name: "db", Uuid: "04dd7074-0fbd-48a4-a7f4-7e053d1b2c85", Memory: int64(fleet.GiB), Cpus: 2, Disks: 1, Interfaces: []*agentv1.DomainInterface{
+	return &agentv1.Domain{Name: "db", Uuid: "04dd7074-0fbd-48a4-a7f4-7e053d1b2c85", Memory: int64(fleet.GiB), Cpus: 2, Interfaces: []*agentv1.DomainInterface{
 		{Mac: []byte{0x52, 0x54, 0, 0, 0, 0xa}, Bridge: "br0", Ips: []string{"10.1.0.5"}},
 		{Mac: []byte{0x52, 0x54, 0, 0, 0, 0xb}, Bridge: "br1"},
 		{Mac: []byte{0x52, 0x54, 0, 0, 0, 0xc}, Bridge: "ovs", Obstacle: "it is a port of Open vSwitch"},

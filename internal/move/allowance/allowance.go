@@ -41,7 +41,7 @@ func KindOf(vm fleet.Spec) Kind {
 	g := vm.Guest
 	sizeClass := bits.Len64(uint64(vm.Memory - 1))
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q", []any{
-		vm.Tenant, g.Accelerator, g.Machine, g.CPU, fmt.Sprint(g.CPUs, sizeClass, vm.HasDisk()), g.Devices, path.Ext(g.Disk),
+		vm.Tenant, g.Accelerator, g.Machine, g.CPU, fmt.Sprint(g.CPUs, sizeClass, vm.MayHaveDisk()), g.Devices, path.Ext(g.Disk),
 	}))
 	return Kind(fmt.Sprintf("%x", sum[:8]))
 }

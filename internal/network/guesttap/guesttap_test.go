@@ -207,4 +207,3 @@ func TestAGuestsWaitCountsOnlyIfItThenAnswersPromptly(t *testing.T) {
 		t.Errorf("the guest last sent at %v", sent)
 	}
 }
-

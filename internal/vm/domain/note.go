@@ -44,7 +44,7 @@ type note struct {
 	QEMU process   `json:"qemu,omitzero"` // zero until a staged copy has one
 	TAPs []tap.TAP `json:"taps,omitzero"` // those on a tenant's network
 
-	// SharesFiles means that the domain writes files which its other copy has open too.
+	// SharesFiles means that the domain wrote files in its last move, which its other copy has open too.
 	SharesFiles bool `json:"shares_files,omitzero"`
 
 	Owed owed `json:"owed,omitzero"`

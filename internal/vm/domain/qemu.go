@@ -63,7 +63,6 @@ func (n *note) inspect(daemon *libvirt.Conn) error {
 	if n.QEMU, err = findProcess(pid); err != nil {
 		return fmt.Errorf("find the QEMU of %s: %w", n.Spec.Name, err)
 	}
-	n.SharesFiles = len(definition.WritableFiles()) > 0
 	n.TAPs = nil
 	for _, nic := range n.Spec.NICs() {
 		found, err := findTAP(definition, nic.MAC)

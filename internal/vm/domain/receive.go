@@ -88,6 +88,9 @@ func (k *domainKeeper) define(job *libvirt.Conn, n note, offer libvirt.Offer) er
 	if err := errors.Join(running.Is(n.Spec), running.CheckMovable(), libvirt.CheckFiles(offer.Files)); err != nil {
 		return err
 	}
+	if err := k.lockAndEdit(func(n *note) { n.SharesFiles = offer.SharesFiles }); err != nil {
+		return err
+	}
 	status, err := job.Status(n.handle())
 	if err != nil {
 		return err
@@ -131,7 +134,6 @@ func (k *domainKeeper) takeQEMU(job *libvirt.Conn, found *note) error {
 	err := k.edit(func(n *note) {
 		n.QEMU = found.QEMU
 		n.TAPs = found.TAPs
-		n.SharesFiles = found.SharesFiles
 	})
 	if err != nil {
 		return err

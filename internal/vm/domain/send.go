@@ -150,6 +150,9 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 		return nil, fmt.Errorf("libvirt will not move %s: %w", domain.Name, err)
 	}
 	offer.Autostart = autostart != 0
+	if err := k.lockAndEdit(func(n *note) { n.SharesFiles = offer.SharesFiles }); err != nil {
+		return nil, err
+	}
 	file, err := pack(offer)
 	if err != nil {
 		return nil, err

@@ -60,16 +60,6 @@ func (d *Definition) CPUs() int {
 	}
 }
 
-// Disks counts those that the guest can write.
-func (d *Definition) Disks() (n int) {
-	for _, disk := range d.xml.Devices.Disks {
-		if disk.ReadOnly == nil {
-			n++
-		}
-	}
-	return n
-}
-
 // WritableFiles returns the images that the guest alone can write. That of a disk in one of libvirt's
 // storage pools has no path here.
 func (d *Definition) WritableFiles() (paths []string) {

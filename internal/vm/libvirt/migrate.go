@@ -18,8 +18,11 @@ type Offer struct {
 	Running    string `json:"running"`             // the XML with which it runs
 	Persistent string `json:"persistent,omitzero"` // that with which it would start; empty for a transient domain
 	Autostart  bool   `json:"autostart,omitzero"`
-	Files      []File `json:"files,omitzero"`
 	Cookie     []byte `json:"cookie"` // from one daemon to the other
+
+	// SharesFiles means that the domain writes some. Files are those of them that can be compared.
+	SharesFiles bool   `json:"shares_files,omitzero"`
+	Files       []File `json:"files,omitzero"`
 }
 
 // Begin opens the source's job. It fails if libvirt or QEMU knows a reason why the domain cannot move.
@@ -42,6 +45,7 @@ func (c *Conn) Begin(domain virt.Domain) (offer Offer, err error) {
 	if err != nil {
 		return offer, err
 	}
+	offer.SharesFiles = len(running.WritableFiles()) > 0
 	offer.Files, err = identifyFiles(running)
 	return offer, err
 }

@@ -168,7 +168,7 @@ func (c *Conn) hostCPU(needs Needs) (*libvirtxml.DomainCPU, error) {
 	mode := capabilities.CPU.Modes[i]
 	cpu := &libvirtxml.DomainCPU{Model: &libvirtxml.DomainCPUModel{Value: mode.Models[0].Name}, Vendor: mode.Vendor}
 	for _, feature := range mode.Features {
-		cpu.Features = append(cpu.Features, libvirtxml.DomainCPUFeature{Policy: feature.Policy, Name: feature.Name})
+		cpu.Features = append(cpu.Features, libvirtxml.DomainCPUFeature(feature))
 	}
 	return cpu, nil
 }
