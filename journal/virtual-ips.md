@@ -19,6 +19,8 @@ A **router** is the same idea for addresses outside the subnets. We had meant it
 as its tenant's database. The price is that it cannot turn a packet back into the subnet without translating the source.
 
 **On the real hosts** (`TestDebianGuestsLiveOnATenantsNetwork`; Debian's keepalived with its default multicast, emulated hosts on a busy machine), the holder was moved 20 times, and
-the backup never left its state. A client behind a Linux router kept one TCP connection. About 1,870 pings each to the IPv4 and IPv6 virtual IPs and to the broadcast address were all answered exactly once.
+the backup never left its state. A client behind a Linux router kept one TCP connection. Every ping to the IPv4 and IPv6 virtual IPs and to the broadcast address was answered exactly once:
+about 1,870 of each in one run, and 690 in a second. In the second, with the control plane stopped and the holder's link taken down, the first ping from outside reached the new holder 29 ms
+after its first advertisement, by its own clock. The target was 1 s. The first run failed over too, but a mistake in the test's capture filter lost the time.
 
 Ferry cannot tell whether two guests both claim the address, and `ferry vm list` shows who may hold it, but not who does.
