@@ -41,9 +41,12 @@ the old NIC under a record that describes the new one. No destination could then
 
 ## What was run
 
-`make test-upgrade` was run from f05d656, with the packaging added, to the commit "hosts: upgrade a fleet from an earlier commit's package, under a drain". Between the two, QEMU's NIC was wired
+The upgrade test was run from f05d656, with the packaging added, to the commit "hosts: upgrade a fleet from an earlier commit's package, under a drain". Between the two, QEMU's NIC was wired
 anew and the forwarder changed. It passed at its first run, in 425 s on three cores of a loaded machine. An old agent moved a guest to a new one. Then every daemon was upgraded or restarted under a prepared
-drain, and the old keepers of a Debian guest and a stand-in were moved. The source sent 4 MiB after the preparation, where a fresh copy is 147 MiB. That is one run, and it counts no packets.
+drain, and the old keepers of a Debian guest and a stand-in were moved. The source sent 4 MiB after the preparation, where a fresh copy is 147 MiB.
+
+A second run, from 73c9729 to nine commits later, passed in 405 s and sent 3.7 MiB. The test counts no packets, restarts the agents while the drain is prepared and not in a pause, and
+has no libvirt domain. The installation guide, which does count pings, passed once on the real hosts with the package, in 656 s. Its "upgrade" installs the same package again.
 
 ## govulncheck
 

@@ -22,9 +22,10 @@ therefore replace only the signature, and only one that the old authority really
 **The cluster's name.** Backups, `ferry join` and the search for a configuration all knew a cluster by its authority's fingerprint. After a rotation, every earlier backup would have been
 "of another cluster". Each new authority now carries the first one's fingerprint.
 
-**What was run.** `TestTheAuthorityIsRotatedWhileVMsMove` runs [the guide](../docs/rotation.md) on three control machines and five hosts, with a VM moving to and fro throughout. In its first two runs that VM
-moved 62 and 58 times, and a VM at rest lost none of 1,707 and 2,217 pings. Afterwards each kind of daemon refused an old certificate, and the hosts put back into a wiped store VMs that had never moved.
-The moving VM's packets are not counted, and no rotation has been tried on thousands of hosts, or under the real systemd.
+**What was run.** `TestTheAuthorityIsRotatedWhileVMsMove` runs [the guide](../docs/rotation.md) on three control machines and five hosts, with a VM moving to and fro throughout. In six runs on a loaded machine that VM
+moved 48 to 68 times, and a VM at rest lost none of 1,699 to 2,496 pings. Afterwards each kind of daemon refused an old certificate, and the hosts put back into a wiped store VMs that had never moved.
+With the countersigning taken out, that last step fails. The guide also passed once on the real hosts, with a guest under KVM that was moved after each stage.
+The moving VM's packets are not counted, and no rotation has been tried on thousands of hosts.
 
 **Left open.** While both authorities are trusted, the old key can make a certificate and have a controller renew it. Renewal would have to check the caller's key against a register, and
 the certificates of `ferry init` are in none. So a rotation shuts out a thief who comes afterwards, but one who is active during it must first be kept off the network.
