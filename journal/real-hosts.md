@@ -49,13 +49,14 @@ The Debian guest no longer runs systemd. The hosts do, and they are where Ferry 
   stayed without it. The guest's first lock was being refused, so the rig now ends the grace period of version 3's locks too. Every figure above for booting a guest on BusyBox's init may include some of that wait.
 - **A trial lost requests**: 3 of 3,351 while its starved guest was silent for 19 and 32 s, and in another run 7 of 832 with a silence of 6 s. We
   first suspected that the guest gave up on ARP, but the second run had a fixed entry. We now suspect `fq_codel`, which drops packets that
-  have waited, so the guest and the hosts use plain queues. No counter has confirmed that.
+  have waited, so the guest and the hosts use plain queues. No counter has confirmed that. Since frames stopped passing through the keeper,
+  three trials of three have lost nothing, but none had a silence of that length.
 - **The emulator gave nested guests an interrupt twice**, in two of three runs of PostgreSQL on overloaded cores. One guest had never been moved. It spun on a lock, and its
   memory held an interrupt's frame with `RFLAGS` of `0x46`, so interrupts had been off. The other had a double fault a second after a move, from an interrupt that
   it took in the kernel while still on a user's stack. When QEMU 7.2 emulates a `VMRUN` that injects an interrupt, it delivers that and also leaves it as the pending exception, which
   a kick from another thread can make it deliver again. No option avoids that, and Debian 12 has no other QEMU. We considered building QEMU from source with the rig's image, which would add minutes
   and a compiler. The rig instead runs a copy of Debian's binary without that one store (`test/rig/emulator.go`). A build that it does not recognise is run as it is, and has the fault.
-  Too few runs have been made since to prove the cure.
+  One run of PostgreSQL has passed since, which is too few to prove the cure.
 - **The tests do not run beside the labs.** Each set shares out all the cores, so together they would overload the machine, and the labs
   would pay for that.
 
