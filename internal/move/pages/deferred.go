@@ -159,7 +159,7 @@ func (s *Sender) Resend(ctx context.Context, chosen func(page int) bool) (pages 
 			if err != nil {
 				return err
 			}
-			added, err := c.addPatches(ctx, group)
+			added, err := c.addDeferred(ctx, group)
 			if resent.Add(int64(added)); err != nil {
 				return err
 			}

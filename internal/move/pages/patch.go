@@ -91,7 +91,47 @@ func (p *patcher) patchIfSmaller(index uint32, data []byte, how encoding, encode
 	return patched, appendPatch(p.patch[:0], data, mask)
 }
 
-// addPatches adds deferred pages to the channel's batches, until ctx ends.
+// addDeferred adds deferred pages to the channel's batches, until ctx ends.
+func (c *channelSender) addDeferred(ctx context.Context, group []uint32) (added int, err error) {
+	pay, err := c.patchesPay(group)
+	switch {
+	case err != nil:
+		return 0, err
+	case pay:
+		return c.addPatches(ctx, group)
+	}
+	return c.addWhole(ctx, group)
+}
+
+// patchesPay tries a sample of a group. Making a patch takes about twice the processor time of
+// sending the whole page, and gains nothing where the VM has replaced whole pages.
+func (c *channelSender) patchesPay(group []uint32) (bool, error) {
+	if len(group) < 2*patchTrialPages {
+		return true, nil
+	}
+	tried := make([]uint32, patchTrialPages)
+	for i := range tried {
+		tried[i] = group[i*len(group)/len(tried)]
+	}
+	size, err := c.sizeAsPatches(tried)
+	return float64(size) <= (1-leastPatchGain)*patchTrialPages*page, err
+}
+
+func (c *channelSender) addWhole(ctx context.Context, group []uint32) (added int, err error) {
+	for added < len(group) && ctx.Err() == nil {
+		run := memory.Span{First: int(group[added]), End: int(group[added])}
+		for added < len(group) && int(group[added]) == run.End && run.Len() < maxBatch {
+			c.deferred.remove(run.End)
+			run.End++
+			added++
+		}
+		if err := c.add(run); err != nil {
+			return added, err
+		}
+	}
+	return added, nil
+}
+
 func (c *channelSender) addPatches(ctx context.Context, group []uint32) (added int, err error) {
 	held, err := c.askBlockHashes(group)
 	if err != nil {

@@ -45,6 +45,14 @@ const (
 	maxSampled = 256
 )
 
+// Patches. See journal/starved-vms.md.
+const (
+	// A group of pages is sent as patches if patchTrialPages of them shrink by leastPatchGain. So the
+	// trial costs a sixteenth of a full group, and one page in it that has hardly changed is enough.
+	patchTrialPages = 64
+	leastPatchGain  = 1.0 / 128
+)
+
 // Compression. See journal/encoding.md.
 const (
 	// A frame is sent once it holds fullFrame. With one more batch, that must fit compress.MaxFrame.
