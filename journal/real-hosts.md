@@ -54,9 +54,9 @@ The Debian guest no longer runs systemd. The hosts do, and they are where Ferry 
 - **The emulator gave nested guests an interrupt twice**, in two of three runs of PostgreSQL on overloaded cores. One guest had never been moved. It spun on a lock, and its
   memory held an interrupt's frame with `RFLAGS` of `0x46`, so interrupts had been off. The other had a double fault a second after a move, from an interrupt that
   it took in the kernel while still on a user's stack. When QEMU 7.2 emulates a `VMRUN` that injects an interrupt, it delivers that and also leaves it as the pending exception, which
-  a kick from another thread can make it deliver again. No option avoids that, and Debian 12 has no other QEMU. We considered building QEMU from source with the rig's image, which would add minutes
-  and a compiler. The rig instead runs a copy of Debian's binary without that one store (`test/rig/emulator.go`). A build that it does not recognise is run as it is, and has the fault.
-  One run of PostgreSQL has passed since, which is too few to prove the cure.
+  a kick from another thread can make it deliver again. No option avoids that, and Debian 12 has no other QEMU. For a short while the rig ran a copy of Debian's binary without that one
+  store (dcdcc4e), and one run of PostgreSQL passed on it. We removed that, because the project must not need a patched QEMU. **So the fault remains:** give these tests idle cores,
+  and read the guest's console before you blame a move for a hang.
 - **The tests do not run beside the labs.** Each set shares out all the cores, so together they would overload the machine, and the labs
   would pay for that.
 

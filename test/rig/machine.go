@@ -92,7 +92,7 @@ func (r *Rig) powerOn(ctx context.Context, address string) (*machine, error) {
 	options := fmt.Sprintf("%s rig.address=%s systemd.hostname=%s", kernelOptions, address, name)
 	power, cutPower := context.WithCancel(context.Background())
 	// With more than one CPU, QEMU 7.2's emulator crashes the kernel as nested guests come and go.
-	qemu := r.Command(power, r.emulator, "-name", address, "-nodefaults", "-display", "none",
+	qemu := r.Command(power, "qemu-system-x86_64", "-name", address, "-nodefaults", "-display", "none",
 		"-machine", "q35,sata=off,smbus=off,i8042=off", "-accel", "tcg,tb-size=256", "-cpu", "EPYC,+svm,+npt,check=off", "-smp", "1", "-m", fmt.Sprint(memoryMiB),
 		"-kernel", r.image.file("vmlinuz"), "-initrd", r.image.file("initrd"),
 		"-append", options,

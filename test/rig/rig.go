@@ -43,10 +43,9 @@ const (
 
 // A Rig is a network with a workstation, and the machines that have been booted on it.
 type Rig struct {
-	image    Image
-	dir      string
-	network  *os.File
-	emulator string
+	image   Image
+	dir     string
+	network *os.File
 
 	mu       sync.Mutex
 	machines map[string]*machine // by address
@@ -55,12 +54,7 @@ type Rig struct {
 // New makes a rig that has no machines yet. It keeps their disks and consoles in dir.
 func New(image Image, dir string) (*Rig, error) {
 	r := &Rig{image: image, dir: dir, machines: map[string]*machine{}}
-	emulator, err := makeEmulator(filepath.Join(dir, "emulator"))
-	if err != nil {
-		return nil, err
-	}
-	r.emulator = emulator
-	err = namespace.Fresh(func() (err error) {
+	err := namespace.Fresh(func() (err error) {
 		r.network, err = os.Open(namespace.Current)
 		return err
 	})
@@ -170,5 +164,5 @@ func (r *Rig) Close() error {
 	for _, address := range r.Addresses() {
 		r.CutPower(address)
 	}
-	return errors.Join(os.RemoveAll(r.Enter()), os.RemoveAll(filepath.Join(r.dir, "emulator")), r.network.Close())
+	return errors.Join(os.RemoveAll(r.Enter()), r.network.Close())
 }
