@@ -66,9 +66,35 @@ One run of each variant below shows where the time goes, in seconds from the dra
 | the same, with catching up at the agent's full weight | 6.8 | 3.5, 7.8, 8.5, 9.3 | 9.8 to 11.7 | 0.35 |
 
 So the lower weight cures the slowdown, and costs no time. The time goes to the order of the moves. A VM of 2 GiB now begins to catch up at once, takes 2 to 6 s over it,
-and the small moves wait beside it. At 4f10028 the small ones were done before any large one paused, and the large ones went in pairs. We have not found which change to the planner did that.
+and the small moves wait beside it. At 4f10028 the small ones were done before any large one paused, and the large ones went in pairs.
 
-**So `prepared-slice` keeps every policy, and still fails:** its wire ratio is 0.49 where 0.3 is allowed, and its p99 is four times the control's.
+## Catching up without patches
+
+A profile showed why those VMs were slow. They replace whole pages, and both hosts still hashed all sixteen blocks of each page, to make a patch that was then thrown away. That was about two thirds
+of the processor time of their catching up, and it had grown with [the keyed hashes](keyed-hashes.md). A source now tries 64 pages of each group of 1,024, and sends the group whole if they do not shrink.
+We also considered skipping more groups after each one that gained nothing. That overshoots into memory which would have gained, and real guests have both kinds.
+
+A VM of 2 GiB now catches up in 1.1 to 1.4 s, where it took 1.5 to 2.7, and the drain fell from 12.5 s to 10.3.
+
+## Sixteen schedules that were no better
+
+Each row is one run of `prepared-slice` on a quiet machine with 32 vCPUs, with the change above. These were switches in a throwaway branch. "Small" moves are the 112 that have under 0.12 s of bytes to send.
+
+| Schedule | Drain, s | Slowdown | What happened |
+| --- | --- | --- | --- |
+| **Unchanged: a move gets all of its path** | 10.3 | 0.04 | Two small moves and one large one at a time. The processors were 10 to 19% idle. |
+| A share is capped at 600 MB/s, and at what sends the move in 70, 150 or 300 ms | 10.7, 10.2, 11.4 | 0.06 to 0.09 | 13 small moves at a time took 0.3 s each, so no more ended in a second. The large ones waited until they were done. |
+| The same at 150 ms, with the agent at full weight | 9.8 | **0.21** | |
+| Small moves first, two or three at each source (five variants) | 9.9 to 11.6 | 0.05 to 0.10 | The same: about 20 small moves a second, and the large ones starved beside them. |
+| Heavy writers first, beside the small moves (six variants) | 10.9 to 14.3 | 0.07 to 0.31 | A writer that takes 0.5 s and 450 MiB at the end took up to 7 s and 4 GiB. |
+
+Our wrong guess, twice, was that the order of the moves mattered. The machine's processors set the pace. The lab's stand-ins and probes take over half of them before the drain begins, and 120 moves cost most of the rest for 8 s.
+In 5 s of one drain, the probes and their answers took 28 core-seconds, the stand-ins' writing and waking 19, the checks and freeing of departed VMs 11, patches 9, and telling 1,000 endpoints of the routes 7.
+The four heavy writers then need the path to themselves for 2 s more.
+
+Putting the checks off until a host's last move would free a tenth of the machine. We did not build it, because each real host has cores of its own, and the rule would serve only the lab.
+
+**So `prepared-slice` keeps every policy, and still fails:** its wire ratio is about 0.37 where 0.3 is allowed, and its p99 is three times the control's.
 
 ## Has the tail of silence grown?
 

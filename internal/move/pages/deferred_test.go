@@ -3,6 +3,7 @@ package pages
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"testing"
 
@@ -81,6 +82,38 @@ func TestOnlyTheChangedBlocksOfAPageTravel(t *testing.T) {
 	if how, _ := p.patchIfSmaller(7, zeros[:], raw, zeros[:]); how != raw {
 		t.Error("a page that has changed throughout is patched")
 	}
+}
+
+func TestPatchesAreMadeOnlyWhereATrialShowsAGain(t *testing.T) {
+	const half = 16 * fleet.MiB
+	const halfPages = int(half / page)
+	p := join(t, standin(2*half, fleet.Workload{}))
+	must.Do(t, p.sender.Cold(t.Context(), func() {}))
+	must.Do(t, p.sender.WaitAcked(0))
+
+	replaced := make([]byte, half)
+	rand.Read(replaced)
+	writeAsGuest(t, p.from.Memory(), 1, replaced)
+	var whole, touched []uint32
+	for index := 1; index < halfPages; index++ {
+		writeAsGuest(t, p.from.Memory(), halfPages+index, replaced[:16])
+		whole = append(whole, uint32(index))
+		touched = append(touched, uint32(halfPages+index))
+	}
+
+	channel := p.sender.channels[0]
+	if must.Get(channel.patchesPay(whole[:maxAsked])) {
+		t.Error("pages that were replaced would be patched")
+	}
+	if !must.Get(channel.patchesPay(touched[:maxAsked])) {
+		t.Error("pages that were only touched would be sent whole")
+	}
+	before := p.sender.Sent()
+	must.Do(t, p.sender.CatchUp(t.Context()))
+	if sent := p.sender.Sent() - before; sent < half || sent > half+half/8 {
+		t.Errorf("catching up sent %v, want a little over %v", sent, half)
+	}
+	p.finish(t)
 }
 
 func requestOf(kind request, numbers ...uint32) []byte {
