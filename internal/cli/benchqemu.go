@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/lab/qemubench"
 )
@@ -29,13 +30,14 @@ func benchQEMUCommand() *cobra.Command {
 		Use:   "qemu [CASE...]",
 		Short: "Compare Ferry with QEMU's own live migration",
 		Long: `Move the same Linux guests over the same 10Gbit link, with Ferry and with QEMU's
-own migration in several tunings, in turn.
+own migration in several tunings, in turn. Then move them as libvirt's domains, with
+Ferry and with virsh migrate --live in the same tunings.
 
   quiet  1GiB, writing nothing
   busy   1GiB, writing 900MB/s
   eight  8 guests of 512MiB, each writing 900MB/s
 
-With no case it runs them all, which takes root, 24 cores, 12GiB and half an hour.`,
+With no case it runs them all, which takes root, 24 cores, 12GiB and an hour.`,
 		Example:   "  ferry bench qemu busy --only 'ferry|5ms' --runs 1",
 		ValidArgs: []string{"quiet", "busy", "eight"},
 		Args:      cobra.OnlyValidArgs,
@@ -58,6 +60,9 @@ With no case it runs them all, which takes root, 24 cores, 12GiB and half an hou
 			}
 		}
 		trials = slices.DeleteFunc(trials, func(t qemubench.Trial) bool { return !only.MatchString(t.Contender()) })
+		if err := libvirtd.Check(); err != nil && slices.ContainsFunc(trials, func(t qemubench.Trial) bool { return t.Libvirt }) {
+			return badInput(fmt.Errorf("%w\n  try: or leave libvirt out, with --only '^ferry$|^qemu'", err))
+		}
 		if err := compare(cmd, trials, *asJSON); err != nil {
 			return labExit(err) // its logs stay
 		}

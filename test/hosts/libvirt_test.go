@@ -92,8 +92,8 @@ func wantText(t *testing.T, text string, parts ...string) {
 	}
 }
 
-// refused runs a command that must exit with a code, and checks what it prints.
-func (c *cluster) refused(code int, command string, parts ...string) {
+// expect runs a command that must exit with a code, and checks what it prints.
+func (c *cluster) expect(code int, command string, parts ...string) {
 	c.t.Helper()
 	out := c.run("code=0; %s 2>&1 || code=$?; [ $code = %d ]", command, code)
 	c.logf("%s", out)
@@ -105,12 +105,14 @@ func TestFerryFollowsLibvirtAndNamesWhatCannotMove(t *testing.T) {
 	here, there := addressOf["r0h0"], addressOf["r1h0"]
 	spec := domainSpec{name: "db", n: 61, bridges: []string{"br0"}, disks: 1, hugePages: true}
 	c.startDomain(here, spec)
-	c.refused(0, "ferry drain r0h0 --dry-run", "Ferry does not manage these domains")
-	c.refused(1, "ferry drain r0h0", "NOT safe", "libvirt runs the domain db on r0h0")
-	db := c.adopt("r0h0", spec) // although the host is held
+	c.expect(0, "ferry drain r0h0 --dry-run", "Ferry does not manage these domains")
+	c.expect(1, "ferry drain r0h0", "NOT safe", "libvirt runs the domain db on r0h0")
+	c.on(here, "ip address add 100.64.0.2/10 dev br0; ping -c 1 -w 120 %s", spec.ip(0))
+	c.expect(0, "ferry vm adopt db --at r0h0 --join br0=default "+emulatedPause, spec.ip(0)) // although the host is held
+	db := c.adopt("r0h0", spec)
 	c.run("ferry undrain r0h0")
-	c.refused(3, "ferry vm delete db", "only libvirt can destroy it")
-	c.refused(3, "ferry vm stop db", "use the tool that runs it")
+	c.expect(3, "ferry vm delete db", "only libvirt can destroy it")
+	c.expect(3, "ferry vm stop db", "use the tool that runs it")
 
 	const dryRun = "ferry drain r0h0 --dry-run"
 	for _, obstacle := range []struct{ host, make, remove, want string }{
@@ -120,7 +122,7 @@ func TestFerryFollowsLibvirtAndNamesWhatCannotMove(t *testing.T) {
 		{here, "truncate -s 1M /var/tmp/local.img; virsh attach-disk db /var/tmp/local.img vdz", "virsh detach-disk db vdz", "without shared storage"},
 	} {
 		c.on(obstacle.host, "%s", obstacle.make)
-		c.refused(3, dryRun, obstacle.want)
+		c.expect(3, dryRun, obstacle.want)
 		c.on(obstacle.host, "%s", obstacle.remove)
 	}
 	c.until(func() error {
@@ -128,9 +130,9 @@ func TestFerryFollowsLibvirtAndNamesWhatCannotMove(t *testing.T) {
 		return err
 	})
 
-	c.refused(0, "ferry drain r0h0 --prepare", "prepared:", "QEMU cannot copy ahead")
+	c.expect(0, "ferry drain r0h0 --prepare", "prepared:", "QEMU cannot copy ahead")
 	c.on(there, `[ -z "$(virsh list --all --name)" ]`)
-	c.refused(0, "ferry drain r0h0", "safe to power off")
+	c.expect(0, "ferry drain r0h0", "safe to power off")
 	c.run("ferry undrain r0h0")
 	db.awaitOnlyOn("r1h0", "r0h0")
 
@@ -142,8 +144,8 @@ func TestFerryFollowsLibvirtAndNamesWhatCannotMove(t *testing.T) {
 
 	c.on(there, "virsh destroy db")
 	c.on(here, "virsh define /var/lib/ferry/agent/departed/db.xml; virsh start db")
-	c.refused(1, "ferry audit", "libvirt has the domain db on r0h0, but the ledger has it on r1h0")
-	c.refused(3, "ferry host check r0h0", "behind Ferry's back")
+	c.expect(1, "ferry audit", "libvirt has the domain db on r0h0, but the ledger has it on r1h0")
+	c.expect(3, "ferry host check r0h0", "behind Ferry's back")
 	c.run("ferry vm adopt db --at r0h0")
 	db.awaitShell()
 	c.run("ferry audit")
@@ -151,7 +153,7 @@ func TestFerryFollowsLibvirtAndNamesWhatCannotMove(t *testing.T) {
 	c.on(there, "modprobe -r kvm_amd; modprobe kvm_amd nested=0; systemctl restart libvirtd; virsh domcapabilities --virttype kvm >/dev/null")
 	c.startDomain(here, domainSpec{name: "nested", n: 62, nested: true})
 	c.run("ferry vm adopt nested --at r0h0 %s", emulatedPause)
-	c.refused(3, dryRun, "nested cannot run on any other host", "its CPU lacks")
+	c.expect(3, dryRun, "nested cannot run on any other host", "its CPU lacks")
 }
 
 func TestTheLibvirtGuideWorks(t *testing.T) {

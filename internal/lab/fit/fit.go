@@ -66,7 +66,7 @@ func perTable(f scenario.Fleet) fleet.Bytes { return perEndpoint + fleet.Bytes(f
 // add counts one VM of a group.
 func (need *Resources) add(g *scenario.Group) {
 	overhead, cores := perVM, float64(g.Dirty.Rate/writesPerCore)
-	if g.Hypervisor == fleet.QEMU {
+	if g.Hypervisor.Abilities().Machine {
 		overhead, cores = perQEMU, 0.05+2*cores
 	}
 	need.Memory += resident(g) + overhead

@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/ferry/api/client"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -33,7 +34,7 @@ func (l *Layout) CommandLine(n Node) []string {
 		args[0] = "agent"
 		args = append(args, "--rack", cmp.Or(n.Rack, record.OwnRack), "--memory", fmt.Sprintf("%dKiB", n.memory/fleet.KiB),
 			"--link", megabits(cmp.Or(n.Link, l.Scenario.Fleet.HostLink)), "--reflectors", list(l.Reflectors), "--run", n.RunDir(),
-			"--guest-dirs", strings.Join(guestfile.Anywhere, ","))
+			"--guest-dirs", strings.Join(guestfile.Anywhere, ","), "--libvirt", libvirtd.Daemon(n.Name).Socket()) // and never this machine's own
 		args = append(args, l.AgentFlags...)
 		if n.Rack != "" {
 			args = append(args, "--uplink", megabits(l.Scenario.Fleet.RackUplink))

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/layout"
+	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/lab/pathprobe"
 	"github.com/tallowmere/ferry/internal/lab/record"
@@ -132,6 +134,15 @@ func (m *Local) Parts() topology.Parts {
 
 // Log is the log of the machine's record.
 func (m *Local) Log() *record.Log { return m.log }
+
+// StartLibvirt gives a host a libvirt daemon.
+func (m *Local) StartLibvirt(ctx context.Context, host string) error {
+	ns, err := m.net.Namespace(host)
+	if err != nil {
+		return err
+	}
+	return libvirtd.Daemon(host).Start(ctx, ns.Start)
+}
 
 // GuestImage is what QEMU guests boot. Its paths are the same on every machine.
 func (m *Local) GuestImage() linux.Image { return m.image }

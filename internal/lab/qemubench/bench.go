@@ -2,16 +2,19 @@
 //
 // Both move the same freshly booted Linux guests over the same shaped link, are
 // probed by the same client, and are measured by the same code from its record.
-// Ferry's side is an ordinary run of the lab. QEMU's is built in rival.go.
+// Ferry's side is an ordinary run of the lab. QEMU's is built in rival.go. Each side
+// also moves the guests as libvirt's domains.
 package qemubench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab"
 	"github.com/tallowmere/ferry/internal/lab/judge"
 	"github.com/tallowmere/ferry/internal/lab/record"
@@ -65,8 +68,12 @@ var (
 	}
 )
 
-func (t Tuning) String() string {
-	s := "qemu"
+const multifdChannels = 4
+
+func (t Tuning) downtimeLimit() int { return cmp.Or(t.DowntimeLimit, 300) }
+
+// words returns those that follow a contender's name, each after a space.
+func (t Tuning) words() (s string) {
 	if t.DowntimeLimit > 0 {
 		s += fmt.Sprintf(" %dms", t.DowntimeLimit)
 	}
@@ -84,28 +91,36 @@ func (t Tuning) String() string {
 
 // A Trial is one contender's attempt at one case.
 type Trial struct {
-	Case  Case
-	Rival *Tuning // nil for Ferry
-	Seed  uint64
-	Limit time.Duration // after which the moves are given up
-	Dir   string
+	Case    Case
+	Rival   *Tuning // nil for Ferry
+	Libvirt bool    // the guests are its domains
+	Seed    uint64
+	Limit   time.Duration // after which the moves are given up
+	Dir     string
 }
 
 // Trials lists a case's contenders, Ferry first.
-func (c Case) Trials(seed uint64, limit time.Duration, dir string) []Trial {
-	trials := []Trial{{c, nil, seed, limit, dir}}
-	for _, rival := range c.Rivals {
-		trials = append(trials, Trial{c, &rival, seed, limit, dir})
+func (c Case) Trials(seed uint64, limit time.Duration, dir string) (trials []Trial) {
+	for _, libvirt := range []bool{false, true} {
+		trials = append(trials, Trial{c, nil, libvirt, seed, limit, dir})
+		for _, rival := range c.Rivals {
+			trials = append(trials, Trial{c, &rival, libvirt, seed, limit, dir})
+		}
 	}
 	return trials
 }
 
 // Contender names who is on trial.
 func (t Trial) Contender() string {
-	if t.Rival == nil {
+	switch {
+	case t.Rival == nil && t.Libvirt:
+		return "ferry libvirt"
+	case t.Rival == nil:
 		return "ferry"
+	case t.Libvirt:
+		return "virsh" + t.Rival.words()
 	}
-	return t.Rival.String()
+	return "qemu" + t.Rival.words()
 }
 
 // isolated is for QEMU's sake. Under emulation its migration misses writes of a
@@ -133,6 +148,9 @@ func (t Trial) Run(ctx context.Context) (Result, error) {
 	}
 	dir := lab.RecordDir(t.Dir)
 	if t.Rival == nil {
+		if t.Libvirt {
+			s.Groups[0].Hypervisor = fleet.Libvirt
+		}
 		err = lab.Run(ctx, lab.Config{Dir: t.Dir, Scenario: s, Record: dir, Quiet: true, IsolatedGuests: isolated})
 	} else {
 		input, _ := json.Marshal(t)
@@ -145,7 +163,7 @@ func (t Trial) Run(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if t.Rival == nil {
+	if t.Rival == nil && !t.Libvirt { // the judge's witnesses are in Ferry's own keepers
 		if report := judge.Judge(run, judge.Options{SafetyOnly: true}); !report.Passed() {
 			return Result{}, fmt.Errorf("a promise was broken:\n%s", report.Table())
 		}

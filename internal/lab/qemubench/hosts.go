@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/topology"
 )
@@ -64,7 +65,7 @@ func buildHosts(link fleet.Rate) (h *hosts, err error) {
 }
 
 func (h *host) join(peers []topology.Node) error {
-	h.bridge = &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: "tenant"}}
+	h.bridge = &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: libvirtd.Bridge}}
 	tunnel := &netlink.Vxlan{LinkAttrs: netlink.LinkAttrs{Name: "tunnel"}, VxlanId: 1, SrcAddr: h.Addr.AsSlice(), Port: 4789, Learning: true}
 	err := errors.Join(netlink.LinkAdd(h.bridge), netlink.LinkSetUp(h.bridge), netlink.LinkAdd(tunnel), h.attach(tunnel))
 	for _, peer := range peers {

@@ -1,7 +1,6 @@
 package qemubench
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +23,12 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
 )
+
+// A mover is a guest that a rival has booted.
+type mover interface {
+	// move returns when the guest runs on the destination, or ctx has ended.
+	move(ctx context.Context) (arrived bool, err error)
+}
 
 // A guest is two plain QEMUs. The second waits from the start, so the time to
 // launch it, which Ferry's figures include, is not counted against QEMU.
@@ -51,12 +56,12 @@ func Inside(ctx context.Context, t Trial) error {
 		return err
 	}
 	setup := record.Setup{Scenario: s}
-	guests, err := bootAll(s, hosts, *t.Rival)
+	specs, guests, err := t.bootAll(ctx, s, hosts)
 	if err != nil {
 		return err
 	}
-	for _, g := range guests {
-		setup.VMs = append(setup.VMs, fleet.VM{Spec: g.spec})
+	for _, spec := range specs {
+		setup.VMs = append(setup.VMs, fleet.VM{Spec: spec})
 	}
 
 	var clients traffic.Group
@@ -67,7 +72,7 @@ func Inside(ctx context.Context, t Trial) error {
 	}
 	span := record.Span{Start: time.Now()}
 	time.Sleep(warmUp)
-	step, err := t.moveAll(ctx, guests, &clients)
+	step, err := t.moveAll(ctx, specs, guests, &clients)
 	time.Sleep(afterwards)
 	span.End = time.Now()
 
@@ -77,24 +82,35 @@ func Inside(ctx context.Context, t Trial) error {
 	return errors.Join(err, clients.Stop(), log.Close())
 }
 
-func bootAll(s *scenario.Scenario, h *hosts, tuning Tuning) (guests []*guest, err error) {
+func (t Trial) bootAll(ctx context.Context, s *scenario.Scenario, h *hosts) (specs []fleet.Spec, guests []mover, err error) {
 	image, err := linux.Recipe{Ferry: fmt.Sprintf("/proc/%d/exe", os.Getpid())}.Build(filepath.Join(sandbox.RunDir, "initrd"))
+	if err == nil && t.Libvirt {
+		err = h.startLibvirt(ctx)
+	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	image.Isolated = isolated
 	for i, vm := range s.VMs() {
-		g := &guest{port: 4000 + i, spec: fleet.Spec{
+		spec := fleet.Spec{
 			Name: vm.Name, NIC: nic(1 + i), Memory: vm.Group.Memory, Policy: vm.Group.Policy,
 			Guest: image.Guest(vm.Name, fleet.Workload{Seed: s.Seed, Dirty: vm.Group.Dirty}),
-		}}
-		g.spec.Guest.Accelerator = qemu.Accelerator()
-		if err := g.boot(h, tuning); err != nil {
-			return nil, fmt.Errorf("boot %s: %w", vm.Name, err)
 		}
-		guests = append(guests, g)
+		spec.Guest.Accelerator = qemu.Accelerator()
+		var booted mover
+		if t.Libvirt {
+			booted, err = bootDomain(ctx, h, spec, *t.Rival)
+		} else {
+			plain := &guest{spec: spec, port: 4000 + i}
+			booted, err = plain, plain.boot(h, *t.Rival)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("boot %s: %w", vm.Name, err)
+		}
+		specs = append(specs, spec)
+		guests = append(guests, booted)
 	}
-	return guests, nil
+	return specs, guests, nil
 }
 
 func (g *guest) boot(h *hosts, tuning Tuning) (err error) {
@@ -141,12 +157,12 @@ func (g *guest) start(h *host, tuning Tuning, more ...string) (*qemu.Monitor, er
 			{"capability": "multifd", "state": tuning.Multifd},
 		}}},
 		qemu.Command{Name: "migrate-set-parameters", Arguments: qemu.Object{
-			"downtime-limit": cmp.Or(tuning.DowntimeLimit, 300), "max-bandwidth": 1 << 40, "multifd-channels": 4,
+			"downtime-limit": tuning.downtimeLimit(), "max-bandwidth": 1 << 40, "multifd-channels": multifdChannels,
 		}},
 	)
 }
 
-func (t Trial) moveAll(ctx context.Context, guests []*guest, clients *traffic.Group) (record.Step, error) {
+func (t Trial) moveAll(ctx context.Context, specs []fleet.Spec, guests []mover, clients *traffic.Group) (record.Step, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.Limit)
 	defer cancel()
 	step := record.Step{Start: time.Now()}
@@ -154,36 +170,37 @@ func (t Trial) moveAll(ctx context.Context, guests []*guest, clients *traffic.Gr
 	if t.Rival.InTurn {
 		moves.SetLimit(1)
 	}
-	for _, g := range guests {
-		moves.Go(func() error {
-			clients.Observe(trace.Event{VM: g.spec.Name, Phase: trace.Copying})
-			defer clients.Observe(trace.Event{VM: g.spec.Name, Phase: trace.Ended})
-			return g.move(ctx)
+	arrived := make([]bool, len(guests))
+	for i, g := range guests {
+		moves.Go(func() (err error) {
+			clients.Observe(trace.Event{VM: specs[i].Name, Phase: trace.Copying})
+			defer clients.Observe(trace.Event{VM: specs[i].Name, Phase: trace.Ended})
+			arrived[i], err = g.move(ctx)
+			return err
 		})
 	}
 	err := moves.Wait()
 	step.End = time.Now()
-	for _, g := range guests {
-		if g.arrived {
-			step.Results = append(step.Results, record.Result{VM: g.spec.Name, Outcome: scenario.Committed})
+	for i, spec := range specs {
+		if arrived[i] {
+			step.Results = append(step.Results, record.Result{VM: spec.Name, Outcome: scenario.Committed})
 		}
 	}
 	return step, err
 }
 
-// move returns when the guest runs on the destination, or has been given up.
-func (g *guest) move(ctx context.Context) error {
+func (g *guest) move(ctx context.Context) (arrived bool, err error) {
 	if ctx.Err() != nil {
-		return nil
+		return false, nil
 	}
 	if err := g.from.Run(qemu.Command{Name: "migrate", Arguments: g.uri()}); err != nil {
-		return err
+		return false, err
 	}
 	for !g.arrived && ctx.Err() == nil {
 		// The monitor times out every few seconds, which lets us look at ctx.
 		if err := g.to.Await(func() bool { return g.arrived }); err != nil && !errors.Is(err, qemu.ErrNoAnswer) {
-			return fmt.Errorf("migrate %s: %w", g.spec.Name, err)
+			return false, fmt.Errorf("migrate %s: %w", g.spec.Name, err)
 		}
 	}
-	return nil
+	return g.arrived, nil
 }

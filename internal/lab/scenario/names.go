@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -74,7 +73,7 @@ type VM struct {
 
 // HasLinuxGuests reports whether any of the VMs runs under QEMU.
 func (s *Scenario) HasLinuxGuests() bool {
-	return slices.ContainsFunc(s.Groups, func(g Group) bool { return g.Hypervisor == fleet.QEMU })
+	return slices.ContainsFunc(s.Groups, func(g Group) bool { return g.Hypervisor.Abilities().Machine })
 }
 
 // VMs places each group's VMs on its hosts in turn.

@@ -21,6 +21,9 @@ func (b *Testbed) createVMs(ctx context.Context) error {
 	var request ferryv1.CreateVMsRequest
 	var memory fleet.Bytes
 	for _, vm := range b.Scenario.VMs() {
+		if vm.Group.Hypervisor == fleet.Libvirt {
+			continue
+		}
 		request.Vms = append(request.Vms, &ferryv1.NewVM{Spec: ferryv1.SpecOf(b.specOf(vm)), At: vm.Host})
 		memory += vm.Group.Memory
 	}
@@ -29,12 +32,12 @@ func (b *Testbed) createVMs(ctx context.Context) error {
 		control := fleet.Spec{Name: layout.ControlVM, Tenant: "lab", Memory: layout.ControlMemory, Policy: fleet.DefaultPolicy}
 		request.Vms = append(request.Vms, &ferryv1.NewVM{Spec: ferryv1.SpecOf(control), At: b.ControlAt})
 	}
-	if len(request.Vms) == 0 {
-		return nil
-	}
 
 	ctx, cancel := context.WithTimeout(ctx, machine.BootTimeout)
 	defer cancel()
+	if err := b.adoptDomains(ctx); err != nil || len(request.Vms) == 0 {
+		return err
+	}
 	if _, err := b.API.CreateVMs(ctx, &request); err != nil {
 		return fmt.Errorf("boot the VMs: %w", err)
 	}
@@ -61,7 +64,7 @@ func (b *Testbed) specOf(vm scenario.VM) fleet.Spec {
 		Name: vm.Name, Group: g.Name, Tenant: g.Tenant, Memory: g.Memory, Policy: g.Policy, Hypervisor: g.Hypervisor,
 		Workload: fleet.Workload{Seed: seed.Sum64(), Fill: g.Fill, Dirty: g.Dirty},
 	}
-	if g.Hypervisor == fleet.QEMU {
+	if g.Hypervisor.Abilities().Machine {
 		spec.Guest = b.Local.GuestImage().Guest(vm.Name, spec.Workload)
 		spec.Guest.Disk = layout.GuestDisk(vm)
 	}

@@ -10,11 +10,13 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
 	"github.com/prometheus/procfs"
+	"github.com/vishvananda/netlink"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -83,26 +85,29 @@ func (d Daemon) Describe(ctx context.Context) (all []Description, err error) {
 }
 
 // addresses goes by libvirt's DHCP leases, and failing those by the host's ARP table. It does not ask
-// a guest's agent, which may keep the caller waiting, and may say anything.
+// a guest's agent, which may keep the caller waiting, and may say anything. Errors are left out, since
+// the operator can give the addresses instead.
 func (c *Conn) addresses(domain virt.Domain) map[fleet.MAC][]netip.Addr {
-	known := map[fleet.MAC][]netip.Addr{}
-	for _, source := range []virt.DomainInterfaceAddressesSource{virt.DomainInterfaceAddressesSrcLease, virt.DomainInterfaceAddressesSrcArp} {
-		cards, _ := c.DomainInterfaceAddresses(domain, uint32(source), 0) // the operator can give them instead
-		found := map[fleet.MAC][]netip.Addr{}
-		for _, card := range cards {
-			var mac fleet.MAC
-			if len(card.Hwaddr) == 0 || mac.UnmarshalText([]byte(card.Hwaddr[0])) != nil || known[mac] != nil {
-				continue
-			}
-			for _, address := range card.Addrs {
-				if ip, err := netip.ParseAddr(address.Addr); err == nil && ip.Is4() && len(found[mac]) < maxAddresses {
-					found[mac] = append(found[mac], ip)
-				}
-			}
+	seen, leased := map[fleet.MAC][]netip.Addr{}, map[fleet.MAC][]netip.Addr{}
+	note := func(in map[fleet.MAC][]netip.Addr, macText, ipText string) {
+		var mac fleet.MAC
+		ip, _ := netip.ParseAddr(ipText)
+		if mac.UnmarshalText([]byte(macText)) == nil && ip.Is4() && len(in[mac]) < maxAddresses && !slices.Contains(in[mac], ip) {
+			in[mac] = append(in[mac], ip)
 		}
-		maps.Copy(known, found)
 	}
-	return known
+	neighbours, _ := netlink.NeighList(0, netlink.FAMILY_V4) // libvirt 9.0 cannot read the table of a newer kernel
+	for _, neighbour := range neighbours {
+		note(seen, neighbour.HardwareAddr.String(), neighbour.IP.String())
+	}
+	cards, _ := c.DomainInterfaceAddresses(domain, uint32(virt.DomainInterfaceAddressesSrcLease), 0)
+	for _, card := range cards {
+		for _, address := range card.Addrs {
+			note(leased, strings.Join(card.Hwaddr, ""), address.Addr)
+		}
+	}
+	maps.Copy(seen, leased)
+	return seen
 }
 
 // Dirtying is how a domain uses its memory, as QEMU measures that.

@@ -48,7 +48,7 @@ func NewCommandLine(spec fleet.Spec, dirs guestfile.Dirs) *CommandLine {
 		c.Add("-device", device)
 	}
 	if g.Kernel != "" {
-		c.Add("-kernel", c.open(dirs, g.Kernel), "-append", ipParameter(spec.NIC)+" "+g.Cmdline)
+		c.Add("-kernel", c.open(dirs, g.Kernel), "-append", IPParameter(spec.NIC)+" "+g.Cmdline)
 	}
 	if g.Initrd != "" {
 		c.Add("-initrd", c.open(dirs, g.Initrd))
@@ -83,8 +83,8 @@ func (c *CommandLine) open(dirs guestfile.Dirs, path string) string {
 	return fmt.Sprint("/proc/self/fd/", c.Pass(file))
 }
 
-// ipParameter gives a kernel that QEMU boots directly its address, with no need for DHCP.
-func ipParameter(nic fleet.NIC) string {
+// IPParameter gives a kernel that QEMU boots directly its address, with no need for DHCP.
+func IPParameter(nic fleet.NIC) string {
 	network := nic.Network.OrDefault()
 	gateway := ""
 	if network.Gateway.IsValid() && network.Gateway != nic.IP {

@@ -1,0 +1,56 @@
+package testbed
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/layout"
+	"github.com/tallowmere/ferry/internal/lab/libvirtd"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// adoptDomains has libvirt boot those of the scenario's VMs that are its domains, and Ferry adopt them. Only
+// a benchmark on one machine has any: no scenario's file can ask for one, and the judge could not witness it.
+func (b *Testbed) adoptDomains(ctx context.Context) error {
+	vms := slices.DeleteFunc(b.Scenario.VMs(), func(vm scenario.VM) bool { return vm.Group.Hypervisor != fleet.Libvirt })
+	if len(vms) == 0 {
+		return nil
+	}
+	err := wait.Each(b.Hosts, func(host layout.Node) error {
+		if host.Rack == "" {
+			return nil
+		}
+		return b.Local.StartLibvirt(ctx, host.Name)
+	})
+	if err != nil {
+		return err
+	}
+	for i, vm := range vms {
+		spec := b.specOf(vm)
+		spec.NIC = fleet.NIC{MAC: fleet.MAC{0x52, 0x54, 0, 0, byte(i >> 8), byte(i)}, IP: netip.AddrFrom4([4]byte{100, 125, byte(i >> 8), byte(i)})}
+		if err := libvirtd.Daemon(vm.Host).Boot(ctx, spec); err != nil {
+			return err
+		}
+		adopted, err := b.API.AdoptDomains(ctx, &ferryv1.AdoptDomainsRequest{
+			At: vm.Host, Names: []string{vm.Name}, Group: spec.Group, Policy: ferryv1.PolicyOf(spec.Policy),
+			Join: map[string]string{libvirtd.Bridge: spec.Tenant}, Ips: map[string]string{spec.MAC.String(): spec.IP.String()},
+		})
+		if err != nil {
+			return err
+		}
+		if reason := adopted.Failures[vm.Name]; reason != "" {
+			return fmt.Errorf("adopt %s: %s", vm.Name, reason)
+		}
+		entry, err := b.Ledger.VM(ctx, vm.Name)
+		if err != nil {
+			return err
+		}
+		b.VMs = append(b.VMs, entry.VM)
+	}
+	return nil
+}
