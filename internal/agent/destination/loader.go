@@ -41,6 +41,7 @@ func (l *loader) serve(channel *stream.Conn) error {
 		return errors.Join(err, pipe.Greet(channel, stream.Acceptance{Refusal: err.Error()}))
 	}
 	defer receiving.Stream.Close()
+	channel.LimitUnread(pipe.MaxUnread)
 	go func() {
 		err := <-receiving.Loaded
 		if err == nil {

@@ -123,6 +123,7 @@ func (s *streamer) convergeAndPause() (lastPass, error) {
 		return lastPass{}, s.late
 	}
 	s.reached(trace.Event{Phase: trace.Converging})
+	s.sender.BeforeNextFrame(func() { s.supervisor.tune(stream.Hot) })
 	grant := s.progress.grant()
 	rule := precopy.NewDowntimeRule(cmp.Or(grant.Profile.Devices, s.vm.Allowance().Devices), grant.Path.Time(s.spec.Memory))
 	news := s.first

@@ -69,6 +69,7 @@ type Sender struct {
 
 	pace       pace.Pacer
 	hurried    atomic.Bool
+	errand     atomic.Pointer[func()]
 	sent, wire atomic.Int64
 }
 
@@ -86,6 +87,9 @@ func (s *Sender) Hurry() {
 	s.pace.Set(0)
 }
 
+// BeforeNextFrame has Run call do, which may therefore use the channel.
+func (s *Sender) BeforeNextFrame(do func()) { s.errand.Store(&do) }
+
 // Sent is how much of the stream has been sent.
 func (s *Sender) Sent() fleet.Bytes { return fleet.Bytes(s.sent.Load()) }
 
@@ -102,6 +106,9 @@ func (s *Sender) Run(ctx context.Context, hypervisor io.ReadWriter) error {
 		n, ended := hypervisor.Read(buffer)
 		if ended != nil {
 			return nil
+		}
+		if do := s.errand.Swap(nil); do != nil {
+			(*do)()
 		}
 		frame.Add(buffer[:n])
 		err := frame.Pack(s.Budget, compress.Link{Rate: s.pace.Rate(), Channels: 1}, func(parts [][]byte) error {

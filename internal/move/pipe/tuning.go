@@ -10,3 +10,7 @@ const (
 	// maxGreeting holds two definitions of a domain that has hundreds of devices.
 	maxGreeting = 2 << 20
 )
+
+// MaxUnread is what a destination lets wait in its channel: a millisecond at 10 Gb/s. QEMU takes what it has
+// written for sent, so whatever waits on the way when it pauses the guest adds to the pause.
+const MaxUnread = 1 << 20

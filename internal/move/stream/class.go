@@ -36,6 +36,13 @@ func (c *Conn) Tune(class Class, rate fleet.Rate) {
 	})
 }
 
+// LimitUnread keeps a receiver that is slower than its link from collecting more than that. Only speed depends on it.
+func (c *Conn) LimitUnread(size fleet.Bytes) {
+	c.control(func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, int(size)) // without CAP_NET_ADMIN, the kernel goes on choosing
+	})
+}
+
 // outlastCuts leaves it to the link's heartbeats to say when the other host is gone.
 // The first option needs Linux 6.15; without it a connection only recovers later.
 func (c *Conn) outlastCuts() {

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
+	"strconv"
+	"strings"
 
 	virt "github.com/digitalocean/go-libvirt"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
@@ -143,11 +147,15 @@ func (k *domainKeeper) takeQEMU(job *libvirt.Conn, found *note) error {
 
 // connect gives the agent QEMU's stream. The keeper holds it too, to end it if the copy is given up.
 func (k *domainKeeper) connect(agent *ipc.Conn, n note, address string, cookie []byte) error {
+	if listening, err := netip.ParseAddrPort(address); err == nil {
+		k.shrinkReceiveBuffer(n.QEMU.Pid, int(listening.Port()))
+	}
 	conn, err := net.Dial("tcp", address)
 	if err != nil {
 		return fmt.Errorf("connect to the QEMU of %s: %w", n.Spec.Name, err)
 	}
 	defer conn.Close()
+	_ = conn.(*net.TCPConn).SetWriteBuffer(loopbackBuffer) // only speed depends on it
 	stream, err := conn.(*net.TCPConn).File()
 	if err != nil {
 		return err
@@ -159,4 +167,26 @@ func (k *domainKeeper) connect(agent *ipc.Conn, n note, address string, cookie [
 	}
 	defer file.Close()
 	return agent.Send(reply{TAPs: n.TAPs}, file, stream)
+}
+
+// shrinkReceiveBuffer acts on QEMU's listening socket. The kernel would let megabytes wait for a QEMU that is
+// slower than the link, as one is that must first touch each page, and the pause would wait for them all.
+func (k *domainKeeper) shrinkReceiveBuffer(pid, port int) {
+	open, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid)) // only speed depends on any of this
+	for _, entry := range open {
+		number, _ := strconv.Atoi(entry.Name())
+		// Closing a borrowed file could flush it, or drop its locks.
+		if target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, number)); !strings.HasPrefix(target, "socket:") {
+			continue
+		}
+		fd, err := unix.PidfdGetfd(k.qemu, number, 0)
+		if err != nil {
+			continue
+		}
+		name, _ := unix.Getsockname(fd)
+		if inet, ok := name.(*unix.SockaddrInet4); ok && inet.Port == port {
+			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, loopbackBuffer)
+		}
+		unix.Close(fd)
+	}
 }

@@ -28,3 +28,6 @@ const (
 	// resumeWait is how long an agent waits to see a guest run again on its source.
 	resumeWait = time.Second
 )
+
+// loopbackBuffer is each of the two buffers between an agent and its destination's QEMU. It holds two of the loopback's packets.
+const loopbackBuffer = 128 << 10
