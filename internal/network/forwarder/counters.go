@@ -27,6 +27,7 @@ var counterNames = [kernelCounterCOUNTERS]string{
 	kernelCounterDROP_NO_AGENT:      Dropped + "no_agent", // a request, while the agent is behind or down
 
 	kernelCounterDROP_MALFORMED:        Dropped + "malformed",
+	kernelCounterDROP_TOO_LARGE:        Dropped + "too_large",    // for any network, or to be cut into too many segments
 	kernelCounterDROP_UNKNOWN_HOST:     Dropped + "unknown_host", // VXLAN from a host that was not admitted
 	kernelCounterDROP_UNKNOWN_PORT:     Dropped + "unknown_port", // from a port that is closed
 	kernelCounterDROP_FORGED_MAC:       Dropped + "forged_mac",

@@ -154,7 +154,7 @@ func (g *guest) send(frame []byte) {
 
 // receive returns the next frame, or nil if none comes in that time.
 func (g *guest) receive(wait time.Duration) []byte {
-	fd, frame := int(g.tap.Fd()), make([]byte, 2048)
+	fd, frame := int(g.tap.Fd()), make([]byte, 16<<10)
 	for deadline := time.Now().Add(wait); ; {
 		if n, err := unix.Preadv2(fd, [][]byte{frame}, -1, unix.RWF_NOWAIT); err == nil {
 			return frame[:n]

@@ -9,10 +9,12 @@
 #pragma once
 
 #include "route.h"
+#include "sizes.h"
 
 // A copy costs its port this much time, and a port earns time as the clock runs.
 // That allows each port 10,000 frames, 100,000 copies or 1 Gb/s of copies a
-// second. A copy takes the kernel about 2 µs.
+// second. A frame that has yet to be cut up counts once for each segment. A copy
+// takes the kernel about 2 µs.
 #define COPY_NS 10000
 #define BYTE_NS 8
 #define LEAST_COPIES 10
@@ -49,7 +51,9 @@ static __always_inline int charge(const struct __sk_buff *skb, __u32 vni, __u64 
 {
 	struct sender sender = {skb->ifindex, vni};
 	__u64 now = bpf_ktime_get_ns();
-	__u64 cost = (copies > LEAST_COPIES ? copies : LEAST_COPIES) * (COPY_NS + (__u64)skb->len * BYTE_NS);
+	__u64 cost = (copies > LEAST_COPIES ? copies : LEAST_COPIES) * ((__u64)segments(skb) * COPY_NS + (__u64)skb->len * BYTE_NS);
+	if (skb->gso_size && cost > BURST_NS) // the sender may overdraw by one frame, but not by one that is many
+		return 0;
 	__u64 *until = bpf_map_lookup_elem(&spent_until, &sender);
 	if (!until) {
 		now += cost;

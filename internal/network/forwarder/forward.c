@@ -9,6 +9,7 @@
 #include "flood.h"
 #include "ipv6.h"
 #include "route.h"
+#include "sizes.h"
 #include "tables.h"
 
 // check drops what a guest may not send, and answers what the host can answer for it.
@@ -28,6 +29,8 @@ static __always_inline int check(struct __sk_buff *skb, const struct guest *gues
 SEC("tc")
 int from_vm(struct __sk_buff *skb)
 {
+	if (is_too_large(skb))
+		return drop(DROP_TOO_LARGE);
 	if (needs_detour(skb))
 		return detour(skb);
 	__u32 ifindex = skb->ifindex;

@@ -56,7 +56,8 @@ const (
 	kernelCounterDROP_FORGED_SERVER    kernelCounter = 24
 	kernelCounterDROP_REQUEST_LIMIT    kernelCounter = 25
 	kernelCounterDROP_NO_AGENT         kernelCounter = 26
-	kernelCounterCOUNTERS              kernelCounter = 27
+	kernelCounterDROP_TOO_LARGE        kernelCounter = 27
+	kernelCounterCOUNTERS              kernelCounter = 28
 )
 
 type kernelGuest struct {
@@ -163,6 +164,7 @@ const (
 	kernelProgFromVm           = "from_vm"
 	kernelVarChecksumEntrance  = "checksum_entrance"
 	kernelVarChecksumExit      = "checksum_exit"
+	kernelVarMaxMtu            = "max_mtu"
 	kernelVarRequestBurst      = "request_burst"
 	kernelVarRequestIntervalNs = "request_interval_ns"
 	kernelVarSelf              = "self"
@@ -246,6 +248,7 @@ type kernelMapSpecs struct {
 type kernelVariableSpecs struct {
 	ChecksumEntrance  *ebpf.VariableSpec `ebpf:"checksum_entrance"`
 	ChecksumExit      *ebpf.VariableSpec `ebpf:"checksum_exit"`
+	MaxMtu            *ebpf.VariableSpec `ebpf:"max_mtu"`
 	RequestBurst      *ebpf.VariableSpec `ebpf:"request_burst"`
 	RequestIntervalNs *ebpf.VariableSpec `ebpf:"request_interval_ns"`
 	Self              *ebpf.VariableSpec `ebpf:"self"`
@@ -320,6 +323,7 @@ func (m *kernelMaps) Close() error {
 type kernelVariables struct {
 	ChecksumEntrance  *ebpf.Variable `ebpf:"checksum_entrance"`
 	ChecksumExit      *ebpf.Variable `ebpf:"checksum_exit"`
+	MaxMtu            *ebpf.Variable `ebpf:"max_mtu"`
 	RequestBurst      *ebpf.Variable `ebpf:"request_burst"`
 	RequestIntervalNs *ebpf.Variable `ebpf:"request_interval_ns"`
 	Self              *ebpf.Variable `ebpf:"self"`

@@ -10,7 +10,8 @@
 // itself, ARP and neighbour discovery are answered from the routes, DHCP goes to
 // the agent, and every drop has a counter. A broadcast or multicast becomes one
 // frame for each VM of the tenant (flood.h). A checksum that a guest has left open
-// is written before any check (checksums.go).
+// is written before any check (checksums.go), and a frame may be cut into segments only
+// in ways that keep what was checked (sizes.h).
 //
 // The programs and their tables belong to the tunnel device, not to a process:
 // forwarding carries on without the agent, and Open takes it over as it is.
@@ -117,6 +118,7 @@ func (f *Forwarder) load() error {
 	err = errors.Join(
 		spec.Variables["self"].Set(hostNumber(f.self)),
 		spec.Variables["tunnel"].Set(uint32(f.tunnel.Attrs().Index)),
+		spec.Variables["max_mtu"].Set(uint32(fleet.MaxMTU)),
 		spec.Variables["server_mac"].Set(fleet.DHCPServerMAC),
 		spec.Variables["request_interval_ns"].Set(uint64(requestInterval)),
 		spec.Variables["request_burst"].Set(uint64(requestBurst)),

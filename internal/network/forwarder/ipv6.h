@@ -86,6 +86,11 @@ static __noinline int check_ipv6(struct __sk_buff *skb, const struct guest *gues
 	struct payload payload;
 	if (bpf_skb_load_bytes(skb, ETH_HLEN, &ip, sizeof(ip)) || !find_payload(skb, &ip, &payload))
 		return drop(DROP_MALFORMED);
+	if (has_large_segments(skb, payload.at))
+		return drop(DROP_TOO_LARGE);
+	// Some kernels count extension headers into the offsets of UDP's fragments, which can then wrap around to zero.
+	if (skb->gso_size && payload.at != AFTER_IPV6 && payload.protocol == IPPROTO_UDP)
+		return drop(DROP_MALFORMED);
 	int verdict = GO_ON;
 	if (payload.protocol == IPPROTO_ICMPV6)
 		verdict = check_icmpv6(skb, guest, &own, &ip, payload.at);
