@@ -47,4 +47,4 @@ If all 120,000 VMs have IPv6 addresses, the kernel's tables take 41.8 MiB, and i
 
 ## What is not solved
 
-Nothing compares a network's MTU with the hosts' links. The hosts do not report theirs, and a switch between them could have a smaller one.
+The hosts do not report their links' MTUs, so `ferry network create` accepts any, and a plan may choose a host that then [refuses the VM](network-adversary.md#a-networks-mtu).

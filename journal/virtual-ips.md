@@ -15,8 +15,8 @@ needs nothing of Ferry's control plane, and a move of the holder is an ordinary 
 The list travels with the record, so the destination of a move allows the addresses before the VM resumes. A list cannot change while a move is under way, because
 the destination has read the record already. A revocation fails unless the host confirms it.
 
-A **router** is the same idea for addresses outside the subnets. We had meant it to send from any address. It is kept from those inside, so that a router that is broken into cannot pose
-as its tenant's database. The price is that it cannot turn a packet back into the subnet without translating the source.
+A **router** may send from any address, but claim only its own in ARP and neighbour discovery. At first it could not send from inside the subnets either, which
+[broke a network with two routers](network-adversary.md#a-router-may-send-from-any-address).
 
 **On the real hosts** (`TestDebianGuestsLiveOnATenantsNetwork`; Debian's keepalived with its default multicast, emulated hosts on a busy machine), the holder was moved 20 times, and
 the backup never left its state. A client behind a Linux router kept one TCP connection. Every ping to the IPv4 and IPv6 virtual IPs and to the broadcast address was answered exactly once:

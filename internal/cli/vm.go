@@ -77,7 +77,7 @@ func specFlags(flags *pflag.FlagSet) *fleet.Spec {
 	flags.Func("ip", "the VM's IPv4 `address`, in its tenant's subnet (default: assigned)", func(text string) error { return s.IP.UnmarshalText([]byte(text)) })
 	flags.Func("ip6", "the VM's IPv6 `address`, if its tenant has an IPv6 subnet (default: assigned)", func(text string) error { return s.IP6.UnmarshalText([]byte(text)) })
 	flags.Func("mac", "the VM's MAC `address` (default: assigned)", func(text string) error { return s.MAC.UnmarshalText([]byte(text)) })
-	flags.BoolVar(&s.Router, "router", false, "let the VM send from any address outside its subnets, and give it the gateway's address unless --ip names another")
+	flags.BoolVar(&s.Router, "router", false, "let the VM send from any address, and give it the gateway's address unless --ip names another")
 	flags.Func("virtual-ip", "an `address` that the VM may hold in turn with other VMs; may be repeated", func(text string) (err error) {
 		s.Virtual, err = fleet.ParseAddrs(append(s.Virtual.Strings(), text))
 		return err

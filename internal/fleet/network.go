@@ -37,6 +37,9 @@ const (
 	MaxMTU     = 9000
 )
 
+// TunnelOverhead is how many bytes the network between hosts must carry beyond a tenant's MTU, for VXLAN.
+const TunnelOverhead = 50
+
 // OrDefault returns n, or if that is zero, the network of a tenant that has none of its own.
 func (n Network) OrDefault() Network {
 	return cmp.Or(n, Network{Subnet: TenantPrefix, MTU: DefaultMTU})

@@ -14,7 +14,7 @@ type NIC struct {
 	IP  netip.Addr `json:"ip"`
 	IP6 netip.Addr `json:"ip6,omitzero"` // only if the network has an IPv6 subnet
 
-	// Router means that the VM may also send from any address outside its subnets.
+	// Router means that the VM may also send from any address.
 	Router bool `json:"router,omitzero"`
 
 	// Network is a copy of the tenant's, or zero if the tenant has none of its own. With it, a

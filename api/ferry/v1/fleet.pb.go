@@ -387,7 +387,7 @@ type Spec struct {
 	Hypervisor isSpec_Hypervisor `protobuf_oneof:"hypervisor"`
 	// Only on a network that has an IPv6 subnet. Left out: assigned.
 	Ip6 string `protobuf:"bytes,12,opt,name=ip6,proto3" json:"ip6,omitempty"`
-	// It may also send from any address outside its subnets. Unless it states other
+	// It may also send from any address. Unless it states other
 	// addresses, it gets those of its network's gateway.
 	Router bool `protobuf:"varint,13,opt,name=router,proto3" json:"router,omitempty"`
 	// The addresses that it may hold besides its own, in turn with other VMs.

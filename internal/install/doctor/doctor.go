@@ -108,18 +108,26 @@ func examineDaemon(ctx context.Context, role pki.Role, config daemon.Config) []F
 }
 
 func address(role pki.Role, addr netip.Addr) Finding {
+	link, err := linkWith(addr)
+	if err != nil {
+		return finding("address", "", err)
+	}
+	if role == pki.Host && link.MTU < underlayMTU {
+		err = fmt.Errorf("%s has an MTU of %d, and tenants' packets need %d; raise it here and on the switches", link.Name, link.MTU, underlayMTU)
+	}
+	return finding("address", fmt.Sprintf("%s on %s, MTU %d", addr, link.Name, link.MTU), err)
+}
+
+// linkWith finds the interface that has a daemon's address.
+func linkWith(addr netip.Addr) (net.Interface, error) {
 	links, err := net.Interfaces()
 	for _, link := range links {
 		addrs, _ := link.Addrs()
-		if !slices.ContainsFunc(addrs, func(a net.Addr) bool { return strings.HasPrefix(a.String(), addr.String()+"/") }) {
-			continue
+		if slices.ContainsFunc(addrs, func(a net.Addr) bool { return strings.HasPrefix(a.String(), addr.String()+"/") }) {
+			return link, nil
 		}
-		if role == pki.Host && link.MTU < underlayMTU {
-			err = fmt.Errorf("%s has an MTU of %d, and tenants' packets need %d; raise it here and on the switches", link.Name, link.MTU, underlayMTU)
-		}
-		return finding("address", fmt.Sprintf("%s on %s, MTU %d", addr, link.Name, link.MTU), err)
 	}
-	return finding("address", "", errors.Join(err, fmt.Errorf("no interface of this machine has the address %s; correct `addr` in the daemon's configuration", addr)))
+	return net.Interface{}, errors.Join(err, fmt.Errorf("no interface of this machine has the address %s; correct `addr` in the daemon's configuration", addr))
 }
 
 func certificate(id *pki.Identity, dir string) Finding {

@@ -74,8 +74,7 @@ static __noinline int check_arp(struct __sk_buff *skb, const struct guest *guest
 		return drop(DROP_FORGED_MAC);
 	// A probe asks whether an address is free, and has no sender yet (RFC 5227).
 	int probe = arp.op == ARP_REQUEST && same(arp.sender_ip, (const __u8[4]){}, sizeof(arp.sender_ip));
-	// Linux asks in the name of whichever of its addresses has a packet to send, so a router asks from outside too.
-	if (!probe && !owns(skb, guest, arp.sender_ip) && !routes_for(skb, arp.sender_ip))
+	if (!probe && !owns(skb, guest, arp.sender_ip) && !may_ask_as(skb, arp.sender_ip))
 		return drop(DROP_FORGED_IP);
 	return arp.op == ARP_REQUEST ? answer_arp(skb, guest, &arp) : GO_ON;
 }

@@ -22,7 +22,7 @@ var counterNames = [kernelCounterCOUNTERS]string{
 
 	kernelCounterNEIGHBORS_ANSWERED: "neighbors_answered",
 	kernelCounterREQUESTS:           "requests",                // DHCP and router solicitations, passed to the agent
-	kernelCounterDROP_FORGED_SERVER: Dropped + "forged_server", // a guest's DHCP reply, router advertisement or IPv6 redirect
+	kernelCounterDROP_FORGED_SERVER: Dropped + "forged_server", // a guest's DHCP reply, router advertisement or redirect
 	kernelCounterDROP_REQUEST_LIMIT: Dropped + "request_limit",
 	kernelCounterDROP_NO_AGENT:      Dropped + "no_agent", // a request, while the agent is behind or down
 

@@ -108,11 +108,11 @@ func TestAGuestCannotPoseAsAServerOrANeighbor(t *testing.T) {
 // No other guest hears the question, so none can answer it falsely, or make its asker give up an address.
 func TestNeighborDiscoveryFollowsTheRoutes(t *testing.T) {
 	a, b, _ := newHosts(t)
-	routerNIC, stranger := routedNIC(3), routedNIC(4)
-	routerNIC.IP6 = routed.Gateway6
+	gatewayNIC, stranger := routedNIC(3), routedNIC(4)
+	gatewayNIC.IP6 = routed.Gateway6
 	stranger.VNI = 8
 	asker, peer := a.boot(routedNIC(1), b), b.boot(routedNIC(2), a)
-	announce(location.At(routerNIC, b.addr, 1), a)
+	announce(location.At(gatewayNIC, b.addr, 1), a)
 	announce(location.At(stranger, b.addr, 1), a)
 	nobody := netip.IPv6Unspecified()
 	tests := []struct {
@@ -122,7 +122,7 @@ func TestNeighborDiscoveryFollowsTheRoutes(t *testing.T) {
 	}{
 		{"a peer", asker.nic.IP6, peer.nic.IP6, peer.nic.MAC},
 		{"a peer's link-local address", asker.nic.IP6, peer.nic.MAC.LinkLocal(), peer.nic.MAC},
-		{"the default router", asker.nic.IP6, netip.MustParseAddr("fe80::1"), routerNIC.MAC},
+		{"the default router", asker.nic.IP6, netip.MustParseAddr("fe80::1"), gatewayNIC.MAC},
 		{"a probe for its own address", nobody, asker.nic.IP6, fleet.MAC{}},
 		{"a probe for a peer's", nobody, peer.nic.IP6, peer.nic.MAC},
 		{"a probe for another tenant's, which it may not use either", nobody, stranger.IP6, fleet.DHCPServerMAC},

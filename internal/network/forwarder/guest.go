@@ -13,14 +13,19 @@ import (
 func (p *Port) describe() error {
 	k := &p.f.kernel
 	err := errors.Join(k.Networks.Put(p.ifindex, networkOf(p.nic)), k.RequestsSpent.Put(p.ifindex, uint64(0)))
-	if p.nic.IP6.IsValid() {
-		err = errors.Join(err, k.Guests6.Put(p.ifindex, kernelIp6{Bytes: p.nic.IP6.As16()}))
-	}
-	if p.nic.Router {
-		err = errors.Join(err, k.Routers.Put(p.ifindex, uint8(1)))
-	}
 	p.f.connected.Store(p.ifindex, p)
-	return err
+	return errors.Join(err,
+		putOrRemove(k.Guests6, p.ifindex, kernelIp6{Bytes: p.nic.IP6.As16()}, p.nic.IP6.IsValid()),
+		putOrRemove(k.Routers, p.ifindex, uint8(1), p.nic.Router),
+	)
+}
+
+// putOrRemove leaves a port no right of an earlier VM, whose port on the same interface was never closed.
+func putOrRemove(table *ebpf.Map, ifindex uint32, value any, wanted bool) error {
+	if wanted {
+		return table.Put(ifindex, value)
+	}
+	return remove(table, ifindex)
 }
 
 // forget undoes describe, setGuest and Allow.
@@ -39,8 +44,6 @@ func networkOf(nic fleet.NIC) kernelNetwork {
 		Subnet:     n.Subnet.Addr().As4(),
 		Mask:       [4]byte(net.CIDRMask(n.Subnet.Bits(), 32)),
 		DhcpServer: n.DHCPServer().As4(),
-		Subnet6:    kernelIp6{Bytes: n.Subnet6.Addr().As16()},
-		Bits6:      uint32(max(n.Subnet6.Bits(), 0)),
 		Gateway6:   kernelIp6{Bytes: n.Gateway6.As16()},
 	}
 }

@@ -13,6 +13,22 @@ struct udp_ports {
 	__be16 from, to;
 };
 
+#define ICMP_REDIRECT 5
+
+// check_forwarded takes a packet whose source is not the guest's own. A redirect in the
+// gateway's name would give one router the traffic of another.
+static __always_inline int check_forwarded(struct __sk_buff *skb, const struct iphdr *ip)
+{
+	if (!is_router(skb))
+		return drop(DROP_FORGED_IP);
+	if (ip->protocol != IPPROTO_ICMP || ip->frag_off & IPV4_FRAGMENT_OFFSET)
+		return GO_ON;
+	__u8 type;
+	if (bpf_skb_load_bytes(skb, ETH_HLEN + 4 * ip->ihl, &type, sizeof(type)))
+		return drop(DROP_MALFORMED);
+	return type == ICMP_REDIRECT ? drop(DROP_FORGED_SERVER) : GO_ON;
+}
+
 static __always_inline int check_ipv4(struct __sk_buff *skb, const struct guest *guest)
 {
 	struct iphdr ip;
@@ -33,8 +49,5 @@ static __always_inline int check_ipv4(struct __sk_buff *skb, const struct guest 
 		if (ports.from == DHCP_CLIENT && ports.to == DHCP_SERVER)
 			return ask_agent(skb);
 	}
-	const __u8 *source = (const __u8 *)&ip.saddr;
-	if (!owns(skb, guest, source) && !routes_for(skb, source))
-		return drop(DROP_FORGED_IP);
-	return GO_ON;
+	return owns(skb, guest, (const __u8 *)&ip.saddr) ? GO_ON : check_forwarded(skb, &ip);
 }

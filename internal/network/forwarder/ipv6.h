@@ -98,7 +98,7 @@ static __noinline int check_ipv6(struct __sk_buff *skb, const struct guest *gues
 		verdict = check_udp6(skb, payload.at);
 	if (verdict != GO_ON)
 		return verdict;
-	if (!owns6(skb, guest, &own, &ip.from) && !routes_for6(skb, &ip.from))
+	if (!owns6(skb, guest, &own, &ip.from) && !forwards6(skb, &ip.from))
 		return drop(is_unspecified(&ip.from) ? DROP_BROADCAST : DROP_FORGED_IP); // every guest joins groups before it has an address
 	return GO_ON;
 }

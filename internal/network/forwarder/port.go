@@ -38,6 +38,9 @@ const noTAP = -1
 // Ethernet frame at a time. The TAP lasts until the port and every copy of the
 // file are closed.
 func (f *Forwarder) NewTAP(nic fleet.NIC) (*Port, *os.File, error) {
+	if err := f.checkMTU(nic); err != nil {
+		return nil, nil, err
+	}
 	tap, link, err := newTAP(f.links)
 	if err != nil {
 		return nil, nil, fmt.Errorf("make a TAP for %s: %w (the agent needs root)", nic.MAC, err)
@@ -97,7 +100,10 @@ func (f *Forwarder) mayAttach(link netlink.Link, nic fleet.NIC) error {
 		return errors.New("the host itself uses that interface; name one that has no address")
 	}
 	var guest kernelGuest
-	if f.kernel.Guests.Lookup(uint32(link.Attrs().Index), &guest) == nil && guest.Key != keyOf(location.KeyOf(nic)) {
+	if f.kernel.Guests.Lookup(uint32(link.Attrs().Index), &guest) != nil {
+		return f.checkMTU(nic) // only of a new port, so that a running VM is never cut off for it
+	}
+	if guest.Key != keyOf(location.KeyOf(nic)) {
 		return fmt.Errorf("that interface belongs to the VM with MAC %s", fleet.MAC(guest.Key.Mac.Bytes))
 	}
 	return nil

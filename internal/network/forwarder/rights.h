@@ -1,5 +1,6 @@
 // Which addresses a guest may use. It owns its own and its virtual IPs, which it may send
-// from and answer for. A router may also send from any address outside its subnets.
+// from and answer for. A router may also send from any other, as it must to pass a guest's packet
+// to another router, but it may answer for no other address of its subnets.
 
 #pragma once
 
@@ -71,8 +72,9 @@ static __noinline int owns6(struct __sk_buff *skb, const struct guest *guest, co
 	return find_network(skb, &network) && (same6(&network.gateway6, own) || is_virtual6(skb, &network.gateway6));
 }
 
-// routes_for says whether the guest is a router, and ip is outside its subnet.
-static __noinline int routes_for(struct __sk_buff *skb, const __u8 ip[4])
+// may_ask_as says whether the guest is a router, and ip is outside its subnet. Linux sends ARP in the
+// name of whichever of its addresses has a packet to send.
+static __noinline int may_ask_as(struct __sk_buff *skb, const __u8 ip[4])
 {
 	struct network network = {};
 	if (!is_router(skb) || !find_network(skb, &network))
@@ -83,17 +85,5 @@ static __noinline int routes_for(struct __sk_buff *skb, const __u8 ip[4])
 	return difference != 0;
 }
 
-// routes_for6 is routes_for for IPv6.
-static __noinline int routes_for6(struct __sk_buff *skb, const struct ip6 *ip)
-{
-	struct network network = {};
-	if (is_unspecified(ip) || is_link_local(ip) || !is_router(skb) || !find_network(skb, &network))
-		return 0;
-	__u8 difference = 0;
-	for (__u32 i = 0; i < sizeof(ip->bytes) && 8 * i < network.bits6; i++) {
-		__u32 bits_left = network.bits6 - 8 * i;
-		__u8 mask = bits_left < 8 ? 0xff00 >> bits_left : 0xff;
-		difference |= (ip->bytes[i] ^ network.subnet6.bytes[i]) & mask;
-	}
-	return difference != 0;
-}
+// forwards6 says whether the guest is a router, and ip is an address whose packets routers pass on.
+static __noinline int forwards6(struct __sk_buff *skb, const struct ip6 *ip) { return !is_unspecified(ip) && !is_link_local(ip) && is_router(skb); }

@@ -41,12 +41,12 @@ func usesOf(addr netip.Addr, nic, listener fleet.NIC) (send, claim []byte) {
 func TestWhoMayUseWhichAddress(t *testing.T) {
 	a, _, _ := newHosts(t)
 	listener := a.boot(routedNIC(2))
-	routerNIC := routedNIC(13)
-	routerNIC.Router = true
-	routerNIC.IP6 = routed.Gateway6
+	gatewayNIC := routedNIC(13)
+	gatewayNIC.Router = true
+	gatewayNIC.IP6 = routed.Gateway6
 	vms := map[string]*guest{
 		"plain": a.boot(routedNIC(10)), "holder": a.boot(routedNIC(11)), "former": a.boot(routedNIC(12)),
-		"router": a.boot(routerNIC), "standby": a.boot(routedNIC(14)),
+		"router": a.boot(gatewayNIC), "standby": a.boot(routedNIC(14)),
 	}
 	must.Do(t, vms["holder"].Allow("100.64.0.100 fd00:7::100"))
 	must.Do(t, vms["former"].Allow("100.64.0.100 100.64.0.101 fd00:7::100"))
@@ -57,15 +57,15 @@ func TestWhoMayUseWhichAddress(t *testing.T) {
 		addr              string
 		maySend, mayClaim []string
 	}{
-		{"100.64.0.100", []string{"holder"}, []string{"holder"}},
-		{"fd00:7::100", []string{"holder"}, []string{"holder"}},
-		{"100.64.0.101", []string{"former"}, []string{"former"}},
+		{"100.64.0.100", []string{"holder", "router"}, []string{"holder"}},
+		{"fd00:7::100", []string{"holder", "router"}, []string{"holder"}},
+		{"100.64.0.101", []string{"former", "router"}, []string{"former"}},
 		{"::ffff:100.64.0.100", []string{"router"}, nil},
-		{"100.64.0.2", nil, nil},
-		{listener.nic.IP6.String(), nil, nil},
+		{"100.64.0.2", []string{"router"}, nil},
+		{listener.nic.IP6.String(), []string{"router"}, nil},
 		{listener.nic.MAC.LinkLocal().String(), nil, nil},
-		{"100.64.0.77", nil, nil},
-		{"fd00:7::77", nil, nil},
+		{"100.64.0.77", []string{"router"}, nil},
+		{"fd00:7::77", []string{"router"}, nil},
 		{"100.64.1.1", []string{"router"}, []string{"router"}},
 		{"fd00:7:0:1::1", []string{"router"}, nil},
 		{"fe80::1", []string{"router", "standby"}, []string{"router", "standby"}},
@@ -103,4 +103,18 @@ func TestVirtualIPsOutliveTheAgentButNotThePort(t *testing.T) {
 
 	must.Do(t, holder.Close())
 	must.Do(t, each(a.kernel.VirtualIps, func(key kernelVirtualIp, _ uint8) { t.Errorf("a closed port is still allowed %v", key.Ip) }))
+}
+
+// The router was deleted while no agent ran, and a VM with its MAC now has its interface.
+func TestAVMInheritsNoRightsWithAnInterface(t *testing.T) {
+	a, _, _ := newHosts(t)
+	listener, heir := a.boot(routedNIC(2)), a.boot(routerNIC(11))
+	must.Do(t, a.Close())
+	a.open()
+	heir.Port = must.Get(a.Adopt(nicOf(7, 11), heir.tap))
+	for _, addr := range []netip.Addr{netip.MustParseAddr("192.0.2.1"), routedNIC(11).IP6} {
+		frame, _ := usesOf(addr, heir.nic, listener.nic)
+		heir.send(frame)
+	}
+	listener.expect()
 }

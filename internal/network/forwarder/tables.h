@@ -57,7 +57,7 @@ struct address6 {
 
 struct network {
 	__u8 subnet[4], mask[4], dhcp_server[4];
-	__u32 bits6; // zero without IPv6
+	__u32 bits6; // no program reads this or subnet6 any longer
 	struct ip6 subnet6, gateway6;
 };
 
