@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/netip"
 )
@@ -73,6 +74,26 @@ func (n Network) CheckAddr(addr netip.Addr) error {
 		return fmt.Errorf("%s stands for the whole subnet; choose another address in %s", addr, subnet)
 	case addr == n.DHCPServer():
 		return fmt.Errorf("%s is the address of the DHCP server; choose another in %s", addr, subnet)
+	}
+	return nil
+}
+
+// maxVirtual is how many virtual IPs one VM may have. It is a guess, for a load balancer.
+const maxVirtual = 64
+
+// CheckVirtual says why no VM on the network can have those virtual IPs, or returns nil.
+func (n Network) CheckVirtual(virtual Addrs) error {
+	addrs := virtual.All()
+	if AddrsOf(addrs...) != virtual {
+		return errors.New("the virtual IPs are not a list of addresses")
+	}
+	if len(addrs) > maxVirtual {
+		return fmt.Errorf("%d virtual IPs are too many; one VM may have %d", len(addrs), maxVirtual)
+	}
+	for _, addr := range addrs {
+		if err := n.CheckAddr(addr); err != nil {
+			return fmt.Errorf("a virtual IP: %w", err)
+		}
 	}
 	return nil
 }

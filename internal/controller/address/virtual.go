@@ -9,9 +9,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// maxVirtual is how many virtual IPs one VM may have. It is a guess, for a load balancer.
-const maxVirtual = 64
-
 // A Change adds to a VM's virtual IPs, and takes from them.
 type Change struct{ allow, revoke []netip.Addr }
 
@@ -39,15 +36,11 @@ func (c Change) Apply(virtual fleet.Addrs) fleet.Addrs {
 // CheckVirtual fails unless the VM may have its virtual IPs. The gateway's address
 // may be one, so that two routers can share it.
 func (b *Book) CheckVirtual(vm fleet.Spec) error {
-	addrs := vm.Virtual.All()
-	if len(addrs) > maxVirtual {
-		return fmt.Errorf("%d virtual IPs are too many; one VM may have %d", len(addrs), maxVirtual)
+	if err := vm.Network.CheckVirtual(vm.Virtual); err != nil {
+		return err
 	}
 	taken := b.network(vm.Tenant, vm.VNI).ips
-	for _, addr := range addrs {
-		if err := vm.Network.CheckAddr(addr); err != nil {
-			return fmt.Errorf("a virtual IP: %w", err)
-		}
+	for _, addr := range vm.Virtual.All() {
 		if addr == vm.IP || addr == vm.IP6 || taken[addr] != "" {
 			return fmt.Errorf("%s is the address of %s; choose a virtual IP that no VM has as its own", addr, cmp.Or(taken[addr], vm.Name))
 		}

@@ -163,7 +163,13 @@ func checkVM(self *pki.Identity, host string, vm versions[fleet.VM], incarnation
 	if err := handover.CheckWrite(host, old, *vm.next); err != nil || vm.next.Permit == old.VM.Permit {
 		return err
 	}
-	return self.VerifyPermit(*vm.next)
+	if err := self.VerifyPermit(*vm.next); err != nil {
+		return err
+	}
+	if vm.next.Network.CheckVirtual(vm.next.Virtual) != nil { // which no permit covers; the error would quote the host's text
+		return errors.New("the record has virtual IPs that no operator could have allowed")
+	}
+	return nil
 }
 
 // checkHost lets a host describe itself. Once it is registered, the changes that

@@ -44,6 +44,16 @@ func TestAHostCannotForgeAPermit(t *testing.T) {
 	}{
 		{"an honest claim", func(*fleet.VM) {}, true},
 		{"a policy that an operator has changed since", func(vm *fleet.VM) { vm.Policy = fleet.DefaultPolicy }, true},
+		{"a virtual IP that an operator has allowed since", func(vm *fleet.VM) { vm.Virtual = "100.64.0.100" }, true},
+		{"a virtual IP outside the subnet", func(vm *fleet.VM) { vm.Virtual = "192.0.2.1" }, false},
+		{"a virtual IP that clears the operator's screen", func(vm *fleet.VM) { vm.Virtual = "100.64.0.100 \x1b[2J" }, false},
+		{"virtual IPs that would fill the next host's table", func(vm *fleet.VM) {
+			var addrs []netip.Addr
+			for addr := fleet.TenantPrefix.Addr().Next(); len(addrs) < 1<<14; addr = addr.Next() {
+				addrs = append(addrs, addr)
+			}
+			vm.Virtual = fleet.AddrsOf(addrs...)
+		}, false},
 		{"another disk", func(vm *fleet.VM) { vm.Guest.Disk = "/etc/shadow" }, false},
 		{"another VM's MAC", func(vm *fleet.VM) { vm.MAC[5]++ }, false},
 		{"another VM's IP address", func(vm *fleet.VM) { vm.IP = netip.MustParseAddr("100.64.0.9") }, false},
