@@ -68,6 +68,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Tenants' networks](tenant-networks.md) | Each VM's record holds its network, so its own host answers DHCP with no lease, and IPv6 costs little until it is used. |
 | [Flooding](flooding.md) | A broadcast is copied once for each VM, and not for each host, so that a move can neither lose nor double it. |
 | [Virtual IPs and routers](virtual-ips.md) | Ferry says who may hold an address, and the guests decide who does. |
+| [An adversary's review of networks](network-adversary.md) | A guest forged DHCP through segmentation offload, so the forwarder limits how a frame may be cut up. |
 | [The reflector](reflector.md) | Ferry has its own route reflector, which checks each route against the ledger. |
 | [The fabric's pace](fabric-pace.md) | Reflectors keep the network's queue short and measure its speed, and VMs are handed over no faster. |
 | [Catching up](catching-up.md) | An endpoint that reconnects compares checksums, and downloads only what differs. |
