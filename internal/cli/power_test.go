@@ -152,6 +152,21 @@ func TestABlockDeviceIsNotGivenToASecondVM(t *testing.T) {
 	r.wantBoots("db@r0h0 web@r0h1")
 }
 
+// The host may only be cut off, from the lock file too, and still have its path to the device.
+func TestABlockDeviceIsNotFreedWhileItsVMMayStillRun(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0 --disk /dev/sda")
+	r.expect(0, "vm create file --at r0h0 --disk /d")
+	r.setDead("r0h0", true)
+	r.expect(0, "host down r0h0")
+	r.expect(0, "vm delete file")
+	r.expect(3, "vm delete db", "/dev/sda", "--fenced")
+	r.expect(3, "vm create web --at r1h0 --disk /dev/sda", "is in use by the VM db")
+	r.expect(0, "vm delete db --fenced")
+	r.expect(0, "vm create web --at r1h0 --disk /dev/sda")
+}
+
 func TestShowGivesTheCommandThatCreatesTheSameVM(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

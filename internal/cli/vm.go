@@ -220,11 +220,16 @@ func vmDeleteCommand() *cobra.Command {
 		Use:   "delete VM|GROUP...",
 		Short: "Stop and delete VMs",
 		Long: `Delete stops the VMs at once, as a power cut would, and frees their names and addresses.
-It does not delete their disk images.`,
+It does not delete their disk images.
+
+A VM that has a block device, and was running on a host that is declared down and does not
+answer, needs --fenced. Its record is all that keeps another VM from that device.`,
 		Args: cobra.MinimumNArgs(1),
 	}
+	request := new(ferryv1.DeleteVMsRequest)
+	cmd.Flags().BoolVar(&request.Fenced, "fenced", false, "you have confirmed that the host on which the VM was running is powered off")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
-		names, err := c.deleteVMs(ctx, args, &ferryv1.DeleteVMsRequest{})
+		names, err := c.deleteVMs(ctx, args, request)
 		if err != nil {
 			return err
 		}

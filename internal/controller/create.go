@@ -229,7 +229,7 @@ func (c *Controller) bootNew(ctx context.Context, vm newVM) error {
 		return nil
 	}
 	if bootWasRefused(err) && !vm.existed {
-		if err := c.delete(ctx, vm.Name); err != nil {
+		if err := c.delete(ctx, vm.Name, false); err != nil {
 			slog.Warn("cannot delete a VM that failed to boot; it will be listed as lost", "vm", vm.Name, "error", err)
 		}
 	}

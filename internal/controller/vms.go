@@ -69,7 +69,7 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 		}
 		deletes.Go(func() error {
 			defer t.jobs.Unprepare(ctx, name, "the VM is being deleted")()
-			return c.delete(ctx, name)
+			return c.delete(ctx, name, req.Fenced)
 		})
 	}
 	err = deletes.Wait()
@@ -98,11 +98,11 @@ func (c *Controller) checkDeletionsReachTheVMs(ctx context.Context, names []stri
 
 // delete stops a VM before it removes the record, so that none runs without
 // one. If the record has changed meanwhile, the VM may be elsewhere: start over.
-func (c *Controller) delete(ctx context.Context, name string) error {
+func (c *Controller) delete(ctx context.Context, name string, fenced bool) error {
 	defer c.fleet.Booting(name)()
 	entry, err := c.ledger.VM(ctx, name)
 	for deleted := false; err == nil && entry.Exists && !deleted; {
-		errStop := c.stop(ctx, entry.VM)
+		errStop := c.stop(ctx, entry.VM, fenced)
 		if errStop == nil {
 			entry, deleted, err = c.ledger.Delete(ctx, entry)
 			continue
@@ -117,7 +117,7 @@ func (c *Controller) delete(ctx context.Context, name string) error {
 	return err
 }
 
-func (c *Controller) stop(ctx context.Context, vm fleet.VM) error {
+func (c *Controller) stop(ctx context.Context, vm fleet.VM, fenced bool) error {
 	if host, known := c.fleet.Host(vm.Host); known && !host.HasAgent() {
 		return nil
 	}
@@ -131,6 +131,10 @@ func (c *Controller) stop(ctx context.Context, vm fleet.VM) error {
 		_, err = agent.Stop(ctx, connect.NewRequest(&agentv1.StopRequest{Vm: vm.Name}))
 		if err != nil && (connect.IsWireError(err) || !down(host)) {
 			return fromAgent("stop "+vm.Name, host, err)
+		}
+		// The record is all that keeps a second VM from the device: see checkDeviceIsFree.
+		if err != nil && vm.Guest.DiskID.IsDevice() && !vm.IsShutDown() && !fenced {
+			return errorf(connect.CodeFailedPrecondition, "%s may still be writing to its block device, %s, on %s, which is declared down and does not answer\n  try: confirm that %[3]s is powered off, and then run ferry vm delete %[1]s --fenced", vm.Name, vm.Guest.Disk, host)
 		}
 	}
 	return nil

@@ -901,7 +901,10 @@ type DeleteVMsRequest struct {
 	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	// They are libvirt's domains, and are to be left running. Without it, a domain that runs is
 	// `failed_precondition`.
-	Release       bool `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
+	Release bool `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
+	// The operator has confirmed that the hosts which are declared down, and do not answer, are powered
+	// off. Without it, a VM that may still be writing to a block device there is `failed_precondition`.
+	Fenced        bool `protobuf:"varint,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,6 +949,13 @@ func (x *DeleteVMsRequest) GetNames() []string {
 func (x *DeleteVMsRequest) GetRelease() bool {
 	if x != nil {
 		return x.Release
+	}
+	return false
+}
+
+func (x *DeleteVMsRequest) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
 	}
 	return false
 }
@@ -3069,10 +3079,11 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\v2\x19.ferry.v1.ConsolePositionR\x03end\"E\n" +
 	"\x0fConsolePosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"B\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"Z\n" +
 	"\x10DeleteVMsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\bR\arelease\"\x13\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\x12\x16\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\x13\n" +
 	"\x11DeleteVMsResponse\"8\n" +
 	"\x12DiscardCopyRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
