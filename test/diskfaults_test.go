@@ -261,12 +261,17 @@ func TestAFailedReadDoesNotRuinTheRestOfABlock(t *testing.T) {
 	g.await("the keeper reports that", func() bool { return strings.Contains(must.Get(vm.DiskStatus()).Fault, "a read failed") })
 	here.failReads.Store(false)
 	g.awaitLines(vm, "checked", 2)
+	g.wantOtherSectorsUnchanged(old)
+}
 
+// wantOtherSectorsUnchanged checks the sectors that writeSectors does not write.
+func (g *diskGuest) wantOtherSectorsUnchanged(old []byte) {
+	g.Helper()
 	const sector = 512
 	image := must.Get(os.ReadFile(g.image))
 	for at := 0; at < len(old); at += sector {
 		if at/sector%16 >= 9 && !bytes.Equal(image[at:][:sector], old[at:][:sector]) {
-			t.Fatalf("the sector at %d has changed, and the guest never wrote it", at)
+			g.Fatalf("the sector at %d has changed, and the guest never wrote it", at)
 		}
 	}
 }

@@ -104,7 +104,8 @@ func (g *diskGuest) launch(path string, staged bool) *keeper.Copy {
 	defer tap.Close()
 	spec := g.spec
 	spec.Guest.Disk = path
-	vm, err := keeper.Launch(g.Context(), keeper.Config{Dir: g.dir, GuestDirs: guestfile.Anywhere}, spec, nil, tap, staged)
+	dirs := append(guestfile.Dirs{g.dir}, guestfile.Anywhere...) // the first takes a device's lock file
+	vm, err := keeper.Launch(g.Context(), keeper.Config{Dir: g.dir, GuestDirs: dirs}, spec, nil, tap, staged)
 	must.Do(g, err)
 	g.Cleanup(func() { vm.Destroy(); vm.Close() })
 	return vm

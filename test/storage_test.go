@@ -34,12 +34,16 @@ type mount struct {
 	resumed chan struct{} // nil unless the storage is stalled
 	waiting atomic.Int32  // requests that the stall is holding up
 	written atomic.Int32  // writes that have completed
+	refused atomic.Int32  // writes for which there was no room
 
 	read    atomic.Int32 // reads that have been asked for
+	probed  atomic.Int32 // those of them that QEMU makes as it opens the image
 	opened  atomic.Int32 // files that are open
 	latency atomic.Int64 // of each read and write
 
 	failReads, stallOnlyWrites, stallOnlyProbes, full atomic.Bool
+
+	cannotGrow atomic.Bool // as on a real file system that is full, the image's own blocks can still be written
 }
 
 func mountImage(t testing.TB, image string) *mount {
@@ -181,8 +185,11 @@ func (m *mount) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) s
 
 func (m *mount) Read(_ context.Context, _ fs.FileHandle, into []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	m.waitOutStall()
-	if m.stallOnlyProbes.Load() && len(into) == 1 { // QEMU looks for the size of a block as it opens a file
-		m.waitUntilResumed()
+	if len(into) == 1 { // QEMU looks for the size of a block as it opens a file
+		m.probed.Add(1)
+		if m.stallOnlyProbes.Load() {
+			m.waitUntilResumed()
+		}
 	}
 	m.read.Add(1)
 	time.Sleep(time.Duration(m.latency.Load()))
@@ -199,7 +206,8 @@ func (m *mount) Read(_ context.Context, _ fs.FileHandle, into []byte, offset int
 func (m *mount) Write(_ context.Context, _ fs.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
 	m.waitUntilResumed()
 	time.Sleep(time.Duration(m.latency.Load()))
-	if m.full.Load() {
+	if m.full.Load() || m.cannotGrow.Load() && offset+int64(len(data)) > must.Get(m.image.Stat()).Size() {
+		m.refused.Add(1)
 		return 0, syscall.ENOSPC
 	}
 	n, err := m.image.WriteAt(data, offset)

@@ -105,7 +105,13 @@ func (t tracee) addFilter(filter []bpf.Instruction) (listener int, err error) {
 	// If a signal could restart a call, the first try might zero what the guest wrote after the second.
 	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV |
 		unix.SECCOMP_FILTER_FLAG_TSYNC | unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH
-	return t.takeDescriptor(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, at)
+	theirs, err := t.inject(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, at)
+	if err != nil {
+		return 0, err
+	}
+	// QEMU keeps its descriptor. Otherwise the keeper's death would fail the reads that are waiting, a
+	// moment before it killed QEMU. A guest that broke out could answer its own calls, with its own rights.
+	return unix.PidfdGetfd(t.Handle, theirs, 0)
 }
 
 // These are the kernel's struct seccomp_notif and struct seccomp_notif_resp.

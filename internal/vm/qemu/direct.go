@@ -32,7 +32,7 @@ type path int
 const (
 	served path = iota
 	direct
-	unknown // QEMU was told to switch, and did not say that it had
+	unknown // QEMU was told to switch, and has not said how that ended
 )
 
 // PrepareTracking puts the disk on the served path, and keeps it there until EndTracking.
@@ -112,9 +112,7 @@ func (d *driver) switchToServed() error {
 	if err := d.reopen(servedNode); err != nil {
 		return err
 	}
-	d.route.path = served
-	d.deleteDirectNodes()
-	d.disk.UnfixSize()
+	d.notePath(served)
 	return nil
 }
 
@@ -144,8 +142,8 @@ func (d *driver) stepToDirect() error {
 	if err := d.checkImage(); err != nil {
 		return err
 	}
-	if d.route.path == unknown { // a direct node may be left over, with the wrong length
-		return d.switchToServed()
+	if d.route.path == unknown {
+		return d.learnPath()
 	}
 	if !d.disk.Holding() || d.route.rehearsal == nil {
 		if err := d.rehearse(); err != nil {
@@ -162,23 +160,61 @@ func (d *driver) stepToDirect() error {
 	if !d.disk.FixSize() {
 		return disk.Busy{}
 	}
-	// After a failure the size stays fixed, until QEMU has confirmed the served path.
+	// After a failure the size stays fixed, until QEMU has said which path it is on.
 	d.route.path = unknown
 	err := d.addDirectNodes()
 	if err == nil {
 		err = d.reopen(directNode)
 	}
 	if err != nil {
-		return errors.Join(err, d.switchToServed())
+		return errors.Join(err, d.learnPath())
 	}
-	d.route.path = direct
-	d.disk.UnfixSize()
+	d.notePath(direct)
 	return nil
+}
+
+// learnPath asks QEMU how a switch has ended. To order the served path instead would take a
+// flush, and QEMU may be unable to write its tables until the image may grow again.
+func (d *driver) learnPath() error {
+	var devices []struct {
+		Parent struct {
+			Name string `json:"node-name"`
+		}
+	}
+	if err := d.monitor.Run(Command{Name: "query-blockstats", Result: &devices}); err != nil {
+		return err
+	}
+	for _, device := range devices {
+		switch device.Parent.Name {
+		case nodeName(servedNode, 0):
+			d.notePath(served)
+			return nil
+		case nodeName(directNode, 0):
+			d.notePath(direct)
+			return nil
+		}
+	}
+	return errors.New("QEMU does not say which file the guest's disk has")
+}
+
+// notePath ends a switch. It leaves no unused direct node, whose length would go out of date.
+func (d *driver) notePath(taken path) {
+	d.route.path = taken
+	if taken == served {
+		d.deleteDirectNodes()
+	}
+	d.disk.UnfixSize()
 }
 
 // addDirectNodes fails if a node is left over. Each must be new, since QEMU notes a file's
 // length only as it opens it.
 func (d *driver) addDirectNodes() error {
+	// A write that is stuck at a device outlasts a keeper that is killed, and so must the device's lock.
+	if lock := d.disk.DeviceLock(); lock != nil {
+		if err := d.monitor.Run(Command{Name: "getfd", Arguments: Object{"fdname": "lock"}, File: lock}); err != nil {
+			return err
+		}
+	}
 	for n, layer := range d.disk.Layers() {
 		if n == d.route.filesPassed {
 			if err := d.monitor.Run(Command{Name: "add-fd", Arguments: Object{"fdset-id": n}, File: d.disk.File(n)}); err != nil {

@@ -37,6 +37,11 @@ func layerOptions(layers []disk.Layer, n int, kind string) Object {
 			node["backing"] = nodeName(formatNode, n+1)
 		}
 	}
+	if layers[n].Format == disk.Qcow2 && n == 0 {
+		// QEMU would cache a large image's tables in slices. If it fails to write a new table, it frees
+		// the cluster but forgets only the first slice, and later writes the others over the guest's data.
+		node["l2-cache-entry-size"] = layers[n].ClusterSize
+	}
 	return node
 }
 

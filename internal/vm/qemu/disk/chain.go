@@ -26,10 +26,11 @@ type layer struct {
 
 // A Layer is what QEMU is told of an image or of a backing file.
 type Layer struct {
-	Format    Format
-	Device    bool  // a block device, and not a file
-	size      int64 // requests end at or before this offset
-	alignment int64
+	Format      Format
+	Device      bool  // a block device, and not a file
+	ClusterSize int64 // of a qcow2 layer
+	size        int64 // requests end at or before this offset
+	alignment   int64
 }
 
 // Check says why this host cannot serve an image, or returns nil. It takes no lock.
@@ -93,6 +94,7 @@ func (c *chain) add(dirs guestfile.Dirs, path string, format Format, access int)
 		return "", "", fmt.Errorf("the disk %s cannot be used: %w", path, err)
 	}
 	l.shape.size = l.roundUp(l.size + h.growth())
+	l.shape.ClusterSize = h.clusterSize()
 	if backing != "" && !filepath.IsAbs(backing) {
 		backing = filepath.Dir(path) + "/" + backing
 	}

@@ -110,6 +110,16 @@ func (d *Disk) File(layer int) *os.File {
 	return d.chain.layers[layer].file
 }
 
+// DeviceLock is the file through which a copy that has run locks its block device, or nil if its image is a file.
+func (d *Disk) DeviceLock() *os.File {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.chain.top().isDevice() {
+		return nil
+	}
+	return d.chain.lockFile
+}
+
 // Serve begins to serve a layer, and returns the socket that QEMU is to be given.
 func (d *Disk) Serve(layer int) (*os.File, error) {
 	ours, theirs, err := newSocket()

@@ -56,6 +56,9 @@ func (h header) uint64(offset int) uint64 { return be.Uint64(h[offset:]) }
 func (h header) hasFeatures() bool   { return h.uint32(4) >= 3 }
 func (h header) virtualSize() uint64 { return h.uint64(24) }
 
+// clusterSize is at most the largest that QEMU accepts.
+func (h header) clusterSize() int64 { return 1 << min(h.uint32(20), 21) }
+
 // check refuses what QEMU could not move safely.
 func (h header) check() error {
 	const (
@@ -122,10 +125,9 @@ type span struct{ offset, size int64 }
 // reference counts and the list of snapshots.
 func (h header) tables() []span {
 	const snapshotSize = 1024 // far more than one with an ordinary name takes
-	clusterBits := min(h.uint32(20), 21)
 	return []span{
 		{int64(h.uint64(40)), 8 * h.uint32(36)},
-		{int64(h.uint64(48)), h.uint32(56) << clusterBits},
+		{int64(h.uint64(48)), h.uint32(56) * h.clusterSize()},
 		{int64(h.uint64(64)), snapshotSize * h.uint32(60)},
 	}
 }

@@ -1,0 +1,169 @@
+package test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+)
+
+// Each of these tests is a way in which a guest could once lose a write that it had flushed, or the use of its disk.
+
+// writeFarAndNear is a guest's script. At each order it begins a write: first one for which a qcow2
+// image needs a new table, and then one for which it needs only a cluster.
+const writeFarAndNear = `
+head -c 65536 /dev/urandom >/tmp/wrote
+put() { dd if=/tmp/wrote of=/dev/vda bs=64k seek=$1 oflag=direct conv=fsync status=none || echo "FAILED to write"; }
+put 0
+echo booted
+for round in $(seq 100); do
+	read go; put $((round * 16384)) & far=$!
+	read go; put $round & near=$!
+	until [ $(awk '{print $2}' /sys/block/vda/inflight) = 2 ]; do sleep 0.1; done
+	echo "began $round"
+	wait $far $near
+	for block in $round $((round * 16384)); do
+		dd if=/dev/vda bs=64k skip=$block count=1 iflag=direct status=none | cmp -s - /tmp/wrote || echo "FAILED to read back block $block"
+	done
+	echo "checked $round"
+done`
+
+// QEMU would cache the tables of so large an image in slices. A write is then lost if QEMU retries
+// the two in a certain order, as it does in about one round of three.
+func TestALargeImageLosesNothingWhenItsStorageIsFull(t *testing.T) {
+	g := newDiskGuest(t, "qcow2", writeFarAndNear, 0o600)
+	g.qemuImg("resize", g.image, "1T")
+	here := mountImage(t, g.image)
+	vm := g.launch(here.path, false)
+	g.awaitWord(vm, "booted")
+	g.awaitDirect(vm)
+
+	for round := 1; round <= 9; round++ {
+		refused := here.refused.Load()
+		here.cannotGrow.Store(true)
+		here.stallWrites()
+		must.Get(vm.Console(0, []byte("\n")))
+		g.await("the first write is at the storage", func() bool { return here.waiting.Load() > 0 })
+		must.Get(vm.Console(0, []byte("\n")))
+		g.awaitWord(vm, fmt.Sprint("began ", round))
+		here.endStall()
+		g.await("both writes have failed", func() bool { return here.refused.Load() >= refused+2 })
+		here.cannotGrow.Store(false)
+		g.awaitWord(vm, fmt.Sprint("checked ", round))
+	}
+}
+
+func (g *diskGuest) awaitWord(vm *keeper.Copy, word string) {
+	g.Helper()
+	g.await("the guest says "+word, func() bool { return strings.Contains(g.console(vm), word) })
+}
+
+// fillImage is a guest's script. With the smallest clusters, each write needs a new block of reference counts.
+const fillImage = `
+for block in $(seq 100000); do
+	dd if=/dev/zero of=/dev/vda bs=256k seek=$block count=1 oflag=direct status=none || echo "FAILED to write"
+	echo checked
+done`
+
+// The image may not grow while QEMU opens it, and QEMU cannot change over before it has written its tables.
+func TestAnImageThatGrowsAsItsPathChangesGoesOnWorking(t *testing.T) {
+	g := newDiskGuest(t, "qcow2", fillImage, 0o600)
+	g.qemuImg("create", "-f", "qcow2", "-o", "cluster_size=512,refcount_bits=64", g.image, "8G")
+	here := mountImage(t, g.image)
+	here.latency.Store(int64(time.Millisecond)) // so that a write is nearly always under way
+	vm := g.launch(here.path, false)
+	g.awaitLines(vm, "checked", 2)
+	for range 8 {
+		must.Do(t, vm.PrepareTracking(t.Context(), time.Hour))
+		probes := here.probed.Load()
+		must.Do(t, vm.EndTracking())
+		g.await("QEMU opens the image", func() bool { return here.probed.Load() > probes })
+		g.awaitLines(vm, "checked", 2)
+	}
+}
+
+func keeperOf(vm *keeper.Copy) (pid int) {
+	_, rest, _ := strings.Cut(string(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/status", vm.Memory().Pid)))), "PPid:")
+	must.Get(fmt.Sscan(rest, &pid))
+	return pid
+}
+
+// killKeeperSlowly lets QEMU run between the closing of its keeper's files and its own death,
+// which comes when the keeper's main thread has ended.
+func killKeeperSlowly(t *testing.T, vm *keeper.Copy) {
+	var allowed, one unix.CPUSet
+	must.Do(t, unix.SchedGetaffinity(0, &allowed))
+	for cpu := 0; one.Count() == 0; cpu++ {
+		if allowed.IsSet(cpu) {
+			one.Set(cpu)
+		}
+	}
+	pid := keeperOf(vm)
+	for _, process := range []int{pid, vm.Memory().Pid} {
+		for _, thread := range must.Get(os.ReadDir(fmt.Sprintf("/proc/%d/task", process))) {
+			_ = unix.SchedSetaffinity(must.Get(strconv.Atoi(thread.Name())), &one) // the thread may have ended
+		}
+	}
+	must.Do(t, unix.SchedSetAttr(pid, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0))
+	must.Do(t, unix.Kill(pid, unix.SIGKILL))
+}
+
+// QEMU is waiting for its keeper to read a block, of which the guest is writing a part.
+func TestAKeepersDeathDoesNotRuinTheRestOfABlock(t *testing.T) {
+	g := newDiskGuest(t, "raw", writeSectors, 0o600)
+	old := make([]byte, fleet.MiB)
+	rand.Read(old)
+	must.Do(t, os.WriteFile(g.image, old, 0))
+	here := mountImage(t, g.image)
+	vm := g.launch(here.path, false)
+	g.awaitDirect(vm)
+	g.awaitLines(vm, "checked", 2)
+
+	here.failReads.Store(true)
+	reads := here.read.Load()
+	g.await("reads fail", func() bool { return here.read.Load() > reads+4 })
+	killKeeperSlowly(t, vm)
+	g.await("QEMU has ended", func() bool { return here.opened.Load() == 0 })
+	g.wantOtherSectorsUnchanged(old)
+}
+
+// A QEMU that is killed cannot take back a write that is stuck at a device, and that write could
+// land on top of what the guest writes after it has been started on another host.
+func TestADeviceStaysLockedUntilADeadGuestsWritesHaveLanded(t *testing.T) {
+	g := newDiskGuest(t, "raw", checkDisk, 0o600)
+	here := mountImage(t, g.image)
+	device := strings.TrimSpace(string(must.Get(exec.Command("losetup", "--find", "--show", here.path).Output())))
+	t.Cleanup(func() { exec.Command("losetup", "--detach", device).Run() })
+	defer here.endStall()
+	vm := g.launch(device, false)
+	g.awaitLines(vm, "checked", 8)
+	g.awaitDirect(vm)
+	lockFile := must.Get(os.Open(must.Get(filepath.Glob(g.dir + "/.device-*.lock"))[0]))
+	defer lockFile.Close()
+	isLocked := func() bool {
+		found := unix.Flock_t{Type: unix.F_WRLCK}
+		must.Do(t, unix.FcntlFlock(lockFile.Fd(), unix.F_OFD_GETLK, &found))
+		return found.Type != unix.F_UNLCK
+	}
+
+	here.stallWrites()
+	g.await("a write is stuck", func() bool { return here.waiting.Load() > 0 })
+	must.Do(t, unix.Kill(keeperOf(vm), unix.SIGKILL))
+	<-vm.Gone()
+	if !isLocked() {
+		t.Error("another host could boot from the device while a write is on its way there")
+	}
+	here.endStall()
+	g.await("the device is free", func() bool { return !isLocked() })
+}
