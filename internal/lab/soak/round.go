@@ -17,12 +17,10 @@ const (
 	faultsPerRound = 18
 	roundTime      = 10 * time.Second
 
-	// One round in roundsPerLinux has two Linux guests in place of the bouncers, and about
-	// linuxMoves moves. Beside the bouncers, on two busy cores, an emulated guest fell 20 s behind
-	// and dropped requests itself.
+	// One round in roundsPerLinux has two Linux guests. They boot under an emulator, which
+	// makes such a round several times as dear.
 	roundsPerLinux = 4
 	linuxBounces   = 8
-	linuxMoves     = 40
 )
 
 // Round is the text of the scenario that a seed stands for. VMs bounce between
@@ -41,16 +39,13 @@ func Round(seed uint64) string {
 	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
 	line("name: soak-%d\nseed: %[1]d", seed)
 	hostMemory := pick(d, 128, 256)
-	routes := make([][]string, bouncers)
-	moves := bouncers * bounces
 	if withLinux {
 		hostMemory += 384
-		routes = nil
-		moves = linuxMoves
 	}
 	line("fleet: {racks: 3, hosts_per_rack: 3, host_memory: %dMiB, host_link: 2Gbit, endpoints: 30, routes: 300, store_members: %d, controllers: %d}",
 		hostMemory, pick(d, 1, 3, 3, 3, 5), pick(d, 1, 2, 2, 3))
 
+	routes := make([][]string, bouncers)
 	line("vms:")
 	for i := range routes {
 		routes[i] = d.route()
@@ -100,7 +95,7 @@ func Round(seed uint64) string {
 	}
 	line("faults:")
 	for range faultsPerRound {
-		line("  - %s", d.fault(moves))
+		line("  - %s", d.fault())
 	}
 	if withLinux { // few of the faults above land on a guest's moves
 		for _, vm := range []string{"nomad", "nomad", "linux"} {
@@ -131,11 +126,11 @@ func (d dice) time(least, most time.Duration) time.Duration {
 // delay is how much later a window opens: half of them open at once.
 func (d dice) delay() time.Duration { return pick(d, 0, d.time(time.Second, 3*time.Second)) }
 
-func (d dice) fault(moves int) string {
+func (d dice) fault() string {
 	when := fmt.Sprintf("{at: %v}", d.time(0, roundTime))
 	hosts := []scenario.Target{scenario.AnyHost, scenario.AnyHost, pick[scenario.Target](d, "r0", "r1", "r2")}
 	if d.IntN(3) > 0 {
-		when = fmt.Sprintf("{vm: any, phase: %s, nth: %d}", pick(d, scenario.Phases...), 1+d.IntN(moves*3/4))
+		when = fmt.Sprintf("{vm: any, phase: %s, nth: %d}", pick(d, scenario.Phases...), 1+d.IntN(bouncers*bounces*3/4))
 		hosts = []scenario.Target{scenario.Source, scenario.Destination}
 	}
 	services := []scenario.Target{
