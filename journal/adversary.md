@@ -112,6 +112,6 @@ Each was reproduced by a test that failed first, and each is fixed.
 - A permit covers neither a VM's policy nor its virtual IPs, so the source of a forgotten move can change them. Letting the true host's own copy win would lose an
   operator's change whenever the store restarts during a prepared move. [The threat model](../docs/threat-model.md#root-on-a-host) says so.
 - **Found by the exploration,** once it had a liar and two faults: a liar can use up all of a permit's drift, and after a second wipe the store refuses the true host. The store
-  cannot tell the two apart, so any bound has this edge. The threat model lists it, and the exploration's liar takes only half of the drift while another fault may follow.
+  cannot tell the two apart, so any bound has this edge. The threat model lists it, and a test shows the history. The exploration leaves out only that: after a lie at the whole drift, the next fault is a host's.
 - A forgotten host is found only by routes. If every host that is asked has rebooted since the restore, or does not answer, nothing shows that it exists.
 - `vm list` calls such a VM lost, because only the commands that would boot it read the routes.

@@ -21,6 +21,7 @@ type bounds struct {
 	restores      bool
 	domain        bool // the VM is one of libvirt's; see libvirt_test.go
 	liar          bool // a former owner of the VM is hostile
+	knownGap      bool // the store may begin again after the liar has used up the whole drift
 }
 
 var deep = flag.Bool("deep", false, "also retry a pause under two faults and a liar, which takes minutes and several GiB")
@@ -34,6 +35,7 @@ func TestEveryHistory(t *testing.T) {
 		{moves: 1, faults: 2, restores: true},
 		{moves: 2, faults: 1, restores: true, liar: true},
 		{moves: 1, faults: 1, restores: true, retries: 1, liar: true},
+		{faults: 2, restores: true, liar: true},
 		{moves: 1, retries: 2},
 		{moves: 2, retries: 1},
 		{moves: 2, faults: 1, restores: true, domain: true},
@@ -262,17 +264,27 @@ func (s *stepper) all() {
 // allows. No honest host may act on that record, and the true owner must replace it.
 func (s *stepper) formerOwner() {
 	r := s.from.ledger.value()
-	highest := uint32(MaxDrift)
-	if s.from.faults < s.bounds.faults {
-		// A known gap: a liar that uses up the whole drift leaves the true host none for
-		// the next wipe. See docs/threat-model.md.
-		highest /= 2
+	drifts := []uint32{MaxDrift}
+	faultMayFollow := s.from.faults < s.bounds.faults
+	if faultMayFollow {
+		drifts = append(drifts, MaxDrift/2) // after which the store may begin again
 	}
-	lie := reclaimed(rebuilt(spec, formerPermit), formerPermit.Host, r.Incarnation, max(r.VM.Sequence, highest))
-	if s.bounds.liar && CheckWrite(formerPermit.Host, r, lie) == nil {
-		s.step(disturbance, store, "A FORMER OWNER CLAIMS THE VM", func(w *world) {
-			w.ledger, w.swaps = intern(Record{lie, true, r.Incarnation}), [4]interned[Swap]{}
-		})
+	for _, drift := range drifts {
+		lie := reclaimed(rebuilt(spec, formerPermit), formerPermit.Host, r.Incarnation, max(r.VM.Sequence, drift))
+		if s.bounds.liar && CheckWrite(formerPermit.Host, r, lie) == nil {
+			s.step(disturbance, store, "A FORMER OWNER CLAIMS THE VM", func(w *world) {
+				w.ledger, w.swaps = intern(Record{lie, true, r.Incarnation}), [4]interned[Swap]{}
+				w.driftUsedUp = w.driftUsedUp || faultMayFollow && drift == MaxDrift
+			})
+		}
+	}
+}
+
+// This is a defect, which docs/threat-model.md lists. Once it is fixed, delete bounds.knownGap.
+func TestALiarThatUsesUpTheDriftLocksTheTrueHostOutAfterAnotherWipe(t *testing.T) {
+	_, problem := explore(bounds{faults: 2, liar: true, knownGap: true}, bug{})
+	if strings.Count(problem, "WIPED") != 2 || !strings.HasPrefix(problem, "the store refuses") {
+		t.Errorf("the exploration found %q", problem)
 	}
 }
 
@@ -423,6 +435,9 @@ func (s *stepper) faults() {
 		})
 	}
 
+	if s.from.driftUsedUp && !s.bounds.knownGap {
+		return
+	}
 	restore := func(w *world, r Record) {
 		r.Incarnation = strconv.Itoa(int(w.faults) + 1)
 		w.ledger, w.backup, w.swaps = intern(r), 0, [4]interned[Swap]{}
