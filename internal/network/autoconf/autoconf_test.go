@@ -1,6 +1,7 @@
 package autoconf
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"testing"
@@ -62,6 +63,18 @@ func TestDHCPGivesAGuestOnlyItsOwnAddress(t *testing.T) {
 		}
 		if got != tt.want {
 			t.Errorf("%s: the answer is %q, want %q", tt.name, got, tt.want)
+		}
+	}
+}
+
+func TestDHCPTellsEveryGuestOfTheGatewayButTheGatewayItself(t *testing.T) {
+	gateway := guest
+	gateway.IP = guest.Network.Gateway
+	for nic, want := range map[fleet.NIC]string{guest: "[10.1.0.1]", gateway: "[]"} {
+		frame := Answer(nic, request4(dhcpv4.MessageTypeDiscover))
+		offer := must.Get(dhcpv4.FromBytes(frame[ethernetHeader+ipv4Header+udpHeader:]))
+		if got := fmt.Sprint(offer.Router()); got != want {
+			t.Errorf("%s is told of the routers %s, want %s", nic.IP, got, want)
 		}
 	}
 }

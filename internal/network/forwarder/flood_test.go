@@ -122,12 +122,14 @@ func TestAPortThatFloodsTooMuchHarmsOnlyItself(t *testing.T) {
 	for n := range others {
 		announce(location.At(fillerOf(7, n), b.addr, 1), a)
 	}
+	flooder.send(datagram(flooder.nic, group, 0))
+	time.Sleep(4 * burst) // a quiet port saves up no more than one burst
 	began := time.Now()
 	for n := range attempts {
 		flooder.send(datagram(flooder.nic, group, n))
 	}
 	allowed := uint64((time.Since(began)+burst)/cost) + 1
-	flooded := a.count("flooded")
+	flooded := a.count("flooded") - 1
 	if flooded == 0 || flooded > allowed {
 		t.Errorf("%d of %d frames were flooded; at most %d should be", flooded, attempts, allowed)
 	}

@@ -207,3 +207,50 @@ func TestAGuestsWaitCountsOnlyIfItThenAnswersPromptly(t *testing.T) {
 		t.Errorf("the guest last sent at %v", sent)
 	}
 }
+
+// A move takes along only what is in the port. A frame that the replay still held would be lost.
+func TestAGuestThatLeavesDuringAReplayHasEveryOtherFrameInItsPort(t *testing.T) {
+	const count = 2 * queueFrames
+	for _, guest := range []string{"slow", "deaf"} {
+		t.Run(guest, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1, 1)
+			r.Hold()
+			r.send(0, count)
+			r.Release()
+			for began := time.Now(); !r.hasRefusedFrame(); {
+				if time.Since(began) > testTimeout {
+					t.Fatal("the replay never filled the guest's TAP")
+				}
+				time.Sleep(time.Millisecond)
+			}
+			r.Hold()
+			for !r.Drain(0) {
+				if guest == "slow" {
+					r.run(r.queues[0], 8)
+				} else {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			r.stop()
+
+			buffer := make([]byte, 128)
+			r.runUntil("every frame is in the guest or the port", func() bool {
+				for read(r.TAP.port, buffer) > 0 {
+					r.received = append(r.received, numberOf(buffer))
+				}
+				return len(r.received) >= count
+			})
+			slices.Sort(r.received)
+			if distinct := len(slices.Compact(slices.Clone(r.received))); distinct != count || len(r.received) != count {
+				t.Errorf("of %d frames, %d came, and %d of those differ", count, len(r.received), distinct)
+			}
+		})
+	}
+}
+
+func (r *rig) hasRefusedFrame() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.replay.refused != nil
+}
