@@ -47,6 +47,15 @@ func TestARotationRefusesStepsOutOfOrder(t *testing.T) {
 	}
 }
 
+// Such a host would trust no authority that vouches for it, and could never renew.
+func TestAHostCannotRetireTheAuthorityOfItsOwnCertificate(t *testing.T) {
+	old, dir, next := must.Get(NewAuthority()), t.TempDir(), filepath.Join(t.TempDir(), "next")
+	must.Do(t, old.Issue(dir, Host, "a"))
+	must.Get(must.Get(Load(dir)).NewSuccessor(next))
+	must.Do(t, Trust(dir, filepath.Join(next, AuthorityFile)))
+	wantError(t, Retire(dir), "is still from "+old.Name())
+}
+
 func TestAHolderTakesNoAuthorityFromAnotherClusterOrFromARenewal(t *testing.T) {
 	ours, theirs, dir, theirDir := must.Get(NewAuthority()), must.Get(NewAuthority()), t.TempDir(), t.TempDir()
 	must.Do(t, ours.Issue(dir, Host, "a"))

@@ -1,10 +1,15 @@
 package enroll
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/pki/enroll/enrollv1"
+	"github.com/tallowmere/ferry/internal/store/storetest"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 func TestObstaclesToARotation(t *testing.T) {
@@ -32,6 +37,35 @@ func TestObstaclesToARotation(t *testing.T) {
 			if obstacles := Obstacles(survey, "new", stage); (len(obstacles) == 0) != (stage <= test.reaches) {
 				t.Errorf("%s: the obstacles to %s are %q", test.story, name, obstacles)
 			}
+		}
+	}
+}
+
+func TestOnlyTheTruePermitsOfVMsAtRestAreCountersigned(t *testing.T) {
+	t.Parallel()
+	store, dir, next := storetest.Start(t), t.TempDir(), filepath.Join(t.TempDir(), "next")
+	must.Do(t, store.Authority.Issue(dir, pki.Controller, "c0"))
+	successor := must.Get(must.Get(pki.Load(dir)).NewSuccessor(next))
+	must.Do(t, pki.Trust(dir, filepath.Join(next, pki.AuthorityFile)))
+	server := Server{Authority: successor, Identity: must.Get(pki.Load(dir)), Ledger: store.Client(pki.Operator, "dana")}
+
+	incarnation := must.Get(server.Ledger.Incarnation(t.Context()))
+	var vms []fleet.VM
+	for i, name := range []string{"resting", "moving", "forged"} {
+		spec := fleet.Spec{Name: name, NIC: fleet.NIC{VNI: uint32(1 + i)}}
+		vm := fleet.VM{Spec: spec, Host: "a", Sequence: 1, Incarnation: incarnation}
+		vm.Permit = store.Authority.PermitToRun(vm)
+		vms = append(vms, vm)
+	}
+	vms[1].Move = fleet.Move{ID: "1", From: "a", To: "b", State: fleet.Open}
+	vms[2].Permit.Host = "thief"
+	must.Do(t, server.Ledger.Create(t.Context(), vms...))
+
+	must.Do(t, server.countersignPermits(t.Context()))
+	for _, vm := range vms {
+		now := must.Get(server.Ledger.VM(t.Context(), vm.Name)).VM
+		if signed := successor.VerifyPermit(now) == nil; signed != (vm.Name == "resting") {
+			t.Errorf("the new authority has signed the permit of the %s VM: %v", vm.Name, signed)
 		}
 	}
 }
