@@ -182,6 +182,19 @@ func takeRoom(free map[string]fleet.Bytes, memory fleet.Bytes) bool {
 	return false
 }
 
+// roomFromReturns is the free memory of the closed hosts that a return opens in a schedule's window.
+func (w *world) roomFromReturns(o *order) (room fleet.Bytes) {
+	for name, h := range w.store.hosts {
+		opens := func(other *order) bool {
+			return other.ReturnTo != "" && o.sharesWindow(other) && w.everIn(other.ReturnTo, name)
+		}
+		if h.Cordoned && slices.ContainsFunc(w.orders, opens) {
+			room += max(h.Memory-w.recordedOn(name), 0)
+		}
+	}
+	return room
+}
+
 // checkWatch fails if a schedule has long had no room for its VMs, and is not said to be at risk.
 func (w *world) checkWatch(o *order, job *ferryv1.Job) {
 	var lacking fleet.Bytes
@@ -191,8 +204,8 @@ func (w *world) checkWatch(o *order, job *ferryv1.Job) {
 	for _, room := range w.freeMemory(o) {
 		lacking -= max(room, 0)
 	}
-	makesRoom := func(other *order) bool { return other.ReturnTo != "" && o.sharesWindow(other) }
-	hopeless := o.Drain != "" && o.certain && !o.opened && !o.Partial && lacking > 0 && !slices.ContainsFunc(w.orders, makesRoom)
+	lacking -= w.roomFromReturns(o)
+	hopeless := o.Drain != "" && o.certain && !o.opened && !o.Partial && lacking > 0
 	if !hopeless || job.AtRisk != nil || !w.calmFor(settleTime) || w.reshaped || w.hasRival(o) {
 		o.hopelessSince = time.Time{}
 		return
