@@ -372,7 +372,45 @@ func TestAGuestIsNotPausedWhileItsStorageIsStalled(t *testing.T) {
 	})
 }
 
-// A whole move, by the agents. Only writes stall, since the hosts of a lab share one mount.
+// The source waits in two places: as a move begins, and just before its pause.
+func TestASourceWaitsTenSecondsForItsOwnStorageWithTheGuestRunning(t *testing.T) {
+	for _, step := range []string{"tracking", "pause"} {
+		t.Run(step, func(t *testing.T) {
+			g := newDiskGuest(t, "raw", checkDisk, 0o600)
+			here := mountImage(t, g.image)
+			vm := g.launch(here.path, false)
+			g.awaitLines(vm, "checked", 8)
+			g.awaitDirect(vm)
+			if step == "pause" {
+				must.Do(t, vm.PrepareTracking(t.Context(), time.Hour))
+			}
+			here.stallWrites()
+			defer here.endStall()
+			g.await("a write is stuck", func() bool { return here.waiting.Load() > 0 })
+
+			var err error
+			if step == "tracking" {
+				err = vm.PrepareTracking(t.Context(), time.Hour)
+			} else {
+				g.await("the keeper gives up", func() (ready bool) {
+					ready, err = vm.PreparePause(time.Hour) // if the hold lapsed, the reads that followed would count as answers
+					return ready || err != nil
+				})
+			}
+			if err == nil || !gaveUpOnStorage.MatchString(err.Error()) {
+				t.Errorf("want the keeper to wait for the storage, and then name it: %v", err)
+			}
+			before := dump(g, vm)
+			g.await("the guest runs", func() bool { return !bytes.Equal(before, dump(g, vm)) })
+			here.endStall()
+			g.awaitLines(g.move(vm, g.image), "checked", 8)
+		})
+	}
+}
+
+var gaveUpOnStorage = regexp.MustCompile(`has not answered for (\d\d|\d+m).*the guest was not paused`) // ten seconds or more
+
+// A whole move, by the agents. Only writes stall, since the hosts of a lab share one mount. Either host may be the one to give up.
 func TestAMoveWaitsForStalledStorageWithTheGuestRunning(t *testing.T) {
 	l := newLab(t, "fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB}")
 	g := buildDiskGuest(t, filepath.Dir(l.file), "raw", checkDisk, 0o600)
@@ -384,8 +422,7 @@ func TestAMoveWaitsForStalledStorageWithTheGuestRunning(t *testing.T) {
 
 	storage.stallWrites()
 	g.await("a write is stuck", func() bool { return storage.waiting.Load() > 0 })
-	gaveUp := regexp.MustCompile(`has not answered for (\d\d|\d+m).*the guest was not paused`) // ten seconds or more
-	if r := l.try("move", "guest", "--to", "r1h0"); r.code == 0 || !gaveUp.MatchString(r.String()) {
+	if r := l.try("move", "guest", "--to", "r1h0"); r.code == 0 || !gaveUpOnStorage.MatchString(r.String()) {
 		t.Errorf("want the move to wait for the storage, and then name it: %v", r)
 	}
 

@@ -50,6 +50,31 @@ func TestAFailureToSaveDevicesIsNotTakenForALatePause(t *testing.T) {
 	}
 }
 
+// A busyVM's disk has requests in flight, until it has been asked that many times.
+type busyVM struct {
+	pausableVM
+	busyFor int
+	outcome error
+}
+
+func (vm *busyVM) PreparePause(time.Duration) (ready bool, err error) {
+	vm.busyFor--
+	if vm.busyFor > 0 {
+		return false, nil
+	}
+	return vm.outcome == nil, vm.outcome
+}
+
+func TestASourceWaitsForItsOwnStorageBeforeAPause(t *testing.T) {
+	for _, outcome := range []error{nil, errors.New("the storage has not answered")} {
+		vm := &busyVM{busyFor: 100, outcome: outcome}
+		c := &copier{ctx: t.Context(), vm: vm}
+		if err := c.preparePause(time.Hour); !errors.Is(err, outcome) || vm.busyFor != 0 {
+			t.Errorf("the wait ended with %v, want %v; the disk had %d answers left", err, outcome, vm.busyFor)
+		}
+	}
+}
+
 // A throttledVM passes on each share of time that it is told to stall for.
 type throttledVM struct {
 	pausableVM
