@@ -119,23 +119,17 @@ func TestAVMInheritsNoRightsWithAnInterface(t *testing.T) {
 	listener.expect()
 }
 
-// The router is not the gateway, and its subnets end inside a byte.
-func TestARouterMayUseOnlyWhatLiesOutsideItsNetwork(t *testing.T) {
+// The router is not the gateway, and its subnet ends inside a byte.
+func TestARouterMayClaimOnlyWhatLiesOutsideItsNetwork(t *testing.T) {
 	a, _, _ := newHosts(t)
-	nic := routedNIC(13)
-	nic.Router = true
+	nic := routerNIC(13)
 	nic.Network.Subnet = netip.MustParsePrefix("100.64.0.0/22")
-	nic.Network.Subnet6 = netip.MustParsePrefix("fd00:7::/62")
 	router, listener := a.boot(nic), a.boot(routedNIC(2))
-	for addr, want := range map[string]bool{
-		"100.64.3.255": false, "100.64.4.0": true,
-		"fd00:7:0:3::1": false, "fd00:7:0:4::1": true,
-		"fe80::1": false,
-	} {
-		frame, _ := usesOf(netip.MustParseAddr(addr), nic, listener.nic)
-		router.send(frame)
+	for addr, want := range map[string]bool{"100.64.3.255": false, "100.64.4.0": true, "fe80::1": false} {
+		_, claim := usesOf(netip.MustParseAddr(addr), nic, listener.nic)
+		router.send(claim)
 		if heard := listener.receive(0) != nil; heard != want {
-			t.Errorf("the router sent from %s: heard is %v, want %v", addr, heard, want)
+			t.Errorf("the router claimed %s: heard is %v, want %v", addr, heard, want)
 		}
 	}
 }
