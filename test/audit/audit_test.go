@@ -14,19 +14,24 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tallowmere/ferry/internal/lab/linux"
 )
 
 var (
-	seed  = flag.Uint64("seed", 1, "picks the VMs, their destinations and the drawn faults")
-	drawn = flag.Int("drawn", 1, "how many episodes to draw, after the written ones")
-	only  = flag.String("only", "", "play this episode, such as 'move: committed crash destination 1s', for the written ones")
+	seed    = flag.Uint64("seed", 1, "picks the VMs, their destinations and the drawn faults")
+	drawn   = flag.Int("drawn", 0, "how many episodes to draw, after the written ones")
+	playFor = flag.Duration("for", 0, "go on drawing episodes until this much time has passed")
+	only    = flag.String("only", "", "play this episode, such as 'move: committed crash destination 1s', for the written ones")
 )
 
 // An episode is "ORDER: FAULT, FAULT, ...". It starts and ends with the fleet at
 // rest. The order is one move, three at once, or a drain. The word
 // "prepared" before it has the rack prepared first, and allows two more orders: cancel
 // and delete. The word "tightened" has the first VM's max_silence lowered just before.
-var written = []string{
+// A return follows a drain and a power cut of the rack. A drain or a return may be "scheduled"
+// for a window that opens in a few seconds, and "brief" makes that window too short for some faults.
+var standInEpisodes = []string{
 	"moves:",
 	"drain:",
 	"move: 0s kill r1 8s, 0s rewind store 300ms, +6500ms list source 0s",
@@ -51,6 +56,10 @@ var written = []string{
 	"prepared tightened move: paused outwait source 0s",
 	"drain: 0s sever r0&r1 lasting",
 	"prepared cancel: 0s wipe store&controller 300ms",
+	"scheduled drain: 0s kill controller0 300ms, paused attack r2h1 0s, transferred attack r2h1 0s",
+	"brief drain: paused hold source 6s",
+	"brief drain: 1s freeze source 9s",
+	"return: transferred kill destination 300ms",
 }
 
 var (
@@ -63,8 +72,16 @@ var (
 // late pause before them, and a lasting cut from the store.
 func draw(r *rand.Rand) string {
 	pick := func(from ...string) string { return from[r.IntN(len(from))] }
-	order := pick("move", "moves", "drain", "prepared drain", "prepared drain", pick("prepared move", "prepared cancel", "prepared delete"))
+	order := pick("move", "moves", "drain", "prepared drain", "prepared drain", pick("prepared move", "prepared cancel", "prepared delete"),
+		"scheduled drain", "brief drain", pick("return", "scheduled return", "brief return"))
 	var faults []string
+	if strings.HasPrefix(order, "brief") { // a fault that lasts until about when the window closes
+		faults = append(faults, fmt.Sprintf("%dms %s %s %dms", r.IntN(3000), pick("freeze", "cut", "mute", "kill"), pick("source", "destination", "controller", "store"), 4000+r.IntN(5000)))
+	}
+	if r.IntN(3) == 0 {
+		faults = append(faults, pick(phases...)+" attack "+hostile+" 0s")
+	}
+	before := len(faults)
 	if r.IntN(3) == 0 { // so that the other faults may land on a second pause
 		faults = append(faults, pick("paused", "transferred")+" "+pick("hold source", "freeze source", "freeze destination", "part destination")+" "+pick("300ms", "600ms"))
 	}
@@ -72,7 +89,7 @@ func draw(r *rand.Rand) string {
 		when, harm, target := pick(phases...), pick(harms...), pick(others...)
 		if r.IntN(3) == 0 {
 			when = fmt.Sprint(strings.Repeat("+", min(i, 1)), r.IntN(500), "ms")
-		} else if i == 0 && len(faults) > 0 {
+		} else if i == 0 && len(faults) > before {
 			when = "+" + when
 		}
 		if r.IntN(2) == 0 {
@@ -89,20 +106,25 @@ func draw(r *rand.Rand) string {
 
 type audit struct {
 	*site
-	t      *testing.T
-	random *rand.Rand
-	watch  *watch
-	client *client
-	storm  atomic.Pointer[storm]
+	t        *testing.T
+	random   *rand.Rand
+	watch    *watch
+	storm    atomic.Pointer[storm]
+	window   *window            // under the watch's lock
+	clients  map[string]*client // by tenant
+	attacker *attacker
+	image    linux.Image
+	patience time.Duration // how long the fleet may take to come to rest
 
-	everyVM      []*vm
-	created      int
-	preparations int
-	faults       atomic.Int32
-	states       map[string]int // how many moves ended in each
-	calms        []calm
+	everyVM                 []*vm
+	preparations, schedules int
+	faults                  atomic.Int32
+	states                  map[string]int // how many moves ended in each
+	calms                   []calm
 
-	tookOver, pausedAgain int // how many moves committed with a prepared copy, and after a late pause
+	tookOver, pausedAgain           int // how many moves committed with a prepared copy, and after a late pause
+	boots, windowPauses, calledSafe int
+	doubts, refusals, falseRoutes   atomic.Int32
 }
 
 // A calm is an episode whose faults excuse no loss.
@@ -111,39 +133,65 @@ type calm struct {
 	moved    map[string]bool
 }
 
-func TestAudit(t *testing.T) {
-	a := begin(t)
-	defer a.judgeClient()
-	episodes := slices.Clone(written)
+func (c calm) has(t time.Time) bool { return !t.Before(c.from) && !t.After(c.to) }
+
+// standIns is the tenant of every stand-in.
+const standIns = "default"
+
+func TestStandIns(t *testing.T) {
+	if !enterLab(t) {
+		return
+	}
+	a := begin(t, 4<<20, hangTimeout)
+	a.clients[standIns] = newClient(t, standIns)
+	for _, host := range slices.Concat(places, places[:2]) {
+		a.create(host, model{tenant: standIns, dirtyRate: "2MB/s"})
+	}
+	// These two leave most pages alone for seconds, so that their prepared copies are refreshed.
+	a.create("r0h0", model{tenant: standIns, dirtyRate: "200kB/s"})
+	a.create("r1h0", model{tenant: standIns, dirtyRate: "200kB/s"})
+	a.rest()
+
+	defer a.sumUp()
+	a.playAll(standInEpisodes)
+	if !t.Failed() && *only == "" && (a.tookOver == 0 || a.pausedAgain == 0 || a.windowPauses == 0) {
+		t.Errorf("%d moves committed with a prepared copy and %d after a late pause, and %d pauses had a window; the written episodes call for all three", a.tookOver, a.pausedAgain, a.windowPauses)
+	}
+}
+
+// playAll stops at the first episode that breaks a promise.
+func (a *audit) playAll(written []string) {
+	t, episodes := a.t, slices.Clone(written)
 	if *only != "" {
 		episodes = strings.Split(*only, ";")
 	}
 	for range *drawn {
 		episodes = append(episodes, draw(a.random))
 	}
-	for i, episode := range append(episodes, "moves:") {
+	began := time.Now()
+	for i := 0; i < len(episodes) || time.Since(began) < *playFor; i++ {
+		if i == len(episodes) {
+			episodes = append(episodes, draw(a.random))
+		}
 		if i%20 == 0 {
 			for _, n := range a.nodes {
 				n.backUp()
 			}
 		}
-		t.Logf("%d. %s", i, episode)
-		a.play(episode)
-		if t.Failed() {
+		t.Logf("%d. %s", i, episodes[i])
+		if a.play(episodes[i]); t.Failed() {
 			return
 		}
 	}
+	a.play("moves:")
 	if a.watch.compared == 0 {
 		t.Error("no two memories were ever compared")
 	}
-	if *only == "" && (a.tookOver == 0 || a.pausedAgain == 0) {
-		t.Errorf("%d moves committed with a prepared copy and %d after a late pause, and the written episodes call for both", a.tookOver, a.pausedAgain)
-	}
 }
 
-// begin restarts the agents so that they report to the audit, and boots its VMs.
-func begin(t *testing.T) *audit {
-	a := &audit{site: survey(), t: t, random: rand.New(rand.NewPCG(*seed, 0)), states: map[string]int{}}
+// begin restarts the agents so that they report to the audit. Every VM will have the same memory.
+func begin(t *testing.T, memory int64, patience time.Duration) *audit {
+	a := &audit{site: survey(), t: t, random: rand.New(rand.NewPCG(*seed, uint64(memory))), patience: patience, states: map[string]int{}, clients: map[string]*client{}}
 	must(ferry(nil, "vm", "delete", "first-0"))
 	a.storm.Store(a.newStorm(nil, move{}))
 	socket := filepath.Join(home, "observer")
@@ -154,7 +202,7 @@ func begin(t *testing.T) *audit {
 		}
 	}()
 	hosts := slices.Concat(a.all("r0"), a.all("r1"), a.all("r2"))
-	a.watch, a.client = newWatch(t, hosts), newClient(t, "r2h0")
+	a.watch, a.attacker = newWatch(t, hosts, memory), a.newAttacker()
 	for _, n := range hosts {
 		n.kill()
 		n.args = append(n.args, "--observer", socket, "--hold", strings.Join(phases, ","))
@@ -163,13 +211,7 @@ func begin(t *testing.T) *audit {
 		}
 		n.start()
 	}
-	for _, host := range slices.Concat(places, places[:2]) {
-		a.create(host, "2MB/s")
-	}
-	// These two leave most pages alone for seconds, so that their prepared copies are refreshed.
-	a.create("r0h0", "200kB/s")
-	a.create("r1h0", "200kB/s")
-	a.rest()
+	a.await(func() error { return ferry(nil, "audit") })
 	return a
 }
 
@@ -194,6 +236,8 @@ func (a *audit) orders(kind string) (orders [][]string, first move) {
 	switch kind {
 	case "drain":
 		orders = [][]string{{"drain", first.rack()}}
+	case "return":
+		orders = [][]string{{"undrain", first.rack(), "--return"}}
 	case "cancel", "delete":
 		orders = nil
 	}
@@ -212,12 +256,13 @@ func (a *audit) play(episode string) {
 		first.From, first.To = first.To, first.From
 		orders = [][]string{{"move", first.VM, "--to", first.To}}
 	}
-	before := map[string]string{}
-	a.watch.look(func() {
-		for name, v := range a.watch.vms {
-			before[name] = v.owner.host.name
-		}
-	})
+	rack := first.rack()
+	var homes map[string]string
+	if kind == "return" {
+		homes = a.maintain(rack)
+		first.From, first.To = a.placement()[first.VM], first.From
+	}
+	before := a.placement()
 	span := calm{from: time.Now(), moved: map[string]bool{}}
 	var prepared *preparation
 	if words[0] == "prepared" {
@@ -229,24 +274,43 @@ func (a *audit) play(episode string) {
 	if tightened {
 		a.setMaxSilence(first.VM, maxSilence)
 	}
+	deadline := 7 * time.Second // which some faults outlast
+	mustMove := words[0] != "brief" && (excusesNothing(faults) || onlyDelays(kind, faults))
+	if mustMove {
+		deadline = hangTimeout
+	} else if words[0] == "brief" {
+		deadline = briefWindow
+	}
+	var scheduled *window
+	if words[0] == "scheduled" || words[0] == "brief" {
+		scheduled = a.schedule(orders[0], deadline)
+		orders[0] = []string{"attach", scheduled.job}
+	} else {
+		for i := range orders {
+			orders[i] = append(orders[i], "--deadline", deadline.String())
+		}
+	}
+	stopDoubting := func() {}
+	if kind == "drain" || scheduled != nil { // an earlier yes is stale once a return is ordered
+		stopDoubting = a.doubt(rack)
+	}
 	storm := a.newStorm(parseFaults(faults), first)
 	a.storm.Store(storm)
 	if prepared != nil {
 		prepared.wait(kind, first)
 	}
-	deadline := "7s" // which some faults outlast
-	mustMove := excusesNothing(faults) || onlyDelays(kind, faults)
-	if mustMove {
-		deadline = hangTimeout.String()
-	}
 	answers := make([]answer, len(orders))
 	var asking sync.WaitGroup
 	for i, order := range orders {
-		asking.Go(func() { answers[i] = a.order(append(order, "--deadline", deadline)...) })
+		asking.Go(func() { answers[i] = a.order(order...) })
 	}
 	asking.Wait()
 	storm.end()
 	span.to = time.Now()
+	stopDoubting()
+	if scheduled != nil && answers[0].Outcome == "" {
+		a.await(func() error { return unlessAbsent(ferry(nil, "cancel", scheduled.job)) })
+	}
 	if prepared != nil {
 		prepared.end(kind, first, len(answers) > 0 && answers[0].Outcome == "drained")
 	}
@@ -259,9 +323,14 @@ func (a *audit) play(episode string) {
 	a.watch.look(func() {
 		for _, said := range answers {
 			a.checkAtRest(said, before, mustMove, span.moved)
+			a.checkHomes(homes, said, mustMove)
 		}
+		a.window = nil
 		for _, v := range a.watch.vms {
-			v.struck, v.mayBeLost, v.owner = false, false, v.copies[0]
+			if v.booted {
+				a.boots++
+			}
+			v.struck, v.mayBeLost, v.booted, v.owner = false, false, false, v.copies[0]
 		}
 	})
 	if excusesNothing(faults) && kind != "delete" {
@@ -270,11 +339,11 @@ func (a *audit) play(episode string) {
 }
 
 // excusesNothing reports whether the faults take no more than one store member,
-// one controller and one reflector.
+// one controller and one reflector. A hostile host excuses nothing.
 func excusesNothing(faults string) bool {
 	struck := map[string]bool{}
 	for line := range strings.SplitSeq(faults, ",") {
-		if words := strings.Fields(line); len(words) > 0 {
+		if words := strings.Fields(line); len(words) > 0 && words[1] != "attack" {
 			role := strings.TrimRight(words[2], "012")
 			if role == words[2] || struck[role] || !slices.Contains(others, role) {
 				return false
@@ -313,7 +382,7 @@ func (a *audit) checkAtRest(said answer, before map[string]string, mustMove bool
 		}
 		moved[m.VM] = true
 		v := a.watch.vms[m.VM]
-		if v != nil && (m.State == "aborted" || m.State == "refused") && !v.runsIn(cmp.Or(m.From, before[m.VM])) {
+		if v != nil && !v.booted && (m.State == "aborted" || m.State == "refused") && !v.runsIn(cmp.Or(m.From, before[m.VM])) {
 			a.t.Errorf("wrong answer: the move of %s from %s is said to be %s (%s), and it is on %s", m.VM, m.From, m.State, m.Reason, v.owner.host.name)
 		}
 		if v != nil && mustMove && m.State != "committed" {
@@ -322,10 +391,13 @@ func (a *audit) checkAtRest(said answer, before map[string]string, mustMove bool
 	}
 }
 
-// judgeClient checks all that the client has heard, and sums the audit up.
-func (a *audit) judgeClient() {
+// sumUp checks all that the clients have heard of their counters, and sums the audit up.
+func (a *audit) sumUp() {
 	const mostLost = int(50*time.Millisecond/askEvery) - 1
-	histories := a.client.histories()
+	histories := map[string][]request{}
+	for _, c := range a.clients {
+		maps.Copy(histories, c.histories())
+	}
 	var sent, calmSent, calmLost, recovered int
 	for _, v := range a.everyVM {
 		history := histories[v.name]
@@ -334,7 +406,7 @@ func (a *audit) judgeClient() {
 			a.t.Errorf("%s: %v", v.name, err)
 		}
 		for _, span := range a.calms {
-			during := slices.DeleteFunc(slices.Clone(history), func(r request) bool { return r.sent.Before(span.from) || r.sent.After(span.to) })
+			during := slices.DeleteFunc(slices.Clone(history), func(r request) bool { return !span.has(r.sent) })
 			calmSent += len(during)
 			lost := slices.DeleteFunc(during, func(r request) bool { return r.values != nil })
 			calmLost += len(lost)
@@ -346,5 +418,7 @@ func (a *audit) judgeClient() {
 	a.watch.look(func() {
 		a.t.Logf("seed %d: %d faults; moves %v, of which %d were prepared and %d paused again; %d waiting copies were refreshed; %d memories compared; %d VMs died with their hosts, %d were recovered; %d requests; %d of %d lost where nothing excuses it",
 			*seed, a.faults.Load(), a.states, a.tookOver, a.pausedAgain, a.watch.refreshed, a.watch.compared, len(a.everyVM)-len(a.watch.vms), recovered, sent, calmLost, calmSent)
+		a.t.Logf("%d pauses were checked against a window; racks were called safe %d times, and doubted %d times; the hostile host was refused %d times, and sent false routes %d times",
+			a.windowPauses, a.calledSafe, a.doubts.Load(), a.refusals.Load(), a.falseRoutes.Load())
 	})
 }

@@ -24,7 +24,8 @@ const askEvery = 5 * time.Millisecond
 // A client asks every VM to add one to a counter in its memory, open loop, and
 // records what it hears.
 type client struct {
-	conn *net.UDPConn
+	conn   *net.UDPConn
+	caller *caller // only on a network of guests
 
 	mu       sync.Mutex
 	asking   map[string]netip.Addr
@@ -33,25 +34,24 @@ type client struct {
 }
 
 type request struct {
+	id             uint64
 	vm             string
 	sent, answered time.Time
 	values         []uint64 // of the counter, in each reply
 }
 
-func newClient(t *testing.T, host string) *client {
-	port := exec.CommandContext(t.Context(), filepath.Join(home, "ferry"), "lab", "exec", "--host", host, "--", "sh", "-c", "echo; exec sleep infinity")
+func newClient(t *testing.T, tenant string) *client {
+	port := exec.CommandContext(t.Context(), filepath.Join(home, "ferry"), "lab", "exec", "--tenant", tenant, "--host", "r2h0", "--", "sh", "-c", "echo; exec sleep infinity")
 	port.Stderr = os.Stderr
 	ready := get(port.StdoutPipe())
 	must(port.Start())
 	get(bufio.NewReader(ready).ReadString('\n'))
 
 	c := &client{asking: map[string]netip.Addr{}, heard: map[string]time.Time{}}
-	inside(get(netns.GetFromPid(port.Process.Pid)), func() { c.conn = get(net.ListenUDP("udp4", nil)) })
-	must(get(c.conn.SyscallConn()).Control(func(fd uintptr) {
-		// A client that loses its CPU must not itself lose replies.
-		must(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 64<<20))
-		must(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 64<<20))
-	}))
+	space := get(netns.GetFromPid(port.Process.Pid))
+	if c.conn = listenUDP(space, "udp4"); tenant != standIns {
+		c.caller = newCaller(t, tenant, space)
+	}
 	go c.listen()
 	go func() {
 		for tick := time.Tick(askEvery); t.Context().Err() == nil; <-tick {
@@ -60,6 +60,16 @@ func newClient(t *testing.T, host string) *client {
 		c.conn.Close()
 	}()
 	return c
+}
+
+// listenUDP has large buffers: a client that loses its CPU must not itself lose replies.
+func listenUDP(space netns.NsHandle, network string) (conn *net.UDPConn) {
+	inside(space, func() { conn = get(net.ListenUDP(network, nil)) })
+	must(get(conn.SyscallConn()).Control(func(fd uintptr) {
+		must(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 64<<20))
+		must(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 64<<20))
+	}))
+	return conn
 }
 
 // follow starts to ask a VM, or stops if it has no address.
@@ -76,7 +86,7 @@ func (c *client) ask() {
 	for vm, ip := range c.asking {
 		message := [44]byte{'F', 'Q', 2, 0, 19: 1} // add 1 to register 0
 		binary.BigEndian.PutUint64(message[4:], uint64(len(c.requests)))
-		c.requests = append(c.requests, &request{vm: vm, sent: time.Now()})
+		c.requests = append(c.requests, &request{id: uint64(len(c.requests)), vm: vm, sent: time.Now()})
 		c.conn.WriteToUDPAddrPort(message[:], netip.AddrPortFrom(ip, 7777))
 	}
 }
@@ -98,6 +108,14 @@ func (c *client) heardSince(vm string, since time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.heard[vm].After(since)
+}
+
+// heardBetween reports whether a request was both sent and answered between two times.
+func (c *client) heardBetween(vm string, from, to time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	first, _ := slices.BinarySearchFunc(c.requests, from, func(r *request, at time.Time) int { return r.sent.Compare(at) })
+	return slices.ContainsFunc(c.requests[first:], func(r *request) bool { return r.vm == vm && r.values != nil && r.answered.Before(to) })
 }
 
 // histories returns each VM's requests, in the order in which they were sent.

@@ -149,12 +149,17 @@ func (s *storm) harm(harm string, n *node, m move) (undo func()) {
 			}
 		}
 	case "outwait": // the pause, which the VM's policy must end
-		for began := time.Now(); !s.client.heardSince(m.VM, began); time.Sleep(askEvery) {
+		var v *vm
+		s.watch.look(func() { v = s.watch.vms[m.VM] })
+		for began := time.Now(); !v.client.heardSince(m.VM, began); time.Sleep(askEvery) {
 			if time.Since(began) > hangTimeout {
-				s.t.Errorf("policy: %s has been paused for %v, and its max_silence is %s", m.VM, hangTimeout, maxSilence)
+				s.t.Errorf("policy: %s has been paused for %v, far beyond its max_silence", m.VM, hangTimeout)
 				break
 			}
 		}
+		return func() {}
+	case "attack": // from it
+		s.attacker.attack(m)
 		return func() {}
 	case "recover": // an impatient operator
 		return func() { s.recover(m.VM) }
@@ -241,6 +246,7 @@ func (a *audit) observe(agent net.Conn) {
 	defer agent.Close()
 	for events := json.NewDecoder(agent); ; {
 		var e struct {
+			At        time.Time
 			VM, Phase string
 			Move      struct{ From, To string }
 			Held      bool
@@ -249,19 +255,20 @@ func (a *audit) observe(agent net.Conn) {
 			return
 		}
 		if e.Held {
-			a.hold(e.Phase, move{e.VM, e.Move.From, e.Move.To})
+			a.hold(e.Phase, move{e.VM, e.Move.From, e.Move.To}, e.At)
 			agent.Write([]byte{1})
 		}
 	}
 }
 
-func (a *audit) hold(phase string, m move) {
+func (a *audit) hold(phase string, m move, stamped time.Time) {
 	var v *vm
 	a.watch.look(func() {
 		v = a.watch.vms[m.VM]
 		v.handing = slices.Index(phases, phase) >= slices.Index(phases, "committed")
 		if phase == "paused" {
 			a.watch.pauses++
+			a.checkPause(v, stamped)
 		}
 		if phase == "committed" {
 			a.watch.committed(v, m.From, m.To)

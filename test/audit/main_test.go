@@ -1,12 +1,12 @@
 package audit
 
 import (
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 )
 
@@ -20,28 +20,34 @@ steps: [{wait: 1s}]
 // home holds the binary and the lab. It is set only inside the lab.
 var home = os.Getenv("FERRY_AUDIT")
 
-// TestMain starts a lab, and runs the tests again inside its namespaces. There
-// they can signal and cut nothing but the lab, and all they start ends with it.
-func TestMain(m *testing.M) {
-	flag.Parse()
+// enterLab reports whether the test is running inside a lab. If not, it starts one, and runs the
+// test again inside that lab's namespaces. There the test can signal and cut nothing but the
+// lab, and all that it starts ends with the lab.
+func enterLab(t *testing.T) bool {
 	if home != "" {
-		m.Run()
-	} else if err := runInLab(); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
+		return true
 	}
+	t.Parallel()
+	if err := runInLab(t); err != nil {
+		t.Error(err)
+	}
+	return false
 }
 
-func runInLab() error {
+func runInLab(t *testing.T) error {
 	dir, err := os.MkdirTemp("/var/tmp", "ferry-audit-")
 	if err != nil {
 		return err
 	}
+	if err := os.Chmod(dir, 0o755); err != nil { // QEMU is not root
+		return err
+	}
 	bin, file, lab := filepath.Join(dir, "ferry"), filepath.Join(dir, "audit.yaml"), filepath.Join(dir, "lab")
+	output := t.Output()
 	run := func(args ...string) error {
 		cmd := exec.Command(args[0], args[1:]...)
 		cmd.Env = append(os.Environ(), "FERRY_AUDIT="+dir, "FERRY_LAB="+lab, "FERRY_CONFIG="+filepath.Join(dir, "operator.yaml"))
-		cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+		cmd.Stdout, cmd.Stderr = output, output
 		return cmd.Run()
 	}
 	if err := os.WriteFile(file, []byte(scenario), 0o644); err != nil {
@@ -52,7 +58,7 @@ func runInLab() error {
 	}
 	err = run(bin, "lab", "up", file)
 	if err == nil {
-		err = enter(dir, run)
+		err = enter(dir, t.Name(), run)
 	}
 	if err != nil {
 		os.Rename(filepath.Join(lab, "logs"), filepath.Join(dir, "logs"))
@@ -63,7 +69,7 @@ func runInLab() error {
 	return run(bin, "lab", "down")
 }
 
-func enter(dir string, run func(...string) error) error {
+func enter(dir, test string, run func(...string) error) error {
 	config, err := os.ReadFile(filepath.Join(dir, "lab", "operator.yaml"))
 	if err != nil {
 		return err
@@ -77,7 +83,8 @@ func enter(dir string, run func(...string) error) error {
 		return err
 	}
 	init := string(namespace.FindSubmatch(config)[1])
-	return run(append([]string{"nsenter", "--target", init, "--pid", "--mount", "--net", "--wd=.", self}, os.Args[1:]...)...)
+	command := []string{"nsenter", "--target", init, "--pid", "--mount", "--net", "--wd=.", self}
+	return run(slices.Concat(command, os.Args[1:], []string{"-test.run=^" + test + "$", "-test.count=1", "-test.testlogfile="})...)
 }
 
 // must is for the audit's own machinery, whose failure says nothing of Ferry.

@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -41,6 +42,19 @@ func processes() (all []process) {
 	return all
 }
 
+func (p process) isQEMU() bool { return filepath.Base(p.args[0]) == "qemu-system-x86_64" }
+
+// runs names the VM whose hypervisor the process is, if it is one.
+func (p process) runs() string {
+	switch {
+	case p.args[0] == "ferry-standin":
+		return p.args[1]
+	case p.isQEMU() && slices.Contains(p.args, "-kernel"): // without one, it only tries the host out
+		return p.args[slices.Index(p.args, "-name")+1]
+	}
+	return ""
+}
+
 func procPath(pid int, file string) string { return fmt.Sprintf("/proc/%d/%s", pid, file) }
 
 // procNumber reads a line such as "PPid: 7". It fails once the process is gone.
@@ -62,6 +76,8 @@ type node struct {
 func (n *node) role() string { return n.args[1] }
 
 func (n *node) flag(name string) *string { return &n.args[slices.Index(n.args, "--"+name)+1] }
+
+func (n *node) addr() netip.Addr { return netip.MustParseAddr(*n.flag("addr")) }
 
 // inside calls f in a network namespace.
 func inside(space netns.NsHandle, f func()) {
@@ -98,7 +114,7 @@ func (n *node) kill() {
 // guests lists the node's keepers and hypervisors.
 func (n *node) guests() (pids []int) {
 	for _, p := range processes() {
-		if p.net == n.net && strings.HasPrefix(p.args[0], "ferry-") {
+		if p.net == n.net && (strings.HasPrefix(p.args[0], "ferry-") || p.isQEMU()) {
 			pids = append(pids, p.pid)
 		}
 	}

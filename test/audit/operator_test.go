@@ -22,7 +22,7 @@ const maxSilence, laxSilence = "500ms", "10m"
 
 // ferry runs a command, and decodes into result whatever it prints.
 func ferry(result any, args ...string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), 2*hangTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), guestTimeout)
 	defer cancel()
 	var stderr strings.Builder
 	cmd := exec.CommandContext(ctx, filepath.Join(home, "ferry"), append(args, "--json")...)
@@ -42,23 +42,51 @@ func (a *audit) await(check func() error) {
 	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 		if err := check(); err == nil {
 			return
-		} else if time.Since(began) > hangTimeout {
-			a.t.Fatalf("%v after the last fault ended: %v", hangTimeout, err)
+		} else if time.Since(began) > a.patience {
+			a.t.Fatalf("%v after the last fault ended: %v", a.patience, err)
 		}
 	}
 }
 
-// create boots a VM at an address that no other has had.
-func (a *audit) create(host, dirtyRate string) {
-	a.created++
-	v := &vm{name: fmt.Sprint("vm", a.created), dirtyRate: dirtyRate, ip: netip.AddrFrom4([4]byte{100, 64, byte(100 + a.created>>8), byte(a.created)})}
+// create boots a VM with a MAC that no other has had, and an address that no other of its tenant has had.
+func (a *audit) create(host string, m model) {
+	n, peers := len(a.everyVM)+1, 1
+	for _, other := range a.everyVM {
+		if other.tenant == m.tenant {
+			peers++
+		}
+	}
+	v := &vm{model: m, name: fmt.Sprint("vm", n), mac: fmt.Sprintf("02:a0:00:00:%02x:%02x", n>>8, n&0xff), client: a.clients[m.tenant], created: time.Now()}
+	v.ip = netip.AddrFrom4([4]byte{100, 64, byte(100 + peers>>8), byte(peers)})
+	flags := []string{"--dirty-rate", m.dirtyRate, "--max-silence", maxSilence}
+	if v.isGuest() {
+		v.ip, flags = netip.AddrFrom4([4]byte{10, 1, byte(100 + peers>>8), byte(peers)}), a.newGuest(v)
+	}
+	flags = append(flags, "--at", host, "--tenant", m.tenant, "--mac", v.mac, "--ip", v.ip.String(), "--memory", fmt.Sprint(a.watch.memory>>20, "MiB"))
 	a.watch.look(func() { a.watch.vms[v.name] = v })
 	a.await(func() error {
 		ferry(nil, "undrain", host[:len("r0")])
-		return ferry(nil, "vm", "create", v.name, "--at", host, "--ip", v.ip.String(), "--memory", fmt.Sprint(vmMemory>>20, "MiB"), "--dirty-rate", dirtyRate, "--max-silence", maxSilence)
+		return ferry(nil, append([]string{"vm", "create", v.name}, flags...)...)
 	})
-	a.client.follow(v.name, v.ip)
+	v.client.follow(v.name, v.ip)
+	if v.isGuest() {
+		var list []struct{ IP6 netip.Addr }
+		a.await(func() error { return ferry(&list, "vm", "list", v.name) })
+		v.client.caller.follow(v.name, list[0].IP6)
+	}
 	a.everyVM = append(a.everyVM, v)
+}
+
+// replace forgets a VM that is gone, and creates another like it.
+func (a *audit) replace(v *vm) {
+	if v.client.follow(v.name, netip.Addr{}); v.isGuest() {
+		v.client.caller.follow(v.name, netip.Addr{})
+	}
+	a.watch.look(func() {
+		a.watch.vms[v.name].deleted = time.Now()
+		delete(a.watch.vms, v.name)
+	})
+	a.create(v.owner.host.name, v.model)
 }
 
 func (a *audit) setMaxSilence(name, limit string) {
@@ -67,12 +95,18 @@ func (a *audit) setMaxSilence(name, limit string) {
 
 // recover asks for an in-doubt VM, and vouches for nothing. So it is always safe.
 func (a *audit) recover(name string, flags ...string) error {
-	a.watch.look(a.watch.vms[name].recovering)
+	a.watch.look(func() {
+		v := a.watch.vms[name]
+		if v.recovering(); v.isGuest() {
+			flags = append(flags, "--boot")
+		}
+	})
 	return ferry(nil, append([]string{"recover", name}, flags...)...)
 }
 
 // An answer is what a move or a drain says when it has ended.
 type answer struct {
+	Order   struct{ Drain string }
 	Outcome string
 	Moves   []struct {
 		VM, From, To, State, Reason string
@@ -89,7 +123,7 @@ type answer struct {
 // order gives one, and checks what of its answer must be true at once.
 func (a *audit) order(args ...string) (said answer) {
 	err := ferry(&said, args...)
-	if said.Outcome == "" && !strings.Contains(fmt.Sprint(err), "some VMs may have moved") {
+	if said.Outcome == "" && !strings.Contains(fmt.Sprint(err), "some VMs may have moved") && (args[0] != "attach" || unlessAbsent(err) != nil) {
 		a.t.Errorf("no outcome: %v", err)
 	}
 	a.t.Logf("  %s %s: %+v", clock(time.Now()), strings.Join(args, " "), said)
@@ -104,13 +138,17 @@ func (a *audit) order(args ...string) (said answer) {
 				a.t.Errorf("wrong answer: %s is said to be lost (%s), and is on %s", m.VM, m.Reason, v.owner.host.name)
 			}
 		}
+		rack := said.Order.Drain
+		if args[0] == "drain" {
+			rack = args[1]
+		}
 		for _, v := range a.watch.vms {
-			if (said.Outcome == "drained" || said.PowerOff.Safe) && v.runsIn(args[1]) {
-				a.t.Errorf("wrong answer: %s is said to be drained (safe to power off: %t), and %s runs there", args[1], said.PowerOff.Safe, v.name)
+			if rack != "" && said.Outcome == "drained" && v.runsIn(rack) {
+				a.t.Errorf("wrong answer: %s is said to be drained, and %s runs there", rack, v.name)
 			}
-			if said.PowerOff.Safe && len(v.copies) > 0 {
-				a.noneForwardsTo(args[1], v)
-			}
+		}
+		if said.PowerOff.Safe {
+			a.checkSafe(rack)
 		}
 	})
 	return said
@@ -118,7 +156,7 @@ func (a *audit) order(args ...string) (said answer) {
 
 func (a *audit) noneForwardsTo(place string, v *vm) {
 	for host, table := range a.watch.tables {
-		via := table.routes[v.ip].Host.String()
+		via := table.routeTo(v).Host.String()
 		if slices.ContainsFunc(a.all(place), func(n *node) bool { return *n.flag("addr") == via }) {
 			a.t.Errorf("wrong answer: %s is said to be safe to power off, and %s still sends the packets of %s there", place, host.name, v.name)
 		}
@@ -170,8 +208,8 @@ func (a *audit) tend(said listed, since time.Time) (err error) {
 		switch v = *a.watch.vms[said.Name]; {
 		case said.State != "running" || len(v.copies) != 1 || !v.runsIn(said.Host):
 			err = fmt.Errorf("%s is listed as %s on %s, and has %d copies", v.name, said.State, said.Host, len(v.copies))
-		case !a.client.heardSince(v.name, since):
-			err = fmt.Errorf("%s does not answer", v.name)
+		case v.answers(since) != nil:
+			err = v.answers(since)
 		default:
 			err = a.watch.routed(&v, said.Sequence)
 		}
@@ -185,10 +223,10 @@ func (a *audit) tend(said listed, since time.Time) (err error) {
 		if !v.mayBeLost {
 			a.t.Errorf("never lost: %s has no copy left", v.name)
 		}
-		if said.State == "absent" || ferry(nil, "vm", "delete", v.name) == nil {
-			a.client.follow(v.name, netip.Addr{})
-			a.watch.look(func() { delete(a.watch.vms, v.name) })
-			a.create(v.owner.host.name, v.dirtyRate)
+		if v.isGuest() && said.State == "lost" {
+			a.boot(v.name)
+		} else if said.State == "absent" || ferry(nil, "vm", "delete", v.name) == nil {
+			a.replace(&v)
 		}
 	}
 	return err

@@ -132,7 +132,7 @@ func (a *audit) nothingLeftOver() error {
 		return err
 	}
 	for _, h := range hosts {
-		if slices.Contains(places, h.Name) && h.Used != h.VMs*vmMemory {
+		if slices.Contains(places, h.Name) && h.Used != h.VMs*int(a.watch.memory) {
 			return fmt.Errorf("left over: %s has %d VMs, and %d bytes in use", h.Name, h.VMs, h.Used)
 		}
 	}

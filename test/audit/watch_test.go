@@ -16,36 +16,61 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 )
 
-const vmMemory = 4 << 20
+// A model is what a VM is made from. One that is lost is replaced by another of the same model.
+type model struct {
+	tenant    string
+	dirtyRate string // of a stand-in
+	format    string // of a guest's disk
+}
 
 // A vm is what the audit has seen of one.
 type vm struct {
-	name      string
-	ip        netip.Addr
-	dirtyRate string
-	copies    []*replica // those alive, oldest first
-	owner     *replica   // the last to be committed, or to answer
+	model
+	name             string
+	ip               netip.Addr
+	mac              string
+	client           *client
+	created, deleted time.Time
+
+	copies []*replica // those alive, oldest first
+	owner  *replica   // the last to be committed, or to answer
 
 	handing    bool // its move is held between the commit and the settling
 	struck     bool // the audit has killed a copy since the fleet was last at rest
 	mayBeLost  bool // and the promise yields to that
+	booted     bool // the audit has asked to boot it from its disk since then
 	recoveries []time.Time
+}
+
+// answers says so if the VM has answered nothing that was sent since a time, in any way that it is called.
+func (v *vm) answers(since time.Time) error {
+	if !v.client.heardSince(v.name, since) {
+		return fmt.Errorf("%s does not answer", v.name)
+	}
+	if v.isGuest() && !v.client.caller.heardSince(v.name, since) {
+		return fmt.Errorf("%s does not answer all of IPv6, broadcast and multicast", v.name)
+	}
+	return nil
 }
 
 // A replica is one copy of a VM: a hypervisor's process.
 type replica struct {
 	pid, keeper int
 	host        *node
-	written     int // bytes, which are all frames that the guest has sent
+	size        int64 // of its memory
+	isGuest     bool
+	tap         string // of a guest, once it is known
+	written     int    // bytes, which are all frames that the guest has sent
 	answered    bool
-	still       []byte // its memory, from when a later copy first answered
+	still       []byte    // its memory, from when a later copy first answered
+	compareAt   time.Time // when to compare that next, since a guest's takes long
 }
 
 // memory is nil if the copy has gone.
 func (r *replica) memory() []byte {
 	files, _ := filepath.Glob(procPath(r.keeper, "fd/*"))
 	for _, file := range files {
-		if info, err := os.Stat(file); err == nil && info.Size() == vmMemory {
+		if info, err := os.Stat(file); err == nil && info.Size() == r.size {
 			if memory, err := os.ReadFile(file); err == nil && r.alive() { // else it may have been freed meanwhile
 				return memory
 			}
@@ -63,6 +88,9 @@ func (r *replica) alive() bool {
 func (r *replica) sentFrame() bool {
 	const smallestFrame = 42
 	written, ok := procNumber(r.pid, "io", "wchar")
+	if r.isGuest { // QEMU also writes to its disk and its monitor
+		written, ok = r.writtenToTAP()
+	}
 	if !ok {
 		return false
 	}
@@ -71,10 +99,28 @@ func (r *replica) sentFrame() bool {
 	return written-before >= smallestFrame
 }
 
+func (r *replica) writtenToTAP() (written int, ok bool) {
+	if r.tap == "" {
+		files, _ := filepath.Glob(procPath(r.pid, "fdinfo/*"))
+		for _, file := range files {
+			info, _ := os.ReadFile(file)
+			if _, name, found := strings.Cut(string(info), "iff:"); found {
+				r.tap = strings.TrimSpace(name)
+			}
+		}
+	}
+	if r.tap == "" {
+		return 0, false
+	}
+	return procNumber(r.pid, "net/dev", r.tap)
+}
+
 // A watch follows every copy of every VM, and every host's routes.
 type watch struct {
-	t     *testing.T
-	hosts []*node
+	t       *testing.T
+	hosts   []*node
+	memory  int64 // of each VM
+	hostile netip.Addr
 
 	mu        sync.Mutex
 	vms       map[string]*vm
@@ -87,16 +133,26 @@ type watch struct {
 
 type table struct {
 	*forwarder.Table
-	routes map[netip.Addr]location.Route
+	routes map[location.Key]location.Route
+}
+
+func (t *table) routeTo(v *vm) location.Route {
+	for key, route := range t.routes {
+		if key.MAC.String() == v.mac {
+			return route
+		}
+	}
+	return location.Route{}
 }
 
 type grant struct {
-	vm       netip.Addr
+	vm       location.Key
 	sequence uint32
 }
 
-func newWatch(t *testing.T, hosts []*node) *watch {
-	w := &watch{t: t, hosts: hosts, vms: map[string]*vm{}, tables: map[*node]*table{}, issued: map[grant]netip.Addr{}}
+func newWatch(t *testing.T, hosts []*node, memory int64) *watch {
+	w := &watch{t: t, hosts: hosts, memory: memory, vms: map[string]*vm{}, tables: map[*node]*table{}, issued: map[grant]netip.Addr{}}
+	w.hostile = hosts[slices.IndexFunc(hosts, func(n *node) bool { return n.name == hostile })].addr()
 	var looking sync.WaitGroup
 	t.Cleanup(looking.Wait)
 	looking.Go(func() {
@@ -112,10 +168,10 @@ func (w *watch) look(f func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, p := range processes() {
-		if v := w.vms[p.args[1]]; v != nil && p.args[0] == "ferry-standin" && !slices.ContainsFunc(v.copies, func(r *replica) bool { return r.pid == p.pid }) {
+		if v := w.vms[p.runs()]; v != nil && !slices.ContainsFunc(v.copies, func(r *replica) bool { return r.pid == p.pid }) {
 			keeper, _ := procNumber(p.pid, "status", "PPid")
 			host := w.hosts[slices.IndexFunc(w.hosts, func(n *node) bool { return n.net == p.net })]
-			v.copies = append(v.copies, &replica{pid: p.pid, keeper: keeper, host: host})
+			v.copies = append(v.copies, &replica{pid: p.pid, keeper: keeper, host: host, size: w.memory, isGuest: v.isGuest()})
 		}
 	}
 	for _, v := range w.vms {
@@ -131,7 +187,7 @@ func (w *watch) oneRuns(v *vm) {
 	for i, r := range v.copies {
 		sent := r.sentFrame()
 		if r.still != nil {
-			if now := r.memory(); sent || now != nil && !bytes.Equal(now, r.still) {
+			if sent || r.changed() {
 				w.t.Errorf("one copy: at %s %s ran on %s, after a later copy had", clock(time.Now()), v.name, r.host.name)
 				r.still = nil
 			}
@@ -145,6 +201,16 @@ func (w *watch) oneRuns(v *vm) {
 			}
 		}
 	}
+}
+
+// changed compares a copy's memory with what it was: a stand-in's every time, and a guest's every second.
+func (r *replica) changed() bool {
+	if r.isGuest && time.Now().Before(r.compareAt) {
+		return false
+	}
+	now := r.memory()
+	r.compareAt = time.Now().Add(time.Second)
+	return now != nil && !bytes.Equal(now, r.still)
 }
 
 // on is the latest copy on a host, or nil.
@@ -189,6 +255,10 @@ func (v *vm) dies(r *replica) {
 // recovering allows a VM to go back in time, if its later copy has died.
 func (v *vm) recovering() {
 	if len(v.copies) == 1 && v.copies[0].answered && v.copies[0] != v.owner {
+		if v.isGuest() { // it boots from its disk, which has every confirmed write
+			v.mayBeLost, v.booted = true, true
+			return
+		}
 		v.owner, v.copies[0].still, v.recoveries = v.copies[0], nil, append(v.recoveries, time.Now())
 	}
 }
@@ -200,17 +270,20 @@ func (w *watch) readTables() {
 		if w.tables[host] == nil {
 			inside(host.space, func() {
 				if kernel, err := forwarder.OpenTable(); err == nil {
-					w.tables[host] = &table{kernel, map[netip.Addr]location.Route{}}
+					w.tables[host] = &table{kernel, map[location.Key]location.Route{}}
 				}
 			})
 			continue
 		}
 		for _, route := range get(w.tables[host].Routes()) {
-			key, before := grant{route.IP, route.Sequence}, w.tables[host].routes[route.IP]
+			key, before := grant{route.Key, route.Sequence}, w.tables[host].routes[route.Key]
 			if other, known := w.issued[key]; known && other != route.Host || route.Sequence < before.Sequence {
 				w.t.Errorf("sequence order: at %s %s installed %s, after %s; that sequence has led to %s", clock(time.Now()), host.name, route, before, other)
 			}
-			w.issued[key], w.tables[host].routes[route.IP] = route.Host, route
+			if route != before && route.Host == w.hostile {
+				w.t.Errorf("hostile host: at %s %s installed %s, which leads to %s", clock(time.Now()), host.name, route, hostile)
+			}
+			w.issued[key], w.tables[host].routes[route.Key] = route.Host, route
 		}
 	}
 }
@@ -229,11 +302,16 @@ func (w *watch) routed(v *vm, sequence uint32) error {
 		if w.tables[host] == nil {
 			return fmt.Errorf("convergence: %s has no table", host.name)
 		}
-		if route := w.tables[host].routes[v.ip]; route.Sequence != sequence || route.Host.String() != *v.copies[0].host.flag("addr") {
+		if route := w.tables[host].routeTo(v); route.Sequence != sequence || route.Host.String() != *v.copies[0].host.flag("addr") {
 			return fmt.Errorf("convergence: %s is on %s at %d, and %s has %s", v.name, v.copies[0].host.name, sequence, host.name, route)
 		}
 	}
 	return nil
+}
+
+// dependsOn reports whether a place has the only copy of a VM that must not be lost.
+func (v *vm) dependsOn(place string) bool {
+	return !v.mayBeLost && len(v.copies) == 1 && strings.HasPrefix(v.copies[0].host.name, place)
 }
 
 // runsIn reports whether the VM's owner is alive in a rack or on a host.
