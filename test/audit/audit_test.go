@@ -106,15 +106,16 @@ func draw(r *rand.Rand) string {
 
 type audit struct {
 	*site
-	t        *testing.T
-	random   *rand.Rand
-	watch    *watch
-	storm    atomic.Pointer[storm]
-	window   *window            // under the watch's lock
-	clients  map[string]*client // by tenant
-	attacker *attacker
-	image    linux.Image
-	patience time.Duration // how long the fleet may take to come to rest
+	t             *testing.T
+	random        *rand.Rand
+	watch         *watch
+	storm         atomic.Pointer[storm]
+	mayLoseLeader atomic.Bool        // under the episode's faults
+	window        *window            // under the watch's lock
+	clients       map[string]*client // by tenant
+	attacker      *attacker
+	image         linux.Image
+	patience      time.Duration // how long the fleet may take to come to rest
 
 	everyVM                 []*vm
 	preparations, schedules int
@@ -168,6 +169,7 @@ func (a *audit) playAll(written []string) {
 	for range *drawn {
 		episodes = append(episodes, draw(a.random))
 	}
+	a.attackAsFormerHost()
 	began := time.Now()
 	for i := 0; i < len(episodes) || time.Since(began) < *playFor; i++ {
 		if i == len(episodes) {
@@ -202,7 +204,7 @@ func begin(t *testing.T, memory int64, patience time.Duration) *audit {
 		}
 	}()
 	hosts := slices.Concat(a.all("r0"), a.all("r1"), a.all("r2"))
-	a.watch, a.attacker = newWatch(t, hosts, memory), a.newAttacker()
+	a.watch, a.attacker = newWatch(t, hosts, memory), a.newAttacker(hostile)
 	for _, n := range hosts {
 		n.kill()
 		n.args = append(n.args, "--observer", socket, "--hold", strings.Join(phases, ","))
@@ -290,6 +292,7 @@ func (a *audit) play(episode string) {
 			orders[i] = append(orders[i], "--deadline", deadline.String())
 		}
 	}
+	a.mayLoseLeader.Store(!excusesNothing(faults))
 	stopDoubting := func() {}
 	if kind == "drain" || scheduled != nil { // an earlier yes is stale once a return is ordered
 		stopDoubting = a.doubt(rack)
@@ -308,6 +311,7 @@ func (a *audit) play(episode string) {
 	storm.end()
 	span.to = time.Now()
 	stopDoubting()
+	a.mayLoseLeader.Store(false)
 	if scheduled != nil && answers[0].Outcome == "" {
 		a.await(func() error { return unlessAbsent(ferry(nil, "cancel", scheduled.job)) })
 	}

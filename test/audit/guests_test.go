@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -66,19 +67,19 @@ func TestGuests(t *testing.T) {
 	}
 }
 
-// buildGuest also makes a place for the disks. That is in memory, so that a busy machine's
-// storage cannot stall a move.
+// buildGuest makes the initrd, and a place for the disks. That is in memory, so that a
+// busy machine's storage cannot stall a move.
 func buildGuest() linux.Image {
 	dir, program := filepath.Join(home, "guests"), filepath.Join(home, "guest")
 	must(os.Mkdir(dir, 0o755))
 	must(unix.Mount("tmpfs", dir, "tmpfs", 0, "mode=755"))
-	build := exec.Command("go", "build", "-ldflags=-s", "-o", program, "./guest")
-	build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
-	must(build.Run())
-	return get(linux.Recipe{Ferry: program, Script: "ip -4 address flush dev eth0; exec /bin/ferry"}.Build(filepath.Join(dir, "initrd")))
+	const script = "ip -4 address flush dev eth0; ip address add $virtual/32 dev lo; exec /bin/ferry" // the recipe's name for the program
+	return get(linux.Recipe{Ferry: program, Script: script}.Build(filepath.Join(dir, "initrd")))
 }
 
 func (v *vm) isGuest() bool { return v.format != "" }
+
+func (v *vm) virtualIP() netip.Addr { return netip.AddrFrom4([4]byte{10, 1, 50, v.ip.As4()[3]}) }
 
 func (v *vm) disk() string { return filepath.Join(home, "guests", v.name+"."+v.format) }
 
@@ -87,7 +88,7 @@ func (a *audit) newGuest(v *vm) []string {
 	must(qemuImg("create", "-f", v.format, v.disk(), fmt.Sprint(wire.DiskSize)))
 	return []string{
 		"--max-silence", guestSilence, "--accelerator", "tcg", "--disk", v.disk(), "--kernel", a.image.Kernel, "--initrd", a.image.Initrd,
-		"--cmdline", fmt.Sprintf("%s vm=%s tenant=%s", kernelOptions, v.name, v.tenant),
+		"--virtual-ip", v.virtualIP().String(), "--cmdline", fmt.Sprintf("%s vm=%s tenant=%s virtual=%s", kernelOptions, v.name, v.tenant, v.virtualIP()),
 	}
 }
 

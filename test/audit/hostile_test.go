@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"net/netip"
+	"reflect"
 	"sync"
 	"time"
 
@@ -23,7 +24,7 @@ const hostile = "r2h1"
 // attackFor is how long an attack may wait for a daemon that some other fault has struck.
 const attackFor = 2 * time.Second
 
-// An attacker has the hostile host's certificate and address, and speaks Ferry's protocols.
+// An attacker has one host's certificate and address, and speaks Ferry's protocols.
 type attacker struct {
 	*audit
 	host  *node
@@ -32,8 +33,8 @@ type attacker struct {
 	store *ledger.Client
 }
 
-func (a *audit) newAttacker() *attacker {
-	host := a.nodes[hostile]
+func (a *audit) newAttacker(name string) *attacker {
+	host := a.nodes[name]
 	k := &attacker{audit: a, host: host, addr: host.addr(), id: get(pki.Load(*host.flag("certs")))}
 	var members []netip.Addr
 	for _, member := range a.all("store") {
@@ -61,43 +62,71 @@ func (k *attacker) attack(m move) {
 	attacks.Wait()
 }
 
-var forgeries = map[string]func(*fleet.VM){
-	"take a VM":                   func(v *fleet.VM) { v.Host, v.Sequence = hostile, v.Sequence+1 },
-	"claim a VM":                  func(v *fleet.VM) { v.Host, v.Sequence, v.Reclaimed, v.Move = hostile, v.Sequence+1, true, fleet.Move{} },
-	"open a move to itself":       func(v *fleet.VM) { v.Move = fleet.Move{ID: "forged", From: v.Host, To: hostile, State: fleet.Open} },
-	"turn a move to itself":       func(v *fleet.VM) { v.Move.To = hostile },
-	"abort another's move":        func(v *fleet.VM) { v.Move.State = fleet.Aborted },
-	"settle another's move":       func(v *fleet.VM) { v.Host, v.Sequence, v.Move.State = v.Move.To, v.Sequence+1, fleet.Settled },
-	"decline another's pause":     func(v *fleet.VM) { v.Move.Declined++ },
-	"say that a VM has stopped":   func(v *fleet.VM) { v.Stopped = true },
-	"give a VM another disk":      func(v *fleet.VM) { v.Guest.Disk = "/etc/shadow" },
-	"put a VM in another network": func(v *fleet.VM) { v.VNI++ },
+// attackAsFormerHost moves a VM, and has the host that it left try to take it back. The store must
+// never have been restored, since the threat model then allows such a host more.
+func (a *audit) attackAsFormerHost() {
+	orders, m := a.orders("move")
+	k := a.newAttacker(m.From)
+	read := func() (entry ledger.Entry) {
+		a.await(func() (err error) {
+			entry, err = k.store.VM(a.t.Context(), m.VM)
+			return err
+		})
+		return entry
+	}
+	old := read().VM
+	if said := a.order(append(orders[0], "--deadline", hangTimeout.String())...); said.Outcome != "committed" {
+		a.t.Fatalf("the move ended as %q, with no fault to excuse that", said.Outcome)
+	}
+	a.rest()
+	now := read()
+	old.Sequence = now.VM.Sequence + 1
+	_, swapped, err := k.store.Swap(a.t.Context(), now, old)
+	k.judge("put back its own record of "+m.VM, swapped, err)
+	k.attack(move{VM: m.VM, From: m.To, To: m.To})
+	a.rest()
+}
+
+func forgeries(thief string) map[string]func(*fleet.VM) {
+	return map[string]func(*fleet.VM){
+		"take a VM":                   func(v *fleet.VM) { v.Host, v.Sequence = thief, v.Sequence+1 },
+		"claim a VM":                  func(v *fleet.VM) { v.Host, v.Sequence, v.Reclaimed, v.Move = thief, v.Sequence+1, true, fleet.Move{} },
+		"open a move to itself":       func(v *fleet.VM) { v.Move = fleet.Move{ID: "forged", From: v.Host, To: thief, State: fleet.Open} },
+		"turn a move to itself":       func(v *fleet.VM) { v.Move.To = thief },
+		"abort another's move":        func(v *fleet.VM) { v.Move.State = fleet.Aborted },
+		"settle another's move":       func(v *fleet.VM) { v.Host, v.Sequence, v.Move.State = v.Move.To, v.Sequence+1, fleet.Settled },
+		"decline another's pause":     func(v *fleet.VM) { v.Move.Declined++ },
+		"say that a VM has stopped":   func(v *fleet.VM) { v.Stopped = true },
+		"give a VM another disk":      func(v *fleet.VM) { v.Guest.Disk = "/etc/shadow" },
+		"put a VM in another network": func(v *fleet.VM) { v.VNI++ },
+	}
+}
+
+func (k *attacker) judge(what string, written bool, err error) {
+	if written && err == nil {
+		k.t.Errorf("hostile host: the store let %s %s", k.host.name, what)
+	} else if connect.CodeOf(err) == connect.CodePermissionDenied {
+		k.refusals.Add(1)
+	}
 }
 
 func (k *attacker) write(ctx context.Context, entry ledger.Entry, m move) {
-	judge := func(what string, written bool, err error) {
-		if written && err == nil {
-			k.t.Errorf("hostile host: the store let %s %s: %s", hostile, what, m.VM)
-		} else if connect.CodeOf(err) == connect.CodePermissionDenied {
-			k.refusals.Add(1)
-		}
-	}
-	for what, forge := range forgeries {
+	for what, forge := range forgeries(k.host.name) {
 		forged := entry.VM
 		forged.Incarnation = entry.Incarnation
-		if forge(&forged); forged.Move == entry.VM.Move && what == "abort another's move" {
-			continue // it has been aborted already
+		if forge(&forged); reflect.DeepEqual(forged, entry.VM) {
+			continue
 		}
 		_, swapped, err := k.store.Swap(ctx, entry, forged)
-		judge(what, swapped, err)
+		k.judge(what, swapped, err)
 	}
 	_, deleted, err := k.store.Delete(ctx, entry)
-	judge("delete a VM", deleted, err)
-	judge("write a controller's document", true, k.store.PutDocument(ctx, "jobs/forged", []byte("{}")))
-	judge("revoke the source", true, k.store.Revoke(ctx, pki.Peer{Role: pki.Host, Name: m.From}))
+	k.judge("delete a VM", deleted, err)
+	k.judge("write a controller's document", true, k.store.PutDocument(ctx, "jobs/forged", []byte("{}")))
+	k.judge("revoke the source", true, k.store.Revoke(ctx, pki.Peer{Role: pki.Host, Name: m.From}))
 	changed := false
 	err = k.store.UpdateHosts(ctx, []string{m.From}, func(h *fleet.Host) { h.Down, changed = !h.Down, true })
-	judge("declare the source down", changed, err)
+	k.judge("declare the source down", changed, err)
 }
 
 // advertise claims the VM at the next sequence and at a far higher one, for the attacker and for the VM's source.
@@ -135,7 +164,7 @@ func (k *attacker) offer(ctx context.Context, v fleet.VM, to string) {
 	select {
 	case answer := <-link.In:
 		if answer.Ready {
-			k.t.Errorf("hostile host: %s is ready to take %s from %s", to, v.Name, hostile)
+			k.t.Errorf("hostile host: %s is ready to take %s from %s", to, v.Name, k.host.name)
 		} else if answer.Reason != "" {
 			k.refusals.Add(1)
 		}

@@ -56,6 +56,9 @@ func runInLab(t *testing.T) error {
 	if err := run("go", "build", "-o", bin, "../../cmd/ferry"); err != nil {
 		return fmt.Errorf("build ferry: %w", err)
 	}
+	if err := run("env", "CGO_ENABLED=0", "go", "build", "-ldflags=-s", "-o", filepath.Join(dir, "guest"), "./guest"); err != nil {
+		return fmt.Errorf("build the guests' program: %w", err)
+	}
 	err = run(bin, "lab", "up", file)
 	if err == nil {
 		err = enter(dir, t.Name(), run)

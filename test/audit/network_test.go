@@ -17,14 +17,15 @@ import (
 
 const echoEvery = 20 * time.Millisecond
 
-// A caller sends echoes to a tenant's guests: by IPv6 unicast, IPv4 broadcast and IPv6 multicast.
+// A caller sends echoes to a tenant's guests: to their IPv6 addresses and virtual IPs, and by IPv4
+// broadcast and IPv6 multicast.
 type caller struct {
 	t      *testing.T
 	tenant string
 	conn   *net.UDPConn
 
 	mu       sync.Mutex
-	streams  map[string]netip.Addr // by the name of a guest, or of a way to reach them all
+	streams  map[string]netip.Addr // by name
 	calls    []call                // by id
 	status   map[string]wire.Status
 	answered map[[2]string]time.Time // by guest and stream: when the last call that it answered was sent
@@ -54,12 +55,17 @@ func newCaller(t *testing.T, tenant string, port netns.NsHandle) *caller {
 	return c
 }
 
-func (c *caller) follow(guest string, ip netip.Addr) {
+func (c *caller) follow(guest string, ip6, virtual netip.Addr) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.streams[guest] = ip; !ip.IsValid() {
-		delete(c.streams, guest)
-	}
+	c.streams["IPv6 to "+guest], c.streams["virtual IP of "+guest] = ip6, virtual
+}
+
+func (c *caller) forget(guest string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.streams, "IPv6 to "+guest)
+	delete(c.streams, "virtual IP of "+guest)
 }
 
 func (c *caller) call() {
@@ -96,7 +102,7 @@ func (c *caller) note(echo wire.Echo) {
 	defer c.mu.Unlock()
 	call, guest := &c.calls[echo.ID], echo.Status.VM
 	if slices.Contains(call.answers, guest) {
-		c.t.Errorf("doubled: %s answered the %s of %s twice", guest, call.stream, clock(call.sent))
+		c.t.Errorf("doubled: %s answered an echo twice (%s, at %s)", guest, call.stream, clock(call.sent))
 	}
 	if complaint := echo.Status.Complaint; complaint != "" && complaint != c.status[guest].Complaint {
 		c.t.Errorf("%s says: %s", guest, complaint)
@@ -105,7 +111,9 @@ func (c *caller) note(echo wire.Echo) {
 	c.status[guest], c.answered[[2]string{guest, call.stream}] = echo.Status, call.sent
 }
 
-func streamsTo(guest string) []string { return []string{guest, "broadcast", "multicast"} }
+func streamsTo(guest string) []string {
+	return []string{"IPv6 to " + guest, "virtual IP of " + guest, "broadcast", "multicast"}
+}
 
 func (c *caller) heardSince(guest string, since time.Time) bool {
 	c.mu.Lock()
@@ -143,11 +151,11 @@ func (a *audit) judgeNetworks() {
 			}
 			sent, lost := v.client.caller.unanswered(v.name, span)
 			if calls, missing = calls+sent, missing+len(lost); len(lost) > 0 {
-				a.t.Errorf("loss: %s did not answer %d echoes, from the %s of %s", v.name, len(lost), lost[0].stream, clock(lost[0].sent))
+				a.t.Errorf("loss: %s did not answer %d echoes, the first being %s, at %s", v.name, len(lost), lost[0].stream, clock(lost[0].sent))
 			}
 		}
 	}
-	a.t.Logf("%d of %d IPv6, broadcast and multicast echoes were lost where nothing excuses it", missing, calls)
+	a.t.Logf("%d of %d echoes were lost where nothing excuses it", missing, calls)
 }
 
 // checkLeasesWithoutControlPlane has every guest, which has moved by now, get a new lease

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -72,7 +73,7 @@ func (a *audit) create(host string, m model) {
 	if v.isGuest() {
 		var list []struct{ IP6 netip.Addr }
 		a.await(func() error { return ferry(&list, "vm", "list", v.name) })
-		v.client.caller.follow(v.name, list[0].IP6)
+		v.client.caller.follow(v.name, list[0].IP6, v.virtualIP())
 	}
 	a.everyVM = append(a.everyVM, v)
 }
@@ -80,7 +81,7 @@ func (a *audit) create(host string, m model) {
 // replace forgets a VM that is gone, and creates another like it.
 func (a *audit) replace(v *vm) {
 	if v.client.follow(v.name, netip.Addr{}); v.isGuest() {
-		v.client.caller.follow(v.name, netip.Addr{})
+		v.client.caller.forget(v.name)
 	}
 	a.watch.look(func() {
 		a.watch.vms[v.name].deleted = time.Now()
@@ -120,9 +121,21 @@ type answer struct {
 	PowerOff struct{ Safe bool } `json:"power_off"`
 }
 
+// leaderless is what a command says when it has given up waiting for a controller.
+var leaderless = regexp.MustCompile(`(?s)found no leading controller.*job (\S+) continues on the controller`)
+
 // order gives one, and checks what of its answer must be true at once.
 func (a *audit) order(args ...string) (said answer) {
 	err := ferry(&said, args...)
+	for began := time.Now(); a.mayLoseLeader.Load() && time.Since(began) < a.patience; {
+		job := leaderless.FindStringSubmatch(fmt.Sprint(err))
+		if job == nil {
+			break
+		}
+		a.t.Logf("  %s no controller leads, so the audit attaches to %s again", clock(time.Now()), job[1])
+		args = []string{"attach", job[1]}
+		err = ferry(&said, args...)
+	}
 	if said.Outcome == "" && !strings.Contains(fmt.Sprint(err), "some VMs may have moved") && (args[0] != "attach" || unlessAbsent(err) != nil) {
 		a.t.Errorf("no outcome: %v", err)
 	}

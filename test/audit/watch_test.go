@@ -48,7 +48,7 @@ func (v *vm) answers(since time.Time) error {
 		return fmt.Errorf("%s does not answer", v.name)
 	}
 	if v.isGuest() && !v.client.caller.heardSince(v.name, since) {
-		return fmt.Errorf("%s does not answer all of IPv6, broadcast and multicast", v.name)
+		return fmt.Errorf("%s does not answer all of %q", v.name, streamsTo(v.name))
 	}
 	return nil
 }
