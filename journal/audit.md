@@ -9,26 +9,52 @@ the promises alone, with its own client, faults and checks. It is `test/audit`, 
 
 ## What is promised, and how it was checked
 
-The audit takes only a running fleet from `ferry lab up`, and drives it with the operator's own commands.
+The audit takes only a running fleet from `ferry lab up`, and drives it with the operator's own commands. It has two fleets, which
+play the same kinds of episode: eight stand-ins, and three Linux guests under QEMU. The guests have raw or qcow2 disks, and are on two tenants'
+networks with the same addresses. They run the audit's own program, and the lab only packs it into an initrd. This command repeats all of it:
 
-| Promise | Evidence |
-| --- | --- |
-| One running copy | `/proc`, every 10 ms: once a copy has sent a frame, no earlier one sends another or changes a byte |
-| Identical memory | each move is held at `committed`, and the two memories are compared byte for byte, with no digest |
-| No confirmed write is undone or repeated | a client adds 1 to each VM's counter every 5 ms. Only `ferry recover` may set it back |
-| Never lost | a VM may vanish only if the audit killed the copy that owned it, and not while its move was unsettled |
-| Routes converge, and never go back | each host's kernel table. No sequence leads to two hosts, and at rest all agree with `/proc` |
-| Loss | under 50 ms of requests per move, with no fault or with one store member, controller or reflector lost |
-| Losing one of those costs no move | every move commits |
-| Answers are true | `committed`, `aborted`, `refused`, `lost`, `drained`, *safe to power off* and `ferry vm list`, against `/proc` and the tables |
-| Nothing is left over | after each episode every VM has one copy, answers, and is listed as running |
+    go test ./test/audit -v -timeout 1h -args -seed N -for 20m
 
-An *episode* is one move, three moves or a drain, under up to four faults that land on a phase or at a time. The audit kills,
+Without its arguments it plays only the written episodes, as CI does.
+
+| Promise | Made in | Evidence |
+| --- | --- | --- |
+| One running copy | promises, 1 | `/proc`, every 10 ms: once a copy has sent a frame, no earlier one sends another or changes a byte. A guest's bytes are compared once a second |
+| Identical memory | promises, 2 | each move is held at `committed`, and the two memories are compared byte for byte, with no digest |
+| No confirmed write is undone or repeated | promises, 3 | a client adds 1 to each VM's counter every 5 ms. Only `ferry recover` may set a stand-in's back, and nothing a guest's |
+| What a guest has flushed is on the storage | qemu | a guest logs each request on its disk and flushes before it replies, and reads the last sector back. After a power cut it boots and counts on from its log. At the end the audit finds every confirmed request in the image, and runs `qemu-img check` |
+| Never lost | promises, 3 | a VM may vanish only if the audit killed the copy that owned it, and not while its move was unsettled |
+| Routes converge, and never go back | promises, 4 | each host's kernel table. No sequence leads to two hosts, and at rest all agree with `/proc` |
+| Loss | promises, 5 | under 50 ms of requests per move, with no fault or with one store member, controller or reflector lost |
+| Losing one of those costs no move | promises | every move commits |
+| IPv6, virtual IPs, broadcast and multicast are neither lost nor doubled | promises, 5; networks | an echo of each kind goes to every guest every 20 ms. None may be lost under the faults of the row on loss, and none may be answered twice under any fault |
+| No tenant hears another; a guest cannot forge its address | networks | every echo names its tenant, and guests and clients both report a foreign one. Guests send a tenth of their IPv4 replies again from an address that is not theirs |
+| DHCP works after moves, with the control plane down | networks | guests have their addresses only from BusyBox's DHCP client and from router advertisements. With every store member, controller and reflector killed, each must answer, and get its lease again |
+| No VM is paused outside its window | maintenance | every pause of a scheduled drain or return is set against the times that the audit ordered. Some windows last 5 s, and a host, the controllers or the store are away until about their end. A pause may begin 500 ms late |
+| *Safe to power off* is true | maintenance | `ferry host check` is asked again and again during each drain and scheduled return, and each yes is set against `/proc` and the tables. Before each return the rack's power is cut at the first yes, under the rows on loss |
+| A return takes each VM home | maintenance | `/proc`, against where the VM was before the drain |
+| A hostile host takes no VM and no traffic | threat model | with a host's certificate, at any phase of others' moves: 14 kinds of forged write, three false routes to each reflector, and an offer that poses as the source. No write or offer may succeed, no route may lead to it, and it excuses no loss and no failed move. A VM's former host tries the same once, and replays its old record |
+| Answers are true | README | `committed`, `aborted`, `refused`, `lost`, `drained` and `ferry vm list`, against `/proc` and the tables |
+| Nothing is left over | lab | after each episode every VM has one copy, answers, and is listed as running |
+
+[A later section](#after-preparations-numbered-pauses-and-relays) has the rows for preparations, late pauses, lasting cuts and policies.
+
+An *episode* is one move, three moves, a drain or a return, under up to four faults that land on a phase or at a time. The audit kills,
 freezes, cuts off (one way, both, or from one peer) and cuts the power of agents, store members, the whole store, controllers
 and reflectors, which come back with their own, an old or an empty disk. It also kills and freezes keepers, and runs
 `ferry recover` at bad times.
 
-The audit does not check milliseconds, slowdown, `spread`, QEMU guests, or a power cut that drops unsynced writes.
+The audit does not check these promises. Each rests on the tests of those who wrote the code.
+
+| Not audited | Checked by |
+| --- | --- |
+| Milliseconds (`max_silence`, the 500 ms of routes, estimates), `max_slowdown` and `spread` | the lab's judge |
+| KVM, vhost-net, NFS, and storage that is slow, full or failing. The audit's disks are in one machine's memory | `test/hosts`, `test/diskfaults_test.go` |
+| A power cut that drops unsynced writes | no test in the lab |
+| Routers, FRR, DHCPv6, and a virtual IP's failover | `test/network_test.go`, `test/hosts` |
+| Windows under a wrong clock, and the window of a drain with no `--at` | the controller's tests and the simulation |
+| A hostile host that is a move's source or destination, that has an old permit after a restore, or that lies to a controller; tokens, revocation and quotas | the tests that [the threat model](../docs/threat-model.md#what-is-covered) names |
+| libvirt's domains | `test/hosts`: see [what that shows](#what-the-real-hosts-show-of-libvirt) |
 
 We planted two bugs to show that the audit can fail. With a source that resumes on a timeout, it reported two copies and an
 undone write. With the last pass left out, it reported memories that differ.
@@ -351,3 +377,30 @@ with VMs of its own can hide a forgotten host after a wipe.
 
 The replay also found one new defect. After a wipe, `ferry vm discard` waited for the stray copy's host to agree with the ledger, which a
 host with a stray copy never does. The command now has that host claim the record, and goes ahead if the ledger refuses the claim.
+
+## Guests, windows, networks and a hostile host
+
+An independent reader added the Linux guests and the rows for disks, networks, windows, returns and a hostile host to [the table](#what-is-promised-and-how-it-was-checked).
+Eight bugs were planted in Ferry to show that the new checks can fail.
+
+| Planted | The audit said |
+| --- | --- |
+| A window opens 1 s early | *paused at …, and its window is from …* |
+| A window lasts three times as long | the same |
+| `ferry host check` finds no blocker | *said to be safe to power off, and vm1 runs there* |
+| The store lets a stranger decline a pause | *the store let r2h1 decline another's pause* |
+| A reflector takes any claim that is one sequence ahead | *installed …, which leads to r2h1* |
+| The keeper drops one disk write in 50 during a move | *sector 667 does not hold what was written to it* |
+| The IPv6 frames of a pause are delivered twice | *doubled* |
+| The broadcasts of a pause are dropped | *did not answer … echoes* |
+
+### What the real hosts show of libvirt
+
+The audit has no libvirt, so this comes from reading `test/hosts/libvirt_test.go` and `libvirtfaults_test.go`. They run on emulated Debian hosts with KVM, and not in CI.
+
+| They show | They do not show |
+| --- | --- |
+| Three domains, with huge pages, UEFI, disks and two interfaces, are drained and returned ten times. Every IPv4 ping is answered, and the definitions come back unchanged | IPv6 or broadcast to a domain, or a domain in a scheduled window |
+| One copy runs when libvirtd, the agent or the keeper is killed, on either host, at six phases. The guest prints a count 20 times a second, and no number appears on both hosts' consoles | Two faults at once, a network cut, or a store that is lost in mid-move. Two copies that overlap for under 50 ms could go unseen |
+| A frozen agent leaves no domain paused | That the pause ends within `max_silence`, or that no packet is lost under those faults |
+| The guest finds 8.5 MiB of its memory, and eight blocks of each disk, as it wrote them | That the rest of its memory is identical, which Ferry does not promise. No client outside confirms a disk write |

@@ -104,8 +104,16 @@ func draw(r *rand.Rand) string {
 	return order + ": " + strings.Join(faults, ", ")
 }
 
+// A scale is what differs between a fleet of stand-ins and one of guests.
+type scale struct {
+	memory   int64         // of each VM
+	deadline time.Duration // of an order that faults may defeat; some outlast it
+	patience time.Duration // how long anything else may take
+}
+
 type audit struct {
 	*site
+	scale
 	t             *testing.T
 	random        *rand.Rand
 	watch         *watch
@@ -115,7 +123,6 @@ type audit struct {
 	clients       map[string]*client // by tenant
 	attacker      *attacker
 	image         linux.Image
-	patience      time.Duration // how long the fleet may take to come to rest
 
 	everyVM                 []*vm
 	preparations, schedules int
@@ -143,7 +150,7 @@ func TestStandIns(t *testing.T) {
 	if !enterLab(t) {
 		return
 	}
-	a := begin(t, 4<<20, hangTimeout)
+	a := begin(t, scale{memory: 4 << 20, deadline: 7 * time.Second, patience: hangTimeout})
 	a.clients[standIns] = newClient(t, standIns)
 	for _, host := range slices.Concat(places, places[:2]) {
 		a.create(host, model{tenant: standIns, dirtyRate: "2MB/s"})
@@ -191,9 +198,9 @@ func (a *audit) playAll(written []string) {
 	}
 }
 
-// begin restarts the agents so that they report to the audit. Every VM will have the same memory.
-func begin(t *testing.T, memory int64, patience time.Duration) *audit {
-	a := &audit{site: survey(), t: t, random: rand.New(rand.NewPCG(*seed, uint64(memory))), patience: patience, states: map[string]int{}, clients: map[string]*client{}}
+// begin restarts the agents so that they report to the audit.
+func begin(t *testing.T, s scale) *audit {
+	a := &audit{site: survey(), t: t, random: rand.New(rand.NewPCG(*seed, uint64(s.memory))), scale: s, states: map[string]int{}, clients: map[string]*client{}}
 	must(ferry(nil, "vm", "delete", "first-0"))
 	a.storm.Store(a.newStorm(nil, move{}))
 	socket := filepath.Join(home, "observer")
@@ -204,7 +211,7 @@ func begin(t *testing.T, memory int64, patience time.Duration) *audit {
 		}
 	}()
 	hosts := slices.Concat(a.all("r0"), a.all("r1"), a.all("r2"))
-	a.watch, a.attacker = newWatch(t, hosts, memory), a.newAttacker(hostile)
+	a.watch, a.attacker = newWatch(t, hosts, s.memory), a.newAttacker(hostile)
 	for _, n := range hosts {
 		n.kill()
 		n.args = append(n.args, "--observer", socket, "--hold", strings.Join(phases, ","))
@@ -276,10 +283,10 @@ func (a *audit) play(episode string) {
 	if tightened {
 		a.setMaxSilence(first.VM, maxSilence)
 	}
-	deadline := 7 * time.Second // which some faults outlast
+	deadline := a.deadline
 	mustMove := words[0] != "brief" && (excusesNothing(faults) || onlyDelays(kind, faults))
 	if mustMove {
-		deadline = hangTimeout
+		deadline = a.patience
 	} else if words[0] == "brief" {
 		deadline = briefWindow
 	}

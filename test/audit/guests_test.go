@@ -18,12 +18,10 @@ import (
 )
 
 const (
-	guestMemory = 128 << 20
-
 	// guestSilence allows for an emulator on a busy machine, and for comparing two memories in the pause.
 	guestSilence = "5s"
 
-	// guestTimeout takes the place of hangTimeout where a guest may have to boot.
+	// guestTimeout takes the place of hangTimeout for guests, which are slow to boot and to copy.
 	guestTimeout = 3 * time.Minute
 
 	kernelOptions = "console=ttyS0 quiet tsc=reliable no_timer_check cryptomgr.notests pti=off mitigations=off"
@@ -35,6 +33,7 @@ var guestEpisodes = []string{
 	"move: paused outwait source 0s",
 	"move: transferred kill source 300ms, committed kill destination 600ms",
 	"move: advertised crash destination 300ms",
+	"move: 0s crash source 300ms",
 	"scheduled return:",
 }
 
@@ -44,7 +43,7 @@ func TestGuests(t *testing.T) {
 	if !enterLab(t) {
 		return
 	}
-	a := begin(t, guestMemory, guestTimeout)
+	a := begin(t, scale{memory: 128 << 20, deadline: 20 * time.Second, patience: guestTimeout})
 	a.image = buildGuest()
 	for _, tenant := range []string{"shop", "rival"} {
 		must(ferry(nil, "network", "create", tenant, "--subnet", "10.1.0.0/16", "--subnet6", "fd00:1::/64"))

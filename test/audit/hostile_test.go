@@ -75,7 +75,7 @@ func (a *audit) attackAsFormerHost() {
 		return entry
 	}
 	old := read().VM
-	if said := a.order(append(orders[0], "--deadline", hangTimeout.String())...); said.Outcome != "committed" {
+	if said := a.order(append(orders[0], "--deadline", a.patience.String())...); said.Outcome != "committed" {
 		a.t.Fatalf("the move ended as %q, with no fault to excuse that", said.Outcome)
 	}
 	a.rest()

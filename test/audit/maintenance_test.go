@@ -61,7 +61,7 @@ func (a *audit) placement() map[string]string {
 func (a *audit) maintain(rack string) (homes map[string]string) {
 	homes = a.placement()
 	span := calm{from: time.Now(), moved: map[string]bool{}}
-	said := a.order("drain", rack, "--deadline", hangTimeout.String())
+	said := a.order("drain", rack, "--deadline", a.patience.String())
 	a.await(func() error { return ferry(nil, "host", "check", rack) })
 	a.watch.look(func() { a.checkSafe(rack) })
 	cut := a.newStorm(parseFaults("0s crash "+rack+" 300ms"), move{})

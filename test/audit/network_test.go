@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -40,6 +41,8 @@ type call struct {
 func newCaller(t *testing.T, tenant string, port netns.NsHandle) *caller {
 	c := &caller{t: t, tenant: tenant, conn: listenUDP(port, "udp"), status: map[string]wire.Status{}, answered: map[[2]string]time.Time{}}
 	inside(port, func() {
+		// A guest answers ARP for its virtual IP itself. If it is starved, the client must not give up and drop calls.
+		must(os.WriteFile("/proc/sys/net/ipv4/neigh/eth0/ucast_solicit", []byte("1000"), 0))
 		zone := fmt.Sprint(get(net.InterfaceByName("eth0")).Index)
 		c.streams = map[string]netip.Addr{"broadcast": netip.MustParseAddr("10.1.255.255"), "multicast": netip.IPv6LinkLocalAllNodes().WithZone(zone)}
 	})

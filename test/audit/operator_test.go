@@ -23,7 +23,7 @@ const maxSilence, laxSilence = "500ms", "10m"
 
 // ferry runs a command, and decodes into result whatever it prints.
 func ferry(result any, args ...string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), guestTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*guestTimeout)
 	defer cancel()
 	var stderr strings.Builder
 	cmd := exec.CommandContext(ctx, filepath.Join(home, "ferry"), append(args, "--json")...)
@@ -63,7 +63,7 @@ func (a *audit) create(host string, m model) {
 	if v.isGuest() {
 		v.ip, flags = netip.AddrFrom4([4]byte{10, 1, byte(100 + peers>>8), byte(peers)}), a.newGuest(v)
 	}
-	flags = append(flags, "--at", host, "--tenant", m.tenant, "--mac", v.mac, "--ip", v.ip.String(), "--memory", fmt.Sprint(a.watch.memory>>20, "MiB"))
+	flags = append(flags, "--at", host, "--tenant", m.tenant, "--mac", v.mac, "--ip", v.ip.String(), "--memory", fmt.Sprint(a.memory>>20, "MiB"))
 	a.watch.look(func() { a.watch.vms[v.name] = v })
 	a.await(func() error {
 		ferry(nil, "undrain", host[:len("r0")])

@@ -30,7 +30,7 @@ func (a *audit) prepare(first *move) *preparation {
 	a.await(func() error {
 		a.preparations++
 		p.id = fmt.Sprint("prepare-", a.preparations)
-		return ferry(nil, "drain", first.rack(), "--prepare", "--id", p.id, "--deadline", hangTimeout.String())
+		return ferry(nil, "drain", first.rack(), "--prepare", "--id", p.id, "--deadline", a.patience.String())
 	})
 	a.watch.look(func() {
 		for _, v := range a.watch.vms {
@@ -132,7 +132,7 @@ func (a *audit) nothingLeftOver() error {
 		return err
 	}
 	for _, h := range hosts {
-		if slices.Contains(places, h.Name) && h.Used != h.VMs*int(a.watch.memory) {
+		if slices.Contains(places, h.Name) && h.Used != h.VMs*int(a.memory) {
 			return fmt.Errorf("left over: %s has %d VMs, and %d bytes in use", h.Name, h.VMs, h.Used)
 		}
 	}
