@@ -51,6 +51,8 @@ type rig struct {
 
 	wrongRoutes []reflector.Difference // what an audit finds
 	nextHops    []string               // where every host's routes lead
+
+	routesWithheld bool // no agent answers NextHops
 }
 
 // newRig starts a cluster with the hosts r0h0, r0h1 and r1h0, of 1GiB each.
@@ -201,6 +203,9 @@ func (a listAgent) Status(context.Context, *connect.Request[agentv1.StatusReques
 func (a listAgent) NextHops(context.Context, *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {
 	a.rig.mu.Lock()
 	defer a.rig.mu.Unlock()
+	if a.rig.routesWithheld {
+		return nil, errors.New("the routes took too long to read")
+	}
 	return connect.NewResponse(&agentv1.NextHopsResponse{Addrs: a.rig.nextHops}), nil
 }
 

@@ -3,7 +3,9 @@ package cli
 import (
 	"fmt"
 	"net/netip"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -39,6 +41,7 @@ func TestNoVMIsBootedThatMayRunOnAHostWhichTheStoreHasForgotten(t *testing.T) {
 		defer r.mu.Unlock()
 		r.nextHops = []string{"10.0.0.99"}
 	})
+	r.awaitHostsReports()
 	for _, name := range names {
 		before := r.record(name)
 		for _, command := range []string{"vm start %s", "vm start %s --fenced", "vm create %s --at r0h0", "recover %s --boot"} {
@@ -52,6 +55,25 @@ func TestNoVMIsBootedThatMayRunOnAHostWhichTheStoreHasForgotten(t *testing.T) {
 	r.expect(3, "vm start reclaimed", "forgotten the host at 10.0.0.99")
 	r.expect(0, "host add gone --addr 10.0.0.99")
 	r.expect(0, "host down gone")
+	r.expect(0, "vm start reclaimed")
+}
+
+// The hosts report, but are too slow to read their routes, which would show the forgotten host.
+func TestNoVMIsBootedWhileTheSearchForForgottenHostsFails(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	withholdRoutes := func(withheld bool) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.routesWithheld = withheld
+	}
+	names := r.createUnprovenVMs(func() { withholdRoutes(true) })
+	r.awaitHostsReports()
+	for _, name := range names {
+		r.expect(3, "vm start "+name, "has not shown its routes")
+	}
+	r.wantNoCopies("r0h0")
+	withholdRoutes(false)
 	r.expect(0, "vm start reclaimed")
 }
 
@@ -99,6 +121,21 @@ func (r *rig) createUnprovenVMs(restore func()) (names []string) {
 		names = append(names, kind)
 	}
 	return names
+}
+
+// awaitHostsReports repeats a start that must be refused, until the reason is no longer
+// a host that the controller has yet to poll.
+func (r *rig) awaitHostsReports() {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		got := ferry(r.T, "vm start reclaimed --config "+r.config)
+		if got.code != 3 {
+			r.Fatalf("vm start ended with code %d\n%s", got.code, got.stderr)
+		}
+		if !strings.Contains(got.stderr, "has not reported since") {
+			return
+		}
+	}
+	r.Fatal("some host has never reported")
 }
 
 func (r *rig) expectRefusals(names []string, unheardHostIs string) {

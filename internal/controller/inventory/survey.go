@@ -20,6 +20,12 @@ import (
 // that starts afterwards cannot tell that others are missing. Hosts' kernels can:
 // their routes still lead to every host that had a VM.
 func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Blocker {
+	unheardWitnesses, blockers := inv.survey(ctx, place)
+	return append(unheardWitnesses, blockers...)
+}
+
+// survey keeps apart the blockers of the witnesses whose routes could not be read.
+func (inv *Inventory) survey(ctx context.Context, place string) (unheardWitnesses, blockers []*ferryv1.Blocker) {
 	_, oneHost := inv.Host(place)
 	mayBeInPlace := func(h Host) bool {
 		return h.HasAgent() && !h.Down && (plan.In(h.Host, place) || h.Rack == "" && !oneHost)
@@ -33,7 +39,7 @@ func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Block
 	}
 	inv.Ask(ctx, names...)
 
-	hops, witnesses, blockers := inv.nextHops(ctx, place)
+	hops, witnesses, unheardWitnesses := inv.nextHops(ctx, place)
 	inv.askUnproven(ctx, hops)
 	believed := inv.explainRoutes(ctx, witnesses, hops)
 	unregistered := maps.Clone(hops)
@@ -60,24 +66,30 @@ func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Block
 	for _, addr := range slices.Sorted(maps.Keys(unregistered)) {
 		blockers = append(blockers, forgottenHost(addr, unregistered[addr], claimants[addr], place))
 	}
-	return blockers
+	return unheardWitnesses, blockers
 }
 
 // FindForgottenHost returns the address of a host that the store has forgotten, and that may be
 // running the VM, or "". MayAlsoRun cannot know such a host, unless this controller saw its record.
-func (inv *Inventory) FindForgottenHost(ctx context.Context, vm fleet.VM) (addr string) {
+//
+// A search that finds none fails if a witness has not answered, since only that one may know of the host.
+func (inv *Inventory) FindForgottenHost(ctx context.Context, vm fleet.VM) (addr string, err error) {
 	inv.mu.RLock()
 	unproven := inv.isUnproven(vm)
 	inv.mu.RUnlock()
 	if !unproven {
-		return ""
+		return "", nil
 	}
-	for _, blocker := range inv.Survey(ctx, vm.Host) {
+	unheardWitnesses, blockers := inv.survey(ctx, vm.Host)
+	for _, blocker := range blockers {
 		if blocker.Kind == ferryv1.BlockedByStranger {
-			return blocker.Subject
+			return blocker.Subject, nil
 		}
 	}
-	return ""
+	if len(unheardWitnesses) > 0 {
+		return "", fmt.Errorf("%s has not shown its routes", unheardWitnesses[0].Subject)
+	}
+	return "", nil
 }
 
 // provedItsAddress reports whether a host's record explains all routes that lead to its
