@@ -45,6 +45,22 @@ Clock corrections, a restore from a backup and an agent that changes its rack we
 | The event of a schedule that expired gave its maintenance the stage `cancelled`. | The stage is `expired`. |
 | Once, ten VMs of 16 MiB were reported as 144 MiB sent, after retries while the store had no leader. | A new leader asks the sources about the moves whose end was not recorded. That lab was not played again. |
 
+## A second review
+
+Another reviewer, who had read only the guides, gave about 550 commands to labs of 4 racks at commit 0c8a66e, and also killed both controllers, the whole store and agents.
+There was again no false "safe to power off", no move outside a window, and no move to a held host. There were 16 wrong or misleading answers, in four classes.
+
+| Class | Findings | Change |
+| --- | --- | --- |
+| One word meant two things. | After `drain r1 --id r0`, `cancel r0` cancelled r1's schedule. | An id may not name a rack, host, VM or group. Choosing between the meanings at each command was considered, but left some jobs without any name. |
+| A command did something that it did not say. | `undrain` of a rack without a maintenance erased `host down`. A drain stopped a running return, and an undrain stopped a refused schedule, without a word. A drain gave stopped VMs away and "had no VMs to move", and the return's dry run said that they would not move. | Only the lifting of a hold declares a host up. Both commands name the job. A stopped VM has a task in a drain too, so the dry run, the outcome and the history all account for it. |
+| An answer repeated the order, and not the result. | A repeated `undrain --return --id` exited 0 after the rack had been drained again. "Back in service" was said of dead hosts. `host down` promised "safe" for a host that answered. A failed `resume` left the event `[done]`. `status` hid a pause, and showed a guess for a second after a job ended. A preparation counted VMs that another job had moved. | Each answer now looks at the hosts or the job as they are. `status` first checks any place that has no verdict yet. |
+| Advice could not help. | A refused return advised "undrain another rack". A schedule that expired while paused blamed its deadline. | The advice depends on where the VM may go, and the schedule blames the pause. |
+
 ## What is still wrong
 
+- With the agent of a drained host dead, `status` says `safe`, which is a latch, while `host check` says no. The guide now says so.
+- Giving a stopped VM to another host leaves no event, and `vm policy` lists a `max_silence` under 0.05 ms as `0ms`.
+- An id that was given before a host or VM of that name existed still hides that name.
+- A return that a drain has cut short is `committed` in the history, although its command exits 1.
 - After a new incarnation of the store, cancelling a preparation once reported that nothing had been sent. That was not traced.

@@ -70,9 +70,13 @@ func (c *console) mark(ctx context.Context, marks *ferryv1.MarkHostsRequest, don
 // to power off, even if only its agent has stopped.
 func warnOfVMsOnDownHosts(w io.Writer, hosts []*ferryv1.Host) {
 	for _, h := range hosts {
-		if h.MemoryUsed > 0 {
-			fmt.Fprintf(w, "  WARNING: %s has %s, and Ferry will now call it safe to power off. If only its agent has stopped, run: ferry host up %[1]s\n",
-				h.Name, show.Count(int(h.Vms), "VM"))
+		vms := show.Count(int(h.Vms), "VM")
+		switch {
+		case h.MemoryUsed == 0:
+		case h.Unreachable:
+			fmt.Fprintf(w, "  WARNING: %s has %s, and they no longer keep Ferry from calling it safe to power off. If only its agent has stopped, run: ferry host up %[1]s\n", h.Name, vms)
+		default:
+			fmt.Fprintf(w, "  WARNING: %s has %s, and its agent answers. While it runs VMs, Ferry declares it up again.\n", h.Name, vms)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 
 	"github.com/spf13/cobra"
 )
@@ -49,7 +50,11 @@ cut. A script must run "ferry host check" before it cuts the power.`,
 	order.excludeFlag(cmd)
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
 		order.Drain = args[0]
-		order.Also = args[1:]
+		for i, place := range args {
+			if !slices.Contains(args[:i], place) && i > 0 {
+				order.Also = append(order.Also, place)
+			}
+		}
 		return c.run(ctx, order)
 	})
 }

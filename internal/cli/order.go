@@ -146,7 +146,10 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 func (c *console) conclude(ctx context.Context, job *ferryv1.Job) error {
 	if !c.json {
 		show.Outcome(c.out, job)
-		c.showHolds(ctx, job)
+	}
+	homes := c.hostsAfterReturn(ctx, job)
+	if !c.json && len(homes) > 0 {
+		show.Reopened(c.out, "back in service", job.Order.ReturnTo, homes)
 	}
 	result := jobResult{job: job}
 	if job.Outcome == ferryv1.Drained {
@@ -167,6 +170,9 @@ func (c *console) conclude(ctx context.Context, job *ferryv1.Job) error {
 	if result.isUndone() {
 		return fmt.Errorf("job %s has ended, but %s is no longer empty and closed, or holds a copy that no drain can move\n  try: follow the advice above; a new drain needs another --id", job.Order.Id, show.Names(job.Order.Places()))
 	}
+	if job.Outcome == ferryv1.Committed && isInMaintenance(job.Order.ReturnTo, homes) {
+		return fmt.Errorf("job %s has ended, but %s has been drained again\n  try: ferry status; a new return needs another --id", job.Order.Id, job.Order.ReturnTo)
+	}
 	if slices.ContainsFunc(job.Moves, (*ferryv1.Task).Damaged) {
 		return errors.New("a VM's memory was corrupted during its move; see \"The memory check failed\" in the runbook")
 	}
@@ -181,16 +187,28 @@ func (c *console) conclude(ctx context.Context, job *ferryv1.Job) error {
 	return exitError{code: exitFailed}
 }
 
-// showHolds says which of its hosts a return has reopened. The job's outcome stands even if
-// that cannot be found out.
-func (c *console) showHolds(ctx context.Context, job *ferryv1.Job) {
+// hostsAfterReturn lists the hosts that a return should have reopened. It is nil for any other
+// job, and if the hosts cannot be listed: the job's outcome stands even then.
+func (c *console) hostsAfterReturn(ctx context.Context, job *ferryv1.Job) []*ferryv1.Host {
 	place := job.Order.ReturnTo
 	if place == "" || job.Outcome == ferryv1.Refused || job.Outcome == ferryv1.Planned || job.Preparation != nil {
-		return
+		return nil
 	}
-	if list, err := c.ListHosts(ctx, &ferryv1.ListHostsRequest{At: place}); err == nil {
-		show.Reopened(c.out, "back in service", place, list.Hosts)
+	list, _ := c.ListHosts(ctx, &ferryv1.ListHostsRequest{At: place})
+	return list.GetHosts()
+}
+
+// isInMaintenance reports whether a maintenance of exactly that place holds any of the hosts.
+// A return ends every such maintenance.
+func isInMaintenance(place string, hosts []*ferryv1.Host) bool {
+	for _, host := range hosts {
+		for _, hold := range host.Holds {
+			if hold.Maintenance != "" && hold.Place == place {
+				return true
+			}
+		}
 	}
+	return false
 }
 
 // A jobResult is a job that has ended and, after a drain, the answer to what

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -32,7 +33,7 @@ A schedule is AT RISK if its dry run would be refused now, or if it is paused.
 		Args: cobra.NoArgs,
 	}
 	return asOperator(cmd, noNames, func(ctx context.Context, c *console, _ []string) error {
-		list, err := c.ListMaintenances(ctx, &ferryv1.ListMaintenancesRequest{})
+		list, err := c.listCheckedMaintenances(ctx)
 		if err != nil {
 			return err
 		}
@@ -42,4 +43,25 @@ A schedule is AT RISK if its dry run would be refused now, or if it is paused.
 		}
 		return c.print(listJSON(list.Maintenances), func(w io.Writer) { show.Status(w, list.Maintenances, hosts.Hosts) })
 	})
+}
+
+// listCheckedMaintenances first checks the places whose jobs have only just ended. The controller
+// would do so within a few seconds, and until then their stages are guesses.
+func (c *console) listCheckedMaintenances(ctx context.Context) (*ferryv1.ListMaintenancesResponse, error) {
+	list, err := c.ListMaintenances(ctx, &ferryv1.ListMaintenancesRequest{})
+	if err != nil || !slices.ContainsFunc(list.Maintenances, isUnchecked) {
+		return list, err
+	}
+	brief, cancel := context.WithTimeout(ctx, statusCheckTimeout)
+	defer cancel()
+	for _, m := range list.Maintenances {
+		if isUnchecked(m) {
+			_, _ = c.checkPowerOff(brief, m.Place, 0) // the controller notes the answer in the maintenance
+		}
+	}
+	return c.ListMaintenances(ctx, &ferryv1.ListMaintenancesRequest{})
+}
+
+func isUnchecked(m *ferryv1.Maintenance) bool {
+	return (m.Stage == "draining" || m.Stage == "partial") && m.Opens == nil && m.NotSafe == ""
 }

@@ -48,3 +48,6 @@ const (
 // The rests between two surveys of `ferry authority check --wait`. A survey shakes hands with
 // every daemon. Both are guesses.
 const firstSurveyRest, lastSurveyRest = time.Second, 15 * time.Second
+
+// statusCheckTimeout is how long "ferry status" waits for checks, which hosts that do not answer can hold up. It is a guess.
+const statusCheckTimeout = 3 * time.Second

@@ -50,12 +50,22 @@ the moves begin. They are no longer safe to power off, since memory is copied to
 }
 
 func (c *console) undrain(ctx context.Context, place string) error {
+	before, err := c.ListMaintenances(ctx, &ferryv1.ListMaintenancesRequest{})
+	if err != nil {
+		return err
+	}
 	done, err := c.Undrain(ctx, &ferryv1.UndrainRequest{Place: place})
 	if err != nil {
 		return err
 	}
 	err = c.print(listJSON(done.Hosts), func(w io.Writer) {
-		show.Reopened(w, "back in service", place, done.Hosts)
+		if len(done.Lifted) > 0 || allClosed(done.Hosts) {
+			show.Reopened(w, "back in service", place, done.Hosts)
+		} else {
+			fmt.Fprintf(w, "no maintenance holds %s; see ferry status\n", place)
+			show.Reopened(w, "already open", place, done.Hosts)
+		}
+		show.CalledOff(w, done.Lifted, before.Maintenances)
 		list, _ := c.ListMaintenances(ctx, &ferryv1.ListMaintenancesRequest{}) // only for a reminder
 		show.StillToCome(w, place, list.GetMaintenances())
 	})

@@ -8,8 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/inventory"
-	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -38,11 +36,6 @@ func (c *Controller) Undrain(ctx context.Context, req *ferryv1.UndrainRequest) (
 	names := hostNames(hosts)
 	lifted, err := t.jobs.Undrain(ctx, req.Place, names)
 	if err != nil {
-		return nil, err
-	}
-
-	down := hostNames(slices.DeleteFunc(hosts, func(h inventory.Host) bool { return !h.Down }))
-	if err := c.ledger.UpdateHosts(ctx, down, func(h *fleet.Host) { h.Down = h.Down && h.Cordoned }); err != nil {
 		return nil, err
 	}
 	described, err := c.describeChangedHosts(ctx, t, names, false)

@@ -17,3 +17,11 @@ func (r *SubmitJobResponse) Refusal() (reason string, refused bool) {
 	}
 	return reason, r.GetJob().GetOutcome() == Refused
 }
+
+// Refusal says that a job could not be steered, because it had ended.
+func (r *SteerJobResponse) Refusal() (reason string, refused bool) {
+	if !r.GetJob().Over() {
+		return "", false
+	}
+	return "the job had already ended", true
+}

@@ -281,7 +281,7 @@ type Job struct {
 	Excluded []string `protobuf:"bytes,20,rep,name=excluded,proto3" json:"excluded,omitempty"`
 	// The store's incarnation when the job was last recorded. Only the ledger has this.
 	Incarnation string `protobuf:"bytes,21,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The schedules and the prepared returns whose place it takes, by id.
+	// The schedules and the returns whose place it takes, by id.
 	Replaces []string `protobuf:"bytes,22,rep,name=replaces,proto3" json:"replaces,omitempty"`
 	// Of two jobs that run at the same time, the later has the higher serial, whatever the clocks said.
 	Serial        int64 `protobuf:"varint,30,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -515,7 +515,9 @@ type Maintenance struct {
 	// The store's incarnation when it was last recorded. Only the ledger has this.
 	Incarnation string `protobuf:"bytes,16,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The hosts that its drains avoid, unless they have their own `exclude`.
-	Excluded      []string `protobuf:"bytes,17,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	Excluded []string `protobuf:"bytes,17,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	// Its job is paused.
+	Paused        bool `protobuf:"varint,18,opt,name=paused,proto3" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,6 +669,13 @@ func (x *Maintenance) GetExcluded() []string {
 		return x.Excluded
 	}
 	return nil
+}
+
+func (x *Maintenance) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 // A Preparation is the state of a job that copies ahead of a drain.
@@ -1953,7 +1962,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\bexcluded\x18\x14 \x03(\tR\bexcluded\x12 \n" +
 	"\vincarnation\x18\x15 \x01(\tR\vincarnation\x12\x1a\n" +
 	"\breplaces\x18\x16 \x03(\tR\breplaces\x12\x16\n" +
-	"\x06serial\x18\x1e \x01(\x03R\x06serial\"\xc9\x04\n" +
+	"\x06serial\x18\x1e \x01(\x03R\x06serial\"\xe1\x04\n" +
 	"\vMaintenance\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
@@ -1972,7 +1981,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x05homes\x18\x0e \x03(\v2 .ferry.v1.Maintenance.HomesEntryR\x05homes\x12\x10\n" +
 	"\x03vms\x18\x0f \x01(\x05R\x03vms\x12 \n" +
 	"\vincarnation\x18\x10 \x01(\tR\vincarnation\x12\x1a\n" +
-	"\bexcluded\x18\x11 \x03(\tR\bexcluded\x1a8\n" +
+	"\bexcluded\x18\x11 \x03(\tR\bexcluded\x12\x16\n" +
+	"\x06paused\x18\x12 \x01(\bR\x06paused\x1a8\n" +
 	"\n" +
 	"HomesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -35,8 +35,13 @@ const (
 // count against the job's outcome.
 const Skipped = "skipped"
 
-// HomeAgain is the reason of a Skipped Task whose VM is stopped, and has been given back to its home.
-const HomeAgain = "the VM is stopped, and belongs to its home again"
+// The reasons of a Skipped Task whose VM is stopped. A drain or a return gives such a VM to its
+// next host once the other VMs have moved, and does not start it.
+const (
+	ToReassign = "the VM is stopped, and is still to be given to another host"
+	Reassigned = "the VM is stopped, and belongs to another host now"
+	HomeAgain  = "the VM is stopped, and belongs to its home again"
+)
 
 // The states of a Task that has not ended, besides Prepared.
 const (

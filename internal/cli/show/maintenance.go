@@ -25,6 +25,8 @@ func Status(w io.Writer, maintenances []*ferryv1.Maintenance, hosts []*ferryv1.H
 		stage := m.Stage
 		if m.AtRisk != "" {
 			stage += ", AT RISK"
+		} else if m.Paused {
+			stage += ", paused"
 		}
 		closed := "no"
 		if m.Held {
@@ -94,10 +96,32 @@ func Reopened(w io.Writer, done, place string, hosts []*ferryv1.Host) {
 	for _, h := range holdsOf(hosts) {
 		fmt.Fprintf(w, "  %v still holds %s; to lift it: %s\n", h.Hold, Names(h.hosts), h.Cure())
 	}
+	warnOfAbsentHosts(w, open)
 	if len(open) > 0 {
 		// An operator should notice a host that has given itself more memory while it was closed.
 		largest := slices.MaxFunc(open, func(a, b *ferryv1.Host) int { return cmp.Compare(a.Memory, b.Memory) })
 		fmt.Fprintf(w, "  the largest, %s, offers %v for VMs\n", largest.Name, fleet.Bytes(largest.Memory))
+	}
+}
+
+// warnOfAbsentHosts names the hosts that nothing holds, and that take no VMs all the same.
+func warnOfAbsentHosts(w io.Writer, open []*ferryv1.Host) {
+	for _, h := range open {
+		switch {
+		case h.Down:
+			fmt.Fprintf(w, "  WARNING: %s is declared down, and takes no VMs; once it is powered on, run: ferry host up %[1]s\n", h.Name)
+		case h.Unreachable:
+			fmt.Fprintf(w, "  WARNING: %s does not answer, and takes no VMs; if it stays powered off, run: ferry host down %[1]s\n", h.Name)
+		}
+	}
+}
+
+// CalledOff names the schedules that an undrain has ended, because their windows were open.
+func CalledOff(w io.Writer, lifted []string, before []*ferryv1.Maintenance) {
+	for _, m := range before {
+		if slices.Contains(lifted, m.Name) && m.Stage == "draining" && m.Opens != nil {
+			fmt.Fprintf(w, "  job %s was still trying to drain %s, and no longer does\n", m.Job, m.Place)
+		}
 	}
 }
 

@@ -120,6 +120,8 @@ func headline(job *ferryv1.Job) string {
 		return fmt.Sprintf("%s moved in %s, and %s may not be empty", all, Time(took(job)), drain)
 	case len(job.Plan.GetUnmanaged()) > 0:
 		return fmt.Sprintf("%s moved in %s, and %s %s cordoned", all, Time(took(job)), drain, is)
+	case drain != "" && len(moved) == 0 && len(job.Moves) > 0:
+		return fmt.Sprintf("%s had no running VMs to move, and %s cordoned", drain, is)
 	case drain != "" && len(moved) == 0:
 		return fmt.Sprintf("%s had no VMs to move, and %s cordoned", drain, is)
 	case drain != "":
@@ -238,9 +240,14 @@ func skipped(w io.Writer, job *ferryv1.Job) {
 	moves := slices.DeleteFunc(inState(job, ferryv1.Skipped), func(m *ferryv1.Task) bool { return m.Reason == "" })
 	for _, same := range groupBy(moves, (*ferryv1.Task).GetReason, len(moves)) {
 		names := Names(each(same.items, (*ferryv1.Task).GetVm))
-		if same.key == ferryv1.HomeAgain {
+		switch same.key {
+		case ferryv1.ToReassign:
+			fmt.Fprintf(w, "  stopped, and still to be given to another host: %s\n", names)
+		case ferryv1.Reassigned:
+			fmt.Fprintf(w, "  given to another host, and still stopped: %s\n", names)
+		case ferryv1.HomeAgain:
 			fmt.Fprintf(w, "  back home, and still stopped: %s\n", names)
-		} else {
+		default:
 			fmt.Fprintf(w, "  not moved: %s: %s\n", names, same.key)
 		}
 	}
@@ -271,8 +278,8 @@ func refusal(w io.Writer, job *ferryv1.Job) {
 		reasons(w, blockers)
 	}
 	notAllRun := slices.ContainsFunc(blockers, func(b *ferryv1.Blocker) bool { return b.Kind == "busy" }) // in doubt, or lost
-	if len(job.Moves) > 0 && !notAllRun {
-		fmt.Fprintf(w, "  %s; nothing was changed\n", stillRunning(job.Moves))
+	if refused := inState(job, ferryv1.Refused); len(refused) > 0 && !notAllRun {
+		fmt.Fprintf(w, "  %s; nothing was changed\n", stillRunning(refused))
 	} else {
 		fmt.Fprintln(w, "  nothing was changed")
 	}
@@ -314,7 +321,7 @@ func cures(w io.Writer, blockers []*ferryv1.Blocker) {
 
 func dryRun(w io.Writer, job *ferryv1.Job) {
 	fmt.Fprintf(w, "planned: %s\n", planLine(job))
-	if len(job.Moves) > 0 {
+	if len(job.Moves) > len(inState(job, ferryv1.Skipped)) {
 		t := newTable(w, "  VM", "MEMORY", "WRITES", "FROM", "TO", "SENDS", "SILENCE", "SLOWDOWN")
 		for _, m := range job.Moves {
 			if f := m.Forecast; m.State != ferryv1.Refused && f != nil {

@@ -31,6 +31,9 @@ func (r *Runner) Submit(ctx context.Context, req *ferryv1.SubmitJobRequest, user
 	if err := job.CheckOrder(order); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	if r.namesPartOfFleet(order.Id) {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%q is the name of a rack, host, VM or group, so commands could not tell which job it means; choose another --id", order.Id))
+	}
 	draft := job.New(order, user, time.Now())
 	draft.CountWait(req.Waited.AsDuration())
 
@@ -47,6 +50,13 @@ func (r *Runner) Submit(ctx context.Context, req *ferryv1.SubmitJobRequest, user
 		return nil, err
 	}
 	return draft.Describe(draft.Ended), nil
+}
+
+// namesPartOfFleet reports whether an operator could use the name to mean the jobs that concern something.
+func (r *Runner) namesPartOfFleet(name string) bool {
+	_, errPlace := r.fleet.HostsOf(name)
+	_, errVMs := r.fleet.VMsNamed([]string{name})
+	return errPlace == nil || errVMs == nil
 }
 
 // claimID returns the job that has the draft's id, once that has been admitted. If there is

@@ -395,3 +395,28 @@ func TestOnlyAnOperatorCancelsAMaintenance(t *testing.T) {
 		}
 	})
 }
+
+func TestAScheduleThatExpiresWhilePausedBlamesThePause(t *testing.T) {
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0", At: in(10 * time.Second), Deadline: durationpb.New(10 * time.Second)})
+		s.steer(&ferryv1.SteerJobRequest{Id: "j", Paused: new(true)})
+		if why := s.expect("j", ferryv1.Expired).Holdup.GetReason(); !strings.Contains(why, "paused by tester") {
+			t.Errorf("the schedule says that it expired because %q", why)
+		}
+	})
+}
+
+func TestAPreparationCountsOnlyTheVMsThatAreStillItsOwn(t *testing.T) {
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.submit(&ferryv1.Order{Id: "ahead", Drain: "r0", Prepare: true})
+		before, err := s.Get("ahead")
+		s.must(err)
+		s.run(&ferryv1.Order{Move: []string{before.Moves[0].Vm}}, ferryv1.Committed)
+		time.Sleep(time.Second)
+		after, err := s.Get("ahead")
+		s.must(err)
+		if p := after.Progress; p.Moved != 0 || p.Vms != 3 {
+			t.Errorf("the preparation says that it has moved %d of %d VMs", p.Moved, p.Vms)
+		}
+	})
+}

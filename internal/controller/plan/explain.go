@@ -24,7 +24,7 @@ func (p *placer) explain(m *Transfer, left []*Transfer) Blocker {
 	}
 	if len(able) == 0 {
 		return Blocker{Hypervisor, m, fmt.Sprintf("%s cannot run on %s", m.VM.Name, wantedPlace(m)),
-			hosts[0].Name + ": " + m.Barred[hosts[0].Name], "set that host up like " + m.From + ", or choose another host"}
+			hosts[0].Name + ": " + m.Barred[hosts[0].Name], "set that host up like " + m.From + ", or " + otherHost(m)}
 	}
 	fast := filter(able, func(n *node) bool { return p.fastEnough(m, n) })
 	if len(fast) == 0 {
@@ -43,16 +43,32 @@ func (p *placer) explain(m *Transfer, left []*Transfer) Blocker {
 // excludeFewer also has to make sense for a drain that has its exclusions from an earlier one.
 const excludeFewer = "give an --exclude that names fewer hosts"
 
+// otherHost advises how to get past a destination that will not do.
+func otherHost(m *Transfer) string {
+	if m.Job.Homeward {
+		return "leave such VMs where they are with --partial"
+	}
+	return "choose another host"
+}
+
+// moreHosts advises how to give a move more destinations. Opening a rack helps only a move that may go anywhere.
+func moreHosts(m *Transfer) string {
+	if m.Within == "" {
+		return "undrain another rack"
+	}
+	return otherHost(m)
+}
+
 // cannotSpread explains a VM whose group is already wherever it could go.
 func cannotSpread(m *Transfer, hosts int) Blocker {
 	if m.VM.Policy.SpreadRacks {
 		return Blocker{Spread, m, fmt.Sprintf("%s may not share a rack with another VM of %s", m.VM.Name, m.VM.Group),
 			fmt.Sprintf("each of the %d hosts that could take %s is in a rack that already has a VM of that group, or is about to", hosts, m.VM.Name),
-			fmt.Sprintf("undrain another rack, or run `ferry vm policy %s --spread-racks=false`", m.VM.Group)}
+			fmt.Sprintf("%s, or run `ferry vm policy %s --spread-racks=false`", moreHosts(m), m.VM.Group)}
 	}
 	return Blocker{Spread, m, fmt.Sprintf("%s may not share a host with another VM of %s", m.VM.Name, m.VM.Group),
 		fmt.Sprintf("each of the %d hosts that could take %s already runs a VM of that group, or is about to", hosts, m.VM.Name),
-		"undrain more hosts, or turn off spread for " + m.VM.Group}
+		moreHosts(m) + ", or turn off spread for " + m.VM.Group}
 }
 
 // Excluded is the reason in Transfer.Barred for a host that the operator has ruled out.
@@ -85,16 +101,16 @@ func noneOpen(m *Transfer, hosts []*node) Blocker {
 	}
 	if len(hosts) == 1 && hosts[0].Name == m.Within {
 		why := "that host does not answer"
-		cure := "start the agent on " + m.Within + ", or choose another host"
+		cure := "start the agent on " + m.Within + ", or " + otherHost(m)
 		if down+cordoned > 0 {
 			why = "that host is cordoned, being drained or declared down"
-			cure = "choose another host"
+			cure = otherHost(m)
 		}
 		if down > 0 {
-			cure = "ferry host up " + m.Within + ", or choose another host"
+			cure = "ferry host up " + m.Within + ", or " + otherHost(m)
 		}
 		if holds := hosts[0].Holds; len(holds) > 0 {
-			cure = holds[0].Cure() + ", or choose another host"
+			cure = holds[0].Cure() + ", or " + otherHost(m)
 		}
 		return Blocker{Closed, m, fmt.Sprintf("%s cannot go to %s: %s", m.VM.Name, m.Within, why), "", cure}
 	}
@@ -108,7 +124,7 @@ func noRoom(m *Transfer, hosts []*node, left []*Transfer) Blocker {
 	if roomiest.free >= m.VM.Memory && !roomiest.hasVCPUsFor(m) {
 		return Blocker{Room, m, fmt.Sprintf("%s needs %d vCPUs, and there is no room for it on %s", m.VM.Name, m.VM.Guest.CPUs, wantedPlace(m)),
 			fmt.Sprintf("after the other moves, %s has the most free memory, but only %d of its %d vCPUs free", roomiest.Name, max(roomiest.freeVCPUs, 0), roomiest.VCPUs),
-			"stop some guests there, raise vcpus in the agents' configuration, or undrain another rack"}
+			"stop some guests there, raise vcpus in the agents' configuration, or " + moreHosts(m)}
 	}
 	var short fleet.Bytes
 	for _, other := range left {
@@ -116,7 +132,7 @@ func noRoom(m *Transfer, hosts []*node, left []*Transfer) Blocker {
 	}
 	return Blocker{Room, m, fmt.Sprintf("%s needs %v, and there is no room for it on %s", m.VM.Name, m.VM.Memory, wantedPlace(m)),
 		fmt.Sprintf("after the other moves, the most free memory on any one host is %v, on %s; %v in all has nowhere to go", max(roomiest.free, 0), roomiest.Name, short),
-		"free some memory there, or undrain another rack"}
+		"free some memory there, or " + moreHosts(m)}
 }
 
 // tooHot explains a VM that writes too fast for even the best of its paths.
@@ -157,7 +173,7 @@ func (p *placer) tooHot(m *Transfer, hosts []*node) Blocker {
 // looserPolicy finds the least change of policy with which the move would fit.
 func looserPolicy(m *Transfer, rate fleet.Rate, now precopy.Forecast) string {
 	cure := ""
-	if m.Within != "" {
+	if m.Within != "" && !m.Job.Homeward {
 		cure = "omit --to so that ferry picks a host, or "
 	}
 	policy := m.VM.Policy

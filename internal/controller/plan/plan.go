@@ -84,6 +84,7 @@ type Job struct {
 	Pace     float64       // how many handovers a second the reflectors can tell of; zero for any number
 	Paused   bool          // no more of its moves begin to copy
 	Ahead    bool          // its moves only copy ahead of a drain: see ahead.go
+	Homeward bool          // each of its VMs may go only to its home, so advice must not name other hosts
 
 	AheadLimit  fleet.Rate    // a cap that holds only while the job copies ahead; zero for none
 	UntilWindow time.Duration // for which it copies ahead; zero if it has no window

@@ -80,8 +80,10 @@ func (p Player) undrain(ctx context.Context, played *record.Step, step scenario.
 		played.Opens = time.Now()
 		return p.runJob(ctx, played, step, &ferryv1.Order{ReturnTo: step.Subject})
 	}
-	_, err = p.Bed.API.Undrain(ctx, &ferryv1.UndrainRequest{Place: step.Subject})
-	return err
+	if _, err := p.Bed.API.Undrain(ctx, &ferryv1.UndrainRequest{Place: step.Subject}); err != nil {
+		return err
+	}
+	return p.markDown(ctx, []string{step.Subject}, false) // a host may have been off without a maintenance
 }
 
 func (p Player) hostsOf(step scenario.Step) []*testbed.Node {

@@ -148,7 +148,9 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 	switch {
 	case slices.ContainsFunc(t.Blockers, refuses):
 		for _, task := range j.Tasks {
-			task.SetState(TaskRefused, cmp.Or(task.Reason, "the job was refused as a whole"))
+			if task.State != TaskSkipped {
+				task.SetState(TaskRefused, cmp.Or(task.Reason, "the job was refused as a whole"))
+			}
 		}
 		j.End(JobRefused, now)
 	case j.Order.DryRun:

@@ -80,7 +80,8 @@ func (j *Job) progress(now time.Time) *ferryv1.Progress {
 	var done, all float64
 	for _, t := range j.Tasks {
 		bytes := float64(cmp.Or(t.forecast.GetBytes(), int64(t.VM.Memory)))
-		if t.State != TaskSkipped {
+		movedByAnother := j.Ahead && t.State == TaskCommitted
+		if t.State != TaskSkipped && !movedByAnother {
 			p.Vms++
 			all += bytes
 		}
@@ -91,6 +92,7 @@ func (j *Job) progress(now time.Time) *ferryv1.Progress {
 			p.Sent += int64(t.Attempt.SentForJob())
 		}
 		switch {
+		case movedByAnother:
 		case j.Ahead && (t.State == TaskPrepared || t.State == TaskTakenOver): // a drain has all of such a move before it
 			done += bytes
 		case t.State == TaskCommitted:

@@ -42,7 +42,7 @@ func (s *State) Assign(draft *Job, hostsOf map[string][]string, v *View) {
 		}
 	}
 	for _, earlier := range s.Live() {
-		if !earlier.Ahead || !slices.ContainsFunc(all, earlier.serves) {
+		if !slices.ContainsFunc(all, earlier.serves) {
 			continue
 		}
 		undone := earlier.waitsForWindow() || earlier.IsReturn() && draft.IsDrain()

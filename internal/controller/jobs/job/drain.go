@@ -10,14 +10,16 @@ import (
 )
 
 // AddVMsToDrain gives a drain or a preparation a task for each VM that is in its place now, however
-// the VM came there. It leaves out VMs that are stopped, or of which the place holds no copy.
+// the VM came there. It leaves out those of which the place holds no copy, unless they are
+// stopped. A stopped VM's task is skipped, and only tells the operator what becomes of the VM.
 func (j *Job) AddVMsToDrain(v *View) {
 	if !j.HasPlace() || j.Preparation.Ending != "" {
 		return
 	}
 	var found []string
 	for name, vm := range v.VMs { // any order
-		if vm.Absent || vm.Stopped || !j.Has(vm.Host) {
+		hasNoCopy := vm.Absent || vm.Stopped
+		if !j.Has(vm.Host) || hasNoCopy && !canReassign(vm) {
 			continue
 		}
 		t := j.ByVM[name]
@@ -35,7 +37,11 @@ func (j *Job) AddVMsToDrain(v *View) {
 	}
 	slices.Sort(found)
 	for _, name := range found {
-		j.Add(v.VMs[name].Spec, v.VMs[name].Host)
+		vm := v.VMs[name]
+		t := j.Add(vm.Spec, vm.Host)
+		if canReassign(vm) {
+			t.SetState(TaskSkipped, ferryv1.ToReassign)
+		}
 	}
 }
 

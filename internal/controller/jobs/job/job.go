@@ -41,7 +41,7 @@ type Job struct {
 	maintenances []*maintenance.Maintenance // none for a move
 	hosts        []string                   // of its places, in order
 	hostsByPlace map[string][]string        // of a draft: those that its maintenances are to get
-	replaces     []string                   // the schedules that it drops, by id
+	replaces     []string                   // the schedules and returns that it drops, by id
 	isRedraft    bool                       // it stands for an order that was accepted earlier
 	excluded     []string                   // hosts to which no VM may go
 
@@ -82,6 +82,7 @@ func New(order *ferryv1.Order, user string, started time.Time) *Job {
 	if order.GetAt() != nil {
 		j.Opens = order.At.AsTime()
 	}
+	j.Homeward = j.IsReturn()
 	j.Due = j.Opens.Add(order.WindowLength())
 	j.Ahead = order.GetPrepare() || order.GetAt() != nil
 	switch {

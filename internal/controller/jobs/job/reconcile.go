@@ -161,7 +161,7 @@ func (s *State) endIfDone(j *Job, booked []*Task, t turn) bool {
 		outcome = JobPartial
 	}
 	if j.Scheduled() && outcome != JobCancelled && outcome != JobTakenOver {
-		j.Holdup = j.risk
+		j.Holdup = j.whyMissed()
 	}
 	if j.HasPlace() {
 		s.lastEnd = t.now

@@ -89,6 +89,21 @@ func (j *Job) atRisk() *ferryv1.Blocker {
 	case !j.Paused:
 		return j.risk
 	}
+	return &ferryv1.Blocker{
+		Kind: string(onSchedule), Reason: fmt.Sprintf("job %s waits for an operator: %s", j.ID(), j.whyPaused()),
+		Cure: fmt.Sprintf("ferry resume %s, if it is still wanted; or ferry cancel %[1]s", j.ID()),
+	}
+}
+
+// whyMissed says why a schedule's moves did not begin in its window, or returns nil.
+func (j *Job) whyMissed() *ferryv1.Blocker {
+	if !j.Paused {
+		return j.risk
+	}
+	return &ferryv1.Blocker{Kind: string(onSchedule), Reason: "nobody resumed the job in time: " + j.whyPaused(), Cure: "order it again, with another --id"}
+}
+
+func (j *Job) whyPaused() string {
 	why := "it is paused"
 	for _, change := range j.Interventions {
 		if strings.HasPrefix(change.What, "paused") {
@@ -98,10 +113,7 @@ func (j *Job) atRisk() *ferryv1.Blocker {
 			why = "the store was restored or restarted, and may have lost its cancellation"
 		}
 	}
-	return &ferryv1.Blocker{
-		Kind: string(onSchedule), Reason: fmt.Sprintf("job %s waits for an operator: %s", j.ID(), why),
-		Cure: fmt.Sprintf("ferry resume %s, if it is still wanted; or ferry cancel %[1]s", j.ID()),
-	}
+	return why
 }
 
 const pausedByRestore = "paused after a restore of the store"

@@ -160,6 +160,7 @@ func (s *State) Maintenances() (list []*ferryv1.Maintenance) {
 		described := m.Summary()
 		if j := s.jobOf(m); j != nil {
 			described.Job = j.ID()
+			described.Paused = j.Paused
 			described.AtRisk = j.atRisk().GetReason()
 			if !j.Ahead || j.Scheduled() {
 				described.Opens = timestamppb.New(j.Opens)

@@ -19,13 +19,51 @@ type Reassign struct {
 
 func (Reassign) action() {}
 
+// canReassign reports whether the VM is stopped, and any host could boot it. A domain stays with its definition.
+func canReassign(vm VM) bool { return vm.State == ferryv1.Stopped && vm.Hypervisor.Abilities().Boots }
+
+func (j *Job) mayReassignTo(h *plan.Host) bool {
+	return h.Open() && h.Memory > 0 && !j.Has(h.Name) && !slices.Contains(j.excluded, h.Name)
+}
+
+// planForStopped says what a drain or a return is going to do with a stopped VM.
+func (j *Job) planForStopped(vm VM, v *View) string {
+	if !canReassign(vm) {
+		return "the VM has been shut down"
+	}
+	if j.IsReturn() {
+		return ferryv1.ToReassign
+	}
+	for _, h := range v.Fleet { // any order
+		if j.mayReassignTo(h) {
+			return ferryv1.ToReassign
+		}
+	}
+	return "the VM is stopped, and no other host is open"
+}
+
+// accountForStoppedVMs corrects what a drain's tasks say of its stopped VMs.
+func (j *Job) accountForStoppedVMs(v *View) {
+	for _, t := range j.Tasks {
+		vm := v.VMs[t.VM.Name]
+		switch {
+		case t.State != TaskSkipped || t.Reason == "" || !canReassign(vm):
+		case j.Has(vm.Host):
+			t.SetState(TaskSkipped, j.planForStopped(vm, v))
+		default:
+			t.To = vm.Host
+			t.SetState(TaskSkipped, ferryv1.Reassigned)
+		}
+	}
+}
+
 // reassignments deals the stopped VMs of a drain's place out among the open hosts, the emptiest
 // first. Room does not matter, since a VM takes none until it starts, and is then placed again
 // if need be. If no host is open, the VMs stay: they do not mind a power cut.
 func (j *Job) reassignments(v *View) (all []Reassign) {
 	var stopped []fleet.VM
 	for _, vm := range v.VMs { // any order
-		if vm.State == ferryv1.Stopped && j.Has(vm.Host) && vm.Hypervisor.Abilities().Boots { // a domain stays with its definition
+		if canReassign(vm) && j.Has(vm.Host) {
 			stopped = append(stopped, vm.VM)
 		}
 	}
@@ -33,8 +71,8 @@ func (j *Job) reassignments(v *View) (all []Reassign) {
 		return nil
 	}
 	var open []*plan.Host
-	for name, h := range fleet.InOrder(v.Fleet) {
-		if h.Open() && h.Memory > 0 && !j.Has(name) && !slices.Contains(j.excluded, name) {
+	for _, h := range fleet.InOrder(v.Fleet) {
+		if j.mayReassignTo(h) {
 			open = append(open, h)
 		}
 	}
@@ -56,6 +94,7 @@ func (s *State) homecomings(j *Job, v *View) (all []Reassign) {
 		case why != "":
 			t.SetState(TaskSkipped, why)
 		case vm.Host == t.Within:
+			t.To = vm.Host
 			t.SetState(TaskSkipped, ferryv1.HomeAgain)
 		case j.Has(t.Within) && vm.Hypervisor.Abilities().Boots:
 			all = append(all, Reassign{vm.VM, t.Within})
@@ -67,12 +106,18 @@ func (s *State) homecomings(j *Job, v *View) (all []Reassign) {
 // reassignStoppedVMs is for a drain or a return whose tasks are all over, so that VMs which run
 // have had the first choice of hosts. It returns what holds the job up meanwhile, or nil.
 func (s *State) reassignStoppedVMs(j *Job, v *View) *ferryv1.Blocker {
+	for _, t := range j.Tasks {
+		if t.Reason == ferryv1.ToReassign && !v.VMs[t.VM.Name].Stopped {
+			t.SetState(TaskSkipped, "the VM was stopped, and has since been started or deleted")
+		}
+	}
 	var left []Reassign
 	switch {
 	case j.Cancellation() != nil:
 	case j.IsReturn():
 		left = s.homecomings(j, v)
 	case j.IsDrain():
+		j.accountForStoppedVMs(v)
 		left = j.reassignments(v)
 	}
 	if len(left) == 0 {

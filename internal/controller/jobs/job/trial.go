@@ -70,7 +70,7 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 		case unmovable:
 			t.unmovable = append(t.unmovable, b)
 		case vm.State == ferryv1.Stopped:
-			task.SetState(TaskSkipped, "the VM has been shut down")
+			task.SetState(TaskSkipped, a.draft.planForStopped(vm, v))
 		case here != nil && !task.SatisfiedBy(here.Host) && !waitsItsTurn(task, v, running):
 			task.From = here.Name
 			t.wanted = append(t.wanted, &task.Transfer)

@@ -8,7 +8,7 @@ function drawStatus(maintenances, cordons) {
     heading('Maintenance'),
     table([
       ...maintenances.map((m) => [
-        html('a', {href: link(m.job)}, html('b', {}, m.place), ` · ${m.name}`), [pill(m.stage), m.atRisk && pill('at-risk')], when(m), m.owner, quiet(m.reason)]),
+        html('a', {href: link(m.job)}, html('b', {}, m.place), ` · ${m.name}`), [pill(m.stage), m.atRisk ? pill('at-risk') : m.paused && pill('paused')], when(m), m.owner, quiet(m.reason)]),
       ...cordons.map((c) => [html('b', {}, c.place), pill('cordoned'), c.owner && `since ${date(c.since)}`, c.owner, quiet(c.reason)])]),
     maintenances.map((m) => [trouble(m, 'at risk', m.atRisk), trouble(m, 'not safe to power off', m.notSafe)]));
 }
