@@ -48,18 +48,19 @@ Clock corrections, a restore from a backup and an agent that changes its rack we
 ## A second review
 
 Another reviewer, who had read only the guides, gave about 550 commands to labs of 4 racks at commit 0c8a66e, and also killed both controllers, the whole store and agents.
-There was again no false "safe to power off", no move outside a window, and no move to a held host. There were 16 wrong or misleading answers, in four classes.
+There was again no false "safe to power off", no move outside a window, and no move to a held host. There were 17 wrong or misleading answers, in four classes.
 
 | Class | Findings | Change |
 | --- | --- | --- |
 | One word meant two things. | After `drain r1 --id r0`, `cancel r0` cancelled r1's schedule. | An id may not name a rack, host, VM or group. Choosing between the meanings at each command was considered, but left some jobs without any name. |
 | A command did something that it did not say. | `undrain` of a rack without a maintenance erased `host down`. A drain stopped a running return, and an undrain stopped a refused schedule, without a word. A drain gave stopped VMs away and "had no VMs to move", and the return's dry run said that they would not move. | Only the lifting of a hold declares a host up. Both commands name the job. A stopped VM has a task in a drain too, so the dry run, the outcome and the history all account for it. |
-| An answer repeated the order, and not the result. | A repeated `undrain --return --id` exited 0 after the rack had been drained again. "Back in service" was said of dead hosts. `host down` promised "safe" for a host that answered. A failed `resume` left the event `[done]`. `status` hid a pause, and showed a guess for a second after a job ended. A preparation counted VMs that another job had moved. | Each answer now looks at the hosts or the job as they are. `status` first checks any place that has no verdict yet. |
+| An answer repeated the order, and not the result. | A repeated `undrain --return --id` exited 0 after the rack had been drained again. "Back in service" was said of dead hosts. `host down` promised "safe" for a host that answered. A failed `resume` left the event `[done]`. `status` hid a pause, and showed a guess for a second after a job ended. A preparation counted VMs that another job had moved, and a schedule that an undrain had ended listed its VMs as `committed`. | Each answer now looks at the hosts or the job as they are. `status` first checks any place that has no verdict yet. |
 | Advice could not help. | A refused return advised "undrain another rack". A schedule that expired while paused blamed its deadline. | The advice depends on where the VM may go, and the schedule blames the pause. |
 
 ## What is still wrong
 
 - With the agent of a drained host dead, `status` says `safe`, which is a latch, while `host check` says no. The guide now says so.
+- `status` gives the time of a maintenance's first order, even after `--now`, and a return says "its home" of several VMs.
 - Giving a stopped VM to another host leaves no event, and `vm policy` lists a `max_silence` under 0.05 ms as `0ms`.
 - An id that was given before a host or VM of that name existed still hides that name.
 - A return that a drain has cut short is `committed` in the history, although its command exits 1.

@@ -84,7 +84,7 @@ func TestStatusAndEventsFollowTheSteeringOfAJob(t *testing.T) {
 	r.expect(0, "pause slow")
 	r.expect(0, "status", "draining, paused")
 	r.expect(0, "cancel slow")
-	r.expect(0, "status", "partial", "db runs on r0h0")
+	r.expect(0, "status", "partial")
 	r.expect(1, "resume slow")
 	r.expect(0, "events job.resume", "[refused]")
 }
@@ -107,4 +107,15 @@ func TestDeclaringDownAHostThatRunsVMsPromisesNothing(t *testing.T) {
 	r := newRig(t)
 	r.expect(0, "vm create db --at r0h0")
 	r.expectNot(0, "host down r0h0", "safe to power off", "its agent answers")
+}
+
+func TestStatusNeverSpeaksOfAReturnThatWasCancelled(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "drain r0")
+	for range 5 {
+		r.expect(0, "undrain r0 --return --prepare")
+		r.expect(0, "cancel r0")
+		r.expectNot(0, "status", "has been ordered")
+	}
 }

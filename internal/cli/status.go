@@ -56,7 +56,7 @@ func (c *console) listCheckedMaintenances(ctx context.Context) (*ferryv1.ListMai
 	defer cancel()
 	for _, m := range list.Maintenances {
 		if isUnchecked(m) {
-			_, _ = c.checkPowerOff(brief, m.Place, 0) // the controller notes the answer in the maintenance
+			_, _ = c.checkPowerOff(brief, m.Place, statusCheckWait) // the controller notes the answer in the maintenance
 		}
 	}
 	return c.ListMaintenances(ctx, &ferryv1.ListMaintenancesRequest{})

@@ -49,5 +49,9 @@ const (
 // every daemon. Both are guesses.
 const firstSurveyRest, lastSurveyRest = time.Second, 15 * time.Second
 
-// statusCheckTimeout is how long "ferry status" waits for checks, which hosts that do not answer can hold up. It is a guess.
-const statusCheckTimeout = 3 * time.Second
+// "ferry status" gives a place whose job has just ended statusCheckWait to become safe, which covers
+// a write to the store. It spends at most statusCheckTimeout on all such places. Both are guesses.
+const (
+	statusCheckWait    = 300 * time.Millisecond
+	statusCheckTimeout = 3 * time.Second
+)

@@ -91,8 +91,17 @@ func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string) (
 	if len(blockers) > 0 {
 		first = blockers[0]
 	}
-	t.jobs.NoteCheck(place, first, began)
+	if !c.blamesReturn(first) {
+		t.jobs.NoteCheck(place, first, began)
+	}
 	return blockers, nil
+}
+
+// blamesReturn reports whether the blocker is of a host whose record awaits a return. A maintenance
+// needs a check only once its return has been called off, and the record is then about to change.
+func (c *Controller) blamesReturn(b *ferryv1.Blocker) bool {
+	h, _ := c.fleet.Host(b.GetSubject())
+	return b.GetKind() == ferryv1.BlockedByOpen && h.Cordoned
 }
 
 // openBlocker is the blocker of a host that may get a VM at any moment.

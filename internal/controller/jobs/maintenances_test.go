@@ -420,3 +420,17 @@ func TestAPreparationCountsOnlyTheVMsThatAreStillItsOwn(t *testing.T) {
 		}
 	})
 }
+
+func TestAScheduleThatAnUndrainEndsHasMovedNoVM(t *testing.T) {
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0", At: in(20 * time.Second)})
+		s.cordon("r1h0", "r1h1", "r2h0")
+		time.Sleep(30 * time.Second)
+		s.undrain("r0")
+		for _, task := range s.expect("j", ferryv1.Cancelled).Moves {
+			if task.State == ferryv1.Committed {
+				t.Errorf("the history says that %s has moved from %s to %s", task.Vm, task.From, task.To)
+			}
+		}
+	})
+}

@@ -14,6 +14,9 @@ import (
 func (s *State) reviewWaitingTasks(t turn) {
 	next := s.nextTasks()
 	for _, j := range s.running {
+		if j.Ahead && len(j.maintenances) == 0 && j.Preparation.Ending != "" {
+			continue // it has lost its hosts, so every VM would seem to have left them; windUp ends its tasks
+		}
 		for _, task := range j.Tasks {
 			if task.Over() || task.Attempt != nil {
 				continue
