@@ -19,29 +19,30 @@ import (
 // concurrent use.
 type Backlog struct {
 	queues     []int // QEMU's own descriptors of the TAP
+	numbers    []int // that they have in QEMU
 	headerSize int   // of the virtio header before each frame there
 
 	mu       sync.Mutex
-	captures []*capture // one for each queue, until the swallowed frames have been found
+	captures []*capture     // one for each queue, until the swallowed frames have been found
+	reads    []*readCounter // likewise, in the order of queues
 }
 
 // Borrow takes a share in the queues of the TAP, which the process pid has open.
 func (t TAP) Borrow(pid int) (*Backlog, error) {
-	queues, err := borrowQueues(pid, t.Name)
-	b := &Backlog{queues: queues}
-	if err != nil {
+	b := new(Backlog)
+	if err := b.borrowQueues(pid, t.Name); err != nil {
 		b.Close()
 		return nil, fmt.Errorf("%w; if the interface %s has been unplugged, release the domain and adopt it again", err, t.MAC)
 	}
-	b.headerSize = guesttap.HeaderSizeOf(queues[0])
+	b.headerSize = guesttap.HeaderSizeOf(b.queues[0])
 	return b, nil
 }
 
 // borrowQueues copies every descriptor that a process has of a TAP.
-func borrowQueues(pid int, name string) (queues []int, err error) {
+func (b *Backlog) borrowQueues(pid int, name string) error {
 	process, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
-		return nil, fmt.Errorf("find the hypervisor's process %d: %w", pid, err)
+		return fmt.Errorf("find the hypervisor's process %d: %w", pid, err)
 	}
 	defer unix.Close(process)
 	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", pid)) // the pattern is well formed
@@ -53,14 +54,15 @@ func borrowQueues(pid int, name string) (queues []int, err error) {
 		number, _ := strconv.Atoi(filepath.Base(file)) // the kernel named the file
 		queue, err := unix.PidfdGetfd(process, number, 0)
 		if err != nil {
-			return queues, fmt.Errorf("borrow a queue of %s from process %d: %w (the agent needs CAP_SYS_PTRACE)", name, pid, err)
+			return fmt.Errorf("borrow a queue of %s from process %d: %w (the agent needs CAP_SYS_PTRACE)", name, pid, err)
 		}
-		queues = append(queues, queue)
+		b.queues = append(b.queues, queue)
+		b.numbers = append(b.numbers, number)
 	}
-	if len(queues) == 0 {
-		return nil, fmt.Errorf("process %d does not have the TAP %s open", pid, name)
+	if len(b.queues) == 0 {
+		return fmt.Errorf("process %d does not have the TAP %s open", pid, name)
 	}
-	return queues, nil
+	return nil
 }
 
 // Watch is Borrow for a guest that still runs. It also notes the frames that are queued for the guest,
@@ -77,6 +79,7 @@ func (t TAP) Watch(pid int) (*Backlog, error) {
 			return nil, fmt.Errorf("watch the frames of %s: %w", t.Name, err)
 		}
 		b.captures = append(b.captures, c)
+		b.reads = append(b.reads, countReads(pid, b.numbers[queue]))
 	}
 	return b, nil
 }
@@ -86,10 +89,14 @@ func (t TAP) Watch(pid int) (*Backlog, error) {
 func (b *Backlog) HandOver() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	counts := make([]int, len(b.reads))
+	for i, counter := range b.reads {
+		counts[i] = counter.swallowed()
+	}
 	histories := b.endCaptures()
 	waiting := b.readQueues()
 	var errs []error
-	for _, frame := range append(swallowed(histories, waiting, b.headerSize), waiting...) {
+	for _, frame := range append(swallowed(histories, waiting, counts, b.headerSize), slices.Concat(waiting...)...) {
 		if !isDecoy(frame[b.headerSize:]) {
 			_, err := unix.Write(b.queues[0], frame)
 			errs = append(errs, err)
@@ -98,15 +105,17 @@ func (b *Backlog) HandOver() error {
 	return errors.Join(errs...)
 }
 
-func (b *Backlog) readQueues() (frames [][]byte) {
+// readQueues empties the queues, and returns the frames of each.
+func (b *Backlog) readQueues() [][][]byte {
+	frames := make([][][]byte, len(b.queues))
 	buffer := make([]byte, maxFrame)
-	for _, queue := range b.queues {
+	for i, queue := range b.queues {
 		for range queueFrames {
 			n, err := unix.Preadv2(queue, [][]byte{buffer}, -1, unix.RWF_NOWAIT)
 			if err != nil || n < b.headerSize {
 				break // the queue is empty, or the guest has not enabled it
 			}
-			frames = append(frames, slices.Clone(buffer[:n]))
+			frames[i] = append(frames[i], slices.Clone(buffer[:n]))
 		}
 	}
 	return frames
@@ -117,17 +126,23 @@ func (b *Backlog) endCaptures() (histories [][][]byte) {
 	for _, c := range b.captures {
 		histories = append(histories, c.end())
 	}
+	for _, counter := range b.reads {
+		counter.close()
+	}
 	b.captures = nil
+	b.reads = nil
 	return histories
 }
 
-// swallowed returns the frames that QEMU read after its guest had stopped, with the TAP's header. QEMU
-// reads one from each queue that has any, and a decoy has seen to that. A queue is read in order, so that
-// frame is the last before those that still wait.
-func swallowed(histories [][][]byte, waiting [][]byte, headerSize int) (frames [][]byte) {
-	unread := map[string]int{}
-	for _, frame := range waiting {
-		unread[string(frame[headerSize:])]++
+// swallowed returns the frames that QEMU read after its guest had stopped, with the TAP's header. A queue is read
+// in order, so they are the last before those that still wait. counts says how many, in the order of waiting.
+func swallowed(histories, waiting [][][]byte, counts []int, headerSize int) (frames [][]byte) {
+	unread, queueOf := map[string]int{}, map[string]int{}
+	for queue, queued := range waiting {
+		for _, frame := range queued {
+			unread[string(frame[headerSize:])]++
+			queueOf[string(frame[headerSize:])] = queue
+		}
 	}
 	for _, history := range histories {
 		lastDecoy := -1
@@ -136,21 +151,30 @@ func swallowed(histories [][][]byte, waiting [][]byte, headerSize int) (frames [
 				lastDecoy = i
 			}
 		}
-		// What came after the decoy was never read, and may still be on its way into the queue.
+		if lastDecoy < 0 {
+			continue // the guest does not use the queue, or its history has a gap
+		}
+		// The kernel numbers the queues in its own way. One of several gets so many decoys that its last still waits.
+		count := counts[queueOf[string(history[lastDecoy][captureHeader:])]]
+
+		// What came after the decoy was never read, since the decoy came after the stop. It may still be on its way into the queue.
 		for _, captured := range history[lastDecoy+1:] {
 			unread[string(captured[captureHeader:])]--
 		}
+		var found [][]byte
 		for _, captured := range slices.Backward(history[:lastDecoy+1]) {
 			contents := captured[captureHeader:]
 			if unread[string(contents)] > 0 {
 				unread[string(contents)]--
-				continue
+			} else if len(found) < count {
+				header := make([]byte, headerSize)
+				copy(header, captured[:captureHeader])
+				found = slices.Insert(found, 0, append(header, contents...))
+			} else {
+				break
 			}
-			header := make([]byte, headerSize)
-			copy(header, captured[:captureHeader])
-			frames = append(frames, append(header, contents...))
-			break
 		}
+		frames = append(frames, found...)
 	}
 	return frames
 }

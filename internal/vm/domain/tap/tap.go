@@ -1,10 +1,10 @@
 // Package tap looks after the TAP of a domain that is on a tenant's network. libvirt made the
 // device, and QEMU reads it.
 //
-// Frames for a paused guest wait in the TAP's own queue, except for one: a QEMU whose guest has
-// stopped reads one more frame from each queue, and that is lost with it. QEMU chooses when to
-// pause, so frames cannot be held back beforehand, as package guesttap does. A [Backlog] gets that
-// frame back on the source, and [TAP.FeedDecoys] spares it on the destination.
+// Frames for a paused guest wait in the TAP's own queue, except for one or two: a QEMU whose guest has
+// stopped reads those from each queue, and they are lost with it. QEMU chooses when to
+// pause, so frames cannot be held back beforehand, as package guesttap does. A [Backlog] gets those
+// frames back on the source, and [TAP.FeedDecoys] spares them on the destination.
 package tap
 
 import (
