@@ -51,13 +51,48 @@ Stopping QEMU with `SIGSTOP` first was considered. Any monitoring query that met
 Ferry's own guests have [their frames held in front of the TAP](guest-tap.md) before the pause. That needs Ferry to choose the moment, and it cannot: QEMU pauses an idle guest by itself even with a downtime
 limit of 1 ms, and with a limit of 0 it pauses any guest after one pass. Diverting on QEMU's stop event lost a frame in 5 of the trial's 12 moves.
 
-So a domain's frames wait in its own TAP. A stopped QEMU reads exactly one more from each queue, which is the frame that the trial lost. The keeper notes the frames of each queue during the move,
+So a domain's frames wait in its own TAP. A stopped QEMU reads one more from each queue, which is the frame that the trial lost. The keeper notes the frames of each queue during the move,
 and feeds the TAP decoys at the pause, so that QEMU is sure to have read one. The last frame that no longer waits is then the swallowed one, and is sent after the guest (`vm/domain/tap`).
 The first design kept one history for all queues, and would have sent a frame twice whenever a queue was idle.
 
-This costs a copy of every frame to the guest while the move lasts. And a pause that is called off can lose the swallowed frame, since libvirt resumes the guest before the keeper can look.
+**QEMU can swallow two.** In the first ten drains on the real hosts, 40 of 80 crossings of an interface lost one ping. The keeper's lists showed the lost request just before a swallowed decoy, and the guest
+had never counted it. Our reading is that QEMU lets its main loop run in the midst of a stop, and then throws away what that has read. So it swallows one frame or two, and the frames do not show which. With vhost-net,
+QEMU itself reads no frame until the stop, so the keeper now has the kernel count its reads of each queue. Sending both frames always was considered; it would deliver one twice. Without vhost-net the count says nothing, and one frame can still be lost.
+
+All this costs a copy of every frame to the guest while the move lasts. And a pause that is called off can lose the swallowed frames, since libvirt resumes the guest before the keeper can look.
 
 ## Who pauses
 
 The streamer allows QEMU a downtime of 1 ms until the passes have stopped shrinking and the move has its turn (`precopy.DowntimeRule`). An idle guest converges before that. So a domain
 is not copied beside another VM of its spread group, and is never copied ahead.
+
+## The stream piled up
+
+With the default `max_silence`, the first benchmark moved nothing: all six pauses of one run ran past the watchdog's 25 ms. A new QEMU must touch each page as it loads it, so it is slower than the link, and we believe that megabytes
+waited in the sockets when the source paused. With the destination's buffers limited to about 1 MiB, the next pause that we timed took 17 ms. That leaves little room on a busy host, and a late pause costs the whole copy.
+
+## When to choose each engine
+
+| | Ferry's own guests | libvirt's domains |
+| --- | --- | --- |
+| To begin | a reboot under Ferry | no reboot |
+| Devices and memory | [a short list](../docs/qemu.md), shared memory, one disk and one interface | whatever QEMU can migrate |
+| Memory verified | twice | no |
+| Copied ahead of a drain | yes | no: all of it crosses in the window |
+| Throttled if it writes too fast | yes | no: the move is refused |
+| A pause that runs late | costs one more pass | costs the whole copy |
+| Silence of a quiet 1 GiB emulated guest | 39 ms ([median of three](../docs/qemu.md#against-qemus-own-migration)) | 37 ms in the trial; 39 and 59 ms below |
+| Time to move it | 1.5 s, on a quiet machine | 2.4 to 5.0 s, on an overloaded one |
+
+Adopt the domains that you have: it needs no reboot, and gives them the plan, the maintenance and the network. Boot a VM under Ferry if its rack's memory cannot cross the uplink inside the window,
+if it writes nearly as fast as its link, or if its memory must be verified.
+
+**The comparison with `virsh` is not yet made.** `ferry bench qemu --only 'libvirt|virsh'` runs it, but has run only for the quiet guest, on seven cores that had other work, and without KVM:
+
+| Contender | Moves | Guest survived | Silence of those | Requests lost by those | Seconds |
+| --- | --- | --- | --- | --- | --- |
+| this driver | 6 | 2 | 39 and 59 ms | 0 in the one that was recorded apart | 2.4 to 5.0 |
+| `virsh`, 5 ms, auto-converge | 1 | 1 | 40 ms | 15 | 3.4 |
+
+Four guests fell silent on arrival, and the two whose consoles we kept had panicked. We put that down to QEMU 7.2's corruption of emulated guests, which the trial saw too, and did not prove it; no guest under KVM has shown a wrong byte. So the benchmark needs a
+machine with KVM. The targets, to be no more silent than `virsh` and to drain eight busy guests, are **not shown**.

@@ -297,8 +297,8 @@ func (k *domainKeeper) release(label []byte) error {
 	return nil
 }
 
-// handOver passes on the frames that wait for a released guest. If another keeper sent the guest, the one
-// frame that QEMU has swallowed is lost.
+// handOver passes on the frames that wait for a released guest. If another keeper sent the guest, the
+// frames that QEMU has swallowed are lost.
 func (k *domainKeeper) handOver(mac fleet.MAC) error {
 	i := slices.IndexFunc(k.note.TAPs, func(device tap.TAP) bool { return device.MAC == mac })
 	if i < 0 || k.note.Gate != fleet.Released || k.qemuGone {
