@@ -118,8 +118,8 @@ type audit struct {
 	random        *rand.Rand
 	watch         *watch
 	storm         atomic.Pointer[storm]
-	mayLoseLeader atomic.Bool        // under the episode's faults
-	window        *window            // under the watch's lock
+	mayLoseLeader atomic.Bool // under the episode's faults
+	pauses        pauseLog
 	clients       map[string]*client // by tenant
 	attacker      *attacker
 	image         linux.Image
@@ -327,6 +327,9 @@ func (a *audit) play(episode string) {
 	}
 	a.rest()
 	a.await(a.nothingLeftOver)
+	if scheduled != nil {
+		a.checkPauses(scheduled)
+	}
 	for _, rack := range []string{"r0", "r1"} { // a rewound store may bring back either's cordon
 		a.await(func() error { return ferry(nil, "undrain", rack) })
 	}
@@ -336,7 +339,6 @@ func (a *audit) play(episode string) {
 			a.checkAtRest(said, before, mustMove, span.moved)
 			a.checkHomes(homes, said, mustMove)
 		}
-		a.window = nil
 		for _, v := range a.watch.vms {
 			if v.booted {
 				a.boots++

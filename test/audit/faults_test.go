@@ -261,19 +261,47 @@ func (a *audit) observe(agent net.Conn) {
 	}
 }
 
+// hold waits for the watch only from the commit on. Before that, the wait would make pauses run late
+// on a busy machine, and so cost moves.
 func (a *audit) hold(phase string, m move, stamped time.Time) {
+	if phase == "paused" {
+		a.pauses.add(pause{m.VM, stamped})
+	}
+	if slices.Index(phases, phase) < slices.Index(phases, "committed") {
+		a.storm.Load().passed(phase, m)
+		return
+	}
 	var v *vm
 	a.watch.look(func() {
 		v = a.watch.vms[m.VM]
-		v.handing = slices.Index(phases, phase) >= slices.Index(phases, "committed")
-		if phase == "paused" {
-			a.watch.pauses++
-			a.checkPause(v, stamped)
-		}
+		v.handing = true
 		if phase == "committed" {
 			a.watch.committed(v, m.From, m.To)
 		}
 	})
 	a.storm.Load().passed(phase, m)
 	a.watch.look(func() { v.handing = false })
+}
+
+// A pause is one that an agent has reported. It began before the agent stamped it.
+type pause struct {
+	vm      string
+	stamped time.Time
+}
+
+type pauseLog struct {
+	mu  sync.Mutex
+	all []pause
+}
+
+func (l *pauseLog) add(p pause) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.all = append(l.all, p)
+}
+
+func (l *pauseLog) since(t time.Time) []pause {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(l.all), func(p pause) bool { return p.stamped.Before(t) })
 }

@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 )
@@ -16,13 +17,13 @@ const (
 
 // A window is when a schedule allows VMs to be paused.
 type window struct {
-	job           string
-	opens, closes time.Time
+	job                    string
+	ordered, opens, closes time.Time
 }
 
 // schedule gives an order for a window that opens as soon as Ferry will accept.
 func (a *audit) schedule(order []string, lasts time.Duration) *window {
-	w, lead := &window{}, 2*time.Second
+	w, lead := &window{ordered: time.Now()}, 2*time.Second
 	a.await(func() error {
 		a.schedules++
 		lead += time.Second
@@ -31,17 +32,17 @@ func (a *audit) schedule(order []string, lasts time.Duration) *window {
 		return ferry(nil, append(order, "--id", w.job, "--at", w.opens.Format(time.RFC3339), "--deadline", lasts.String(), "--detach")...)
 	})
 	a.t.Logf("  %s the window is from %s to %s", clock(time.Now()), clock(w.opens), clock(w.closes))
-	a.watch.look(func() { a.window = w })
 	return w
 }
 
-// checkPause is called under look. The pause began before its agent stamped it, and after the
-// last request that the VM had answered by then was sent. So a slow machine cannot make this fail.
-func (a *audit) checkPause(v *vm, stamped time.Time) {
-	if w := a.window; w != nil {
+// checkPauses calls a pause late only if its VM still answered after the window, so a slow
+// machine cannot make it fail.
+func (a *audit) checkPauses(w *window) {
+	for _, p := range a.pauses.since(w.ordered) {
 		a.windowPauses++
-		if stamped.Before(w.opens) || v.client.heardBetween(v.name, w.closes.Add(pauseGrace), stamped) {
-			a.t.Errorf("window: %s was paused at %s, and its window is from %s to %s", v.name, clock(stamped), clock(w.opens), clock(w.closes))
+		v := a.everyVM[slices.IndexFunc(a.everyVM, func(v *vm) bool { return v.name == p.vm })]
+		if p.stamped.Before(w.opens) || v.client.heardBetween(v.name, w.closes.Add(pauseGrace), p.stamped) {
+			a.t.Errorf("window: %s was paused at %s, and its window is from %s to %s", v.name, clock(p.stamped), clock(w.opens), clock(w.closes))
 		}
 	}
 }
@@ -98,7 +99,7 @@ func (a *audit) doubt(rack string) (stop func()) {
 			select {
 			case <-stopped:
 				return
-			case <-time.After(100 * time.Millisecond):
+			case <-time.After(250 * time.Millisecond):
 			}
 			a.doubts.Add(1)
 			if ferry(nil, "host", "check", rack, "--wait", "0") == nil {

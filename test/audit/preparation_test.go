@@ -17,15 +17,14 @@ var writeFor = flag.Duration("write-for", 2500*time.Millisecond, "how long the V
 type preparation struct {
 	*audit
 	id     string
-	pauses int                 // how many the watch had seen before it began
+	began  time.Time
 	copies map[*replica][]byte // the memory of each waiting copy, when it answered
 }
 
 // prepare prepares the rack of a move's source, and checks that every VM there has a
 // second copy in another rack. The move's destination becomes the host of its VM's copy.
 func (a *audit) prepare(first *move) *preparation {
-	p := &preparation{audit: a, copies: map[*replica][]byte{}}
-	a.watch.look(func() { p.pauses = a.watch.pauses })
+	p := &preparation{audit: a, began: time.Now(), copies: map[*replica][]byte{}}
 	// A host that has only just restarted may get the job refused. A later job takes over any copies.
 	a.await(func() error {
 		a.preparations++
@@ -95,11 +94,9 @@ func (p *preparation) cancel() {
 }
 
 func (p *preparation) checkNothingPaused() {
-	p.watch.look(func() {
-		if n := p.watch.pauses - p.pauses; n > 0 {
-			p.t.Errorf("a preparation paused its VMs %d times, though nobody had ordered a move", n)
-		}
-	})
+	if n := len(p.pauses.since(p.began)); n > 0 {
+		p.t.Errorf("a preparation paused its VMs %d times, though nobody had ordered a move", n)
+	}
 }
 
 // unlessAbsent passes over the error that a job or a VM does not exist. A store that

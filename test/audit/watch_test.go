@@ -128,7 +128,6 @@ type watch struct {
 	issued    map[grant]netip.Addr
 	compared  int // memories
 	refreshed int // prepared copies whose bytes changed while they waited
-	pauses    int
 }
 
 type table struct {
