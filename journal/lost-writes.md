@@ -54,3 +54,28 @@ An image [may not grow](disks-between-moves.md#what-switching-needed) while QEMU
 flush, and refused the switch. The keeper would let the image grow only once QEMU had switched back, which takes a flush too. With the usual clusters, an image needs such a block for each 2 GiB that it grows.
 
 The keeper now asks QEMU which path it is on, and orders nothing (`TestAnImageThatGrowsAsItsPathChangesGoesOnWorking`).
+
+## What held
+
+- **Records through faults, with the cures.** Four writers flushed records to a qcow2 image of 1 TiB, and one of them discarded. The storage was full, or could not grow, for up to 60 ms at random,
+  while the guest was moved and paused. One run each had clusters of 64 KiB, clusters of 4 KiB, and subclusters. After 76 moves, 89 pauses that were called off and a power cut, all 1,997 records
+  were there, and `qemu-img check` found only five leaked clusters.
+- **Kills, on the real hosts, before the cures.** Six times the source's agent was killed as a move began, and six times the keeper was. The VM was then started, stopped by force and started again, on each host in turn.
+  All 142 records that had been counted were there. The moments were random, so we do not know that any fell inside a switch.
+- **NFS 4.2 fences a host.** A host was cut off past its lease, with a write on its way. A second VM was refused the image until the lease had ended, and then wrote to it. When the first host came back, its write
+  did not land, and its VM showed `disk-error`.
+- **The large image, with the cure,** lost nothing in the same steps on the real hosts, and then moved.
+
+## What remains
+
+All of these are *by reading*.
+
+| Risk | Verdict |
+| --- | --- |
+| `ferry recover --resume` after the destination has written | It can lose those writes. Ferry warns of that, and does not check whether the disk has changed. |
+| A mistaken `--fenced` | Two guests then write one disk. |
+| Another program or another cluster uses a device whose host has lost its lock | Only the storage could fence it, as with SCSI reservations. |
+| NFS version 3, or the kernel option `nfs.recover_lost_locks` | A host that has lost its lock can still write the file, so a second VM that is created on the same image is not kept out. |
+| An export with `async` | The server confirms what it has not stored, for plain QEMU too. No client can tell, so the installation guide now warns of it. |
+| A start with `--new-disk` that fails | The VM's record may be left with no identity, and its next start then accepts any file at that path. |
+| Damage that QEMU first meets during a switch | QEMU aborts, which is a power cut for a guest whose image was damaged already. No flushed write is lost by that, so we left it. |
