@@ -117,7 +117,10 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	mover, err := startMover(ctx, node.Identity, storeDialer.HeardFrom, localvm.Config{
 		Self: self, Records: localvm.Records{Ledger: store}, Network: kernelNetwork{kernel}, Routes: routes, Log: node.Log, Compression: compression,
 		Keepers: keeper.Config{Dir: keepersDir, StopNotes: stopNotes, Witness: hooks.WitnessDir(), GuestDirs: config.GuestDirs}, ExternalsDir: externalsDir,
-		Domains:      domain.Config{Daemon: config.Libvirt, Dir: filepath.Join(config.Run, "domains"), StopNotes: stopNotes, Departed: filepath.Join(node.Data, "departed")},
+		Domains: domain.Config{
+			Daemon: config.Libvirt, Dir: filepath.Join(config.Run, "domains"), StopNotes: stopNotes,
+			Departed: filepath.Join(node.Data, "departed"), Autostarts: domain.Autostarts(filepath.Join(node.Data, "autostart")),
+		},
 		AttachDomain: kernelNetwork{kernel}.attachDomain,
 		Observe: func(e trace.Event) {
 			metrics.observe(e)

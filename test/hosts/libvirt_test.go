@@ -119,9 +119,14 @@ func TestFerryFollowsLibvirtAndNamesWhatCannotMove(t *testing.T) {
 		{there, "ip link delete br0", "ip link add br0 up type bridge", "no bridge br0"},
 		{there, "echo 0 >/proc/sys/vm/nr_hugepages", "echo 64 >/proc/sys/vm/nr_hugepages", "of huge pages"},
 		{there, "touch /tmp/other; mount --bind /tmp/other " + rig.Guests + "/db-0.img", "umount " + rig.Guests + "/db-0.img", "is another file here"},
+		{rig.Storage, "cd " + rig.Export + "; mv db-0.img db-0.old; truncate -s 16M db-0.img", "cd " + rig.Export + "; mv db-0.old db-0.img", "has been replaced"},
+		{here, "truncate -s 1M /var/tmp/block.img; losetup /dev/loop7 /var/tmp/block.img; virsh attach-disk db /dev/loop7 vdy --cache none", "virsh detach-disk db vdy", "cannot tell that two hosts share it"},
 		{here, "truncate -s 1M /var/tmp/local.img; virsh attach-disk db /var/tmp/local.img vdz", "virsh detach-disk db vdz", "without shared storage"},
 	} {
 		c.on(obstacle.host, "%s", obstacle.make)
+		for _, host := range []string{here, there} {
+			c.on(host, "ls -l %s", rig.Guests) // or NFS would remember which file a name used to lead to
+		}
 		c.expect(3, dryRun, obstacle.want)
 		c.on(obstacle.host, "%s", obstacle.remove)
 	}

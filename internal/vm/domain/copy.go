@@ -61,6 +61,7 @@ func Take(ctx context.Context, config Config, spec fleet.Spec, label []byte) (*C
 		return nil, err
 	}
 	n := note{Config: config, Spec: spec, Gate: fleet.Running, Label: label}
+	n.Owed.Autostart = config.Autostarts.has(spec)
 	status, err := daemon.Status(n.handle())
 	if err != nil {
 		return nil, err

@@ -74,6 +74,7 @@ func keep(f files) error {
 	if err != nil {
 		return err
 	}
+	config, spec := k.note.Config, k.note.Spec
 	priority.SetLowLatency()
 	go k.followDaemon()
 	go func() {
@@ -85,6 +86,7 @@ func keep(f files) error {
 	}()
 
 	why := k.tend()
+	config.Autostarts.remove(spec) // the flag is back, or belongs to the copy on another host
 	os.Remove(f.socket())
 	if err := os.Remove(f.note()); err != nil {
 		return err

@@ -24,8 +24,9 @@ type Config struct {
 
 	// These must outlast a reboot of the host. Departed holds the last definition of each domain
 	// that has left, in case its destination is lost.
-	StopNotes keeper.StopNotes
-	Departed  string
+	StopNotes  keeper.StopNotes
+	Departed   string
+	Autostarts Autostarts
 }
 
 // A note is all that a keeper knows which libvirt cannot tell it. It is written before the keeper

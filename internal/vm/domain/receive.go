@@ -120,7 +120,16 @@ func (k *domainKeeper) define(job *libvirt.Conn, n note, offer libvirt.Offer) er
 	if _, err := job.DomainDefineXML(offer.Persistent); err != nil {
 		return fmt.Errorf("libvirt cannot define %s: %w", n.Spec.Name, err)
 	}
-	return job.DomainSetAutostart(n.handle(), 0)
+	n.Config.Autostarts.remove(n.Spec) // a power cut may have left one here
+	if offer.Autostart {
+		if err := n.Config.Autostarts.add(n.Spec); err != nil {
+			return err
+		}
+	}
+	if err := job.DomainSetAutostart(n.handle(), 0); err != nil {
+		return err
+	}
+	return libvirt.SyncDefinitions()
 }
 
 // takeQEMU notes the process that libvirt has started, and takes its TAPs.

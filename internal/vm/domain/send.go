@@ -138,9 +138,15 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 		return nil, err
 	}
 	if autostart != 0 {
+		if err := n.Config.Autostarts.add(n.Spec); err != nil {
+			return nil, err
+		}
 		if err := job.DomainSetAutostart(domain, 0); err != nil {
 			return nil, err
 		}
+	}
+	if err := libvirt.SyncDefinitions(); err != nil { // or a power cut could bring the flag back, and boot a second copy
+		return nil, err
 	}
 	if err := job.DomainMigrateSetMaxDowntime(domain, milliseconds(s.limits.Downtime), 0); err != nil {
 		return nil, err
@@ -285,6 +291,8 @@ func (k *domainKeeper) hearWhileSending(s *sending, event virt.DomainEventLifecy
 	switch kind := virt.DomainEventType(event.Event); {
 	case kind == virt.DomainEventSuspended && virt.DomainEventSuspendedDetailType(event.Detail) == virt.DomainEventSuspendedMigrated && s.stream != nil:
 		k.notePause(s)
+	case kind == virt.DomainEventDefined: // libvirt's job does not keep this out, and the destination has the old definition
+		k.abortSending(errors.New("the domain's definition was changed during its move"))
 	case kind == virt.DomainEventResumed && !s.deadline.IsZero():
 		k.abortSending(errors.New("libvirt has resumed the guest"))
 	}

@@ -175,6 +175,10 @@ func (k *domainKeeper) restoreAutostart(now situation) error {
 	if err := now.daemon.DomainSetAutostart(now.handle(), 1); err != nil && !errors.As(err, new(virt.Error)) {
 		return err
 	}
+	if err := libvirt.SyncDefinitions(); err != nil {
+		return err
+	}
+	now.Config.Autostarts.remove(now.Spec)
 	return k.lockAndEdit(func(n *note) { n.Owed.Autostart = false })
 }
 

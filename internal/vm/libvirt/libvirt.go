@@ -107,7 +107,28 @@ func (c *Conn) Undefine(domain virt.Domain) error {
 	if err != nil {
 		return err
 	}
-	return c.DomainUndefineFlags(domain, virt.DomainUndefineKeepNvram|virt.DomainUndefineKeepTpm)
+	if err := c.DomainUndefineFlags(domain, virt.DomainUndefineKeepNvram|virt.DomainUndefineKeepTpm); err != nil {
+		return err
+	}
+	return SyncDefinitions()
+}
+
+// SyncDefinitions makes the definitions and autostart flags outlast a power cut. The daemon syncs the
+// files that it writes, but not their directories. One that keeps them elsewhere is not helped.
+func SyncDefinitions() error {
+	for _, path := range []string{"/etc/libvirt/qemu", "/etc/libvirt/qemu/autostart"} {
+		dir, err := os.Open(path)
+		if errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // pidFiles is where the daemon notes the process of each running domain.

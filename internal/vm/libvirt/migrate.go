@@ -20,7 +20,7 @@ type Offer struct {
 	Autostart  bool   `json:"autostart,omitzero"`
 	Cookie     []byte `json:"cookie"` // from one daemon to the other
 
-	// SharesFiles means that the domain writes some. Files are those of them that can be compared.
+	// SharesFiles means that the domain has WritableFiles. Files are all its disks that can be compared.
 	SharesFiles bool   `json:"shares_files,omitzero"`
 	Files       []File `json:"files,omitzero"`
 }
@@ -46,7 +46,7 @@ func (c *Conn) Begin(domain virt.Domain) (offer Offer, err error) {
 		return offer, err
 	}
 	offer.SharesFiles = len(running.WritableFiles()) > 0
-	offer.Files, err = identifyFiles(running)
+	offer.Files, err = c.identifyFiles(running)
 	return offer, err
 }
 

@@ -2,7 +2,6 @@ package libvirt
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -10,7 +9,6 @@ import (
 	"slices"
 
 	virt "github.com/digitalocean/go-libvirt"
-	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -30,62 +28,6 @@ type Needs struct {
 	Bridges  []string `json:"bridges,omitzero"`
 	Networks []string `json:"networks,omitzero"` // libvirt's own
 	Files    []File   `json:"files,omitzero"`
-}
-
-// A File is an image that a running domain writes, as its host sees that. libvirt only checks that
-// the path is on a shared file system, and would let the guest go on with another file of that name.
-type File struct {
-	Path   string `json:"path"`
-	Inode  uint64 `json:"inode"`
-	Locked bool   `json:"locked,omitzero"` // by QEMU
-}
-
-func identify(path string) (File, error) {
-	var stat unix.Stat_t
-	if err := unix.Stat(path, &stat); err != nil {
-		return File{}, &os.PathError{Op: "find the disk", Path: path, Err: err}
-	}
-	file := File{Path: path, Inode: stat.Ino}
-	if stat.Mode&unix.S_IFMT != unix.S_IFREG {
-		return File{Path: path}, nil // a device has another number on each host
-	}
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return file, nil // the server may not let root read it
-	}
-	defer unix.Close(fd)
-	qemusBytes := unix.Flock_t{Type: unix.F_WRLCK, Start: 100, Len: 200}
-	file.Locked = unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &qemusBytes) == nil && qemusBytes.Type != unix.F_UNLCK
-	return file, nil
-}
-
-func identifyFiles(d *Definition) (files []File, err error) {
-	for _, path := range d.WritableFiles() {
-		file, err := identify(path)
-		switch {
-		case path == "" || errors.Is(err, os.ErrPermission): // there is nothing to compare
-		case err != nil:
-			return nil, err
-		default:
-			files = append(files, file)
-		}
-	}
-	return files, nil
-}
-
-// CheckFiles fails unless this host has the very files that a domain is writing on another.
-func CheckFiles(files []File) error {
-	for _, theirs := range files {
-		switch ours, err := identify(theirs.Path); {
-		case err != nil:
-			return fmt.Errorf("%w; mount the shared storage at the same path on every host", err)
-		case ours.Inode != theirs.Inode:
-			return fmt.Errorf("%s is another file here than the one that the domain is writing; mount the same storage on every host", theirs.Path)
-		case theirs.Locked && !ours.Locked:
-			return fmt.Errorf("the domain's lock on %s is not seen here, so that is another file, or its storage does not share locks (as with NFS's nolock)", theirs.Path)
-		}
-	}
-	return nil
 }
 
 // NeedsOf fails if the domain can move nowhere.
@@ -132,7 +74,7 @@ func (c *Conn) needsOf(d *Definition) (needs Needs, err error) {
 			needs.Networks = append(needs.Networks, source.Network.Network)
 		}
 	}
-	if needs.Files, err = identifyFiles(d); err != nil {
+	if needs.Files, err = c.identifyFiles(d); err != nil {
 		return needs, err
 	}
 	cpu := d.xml.CPU

@@ -1,0 +1,62 @@
+package hosts
+
+import (
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+func TestADomainsDefinitionOutlastsAnEditAndPowerCutsInItsMoves(t *testing.T) {
+	m := newHeldMover(t, 0) // without a disk, no lock keeps a second copy from running
+	m.on(addressOf[m.here], "virsh autostart db")
+
+	m.moveAndAt(trace.Copying, "", func() error {
+		_, err := m.tryOn(addressOf[m.here], `virsh dumpxml --inactive db | sed 's#</name>#&<title>edited</title>#' | virsh define /dev/stdin`)
+		return err
+	})
+	wantText(t, m.on(addressOf[m.here], "virsh dumpxml --inactive db"), "<title>edited</title>")
+
+	// A real move can be over before the source's file system has written its journal.
+	m.awaitAutostart()
+	m.on(addressOf[m.here], "sync; mount -o remount,commit=600 /")
+	m.cutSourcesPowerAt(trace.Resumed)
+	m.on(addressOf[m.here], `running=$(virsh list --name); flagged=$(virsh list --all --autostart --name); [ -z "$running$flagged" ]`)
+	m.here, m.there = m.there, m.here
+	m.awaitAutostart()
+	m.run("ferry audit")
+
+	m.cutSourcesPowerAt(trace.Copying)
+	m.on(addressOf[m.here], "virsh start db")
+	m.awaitAutostart()
+}
+
+// cutSourcesPowerAt starts a move, and returns when its source has lost power at a phase, and runs libvirt again.
+func (m *heldMover) cutSourcesPowerAt(phase trace.Phase) {
+	m.t.Helper()
+	source := addressOf[m.here]
+	cut := make(chan struct{})
+	m.mu.Lock()
+	m.phase = phase
+	m.strike = func() {
+		m.CutPower(source)
+		close(cut)
+	}
+	m.mu.Unlock()
+	m.run("ferry move db --to %s --detach", m.there)
+	select {
+	case <-cut:
+	case <-m.context().Done():
+		m.t.Fatalf("the move never came to %s", phase)
+	}
+	m.boot(source)
+	m.startLibvirt(source)
+	m.on(source, "ferry doctor --wait 2m")
+}
+
+func (m *heldMover) awaitAutostart() {
+	m.t.Helper()
+	m.until(func() error {
+		_, err := m.tryOn(addressOf[m.here], "virsh list --autostart --name | grep -qx db")
+		return err
+	})
+}
