@@ -32,6 +32,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Large VMs](large-vms.md) | A large VM gets one channel for every 2 GiB. |
 | [Fast links](fast-links.md) | A fast path gets one channel for every 6 Gb/s. At 50 Gb/s, cores and the kernel's locks are the limit. |
 | [libvirt's domains](libvirt.md) | QEMU copies a domain, and Ferry releases its source only once libvirt has forgotten the job. |
+| [A review of libvirt's domains](libvirt-review.md) | A power cut ran a domain twice, and two guests moved onto another disk, so Ferry syncs libvirt's definitions and compares what QEMU has open. |
 | [Driving QEMU](qemu.md) | Ferry copies an unmodified QEMU's memory from outside, and QEMU carries only the devices. |
 | [A guest's TAP](guest-tap.md) | QEMU has a TAP of its own, with vhost-net and offloads, and frames wait in front of it during a pause. |
 | [A guest's pause](guest-pause.md) | QEMU sets its migration up before the pause, and each kind of guest's allowance is learnt from its moves. |
