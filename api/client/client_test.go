@@ -27,6 +27,7 @@ import (
 type scripted struct {
 	ferryv1.UnimplementedFerryServiceHandler
 	leading, frozen atomic.Bool
+	restored        atomic.Bool // so that it has no job to watch
 	finish, deposed chan struct{}
 	die             context.CancelFunc
 	refusals        int // of its first orders
@@ -64,6 +65,9 @@ func (s *scripted) GetJob(context.Context, *ferryv1.GetJobRequest) (*ferryv1.Get
 }
 
 func (s *scripted) WatchJob(ctx context.Context, _ *ferryv1.WatchJobRequest, stream *connect.ServerStream[ferryv1.WatchJobResponse]) error {
+	if s.restored.Load() {
+		return connect.NewError(connect.CodeNotFound, errors.New("no such job"))
+	}
 	stream.Send(&ferryv1.WatchJobResponse{Job: &ferryv1.Job{Moves: []*ferryv1.Task{{Vm: "a", State: ferryv1.Committed}, {Vm: "b", State: ferryv1.Copying}}}})
 	select {
 	case <-s.finish:
@@ -138,6 +142,19 @@ func TestRunFollowsTheJobToTheNextLeader(t *testing.T) {
 				t.Errorf("the second order has waited %v, so its deadline starts afresh", again.Waited.AsDuration())
 			}
 		})
+	}
+}
+
+func TestAttachSaysThatARestoredStoreHasLostItsJob(t *testing.T) {
+	c, first, second := twoControllers(t, 0)
+	first.leading.Store(true)
+	second.restored.Store(true)
+	restore := sync.OnceFunc(func() { first.die(); second.leading.Store(true) })
+	if job, err := c.Attach(t.Context(), "night", func(*ferryv1.Job) { restore() }); job != nil || !errors.Is(err, ErrJobLost) {
+		t.Errorf("got %v, %v; want no job, and that it is lost", job, err)
+	}
+	if _, err := c.Attach(t.Context(), "typo", nil); connect.CodeOf(err) != connect.CodeNotFound {
+		t.Errorf("a job that never existed gave %v", err)
 	}
 }
 

@@ -68,8 +68,9 @@ func (c *Client) submit(ctx context.Context, order *ferryv1.Order, given time.Ti
 	return response.GetJob(), err
 }
 
-// ErrJobLost is returned by Run when the store has forgotten a job that cannot safely be submitted again.
-var ErrJobLost = errors.New("the store was restored, and has lost this job; some VMs may have moved\n  try: check `ferry vm list`, and repeat the command")
+// ErrJobLost means that the store has forgotten a job while it was being followed. Run returns it
+// only if the job cannot safely be submitted again.
+var ErrJobLost = errors.New("the store was restored, and has lost this job; some VMs may have moved\n  try: check `ferry vm list`, and give the order again")
 
 // resubmit finds a job at a new leader, which nearly always has it. It does not
 // if the store was put back to an older state. Then the job starts again with
@@ -97,7 +98,11 @@ func (c *Client) resubmit(ctx context.Context, order *ferryv1.Order, given time.
 
 // Attach follows a job that is already known, as Run does.
 func (c *Client) Attach(ctx context.Context, id string, progress func(*ferryv1.Job)) (*ferryv1.Job, error) {
-	return c.follow(ctx, id, follower{progress: progress, until: (*ferryv1.Job).Answered})
+	job, err := c.follow(ctx, id, follower{progress: progress, until: (*ferryv1.Job).Answered})
+	if job != nil && connect.CodeOf(err) == connect.CodeNotFound {
+		return nil, ErrJobLost
+	}
+	return job, err
 }
 
 // AwaitEnd returns a job once it has ended. A preparation ends when it holds no more copies.
