@@ -5,7 +5,7 @@ moved two guests onto another disk. Ferry now syncs libvirt's definitions before
 
 ## What it found
 
-Each was reproduced, and Ferry reported each of the first five moves as committed.
+Each was reproduced, and Ferry reported each of the moves of the first four as committed.
 
 | Finding | Now |
 | --- | --- |
@@ -13,6 +13,7 @@ Each was reproduced, and Ferry reported each of the first five moves as committe
 | **Another disk.** A guest on a local block device read the destination's device of that name. libvirt checks nothing of a block device. | Both hosts must know the device by the same WWID, device-mapper UUID or RBD image. A device with none of these is refused. |
 | **Another disk.** An image was renamed on the server under its guest, and a new file took its name. Both hosts then agreed on the new file's inode. | The source checks that QEMU has open the file that the path leads to. |
 | **A lost edit.** `virsh define` succeeded during the copy, although the guide said that libvirt refuses. The destination got the old definition. | The event aborts the attempt, and the next carries the edit. |
+| **A false answer.** `virsh destroy` of the destination's copy at the commit left the domain in doubt, and gave its disk to root. `ferry recover --resume` then said that it ran, while QEMU could not open the disk. | The agent asks libvirt before it answers. The keeper goes on trying, and the guest runs once the disk's owner is restored. |
 | `virsh suspend` during the copy was undone. | Not fixed: libvirt reports it as the migration's own pause. The guide says so. |
 | An NFS server restarted during the copy. QEMU then waited for its locks in the pause, which lasted about 65 s under a policy of 10 s. The watchdog had fired, but QEMU could not hear it. | Not fixed. The guest ran on at its source, and the promises now name the case. |
 
@@ -30,5 +31,6 @@ Letting a nameless device through would keep DRBD movable, and would let a local
 
 - A host that loses power in a move keeps the domain's definition, with autostart off, and Ferry does not report that. `virsh start` there boots a second copy.
 - The disks are compared when a move begins. By reading, QEMU opens them again by name at the pause, so an image that is replaced during the copy is not noticed.
+- `ferry vm list` shows a domain as `running` while libvirt has it suspended, or fails to resume it.
 - Backing files and network disks are not compared.
 - By reading, `libvirt-guests` with `ON_BOOT=start` boots whatever was active when its host shut down, which could include a paused copy of Ferry's.

@@ -303,6 +303,9 @@ func (a *api) Recover(ctx context.Context, req *connect.Request[agentv1.RecoverR
 		}
 	}
 	sequence, err := vm.Reassert(ctx)
+	if err == nil && vm.Domain() != nil {
+		err = vm.Domain().AwaitRunning(ctx)
+	}
 	return reply(&agentv1.RecoverResponse{Sequence: sequence}, err)
 }
 

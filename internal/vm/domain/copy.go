@@ -325,6 +325,24 @@ func (c *Copy) Release(label []byte) error { return c.do(request{Op: opRelease, 
 // Resume opens the gate. The caller must know that no other copy can run.
 func (c *Copy) Resume(label []byte) error { return c.do(request{Op: opResume, Label: label}) }
 
+// AwaitRunning fails unless libvirt soon runs the guest. An open gate only means that the keeper keeps asking it to.
+func (c *Copy) AwaitRunning(ctx context.Context) error {
+	ctx, hangUp := context.WithTimeout(ctx, runningWait)
+	defer hangUp()
+	daemon, err := c.config.Daemon.Dial(ctx)
+	for err == nil {
+		var status libvirt.Status
+		if status, err = daemon.Status(libvirt.Handle(c.spec.Name, c.spec.Domain.UUID)); status == libvirt.Running {
+			return nil
+		}
+		if !wait.For(ctx, redialInterval) {
+			break
+		}
+	}
+	return fmt.Errorf("%s belongs to this host again, but libvirt has not resumed it. Ferry keeps trying; libvirtd's log there says why. "+
+		"If the other copy was destroyed, libvirt may have given the disks to root", c.spec.Name)
+}
+
 // HandOver writes the frames that a released guest has not received back into their TAP.
 func (c *Copy) HandOver(mac fleet.MAC) error {
 	if _, err := c.call(request{Op: opHandOver, MAC: mac}, replyTimeout); !errors.Is(err, keeper.ErrGone) {

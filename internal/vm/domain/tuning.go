@@ -25,6 +25,9 @@ const (
 	// replyTimeout is how long an agent waits for a keeper that has nothing to ask libvirt.
 	replyTimeout = 2 * time.Second
 
+	// runningWait is how long an operator who has recovered a domain waits to see it run.
+	runningWait = 5 * time.Second
+
 	// resumeWait is how long an agent waits to see a guest run again on its source.
 	resumeWait = time.Second
 )
