@@ -71,6 +71,19 @@ is not copied beside another VM of its spread group, and is never copied ahead.
 With the default `max_silence`, the first benchmark moved nothing: all six pauses of one run ran past the watchdog's 25 ms. A new QEMU must touch each page as it loads it, so it is slower than the link, and we believe that megabytes
 waited in the sockets when the source paused. With the destination's buffers limited to about 1 MiB, the next pause that we timed took 17 ms. That leaves little room on a busy host, and a late pause costs the whole copy.
 
+## What the real hosts showed
+
+These tests are in `test/hosts`, and run under KVM on emulated hosts. Each ran once unless it says otherwise.
+
+| Test | Result |
+| --- | --- |
+| Three domains and one of Ferry's own guests, drained and brought home ten times | No byte was wrong, but 40 pings of about 65,000 to the domains were lost, so **it failed**. That was before QEMU's reads were counted. |
+| The same, cut to three rounds, with the reads counted | No ping of 28,295 was lost or repeated, and no byte was wrong. **Ten rounds have not been run again.** |
+| libvirtd stopped, and libvirtd, the agent and the keeper killed, on each side at six phases, with and without a disk | In 92 moves the guest never ran twice, and each move ended committed. The source's run with a disk lacked the last phase. These runs do not count packets. |
+| Either agent frozen in the pause | The guest ran again while the agent was still frozen, four times of four. |
+
+The fault test has not been seen to fail: nobody has run it without the seal. No fault is aimed at the moment in which a sealed copy is ended.
+
 ## When to choose each engine
 
 | | Ferry's own guests | libvirt's domains |
