@@ -394,6 +394,35 @@ Eight bugs were planted in Ferry to show that the new checks can fail.
 | The IPv6 frames of a pause are delivered twice | *doubled* |
 | The broadcasts of a pause are dropped | *did not answer … echoes* |
 
+The last two were first planted on a path that only an older keeper's guests take, and changed nothing. They were planted again in the TAP's replay.
+
+### Runs, and what they found
+
+Each seed was fresh, and was run once. Two to five labs shared five cores of a machine whose load was between 35 and 150, so many moves ran out of time.
+An attack counts as a fault. The audit was still being corrected between these runs.
+
+| Fleet | Seed | Minutes | Faults | Moves committed | Memories compared | Pauses set against a window | Lost, of the requests with no excuse | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| guests | 7101 | 9 | 56 | 32 | 32 | 5 | 0 of 20,832 | passed |
+| guests | 7104 | 15 | 124 | 95 | 100 | 31 | 0 of 45,248 | passed |
+| stand-ins | 7102 | 5 | 77 | 88 | 90 | 76 | 0 of 31,600 | **failed**: no leader |
+| stand-ins | 7103 | 6 | 31 | 37 | 43 | 0 | 0 of 52,126 | **failed**: late pauses |
+| stand-ins | 7105 | 14 | 172 | 170 | 180 | 190 | 0 of 94,746 | passed |
+| stand-ins | 7106 | 7 | 59 | 76 | 92 | 43 | 0 of 42,166 | **failed**: a lost job |
+| stand-ins | 7107 | 5 | 80 | 75 | 94 | 32 | 0 of 21,471 | passed |
+
+No run broke one of the five promises, paused a VM outside its window, called a rack safe wrongly, or let a hostile host take anything.
+The guests' disks had all 545,869 confirmed writes, through 9 boots after a fault. None of 74,140 echoes with no excuse was lost, and no echo was doubled.
+
+| Failure | Cause | What was done |
+| --- | --- | --- |
+| A lost job | **Ferry's.** The store was rewound under `ferry attach`, which said both that no job had the name and that the job *continues on the controller*. An operator could go on trusting a schedule that was gone | `attach` now says that the job is lost, as `drain` does. It has a test that fails without the fix, and seed 7107 began with that episode |
+| No leader | Two store members lost power, and the store took 20 s to serve again; 11 s of that went to founding it, for a reason that was not found. `attach` gave up, and said truly that the job went on | The audit now attaches again, as the message says to, and judges that answer. **This is looser:** a command may give up waiting for a leader, though only under faults that excuse a failed move. No later run needed it |
+| Late pauses | A drain ended `partial`, because five pauses in a row ran late, again and again. The machine was starved, and the audit's observer kept each paused VM waiting for a scan of `/proc` | The observer no longer waits for that scan before the commit. No limit changed |
+
+The first check of windows was wrong too. It timed a pause by when the audit read its event, which a held move had delayed by 6 s. It now takes the time from the
+agent's event, so that much rests on Ferry's word.
+
 ### What the real hosts show of libvirt
 
 The audit has no libvirt, so this comes from reading `test/hosts/libvirt_test.go` and `libvirtfaults_test.go`. They run on emulated Debian hosts with KVM, and not in CI.
