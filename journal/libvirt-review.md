@@ -20,6 +20,11 @@ Each was reproduced, and Ferry reported each of the moves of the first four as c
 By reading: a power cut during the copy lost the autostart flag for good, since only the keeper's note in `/run` remembered it. A synced file now does.
 And neither shareable images nor the volumes of a storage pool were compared; now they are.
 
+## What held
+
+With libvirtd frozen on the source at the commit, the guest ran on the destination, and its old copy stayed paused until libvirtd could end it. `virsh managedsave` and `virsh start`
+were followed. The guest's workload found no wrong byte after the restart of NFS, or after either recovery.
+
 ## The classes
 
 **State that libvirt keeps for Ferry must be on the disk before Ferry relies on it.** The fault tests killed processes, which loses no write. One of the tests on real hosts now cuts the power.
@@ -30,7 +35,8 @@ Letting a nameless device through would keep DRBD movable, and would let a local
 ## What remains
 
 - A host that loses power in a move keeps the domain's definition, with autostart off, and Ferry does not report that. `virsh start` there boots a second copy.
-- The disks are compared when a move begins. By reading, QEMU opens them again by name at the pause, so an image that is replaced during the copy is not noticed.
+- **An image that is replaced during the copy is not noticed.** That was reproduced: the move was committed, and the guest read the new file. The disks are compared when a move
+  begins, and QEMU opens them again by name at the pause. A check in the pause would come too late, since a source that resumes opens them by name too.
 - `ferry vm list` shows a domain as `running` while libvirt has it suspended, or fails to resume it.
 - Backing files and network disks are not compared.
 - By reading, `libvirt-guests` with `ON_BOOT=start` boots whatever was active when its host shut down, which could include a paused copy of Ferry's.
