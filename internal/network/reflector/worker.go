@@ -52,6 +52,7 @@ func (r *Reflector) sweep(ctx context.Context, w *sendWorker) {
 		peers := slices.Concat(w.reflectors, w.first, w.standby)
 		w.mu.Unlock()
 
+		began := time.Now()
 		place := r.log.Load().end()
 		for _, p := range peers {
 			if !r.egress.serve(ctx, p) {
@@ -64,6 +65,7 @@ func (r *Reflector) sweep(ctx context.Context, w *sendWorker) {
 			}
 		}
 		w.swept.Store(place)
+		wait.For(ctx, min(time.Since(began), targetSweep-time.Since(began)))
 	}
 }
 
