@@ -106,6 +106,9 @@ func (p *peer) download(buckets []int) {
 	p.sendOwed(p.sendUpdates)
 	p.caughtUp.Store(p.send(evpn.AppendEndOfRIB(nil)))
 	p.sending.Unlock()
+	if p.Speaker.Ferry { // a third party may delay its acknowledgements
+		p.AwaitAcknowledgements()
+	}
 	wait.Wake(p.backlogged)
 }
 

@@ -20,9 +20,10 @@ type wire struct {
 	*net.TCPConn
 	raw syscall.RawConn
 
-	mu      sync.Mutex
-	gathers bool
-	pending *[]byte // from the pool; nil when there is nothing
+	mu         sync.Mutex
+	gathers    bool
+	awaitsAcks bool    // see Session.AwaitAcknowledgements
+	pending    *[]byte // from the pool; nil when there is nothing
 }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -81,6 +82,10 @@ func (w *wire) tryFlush() bool {
 		if n, err := unix.Write(int(fd), *w.pending); err == nil {
 			*w.pending = (*w.pending)[:copy(*w.pending, (*w.pending)[n:])]
 		}
+		if !w.awaitsAcks {
+			// Having just answered, TCP would delay its next acknowledgement, which the peer may await.
+			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
+		}
 		return true
 	})
 	if len(*w.pending) > 0 {
@@ -103,6 +108,15 @@ func (w *wire) flush(timeout time.Duration) error {
 	*pending = (*pending)[:0]
 	buffers.Put(pending)
 	return err
+}
+
+// AwaitAcknowledgements has small writes wait, and join, until the one before has been
+// acknowledged. That is Nagle's algorithm. However slow the way back is, it then
+// has only one acknowledgement from this peer to carry.
+func (s *Session) AwaitAcknowledgements() {
+	s.wire.mu.Lock()
+	defer s.wire.mu.Unlock()
+	s.wire.awaitsAcks = s.wire.SetNoDelay(false) == nil
 }
 
 func (w *wire) setUserTimeout(d time.Duration) {
