@@ -1,10 +1,10 @@
 # A whole maintenance of a full rack, as one job among 4,000 real agents. The drain is scheduled and copied ahead. In the middle
 # of it a destination loses power, and the store's leader is killed. The rack is then powered off, and its VMs come home
-# while the whole store restarts under 120,000 claims. The 200 extra endpoints have the routes of the other VMs.
+# while the whole store restarts under 120,000 claims. The 300 extra endpoints have the routes of the other VMs.
 # For 110 machines, with --service-machines 20 --judge safety: see journal/rack-maintenance.md.
 # The VMs are those of full-rack with half their memory, and rates are 0.06 of that file's. Wire bound 225 s.
 name: rack-maintenance
-fleet: {racks: 100, hosts_per_rack: 40, host_memory: 6656MiB, host_link: 600Mbit, rack_uplink: 8Gbit, endpoints: 4200, routes: 120000}
+fleet: {racks: 100, hosts_per_rack: 40, host_memory: 6656MiB, host_link: 600Mbit, rack_uplink: 8Gbit, endpoints: 4300, routes: 120000}
 vms:
   - {group: web, count: 800, at: [r0], memory: 128MiB, tenant: shop, dirty: {rate: 0.3MB/s, pattern: zipf, working_set: 0.3, bytes_per_page: 256}}
   - {group: app, count: 200, at: [r0], memory: 256MiB, tenant: shop, dirty: {rate: 1.8MB/s, pattern: zipf, working_set: 0.4, bytes_per_page: 1024}}
