@@ -79,7 +79,7 @@ func (p *pacer) measure(ctx context.Context) {
 }
 
 func (p *pacer) pace() (pace float64) {
-	p.with(func(time.Time) { pace = p.queue.Pace() })
+	p.with(func(time.Time) { pace = p.queue.UsualPace() })
 	return pace
 }
 

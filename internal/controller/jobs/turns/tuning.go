@@ -10,6 +10,9 @@ const (
 	// No turn is given by a pace that is older than paceLifetime.
 	paceLifetime = 2 * time.Second
 
+	// Estimates go by the paces of the last paceMemory, in which a schedule is reviewed several times.
+	paceMemory = 20 * time.Second
+
 	// However slow the reflectors are, a VM may be handed over this often.
 	maxSpacing = 2 * time.Second
 

@@ -6,6 +6,7 @@
 package turns
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,8 +21,14 @@ type Queue struct {
 
 	pace       float64 // handovers a second; zero for no limit
 	measuredAt time.Time
-	nextTurn   time.Time // of a steady stream of handovers at that pace
+	recent     []measurement // of the last paceMemory, oldest first
+	nextTurn   time.Time     // of a steady stream of handovers at that pace
 	decidedAt  time.Time
+}
+
+type measurement struct {
+	pace float64
+	at   time.Time
 }
 
 // A Ticket is one move's place in a Queue.
@@ -80,8 +87,16 @@ func (q *Queue) NeedsPace() bool {
 	return slices.ContainsFunc(q.moves, func(t *Ticket) bool { return t.stage != control.Prepared && t.stage < control.Paused })
 }
 
-// Pace is the handovers a second that the reflectors last allowed. Zero is no limit.
-func (q *Queue) Pace() float64 { return q.pace }
+// UsualPace is the median of the handovers a second that the reflectors have lately allowed.
+// Zero is no limit. Turns go by the latest measurement, but an estimate should not: one
+// stall during a probe made a drain of 76 s look like 187 s.
+func (q *Queue) UsualPace() float64 {
+	if len(q.recent) == 0 {
+		return 0
+	}
+	byPace := slices.SortedFunc(slices.Values(q.recent), func(a, b measurement) int { return cmp.Compare(a.pace, b.pace) })
+	return byPace[len(byPace)/2].pace
+}
 
 // SetPace takes in the reflectors' answer. If none has answered, which is zero, the last pace stands.
 func (q *Queue) SetPace(pace float64, now time.Time) {
@@ -93,6 +108,8 @@ func (q *Queue) SetPace(pace float64, now time.Time) {
 		q.nextTurn = now.Add(time.Duration(float64(q.nextTurn.Sub(now)) * q.pace / pace))
 	}
 	q.pace = pace
+	q.recent = slices.DeleteFunc(q.recent, func(m measurement) bool { return now.Sub(m.at) > paceMemory })
+	q.recent = append(q.recent, measurement{pace, now})
 }
 
 // Decide gives out the turns that are due, and returns the moves whose sources must be told.

@@ -65,7 +65,7 @@ func TestNoTurnIsGivenByAnOldPace(t *testing.T) {
 		t.Error("the pace should have been measured first")
 	}
 	q.SetPace(0, later)
-	if given, _ := q.Decide(later); len(given) != 1 || q.Pace() != 100 {
+	if given, _ := q.Decide(later); len(given) != 1 || q.UsualPace() != 100 {
 		t.Error("reflectors that do not answer should hold nothing up, and change nothing")
 	}
 }
@@ -171,5 +171,18 @@ func TestAMoveUsesUpThePaceOnlyOnce(t *testing.T) {
 	q.runBesideAnIdler(idler, db, 10*time.Second)
 	if q.nextTurn.After(start.Add(q.spacing())) {
 		t.Errorf("one move has put the others off for %v", q.nextTurn.Sub(start))
+	}
+}
+
+func TestOneSlowProbeDoesNotSetTheUsualPace(t *testing.T) {
+	q := newQueue(40)
+	q.SetPace(50, start.Add(2*time.Second))
+	q.SetPace(7, start.Add(4*time.Second))
+	if pace := q.UsualPace(); pace != 40 {
+		t.Errorf("after one slow probe the usual pace is %v, want 40", pace)
+	}
+	q.SetPace(7, start.Add(3*time.Second+paceMemory))
+	if pace := q.UsualPace(); pace != 7 {
+		t.Errorf("with only slow probes of late the usual pace is %v, want 7", pace)
 	}
 }
