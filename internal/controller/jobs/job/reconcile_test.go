@@ -261,6 +261,21 @@ func TestADrainThatWaitsBehindAnotherSaysWhy(t *testing.T) {
 }
 
 // A VM that is in doubt may yet turn out to have moved, so its task must not end.
+func TestATaskThatIsFreeAgainNoLongerSaysThatItIsHeldUp(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0"})
+	task := s.job.Tasks[0]
+	task.NotBefore = s.now.Add(time.Hour) // it stays queued, as it would behind other moves
+	s.turn(0)
+	s.hosts["r0h0"].Silent = true
+	if s.turn(0); task.Reason == "" {
+		t.Fatal("the task does not say that its source is silent")
+	}
+	s.hosts["r0h0"].Silent = false
+	if s.turn(0); task.State != TaskQueued || task.Reason != "" {
+		t.Errorf("the task is %s (%s)", task.State, task.Reason)
+	}
+}
+
 func TestADrainShowsThatAVMIsInDoubtWhileItWaits(t *testing.T) {
 	s := newStory(&ferryv1.Order{Drain: "r0"})
 	s.turn(0)

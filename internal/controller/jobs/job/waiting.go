@@ -91,9 +91,12 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 		}
 	}
 	task.Held = !task.Profiled || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now) || s.mightPauseWithItsGroup(task)
-	if task.To != "" {
+	switch {
+	case !task.Blocked():
+	case task.To != "":
 		task.ClearBlocked()
-	} else if task.Blocked() {
+		task.SetState(task.State, "") // or it would still be shown as held up
+	default:
 		s.failIfStuck(task, TaskAborted, task.Reason, t)
 	}
 }
