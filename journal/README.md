@@ -116,6 +116,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [The bottlenecks](bottlenecks.md) | What limited a drain, one cause after another. |
 | [Earlier runs](earlier-runs.md) | The history behind the results, bad runs included. |
 | [Separate machines](separate-machines.md) | A full rack on 106 machines, and real power cuts. |
+| [A whole maintenance](rack-maintenance.md) | A prepared rack among 4,000 agents leaves in a third of its wire bound, and reflectors must not flood the way back. |
 
 ## Writing an entry
 

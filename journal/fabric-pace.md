@@ -73,5 +73,6 @@ convergence was 478 and **667 ms**. Moves may now use three quarters of the meas
 
 ## What is left
 
-Downloads of whole tables do not pass the window. Twelve of them can queue half a second on a link of 50 Mb/s. With a rack rebooting
-in mid-drain on eight overloaded cores, convergence reached 605 ms. A shaper's first burst hides a link of 2 Mb/s from the probe, so the estimate does not allow for such a link.
+Downloads of whole tables now pass the window too, and take a quarter of the link while a sweep waits. Before that, a rack that rebooted in mid-drain on eight overloaded cores
+made convergence reach 605 ms; that run has not been repeated. The window does not see [a queue on only some of the ways back](rack-maintenance.md#acknowledgements-queued-for-20-seconds).
+A shaper's first burst hides a link of 2 Mb/s from the probe, so the estimate does not allow for such a link.

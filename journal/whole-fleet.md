@@ -100,7 +100,7 @@ of those records as an agent would. The store kept its leader, the controller ke
 
 The cure is in the handover: a claim that finds the record already true should keep its sequence. That has since been done. The owner *confirms* a record
 that has its own sequence and permit and no open move, and no route changes. The exploration restarts the store in every state, and fails if that raises such a sequence.
-Each claim is still a write of its own, so the 62 s remain.
+A host now also [makes all its claims in one write](rack-maintenance.md#the-stores-restart), and moves go on after 20 to 26 s. The table below is from before that.
 
 ## What breaks next
 
