@@ -15,6 +15,10 @@ const (
 	// maxSendWorkers were measured to sweep 4,000 peers in about 15ms.
 	maxSendWorkers = 8
 
+	// A sweep serves the peers in blocks of so many addresses. Wholly shuffled, they had a route
+	// about 5ms later in the lab, where neighbours share a process.
+	neighbours = 32
+
 	// A sweep starts once no new route has come for gatherLull, or after maxGather.
 	gatherLull = 2 * time.Millisecond
 	maxGather  = 40 * time.Millisecond

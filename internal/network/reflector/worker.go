@@ -1,8 +1,10 @@
 package reflector
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
+	"hash/crc32"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -88,15 +90,25 @@ func (w *sendWorker) add(p *peer) {
 	case p.Peer.Role == pki.Reflector:
 		w.reflectors = append(w.reflectors, p)
 	case p.Speaker.Standby:
-		w.standby = insertAnywhere(w.standby, p)
+		w.standby = insertByRank(w.standby, p)
 	default:
-		w.first = insertAnywhere(w.first, p)
+		w.first = insertByRank(w.first, p)
 	}
 }
 
-// insertAnywhere keeps peers that joined together, and may fail together, from filling a window.
-func insertAnywhere(peers []*peer, p *peer) []*peer {
-	return slices.Insert(peers, rand.IntN(len(peers)+1), p)
+// rank gives a peer its place in its worker's sweeps. It is the same in every reflector, so that a peer
+// which has just missed a route from one reflector gets it from the other half a sweep later. Neighbours
+// are served together, but their blocks are shuffled, so that a part of the fleet that fails cannot fill a window.
+func rank(peer netip.Addr) uint64 {
+	address := peer.As16()
+	inBlock := address[15] % neighbours
+	address[15] -= inBlock
+	return uint64(crc32.ChecksumIEEE(address[:]))*neighbours + uint64(inBlock)
+}
+
+func insertByRank(peers []*peer, p *peer) []*peer {
+	at, _ := slices.BinarySearchFunc(peers, rank(p.Addr), func(other *peer, wanted uint64) int { return cmp.Compare(rank(other.Addr), wanted) })
+	return slices.Insert(peers, at, p)
 }
 
 func (w *sendWorker) remove(p *peer) {
