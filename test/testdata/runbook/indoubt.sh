@@ -11,14 +11,12 @@ truncate -s 1M "$GUESTS/disk.img"
 ferry vm create db --at r0h0 --ip 100.64.0.10 --memory 192MiB --max-silence 2s \
     --kernel $guests/kernel --initrd $guests/initrd --cmdline "$CMDLINE" --disk $guests/disk.img
 eventually booted 1
-# On a slow machine the guest's history shows nothing yet but its boot, which such a thin path could not carry.
-eventually ferry move db --to r1h0 --bandwidth 30Mbit --dry-run
 
 : 'The destination takes the VM over but cannot tell the store. The VM writes, and the power fails.'
-ferry move db --to r1h0 --id doomed --bandwidth 30Mbit &
-eventually reached staging
+# A preparation opens the move, and then waits for as long as it takes to cut the store off.
+ferry drain r0h0 --prepare
 ssh $r1h0 ip rule add ipproto 6 dport 7403 blackhole
-ferry cap doomed --bandwidth 0
+ferry move db --to r1h0 --id doomed &
 eventually reached resumed
 eventually ticks_past "$(sector 1)"
 powercut $r1h0
