@@ -171,3 +171,23 @@ func TestDownloadsKeepToTheirShareWhileSweepsWait(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAWorkerThatKeepsSweepingRests(t *testing.T) {
+	const took = 60 * time.Millisecond
+	var duty dutyCycle
+	now := time.Unix(1e9, 0)
+	sweep := func() time.Duration {
+		rest := duty.restAfter(now, now.Add(took))
+		now = now.Add(took + rest)
+		return rest
+	}
+	for range 3 {
+		for number := range 100 {
+			rest := sweep()
+			if number < 8 && rest != 0 || number >= 10 && rest != took {
+				t.Fatalf("sweep %d of a run is followed by a rest of %v", number, rest)
+			}
+		}
+		now = now.Add(time.Second)
+	}
+}

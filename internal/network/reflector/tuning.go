@@ -19,6 +19,10 @@ const (
 	// about 5ms later in the lab, where neighbours share a process.
 	neighbours = 32
 
+	// A worker rests between sweeps once it has swept for maxSweepingRun longer than it has not. Resting
+	// after every sweep raised rack-slice's p99 of convergence from about 95ms to 135.
+	maxSweepingRun = 500 * time.Millisecond
+
 	// A sweep starts once no new route has come for gatherLull, or after maxGather.
 	gatherLull = 2 * time.Millisecond
 	maxGather  = 40 * time.Millisecond

@@ -43,6 +43,7 @@ func (r *Reflector) wakeSendWorkers() {
 
 // sweep serves the standby peers last, because the other reflector serves them first.
 func (r *Reflector) sweep(ctx context.Context, w *sendWorker) {
+	var duty dutyCycle
 	for {
 		select {
 		case <-ctx.Done():
@@ -67,8 +68,27 @@ func (r *Reflector) sweep(ctx context.Context, w *sendWorker) {
 			}
 		}
 		w.swept.Store(place)
-		wait.For(ctx, min(time.Since(began), targetSweep-time.Since(began)))
+		wait.For(ctx, duty.restAfter(began, time.Now()))
 	}
+}
+
+// A dutyCycle keeps a worker from sweeping for more than half of its time. A sweep is a packet to every
+// peer and an acknowledgement from each, and thousands of those without a break can flood the way back.
+type dutyCycle struct {
+	excess time.Duration // of time spent sweeping over time spent otherwise
+	ended  time.Time     // the last sweep
+}
+
+// restAfter takes in a sweep, and returns how long to rest. A short run of sweeps needs no rest.
+func (d *dutyCycle) restAfter(began, ended time.Time) time.Duration {
+	took := ended.Sub(began)
+	left := max(d.excess-began.Sub(d.ended), 0)
+	d.excess = min(left+took, maxSweepingRun+took)
+	d.ended = ended
+	if d.excess <= maxSweepingRun {
+		return 0
+	}
+	return max(min(took, targetSweep-took), 0)
 }
 
 // gather waits while routes keep coming. A sweep costs about as much for one
