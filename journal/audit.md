@@ -417,7 +417,7 @@ The guests' disks had all 545,869 confirmed writes, through 9 boots after a faul
 | Failure | Cause | What was done |
 | --- | --- | --- |
 | A lost job | **Ferry's.** The store was rewound under `ferry attach`, which said both that no job had the name and that the job *continues on the controller*. An operator could go on trusting a schedule that was gone | `attach` now says that the job is lost, as `drain` does. It has a test that fails without the fix, and seed 7107 began with that episode |
-| No leader | Two store members lost power, and the store took 20 s to serve again; 11 s of that went to founding it, for a reason that was not found. `attach` gave up, and said truly that the job went on | The audit now attaches again, as the message says to, and judges that answer. **This is looser:** a command may give up waiting for a leader, though only under faults that excuse a failed move. No later run needed it |
+| No leader | Two store members lost power, and the store took 20 s to serve again; 11 s of that went to founding it, for a reason that was not found. `attach` gave up, and said truly that the job went on | **Open.** For a while the audit attached again. An independent check called that a loosening, so it was taken out |
 | Late pauses | A drain ended `partial`, because five pauses in a row ran late, again and again. The machine was starved, and the audit's observer kept each paused VM waiting for a scan of `/proc` | The observer no longer waits for that scan before the commit. No limit changed |
 
 The first check of windows was wrong too. It timed a pause by when the audit read its event, which a held move had delayed by 6 s. It now takes the time from the

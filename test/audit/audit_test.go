@@ -114,15 +114,14 @@ type scale struct {
 type audit struct {
 	*site
 	scale
-	t             *testing.T
-	random        *rand.Rand
-	watch         *watch
-	storm         atomic.Pointer[storm]
-	mayLoseLeader atomic.Bool // under the episode's faults
-	pauses        pauseLog
-	clients       map[string]*client // by tenant
-	attacker      *attacker
-	image         linux.Image
+	t        *testing.T
+	random   *rand.Rand
+	watch    *watch
+	storm    atomic.Pointer[storm]
+	pauses   pauseLog
+	clients  map[string]*client // by tenant
+	attacker *attacker
+	image    linux.Image
 
 	everyVM                 []*vm
 	preparations, schedules int
@@ -299,7 +298,6 @@ func (a *audit) play(episode string) {
 			orders[i] = append(orders[i], "--deadline", deadline.String())
 		}
 	}
-	a.mayLoseLeader.Store(!excusesNothing(faults))
 	stopDoubting := func() {}
 	if kind == "drain" || scheduled != nil { // an earlier yes is stale once a return is ordered
 		stopDoubting = a.doubt(rack)
@@ -318,7 +316,6 @@ func (a *audit) play(episode string) {
 	storm.end()
 	span.to = time.Now()
 	stopDoubting()
-	a.mayLoseLeader.Store(false)
 	if scheduled != nil && answers[0].Outcome == "" {
 		a.await(func() error { return unlessAbsent(ferry(nil, "cancel", scheduled.job)) })
 	}

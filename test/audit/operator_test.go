@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -121,21 +120,9 @@ type answer struct {
 	PowerOff struct{ Safe bool } `json:"power_off"`
 }
 
-// leaderless is what a command says when it has given up waiting for a controller.
-var leaderless = regexp.MustCompile(`(?s)found no leading controller.*job (\S+) continues on the controller`)
-
 // order gives one, and checks what of its answer must be true at once.
 func (a *audit) order(args ...string) (said answer) {
 	err := ferry(&said, args...)
-	for began := time.Now(); a.mayLoseLeader.Load() && time.Since(began) < a.patience; {
-		job := leaderless.FindStringSubmatch(fmt.Sprint(err))
-		if job == nil {
-			break
-		}
-		a.t.Logf("  %s no controller leads, so the audit attaches to %s again", clock(time.Now()), job[1])
-		args = []string{"attach", job[1]}
-		err = ferry(&said, args...)
-	}
 	if said.Outcome == "" && !strings.Contains(fmt.Sprint(err), "some VMs may have moved") && (args[0] != "attach" || unlessAbsent(err) != nil) {
 		a.t.Errorf("no outcome: %v", err)
 	}
