@@ -105,6 +105,9 @@ func TestChannelsBackOffFromARealQueue(t *testing.T) {
 			t.Fatalf("the window is still %v, long after the queue has gone", conns[0].sendBuffer)
 		}
 		sendBytes(t, conns[0], 64*fleet.KiB)
+		for unacknowledged(conns[0]) > 0 { // or these writes would make a queue of their own
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
 
