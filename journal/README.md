@@ -98,6 +98,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Simulating the controller](simulation.md) | The real controller runs on a virtual clock and a repeatable runtime, and is judged by what operators asked for. |
 | [Fault testing](fault-testing.md) | Agents hold a move at a phase, so that a fault lands exactly there. |
 | [The audits](audit.md) | A second set of checks shares no client, fault or judge with the lab. |
+| [The last checks before 0.1](release-checks.md) | A soak, two audits and the simulation, with the six runs that failed. |
 | [Blind spots](blind-spots.md) | The soaks and audits shared four assumptions, and so missed thirteen defects. |
 | [Tests that failed by chance](chance-failures.md) | Tests must pass on a machine that stalls. |
 | [Three sets of tests](test-sets.md) | `make check`, `make test` and `make test-all` divide the tests by two lists, and CI runs all but those on real hosts. |
@@ -114,6 +115,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | --- | --- |
 | [The baseline](baseline.md) | Commit 459ba98, against which later work is measured. |
 | [The bottlenecks](bottlenecks.md) | What limited a drain, one cause after another. |
+| [The results before 0.1](earlier-results.md) | Every run of commits 355ffb9 and 4f10028. |
 | [Earlier runs](earlier-runs.md) | The history behind the results, bad runs included. |
 | [Separate machines](separate-machines.md) | A full rack on 106 machines, and real power cuts. |
 | [A whole maintenance](rack-maintenance.md) | A prepared rack among 4,000 agents leaves in a third of its wire bound, and reflectors must not flood the way back. |

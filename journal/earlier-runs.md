@@ -3,7 +3,7 @@
 [The results](../docs/results.md) show only where Ferry stands now. This entry keeps the runs that led there, the bad ones
 included, so that no run is left out.
 
-The machines are the two that the results describe, *EPYC* and *Xeon*. Silences are in milliseconds, *the control* is a VM that did
+The machines are the two that [the earlier results](earlier-results.md#how-it-was-measured) describe, *EPYC* and *Xeon*. Silences are in milliseconds, *the control* is a VM that did
 not move, and the *wire ratio* is a drain's time divided by its wire bound. Figures in **bold** miss their target.
 
 ## The baseline against 202095b

@@ -47,7 +47,7 @@ The controller goes by the second slowest reflector, since every endpoint has tw
 
 ## Results
 
-These are single runs of thin-reflectors, on 32 vCPUs that other work kept at a load of 50 to 150. [The results](../docs/results.md) have runs on a quiet machine.
+These are single runs of thin-reflectors, on 32 vCPUs that other work kept at a load of 50 to 150. [The results](../docs/results.md#one-machine) have runs on a quiet machine.
 
 | Variant | Convergence, p50 and worst | Drain, and its estimate |
 | --- | --- | --- |
@@ -60,6 +60,27 @@ These are single runs of thin-reflectors, on 32 vCPUs that other work kept at a 
 
 The aim for a sweep was then lowered from 200 to 150 ms. Once only a queue counted as evidence, two runs on a quiet machine moved 8.3 VMs a second, and their worst
 convergence was 478 and **667 ms**. Moves may now use three quarters of the measured speed, and three runs of 355ffb9 gave 257, 411 and 244 ms. The runs with one reflector dead have not been repeated since.
+
+## What the window costs a fast link
+
+`rack-slice` allows a route 100 ms, and the window brought it to that limit. These are runs on a quiet machine, with convergence in ms.
+
+| Variant | Median | p99 | Worst |
+| --- | --- | --- | --- |
+| 4f10028, with no window: six runs | 47 to 53 | 70 to 93 | 76 to 99 |
+| The window, and a random order of peers in each reflector: three runs | 53 to 56 | 92 to 103 | 96 to **106** |
+| One shuffled order for both reflectors: one run, with a noisier host | 57 | 96 | **103** |
+| The same, without the window | 51 | 74 | 83 |
+| The same, and standby peers give way to a new route | 53 | 84 | **101** |
+| The same, and standby peers also wait 25 ms | 50 | 98 | 100 |
+| Peers in the order of their addresses | 49 | 79 | 86 |
+| Shuffled blocks of 32 addresses: three runs, on a slower machine | 61 to 63 | 106 to 112 | **108 to 119** |
+| The same, with 256 KiB of headroom: three runs beside those | 58 to 61 | 90 to 117 | 92 to **119** |
+| Blocks, Nagle's algorithm and [a rest after every sweep](rack-maintenance.md): three runs | 62 to 63 | 127 to 142 | **132 to 157** |
+
+We kept the blocks. The order of addresses was faster, but a part of the fleet that is cut off would then fill the window for seconds. More headroom made a thin link's queue too long.
+The rest was the worst of these, and a drain of four moves a second does not need it, so a worker now rests only once it has swept for half a second longer than it has been idle.
+That rule has not been run among 4,000 real agents.
 
 ## Wrong guesses
 

@@ -78,7 +78,8 @@ These tests are in `test/hosts`, and run under KVM on emulated hosts. Each ran o
 | Test | Result |
 | --- | --- |
 | Three domains and one of Ferry's own guests, drained and brought home ten times | No byte was wrong, but 40 pings of about 65,000 to the domains were lost, so **it failed**. That was before QEMU's reads were counted. |
-| The same, cut to three rounds, with the reads counted | No ping of 28,295 was lost or repeated, and no byte was wrong. **Ten rounds have not been run again.** |
+| The same, cut to three rounds, with the reads counted | No ping of 28,295 was lost or repeated, and no byte was wrong. |
+| The same, all ten rounds, at commit 0fc7617 | It passed: every ping was answered once, and no byte was wrong. |
 | libvirtd stopped, and libvirtd, the agent and the keeper killed, on each side at six phases, with and without a disk | In 92 moves the guest never ran twice, and each move ended committed. The source's run with a disk lacked the last phase. These runs do not count packets. |
 | Either agent frozen in the pause | The guest ran again while the agent was still frozen, four times of four. |
 

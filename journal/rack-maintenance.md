@@ -50,7 +50,7 @@ In the first run, the probe showed no long stall *from* the reflectors, but the 
 sent 60,000 packets a second, and was sent as many acknowledgements, which was more than its machine could take in. [The window](fabric-pace.md) did not notice, because one acknowledgement vouches for all earlier writes, and some paths were
 still quick. Sessions timed out, and new ones could not connect.
 
-Two changes were made. **A worker rests after a sweep** for as long as the sweep took, within the 150 ms that a sweep may take. And **a peer has one small packet in flight**, by Nagle's algorithm, which bounds the queue at one acknowledgement for each.
+Two changes were made. **A worker rests after a sweep** for as long as the sweep took, within the 150 ms that a sweep may take ([now only after a long run of sweeps](fabric-pace.md#what-the-window-costs-a-fast-link)). And **a peer has one small packet in flight**, by Nagle's algorithm, which bounds the queue at one acknowledgement for each.
 In the second run the drain handed over up to 61 VMs a second, against 36, and none of the agents whose logs we kept lost a session in it.
 
 We could not reproduce the failure on a smaller scale, so **we do not know how much each change contributed**. These are single runs:

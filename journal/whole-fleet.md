@@ -50,7 +50,7 @@ still catching up is not ended by a stall of half a second. At most 60 tables ar
 
 `scenarios/whole-fleet.yaml` had a machine for each rack of 40 agents, one of 4 cores for each daemon of the control plane, and 11 for the lab. The machines' network is a tunnel that runs on their
 own cores. The 1,200 VMs are in twenty racks, which twenty jobs drain at once, so **one job of 1,200 VMs was not tried among 4,000 agents**. The other 118,800 records have real
-permits, and belong to 200 simulated hosts. Every run is listed, and [the results](../docs/results.md#the-whole-fleet-on-separate-machines) sum them up.
+permits, and belong to 200 simulated hosts. Every run is listed, and [the results](earlier-results.md#the-whole-fleet-on-separate-machines) sum them up.
 
 | Run | What was new | Lab's start to all healthy | Copying again after: store, controllers | Drains; wire bound 161 s | Convergence: median, worst |
 | --- | --- | --- | --- | --- | --- |
