@@ -120,6 +120,14 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Separate machines](separate-machines.md) | A full rack on 106 machines, and real power cuts. |
 | [A whole maintenance](rack-maintenance.md) | A prepared rack among 4,000 agents leaves in a third of its wire bound, and reflectors must not flood the way back. |
 
+## Bugs
+
+Independent reviews of commit 4cce483 found bugs 1 to 68, and later reviews found the rest. Each entry says how the bug showed, what caused it,
+how it was fixed, what that cost, and which test shows it. [The README](../README.md#known-issues) lists those that are still open.
+
+| Entry | State |
+| --- | --- |
+
 ## Writing an entry
 
 1. Open with the decision, in two sentences.
