@@ -128,6 +128,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 
 | Entry | State |
 | --- | --- |
+| [Bug 66: no lab test holds the 500 ms, `max_silence` or a deadline](bug-66-checks-that-cannot-fail.md) | Open. |
+| [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Open. |
 
 ## Writing an entry
 
