@@ -90,7 +90,7 @@ func (d *driver) EndTracking() {
 
 // connectFlusher is only for a guest that has run: an export would make a staged QEMU open the image.
 func (d *driver) connectFlusher() {
-	if d.route.flusher != nil {
+	if d.route.flusher != nil || d.monitor.AwaitAnswers() != nil {
 		return
 	}
 	flusher, listener, err := disk.NewFlusher(d.machine.Dir)
@@ -103,7 +103,7 @@ func (d *driver) connectFlusher() {
 		Command{Name: "nbd-server-start", Arguments: Object{"addr": Object{"type": "fd", "data": Object{"str": "flusher"}}}},
 		Command{Name: "block-export-add", Arguments: Object{"type": "nbd", "id": "flusher", "name": "", "node-name": nodeName(formatNode, 0)}},
 	)
-	if err == nil {
+	if !errors.As(err, new(Refusal)) { // a QEMU that has not answered will yet obey
 		d.route.flusher = flusher
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,8 +15,9 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
-// maxLine is far more than any answer that Ferry asks for.
-const maxLine = 64 << 10
+// usualLine is more than most answers take. The longest lists the snapshots of every layer, and
+// an image may have 65,536.
+const usualLine, maxLine = 64 << 10, 256 << 20
 
 // A Monitor speaks QMP to one QEMU. It has no goroutine: events are heard only
 // while a caller waits, which spares a pause two thread switches for each.
@@ -23,7 +25,8 @@ type Monitor struct {
 	socket  *os.File
 	onEvent func(Event)
 	unread  []byte
-	sent    int // the id of the last command
+	sent    int  // the id of the last command
+	awaited bool // that command has yet to be answered
 }
 
 // An Object is a JSON object.
@@ -67,7 +70,7 @@ type message struct {
 
 // NewMonitor waits for QEMU to start, on a blocking stream socket.
 func NewMonitor(socket *os.File, onEvent func(Event)) (*Monitor, error) {
-	m := &Monitor{socket: socket, onEvent: onEvent, unread: make([]byte, 0, maxLine)}
+	m := &Monitor{socket: socket, onEvent: onEvent, unread: make([]byte, 0, usualLine)}
 	for {
 		// Starting takes as long as it takes: a command now could be lost.
 		if _, err := m.next(); !errors.Is(err, ErrNoAnswer) {
@@ -80,8 +83,13 @@ func NewMonitor(socket *os.File, onEvent func(Event)) (*Monitor, error) {
 }
 
 // Run sends commands all at once, and returns when the last has been answered.
-// An answer that comes after an error is ignored.
+//
+// QEMU still carries out a command that Run has given up. So Run sends nothing until QEMU has
+// answered all earlier commands, and no queue of old orders builds up for a QEMU that is stuck.
 func (m *Monitor) Run(commands ...Command) (refused error) {
+	if err := m.AwaitAnswers(); err != nil {
+		return err
+	}
 	first := m.sent + 1
 	for _, c := range commands {
 		if err := m.send(c); err != nil {
@@ -116,17 +124,20 @@ func (m *Monitor) Await(done func() bool) (err error) {
 	return err
 }
 
+// AwaitAnswers returns once QEMU has answered every command, even those that Run has given up.
+// All the events that they caused have been heard by then.
+func (m *Monitor) AwaitAnswers() error { return m.Await(func() bool { return !m.awaited }) }
+
 // HearEvents hears the events that have come already.
 func (m *Monitor) HearEvents() {
 	_ = m.Await(func() bool { return len(m.unread) == 0 && !ipc.Await(int(m.socket.Fd()), time.Now()) }) // the next command meets any error
 }
 
 func (m *Monitor) send(c Command) error {
-	m.sent++
 	line, err := json.Marshal(struct {
 		Command
 		ID int `json:"id"`
-	}{c, m.sent})
+	}{c, m.sent + 1})
 	if err != nil {
 		return err
 	}
@@ -134,7 +145,12 @@ func (m *Monitor) send(c Command) error {
 	if c.File != nil {
 		rights = unix.UnixRights(ipc.Descriptor(c.File))
 	}
-	return unix.Sendmsg(int(m.socket.Fd()), line, rights, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+	if err := unix.Sendmsg(int(m.socket.Fd()), line, rights, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL); err != nil {
+		return err
+	}
+	m.sent++
+	m.awaited = true
+	return nil
 }
 
 var (
@@ -145,23 +161,43 @@ var (
 
 func (m *Monitor) next() (msg message, err error) {
 	end := bytes.IndexByte(m.unread, '\n')
-	for ; end < 0; end = bytes.IndexByte(m.unread, '\n') {
-		if !hypervisor.AwaitAnswer(int(m.socket.Fd())) {
-			return msg, ErrNoAnswer
+	for end < 0 {
+		known := len(m.unread)
+		if err := m.readMore(); err != nil {
+			return msg, err
 		}
-		n, _ := m.socket.Read(m.unread[len(m.unread):maxLine])
-		if n == 0 {
-			return msg, errEnded
+		if end = bytes.IndexByte(m.unread[known:], '\n'); end >= 0 {
+			end += known
 		}
-		m.unread = m.unread[:len(m.unread)+n]
 	}
 	err = json.Unmarshal(m.unread[:end], &msg)
 	m.unread = m.unread[:copy(m.unread, m.unread[end+1:])]
 	if err != nil {
 		return msg, fmt.Errorf("read QEMU's answer: %w", err)
 	}
+	if msg.ID == m.sent {
+		m.awaited = false
+	}
 	if msg.Event != "" {
 		m.onEvent(Event{msg.Event, time.Unix(msg.Timestamp.Seconds, 1000*msg.Timestamp.Microseconds), msg.Data.Status, msg.Data.Reason, msg.Data.Operation, msg.Data.Fatal})
 	}
 	return msg, nil
+}
+
+func (m *Monitor) readMore() error {
+	if len(m.unread) >= maxLine {
+		return fmt.Errorf("QEMU's answer is longer than %d MiB; if the guest's image has many snapshots, delete some", maxLine>>20)
+	}
+	if !hypervisor.AwaitAnswer(int(m.socket.Fd())) {
+		return ErrNoAnswer
+	}
+	if len(m.unread) == cap(m.unread) {
+		m.unread = slices.Grow(m.unread, len(m.unread))
+	}
+	n, _ := m.socket.Read(m.unread[len(m.unread):cap(m.unread)])
+	if n == 0 {
+		return errEnded
+	}
+	m.unread = m.unread[:len(m.unread)+n]
+	return nil
 }
