@@ -98,7 +98,7 @@ func (d *driver) tendDisk() (next time.Duration) {
 	if wait := time.Until(d.faults.retryAt); wait > 0 {
 		return min(next, wait)
 	}
-	if d.monitor.Run(Command{Name: "cont"}) != nil {
+	if d.contIfStopped() != nil {
 		d.faults.retryAt = time.Now().Add(lastDiskRetry)
 	}
 	return 0 // to hear what came with the answer

@@ -39,7 +39,8 @@ type driver struct {
 	headStartEnds *time.Timer // ends the head start that the last resume gave
 
 	// What QEMU's events have said.
-	stopped    time.Time // zero while the guest runs
+	running    bool
+	stopped    time.Time // zero while the guest runs, and before it has
 	migration  string
 	migrated   bool // a migration has completed since the guest last resumed
 	poweredOff bool
@@ -49,8 +50,10 @@ type driver struct {
 func (d *driver) handleEvent(e Event) {
 	switch e.Name {
 	case "STOP":
+		d.running = false
 		d.stopped = e.At
 	case "RESUME":
+		d.running = true
 		d.stopped = time.Time{}
 		d.migrated = false
 		d.faults.halted = false
@@ -128,11 +131,20 @@ func (d *driver) Resume() error {
 // cont is refused for a moment after a migration.
 func (d *driver) cont() error {
 	for deadline := time.Now().Add(hypervisor.AnswerTimeout); ; {
-		if err := d.monitor.Run(Command{Name: "cont"}); !errors.As(err, new(Refusal)) || time.Now().After(deadline) {
+		if err := d.contIfStopped(); !errors.As(err, new(Refusal)) || time.Now().After(deadline) {
 			return err
 		}
 		d.faults.mayBeRuined = true
 	}
+}
+
+// contIfStopped never lets a cont reach a guest that runs. If a disk request had just failed,
+// that cont would cancel the stop, and QEMU would never try the request again.
+func (d *driver) contIfStopped() error {
+	if err := d.monitor.AwaitAnswers(); err != nil || d.running {
+		return err
+	}
+	return d.monitor.Run(Command{Name: "cont"})
 }
 
 // SaveDevices returns an empty list of frames, QEMU's migration stream, and the disk's tables.
