@@ -23,6 +23,12 @@ func (c *Controller) identifyDisk(ctx context.Context, vm fleet.VM) (fleet.VM, e
 	if vm.Guest.Disk == "" || vm.Guest.DiskID != "" || vm.Move.ID != "" {
 		return vm, nil
 	}
+	return c.recordDisk(ctx, vm)
+}
+
+// recordDisk puts on record the disk that the VM's host finds at its path. That is one write, so
+// after any failure the VM still has the disk that it had.
+func (c *Controller) recordDisk(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 	if err := c.checkRunsNowhereElse(ctx, vm, false); err != nil {
 		return vm, err
 	}

@@ -190,14 +190,19 @@ func (c *Controller) startVM(ctx context.Context, t *term, name string, req *fer
 		}
 	}
 	defer c.fleet.Booting(name)()
-	record, err = c.assign(ctx, t, record, at, req.NewDisk)
+	record, err = c.assign(ctx, t, record, at)
 	if err != nil {
 		return err
 	}
 	if at != "" {
 		t.jobs.ForgetHomes([]string{name})
 	}
-	record, err = c.start(ctx, record)
+	if req.NewDisk && record.Guest.Disk != "" {
+		record, err = c.recordDisk(ctx, record)
+	}
+	if err == nil {
+		record, err = c.start(ctx, record)
+	}
 	if err != nil {
 		c.noteFailedBoot(ctx, record, err)
 		return fromAgent("boot "+name, record.Host, err)
@@ -258,19 +263,14 @@ func (c *Controller) markStopped(ctx context.Context, vm fleet.VM) (fleet.VM, er
 
 // assign is steps 2 and 3. It chooses the host that is to boot a stopped VM, and returns the
 // record under which that host may.
-func (c *Controller) assign(ctx context.Context, t *term, vm fleet.VM, at string, newDisk bool) (next fleet.VM, err error) {
+func (c *Controller) assign(ctx context.Context, t *term, vm fleet.VM, at string) (next fleet.VM, err error) {
 	if err := c.confirmAbsent(ctx, vm); err != nil {
 		return vm, err
 	}
 	err = t.jobs.WithRoom(func(room plan.Fleet) error {
 		host, err := newSite(room).placeAgain(vm.Spec, at, vm.Host)
 		if err == nil {
-			next, err = c.renew(ctx, vm, func(next *fleet.VM) {
-				next.Host = host
-				if newDisk {
-					next.Guest.DiskID = ""
-				}
-			})
+			next, err = c.renew(ctx, vm, func(next *fleet.VM) { next.Host = host })
 		}
 		return err
 	})
