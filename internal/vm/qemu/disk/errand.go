@@ -41,6 +41,15 @@ func (e *errand) await(limit time.Duration) bool {
 	case <-e.done:
 		return true
 	case <-timeout.C:
+		return e.hasEnded()
+	}
+}
+
+func (e *errand) hasEnded() bool {
+	select {
+	case <-e.done:
+		return true
+	default:
 		return false
 	}
 }
@@ -48,7 +57,7 @@ func (e *errand) await(limit time.Duration) bool {
 // poll starts work unless *running is doing it already, and waits a moment for its outcome.
 // Until that comes, it returns a Busy error. An outcome that nobody came for is out of date.
 func (d *Disk) poll(running **errand, work func() error) error {
-	if e := *running; e == nil || e.await(0) && time.Since(e.ended) > outcomeLifetime {
+	if e := *running; e == nil || e.hasEnded() && time.Since(e.ended) > outcomeLifetime {
 		*running = startErrand(work)
 	}
 	e := *running
