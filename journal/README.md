@@ -130,6 +130,10 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | --- | --- |
 | [Bug 66: no lab test holds the 500 ms, `max_silence` or a deadline](bug-66-checks-that-cannot-fail.md) | Open. |
 | [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Open. |
+| [Bug 3: a move crashes its source's QEMU](bug-03-half-done-handshake.md) | Fixed. |
+| [Bug 8: a failed `start --new-disk` forgets the VM's disk](bug-08-failed-new-disk.md) | Fixed. |
+| [Bug 51: a guest stops answering for good](bug-51-silent-guest.md) | Two faults that fit it are fixed. Its cause is not proved. |
+| [Bug 52: a guest's disk stops for good after storage that was full and slow](bug-52-repeated-cont.md) | Fixed. |
 
 ## Writing an entry
 

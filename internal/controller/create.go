@@ -171,6 +171,7 @@ func satisfies(have, want fleet.Spec) bool {
 	want.Guest.Accelerator = cmp.Or(want.Guest.Accelerator, have.Guest.Accelerator)
 	want.Guest.DiskID = have.Guest.DiskID
 	want.Guest.NetQueues = have.Guest.NetQueues
+	want.Guest.SpareSocket = have.Guest.SpareSocket
 	return have == want
 }
 
@@ -188,6 +189,7 @@ func (c *Controller) draftOne(ctx context.Context, spec fleet.Spec, at string, s
 	if host, _ := c.fleet.Host(vm.Host); spec.Hypervisor == fleet.QEMU {
 		vm.Guest.Accelerator = cmp.Or(spec.Guest.Accelerator, host.Accelerator)
 		vm.Guest.NetQueues = vm.Guest.UsualNetQueues()
+		vm.Guest.SpareSocket = vm.Guest.NeedsSpareSocket()
 	}
 	if err := book.Assign(&vm.Spec); errors.Is(err, address.ErrFull) {
 		return vm, errorf(connect.CodeResourceExhausted, "%s: %w", vm.Name, err)

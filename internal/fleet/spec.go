@@ -102,7 +102,14 @@ type Guest struct {
 	// NetQueues is how many pairs of queues the guest's NIC has. Zero is the NIC that earlier
 	// versions of Ferry gave every guest: one pair, no offloads, and no MTU of its own.
 	NetQueues int `json:"net_queues,omitzero"`
+
+	// SpareSocket gives the machine room for a second vCPU, if it needs that. Earlier versions of Ferry gave none.
+	SpareSocket bool `json:"spare_socket,omitzero"`
 }
+
+// NeedsSpareSocket reports whether the guest would otherwise lose its memory barriers, without which a
+// virtio queue can stand still for good. Before 8.1, QEMU's emulator leaves them out if there can be only one vCPU.
+func (g Guest) NeedsSpareSocket() bool { return g.Accelerator == TCG && g.CPUs == 1 }
 
 // MaxNetQueues bounds a NIC's queues, since vhost-net stops and starts each inside the pause.
 const MaxNetQueues = 4
@@ -127,7 +134,7 @@ func (id DiskID) IsDevice() bool { return strings.HasPrefix(string(id), DevicePr
 
 // DefaultGuest has what a guest need not state. Its CPU is the oldest that
 // current distributions boot on, so that any host can take it.
-var DefaultGuest = Guest{CPUs: 1, Machine: "pc-q35-7.2", CPU: "Nehalem", NetQueues: 1}
+var DefaultGuest = Guest{CPUs: 1, Machine: "pc-q35-7.2", CPU: "Nehalem", NetQueues: 1, SpareSocket: true}
 
 // An Accelerator is how QEMU runs a guest's instructions.
 type Accelerator string

@@ -32,8 +32,15 @@ func platform(g fleet.Guest) []string {
 		"-machine", g.Machine + ",smbus=off,sata=off,i8042=off,vmport=off,suppress-vmdesc=on",
 		"-global", "ICH9-LPC.disable_s3=1",
 		"-global", "apic-common.vapic=off", // it serves 32-bit Windows, and takes a millisecond to load
-		"-cpu", g.CPU + ",enforce", "-smp", fmt.Sprint(g.CPUs),
+		"-cpu", g.CPU + ",enforce", "-smp", processors(g),
 	}
+}
+
+func processors(g fleet.Guest) string {
+	if g.SpareSocket && g.NeedsSpareSocket() {
+		return "1,maxcpus=2,sockets=2"
+	}
+	return fmt.Sprint(g.CPUs)
 }
 
 // NewCommandLine describes the guest's machine, stopped, with its console on

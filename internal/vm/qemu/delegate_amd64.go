@@ -130,7 +130,8 @@ type (
 	}
 )
 
-// serveCalls returns when QEMU has ended.
+// serveCalls returns only when the kernel says that QEMU has ended, since a call that nobody
+// serves stops the guest's disk for good.
 func serveCalls(listener, pid int, to *disk.Disk) {
 	var calls errgroup.Group
 	calls.SetLimit(maxDelegatedCalls)
@@ -141,8 +142,11 @@ func serveCalls(listener, pid int, to *disk.Disk) {
 		if _, err := unix.Poll(ready, -1); err != nil {
 			continue
 		}
-		if ready[0].Revents&unix.POLLIN == 0 {
+		if ready[0].Revents&unix.POLLHUP != 0 {
 			return
+		}
+		if ready[0].Revents&unix.POLLIN == 0 {
+			continue // POLLERR means only that a signal came while the kernel waited for the filter's lock
 		}
 		var call notification
 		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&call))); errno != 0 {
