@@ -35,9 +35,8 @@ function of the finished job, so the controller and an attached client may both 
 
 ## What exit code 0 means for a drain
 
-*Drained* and *safe to power off* are separate answers, but a command has only one exit code. It is 0 when drained,
-even while an endpoint lags, and `ferry host check` is the check for a script to use. The exception is a repeated `--id` whose
-rack has filled again: that exits 1.
+*Drained* and *safe to power off* are separate answers, and exit code 0 at first meant only the former. That was [bug 42](bug-42-exit-code-of-a-drain.md):
+0 now means both, and 4 means drained but not safe. A drain whose rack has filled again exits 1.
 
 ## What using it showed
 

@@ -172,7 +172,7 @@ func TestAnEndpointThatLagsBlocksThePowerOff(t *testing.T) {
 	l := newLab(t, threeRacks).up()
 	l.ferry("cordon", "r2")
 	l.signal("r2h1", syscall.SIGSTOP)
-	l.expect(0, "drain r0", "drained", "NOT safe", "r2h1 has not confirmed", "ferry host down r2h1")
+	l.expect(4, "drain r0", "drained", "NOT safe", "r2h1 has not confirmed", "ferry host down r2h1")
 	l.ferry("host", "down", "r2h1")
 	l.expect(0, "host check r0", "is safe")
 	l.ferry("host", "up", "r2h1")

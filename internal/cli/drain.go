@@ -37,10 +37,11 @@ and is 12h by default. "ferry cancel" frees the copies, and so does the end of -
 The controller runs the drain, so interrupting this command does not stop it. Use
 "ferry attach" to watch it again, and "ferry cancel" to stop it.
 
-WARNING: Exit code 0 means that the VMs have moved, and not that the power may be
-cut. A script must run "ferry host check" before it cuts the power.`,
+Exit code 0 means that the place is safe to power off, unless the drain was only
+planned, prepared or detached. Exit code 4 means that it is drained, but not safe yet:
+the command says why, and "ferry host check --wait 5m" waits for it.`,
 		Example: `  ferry drain r0 --dry-run
-  ferry drain r0 --deadline 15m && ferry host check r0
+  ferry drain r0 --deadline 15m
   ferry drain r0 --prepare --bandwidth 20Gbit
   ferry drain r0 --at 02:00 --detach --reason "new firmware" --exclude r1`,
 		Args: cobra.MinimumNArgs(1),

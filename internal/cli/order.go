@@ -156,7 +156,7 @@ func (c *console) conclude(ctx context.Context, job *ferryv1.Job) error {
 		for _, place := range job.Order.Places() {
 			check, err := c.checkPowerOff(ctx, place, confirmTimeout)
 			if err != nil {
-				return fmt.Errorf("%s is drained, but may not be safe to power off: %v\n  try: ferry host check %[1]s", place, plain(err))
+				return exitError{exitNotSafe, fmt.Errorf("%s is drained, but may not be safe to power off: %v\n  try: ferry host check %[1]s", place, plain(err))}
 			}
 			result.checks = append(result.checks, check)
 		}
@@ -177,6 +177,8 @@ func (c *console) conclude(ctx context.Context, job *ferryv1.Job) error {
 		return errors.New("a VM's memory was corrupted during its move; see \"The memory check failed\" in the runbook")
 	}
 	switch {
+	case !result.powerOff().Safe:
+		return exitError{code: exitNotSafe}
 	case job.Outcome == ferryv1.Refused:
 		return exitError{code: exitRefused}
 	case job.Outcome == ferryv1.TakenOver && job.Order.At != nil:

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -37,6 +38,9 @@ func NewClient(id *pki.Identity, reflectors []netip.Addr) *Client {
 
 // Unconfirmed waits until every host that is not declared down has installed the
 // routes, or newer ones. If ctx ends first, it names those that have not said so.
+//
+// A third party shows only that it has received the routes. It is then given thirdPartyLag to
+// install them, even if ctx ends meanwhile.
 func (c *Client) Unconfirmed(ctx context.Context, routes []location.Route, hosts []fleet.Host) []string {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -49,12 +53,21 @@ func (c *Client) Unconfirmed(ctx context.Context, routes []location.Route, hosts
 		go listen(ctx, reflector, req, confirmed)
 	}
 	waiting := awaited(hosts)
+	thirdParties := awaited(slices.DeleteFunc(slices.Clone(hosts), func(h fleet.Host) bool { return !h.ThirdParty }))
+	var installedAt time.Time
 	for len(waiting) > 0 && ctx.Err() == nil {
 		select {
 		case endpoints := <-confirmed:
 			waiting.markHeard(endpoints)
+			before := len(thirdParties)
+			if thirdParties.markHeard(endpoints); len(thirdParties) < before {
+				installedAt = time.Now().Add(thirdPartyLag)
+			}
 		case <-ctx.Done():
 		}
+	}
+	if len(waiting) == 0 {
+		time.Sleep(time.Until(installedAt))
 	}
 	return waiting.names()
 }

@@ -191,6 +191,18 @@ func TestConfirmationNamesWhoeverLacksTheRoutes(t *testing.T) {
 	r.eventually("only the dead is named", func() bool { return slices.Equal(unconfirmed(), []string{"dead"}) })
 }
 
+func TestAThirdPartyIsGivenTimeToInstallItsRoutes(t *testing.T) {
+	r := newRig(t)
+	s := r.reflector(Config{})
+	r.host("a", s)
+	hosts := r.allHosts()
+	hosts[0].ThirdParty = true
+	asked := time.Now()
+	if left := r.client(s).Unconfirmed(t.Context(), nil, hosts); len(left) > 0 || time.Since(asked) < thirdPartyLag {
+		t.Errorf("after only %v, the hosts that have not confirmed are %v", time.Since(asked), left)
+	}
+}
+
 // flood has the reflector take n routes to host as facts.
 func flood(s server, host netip.Addr, n int, sequence uint32) (last location.Route) {
 	var facts []location.Route

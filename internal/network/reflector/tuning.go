@@ -186,3 +186,7 @@ const (
 	// to accept a session.
 	retryInterval = 100 * time.Millisecond
 )
+
+// thirdPartyLag is how long a speaker that is not Ferry's may take to install the routes that its
+// kernel has received. FRR took about 50 ms.
+const thirdPartyLag = time.Second
