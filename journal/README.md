@@ -134,6 +134,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 8: a failed `start --new-disk` forgets the VM's disk](bug-08-failed-new-disk.md) | Fixed. |
 | [Bug 51: a guest stops answering for good](bug-51-silent-guest.md) | Two faults that fit it are fixed. Its cause is not proved. |
 | [Bug 52: a guest's disk stops for good after storage that was full and slow](bug-52-repeated-cont.md) | Fixed. |
+| [Bug 38: `safe` is said of a rack that runs VMs, and holds and exclusions miss a host that joins it](bug-38-a-rack-is-its-present-hosts.md) | Fixed. |
 | [Bug 42: `ferry drain` exits 0 although the rack is not safe to power off](bug-42-exit-code-of-a-drain.md) | Fixed. |
 
 ## Writing an entry

@@ -23,7 +23,7 @@ stage is one of:
   scheduled  its window is still to come, and nothing is reserved yet
   preparing  its VMs' memory is being copied ahead, and their room is reserved
   draining   its hosts are closed, and its VMs are leaving
-  safe       its hosts may be powered off, until "ferry undrain"
+  safe       its hosts may be powered off, until "ferry undrain" or until a VM is found there
   partial    its hosts are closed but NOT safe to power off, and no job is draining them
   returning  a return of its VMs is scheduled, prepared or under way
 

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -43,12 +44,15 @@ func (c *Controller) Undrain(ctx context.Context, req *ferryv1.UndrainRequest) (
 }
 
 // keepCheckingMaintenances finds out when a place that has been drained becomes safe to power
-// off, whether or not an operator asks. It returns when the term ends.
+// off, and when it no longer is, whether or not an operator asks. It returns when the term ends.
 func (c *Controller) keepCheckingMaintenances(t *term) {
 	for rest := maintenanceCheckInterval; wait.For(t.ctx, rest); {
 		began := time.Now()
 		for _, place := range t.jobs.PlacesToCheck() {
 			c.checkMaintenance(t, place)
+		}
+		for _, place := range t.jobs.SafePlaces() {
+			c.checkStillSafe(t, place)
 		}
 		rest = max(maintenanceCheckInterval, restPerCheck*time.Since(began))
 	}
@@ -59,8 +63,23 @@ func (c *Controller) keepCheckingMaintenances(t *term) {
 func (c *Controller) checkMaintenance(t *term, place string) {
 	began := time.Now()
 	if copies, err := c.copiesAt(t.ctx, place); err == nil && len(copies) > 0 {
-		t.jobs.NoteCheck(place, copies[0], began)
+		t.jobs.NoteCheck(place, copies, began)
 	} else if err == nil {
 		_, _ = c.checkPowerOff(t.ctx, t, place)
+	}
+}
+
+// checkStillSafe asks no host unless its last report gives a reason to, since most are powered off.
+// A host that joins the place is found by the jobs, which hold it and have the place checked again.
+func (c *Controller) checkStillSafe(t *term, place string) {
+	began := time.Now()
+	hasCopies := func(h inventory.Host) bool {
+		return h.Report.Answered() && len(h.Report.Copies)+len(h.Report.Unmanaged) > 0
+	}
+	if !slices.ContainsFunc(c.fleet.Hosts(place), hasCopies) {
+		return
+	}
+	if copies, err := c.copiesAt(t.ctx, place); err == nil && len(copies) > 0 {
+		t.jobs.NoteCheck(place, copies, began)
 	}
 }

@@ -77,22 +77,21 @@ func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string) (
 	asked, laggards := c.confirmed.laggards(ctx, c.movedRoutes())
 	blockers = append(blockers, routeBlockers(place, asked, laggards)...)
 
-	// The hosts must have been held from the first question to the last.
-	hosts, err = c.fleet.HostsOf(place)
+	// The hosts must have been there, and held, from the first question to the last.
+	hostsNow, err := c.fleet.HostsOf(place)
 	if err != nil || ctx.Err() != nil {
 		return nil, cmp.Or(err, ctx.Err())
 	}
-	open = append(open, t.jobs.OpenHosts(hostNames(hosts))...)
+	open = append(open, t.jobs.OpenHosts(hostNames(hostsNow))...)
 	if len(open) > 0 {
 		blockers = append(blockers, c.openBlocker(place, open[0]))
 	}
-
-	var first *ferryv1.Blocker
-	if len(blockers) > 0 {
-		first = blockers[0]
+	if !slices.Equal(hostNames(hosts), hostNames(hostsNow)) {
+		blockers = append(blockers, &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: "the hosts of " + place + " changed during the check", Cure: "check again"})
 	}
-	if !c.blamesReturn(first) {
-		t.jobs.NoteCheck(place, first, began)
+
+	if len(blockers) == 0 || !c.blamesReturn(blockers[0]) {
+		t.jobs.NoteCheck(place, blockers, began)
 	}
 	return blockers, nil
 }

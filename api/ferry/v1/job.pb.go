@@ -496,7 +496,7 @@ type Maintenance struct {
 	Owner   string                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	Reason  string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	Created *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=created,proto3" json:"created,omitempty"`
-	// None ever leaves it, whatever rack its agent names later.
+	// A host that joins its rack while it is held is added. None ever leaves it, whatever rack its agent names later.
 	Hosts []string `protobuf:"bytes,7,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	// It keeps its hosts closed.
 	Held bool `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`
@@ -517,9 +517,11 @@ type Maintenance struct {
 	// The hosts that its drains avoid, unless they have their own `exclude`.
 	Excluded []string `protobuf:"bytes,17,rep,name=excluded,proto3" json:"excluded,omitempty"`
 	// Its job is paused.
-	Paused        bool `protobuf:"varint,18,opt,name=paused,proto3" json:"paused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Paused bool `protobuf:"varint,18,opt,name=paused,proto3" json:"paused,omitempty"`
+	// The racks and hosts that were named for `excluded`. A host that joins such a rack is avoided too.
+	ExcludedPlaces []string `protobuf:"bytes,19,rep,name=excluded_places,json=excludedPlaces,proto3" json:"excluded_places,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Maintenance) Reset() {
@@ -676,6 +678,13 @@ func (x *Maintenance) GetPaused() bool {
 		return x.Paused
 	}
 	return false
+}
+
+func (x *Maintenance) GetExcludedPlaces() []string {
+	if x != nil {
+		return x.ExcludedPlaces
+	}
+	return nil
 }
 
 // A Preparation is the state of a job that copies ahead of a drain.
@@ -1962,7 +1971,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\bexcluded\x18\x14 \x03(\tR\bexcluded\x12 \n" +
 	"\vincarnation\x18\x15 \x01(\tR\vincarnation\x12\x1a\n" +
 	"\breplaces\x18\x16 \x03(\tR\breplaces\x12\x16\n" +
-	"\x06serial\x18\x1e \x01(\x03R\x06serial\"\xe1\x04\n" +
+	"\x06serial\x18\x1e \x01(\x03R\x06serial\"\x8a\x05\n" +
 	"\vMaintenance\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
@@ -1982,7 +1991,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x03vms\x18\x0f \x01(\x05R\x03vms\x12 \n" +
 	"\vincarnation\x18\x10 \x01(\tR\vincarnation\x12\x1a\n" +
 	"\bexcluded\x18\x11 \x03(\tR\bexcluded\x12\x16\n" +
-	"\x06paused\x18\x12 \x01(\bR\x06paused\x1a8\n" +
+	"\x06paused\x18\x12 \x01(\bR\x06paused\x12'\n" +
+	"\x0fexcluded_places\x18\x13 \x03(\tR\x0eexcludedPlaces\x1a8\n" +
 	"\n" +
 	"HomesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

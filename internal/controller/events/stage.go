@@ -27,7 +27,7 @@ func (l *Log) NoteStage(record proto.Message) {
 			return // the record has been deleted
 		}
 		l.noteStage(&ferryv1.Event{
-			Kind: MaintenanceStage, Subjects: []string{r.Name, r.Place}, Outcome: r.Stage,
+			Kind: MaintenanceStage, Subjects: []string{r.Name, r.Place}, Outcome: r.Stage, Reason: clip(r.NotSafe),
 			Details: map[string]string{"owner": r.Owner, "job": r.Job, "reason": r.Reason},
 		}, r.Stage == "done" || r.Stage == ferryv1.Cancelled || r.Stage == ferryv1.Expired)
 	case *ferryv1.Job:

@@ -339,6 +339,8 @@ func (r *Runner) addTasks(draft *job.Job) error {
 			return err
 		}
 		r.with(func(s *job.State, _ time.Time) { s.Assign(draft, hostsOf, r.fleet.View(job.Scope{})) })
+	} else if hostsOf, err := r.findPlaces(draft.Places()); err == nil && draft.HasPlace() {
+		r.with(func(*job.State, time.Time) { draft.CoverNewHosts(hostsOf) })
 	}
 	switch {
 	case draft.HasPlace():

@@ -60,10 +60,15 @@ func (r *Runner) PlacesToCheck() (places []string) {
 	return places
 }
 
-// NoteCheck takes in the first thing that kept a place from being safe to power off, or nil,
-// in a check that began at that time.
-func (r *Runner) NoteCheck(place string, blocker *ferryv1.Blocker, began time.Time) {
-	r.with(func(s *job.State, now time.Time) { s.NoteCheck(place, blocker, began, now) })
+// SafePlaces names the places that are said to be safe to power off.
+func (r *Runner) SafePlaces() (places []string) {
+	r.with(func(s *job.State, _ time.Time) { places = s.SafePlaces() })
+	return places
+}
+
+// NoteCheck takes in all that kept a place from being safe to power off, in a check that began at that time.
+func (r *Runner) NoteCheck(place string, blockers []*ferryv1.Blocker, began time.Time) {
+	r.with(func(s *job.State, now time.Time) { s.NoteCheck(place, blockers, began, now) })
 }
 
 // Reserved returns, by host, the memory that is set aside for moves and for copies made ahead.

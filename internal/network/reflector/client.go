@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-	"time"
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"

@@ -95,16 +95,3 @@ func (j *Job) FindHoldup(booked []*Task, v *View) *ferryv1.Blocker {
 	}
 	return nil
 }
-
-// addNewHosts widens a drain to the hosts that have come to stand in its racks. After a wipe
-// of the store, a rack's hosts register again one by one.
-func (j *Job) addNewHosts(v *View) {
-	for _, m := range j.maintenances {
-		for name, h := range v.Fleet { // any order
-			if h.Rack == m.Place && !m.Has(name) {
-				m.AddHosts(name)
-			}
-		}
-	}
-	j.serve(j.maintenances)
-}

@@ -53,6 +53,7 @@ func (s *State) showHolds(v *View) {
 			}
 		}
 	}
+	s.holdNewHosts(v)
 
 	holds := s.book.Holds()
 	v.edits = map[string]HostEdit{}

@@ -9,6 +9,7 @@
 //	reconcile.go                      one turn of the loop, for the jobs that run
 //	schedule.go, rivals.go            the jobs that wait for their window
 //	holds.go, stage.go                what the jobs make of hosts and maintenances
+//	racks.go                          the hosts that join a rack which is held or excluded
 //	describe.go                       the API's messages, which are also what the ledger stores
 //
 // The package does no I/O, reads no clock and takes no lock. It returns actions, which

@@ -3,6 +3,7 @@ package job
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -165,6 +166,8 @@ func (s *State) cancelReason(task, next *Task, t turn) string {
 		return "a drain of " + a.To + " is being prepared"
 	case !t.view.Fleet.MayGoTo(&task.Transfer, a.To):
 		return a.To + " has been cordoned or declared down"
+	case slices.Contains(task.Parent.excluded, a.To):
+		return a.To + " has joined a rack that is excluded"
 	case next != nil && next != task && (notBegun || task.Parent.Ahead || !next.mayEndOn(to)):
 		return "job " + next.Parent.ID() + " is moving the VM instead"
 	case notBegun && task.Stage == plan.Staged && task.Parent.Paused:

@@ -79,9 +79,7 @@ func (s *State) updateJobs(t turn) {
 		j.SampleIfDue(t.view.Fleet, t.now)
 		j.Deadline = j.Due.Sub(t.now)
 		j.UntilWindow = max(j.Opens.Sub(t.now), 0)
-		if j.IsDrain() {
-			j.addNewHosts(t.view)
-		}
+		j.excludeNewHosts(t.view)
 		j.AddVMsToDrain(t.view)
 		if j.IsDrain() {
 			s.recordHomes(j, t.view)

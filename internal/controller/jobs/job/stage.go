@@ -144,12 +144,21 @@ func (s *State) PlacesToCheck(now time.Time) (places []string) {
 	return places
 }
 
-// NoteCheck takes in the first thing that kept a place from being safe to power off, or nil, in
-// a check that began at that time.
-func (s *State) NoteCheck(place string, blocker *ferryv1.Blocker, began, now time.Time) {
+// SafePlaces names the places that are said to be safe to power off.
+func (s *State) SafePlaces() (places []string) {
 	for _, m := range s.book.Live() {
-		if m.Place == place && s.awaitsCheck(m, now) && !began.Before(s.lastEnd) {
-			m.NoteCheck(blocker)
+		if m.Stage() == maintenance.Safe && !slices.Contains(places, m.Place) {
+			places = append(places, m.Place)
+		}
+	}
+	return places
+}
+
+// NoteCheck takes in all that kept a place from being safe to power off, in a check that began at that time.
+func (s *State) NoteCheck(place string, blockers []*ferryv1.Blocker, began, now time.Time) {
+	for _, m := range s.book.Live() {
+		if m.Place == place && (m.Stage() == maintenance.Safe || s.awaitsCheck(m, now)) && !began.Before(s.lastEnd) {
+			m.NoteCheck(blockers)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (s *State) Accept(j *Job, now time.Time) {
 		m.AddHosts(j.hostsByPlace[m.Place]...)
 		m.SetJob(j.ID(), j.Order.GetReason())
 		if len(j.Order.GetExclude()) > 0 {
-			m.Exclude(j.excluded)
+			m.Exclude(j.Order.Exclude, j.excluded)
 		}
 		s.book.Add(m)
 	}
@@ -126,6 +126,11 @@ func (s *State) Scope() Scope {
 	}
 	for _, j := range s.running {
 		scope.Include(j)
+	}
+	for _, m := range s.book.Live() {
+		if m.Held() {
+			scope.Places = append(scope.Places, m.Place)
+		}
 	}
 	return scope
 }

@@ -44,6 +44,7 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 	a.draft.Pace = pace
 	s.showHolds(v)
 	s.showDraft(v, a.draft)
+	a.draft.excludeNewHosts(v)
 	running := s.Bookings(v)
 	t := &Trial{draft: a.draft, view: v, at: now, unmovable: s.conflicts(a.draft, v)}
 	a.draft.Deadline = a.draft.AnswerBy().Sub(now)

@@ -2,7 +2,7 @@
 // service: its hosts, its stage, whether it holds the hosts, and the homes of its VMs.
 //
 //	scheduled → preparing → draining → safe → returning → done
-//	                           ↓        ↑
+//	                           ↓        ↕
 //	                         partial ───┘
 //
 // A maintenance holds its hosts from when its window opens until an operator ends it. No two
@@ -52,7 +52,10 @@ type Maintenance struct {
 	notSafe string
 	homes   map[string]string // by VM
 
-	excluded []string // hosts; replaced, never changed
+	excluded       []string // hosts; replaced, never changed
+	excludedPlaces []string // as the operator named them; replaced, never changed
+
+	presumedOff []string // the hosts that this leader has seen declared down with VMs
 
 	tookAVM bool // under this leader
 	changed bool // since the book's TakeChanged
@@ -72,11 +75,32 @@ func (m *Maintenance) Has(host string) bool {
 	return found
 }
 
-// AddHosts widens the maintenance. Nothing ever narrows it.
+// AddHosts widens the maintenance. Nothing ever narrows it. A place that was safe has to be
+// checked again, since nobody has asked its new hosts.
 func (m *Maintenance) AddHosts(hosts ...string) {
 	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.hosts, hosts))))
-	m.changed = m.changed || len(all) > len(m.hosts)
+	if len(all) == len(m.hosts) {
+		return
+	}
 	m.hosts = all
+	m.changed = true
+	if m.stage == Safe {
+		m.Enter(Draining, true)
+	}
+}
+
+// NoteHostWithVMs is told of each host to which the ledger still gives VMs. If a safe place has
+// one that was declared down and no longer is, the place has to be checked again.
+func (m *Maintenance) NoteHostWithVMs(h fleet.Host) {
+	switch i := slices.Index(m.presumedOff, h.Name); {
+	case h.Down && i < 0:
+		m.presumedOff = append(m.presumedOff, h.Name)
+	case !h.Down && i >= 0:
+		m.presumedOff = slices.Delete(m.presumedOff, i, i+1)
+		if m.stage == Safe {
+			m.Enter(Draining, true)
+		}
+	}
 }
 
 // Stage is how far the maintenance has come.
@@ -106,8 +130,13 @@ func (m *Maintenance) SetJob(id, reason string) {
 // change the slice.
 func (m *Maintenance) Excluded() []string { return m.excluded }
 
-// Exclude sets the hosts to which the maintenance's VMs may not go.
-func (m *Maintenance) Exclude(hosts []string) {
+// ExcludedPlaces names the racks and hosts that the operator excluded. The caller must not
+// change the slice.
+func (m *Maintenance) ExcludedPlaces() []string { return m.excludedPlaces }
+
+// Exclude sets the places to which the maintenance's VMs may not go, and the hosts that they have now.
+func (m *Maintenance) Exclude(places, hosts []string) {
+	m.excludedPlaces = places
 	m.excluded = hosts
 	m.changed = true
 }
@@ -123,19 +152,27 @@ func (m *Maintenance) Enter(stage Stage, held bool) {
 	m.changed = true
 }
 
-// NoteCheck takes in the first thing that keeps a held maintenance's hosts from being powered
-// off. Nil means that they are safe, which no later check takes back.
-func (m *Maintenance) NoteCheck(blocker *ferryv1.Blocker) {
+// NoteCheck takes in all that keeps a held maintenance's hosts from being powered off. Hosts that
+// are safe stay so until a blocker disproves it.
+func (m *Maintenance) NoteCheck(blockers []*ferryv1.Blocker) {
+	if m.stage == Safe {
+		blockers = slices.DeleteFunc(slices.Clone(blockers), func(b *ferryv1.Blocker) bool { return !disprovesSafe(b) })
+	}
 	switch {
-	case m.stage == Safe:
-	case blocker == nil:
+	case len(blockers) == 0:
 		m.Enter(Safe, true)
-	case blocker.Kind == ferryv1.BlockedByRoutes:
-		m.notSafe = blocker.Reason
+	case blockers[0].Kind == ferryv1.BlockedByRoutes:
+		m.notSafe = blockers[0].Reason
 	default:
 		m.Enter(Partial, true)
-		m.notSafe = blocker.Reason
+		m.notSafe = blockers[0].Reason
 	}
+}
+
+// disprovesSafe reports whether the blocker shows that a place has a VM, or could get one. A host
+// that does not answer shows nothing, since it may have been powered off.
+func disprovesSafe(b *ferryv1.Blocker) bool {
+	return b.Kind == ferryv1.BlockedByCopy || b.Kind == ferryv1.BlockedByDomain || b.Kind == ferryv1.BlockedByOpen
 }
 
 // Hold is what the maintenance puts on each of its hosts while it is Held.
@@ -147,7 +184,7 @@ func (m *Maintenance) Hold() fleet.Hold {
 func (m *Maintenance) Summary() *ferryv1.Maintenance {
 	return &ferryv1.Maintenance{
 		Name: m.Name, Place: m.Place, Stage: string(m.stage), Owner: m.Owner, Reason: m.reason, Created: timestamppb.New(m.Created),
-		Hosts: m.hosts, Held: m.held, Job: m.job, NotSafe: m.notSafe, Vms: int32(len(m.homes)), Excluded: m.excluded,
+		Hosts: m.hosts, Held: m.held, Job: m.job, NotSafe: m.notSafe, Vms: int32(len(m.homes)), Excluded: m.excluded, ExcludedPlaces: m.excludedPlaces,
 	}
 }
 
@@ -162,7 +199,7 @@ func restore(record *ferryv1.Maintenance) *Maintenance {
 	m.AddHosts(record.Hosts...)
 	m.SetJob(record.Job, record.Reason)
 	m.Enter(Stage(record.Stage), record.Held)
-	m.Exclude(record.Excluded)
+	m.Exclude(record.ExcludedPlaces, record.Excluded)
 	maps.Copy(m.homes, record.Homes)
 	m.changed = false
 	return m
