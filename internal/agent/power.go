@@ -37,6 +37,19 @@ func (a *api) IdentifyDisk(ctx context.Context, req *connect.Request[agentv1.Ide
 	return reply(&agentv1.IdentifyDiskResponse{Id: string(id)}, err)
 }
 
+func (a *api) InspectDisk(ctx context.Context, req *connect.Request[agentv1.InspectDiskRequest]) (*connect.Response[agentv1.InspectDiskResponse], error) {
+	record, err := a.records.Read(ctx, req.Msg.Vm)
+	if err != nil {
+		return reply[agentv1.InspectDiskResponse](nil, err)
+	}
+	layers, err := disk.Inspect(a.guestDirs, record.VM.Guest.Disk)
+	response := new(agentv1.InspectDiskResponse)
+	for _, l := range layers {
+		response.Layers = append(response.Layers, &agentv1.DiskLayer{Path: l.Path, Fingerprint: l.Fingerprint, Marks: l.Marks, OwnMarks: l.OwnMarks, Unmarkable: l.Unmarkable})
+	}
+	return reply(response, err)
+}
+
 func (a *api) Console(_ context.Context, req *connect.Request[agentv1.ConsoleRequest]) (*connect.Response[agentv1.ConsoleResponse], error) {
 	vm, err := a.find(req.Msg.Vm)
 	if err == nil && vm.Keeper() == nil {

@@ -46,6 +46,11 @@ func (a listAgent) IdentifyDisk(_ context.Context, req *connect.Request[agentv1.
 	return connect.NewResponse(&agentv1.IdentifyDiskResponse{Id: id}), nil
 }
 
+// InspectDisk is refused, as by an agent of version 0.1.0.
+func (a listAgent) InspectDisk(context.Context, *connect.Request[agentv1.InspectDiskRequest]) (*connect.Response[agentv1.InspectDiskResponse], error) {
+	return nil, connect.NewWireError(connect.CodeUnimplemented, errors.New("no such call"))
+}
+
 func (a listAgent) holds(vm string) bool {
 	a.rig.mu.Lock()
 	defer a.rig.mu.Unlock()

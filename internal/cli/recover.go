@@ -26,8 +26,9 @@ paused copy. There are two ways to bring the VM back on the source:
   --resume  Resume the paused memory. Whatever the VM did in memory on the
             destination is lost. This is the default for a VM without a disk.
 
-WARNING: --resume can corrupt a VM's disk. If the VM ran on the destination, its
-writes are still on the disk, and the older memory knows nothing of them.
+The older memory would corrupt a disk that the VM has written on the destination. So
+Ferry refuses --resume unless the storage shows that the disk is unchanged, and that
+no other copy has it. It cannot yet tell that of a libvirt domain's disks.
 
 Either way, the destination must not be running the VM. Ferry checks that by itself
 if the destination has rebooted. Otherwise power it off, and pass --fenced.
@@ -39,7 +40,7 @@ copies of the VM will run.`,
 	}
 	var request ferryv1.RecoverVMRequest
 	cmd.Flags().BoolVar(&request.Boot, "boot", false, "discard the VM's memory, and boot it again")
-	cmd.Flags().BoolVar(&request.Resume, "resume", false, "resume the paused memory, even if the VM has a disk that this may corrupt")
+	cmd.Flags().BoolVar(&request.Resume, "resume", false, "resume the paused memory, if the VM's disk has not been written since the pause")
 	cmd.Flags().BoolVar(&request.Fenced, "fenced", false, "state that you have confirmed that the destination is powered off")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
 		request.Name = args[0]

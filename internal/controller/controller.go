@@ -53,7 +53,7 @@ type Controller struct {
 
 	authority *pki.Authority // signs permits
 
-	takingDevice sync.Mutex // held from finding that no VM has a block device until one does
+	takingDisk sync.Mutex // held from finding that no VM has a disk until one does
 
 	checks atomic.Int32 // how many calls are waiting for a place to be safe to power off
 

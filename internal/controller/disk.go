@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -12,24 +14,37 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 )
 
+// A disk belongs to one VM, whether that runs or not. A lock cannot see to that: it ends when its
+// VM stops, and nothing keeps a host that has lost it from writing a device. So the ledger is asked before each boot.
+
 var (
-	errDeviceTaken   = errors.New("two VMs that wrote to one block device would ruin it; delete that VM, or give this one its own device")
+	errDiskTaken     = errors.New("a VM's own disk is never given to another; delete that VM, which leaves its disk as it is, or give this one a copy")
 	errRecordChanged = errors.New("its record has just changed; repeat this command")
 )
 
 // identifyDisk records which disk a VM has, unless its record says so already. That comes
 // before the VM's first boot, so every write of the guest goes to the disk that is on record.
+// It fails if any layer of the disk is another VM's.
 func (c *Controller) identifyDisk(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
-	if vm.Guest.Disk == "" || vm.Guest.DiskID != "" || vm.Move.ID != "" {
+	switch {
+	case vm.Guest.Disk == "" || vm.Move.ID != "":
 		return vm, nil
+	case vm.Guest.DiskID == "":
+		return c.recordDisk(ctx, vm)
 	}
-	return c.recordDisk(ctx, vm)
+	_, err := c.checkDiskIsFree(ctx, vm)
+	return vm, err
 }
 
 // recordDisk puts on record the disk that the VM's host finds at its path. That is one write, so
 // after any failure the VM still has the disk that it had.
 func (c *Controller) recordDisk(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 	if err := c.checkRunsNowhereElse(ctx, vm, false); err != nil {
+		return vm, err
+	}
+	// This comes first, because the host marks the image that it identifies.
+	otherDisks, err := c.checkDiskIsFree(ctx, vm)
+	if err != nil {
 		return vm, err
 	}
 	agent, err := c.fleet.Agent(vm.Host)
@@ -42,12 +57,10 @@ func (c *Controller) recordDisk(ctx context.Context, vm fleet.VM) (fleet.VM, err
 	}
 	next := vm
 	next.Guest.DiskID = fleet.DiskID(answer.Msg.Id)
-	if next.Guest.DiskID.IsDevice() {
-		c.takingDevice.Lock()
-		defer c.takingDevice.Unlock()
-		if err := c.checkDeviceIsFree(ctx, next); err != nil {
-			return vm, err
-		}
+	c.takingDisk.Lock()
+	defer c.takingDisk.Unlock()
+	if err := c.checkNobodyTookDisk(ctx, next, otherDisks); err != nil {
+		return vm, err
 	}
 	next.Permit = c.authority.PermitToRun(next)
 	_, swapped, err := c.ledger.Swap(ctx, ledger.Entry{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()}, next)
@@ -60,21 +73,79 @@ func (c *Controller) recordDisk(ctx context.Context, vm fleet.VM) (fleet.VM, err
 	return next, c.fleet.Sync(ctx)
 }
 
-// checkDeviceIsFree asks the ledger, because a lock is not enough. A host that has lost its lock
-// on a file can no longer write the file, but nothing keeps it from writing a device.
-func (c *Controller) checkDeviceIsFree(ctx context.Context, vm fleet.VM) error {
+// checkDiskIsFree fails if the image that the VM's host finds, or a backing file, is on record as
+// another VM's. It returns the IDs that have the image's fingerprint, and yet are other files.
+func (c *Controller) checkDiskIsFree(ctx context.Context, vm fleet.VM) (otherDisks []fleet.DiskID, err error) {
+	agent, err := c.fleet.Agent(vm.Host)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := agent.InspectDisk(ctx, connect.NewRequest(&agentv1.InspectDiskRequest{Vm: vm.Name}))
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil, nil // the agent is of version 0.1.0, which leaves checkNobodyTookDisk
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := c.fleet.Sync(ctx); err != nil {
+		return nil, err
+	}
+	for other := range c.fleet.All() {
+		if other.Name == vm.Name || other.Guest.Disk == "" {
+			continue
+		}
+		fingerprint, _ := other.Guest.DiskID.Parts()
+		for n, layer := range answer.Msg.Layers {
+			switch {
+			case n == 0 && wasGiven(layer, other.Guest.DiskID):
+				return nil, diskTaken("the disk "+vm.Guest.Disk, other)
+			case n > 0 && (wasGiven(layer, other.Guest.DiskID) || ownsPath(other, layer.Path)):
+				return nil, diskTaken(fmt.Sprintf("%s, which the disk %s names as a backing file,", layer.Path, vm.Guest.Disk), other)
+			case n == 0 && layer.Fingerprint == fingerprint:
+				otherDisks = append(otherDisks, other.Guest.DiskID)
+			}
+		}
+	}
+	return otherDisks, nil
+}
+
+// wasGiven reports whether a layer is the disk that has an ID. A fingerprint alone could be that of a
+// file on other storage, and a mark alone could have been copied with the file.
+func wasGiven(layer *agentv1.DiskLayer, id fleet.DiskID) bool {
+	fingerprint, mark := id.Parts()
+	if fingerprint == layer.Fingerprint {
+		return mark == "" || layer.Unmarkable || slices.Contains(layer.Marks, mark)
+	}
+	return slices.Contains(layer.OwnMarks, mark)
+}
+
+// ownsPath reports whether a VM that has booted has its disk at a path. A file that has replaced
+// that disk, as a backup does, is the VM's too.
+func ownsPath(vm fleet.VM, path string) bool {
+	return (vm.Guest.DiskID != "" || vm.Stopped) && vm.Guest.Disk != "" && filepath.Clean(vm.Guest.Disk) == filepath.Clean(path)
+}
+
+// checkNobodyTookDisk is the last check of a disk that has just been identified. The caller holds takingDisk.
+func (c *Controller) checkNobodyTookDisk(ctx context.Context, vm fleet.VM, otherDisks []fleet.DiskID) error {
 	if err := c.fleet.Sync(ctx); err != nil {
 		return err
 	}
+	ours, _ := vm.Guest.DiskID.Parts()
 	for other := range c.fleet.All() {
-		if other.Guest.DiskID == vm.Guest.DiskID && other.Name != vm.Name {
-			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the disk %s is in use by the VM %s, and %w", vm.Guest.Disk, other.Name, errDeviceTaken))
+		theirs, _ := other.Guest.DiskID.Parts()
+		sameDisk := theirs == ours && !slices.Contains(otherDisks, other.Guest.DiskID)
+		if other.Name != vm.Name && (sameDisk || ownsPath(other, vm.Guest.Disk)) {
+			return diskTaken("the disk "+vm.Guest.Disk, other)
 		}
 	}
 	return nil
 }
 
+func diskTaken(what string, owner fleet.VM) error {
+	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s is in use by the VM %s, and %w", what, owner.Name, errDiskTaken))
+}
+
 // bootWasRefused reports whether an error of start means that the VM will never boot under its record.
 func bootWasRefused(err error) bool {
-	return errors.Is(err, errDeviceTaken) || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable
+	return errors.Is(err, errDiskTaken) || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable
 }

@@ -16,7 +16,7 @@ import (
 //
 // Resuming runs the source's paused copy. That loses only what the VM did on the
 // destination, unless the VM has a disk: the destination's writes to the disk remain,
-// and the older memory's caches no longer match it. Booting discards the memory, and
+// and the older memory's caches no longer match it. So the source first asks the storage. Booting discards the memory, and
 // the guest finds its disk as after a power cut.
 func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMRequest) (*ferryv1.RecoverVMResponse, error) {
 	ctx, _, err := c.begin(ctx)
@@ -92,7 +92,7 @@ func (c *Controller) askForChoice(vm inventory.VM, fenced bool) error {
 	return errorf(connect.CodeFailedPrecondition, `%s may have written to its disk, %s, while it ran on %s
   Those writes are still on the disk. Resuming the older memory on %s would then corrupt its file systems.
   try: ferry recover %[1]s --boot%[5]s, which is safe: it discards the memory and boots from the disk
-  Pass --resume instead only if you know that the disk has not changed since the VM was paused.`,
+  To keep the memory, pass --resume instead. Ferry refuses that unless the storage shows that the disk has not changed.`,
 		vm.Name, vm.Guest.Disk, vm.Move.To, vm.Host, flag)
 }
 

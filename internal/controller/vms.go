@@ -132,7 +132,7 @@ func (c *Controller) stop(ctx context.Context, vm fleet.VM, fenced bool) error {
 		if err != nil && (connect.IsWireError(err) || !down(host)) {
 			return fromAgent("stop "+vm.Name, host, err)
 		}
-		// The record is all that keeps a second VM from the device: see checkDeviceIsFree.
+		// The record is all that keeps a second VM from the device: see checkDiskIsFree.
 		if err != nil && vm.Guest.DiskID.IsDevice() && !vm.IsShutDown() && !fenced {
 			return errorf(connect.CodeFailedPrecondition, "%s may still be writing to its block device, %s, on %s, which is declared down and does not answer\n  try: confirm that %[3]s is powered off, and then run ferry vm delete %[1]s --fenced", vm.Name, vm.Guest.Disk, host)
 		}

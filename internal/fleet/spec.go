@@ -126,6 +126,12 @@ func (g Guest) UsualNetQueues() int {
 // A DiskID is the same on every host that has the very same disk, and differs for a copy of it.
 type DiskID string
 
+// Parts returns what the storage calls the disk, and the random mark that the disk carries, if it can.
+func (id DiskID) Parts() (fingerprint, mark string) {
+	fingerprint, mark, _ = strings.Cut(string(id), ".")
+	return fingerprint, mark
+}
+
 // DevicePrefix begins the ID of a block device.
 const DevicePrefix = "device-"
 

@@ -66,8 +66,9 @@ func TestADiskOnNFSSurvivesItsServersFaults(t *testing.T) {
 	c.on(rig.Storage, "%s", restartServer(time.Hour)+`
 		cd `+rig.Export+`
 		umask 077
-		truncate -s 64M base.img
-		qemu-img create -q -f qcow2 -F raw -b base.img disk.qcow2`)
+		mkdir base-images
+		truncate -s 64M base-images/base.img
+		qemu-img create -q -f qcow2 -F raw -b base-images/base.img disk.qcow2`)
 	for _, host := range []string{addressOf["r0h0"], addressOf["r1h0"], gateway} {
 		c.on(host, "stat --file-system %s/", rig.Guests) // or an idle host would take minutes to notice the restart
 	}

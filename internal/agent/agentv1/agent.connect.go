@@ -50,6 +50,9 @@ const (
 	// AgentServiceIdentifyDiskProcedure is the fully-qualified name of the AgentService's IdentifyDisk
 	// RPC.
 	AgentServiceIdentifyDiskProcedure = "/ferry.agent.v1.AgentService/IdentifyDisk"
+	// AgentServiceInspectDiskProcedure is the fully-qualified name of the AgentService's InspectDisk
+	// RPC.
+	AgentServiceInspectDiskProcedure = "/ferry.agent.v1.AgentService/InspectDisk"
 	// AgentServiceConsoleProcedure is the fully-qualified name of the AgentService's Console RPC.
 	AgentServiceConsoleProcedure = "/ferry.agent.v1.AgentService/Console"
 	// AgentServiceDescribeDomainsProcedure is the fully-qualified name of the AgentService's
@@ -90,6 +93,8 @@ type AgentServiceClient interface {
 	ConfirmAbsent(context.Context, *connect.Request[ConfirmAbsentRequest]) (*connect.Response[ConfirmAbsentResponse], error)
 	// IdentifyDisk returns an ID for the disk that this host finds at the path in a VM's record.
 	IdentifyDisk(context.Context, *connect.Request[IdentifyDiskRequest]) (*connect.Response[IdentifyDiskResponse], error)
+	// InspectDisk describes that disk and its backing files, and changes nothing.
+	InspectDisk(context.Context, *connect.Request[InspectDiskRequest]) (*connect.Response[InspectDiskResponse], error)
 	// Console types on a VM's serial console, and returns the next piece of its output.
 	Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error)
 	// DescribeDomains says what libvirt runs on this host, whether or not Ferry manages it.
@@ -156,6 +161,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceIdentifyDiskProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("IdentifyDisk")),
+			connect.WithClientOptions(opts...),
+		),
+		inspectDisk: connect.NewClient[InspectDiskRequest, InspectDiskResponse](
+			httpClient,
+			baseURL+AgentServiceInspectDiskProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("InspectDisk")),
 			connect.WithClientOptions(opts...),
 		),
 		console: connect.NewClient[ConsoleRequest, ConsoleResponse](
@@ -240,6 +251,7 @@ type agentServiceClient struct {
 	shutDown        *connect.Client[ShutDownRequest, ShutDownResponse]
 	confirmAbsent   *connect.Client[ConfirmAbsentRequest, ConfirmAbsentResponse]
 	identifyDisk    *connect.Client[IdentifyDiskRequest, IdentifyDiskResponse]
+	inspectDisk     *connect.Client[InspectDiskRequest, InspectDiskResponse]
 	console         *connect.Client[ConsoleRequest, ConsoleResponse]
 	describeDomains *connect.Client[DescribeDomainsRequest, DescribeDomainsResponse]
 	status          *connect.Client[StatusRequest, StatusResponse]
@@ -277,6 +289,11 @@ func (c *agentServiceClient) ConfirmAbsent(ctx context.Context, req *connect.Req
 // IdentifyDisk calls ferry.agent.v1.AgentService.IdentifyDisk.
 func (c *agentServiceClient) IdentifyDisk(ctx context.Context, req *connect.Request[IdentifyDiskRequest]) (*connect.Response[IdentifyDiskResponse], error) {
 	return c.identifyDisk.CallUnary(ctx, req)
+}
+
+// InspectDisk calls ferry.agent.v1.AgentService.InspectDisk.
+func (c *agentServiceClient) InspectDisk(ctx context.Context, req *connect.Request[InspectDiskRequest]) (*connect.Response[InspectDiskResponse], error) {
+	return c.inspectDisk.CallUnary(ctx, req)
 }
 
 // Console calls ferry.agent.v1.AgentService.Console.
@@ -352,6 +369,8 @@ type AgentServiceHandler interface {
 	ConfirmAbsent(context.Context, *connect.Request[ConfirmAbsentRequest]) (*connect.Response[ConfirmAbsentResponse], error)
 	// IdentifyDisk returns an ID for the disk that this host finds at the path in a VM's record.
 	IdentifyDisk(context.Context, *connect.Request[IdentifyDiskRequest]) (*connect.Response[IdentifyDiskResponse], error)
+	// InspectDisk describes that disk and its backing files, and changes nothing.
+	InspectDisk(context.Context, *connect.Request[InspectDiskRequest]) (*connect.Response[InspectDiskResponse], error)
 	// Console types on a VM's serial console, and returns the next piece of its output.
 	Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error)
 	// DescribeDomains says what libvirt runs on this host, whether or not Ferry manages it.
@@ -414,6 +433,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceIdentifyDiskProcedure,
 		svc.IdentifyDisk,
 		connect.WithSchema(agentServiceMethods.ByName("IdentifyDisk")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceInspectDiskHandler := connect.NewUnaryHandler(
+		AgentServiceInspectDiskProcedure,
+		svc.InspectDisk,
+		connect.WithSchema(agentServiceMethods.ByName("InspectDisk")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceConsoleHandler := connect.NewUnaryHandler(
@@ -500,6 +525,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceConfirmAbsentHandler.ServeHTTP(w, r)
 		case AgentServiceIdentifyDiskProcedure:
 			agentServiceIdentifyDiskHandler.ServeHTTP(w, r)
+		case AgentServiceInspectDiskProcedure:
+			agentServiceInspectDiskHandler.ServeHTTP(w, r)
 		case AgentServiceConsoleProcedure:
 			agentServiceConsoleHandler.ServeHTTP(w, r)
 		case AgentServiceDescribeDomainsProcedure:
@@ -551,6 +578,10 @@ func (UnimplementedAgentServiceHandler) ConfirmAbsent(context.Context, *connect.
 
 func (UnimplementedAgentServiceHandler) IdentifyDisk(context.Context, *connect.Request[IdentifyDiskRequest]) (*connect.Response[IdentifyDiskResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.IdentifyDisk is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) InspectDisk(context.Context, *connect.Request[InspectDiskRequest]) (*connect.Response[InspectDiskResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.InspectDisk is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // A diskCheck has the destination prove that it has the very disk that the VM is writing,
@@ -34,14 +35,34 @@ func (m *Outbound) checkDisk() (*diskCheck, error) {
 	if err := vm.PrepareTracking(m.copying, policy.MaxSilence); err != nil {
 		return nil, err
 	}
-	status, err := vm.DiskStatus()
+	identity, err := m.diskIdentity()
 	if err != nil {
 		return nil, err
 	}
-	d := &diskCheck{vm: vm, link: m.peer.link, to: m.move.To, identity: status.Identity}
+	d := &diskCheck{vm: vm, link: m.peer.link, to: m.move.To, identity: identity}
 	d.ask(0)
 	_, err = d.awaitAnswer(m.copying, diskAnswerTimeout)
 	return d, err
+}
+
+func (m *Outbound) diskIdentity() ([]byte, error) {
+	status, err := m.vm.Keeper().DiskStatus()
+	if err != nil {
+		return nil, err
+	}
+	return disk.ForMove(status.Identity, m.move.ID)
+}
+
+// checkDiskUnwritten asks the storage whether a released copy may run again, whatever an operator believes.
+func (m *Outbound) checkDiskUnwritten() error {
+	if m.spec.Guest.Disk == "" {
+		return nil
+	}
+	identity, err := m.diskIdentity()
+	if err != nil {
+		return err
+	}
+	return disk.CheckUnwritten(m.host.GuestDirs, m.spec.Guest.Disk, identity)
 }
 
 func (m *Outbound) endDiskTracking() {

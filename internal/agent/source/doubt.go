@@ -56,6 +56,7 @@ func (m *Outbound) reportDoubt(check memoryCheck) {
 // An operatorRequest is an order about a released copy: run it again, or delete it.
 type operatorRequest struct {
 	delete, fenced bool
+	diskObjects    error      // why the VM's disk forbids running it again, or nil
 	answer         chan error // takes one value: why the request is refused, or nil
 }
 
@@ -65,9 +66,9 @@ var (
 )
 
 // Recover asks that a released copy run again, although the other may have run.
-// fenced is the operator's word that the destination is powered off.
+// fenced is the operator's word that the destination is powered off. The VM's disk overrules that.
 func (m *Outbound) Recover(ctx context.Context, fenced bool) error {
-	return m.request(ctx, operatorRequest{fenced: fenced})
+	return m.request(ctx, operatorRequest{fenced: fenced, diskObjects: m.checkDiskUnwritten()})
 }
 
 // Delete asks that a released copy be destroyed.
@@ -91,6 +92,9 @@ func (h *sourceHandover) handleOperatorRequest(r operatorRequest) error {
 		return errDeleted
 	}
 	actions, err := h.machine.Recover(r.fenced)
+	if err == nil && r.diskObjects != nil {
+		actions, err = nil, r.diskObjects
+	}
 	r.answer <- err
 	return h.do(actions)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
 // Config is what a source needs of its host, besides the copy that it moves.
@@ -29,6 +30,7 @@ type Config struct {
 	Dial     func(context.Context, fleet.Host, stream.Hello) (*stream.Conn, error)
 
 	Compression *compress.Budget
+	GuestDirs   guestfile.Dirs
 
 	// LearnRoute has this host forward the VM's packets to its new host, without
 	// waiting for the reflectors.

@@ -12,7 +12,8 @@ import (
 func TestMountsThatCanLoseWritesFail(t *testing.T) {
 	for options, want := range map[string]string{
 		"rw,vers=4.2,hard,local_lock=none":         "",
-		"rw,vers=3,hard,local_lock=flock":          "", // Ferry takes POSIX locks
+		"rw,vers=3,hard,local_lock=none":           "NFS version 3",
+		"rw,vers=4.1,hard,local_lock=flock":        "", // Ferry takes POSIX locks
 		"rw":                                       "",
 		"rw,vers=4.2,soft,local_lock=none":         "mounted soft",
 		"rw,vers=4.2,softerr,local_lock=none":      "mounted soft",
@@ -25,6 +26,9 @@ func TestMountsThatCanLoseWritesFail(t *testing.T) {
 		for option := range strings.SplitSeq(options, ",") {
 			name, value, _ := strings.Cut(option, "=")
 			mount.SuperOptions[name] = value
+		}
+		if mount.SuperOptions["local_lock"] != "" {
+			mount.FSType = "nfs"
 		}
 		if got := finding("mount", "", checkMount(mount)); got.OK != (want == "") || !strings.Contains(got.Detail, want) {
 			t.Errorf("a mount with %s gives %+v, and should give %q", options, got, want)

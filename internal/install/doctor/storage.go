@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
@@ -45,7 +44,7 @@ func examineDir(host, dir string) []Finding {
 		return []Finding{finding(dir, "exists; only `ferry trial` and a move can tell whether it is shared", err)}
 	}
 
-	mount, err := mountOf(opened)
+	mount, err := disk.MountOf(opened)
 	if err != nil {
 		return []Finding{finding(dir, "", err)}
 	}
@@ -54,22 +53,6 @@ func examineDir(host, dir string) []Finding {
 		finding(dir+": mount", describeMount(mount), checkMount(mount)),
 		shared(host, dir, mount),
 	}
-}
-
-func mountOf(file *os.File) (*procfs.MountInfo, error) {
-	var status unix.Statx_t
-	if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &status); err != nil {
-		return nil, fmt.Errorf("find the directory's mount: %w", err)
-	}
-	mounts, err := procfs.GetMounts()
-	if err != nil {
-		return nil, fmt.Errorf("list the mounts: %w", err)
-	}
-	i := slices.IndexFunc(mounts, func(m *procfs.MountInfo) bool { return uint64(m.MountID) == status.Mnt_id })
-	if i < 0 {
-		return nil, errors.New("the directory's mount is not in /proc/self/mountinfo")
-	}
-	return mounts[i], nil
 }
 
 func describeMount(m *procfs.MountInfo) string {
@@ -81,17 +64,12 @@ func describeMount(m *procfs.MountInfo) string {
 
 // checkMount finds the options of NFS and SMB with which a guest can lose its writes.
 func checkMount(m *procfs.MountInfo) error {
-	has := func(option string) bool {
-		_, ok := m.SuperOptions[option]
-		return ok
-	}
-	switch localLocks := m.SuperOptions["local_lock"]; {
-	case has("soft") || has("softerr"):
+	_, soft := m.SuperOptions["soft"]
+	_, softErrors := m.SuperOptions["softerr"]
+	if soft || softErrors {
 		return fmt.Errorf("%s is mounted soft, so a slow server gives guests I/O errors and can lose their writes; mount it with the option hard", m.Source)
-	case has("nolock") || has("nobrl") || localLocks == "all" || localLocks == "posix":
-		return fmt.Errorf("%s is mounted with locks that other hosts cannot see, so two VMs could boot from one image; mount it without nolock, nobrl or local_lock", m.Source)
 	}
-	return nil
+	return disk.CheckMount(m)
 }
 
 // tryImage makes a small image, and asks what an agent asks of a guest's disk.

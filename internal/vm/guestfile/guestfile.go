@@ -69,6 +69,31 @@ func (d Dirs) Open(path string, flags int) (*os.File, error) {
 	return os.NewFile(uintptr(fd), path), nil
 }
 
+// BaseImages is the name of the directory, in any of the guests' directories, whose files any
+// image may have as its backing file.
+const BaseImages = "base-images"
+
+// HasBaseImage reports whether the operator has made a file a base image, by putting it in a
+// directory BaseImages or by linking to it from there. The path must have no symbolic links.
+func (d Dirs) HasBaseImage(path string) bool {
+	for _, dir := range d {
+		dir = filepath.Join(dir, BaseImages)
+		if holds(dir, path) {
+			return true
+		}
+		entries, _ := os.ReadDir(dir) // there may be no such directory
+		for _, entry := range entries {
+			if target, err := filepath.EvalSymlinks(filepath.Join(dir, entry.Name())); err == nil && target == path {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// AllowsAll reports whether the operator has confined guests to nothing.
+func (d Dirs) AllowsAll() bool { return slices.Contains(d, Anywhere[0]) }
+
 // holds reports whether target, which has no symbolic links, is dir or lies under it.
 func holds(dir, target string) bool {
 	dir, err := filepath.EvalSymlinks(dir)

@@ -16,6 +16,8 @@ type chain struct {
 	layers   []layer  // the image that the guest writes, and then each backing file in turn
 	lockFile *os.File // see lock.go; nil until the chain is locked
 	identity Identity // empty until then
+
+	backingLocks []*os.File // the lock files of backing files that are block devices
 }
 
 type layer struct {
@@ -43,8 +45,9 @@ func Check(dirs guestfile.Dirs, path string, id fleet.DiskID) error {
 		defer opened.close()
 		if top := opened.top(); top.isDevice() {
 			_, err = findDeviceLock(dirs, top.image)
+			return err
 		}
-		return err
+		return checkLostLocksStayLost(opened.top().file)
 	})
 }
 
@@ -101,6 +104,28 @@ func (c *chain) add(dirs guestfile.Dirs, path string, format Format, access int)
 	return backing, backingFormat, nil
 }
 
+// checkBaseImages fails unless every backing file is a base image, and the image itself is not.
+// An image may be a tenant's, so the names in its header give it no right to anything.
+func (c *chain) checkBaseImages(dirs guestfile.Dirs) error {
+	if dirs.AllowsAll() {
+		return nil
+	}
+	for n, l := range c.layers {
+		path, err := l.realPath()
+		if err != nil {
+			return err
+		}
+		switch isBase := dirs.HasBaseImage(path); {
+		case n == 0 && isBase:
+			return fmt.Errorf("the disk %s is a base image, and a VM that wrote to it would ruin its overlays; give the VM a copy, or an overlay made with qemu-img create -b", l.file.Name())
+		case n > 0 && !isBase:
+			return fmt.Errorf("the disk %s names %s as a backing file, which is not a base image; if every tenant may read that file, link to it from a directory %q in the guests' directory, such as %s; "+
+				"otherwise make a disk without backing files, with qemu-img convert", c.top().file.Name(), path, guestfile.BaseImages, filepath.Join(dirs[0], guestfile.BaseImages))
+		}
+	}
+	return nil
+}
+
 func (c *chain) top() layer { return c.layers[0] }
 
 func (c *chain) shape() (shape []Layer) {
@@ -114,6 +139,9 @@ func (c *chain) shape() (shape []Layer) {
 func (c *chain) close() {
 	for _, l := range c.layers {
 		l.file.Close()
+	}
+	for _, file := range c.backingLocks {
+		file.Close()
 	}
 	if c.lockFile != nil {
 		c.lockFile.Close() // which may be the image, and closed already

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -39,9 +40,10 @@ func findDeviceLock(dirs guestfile.Dirs, device *image) (string, error) {
 		}
 		break
 	}
-	return "", fmt.Errorf("the disk %s is a block device, whose locks other hosts cannot see, so nothing would keep a second VM from ruining it; "+
-		"make the first directory in guest-dirs one that every host shares, such as an NFS mount, and Ferry will lock the device there", device.file.Name())
+	return "", fmt.Errorf("the disk %s is a block device, whose locks other hosts cannot see, so nothing would keep a second VM from ruining it; %w", device.file.Name(), errNoSharedDir)
 }
+
+var errNoSharedDir = errors.New("make the first directory in guest-dirs one that every host shares, such as an NFS mount, and Ferry will lock the device there")
 
 func openDeviceLock(dirs guestfile.Dirs, device *image) (*os.File, error) {
 	path, err := findDeviceLock(dirs, device)

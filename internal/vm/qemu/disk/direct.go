@@ -19,9 +19,10 @@ func (d *Disk) Settle(work func()) error {
 	return d.poll(&d.settling, func() error {
 		work()
 		d.mu.Lock()
-		top := d.chain.top()
+		c := d.chain
 		d.mu.Unlock()
-		_, err := top.readCopy(0, sectorSize)
+		_ = d.unwritten.remove(c.lockFile) // so that no hold need wait for that; a hold reports its failure
+		_, err := c.top().readCopy(0, sectorSize)
 		return err
 	})
 }

@@ -15,7 +15,7 @@
 // No copy opens any other disk than the one that its VM first booted from (id.go).
 // A staged copy has the image open only for the moments around a pause, and must first prove
 // that it is the source's (identity.go). Which copy may write is the gate's business: see
-// AllowWrites.
+// AllowWrites. If a move ends in doubt, the storage shows whether its destination did (unwritten.go).
 package disk
 
 import (
@@ -41,6 +41,7 @@ type Disk struct {
 
 	fileSystem int64 // the magic number of the one that holds the image
 	failedRead atomic.Pointer[Failure]
+	unwritten  note
 
 	verifying, settling *errand // nil unless one is under way
 
@@ -78,7 +79,7 @@ func Open(dirs guestfile.Dirs, path string, id fleet.DiskID, staged bool) (*Disk
 		return nil, err
 	}
 	if !staged {
-		if err := c.prepareToBoot(dirs); err != nil {
+		if err := c.prepareToBoot(dirs, id); err != nil {
 			c.close()
 			return nil, err
 		}
@@ -91,7 +92,14 @@ func Open(dirs guestfile.Dirs, path string, id fleet.DiskID, staged bool) (*Disk
 	return d, nil
 }
 
-func (c *chain) prepareToBoot(dirs guestfile.Dirs) error {
+// prepareToBoot takes the ID that the chain was opened with. An ID covers the backing files, which were
+// checked when it was given.
+func (c *chain) prepareToBoot(dirs guestfile.Dirs, id fleet.DiskID) error {
+	if id == "" {
+		if err := c.checkBaseImages(dirs); err != nil {
+			return err
+		}
+	}
 	if top := c.top(); top.shape.Format == Raw {
 		if err := checkRaw(top.file.Name(), top.header); err != nil {
 			return err
@@ -196,8 +204,13 @@ func (d *Disk) write(layer int, data []byte, offset int64) error {
 	case offset+int64(len(data)) > d.writeLimit:
 		return errReturned
 	}
-	to := d.chain.top()
-	err := d.atStorage(func() error { return to.write(data, offset) })
+	to := d.chain
+	err := d.atStorage(func() error {
+		if err := d.unwritten.remove(to.lockFile); err != nil {
+			return err
+		}
+		return to.top().write(data, offset)
+	})
 	d.tables = d.tables.after(data, offset, err)
 	return err
 }

@@ -122,6 +122,17 @@ func TestABlockDeviceHasOneVMUnderAnyName(t *testing.T) {
 			t.Errorf("verifying %s gave %v", path, err)
 		}
 	}
+
+	// Nor may one host write a device that is a backing file on another.
+	overlay, otherThere := filepath.Join(dir, "overlay.qcow2"), filepath.Join(dir, "other-node")
+	must.Do(t, unix.Stat(other, &status))
+	must.Do(t, unix.Mknod(otherThere, status.Mode, int(status.Rdev)))
+	qemuImg(t, "create", "-f", "qcow2", "-F", "raw", "-b", other, overlay)
+	dirs = append(dirs, guestfile.Anywhere...)
+	defer must.Get(Open(dirs, overlay, "", false)).Rest()
+	if _, err := Open(dirs, otherThere, "", false); err == nil || !strings.Contains(err.Error(), "is in use") {
+		t.Errorf("a boot from another VM's backing device gave %v", err)
+	}
 }
 
 func TestADeviceHasTheSameNameOnEveryHost(t *testing.T) {

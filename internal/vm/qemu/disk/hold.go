@@ -74,11 +74,12 @@ func (d *Disk) survey(h *hold) {
 	d.countActive()
 	d.mu.Unlock()
 
+	stillNoted := d.unwritten.remove(c.lockFile) // a switch or a move may follow
 	found, err := c.readTables()
 	size, noSize := c.top().currentSize()
 
 	d.mu.Lock()
-	*h = hold{ends: h.ends, surveyed: true, tables: found, size: size, err: errors.Join(err, noSize)}
+	*h = hold{ends: h.ends, surveyed: true, tables: found, size: size, err: errors.Join(stillNoted, err, noSize)}
 	d.surveying = false
 	d.countFinished()
 	d.changed.Broadcast()

@@ -3,8 +3,10 @@ package disk
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base32"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -23,6 +25,9 @@ import (
 //     not from its twin on a machine that was cloned from the same template.
 //   - A random mark, which is added to an extended attribute of the image. That tells the twins
 //     apart, but `cp -a` copies it. Devices, and some file systems, cannot be marked.
+//
+// A mark ends in a digest of the file's name, by which the file knows its own marks even after
+// its backing files, and so its fingerprint, have changed.
 
 const marksAttribute = "user.ferry.marks"
 
@@ -35,7 +40,7 @@ func Identify(dirs guestfile.Dirs, path string) (fleet.DiskID, error) {
 			return err
 		}
 		defer c.close()
-		if err := c.prepareToBoot(dirs); err != nil {
+		if err := c.prepareToBoot(dirs, ""); err != nil {
 			return err
 		}
 		id, err = c.newID()
@@ -52,7 +57,7 @@ func (c *chain) newID() (fleet.DiskID, error) {
 	if err != nil || c.top().isDevice() {
 		return fleet.DiskID(fingerprint), err
 	}
-	mark := rand.Text()[:markLength]
+	mark := c.top().sign(rand.Text())
 	switch err := c.top().addMark(mark); {
 	case errors.Is(err, unix.EOPNOTSUPP):
 		return fleet.DiskID(fingerprint), nil
@@ -62,9 +67,73 @@ func (c *chain) newID() (fleet.DiskID, error) {
 	return fleet.DiskID(fingerprint + "." + mark), nil
 }
 
+// sign makes a mark for this file from the start of some random text.
+func (i *image) sign(random string) string {
+	random = random[:markLength-signatureLength]
+	digest := sha256.Sum256([]byte(i.fileName() + random))
+	return random + base32.StdEncoding.EncodeToString(digest[:])[:signatureLength]
+}
+
+// Traces are what a layer shows of the IDs that it may have been given, as some VM's own disk.
+type Traces struct {
+	Path        string
+	Fingerprint string
+	Marks       []string
+	OwnMarks    []string // those that were made for this very file
+	Unmarkable  bool     // this host cannot read its marks, if it has any
+}
+
+// Inspect describes an image, and then each backing file in turn. It changes and locks nothing.
+func Inspect(dirs guestfile.Dirs, path string) ([]Traces, error) {
+	var all []Traces
+	err := runErrand(path, func() error {
+		c, err := openChain(dirs, path, "")
+		if err != nil {
+			return err
+		}
+		defer c.close()
+		for n := range c.layers {
+			traces, err := (&chain{layers: c.layers[n:]}).traces()
+			if err != nil {
+				return err
+			}
+			all = append(all, traces)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return all, nil
+}
+
+func (c *chain) traces() (t Traces, err error) {
+	top := c.top()
+	if t.Path, err = top.realPath(); err != nil {
+		return t, err
+	}
+	if t.Fingerprint, err = c.fingerprint(); err != nil {
+		return t, err
+	}
+	found, err := top.marks()
+	t.Unmarkable = err != nil
+	for _, mark := range found {
+		if !wellFormedMark.MatchString(mark) || len(t.Marks) == maxMarks {
+			continue
+		}
+		t.Marks = append(t.Marks, mark)
+		if top.sign(mark) == mark {
+			t.OwnMarks = append(t.OwnMarks, mark)
+		}
+	}
+	return t, nil
+}
+
+var wellFormedMark = regexp.MustCompile(fmt.Sprintf("^[A-Z2-7]{%d}$", markLength))
+
 // checkID fails unless the chain has that ID.
 func (c *chain) checkID(id fleet.DiskID) error {
-	wanted, mark, marked := strings.Cut(string(id), ".")
+	wanted, mark := id.Parts()
 	fingerprint, err := c.fingerprint()
 	if err != nil {
 		return err
@@ -72,7 +141,7 @@ func (c *chain) checkID(id fleet.DiskID) error {
 	if fingerprint != wanted {
 		return c.wrongDisk("here that path leads to a copy or a replacement, or to other backing files")
 	}
-	if !marked {
+	if mark == "" {
 		return nil
 	}
 	marks, err := c.top().marks()

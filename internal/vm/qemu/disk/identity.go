@@ -19,6 +19,9 @@ type Identity struct {
 	// Backing describes the backing files. They never change, and NFS does not tell its
 	// server of the locks on files that every host only reads.
 	Backing []string `json:"backing,omitzero"`
+
+	// Move is the ID of the move for which the proof is asked. See ForMove.
+	Move string `json:"move,omitzero"`
 }
 
 // firstMark is beyond the bytes that other programs lock, and marks is how many there are.
@@ -49,7 +52,7 @@ func (c *chain) describeBacking() (descriptions []string, err error) {
 // prove fails unless the chain is the source's, and its storage answers now.
 func (c *chain) prove(source Identity) error {
 	path := c.top().file.Name()
-	found, err := findLock(c.lockFile, source.Mark)
+	found, err := findLockIn(c.lockFile, source.Mark, 1)
 	if err != nil {
 		return err
 	}
@@ -91,7 +94,10 @@ func (d *Disk) Verify(source Identity, lease time.Duration) error {
 		if err != nil {
 			return err
 		}
-		if err = d.checkChain(c, source); err != nil || lease == 0 {
+		if err = d.checkChain(c, source); err == nil {
+			d.unwritten.pin(c.lockFile, source.Move)
+		}
+		if err != nil || lease == 0 {
 			c.close()
 			return err
 		}

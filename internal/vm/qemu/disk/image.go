@@ -53,14 +53,19 @@ func (i *image) inspect() (err error) {
 
 func (i *image) currentSize() (int64, error) { return i.file.Seek(0, io.SeekEnd) }
 
+// realPath has no symbolic links.
+func (i *image) realPath() (string, error) { return os.Readlink(fmt.Sprint("/proc/self/fd/", i.fd())) }
+
 func (i *image) isDevice() bool { return i.status.Mode&unix.S_IFMT == unix.S_IFBLK }
 
 const unknownFileSystem = 0
 
 // fileSystem returns the magic number of the file system that holds the image.
-func (i *image) fileSystem() int64 {
+func (i *image) fileSystem() int64 { return fileSystemOf(i.file) }
+
+func fileSystemOf(file *os.File) int64 {
 	var status unix.Statfs_t
-	if unix.Fstatfs(i.fd(), &status) != nil {
+	if unix.Fstatfs(int(file.Fd()), &status) != nil {
 		return unknownFileSystem
 	}
 	return int64(status.Type)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,13 +29,12 @@ type lock struct {
 // lockShared takes the locks, whoever else has them. The gate keeps two copies of one VM
 // from both writing. A lock that they handed over would stop the source from resuming
 // whenever the destination froze or was cut off while holding it.
-func (c *chain) lockShared(dirs guestfile.Dirs) (err error) {
-	// A block device's locks are known only to one host, so a file on shared storage has them too.
-	c.lockFile = c.top().file
-	if c.top().isDevice() {
-		if c.lockFile, err = openDeviceLock(dirs, c.top().image); err != nil {
-			return err
-		}
+func (c *chain) lockShared(dirs guestfile.Dirs) error {
+	if err := c.openLockFile(dirs); err != nil {
+		return err
+	}
+	if err := c.openBackingLocks(dirs); err != nil {
+		return err
 	}
 	if err := c.setLocks(unix.F_RDLCK); err != nil {
 		return err
@@ -42,9 +42,47 @@ func (c *chain) lockShared(dirs guestfile.Dirs) (err error) {
 	return c.takeIdentity()
 }
 
+// openLockFile finds the file whose locks every host sees. A block device's own are known
+// only to one host, so a file on shared storage has them too.
+func (c *chain) openLockFile(dirs guestfile.Dirs) (err error) {
+	c.lockFile = c.top().file
+	if c.top().isDevice() {
+		c.lockFile, err = openDeviceLock(dirs, c.top().image)
+	}
+	return err
+}
+
+// openBackingLocks does the same for each backing file that is a block device. It passes over one whose
+// lock file has no place, since a guest that an earlier Ferry booted on that must still move.
+func (c *chain) openBackingLocks(dirs guestfile.Dirs) error {
+	for _, backing := range c.layers[1:] {
+		if !backing.isDevice() {
+			continue
+		}
+		switch file, err := openDeviceLock(dirs, backing.image); {
+		case err == nil:
+			c.backingLocks = append(c.backingLocks, file)
+		case !errors.Is(err, errNoSharedDir):
+			return err
+		}
+	}
+	return nil
+}
+
 // lockAlone takes the locks, and fails if anybody else has one.
 func (c *chain) lockAlone(dirs guestfile.Dirs) error {
+	for _, backing := range c.layers[1:] {
+		if !backing.isDevice() {
+			continue
+		}
+		if _, err := findDeviceLock(dirs, backing.image); err != nil {
+			return err
+		}
+	}
 	if err := c.lockShared(dirs); err != nil {
+		return err
+	}
+	if err := checkFences(c.lockFile); err != nil {
 		return err
 	}
 	for deadline := time.Now().Add(lockTimeout); ; {
@@ -69,8 +107,12 @@ func (c *chain) locks() []lock {
 	if c.lockFile != c.top().file {
 		locks = append(locks, lock{c.lockFile, both, both})
 	}
+	backingFiles := slices.Clone(c.backingLocks)
 	for _, backing := range c.layers[1:] {
-		locks = append(locks, lock{backing.file, []int64{forbidsWritesByte}, []int64{writesByte}})
+		backingFiles = append(backingFiles, backing.file)
+	}
+	for _, file := range backingFiles {
+		locks = append(locks, lock{file, []int64{forbidsWritesByte}, []int64{writesByte}})
 	}
 	return locks
 }
@@ -108,13 +150,13 @@ func setLock(file *os.File, kind int16, at int64) error {
 }
 
 func lockedByOthers(file *os.File, at int64) (bool, error) {
-	holder, err := findLock(file, at)
+	holder, err := findLockIn(file, at, 1)
 	return holder.Type != unix.F_UNLCK, err
 }
 
-// findLock returns somebody else's lock on a byte. Its type is F_UNLCK if there is none.
-func findLock(file *os.File, at int64) (unix.Flock_t, error) {
-	found := unix.Flock_t{Type: unix.F_WRLCK, Start: at, Len: 1}
+// findLockIn returns somebody else's lock on any of some bytes. Its type is F_UNLCK if there is none.
+func findLockIn(file *os.File, at, length int64) (unix.Flock_t, error) {
+	found := unix.Flock_t{Type: unix.F_WRLCK, Start: at, Len: length}
 	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &found); err != nil {
 		return found, fmt.Errorf("test the locks on the disk %s: %w", file.Name(), err)
 	}

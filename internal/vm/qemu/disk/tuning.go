@@ -20,6 +20,12 @@ const (
 	maxMarks   = 64
 	markLength = 16
 
+	// signatureLength is how much of a mark says which file it was made for: 30 bits.
+	signatureLength = 6
+
+	// maxNote is longer than any move's ID.
+	maxNote = 1 << 10
+
 	// maxLayers bounds an image and its backing files, and so ends a chain that is a loop.
 	maxLayers = 8
 

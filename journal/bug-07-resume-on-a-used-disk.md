@@ -1,0 +1,26 @@
+# Bug 7: `recover --resume` overwrites flushed writes, and starts a second writer
+
+**State:** fixed, for the guests that Ferry boots.
+
+**How it showed.** A guest wrote on its destination, which then lost power. After `--resume --fenced`, a counter that the guest had flushed as 42 read 16.
+With a destination that was only cut off, two guests wrote one sector in turn.
+
+**Cause.** Ferry took the operator's word, although the storage had evidence.
+
+**Fix.** The source's agent asks the storage before it obeys (`disk/unwritten.go`), and refuses unless all of this holds:
+
+1. The source's own lock is still there, on storage that fences a host. So no VM has booted from the image since the pause.
+2. No other copy has a lock.
+3. The image, or a device's lock file, has the extended attribute `user.ferry.unwritten`, with this move's ID. The destination sets that as it first proves its disk.
+   It removes it, durably, before its first write, and before QEMU gets the image directly.
+
+The note says "not written", and not "written", so that every failure leads to a refusal: a destination of 0.1.0, storage without attributes, or a VM that has moved on.
+The agent makes the check, so it also covers keepers that 0.1.0 started. A boot already refused an image that another copy had locked.
+
+We considered the file's time of change. A device has none, its clock is coarse, and the source would have to read it inside the pause.
+
+**Cost.** A guest's first write after a move waits for one more round trip to the storage, and a sync. Nothing is added to the pause.
+`--resume` is refused, and the memory lost, in some cases that would have been safe: in the three above, and if the guest ran on the destination for more than a second without writing.
+On NFS it waits about 90 s for a dead host's lock. The check has not run on real NFS.
+
+**Tests.** `TestAnInDoubtGuestIsNotResumedOnADiskThatAnotherCopyHasUsed`, `TestAnInDoubtGuestIsResumedOnADiskThatNobodyHasWritten` and `TestTheStorageShowsWhetherAReleasedSourceMayRunAgain`.

@@ -1,0 +1,64 @@
+package test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// A stopped VM's image is its own under any name, and a copy of it is not.
+func TestAStoppedVMsImageIsKnownUnderAnyName(t *testing.T) {
+	l := newLab(t, "fleet: {racks: 1, hosts_per_rack: 1, host_memory: 1GiB}").up()
+	l.makeImage("base.qcow2")
+	image := l.makeImage("db.qcow2", "-b", "base.qcow2", "-F", "qcow2")
+	l.ferry(blankGuest("db", "bank", image)...)
+	l.ferry("vm", "stop", "--force", "db")
+	dir := filepath.Dir(image)
+	create := func(script, name string) result {
+		t.Helper()
+		if out, err := exec.Command("sh", "-ec", "cd "+dir+"; "+script).CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v\n%s", script, err, out)
+		}
+		return l.try(blankGuest(name, "rival", filepath.Join(dir, name+".qcow2"))...)
+	}
+	marks := func() int { return must.Get(unix.Getxattr(image, "user.ferry.marks", nil)) }
+
+	for name, script := range map[string]string{
+		"copy":    "cp -a db.qcow2 copy.qcow2",
+		"sibling": "qemu-img create -f qcow2 -b base.qcow2 -F qcow2 sibling.qcow2",
+	} {
+		if r := create(script, name); r.code != 0 {
+			t.Errorf("%s: %v", script, r)
+		}
+	}
+	before := marks()
+	for _, step := range []struct{ name, script string }{
+		{"symbolic", "ln -s db.qcow2 symbolic.qcow2"},
+		{"hard", "ln db.qcow2 hard.qcow2"},
+		{"spy", "qemu-img create -f qcow2 -b hard.qcow2 -F raw spy.qcow2"},
+		{"rebased", "qemu-img rebase -u -b '' db.qcow2; ln db.qcow2 rebased.qcow2"},
+	} {
+		if r := create(step.script, step.name); r.code == 0 || !strings.Contains(r.String(), "is in use by the VM db") {
+			t.Errorf("%s: %v", step.script, r)
+		}
+	}
+	if marks() != before {
+		t.Error("a VM that was refused has marked the image, and enough of those would push its owner's mark out")
+	}
+
+	// Nor does --new-disk take it.
+	l.ferry("vm", "stop", "--force", "copy")
+	must.Do(t, os.Rename(filepath.Join(dir, "hard.qcow2"), filepath.Join(dir, "copy.qcow2")))
+	if r := l.try("vm", "start", "copy", "--new-disk"); r.code == 0 || !strings.Contains(r.String(), "is in use by the VM db") {
+		t.Errorf("--new-disk: %v", r)
+	}
+	l.ferry("vm", "start", "db", "--new-disk")
+	l.ferry("vm", "delete", "db")
+	l.ferry("vm", "start", "copy", "--new-disk")
+}
