@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
@@ -35,6 +36,7 @@ type api struct {
 	libvirt      libvirt.Daemon
 	registration *registration
 	kernel       *forwarder.Forwarder
+	routes       *endpoint.Endpoint
 	metrics      *metrics
 	log          *slog.Logger
 }
@@ -113,6 +115,9 @@ func (a *api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (
 		}
 		status.Copies = append(status.Copies, describeCopy(vm.Spec, localvm.State{Gate: fleet.GateUnknown}))
 	}
+	status.LacksRoutes = a.routes.Overdue()
+	status.RoutesSince = a.routes.FilledUnder()
+	status.RoutesToOldAddress = a.routes.HasRoutesToOldAddress()
 	status.Spares = a.vms.Spares()
 	for _, domain := range unmanaged {
 		status.Unmanaged = append(status.Unmanaged, &agentv1.UnmanagedDomain{Name: domain.Name, Uuid: domain.UUID})

@@ -1210,9 +1210,15 @@ type StatusResponse struct {
 	// What the host has learnt from its moves, by kind of guest: see package allowance.
 	Allowances map[string]*Allowance `protobuf:"bytes,15,rep,name=allowances,proto3" json:"allowances,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The domains that libvirt runs here without Ferry.
-	Unmanaged     []*UnmanagedDomain `protobuf:"bytes,16,rep,name=unmanaged,proto3" json:"unmanaged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unmanaged []*UnmanagedDomain `protobuf:"bytes,16,rep,name=unmanaged,proto3" json:"unmanaged,omitempty"`
+	// No reflector has sent the host its routes, although there has been time. It takes no VM.
+	LacksRoutes bool `protobuf:"varint,30,opt,name=lacks_routes,json=lacksRoutes,proto3" json:"lacks_routes,omitempty"`
+	// The store's incarnation when the host's table of routes was first filled.
+	RoutesSince string `protobuf:"bytes,31,opt,name=routes_since,json=routesSince,proto3" json:"routes_since,omitempty"`
+	// The route of a VM that runs here leads to an address that the host no longer has.
+	RoutesToOldAddress bool `protobuf:"varint,32,opt,name=routes_to_old_address,json=routesToOldAddress,proto3" json:"routes_to_old_address,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1299,6 +1305,27 @@ func (x *StatusResponse) GetUnmanaged() []*UnmanagedDomain {
 		return x.Unmanaged
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetLacksRoutes() bool {
+	if x != nil {
+		return x.LacksRoutes
+	}
+	return false
+}
+
+func (x *StatusResponse) GetRoutesSince() string {
+	if x != nil {
+		return x.RoutesSince
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetRoutesToOldAddress() bool {
+	if x != nil {
+		return x.RoutesToOldAddress
+	}
+	return false
 }
 
 type Allowance struct {
@@ -3105,7 +3132,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x0fUnmanagedDomain\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\"\x0f\n" +
-	"\rStatusRequest\"\xbf\x05\n" +
+	"\rStatusRequest\"\xd8\x06\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -3118,7 +3145,10 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\n" +
 	"allowances\x18\x0f \x03(\v2..ferry.agent.v1.StatusResponse.AllowancesEntryB\x0e\xbaH\v\x9a\x01\b\x10@\"\x04r\x02(\x10R\n" +
 	"allowances\x12H\n" +
-	"\tunmanaged\x18\x10 \x03(\v2\x1f.ferry.agent.v1.UnmanagedDomainB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tunmanaged\x1a:\n" +
+	"\tunmanaged\x18\x10 \x03(\v2\x1f.ferry.agent.v1.UnmanagedDomainB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tunmanaged\x12!\n" +
+	"\flacks_routes\x18\x1e \x01(\bR\vlacksRoutes\x12A\n" +
+	"\froutes_since\x18\x1f \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vroutesSince\x121\n" +
+	"\x15routes_to_old_address\x18  \x01(\bR\x12routesToOldAddress\x1a:\n" +
 	"\fPacketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aX\n" +

@@ -75,6 +75,9 @@ type Routes interface {
 	Advertise(location.Route) error
 	Withdraw(location.Key)
 	Learn(location.Route) error
+
+	// AwaitWhole returns once the table has every VM's route. Before that, no VM here could send anything.
+	AwaitWhole(context.Context) error
 }
 
 // A Host is the copies on this host, one at most for each VM. It is safe for
@@ -118,6 +121,9 @@ func (h *Host) Boot(ctx context.Context, name string) error {
 		return fmt.Errorf("%s has settings that the agent of %s is too old to understand; upgrade that host, or choose another", name, h.config.Self.Name)
 	}
 	spec := record.VM.Spec
+	if err := h.awaitRoutesToBoot(ctx, spec); err != nil {
+		return err
+	}
 	if _, err := h.reserve(ctx, spec, ""); err != nil {
 		return err
 	}
@@ -145,6 +151,10 @@ func (h *Host) Boot(ctx context.Context, name string) error {
 // Stage reserves room for a VM that is to move here, and launches a copy. That is empty,
 // unless it has reused a spare. The caller must then pass the copy to Start.
 func (h *Host) Stage(ctx context.Context, spec fleet.Spec, label handover.Label) (c *Copy, reused bool, err error) {
+	// The controller calls the move off if this takes long, and chooses another host.
+	if err := h.config.Routes.AwaitWhole(ctx); err != nil {
+		return nil, false, fmt.Errorf("%s cannot take %s: %w", h.config.Self.Name, spec.Name, err)
+	}
 	spare, err := h.reserve(ctx, spec, label.Move.From)
 	if err != nil {
 		return nil, false, err
@@ -159,6 +169,19 @@ func (h *Host) Stage(ctx context.Context, spec fleet.Spec, label handover.Label)
 		return nil, false, fmt.Errorf("%s cannot run %s: %w", h.config.Self.Name, spec.Name, err)
 	}
 	return c, spare != nil, nil
+}
+
+// awaitRoutesToBoot does not hold up a VM that Ferry only connects, which runs here already.
+func (h *Host) awaitRoutesToBoot(ctx context.Context, spec fleet.Spec) error {
+	if !spec.Hypervisor.Abilities().Boots {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, routesTimeout)
+	defer cancel()
+	if err := h.config.Routes.AwaitWhole(ctx); err != nil {
+		return fmt.Errorf("%s cannot boot %s: %w", h.config.Self.Name, spec.Name, err)
+	}
+	return nil
 }
 
 func (h *Host) reserve(ctx context.Context, spec fleet.Spec, from string) (*spare, error) {

@@ -22,6 +22,10 @@ const (
 	// claimRoundDelay lets all a host's copies hear of a reason to claim before any does. It is a guess.
 	claimRoundDelay = 5 * time.Millisecond
 
+	// routesTimeout bounds a boot's wait for the host's routes. A table that waits in vain for a frozen
+	// reflector is filled by the other after about 5s.
+	routesTimeout = 10 * time.Second
+
 	// roomTimeout bounds the wait for other copies to leave and free their memory.
 	// Freeing takes about 200ms for each GiB.
 	roomTimeout = 10 * time.Second

@@ -88,6 +88,7 @@ func (noNetwork) Allow(fleet.Addrs) error                          { return nil 
 func (noNetwork) InterfaceRemoved() bool                           { return false }
 func (noNetwork) Advertise(location.Route) error                   { return nil }
 func (noNetwork) Learn(location.Route) error                       { return nil }
+func (noNetwork) AwaitWhole(context.Context) error                 { return nil }
 func (noNetwork) Withdraw(location.Key)                            {}
 
 // moveFrom is a move of a VM that runs on host A, as the ledger has it. The VM is

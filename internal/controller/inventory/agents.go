@@ -30,6 +30,10 @@ type Report struct {
 	Incarnation         string   // under which the ledger agrees with them
 	TenantIn, TenantOut fleet.Rate
 	Allowances          map[string]*agentv1.Allowance // by kind of guest
+
+	LacksRoutes        time.Time // since when it has said so, or zero
+	RoutesSince        string    // the incarnation under which its table was first filled
+	RoutesToOldAddress bool
 }
 
 // Silent reports whether the agent failed to answer.
@@ -156,13 +160,18 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		}
 		h.report.Allowances = status.Allowances
 		h.report.Unmanaged = status.Unmanaged
+		h.report.RoutesSince = status.RoutesSince
+		h.report.RoutesToOldAddress = status.RoutesToOldAddress
+		if status.LacksRoutes {
+			h.report.LacksRoutes = cmp.Or(before.LacksRoutes, asked)
+		}
 	} else if !before.Silent() {
 		h.report.Failing = time.Now()
 	}
 	if before.Silent() != h.report.Silent() {
 		slog.Info("a host's agent has started or stopped answering", "host", name, "answers", err == nil, "error", err)
 	}
-	if before.Silent() != h.report.Silent() || before.Incarnation != h.report.Incarnation {
+	if before.Silent() != h.report.Silent() || before.Incarnation != h.report.Incarnation || before.LacksRoutes != h.report.LacksRoutes {
 		inv.notify()
 	}
 }

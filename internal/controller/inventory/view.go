@@ -58,6 +58,10 @@ func (inv *Inventory) show(h *host, v *job.View) {
 	if h.report.Silent() {
 		shown.Silent = true
 		v.SilentSince[h.Name] = h.report.Failing
+	} else if !h.report.LacksRoutes.IsZero() {
+		shown.Silent = true
+		shown.LacksRoutes = true
+		v.SilentSince[h.Name] = h.report.LacksRoutes
 	}
 	if inv.unsure(h) {
 		shown.Silent = true

@@ -100,8 +100,11 @@ func noneOpen(m *Transfer, hosts []*node) Blocker {
 		}
 	}
 	if len(hosts) == 1 && hosts[0].Name == m.Within {
-		why := "that host does not answer"
+		why := "that host " + hosts[0].Trouble()
 		cure := "start the agent on " + m.Within + ", or " + otherHost(m)
+		if hosts[0].LacksRoutes {
+			cure = "let " + m.Within + " reach a reflector, or " + otherHost(m)
+		}
 		if down+cordoned > 0 {
 			why = "that host is cordoned, being drained or declared down"
 			cure = otherHost(m)
@@ -115,7 +118,7 @@ func noneOpen(m *Transfer, hosts []*node) Blocker {
 		return Blocker{Closed, m, fmt.Sprintf("%s cannot go to %s: %s", m.VM.Name, m.Within, why), "", cure}
 	}
 	return Blocker{Closed, m, fmt.Sprintf("%s cannot go to %s: no host there takes VMs", m.VM.Name, wantedPlace(m)),
-		fmt.Sprintf("of %d hosts, %d are cordoned or being drained, %d are declared down and %d do not answer", len(hosts), cordoned, down, silent),
+		fmt.Sprintf("of %d hosts, %d are cordoned or being drained, %d are declared down and %d do not answer or have no routes", len(hosts), cordoned, down, silent),
 		"undrain a rack, or see `ferry host list` for a host that is open"}
 }
 

@@ -30,7 +30,9 @@ type Host struct {
 	Groups    map[string]int // how many VMs of each group
 
 	In, Out fleet.Rate // tenants' traffic on its link, which moves cannot use
-	Silent  bool       // its agent does not answer
+	Silent  bool       // its agent does not answer, or LacksRoutes
+
+	LacksRoutes bool // no reflector has sent it the routes, so no VM could run there
 
 	// DrainPrepared means that a drain of the host is being prepared. Nothing is copied ahead
 	// to it, and other moves go there only for want of a better host.
@@ -43,6 +45,14 @@ func (h *Host) FreeVCPUs() int {
 		return math.MaxInt32
 	}
 	return h.VCPUs - h.UsedVCPUs
+}
+
+// Trouble says why the host is Silent, in words that follow its name.
+func (h *Host) Trouble() string {
+	if h.LacksRoutes {
+		return "has had no routes from any reflector"
+	}
+	return "does not answer"
 }
 
 // Open reports whether the host takes VMs.

@@ -74,7 +74,9 @@ func (c *checker) ownHostIsAway(v *vm, k conversation) []excuse {
 		host, stay := r.copy.Host, span{r.from, v.runsAgain(r.from)}
 		excuses = append(excuses, c.excuseWhile(stay, ownHostAway, func(e period) *fault {
 			return e.find(func(f *fault) bool {
-				return !f.planned && f.stopsVMsOf(host) || f.separates(host, k.client.Host) && !f.isolates(k.client.Host)
+				// A host that has its power back excuses nothing for a VM that Ferry has then chosen to move there.
+				chosen := f.Do.CutsPower() && r.from >= f.undone && v.moveAt(r.from) != nil
+				return !f.planned && !chosen && f.stopsVMsOf(host) || f.separates(host, k.client.Host) && !f.isolates(k.client.Host)
 			})
 		})...)
 		// The host comes back, and the VMs that died with it do not.

@@ -212,6 +212,11 @@ func TestExcuses(t *testing.T) {
 		{"one reflector is lost", "convergence broken", func(s *story) { s.fault(1500, 3000, "crash ra"); s.converge(3000) }},
 		{"one is lost and the other lags", "convergence excused", func(s *story) { s.fault(1500, 3000, "crash ra"); s.fault(1800, 4000, "lag rb"); s.converge(3100) }},
 
+		{"a VM is moved to a host that is back, but not yet healthy", "loss broken, silence broken", func(s *story) {
+			s.fault(100, 4000, "crash r1h0")
+			s.Faults[0].Undone = at(500)
+			s.drop(2000, 3000)
+		}},
 		{"the source loses power in mid-copy", "never_lost excused, loss excused, silence excused", func(s *story) {
 			s.fault(1001, 3000, "crash r0h0 at copying")
 			s.stopAfter(1001)

@@ -9,11 +9,11 @@ package endpoint
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -29,6 +29,18 @@ type Installer interface {
 	// Routes reads back what is installed, by an earlier process too. An
 	// installer that keeps nothing returns errors.ErrUnsupported.
 	Routes() ([]location.Route, error)
+}
+
+// A LastingInstaller also keeps, for the next process, what its routes do not show.
+type LastingInstaller interface {
+	Installer
+
+	// Tombstones returns the last tombstone that was installed for each key.
+	Tombstones() ([]location.Route, error)
+
+	// MarkFilled notes that the table is whole, and Filled reads that back.
+	MarkFilled(incarnation string) error
+	Filled() (incarnation string, filled bool, err error)
 }
 
 // Config says who an endpoint is and whom it talks to.
@@ -54,8 +66,11 @@ type Endpoint struct {
 
 	synced     chan struct{} // closed once some reflector has sent a whole table
 	markSynced func()
+	whole      chan struct{} // the same, but an earlier process counts too
+	markWhole  func()
 	download   chan struct{} // held by the one session that fills an empty table
 
+	started           time.Time
 	startedEmpty      bool
 	firstChoiceFailed chan struct{} // woken by each failure of the link that is not a standby
 
@@ -63,6 +78,8 @@ type Endpoint struct {
 	installer Installer
 	table     location.Table
 	own       map[location.Key]location.Route // what this host advertises
+
+	filledUnder string
 }
 
 // New makes an endpoint whose table starts as what installer already has.
@@ -76,18 +93,16 @@ func New(config Config, installer Installer) (*Endpoint, error) {
 		admitted:  newAdmittedHosts(config.Hosts),
 		own:       make(map[location.Key]location.Route),
 		synced:    make(chan struct{}),
+		whole:     make(chan struct{}),
+		started:   time.Now(),
 		download:  make(chan struct{}, 1),
 	}
 	e.firstChoiceFailed = make(chan struct{}, 1)
 	e.markSynced = sync.OnceFunc(func() { close(e.synced) })
-	installed, err := installer.Routes()
-	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
-		return nil, fmt.Errorf("read back the installed routes: %w", err)
+	e.markWhole = sync.OnceFunc(func() { close(e.whole) })
+	if err := e.inherit(); err != nil {
+		return nil, err
 	}
-	for _, r := range installed {
-		e.table.Apply(r)
-	}
-	e.startedEmpty = len(installed) == 0
 	// Neighbours count on different reflectors, so each reflector of a pair has
 	// only half of their endpoints to hurry for.
 	for i, reflector := range config.Reflectors {
@@ -151,6 +166,19 @@ func (e *Endpoint) Highest(key location.Key) (location.Route, bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.table.Get(key)
+}
+
+// HasRoutesToOldAddress reports whether a route that this host advertises has lost a tie. The ledger
+// gives a sequence to one host only, so the winner leads to an address that this host once had.
+func (e *Endpoint) HasRoutesToOldAddress() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for key, own := range e.own {
+		if winner, _ := e.table.Get(key); winner.Sequence == own.Sequence && !winner.Deleted() && winner.Host != own.Host {
+			return true
+		}
+	}
+	return false
 }
 
 // Len counts the routes in the table, with tombstones.

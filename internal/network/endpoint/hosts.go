@@ -74,5 +74,8 @@ func (l *link) hearHosts(body []byte) error {
 	if l.hostList = l.hostList.Apply(changes); !last {
 		return nil
 	}
-	return l.admitted.take(l.reflector, l.hostList)
+	if err := l.admitted.take(l.reflector, l.hostList); err != nil || !l.current.Load() {
+		return err
+	}
+	return l.noteWhole(l.hostList.Incarnation) // a reflector that has just started may send its routes first
 }

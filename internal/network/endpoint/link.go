@@ -242,10 +242,14 @@ func (l *link) hearUpdate(s *session.Session, body []byte) (err error) {
 	err = errors.Join(err, l.learn(l.heard...))
 	l.mu.Unlock()
 	l.heard = l.heard[:0]
-	if whole && err == nil {
-		s.EndWhenCut()
-		l.current.Store(true)
-		l.markSynced()
+	if !whole || err != nil {
+		return err
 	}
-	return err
+	if err := l.noteWhole(l.hostList.Incarnation); err != nil {
+		return err
+	}
+	s.EndWhenCut()
+	l.current.Store(true)
+	l.markSynced()
+	return nil
 }

@@ -19,6 +19,9 @@ const (
 	// together were ready 0.4s apart, and took 4s more to shake hands with 4,000 hosts.
 	firstChoiceWait = 5 * time.Second
 
+	// FillTime is how long an empty table may take to fill before something must be wrong.
+	FillTime = 2 * firstChoiceWait
+
 	// plainHold is BGP's usual hold time. Reflectors that are not Ferry's need it when
 	// they are busy.
 	plainHold = 180 * time.Second

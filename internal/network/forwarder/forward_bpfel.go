@@ -60,6 +60,11 @@ const (
 	kernelCounterCOUNTERS              kernelCounter = 28
 )
 
+type kernelFilling struct {
+	_           structs.HostLayout
+	Incarnation [64]uint8
+}
+
 type kernelGuest struct {
 	_           structs.HostLayout
 	Key         kernelKey
@@ -132,6 +137,13 @@ type kernelTenant struct {
 	TooLarge uint32
 }
 
+type kernelTombstone struct {
+	_        structs.HostLayout
+	Sequence uint32
+	Ip       [4]uint8
+	Ip6      kernelIp6
+}
+
 type kernelVirtualIp struct {
 	_       structs.HostLayout
 	Ifindex uint32
@@ -144,6 +156,7 @@ type kernelVirtualIp struct {
 const (
 	kernelMapAddresses         = "addresses"
 	kernelMapAddresses6        = "addresses6"
+	kernelMapFilled            = "filled"
 	kernelMapGuests            = "guests"
 	kernelMapGuests6           = "guests6"
 	kernelMapHosts             = "hosts"
@@ -157,6 +170,7 @@ const (
 	kernelMapRoutes6           = "routes6"
 	kernelMapSpentUntil        = "spent_until"
 	kernelMapTenants           = "tenants"
+	kernelMapTombstones        = "tombstones"
 	kernelMapTotals            = "totals"
 	kernelMapVirtualIps        = "virtual_ips"
 	kernelProgBackToPort       = "back_to_port"
@@ -225,6 +239,7 @@ type kernelProgramSpecs struct {
 type kernelMapSpecs struct {
 	Addresses     *ebpf.MapSpec `ebpf:"addresses"`
 	Addresses6    *ebpf.MapSpec `ebpf:"addresses6"`
+	Filled        *ebpf.MapSpec `ebpf:"filled"`
 	Guests        *ebpf.MapSpec `ebpf:"guests"`
 	Guests6       *ebpf.MapSpec `ebpf:"guests6"`
 	Hosts         *ebpf.MapSpec `ebpf:"hosts"`
@@ -238,6 +253,7 @@ type kernelMapSpecs struct {
 	Routes6       *ebpf.MapSpec `ebpf:"routes6"`
 	SpentUntil    *ebpf.MapSpec `ebpf:"spent_until"`
 	Tenants       *ebpf.MapSpec `ebpf:"tenants"`
+	Tombstones    *ebpf.MapSpec `ebpf:"tombstones"`
 	Totals        *ebpf.MapSpec `ebpf:"totals"`
 	VirtualIps    *ebpf.MapSpec `ebpf:"virtual_ips"`
 }
@@ -278,6 +294,7 @@ func (o *kernelObjects) Close() error {
 type kernelMaps struct {
 	Addresses     *ebpf.Map `ebpf:"addresses"`
 	Addresses6    *ebpf.Map `ebpf:"addresses6"`
+	Filled        *ebpf.Map `ebpf:"filled"`
 	Guests        *ebpf.Map `ebpf:"guests"`
 	Guests6       *ebpf.Map `ebpf:"guests6"`
 	Hosts         *ebpf.Map `ebpf:"hosts"`
@@ -291,6 +308,7 @@ type kernelMaps struct {
 	Routes6       *ebpf.Map `ebpf:"routes6"`
 	SpentUntil    *ebpf.Map `ebpf:"spent_until"`
 	Tenants       *ebpf.Map `ebpf:"tenants"`
+	Tombstones    *ebpf.Map `ebpf:"tombstones"`
 	Totals        *ebpf.Map `ebpf:"totals"`
 	VirtualIps    *ebpf.Map `ebpf:"virtual_ips"`
 }
@@ -299,6 +317,7 @@ func (m *kernelMaps) Close() error {
 	return _KernelClose(
 		m.Addresses,
 		m.Addresses6,
+		m.Filled,
 		m.Guests,
 		m.Guests6,
 		m.Hosts,
@@ -312,6 +331,7 @@ func (m *kernelMaps) Close() error {
 		m.Routes6,
 		m.SpentUntil,
 		m.Tenants,
+		m.Tombstones,
 		m.Totals,
 		m.VirtualIps,
 	)

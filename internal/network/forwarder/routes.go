@@ -134,7 +134,7 @@ func (f *Forwarder) install(route location.Route) error {
 		}
 	}
 	if route.Deleted() {
-		return errors.Join(f.removeMember(route.Key), remove(f.routes, keyOf(route.Key)))
+		return errors.Join(f.noteTombstone(route), f.removeMember(route.Key), remove(f.routes, keyOf(route.Key)))
 	}
 	if route.Host != f.lastAdmitted { // a table arrives host by host
 		if err := f.Admit(route.Host); err != nil {

@@ -136,6 +136,21 @@ TABLE(networks, __u32, struct network, 1 << 12);
 TRIE(routes6, struct key6, struct ip6, 1 << 19);
 TRIE(addresses6, struct address6, struct mac, 1 << 19);
 
+// No program reads the next two. They are what one agent must tell the next.
+
+// The one entry exists once a reflector has sent all the routes.
+struct filling {
+	__u8 incarnation[64]; // the store's at that time, padded with zeros
+};
+TABLE(filled, __u32, struct filling, 1);
+
+struct tombstone {
+	__u32 sequence;
+	__u8 ip[4];
+	struct ip6 ip6;
+};
+TRIE(tombstones, struct key6, struct tombstone, 1 << 22);
+
 struct {
 	__uint(type, BPF_MAP_TYPE_PERCPU_ARRAY);
 	__uint(max_entries, 64); // room for more counters, which go at the end

@@ -178,7 +178,7 @@ func (s *State) cancelReason(task, next *Task, t turn) string {
 		return lostCopyReason(task, t) // short of that, no destination is better than one that has the memory
 	case to.Silent && task.Sent == 0:
 		// Once pages flow, the source is the better judge of whether the destination is alive.
-		return a.To + " does not answer"
+		return a.To + " " + to.Trouble()
 	case slowSince.After(a.Started) && float64(task.Sent) <= maxSentToLeaveSlowHost*float64(task.Cost().Bytes()):
 		return a.To + " receives slowly, so another destination is tried"
 	case notBegun:

@@ -86,7 +86,7 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 	}
 	for _, host := range []string{task.From, task.To} {
 		if h := t.view.Fleet[host]; h != nil && h.Silent {
-			s.failIfStuck(task, TaskAborted, host+" does not answer", t)
+			s.failIfStuck(task, TaskAborted, host+" "+h.Trouble(), t)
 			return
 		}
 	}

@@ -1,0 +1,29 @@
+package forwarder
+
+import (
+	"context"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/network/endpoint"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+func TestANewAgentKnowsWhetherTheRoutesAreWhole(t *testing.T) {
+	a, b, _ := newHosts(t)
+	noWait, cancel := context.WithCancel(t.Context())
+	cancel()
+	restart := func() *endpoint.Endpoint {
+		a.Close()
+		a.open()
+		return must.Get(endpoint.New(endpoint.Config{Addr: a.addr}, a.Forwarder))
+	}
+	announce(location.At(vm, b.addr, 1), a)
+	if restart().AwaitWhole(noWait) == nil {
+		t.Error("a table passes for whole after a restart in mid-download")
+	}
+	must.Do(t, a.MarkFilled("first"))
+	if e := restart(); e.AwaitWhole(noWait) != nil || e.FilledUnder() != "first" {
+		t.Errorf("a whole table must stay so without a reflector, but: %v, filled under %q", e.AwaitWhole(noWait), e.FilledUnder())
+	}
+}

@@ -1,0 +1,19 @@
+# Bug 54: a VM is moved to a host that has no routes
+
+**State:** fixed.
+
+**How it showed.** An independent review froze one reflector, rebooted a rack, and moved VMs there two seconds after it was back. The moves committed. One VM was
+silent for 2.8 s, and lost about 1,550 requests. The judge excused that by the crash.
+
+**Cause.** A destination staged a copy whatever its table held, so the VM's replies were dropped as `no_route`. The judge counted a rebooted host as down until it was healthy.
+
+**Fix.** A host stages or boots a VM only once a reflector has sent it the whole table. That fact is kept in a kernel table beside the routes, so an agent that restarts
+in mid-download still waits, and one that restarts with a whole table needs no reflector. A move waits. After 10 s the host tells the controller that it lacks routes.
+Drains then choose other hosts, and an order that names the host is refused, in the dry run too. The judge no longer lets a power cut excuse a VM that was moved to the host after its power had returned.
+
+A table stays whole when its sessions are lost, so that a drain can finish without reflectors. Such a host lacks the routes of VMs that have been created since, as
+promise 4 allows for an endpoint that is cut off.
+
+**Cost.** A move to a host that has just rebooted waits for the table: up to about 5 s if a reflector is frozen. After an upgrade from 0.1.0, a host takes no VM until it has heard from a reflector once.
+
+**Tests.** `TestAVMIsNotMovedToAHostWithoutRoutes`, `TestADrainWithoutReflectorsUsesTheHostsWhoseRoutesAreWhole`, `forwarder.TestANewAgentKnowsWhetherTheRoutesAreWhole`, and a story of the judge's.
