@@ -23,10 +23,10 @@ func auditCommand() *cobra.Command {
 		Long: `Audit first checks the ledger: that no two VMs share an address, and that every VM
 runs on the host that its record names. It then compares the routes that every
 endpoint forwards by with the ledger. An endpoint that is behind is sent the route
-again. Where one is ahead, the VM gets a higher sequence. Audit is safe to run
-during a drain.
+again. Where one is ahead, the VM gets a higher sequence. A route that no VM has
+is removed. Audit is safe to run during a drain.
 
-It exits 0 if every endpoint answered, and all that was wrong was repaired or is harmless.`,
+It exits 0 if every endpoint answered, and all that was wrong was repaired.`,
 		Args: cobra.NoArgs,
 	}
 	return asOperator(cmd, noNames, func(ctx context.Context, c *console, _ []string) error {
@@ -44,7 +44,7 @@ It exits 0 if every endpoint answered, and all that was wrong was repaired or is
 // isClean reports whether an audit has left nothing for the operator to do.
 func isClean(audit *ferryv1.AuditRoutesResponse) bool {
 	return len(audit.Unanswered) == 0 &&
-		!slices.ContainsFunc(audit.Wrong, func(r *ferryv1.WrongRoute) bool { return !r.Repaired && !r.Harmless }) &&
+		!slices.ContainsFunc(audit.Wrong, func(r *ferryv1.WrongRoute) bool { return !r.Repaired }) &&
 		!slices.ContainsFunc(audit.WrongRecords, func(r *ferryv1.WrongRecord) bool { return !r.Repaired })
 }
 
@@ -63,11 +63,7 @@ func showAudit(w io.Writer, audit *ferryv1.AuditRoutesResponse) {
 		fmt.Fprintf(w, "  %s\n    %s: %s\n", r.Problem, outcome[r.Repaired], r.Remedy)
 	}
 	for _, r := range audit.Wrong {
-		result := outcome[r.Repaired]
-		if r.Harmless {
-			result = "harmless"
-		}
-		fmt.Fprintf(w, "  %s is %s, but %s had %s\n    %s: %s\n", r.Subject, r.Ledger, show.Names(r.Endpoints), r.Found, result, r.Remedy)
+		fmt.Fprintf(w, "  %s is %s, but %s had %s\n    %s: %s\n", r.Subject, r.Ledger, show.Names(r.Endpoints), r.Found, outcome[r.Repaired], r.Remedy)
 	}
 	if len(audit.Unanswered) > 0 {
 		fmt.Fprintf(w, "no answer from %s\n  try: start the agent or mend its link; or if the host is powered off, ferry host down %s\n",

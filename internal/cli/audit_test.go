@@ -14,7 +14,7 @@ import (
 func TestARouteToNoVMFailsAnAuditOnlyWhileItsVMMayRun(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	route := location.Route{Host: must.Get(r.ledger.Host(t.Context(), "r0h0")).Addr, Sequence: 1}
+	route := location.Route{Key: location.Key{VNI: 7, MAC: fleet.MAC{2, 5: 1}}, Host: must.Get(r.ledger.Host(t.Context(), "r0h0")).Addr, Sequence: 1}
 	r.mu.Lock()
 	r.wrongRoutes = []reflector.Difference{{Has: &route, Hosts: []string{"r1h0"}}}
 	r.mu.Unlock()
@@ -22,7 +22,10 @@ func TestARouteToNoVMFailsAnAuditOnlyWhileItsVMMayRun(t *testing.T) {
 	r.setDead("r0h0", true)
 	r.expect(1, "audit", "not repaired", "start its host's agent")
 	r.setDead("r0h0", false)
-	r.expect(0, "audit", "harmless")
+	r.expect(0, "audit", "repaired: no VM has this route")
+	if buried := must.Get(r.ledger.Tombstone(t.Context(), fleet.NIC{VNI: route.VNI, MAC: route.MAC})); buried.Sequence != 2 {
+		t.Errorf("the route's tombstone is %+v", buried)
+	}
 }
 
 func TestAHostCannotPutACommandIntoTheAdvice(t *testing.T) {

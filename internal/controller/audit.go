@@ -11,6 +11,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/audit"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector"
@@ -20,7 +21,7 @@ import (
 // every table with it. They repair tables that are behind it. One that is ahead
 // can only be outbid.
 func (c *Controller) AuditRoutes(ctx context.Context, _ *ferryv1.AuditRoutesRequest) (*ferryv1.AuditRoutesResponse, error) {
-	ctx, _, err := c.begin(ctx)
+	ctx, t, err := c.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -33,31 +34,51 @@ func (c *Controller) AuditRoutes(ctx context.Context, _ *ferryv1.AuditRoutesRequ
 		return nil, err
 	}
 	misplaced = append(misplaced, c.auditDomains()...)
-	var hosts []fleet.Host
-	names := make(map[netip.Addr]string)
-	for _, h := range c.fleet.Hosts("") {
-		hosts = append(hosts, h.Host)
-		names[h.Addr] = h.Name
-	}
-	found, err := c.routes.Audit(ctx, hosts)
+	found, err := c.routes.Audit(ctx, recordsOf(c.fleet.Hosts("")))
 	if err != nil {
 		return nil, connect.NewError(connect.CodeAborted, err)
 	}
-	response := &ferryv1.AuditRoutesResponse{Endpoints: int32(found.Audited), Unanswered: c.withSilentAgents(found.Unanswered), WrongRecords: append(misplaced, contradictory...)}
-	for _, d := range found.Differences {
+	return &ferryv1.AuditRoutesResponse{
+		Endpoints: int32(found.Audited), Unanswered: c.withSilentAgents(found.Unanswered),
+		WrongRecords: append(misplaced, contradictory...), Wrong: c.repairRoutes(ctx, t, found.Differences, anOperator),
+	}, nil
+}
+
+// An auditor is who has asked for an audit.
+type auditor int
+
+const (
+	anOperator auditor = iota
+	unattended         // the leader itself
+)
+
+// repairRoutes says, for each difference in turn, what has been done about it or is left to do.
+func (c *Controller) repairRoutes(ctx context.Context, t *term, differences []reflector.Difference, by auditor) (found []*ferryv1.WrongRoute) {
+	names := make(map[netip.Addr]string)
+	for _, h := range c.fleet.Hosts("") {
+		names[h.Addr] = h.Name
+	}
+	unburied := c.bury(ctx, t, differences, by)
+	for _, d := range differences {
 		wrong := &ferryv1.WrongRoute{
 			Subject: cmp.Or(d.VM, cmp.Or(d.Has, d.Want).Key.String()), Endpoints: d.Hosts,
 			Ledger: describeRoute(d.Want, names), Found: describeRoute(d.Has, names),
 		}
-		wrong.Harmless = d.Want == nil && c.runsOnlyRecordedVMs(names[d.Has.Host])
-		if wrong.Harmless {
-			wrong.Remedy = "no VM runs behind this route, and nothing needs to be done"
+		if d.Forgotten() {
+			wrong.Remedy, wrong.Repaired = outcomeOf("no VM has this route, and the ledger now records it as deleted", unburied[d.Has.Key])
 		} else {
-			wrong.Remedy, wrong.Repaired = c.repair(ctx, d)
+			wrong.Remedy, wrong.Repaired = c.repair(ctx, d, by)
 		}
-		response.Wrong = append(response.Wrong, wrong)
+		found = append(found, wrong)
 	}
-	return response, nil
+	return found
+}
+
+func recordsOf(hosts []inventory.Host) (records []fleet.Host) {
+	for _, h := range hosts {
+		records = append(records, h.Host)
+	}
+	return records
 }
 
 // auditDomains finds the adopted domains that libvirt has started or moved elsewhere.
@@ -85,31 +106,24 @@ func (c *Controller) withSilentAgents(unanswered []string) []string {
 	return slices.Compact(unanswered)
 }
 
-// runsOnlyRecordedVMs reports whether the host's agent has claimed all its VMs since the store
-// was last restored, or the host is powered off by the operator's word.
-func (c *Controller) runsOnlyRecordedVMs(name string) bool {
-	h, known := c.fleet.Host(name)
-	if !h.HasAgent() || h.Report.Silent() {
-		return known && h.Down
-	}
-	return h.Vouched
-}
-
-func (c *Controller) repair(ctx context.Context, d reflector.Difference) (remedy string, repaired bool) {
-	switch {
-	case d.Want == nil:
-		// Erasing it would cut off a VM that a restored store has only forgotten.
-		return "if its VM runs, start its host's agent, which will claim it; if that host is powered off, declare it with `ferry host down`", false
-	case !d.Ahead():
+func (c *Controller) repair(ctx context.Context, d reflector.Difference, by auditor) (remedy string, repaired bool) {
+	if !d.Ahead() {
 		return "sent again", true
-	case d.Want.Deleted():
-		return "if the VM runs after all, start its host's agent; if not, give no other VM this MAC", false
 	}
 	vm, _ := c.fleet.VM(d.VM)
 	if !audit.Credible(vm, d.Has.Sequence, len(d.Hosts)) {
-		return fmt.Sprintf("no other endpoint has that route, so %s may be lying; if it may have been broken into, follow the runbook and do not drain it; if not, drain and reboot it, which empties its table", d.Hosts[0]), false
+		return mayBeLying(d.Hosts[0]), false
+	}
+	if by == unattended && vm.Reclaimed { // the route may be that of a host with a better claim
+		if err := c.checkRunsNowhereElse(ctx, vm, false); err != nil {
+			return messageOf(err), false
+		}
 	}
 	return outcomeOf(c.raise(ctx, d.VM, d.Has.Sequence))
+}
+
+func mayBeLying(host string) string {
+	return fmt.Sprintf("no other endpoint has that route, so %s may be lying; if it may have been broken into, follow the runbook and do not drain it; if not, drain and reboot it, which empties its table", host)
 }
 
 func describeRoute(r *location.Route, names map[netip.Addr]string) string {
@@ -119,5 +133,9 @@ func describeRoute(r *location.Route, names map[netip.Addr]string) string {
 	case r.Deleted():
 		return fmt.Sprint("deleted@", r.Sequence)
 	}
-	return fmt.Sprint(cmp.Or(names[r.Host], r.Host.String()), "@", r.Sequence)
+	place := fmt.Sprint(cmp.Or(names[r.Host], r.Host.String()), "@", r.Sequence)
+	if !r.IP.IsValid() {
+		return place + " without its address"
+	}
+	return place
 }

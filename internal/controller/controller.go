@@ -66,6 +66,7 @@ type term struct {
 	ctx    context.Context // ends with it, and fences writes to the ledger
 	jobs   *jobs.Runner
 	events *events.Log
+	mender *routeMender
 }
 
 // New returns a controller that does nothing until Run.
@@ -130,7 +131,8 @@ func (c *Controller) lead(ctx context.Context) {
 	})
 	slog.Info("leading")
 	defer slog.Info("no longer leading")
-	t := &term{ctx, runner, eventLog}
+	t := &term{ctx, runner, eventLog, newRouteMender()}
+	background.Go(func() { c.keepMendingRoutes(t) })
 	background.Go(func() { c.keepCheckingMaintenances(t) })
 	c.term.Store(t)
 	defer c.term.Store(nil)
@@ -148,7 +150,7 @@ func (c *Controller) Ready() error {
 // Handler serves the API, and the web page that reads it.
 func (c *Controller) Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(ferryv1.NewFerryServiceHandler(c, boundary.Requests(maxRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(c.guard), connect.UnaryInterceptorFunc(c.recordEvent))))
+	mux.Handle(ferryv1.NewFerryServiceHandler(c, boundary.Requests(maxRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(c.guard), connect.UnaryInterceptorFunc(c.recordEvent), connect.UnaryInterceptorFunc(c.confirmRoutes))))
 	mux.Handle("GET /{$}", page.Handler())
 	// A browser shows its certificate whichever site has made it call.
 	return daemon.Only(apiQuota.Limit(http.NewCrossOriginProtection().Handler(mux)), pki.Viewer, pki.Operator)

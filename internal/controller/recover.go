@@ -163,15 +163,6 @@ func (c *Controller) recoverByBooting(ctx context.Context, vm inventory.VM, fenc
 	return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(record, ferryv1.Running), Booted: true}, nil
 }
 
-// outbidOldRoutes follows the fresh boot of VMs whose records came from a backup. Only
-// a running copy knows how far its sequence has risen since, and these VMs had none.
-// The endpoints may therefore hold higher sequences, which an audit finds and outbids.
-func (c *Controller) outbidOldRoutes(ctx context.Context) {
-	if _, err := c.AuditRoutes(ctx, &ferryv1.AuditRoutesRequest{}); err != nil {
-		slog.Warn("a VM that was booted from a restored record may be unreachable; run `ferry audit`", "error", err)
-	}
-}
-
 // checkDestinationGone fails unless the destination of an in-doubt VM cannot be
 // running it. It asks for the same proof as a source that is told to resume.
 func (c *Controller) checkDestinationGone(ctx context.Context, vm inventory.VM, fenced bool) error {

@@ -70,3 +70,20 @@ const maxGrace = time.Hour
 // followRestartTimeout bounds one try at taking back a domain that libvirt has started again. It is a
 // guess, with room for an emulated host.
 const followRestartTimeout = 30 * time.Second
+
+// Repairing the routes without an operator. All are guesses.
+const (
+	// mendingCheckInterval is how often the leader looks for a sign that an audit is needed.
+	mendingCheckInterval = 500 * time.Millisecond
+
+	// While audits leave something to do, the rest between them doubles up to lastMendingRest.
+	firstMendingRest = 250 * time.Millisecond
+	lastMendingRest  = 30 * time.Second
+
+	// confirmRoutesTimeout bounds a boot's wait for its route. It allows for three audits that each
+	// wait out a frozen reflector.
+	confirmRoutesTimeout = 35 * time.Second
+
+	// maxBuriedOnOneWord is how many tombstones a leader writes by itself for what only one endpoint has.
+	maxBuriedOnOneWord = 4096
+)

@@ -128,6 +128,26 @@ func (c *Client) Delete(ctx context.Context, old Entry) (now Entry, deleted bool
 	return now, false, err
 }
 
+// Bury writes tombstones for routes whose VMs the ledger does not know. It lowers none.
+func (c *Client) Bury(ctx context.Context, tombstones ...Tombstone) error {
+	for some := range slices.Chunk(tombstones, batch) {
+		keys := make([]string, len(some))
+		for i, t := range some {
+			keys[i] = ledgerv1.TombstoneKey(t.NIC)
+		}
+		err := c.update(ctx, keys, func(i int, old []byte) ([]byte, error) {
+			if earlier, _ := decode[Tombstone]("", old); earlier.Sequence > some[i].Sequence {
+				return old, nil
+			}
+			return encode(some[i]), nil
+		})
+		if err != nil {
+			return fmt.Errorf("write tombstones: %w", err)
+		}
+	}
+	return nil
+}
+
 // Tombstone reads the tombstone of a route. Its Sequence is 0 if there is none.
 func (c *Client) Tombstone(ctx context.Context, nic fleet.NIC) (Tombstone, error) {
 	key := ledgerv1.TombstoneKey(nic)

@@ -2439,7 +2439,7 @@ type WrongRoute struct {
 	Repaired  bool     `protobuf:"varint,5,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	// What was done, or what is left to do.
 	Remedy string `protobuf:"bytes,6,opt,name=remedy,proto3" json:"remedy,omitempty"`
-	// The route is of no VM, and the host to which it leads runs none for it.
+	// No longer set: a route that no VM has is removed.
 	Harmless      bool `protobuf:"varint,7,opt,name=harmless,proto3" json:"harmless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math/rand/v2"
 
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
@@ -12,15 +13,13 @@ import (
 
 // answerAudit lists the buckets in which the routes in effect differ from want.
 func (e *Endpoint) answerAudit(want *location.Digest) ([]byte, error) {
-	inEffect, err := e.inEffect()
+	inEffect, has, err := e.inEffect()
 	if err != nil {
 		return nil, err
 	}
-	var has location.Digest
-	for r := range inEffect {
-		has.Toggle(r)
-	}
 	differing := has.Differs(want)
+	// Differences that nobody can repair must not hide the same others every time.
+	rand.Shuffle(len(differing), func(i, j int) { differing[i], differing[j] = differing[j], differing[i] })
 	listed := make(map[int][]location.Route)
 	for _, bucket := range differing[:min(len(differing), maxBucketsListed)] {
 		listed[bucket] = nil
@@ -44,17 +43,15 @@ func (e *Endpoint) answerAudit(want *location.Digest) ([]byte, error) {
 // the table, as only a fault or somebody's hand could have made it.
 //
 // It is slow, so it holds the lock only briefly: a VM's pause may be waiting for it.
-func (e *Endpoint) inEffect() (iter.Seq[location.Route], error) {
-	installed, err := e.installer.Routes()
+func (e *Endpoint) inEffect() (routes iter.Seq[location.Route], digest location.Digest, err error) {
+	held, err := e.readBack()
 	if errors.Is(err, errors.ErrUnsupported) {
-		return e.lockedTable, nil
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		return e.lockedTable, e.table.Digest(), nil
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read back the installed routes: %w", err)
-	}
-	held := make(map[location.Key]location.Route, len(installed))
-	for _, r := range installed {
-		held[r.Key] = r
+		return nil, digest, fmt.Errorf("read back the installed routes: %w", err)
 	}
 	for r := range e.copyTable().All() {
 		has, ok := held[r.Key]
@@ -62,11 +59,34 @@ func (e *Endpoint) inEffect() (iter.Seq[location.Route], error) {
 			held[r.Key] = r
 		} else if has != r {
 			if err := e.reinstall(r.Key); err != nil {
-				return nil, err
+				return nil, digest, err
 			}
 		}
 	}
-	return maps.Values(held), nil
+	for _, r := range held {
+		digest.Toggle(r)
+	}
+	return maps.Values(held), digest, nil
+}
+
+// readBack returns the installer's routes. One whose addresses are not in effect has none.
+func (e *Endpoint) readBack() (map[location.Key]location.Route, error) {
+	installed, err := e.installer.Routes()
+	if err != nil {
+		return nil, err
+	}
+	held := make(map[location.Key]location.Route, len(installed))
+	for _, r := range installed {
+		held[r.Key] = r
+	}
+	var unanswered []location.Key
+	if lasting, ok := e.installer.(LastingInstaller); ok {
+		unanswered, err = lasting.Unanswered(held)
+	}
+	for _, key := range unanswered {
+		held[key] = location.Route{Key: key, Host: held[key].Host, Sequence: held[key].Sequence}
+	}
+	return held, err
 }
 
 func (e *Endpoint) copyTable() *location.Table {

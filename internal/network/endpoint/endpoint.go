@@ -31,12 +31,15 @@ type Installer interface {
 	Routes() ([]location.Route, error)
 }
 
-// A LastingInstaller also keeps, for the next process, what its routes do not show.
+// A LastingInstaller outlasts the process, and keeps more than its routes show.
 type LastingInstaller interface {
 	Installer
 
 	// Tombstones returns the last tombstone that was installed for each key.
 	Tombstones() ([]location.Route, error)
+
+	// Unanswered returns those of the installed routes whose addresses are not in effect.
+	Unanswered(installed map[location.Key]location.Route) ([]location.Key, error)
 
 	// MarkFilled notes that the table is whole, and Filled reads that back.
 	MarkFilled(incarnation string) error

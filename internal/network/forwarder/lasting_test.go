@@ -27,3 +27,20 @@ func TestANewAgentKnowsWhetherTheRoutesAreWhole(t *testing.T) {
 		t.Errorf("a whole table must stay so without a reflector, but: %v, filled under %q", e.AwaitWhole(noWait), e.FilledUnder())
 	}
 }
+
+func TestAnAddressThatHasLostItsRouteIsFound(t *testing.T) {
+	a, b, _ := newHosts(t)
+	owner, forgotten := routedNIC(1), routedNIC(2)
+	forgotten.IP = owner.IP
+	route := location.At(owner, b.addr, 1)
+	unanswered := func() int { return len(must.Get(a.Unanswered(map[location.Key]location.Route{route.Key: route}))) }
+	announce(route, a)
+	if unanswered() != 0 {
+		t.Error("a sound route is said to lack its address")
+	}
+	announce(location.At(forgotten, b.addr, 1), a)
+	announce(location.Tombstone(forgotten, 2), a)
+	if unanswered() != 1 {
+		t.Error("the address went with another route, and that is not seen")
+	}
+}

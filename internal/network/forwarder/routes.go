@@ -189,3 +189,23 @@ func routeOf(key kernelKey, value kernelRoute) location.Route {
 	}
 	return route
 }
+
+// Unanswered returns those of the installed routes for one of whose addresses the kernel answers with no
+// MAC, or with one that has no route with that address. Two routes with one address are the ledger's to judge.
+func (f *Forwarder) Unanswered(installed map[location.Key]location.Route) (keys []location.Key, err error) {
+	owners := make(map[kernelAddress]fleet.MAC, len(installed))
+	if err := readAll(f.kernel.Addresses, func(address kernelAddress, owner kernelMac) { owners[address] = owner.Bytes }); err != nil {
+		return nil, fmt.Errorf("read the installed addresses: %w", err)
+	}
+	for key, route := range installed {
+		answered := !route.IP.Is4() || installed[location.Key{VNI: key.VNI, MAC: owners[addressOf(route)]}].IP == route.IP
+		if answered && route.IP6.IsValid() {
+			var owner kernelMac
+			answered = f.kernel.Addresses6.Lookup(address6Of(route), &owner) == nil && installed[location.Key{VNI: key.VNI, MAC: owner.Bytes}].IP6 == route.IP6
+		}
+		if !answered {
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
+}

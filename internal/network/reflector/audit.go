@@ -153,8 +153,7 @@ func (pa *peerAudit) hear(bucket int, routes []location.Route) {
 	}
 	for _, has := range routes {
 		delete(pa.unseen, has.Key)
-		// A tombstone that the ledger has forgotten does no harm.
-		if want, known := pa.want[has.Key]; has != want && (known || !has.Deleted()) {
+		if has != pa.want[has.Key] {
 			pa.note(has.Key, has)
 		}
 	}

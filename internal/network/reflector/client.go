@@ -138,6 +138,10 @@ type Difference struct {
 // that would not have been sent it again.
 func (d Difference) Ahead() bool { return d.Want != nil && d.Has != nil && d.Has.Beats(*d.Want) }
 
+// Forgotten reports whether the hosts know of a life of the key that the ledger has no record of: it
+// has nothing, or a tombstone that is too old.
+func (d Difference) Forgotten() bool { return d.Want == nil || d.Want.Deleted() && d.Ahead() }
+
 // Audit compares the hosts' tables with the ledger. It fails only if no
 // reflector answers.
 func (c *Client) Audit(ctx context.Context, hosts []fleet.Host) (Findings, error) {

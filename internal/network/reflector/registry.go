@@ -105,10 +105,27 @@ func (g *registry) update(u ledger.Update) (facts []location.Route, removed []ne
 			note(recordOf(vm, seen.NIC, u.Incarnation))
 		}
 	}
+	if len(removed) > 0 && !u.Reset {
+		facts = append(facts, g.factsAt(u.Hosts)...)
+	}
 	for key := range g.parked {
 		facts = append(facts, g.unpark(key, g.vms[key])...)
 	}
 	return facts, removed
+}
+
+// factsAt returns the routes to those hosts, one of which has a new address.
+func (g *registry) factsAt(hosts []fleet.Host) (facts []location.Route) {
+	changed := make(map[string]bool, len(hosts))
+	for _, host := range hosts {
+		changed[host.Name] = true
+	}
+	for _, rec := range g.vms {
+		if route, ok := g.fact(rec); ok && changed[rec.host] {
+			facts = append(facts, route)
+		}
+	}
+	return facts
 }
 
 func (g *registry) store(key location.Key, rec record) {

@@ -1,0 +1,25 @@
+# Bug 41: after a wipe or a restore, a VM is running and deaf
+
+**State:** fixed.
+
+**How it showed.** Independent reviews found three ways.
+
+- A VM was deleted, the store was wiped, and the VM was created again with its MAC. It got sequence 1, below the endpoints' tombstone.
+- A VM was started from a restored record while no reflector answered. Its sequence was too low, and the one attempt to outbid the old route failed, and was only logged.
+- A wipe forgot a stopped VM, and a new VM got its IP address. Each host that later rebooted answered ARP with whichever route came last. `ferry audit` called the old route harmless.
+
+**Cause.** The fabric remembers what the ledger has lost, and repairing that was left to one try, or to the operator. No audit read the addresses, or looked at a forgotten tombstone.
+
+**Fix.** Each agent reports the store's incarnation under which its table was first filled. While any table is older than the store, the leader audits and repairs the routes
+until a pass finds nothing, and again when a host that it missed answers. That sign comes from the hosts, so a new leader carries on.
+
+- A route that is ahead of the ledger is outbid.
+- A forgotten route or tombstone gets a tombstone in the ledger. That would lock out a VM that does run, so it waits until the ledger is known to have every copy.
+- The audit reads back each route's addresses, and puts back one that is missing. It calls nothing harmless.
+- A command that boots a VM succeeds only after a pass has found nothing wrong with that VM's route. After 35 s it fails with exit code 1, and the leader goes on trying.
+
+**Cost.** After the store has begun again, each new leader runs one audit until every host has rebooted. While a record that no host has claimed remains, such as that of
+a stopped VM, each command that boots VMs also waits for one. That takes up to 10 s if a reflector is frozen.
+
+**Tests.** `TestAForgottenVMsRouteDoesNotTakeANewVMsAddress`, `TestAVMThatIsCreatedAgainAfterAWipeIsReachable`, `TestACreationWaitsUntilAnOldRouteHasBeenOutbid`,
+`cli.TestARouteToNoVMFailsAnAuditOnlyWhileItsVMMayRun` and `forwarder.TestAnAddressThatHasLostItsRouteIsFound`.
