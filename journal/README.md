@@ -134,6 +134,9 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 41: after a wipe or a restore, a VM is running and deaf](bug-41-stale-routes.md) | Fixed. |
 | [Bug 43: a host's new address leaves its VMs deaf](bug-43-new-address.md) | Fixed. |
 | [Bug 54: a VM is moved to a host that has no routes](bug-54-host-without-routes.md) | Fixed. |
+| [Bug 2: a source deletes its copy although the other has never run](bug-02-source-deleted-too-soon.md) | Fixed. |
+| [Bug 11: a source lets go for a copy that cannot run](bug-11-destination-cannot-run.md) | Fixed. |
+| [Bug 53: a VM stays paused when it could run](bug-53-paused-for-slow-work.md) | Fixed. |
 | [Bug 66: no lab test holds the 500 ms, `max_silence` or a deadline](bug-66-checks-that-cannot-fail.md) | Open. |
 | [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Open. |
 | [Bug 3: a move crashes its source's QEMU](bug-03-half-done-handshake.md) | Fixed. |

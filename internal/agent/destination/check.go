@@ -67,10 +67,11 @@ func (c *checker) check(ctx context.Context, paused stream.Message) error {
 	if digest != paused.Digest {
 		return fmt.Errorf("%w: its digest is %x, and that of the pages sent is %x", pages.ErrNotIdentical, digest, paused.Digest)
 	}
-	if len(paused.Devices) == 0 || ctx.Err() != nil {
+	if ctx.Err() != nil {
 		return nil
 	}
-	c.devicesLoaded = true
+	// Even for a VM without devices, this shows that its keeper and its hypervisor could run it.
+	c.devicesLoaded = len(paused.Devices) > 0
 	return c.vm.LoadDevices(paused.Devices)
 }
 

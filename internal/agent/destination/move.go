@@ -72,7 +72,7 @@ func (m *move) run() {
 		for _, phase := range []func() error{m.receivePages, m.verifyMemory, m.commitOnRelease, m.reopenAfterLatePause, m.decideAfterRestart, m.recordAbort} {
 			if err := phase(); err != nil {
 				if m.ctx.Err() == nil { // else the next agent carries the move on
-					m.vm.Abandon(err)
+					m.vm.Abandon(m.ctx, err)
 				}
 				return
 			}
@@ -131,10 +131,17 @@ func (m *move) handleEventsWhile(stage handover.DestinationStage) error {
 		if err != nil {
 			return err
 		}
-		for _, action := range m.machine.Step(event) {
-			if err := m.do(action); err != nil {
-				return err
-			}
+		if err := m.step(event); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *move) step(event handover.Event) error {
+	for _, action := range m.machine.Step(event) {
+		if err := m.do(action); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -172,6 +179,8 @@ func (m *move) do(action handover.Action) error {
 		go m.reopenCopy(m.stopChecking)
 		m.stopChecking = nil
 		return nil
+	case handover.Commit:
+		return m.commit(action.Label)
 	case handover.Destroy:
 		return m.discard()
 	case handover.Tell:
@@ -184,22 +193,35 @@ func (m *move) do(action handover.Action) error {
 	if err := m.vm.Apply(m.ctx, action, m.inbox); err != nil {
 		return err
 	}
-	switch action.(type) {
-	case handover.Commit:
-		m.reached(trace.Event{Phase: trace.Committed})
-	case handover.Advertise:
+	if _, advertised := action.(handover.Advertise); advertised {
 		m.reached(trace.Event{Phase: trace.Advertised})
 	}
 	return nil
 }
 
+// commit is the point of no return, unless the copy turns out to have failed.
+func (m *move) commit(label handover.Label) error {
+	err := m.vm.Commit(label)
+	if err == nil {
+		m.reached(trace.Event{Phase: trace.Committed})
+		return m.step(handover.CommitResult{Taken: true})
+	}
+	m.noteError(fmt.Errorf("the staged copy failed before its commit: %w", err))
+	m.unwanted.Store(true)
+	if err := m.discard(); err != nil {
+		return err
+	}
+	return m.step(handover.CommitResult{Taken: false})
+}
+
 // discard destroys the copy. Its memory is kept for the VM's next move, unless it is suspect.
 func (m *move) discard() error {
-	destroy := m.vm.DestroyButKeepMemory
-	if err := m.firstError.Load(); m.unwanted.Load() || err != nil && errors.Is(*err, pages.ErrNotIdentical) {
-		destroy = m.vm.Destroy
+	if m.vm.State().Gate == "" {
+		return nil // its commit has failed
 	}
-	if err := destroy(); err != nil {
+	first := m.firstError.Load()
+	suspect := first != nil && errors.Is(*first, pages.ErrNotIdentical)
+	if err := m.vm.Discard(!suspect && !m.unwanted.Load()); err != nil {
 		return err
 	}
 	m.noteDiscarded(m.move.ID)

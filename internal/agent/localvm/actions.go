@@ -2,11 +2,15 @@ package localvm
 
 import (
 	"context"
+	"errors"
+	"net/netip"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/keyed"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
 // This file is what both sides of a move do to a copy. Only the copy's own
@@ -49,10 +53,8 @@ func (c *Copy) Apply(ctx context.Context, action handover.Action, results Inbox)
 		}()
 	case handover.Read:
 		go func() { post(c.host.Records.Read(ctx, c.spec.Name)) }()
-	case handover.Commit:
-		return c.holder.Relabel(c.withLabel(action.Label).bytes())
 	case handover.Resume:
-		return c.resume(c.withLabel(action.Label))
+		return c.resume(ctx, c.withLabel(action.Label))
 	case handover.Advertise:
 		c.advertise(action.Sequence)
 	case handover.Destroy:
@@ -61,30 +63,51 @@ func (c *Copy) Apply(ctx context.Context, action handover.Action, results Inbox)
 	return nil
 }
 
-func (c *Copy) resume(label Label) error {
+// resume asks for as long as the copy exists, if it has run before. It may be the VM's only one.
+func (c *Copy) resume(ctx context.Context, label Label) error {
 	if err := c.port.Deliver(); err != nil {
 		c.log.Error("cannot deliver the VM's packets", "error", err)
 	}
-	if err := c.gatekeeper().Resume(label.bytes()); err != nil {
-		return err
+	for {
+		err := c.gatekeeper().Resume(label.bytes())
+		if err == nil {
+			break
+		}
+		if errors.Is(err, keeper.ErrGone) || c.State().Gate == fleet.Staged {
+			return err
+		}
+		c.log.Error("cannot resume the VM yet", "error", err)
+		if !wait.For(ctx, keeperRetryInterval) {
+			return err
+		}
 	}
 	c.update(func(s *State) { s.Gate, s.Label, s.Claimed, s.InDoubt = fleet.Running, label, false, false })
 	return nil
 }
 
+// Commit relabels a staged copy, so that the next agent would resume it too. After an error the
+// label is not known, and the copy must be discarded.
+func (c *Copy) Commit(next handover.Label) error {
+	if kept := c.Keeper(); kept != nil {
+		return kept.Commit(c.withLabel(next).bytes())
+	}
+	return c.holder.Relabel(c.withLabel(next).bytes())
+}
+
 // RehearseCommit gives a staged copy the label that it already has. A keeper's first
 // request takes several times as long as its next, and so must not come in the pause.
-func (c *Copy) RehearseCommit() error { return c.holder.Relabel(c.State().Label.bytes()) }
+func (c *Copy) RehearseCommit() error { return c.Commit(c.State().Label.Label) }
 
 // CallOffPause resumes a copy that was paused and never released.
 func (c *Copy) CallOffPause() error { return c.gatekeeper().Resume(c.State().Label.bytes()) }
 
 // Release lets go of a paused copy whose pages were sent with that digest. The
 // error is keeper.ErrNotPaused if the keeper's watchdog has resumed it first.
-func (c *Copy) Release(next handover.Label, digest uint64, key keyed.Key) error {
+func (c *Copy) Release(next handover.Label, digest uint64, key keyed.Key, destination netip.Addr) error {
 	label := c.withLabel(next)
 	label.Digest = digest
 	label.DigestKey = key
+	label.Destination = destination
 	if err := c.gatekeeper().Release(label.bytes()); err != nil {
 		return err
 	}
@@ -102,11 +125,14 @@ func (c *Copy) Destroy() error {
 }
 
 // Abandon ends a copy whose keeper has failed in the middle of a handover. The
-// other host is told nothing, and decides as if this one had lost power.
-func (c *Copy) Abandon(cause error) {
+// other host is told nothing, and decides as if this one had lost power. A copy that
+// cannot be destroyed may still run, so the host goes on saying that it holds it.
+func (c *Copy) Abandon(ctx context.Context, cause error) {
 	c.log.Error("lost a copy during its handover", "error", cause)
-	if err := c.holder.Destroy(); err != nil {
-		c.log.Error("cannot destroy the copy", "error", err)
+	for err := c.Destroy(); err != nil; err = c.Destroy() {
+		c.log.Error("cannot destroy the copy; if this lasts, restart the agent", "error", err)
+		if !wait.For(ctx, lastAdoptionRetry) {
+			return
+		}
 	}
-	c.update(func(s *State) { s.Gate, s.InDoubt = "", false })
 }

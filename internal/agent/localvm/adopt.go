@@ -118,7 +118,9 @@ func (h *Host) takeOver(orphan keeper.Orphan, kept *keeper.Copy, finisher Finish
 	if err := json.Unmarshal(text, &label); err != nil {
 		return fmt.Errorf("read the copy's label: %w", err)
 	}
-	if gate == fleet.Paused { // and so not released: no other copy can run
+	// A paused copy was not released, so no other can run. Behind an open gate, the last agent may have
+	// been waiting for the guest to run for the first time. Resume goes on with that wait.
+	if gate == fleet.Paused || gate == fleet.Running {
 		if err := kept.Resume(text); err != nil {
 			return err
 		}

@@ -25,8 +25,8 @@ func (c *Copy) Claim(ctx context.Context) (handover.Record, error) {
 			return record, c.agree(record)
 		}
 		// The source deletes its copy on this swap, so the swap must not speak for a
-		// hypervisor that died as it resumed.
-		if err := c.PingKeeper(); err != nil {
+		// hypervisor that has died or halted as it resumed, or has yet to.
+		if err := c.confirmRan(); err != nil {
 			return record, err
 		}
 		if record, err = c.host.Records.Swap(ctx, record, want); ledger.Denied(err) {

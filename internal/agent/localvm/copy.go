@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -40,7 +41,7 @@ type Copy struct {
 	// opening is the swap that opens the copy's move, until the store has answered it.
 	opening *handover.Swap
 
-	leavesSpare bool // see DestroyButKeepMemory
+	leavesSpare bool // see Discard
 
 	historian     historian
 	rhythmNotedAt time.Time
@@ -87,6 +88,9 @@ type Label struct {
 	handover.Label
 	Digest    uint64    `json:"digest,omitzero"` // of a released copy's pages, as they were sent
 	DigestKey keyed.Key `json:"digest_key,omitzero"`
+
+	// Destination is where the next agent of a released copy asks about the VM, so that it needs no store.
+	Destination netip.Addr `json:"destination,omitzero"`
 
 	// Policy and Virtual are the ledger's, when the copy last read its record. Until
 	// then Policy is zero, and what the copy was launched with holds.
@@ -151,6 +155,14 @@ func (c *Copy) PingKeeper() (err error) {
 		_, _, err = kept.State()
 	}
 	return err
+}
+
+// confirmRan is PingKeeper, but also fails if the guest has yet to run in this copy.
+func (c *Copy) confirmRan() error {
+	if kept := c.Keeper(); kept != nil {
+		return kept.ConfirmRan()
+	}
+	return c.PingKeeper() // which is the same, for a domain
 }
 
 // gatekeeper is only for a copy that can move.

@@ -101,6 +101,15 @@ func (h *Host) adoptDomain(orphan domain.Orphan, finisher Finisher) error {
 	if err := c.connectDomain(); err != nil { // the domain may have just ended, or lost an interface
 		c.log.Error("cannot connect the domain to its tenant's network", "error", err)
 	}
+	// libvirt may have yet to run the guest for the first time. As in takeOver, nobody is told that it runs until then.
+	for c.State().Gate == fleet.Running {
+		if err := c.PingKeeper(); err == nil || errors.Is(err, keeper.ErrGone) {
+			break
+		}
+		if !wait.For(h.ctx, keeperRetryInterval) {
+			return h.ctx.Err()
+		}
+	}
 	c.log.Info("adopted", "gate", c.State().Gate, "sequence", c.State().Label.Sequence)
 	if err := h.Start(c, finisher(c)); err != nil {
 		c.log.Error("cannot deliver the VM's packets", "error", err)

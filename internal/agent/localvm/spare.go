@@ -38,16 +38,15 @@ func (s *spare) mayBeWanted(r handover.Record, host string) bool {
 	return r.Exists && s.suits(r.VM.Spec, r.VM.Host) && r.VM.Move.To == host
 }
 
-// DestroyButKeepMemory is Destroy for a staged copy whose memory is to become a spare. Nothing may
-// write to that memory once the copy's move has returned.
-func (c *Copy) DestroyButKeepMemory() error {
+// Discard is Destroy for a staged copy that has never been told to resume. It does not wait for a keeper that
+// is stuck. If its memory is to become a spare, nothing may write to that once the copy's move has returned.
+func (c *Copy) Discard(leaveSpare bool) (err error) {
 	if c.Keeper() == nil {
 		return c.Destroy() // only libvirt holds the memory of a domain
 	}
-	if err := c.Keeper().DestroyButKeepMemory(); err != nil {
+	if c.leavesSpare, err = c.Keeper().Discard(leaveSpare); err != nil {
 		return err
 	}
-	c.leavesSpare = true
 	c.update(func(s *State) { s.Gate = "" })
 	return nil
 }

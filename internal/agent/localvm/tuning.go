@@ -42,6 +42,9 @@ const (
 	// half as often each time, down to lastAdoptionRetry. Both are guesses.
 	firstAdoptionRetry, lastAdoptionRetry = 10 * time.Millisecond, 2 * time.Second
 
+	// keeperRetryInterval is the wait before a keeper that has failed to resume its VM is asked again. It is a guess.
+	keeperRetryInterval = 100 * time.Millisecond
+
 	// profileWait is how long a profile waits for a copy that is busy, as one is whose
 	// keeper is stuck. It outlasts a call to the store.
 	profileWait = StoreTimeout + time.Second

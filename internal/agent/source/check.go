@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallowmere/ferry/internal/move/reread"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -18,6 +19,8 @@ type memoryCheck struct {
 	// could not be made.
 	result func() (digest uint64, failure error)
 
+	made *atomic.Bool // so result does not wait
+
 	ctx    context.Context
 	cancel context.CancelFunc // before the copy runs again, or is destroyed
 }
@@ -25,7 +28,12 @@ type memoryCheck struct {
 func (m *Outbound) newMemoryCheck() memoryCheck {
 	ctx, cancel := context.WithCancel(m.ctx)
 	sent := m.stats.Digest
-	return memoryCheck{sync.OnceValues(func() (uint64, error) { return m.engine.checkMemory(m, ctx, sent) }), ctx, cancel}
+	made := new(atomic.Bool)
+	result := sync.OnceValues(func() (uint64, error) {
+		defer made.Store(true)
+		return m.engine.checkMemory(m, ctx, sent)
+	})
+	return memoryCheck{result, made, ctx, cancel}
 }
 
 // runSoon makes the check after a while, unless it has been made or cancelled.

@@ -40,15 +40,21 @@ func (h *sourceHandover) updateDoubt() {
 		reportAfter = reportVanishedAfter
 	}
 	pastDeadline := !h.deadline.IsZero() && time.Now().After(h.deadline)
+	if !h.check.made.Load() {
+		reportAfter = max(reportAfter, reportUncheckedAfter)
+	}
 	if pastDeadline || time.Since(h.inDoubtSince) > reportAfter {
 		h.reportDoubt()
 	}
 }
 
 // reportDoubt is the one report that comes before its move has ended, since the
-// controller cannot wait for ever.
+// controller cannot wait for ever. It does not wait for the check, which can take minutes:
+// the handover must hear the destination, the ledger and the operator meanwhile.
 func (m *Outbound) reportDoubt(check memoryCheck) {
-	m.stats.Frozen, _ = check.result() // the other copy may have run
+	if check.made.Load() {
+		m.stats.Frozen, _ = check.result() // the other copy may have run
+	}
 	m.report(trace.InDoubt, destinationError{fmt.Errorf(
 		"%s may have resumed %s, and does not say; the copy on %s is paused and whole; see ferry recover", m.move.To, m.spec.Name, m.move.From)})
 }

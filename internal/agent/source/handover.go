@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/localvm"
@@ -25,7 +26,7 @@ import (
 func (m *Outbound) handOver(machine handover.Source, last lastPass) (trace.Outcome, error) {
 	check := m.newMemoryCheck()
 	h := &sourceHandover{
-		ctx: m.ctx, givenUp: m.copying, machine: machine, spec: m.spec, last: last, deadline: m.progress.grant().Deadline,
+		ctx: m.ctx, givenUp: m.copying, giveUp: m.giveUp, machine: machine, spec: m.spec, last: last, deadline: m.progress.grant().Deadline,
 		vm: m.vm, peer: m.peer, learnRoute: m.host.LearnRoute, check: check, requests: m.requests,
 		progress: &m.progress, stats: &m.stats, reached: m.reached, log: m.log,
 		inbox: localvm.NewInbox(), heardAt: time.Now(),
@@ -43,7 +44,7 @@ func (m *Outbound) handOver(machine handover.Source, last lastPass) (trace.Outco
 		return trace.InDoubt, m.ctx.Err() // the next agent carries the move on
 	case err != nil:
 		check.cancel()
-		m.vm.Abandon(err)
+		m.vm.Abandon(m.ctx, err)
 		return trace.Lost, err
 	case h.machine.Stage() == handover.SourceCopying && m.copying.Err() == nil:
 		return "", errPauseRanLate
@@ -72,7 +73,7 @@ func (t takenBack) Error() string {
 
 // A releasableVM is what a handover needs of the source's copy.
 type releasableVM interface {
-	Release(label handover.Label, digest uint64, key keyed.Key) error
+	Release(label handover.Label, digest uint64, key keyed.Key, destination netip.Addr) error
 	Apply(context.Context, handover.Action, localvm.Inbox) error
 	Port() localvm.Port
 	SetInDoubt(bool)
@@ -82,6 +83,7 @@ type releasableVM interface {
 type sourceHandover struct {
 	ctx      context.Context // ends when the agent stops
 	givenUp  context.Context // ends when no other pause may follow
+	giveUp   context.CancelCauseFunc
 	machine  handover.Source
 	spec     fleet.Spec
 	last     lastPass
@@ -104,6 +106,7 @@ type sourceHandover struct {
 	heardAt      time.Time      // when that came, or else when the handover began
 	hasLetGo     bool
 	redirectedAt time.Time
+	calledOffAt  time.Time
 	inDoubtSince time.Time // zero unless the VM is in doubt
 }
 
@@ -151,6 +154,7 @@ func (h *sourceHandover) run() error {
 			retry = min(time.Duration(float64(retry)*retryGrowth), lastRetry)
 			err = h.step(handover.Overdue{})
 			h.updateDoubt()
+			h.giveUpIfNeverReady()
 		case request := <-h.requests:
 			err = h.handleOperatorRequest(request)
 		case <-h.ctx.Done():
@@ -158,6 +162,14 @@ func (h *sourceHandover) run() error {
 		}
 	}
 	return err
+}
+
+// giveUpIfNeverReady ends the wait for a destination whose agent answers, and whose copy is stuck.
+func (h *sourceHandover) giveUpIfNeverReady() {
+	limit := reopenTimeout + slowestReopening.Time(h.spec.Memory)
+	if h.machine.Stage() == handover.SourceCalledOff && time.Since(h.calledOffAt) > limit {
+		h.giveUp(destinationError{fmt.Errorf("%s has not readied its copy for another pause in %v; its keeper may be stuck", h.peer.to.Name, limit.Round(time.Second))})
+	}
 }
 
 func (h *sourceHandover) hear(message stream.Message) error {
@@ -207,6 +219,7 @@ func (h *sourceHandover) do(actions []handover.Action) (err error) {
 func (h *sourceHandover) resume(action handover.Resume) error {
 	h.check.cancel()
 	err := h.vm.Apply(h.ctx, action, h.inbox)
+	h.calledOffAt = time.Now()
 	h.stats.Sequence = 0 // the source's own, after all
 	h.notePauseEnded()
 	if h.machine.Stage() == handover.SourceCalledOff && !h.last.pausedAt.IsZero() {
@@ -224,12 +237,16 @@ func (h *sourceHandover) resume(action handover.Resume) error {
 
 // letGo is the point of no return, unless the keeper's watchdog has come first.
 func (h *sourceHandover) letGo(label handover.Label) error {
-	err := h.vm.Release(label, h.last.paused.Digest, h.peer.hello.Keys.Check)
-	if errors.Is(err, keeper.ErrNotPaused) {
-		return h.step(handover.LetGoResult{InTime: false})
+	err := h.vm.Release(label, h.last.paused.Digest, h.peer.hello.Keys.Check, h.peer.to.Addr)
+	if errors.Is(err, keeper.ErrGone) {
+		return err
 	}
 	if err != nil {
-		return err
+		// Whatever the gate is now, the destination has been told nothing, so the VM may run here.
+		if !errors.Is(err, keeper.ErrNotPaused) {
+			h.log.Error("cannot let go of the VM", "error", err)
+		}
+		return h.step(handover.LetGoResult{InTime: false})
 	}
 	h.hasLetGo = true
 	go h.check.runSoon()

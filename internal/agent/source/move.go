@@ -115,6 +115,10 @@ func (m *Outbound) runAdopted(label localvm.Label) (trace.Outcome, error) {
 	m.peer.hello.Keys = keyed.Keys{Check: label.DigestKey}
 	m.peer.hello.Channels = m.engine.channels(m.spec.Memory, 0)
 	m.giveUp(fmt.Errorf("the agent of %s restarted", m.move.From)) // so no other pause can follow
+	m.peer.to.Addr = label.Destination
+	ended, end := context.WithCancel(m.ctx)
+	defer end()
+	go m.peer.lookUp(ended)
 	m.peer.call(m.ctx, stream.Ask)
 	return m.handOver(handover.AdoptSource(m.spec, label.Label), lastPass{policy: m.spec.Policy})
 }
@@ -242,7 +246,7 @@ func (m *Outbound) finish(outcome trace.Outcome, reason error) {
 	if outcome == trace.Moved {
 		time.Sleep(time.Until(m.redirected.Add(stragglerGrace)))
 		if err := m.vm.Destroy(); err != nil {
-			m.vm.Abandon(err)
+			m.vm.Abandon(m.ctx, err)
 		}
 	}
 }

@@ -2,21 +2,26 @@ package source
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A peer is a move's destination, as its source reaches it.
 type peer struct {
 	host  Config
-	to    fleet.Host // only its name is known in a move that was adopted
+	to    fleet.Host // in a move that was adopted, only its name, and its address unless an older agent let go
 	hello stream.Hello
 	link  *stream.Link // the latest; nil before the first call
+
+	lookedUp atomic.Pointer[fleet.Host] // see lookUp
 
 	reused bool // the destination's copy holds what an earlier move had sent
 }
@@ -38,8 +43,21 @@ func (p *peer) call(ctx context.Context, purpose stream.Purpose) *stream.Link {
 	return p.link
 }
 
+// lookUp asks the store where the destination of an adopted move is now, until it has an answer or ctx ends.
+func (p *peer) lookUp(ctx context.Context) {
+	for ok := true; ok; ok = wait.For(ctx, localvm.StoreTimeout) {
+		if to, err := p.host.FindHost(ctx, p.to.Name); err == nil {
+			p.lookedUp.Store(&to)
+			return
+		}
+	}
+}
+
 // resolve returns a host's record, and asks the store only if it must.
 func (p *peer) resolve(ctx context.Context, name string) (fleet.Host, error) {
+	if to := p.lookedUp.Load(); to != nil && to.Name == name {
+		return *to, nil
+	}
 	if p.to.Name == name && p.to.Addr.IsValid() {
 		return p.to, nil
 	}

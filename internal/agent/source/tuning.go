@@ -80,6 +80,11 @@ const (
 	retryGrowth = 1.25
 	lastRetry   = 250 * time.Millisecond
 
+	// After a pause that was called off, a destination may start another hypervisor and read the
+	// whole memory. It has reopenTimeout for the first, and must do the second at slowestReopening.
+	reopenTimeout    = 10 * time.Second
+	slowestReopening = 250 * fleet.MBps
+
 	// stragglerGrace is how long the source's TAP is swept after the redirect.
 	// Packets have been seen to land there 44µs after it.
 	stragglerGrace = 10 * time.Millisecond
@@ -98,6 +103,9 @@ const (
 	// VM settled, and reportVanishedAfter is time to read the ledger again.
 	reportSilentAfter   = 8 * time.Second
 	reportVanishedAfter = lastRetry
+
+	// reportUncheckedAfter is how long that report is put off for the check of the VM's memory.
+	reportUncheckedAfter = 2 * time.Second
 )
 
 // Checking the destination's disk.

@@ -62,6 +62,12 @@ func (d *Destination) Step(e Event) []Action {
 		return d.discarding(e)
 	case e == Failed{}:
 		return d.discard()
+	case e == CommitResult{Taken: true}:
+		return d.arrive()
+	case e == CommitResult{Taken: false}:
+		// No resume was ever sent, so the source may have the VM back.
+		d.label.Committed = false
+		return d.discard()
 	case d.stage == DestinationAdopted:
 		return d.adopted(e)
 	}
@@ -108,7 +114,7 @@ func (d *Destination) heard(h Heard) []Action {
 		d.stage = DestinationPaused
 		return []Action{Check{}}
 	case h.Word == Released && d.stage == DestinationTransferred:
-		return d.arrive()
+		return d.commit()
 	case h.Word == Released && !d.inPause():
 		return []Action{Tell{Declined}}
 	case h.Word == CalledOff && d.inPause():
@@ -146,7 +152,7 @@ func (d *Destination) adopted(e Event) []Action {
 			return d.discard()
 		}
 		if e.Word == Released {
-			return d.arrive()
+			return d.commit()
 		}
 	case Saw:
 		// A commit is reason enough to resume; looking at the ledger too guards against
@@ -154,7 +160,7 @@ func (d *Destination) adopted(e Event) []Action {
 		r := e.Record
 		overruled := d.label.stateIn(r) == fleet.Aborted || r.VM.Sequence >= d.label.Sequence
 		if d.label.Committed && (!overruled || r.yieldsTo(d.label.Permit)) {
-			return d.arrive()
+			return d.commit()
 		}
 		d.record = r
 		return d.discard()
@@ -162,13 +168,19 @@ func (d *Destination) adopted(e Event) []Action {
 	return nil
 }
 
+func (d *Destination) commit() []Action {
+	committed := d.label
+	committed.Committed = true
+	return []Action{Commit{committed}}
+}
+
 // arrive tells the source before it resumes: the waiting packets travel while
 // the VM wakes.
 func (d *Destination) arrive() []Action {
 	d.stage = DestinationResumed
-	committed, running := d.label, d.label
-	committed.Committed, running.Committed = true, false
-	return []Action{Commit{committed}, Tell{Committed}, Resume{running}, Tell{Resumed}, Advertise{running.Sequence}}
+	running := d.label
+	running.Committed = false
+	return []Action{Tell{Committed}, Resume{running}, Tell{Resumed}, Advertise{running.Sequence}}
 }
 
 // discard gives the copy up for good. The source resumes on the word, so a committed copy,

@@ -20,6 +20,7 @@ type bounds struct {
 	retries       uint8 // pauses after a move's first; with none, a late pause ends its move
 	restores      bool
 	domain        bool // the VM is one of libvirt's; see libvirt_test.go
+	deaths        bool // a copy that has yet to run may stall or die under its agent; see deaths_test.go
 	liar          bool // a former owner of the VM is hostile
 	knownGap      bool // the store may begin again after the liar has used up the whole drift
 }
@@ -40,6 +41,8 @@ func TestEveryHistory(t *testing.T) {
 		{moves: 2, retries: 1},
 		{moves: 2, faults: 1, restores: true, domain: true},
 		{moves: 1, retries: 1, domain: true},
+		{moves: 1, faults: 2, deaths: true},
+		{moves: 2, faults: 1, deaths: true},
 	}
 	if *deep {
 		searches = append(searches, bounds{moves: 1, faults: 2, retries: 1, liar: true}) // with backups too, it outgrows 9 GiB
@@ -59,6 +62,7 @@ type bug struct {
 	destination func(*Destination, Event) []Action
 
 	unsealed bool // a domain's keeper lets go while libvirt still has its job
+	hasty    bool // a new agent takes an open gate for proof that the guest has run
 }
 
 // asIfOfPause makes a word about an earlier pause pass for one about this one.
@@ -132,7 +136,7 @@ func TestTheExplorationCanFail(t *testing.T) {
 		}}},
 		{"forget a declined pause in a restart", "two copies run", 1, bug{destination: func(d *Destination, e Event) []Action {
 			if heard, ok := e.(Heard); ok && heard.Word == Released && d.stage == DestinationAdopted {
-				return d.arrive()
+				return d.commit()
 			}
 			return d.Step(e)
 		}}},
@@ -232,6 +236,8 @@ func (s *stepper) all() {
 		s.libvirt(i)
 		switch {
 		case s.awaitsSeal(h):
+		case s.gateOpensFirst(h):
+			s.step(0, i, "the gate opens", func(w *world) { w.openGate(i) })
 		case h.todo[0] != 0:
 			s.step(0, i, h.todo[0].value(), func(w *world) { w.act(i) })
 		case h.role == idle && h.gate == fleet.Running:
@@ -338,7 +344,7 @@ func (s *stepper) copier(i int) {
 			}
 			h.gate, h.role, h.source = fleet.Paused, releasing, intern(NewSource(opened, int(h.pause)))
 			h.jobOpen = s.bounds.domain
-			if other.in(h.move) && other.destination.value().Stage() == DestinationCopying {
+			if other.in(h.move) && other.gate != "" && other.destination.value().Stage() == DestinationCopying {
 				other.fresh = true // in any other stage the copy takes no pages
 			}
 			w.feed(i, Sent{}, s.bug)
@@ -364,6 +370,9 @@ func (s *stepper) handover(i int) {
 	receiving := h.role == arriving && h.destination.value().Stage() < DestinationAdopted
 	if receiving {
 		feed(Failed{}, nothing)
+	}
+	if h.role == arriving && h.gate == "" {
+		s.step(0, i, "sees that its copy has died", func(w *world) { w.feed(i, Failed{}, s.bug) })
 	}
 	if !receiving || s.bounds.retries > 0 {
 		feed(Overdue{}, nothing)
@@ -406,7 +415,7 @@ func (s *stepper) operator(i int) {
 // answers is host i asked about a move for which it has no staged copy.
 func (s *stepper) answers(i int) {
 	h, other := s.from.hosts[i], s.from.hosts[1-i]
-	if other.role == releasing && !h.in(other.move) && len(s.from.said[other.move].heardBy(arriving)) > 0 {
+	if other.role == releasing && !h.in(other.move) && !h.starting && len(s.from.said[other.move].heardBy(arriving)) > 0 {
 		ran := h.gate == fleet.Running && moveNumber(h.label.value().Move.ID) == other.move
 		word := Answer(ran, h.discarded&(1<<other.move) != 0)
 		s.step(theLink, i, Tell{word}, func(w *world) { w.say(other.move, 0, word) })
@@ -423,13 +432,12 @@ func (s *stepper) faults() {
 		})
 	}
 	for i, h := range s.from.hosts {
-		fault(i, "THE AGENT RESTARTS", func(w *world) { w.restart(i) })
+		fault(i, "THE AGENT RESTARTS", func(w *world) { w.restart(i, s.bug) })
+		if s.bounds.deaths && (h.gate == fleet.Staged || h.starting) {
+			fault(i, "THE COPY DIES", func(w *world) { w.die(i) })
+		}
 		fault(i, "POWER LOSS", func(w *world) {
-			other := w.hosts[1-i]
-			unsettled := other.gate == fleet.Released && w.settled <= other.label.value().Sequence
-			runs := other.gate == fleet.Running || other.gate == fleet.Paused
-			committed := other.label.value().Committed
-			w.lost = w.lost || h.gate != "" && h.gate != fleet.Staged && !runs && !unsettled && !committed || h.gate != "" && other.gate == ""
+			w.noteLoss(i)
 			w.hosts[i] = host{}
 			w.lostPower = true
 		})

@@ -111,6 +111,9 @@ type (
 	// LetGoResult: the outcome of LetGo. The keeper's watchdog may have been first.
 	LetGoResult struct{ InTime bool }
 
+	// CommitResult: the outcome of Commit. A copy that did not take it has been destroyed.
+	CommitResult struct{ Taken bool }
+
 	// Heard: a word from the other host, and the pause at which that host stood.
 	Heard struct {
 		Word  Word
@@ -135,14 +138,15 @@ type (
 	Failed struct{}
 )
 
-func (Sent) event()        {}
-func (LetGoResult) event() {}
-func (Heard) event()       {}
-func (Saw) event()         {}
-func (Overdue) event()     {}
-func (Checked) event()     {}
-func (Reopened) event()    {}
-func (Failed) event()      {}
+func (Sent) event()         {}
+func (LetGoResult) event()  {}
+func (CommitResult) event() {}
+func (Heard) event()        {}
+func (Saw) event()          {}
+func (Overdue) event()      {}
+func (Checked) event()      {}
+func (Reopened) event()     {}
+func (Failed) event()       {}
 
 // An Action is something for the agent to do. It does them in order, and takes
 // the next event only after the last.
@@ -177,10 +181,11 @@ type (
 	// Reopen undoes Check, so that the copy takes pages again. It does not wait.
 	Reopen struct{}
 
-	// Commit relabels a staged copy, so that the next agent would resume it too.
+	// Commit relabels a staged copy, so that the next agent would resume it too. It destroys a
+	// copy whose keeper or hypervisor does not answer.
 	Commit struct{ Label Label }
 
-	// Resume delivers the VM's packets here, and opens the gate.
+	// Resume delivers the VM's packets here, and opens the gate. It is done once the guest runs.
 	Resume struct{ Label Label }
 
 	// Advertise tells the fabric that the VM is here.

@@ -88,7 +88,7 @@ func (g goal) unreachableFrom(states *graph) int32 {
 }
 
 func (w *world) pauseIsOver() bool {
-	return w.lost || slices.ContainsFunc(w.hosts[:], func(h host) bool { return h.gate == fleet.Running })
+	return w.lost || slices.ContainsFunc(w.hosts[:], func(h host) bool { return h.gate == fleet.Running && !h.starting })
 }
 
 func (w *world) storeForgot() bool { return w.ledger.value().Incarnation != "0" }

@@ -70,6 +70,8 @@ type host struct {
 	label interned[Label]
 	fresh bool // the copy holds every write that the VM has ever made
 
+	starting bool // the gate is open, and the hypervisor has yet to run the guest for the first time
+
 	// In libvirt: it has the job of a migration open for the paused guest, and may resume that guest at any time.
 	jobOpen bool
 
@@ -223,8 +225,19 @@ func (w *world) act(i int) {
 		}
 		w.feed(i, LetGoResult{won}, bug{})
 	case Commit:
-		h.label = intern(action.Label)
+		alive := h.gate != ""
+		if alive {
+			h.label = intern(action.Label)
+		} else {
+			w.destroy(i)
+		}
+		w.feed(i, CommitResult{alive}, bug{})
 	case Resume:
+		if h.gate == "" { // the agent abandons the move
+			*h = host{discarded: h.discarded}
+			return
+		}
+		h.starting = false
 		h.label = intern(action.Label)
 		w.run(i)
 	case Advertise:
@@ -249,8 +262,10 @@ func (w *world) run(i int) {
 
 func (w *world) destroy(i int) {
 	h, other := &w.hosts[i], &w.hosts[1-i]
-	if h.gate == fleet.Staged {
+	if h.role == arriving {
 		h.discarded |= 1 << h.move
+	} else if other.starting {
+		w.fail("%s deleted its copy although the other has never run", hostNames[i])
 	} else if w.settled <= h.label.value().Sequence {
 		w.fail("%s deleted its copy before the move had settled", hostNames[i])
 	}
@@ -303,12 +318,28 @@ func (w *world) write(vm fleet.VM) {
 	w.ledger, w.swaps = intern(r), [4]interned[Swap]{}
 }
 
+// noteLoss is called before host i loses its copy, which may be the VM's only one.
+func (w *world) noteLoss(i int) {
+	h, other := w.hosts[i], w.hosts[1-i]
+	unsettled := other.gate == fleet.Released && w.settled <= other.label.value().Sequence
+	runs := other.gate == fleet.Running || other.gate == fleet.Paused
+	committed := other.label.value().Committed
+	w.lost = w.lost || h.gate != "" && h.gate != fleet.Staged && !runs && !unsettled && !committed || h.gate != "" && other.gate == ""
+}
+
 // restart is a new agent adopting what is on host i.
-func (w *world) restart(i int) {
+func (w *world) restart(i int, bug bug) {
 	h := &w.hosts[i]
 	w.forgot = w.forgot || h.discarded != 0
-	*h = host{gate: h.gate, label: h.label, fresh: h.fresh, jobOpen: h.jobOpen}
+	w.lostPower = w.lostPower || h.role == arriving && h.gate == "" // neither the copy nor its agent is left
+	*h = host{gate: h.gate, label: h.label, fresh: h.fresh, starting: h.starting, jobOpen: h.jobOpen}
 	label := h.label.value()
+	if h.starting {
+		if !bug.hasty {
+			h.queue([]Action{Resume{label}, Advertise{label.Sequence}})
+		}
+		return
+	}
 	switch h.gate {
 	case fleet.Paused, fleet.Running:
 		h.gate = ""

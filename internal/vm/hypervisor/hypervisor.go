@@ -83,6 +83,10 @@ type Execution interface {
 	Pause() error
 	Resume() error
 
+	// Probe asks the hypervisor whether it is running the guest, and changes nothing. It fails if the
+	// hypervisor has died or frozen, which ExitFd tells late or never.
+	Probe() (running bool, err error)
+
 	// Stall holds a running guest still until Unstall, which is told how long the
 	// stall was. They are called about once a millisecond and must not wait. A
 	// stall may end early, since safety does not depend on it.

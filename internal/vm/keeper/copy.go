@@ -39,19 +39,21 @@ var (
 	ErrNoAnswer = errors.New("the keeper does not answer")
 
 	errNotReady = errors.New("the VM is not ready to pause")
+	errNotRun   = errors.New("the hypervisor has yet to run the guest")
 )
 
 // A Copy is an agent's hold on one copy of a VM. It is safe for concurrent use.
 //
 // State, Console, PreparePause, Pause and Throttle give up on a stuck keeper, with ErrNoAnswer:
-// what they ask for ends by itself. Any other call waits for as long as the keeper
-// is stuck, because its outcome must be known.
+// what they ask for ends by itself. Commit and Discard kill it. Any other call waits for as
+// long as the keeper is stuck, because its outcome must be known.
 type Copy struct {
 	spec   fleet.Spec
 	memory atomic.Pointer[memory.Region]
 	tap    *os.File
 	keeper *os.File // a pidfd
 	gone   chan struct{}
+	killed atomic.Bool // by this Copy
 
 	mu      sync.Mutex // one call at a time
 	conn    *ipc.Conn
@@ -73,6 +75,16 @@ func (c *Copy) TAP() *os.File { return c.tap }
 func (c *Copy) State() (gate fleet.Gate, label []byte, err error) {
 	r, _, err := c.call(request{Op: opState})
 	return r.Gate, r.Label, err
+}
+
+// ConfirmRan fails unless the guest has run in this copy. An open gate is no proof of that, and
+// the source of a move deletes its own copy on this word.
+func (c *Copy) ConfirmRan() error {
+	r, _, err := c.call(request{Op: opState, Probe: true})
+	if err == nil && r.Starting { // all that an older keeper can tell
+		return fmt.Errorf("%s %s: %w", opState, c.spec.Name, errNotRun)
+	}
+	return err
 }
 
 // WarmUp is how long a guest that has moved here took to answer, or zero if that is not known yet.
@@ -138,8 +150,11 @@ const maxDevices = 32 << 20
 // no memory, so it may overlap the last pages.
 func (c *Copy) SaveDevices() ([]byte, error) {
 	_, files, err := c.call(request{Op: opSave})
-	if err != nil || len(files) == 0 {
+	if err != nil {
 		return nil, err
+	}
+	if len(files) == 0 {
+		return nil, fmt.Errorf("save %s: the keeper's file did not arrive (raise the agent's limit on open files)", c.spec.Name)
 	}
 	defer ipc.CloseAll(files)
 	size, err := files[0].Seek(0, io.SeekEnd)
@@ -153,7 +168,8 @@ func (c *Copy) SaveDevices() ([]byte, error) {
 
 // LoadDevices gives a staged copy what SaveDevices returned. Call it after the last
 // page has landed, since devices read memory as they load. A second call needs
-// UnloadDevices first.
+// UnloadDevices first. It fails unless both the keeper and the hypervisor answer, even
+// for a VM that has no devices.
 func (c *Copy) LoadDevices(state []byte) error {
 	file, err := hypervisor.NewStateFile()
 	if err != nil {
@@ -185,12 +201,6 @@ func (c *Copy) UnloadDevices() error {
 // Destroy returns once the copy can never run, which is no error if it had
 // ended already. Its memory is freed afterwards, and reads as zeros: see Gone.
 func (c *Copy) Destroy() error { return c.destroy(request{Op: opDestroy}) }
-
-// DestroyButKeepMemory is Destroy for a staged copy, whose memory then lasts as long as
-// the agent holds it. An older keeper frees it all the same.
-func (c *Copy) DestroyButKeepMemory() error {
-	return c.destroy(request{Op: opDestroy, KeepMemory: true})
-}
 
 func (c *Copy) destroy(q request) error {
 	err := c.do(q)

@@ -31,6 +31,7 @@ type keeper struct {
 	shutdown      shutdown
 	resumePending bool // the gate is open, and the hypervisor has yet to follow
 	hasRun        bool
+	seenRunning   bool // by a probe, or else the copy was booted here
 	destroyed     bool
 	keepsMemory   bool // for the agent, although the copy is destroyed
 }
@@ -152,7 +153,11 @@ func (k *keeper) handleRequest() {
 
 func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) {
 	switch q.Op {
-	case opState, opConsole, opDiskStatus: // handleRequest adds what these ask for
+	case opConsole, opDiskStatus: // handleRequest adds what these ask for
+	case opState:
+		if q.Probe {
+			err = k.confirmRan()
+		}
 	case opShutDown:
 		err = k.shutDown(q.For)
 	case opPrepareTracking:
@@ -180,7 +185,7 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 	case opResume:
 		err = k.resume(q.Label)
 	case opRelabel:
-		k.gate.label = q.Label
+		err = k.relabel(q.Label, q.Probe)
 	case opDestroy:
 		k.keepsMemory = q.KeepMemory && k.gate.state == fleet.Staged
 		k.destroy()
@@ -188,6 +193,31 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 		err = errTooOld
 	}
 	return result, err
+}
+
+// confirmRan fails until the hypervisor has been seen running the guest.
+func (k *keeper) confirmRan() error {
+	if !k.seenRunning && k.guestMayRun() {
+		running, err := k.driver.Probe()
+		if err != nil {
+			return err
+		}
+		k.seenRunning = running
+	}
+	if !k.seenRunning {
+		return errNotRun
+	}
+	return nil
+}
+
+func (k *keeper) relabel(label []byte, probe bool) error {
+	if probe {
+		if _, err := k.driver.Probe(); err != nil {
+			return err
+		}
+	}
+	k.gate.label = label
+	return nil
 }
 
 func (k *keeper) preparePause(lease time.Duration) error {

@@ -39,7 +39,7 @@ func Launch(ctx context.Context, config Config, spec fleet.Spec, label []byte, t
 	return LaunchOn(ctx, config, spec, label, tap, staged, nil)
 }
 
-// LaunchOn is Launch, but can give a staged copy the memory that DestroyButKeepMemory has left
+// LaunchOn is Launch, but can give a staged copy the memory that Discard has left
 // of an earlier one. The caller still owns that file too.
 func LaunchOn(ctx context.Context, config Config, spec fleet.Spec, label []byte, tap *os.File, staged bool, memory *os.File) (*Copy, error) {
 	if err := Admit(spec, config.GuestDirs); err != nil {

@@ -32,7 +32,7 @@ func keep() {
 	}
 	defer removeFiles(o.Socket)
 
-	k := &keeper{machine: o.Machine, listener: files[1], gate: gate{state: fleet.Staged, label: o.Label}}
+	k := &keeper{machine: o.Machine, listener: files[1], seenRunning: !o.Machine.Staged, gate: gate{state: fleet.Staged, label: o.Label}}
 	k.machine.TAP = files[0]
 	if len(files) > 2 {
 		k.machine.Memory = files[2]

@@ -69,6 +69,7 @@ type request struct {
 	Input      []byte `json:",omitempty"`
 	Identity   []byte `json:",omitempty"` // of the source's disk
 	KeepMemory bool   `json:",omitempty"` // with opDestroy
+	Probe      bool   `json:",omitempty"` // with opState and opRelabel: ask the hypervisor too. Older keepers do not.
 }
 
 type reply struct {

@@ -76,13 +76,8 @@ func (d *driver) checkImage() error {
 	return nil
 }
 
-// EventFd is QEMU's monitor, if there is a disk that QEMU may have news of.
-func (d *driver) EventFd() int {
-	if d.disk == nil {
-		return -1
-	}
-	return int(d.monitor.socket.Fd())
-}
+// EventFd is QEMU's monitor.
+func (d *driver) EventFd() int { return int(d.monitor.socket.Fd()) }
 
 // tendDisk keeps the disk on its fastest path, and has failed requests tried again.
 func (d *driver) tendDisk() (next time.Duration) {

@@ -25,6 +25,7 @@ type driver struct {
 	disk    *disk.Disk // nil if the guest has none
 	route   route
 	faults  faults
+	halt    halt
 	witness *witness.Writer
 
 	console *hypervisor.Console
@@ -57,6 +58,7 @@ func (d *driver) handleEvent(e Event) {
 		d.stopped = time.Time{}
 		d.migrated = false
 		d.faults.halted = false
+		d.halt.resumedAt = time.Now()
 		d.witness.Resumed(e.At)
 	case "BLOCK_IO_ERROR":
 		d.faults.note(e)
@@ -82,9 +84,9 @@ func (d *driver) PreparePause(lease time.Duration) (ready bool, err error) {
 	return d.network.prepare(lease), nil
 }
 
-// Tend undoes the preparations for a pause that has not come, and looks after the disk.
+// Tend undoes the preparations for a pause that has not come, looks after the disk, and notices a guest that QEMU has halted.
 func (d *driver) Tend() (next time.Duration) {
-	return min(d.network.tend(), d.tendMigration(), d.tendDisk())
+	return min(d.tendHalt(), d.network.tend(), d.tendMigration(), d.tendDisk())
 }
 
 func (d *driver) Pause() error {

@@ -45,6 +45,7 @@ func (d *driver) PoweredOff() bool {
 
 // ExitDetails quotes both logs: a guest can write what it likes on its console.
 func (d *driver) ExitDetails() (details []string) {
+	details = d.halt.details()
 	if d.PoweredOff() {
 		details = append(details, "the guest powered itself off")
 	}

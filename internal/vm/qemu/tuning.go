@@ -89,3 +89,6 @@ const (
 	// tailSize is enough of those, or of the console, for the end of a kernel's panic.
 	tailSize = 1 << 10
 )
+
+// kvmEntryTime is how long after a resume KVM has to refuse a guest, before the guest counts as having run. It is a guess.
+const kvmEntryTime = 10 * time.Millisecond

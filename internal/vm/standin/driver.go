@@ -59,9 +59,10 @@ func Allowance(fleet.Spec) allowance.Allowance { return allowance.Allowance{} }
 type driver struct {
 	*hypervisor.Process
 	hypervisor.Diskless
-	conn   *ipc.Conn
-	sent   int
-	stolen *atomic.Int64
+	conn    *ipc.Conn
+	sent    int
+	running bool // as it was last told
+	stolen  *atomic.Int64
 
 	console    *hypervisor.Console
 	poweredOff bool
@@ -118,10 +119,15 @@ func (d *driver) PreparePause(time.Duration) (bool, error) { return true, nil }
 func (d *driver) Pause() error                   { return d.setRunning(false) }
 func (d *driver) Resume() error                  { return d.setRunning(true) }
 func (d *driver) SaveDevices() (*os.File, error) { return hypervisor.NewStateFile() }
-func (d *driver) LoadDevices(*os.File) error     { return nil }
 func (d *driver) UnloadDevices() error           { return nil }
 func (d *driver) WarmUp() time.Duration          { return 0 }
 func (d *driver) ExitDetails() []string          { return nil }
+
+// LoadDevices has nothing to load. Like any hypervisor's, it fails unless the process still answers.
+func (d *driver) LoadDevices(*os.File) error { return d.setRunning(false) }
+
+// Probe repeats the last command.
+func (d *driver) Probe() (bool, error) { return d.running, d.setRunning(d.running) }
 
 func (d *driver) Console() *hypervisor.Console { return d.console }
 func (d *driver) PoweredOff() bool             { return d.poweredOff }
@@ -141,6 +147,7 @@ func (d *driver) Unstall(stalled time.Duration) {
 
 func (d *driver) setRunning(run bool) error {
 	d.sent++
+	d.running = run
 	want := command{d.sent, run}
 	if err := d.conn.Send(want); err != nil {
 		return err

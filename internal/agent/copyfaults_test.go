@@ -1,0 +1,126 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// These tests strike one keeper or one hypervisor, and leave its agent alone.
+
+var processes = map[string]func(*host) int{"keeper": (*host).keeperPid, "hypervisor": (*host).hypervisorPid}
+
+// beforeTheCommit are the phases at which the destination has a copy, and has yet to commit it.
+var beforeTheCommit = []trace.Phase{trace.Copying, trace.Converging, trace.Paused, trace.Transferred}
+
+func forEachProcessAt(t *testing.T, at []trace.Phase, test func(r *rig, pid func(*host) int, phase trace.Phase)) {
+	t.Parallel()
+	for name, pid := range processes {
+		for _, phase := range at {
+			t.Run(fmt.Sprint(name, " at ", phase), func(t *testing.T) {
+				t.Parallel()
+				test(newRig(t), pid, phase)
+			})
+		}
+	}
+}
+
+func TestAStagedCopyThatDiesBeforeItsCommitLeavesTheVMOnItsSource(t *testing.T) {
+	forEachProcessAt(t, beforeTheCommit, func(r *rig, pid func(*host) int, phase trace.Phase) {
+		r.moveAndStrike(phase, func(r *rig) { must.Work(unix.Kill(pid(r.b), unix.SIGKILL)) })
+		r.wantAbortedWithNoOperator()
+	})
+}
+
+// The process is never thawed.
+func TestAStagedCopyThatFreezesBeforeItsCommitLeavesTheVMOnItsSource(t *testing.T) {
+	forEachProcessAt(t, []trace.Phase{trace.Copying, trace.Transferred}, func(r *rig, pid func(*host) int, phase trace.Phase) {
+		r.setMaxSilence(2 * time.Second)
+		r.moveAndStrike(phase, func(r *rig) { r.freeze(pid(r.b)) })
+		r.wantAbortedWithNoOperator()
+	})
+}
+
+func (r *rig) wantAbortedWithNoOperator() {
+	r.t.Helper()
+	if report := r.report(r.latestMove()); report.Outcome == trace.Moved || report.Outcome == trace.InDoubt {
+		r.t.Fatalf("the move is %s after %v: %s", report.Outcome, r.passed(), report.Reason)
+	}
+	if owner := r.awaitRest(); owner != "A" {
+		r.t.Fatalf("the VM runs on %q after %v", owner, r.passed())
+	}
+	r.moveUntilCommitted() // nothing is left in the way of another attempt
+}
+
+// Nobody can tell whether such a copy has answered a client, so only an operator may take the VM back.
+func TestACopyThatDiesAfterItsCommitLeavesTheSourcesWhole(t *testing.T) {
+	forEachProcessAt(t, []trace.Phase{trace.Committed, trace.Resumed, trace.Advertised}, func(r *rig, pid func(*host) int, phase trace.Phase) {
+		r.moveAndStrike(phase, func(r *rig) { must.Work(unix.Kill(pid(r.b), unix.SIGKILL)) })
+		r.await("the VM to be in doubt", func() bool { return r.a.copy().State().InDoubt })
+		r.await("the recovery to be accepted", func() bool { return r.latestMove().Recover(r.t.Context(), false) == nil })
+		if owner := r.awaitRest(); owner != "A" {
+			r.t.Errorf("the VM runs on %q after %v", owner, r.passed())
+		}
+	})
+}
+
+func TestACopyThatFreezesAfterItsCommitGetsTheVMOnlyOnceItIsThawed(t *testing.T) {
+	forEachProcessAt(t, []trace.Phase{trace.Committed, trace.Advertised}, func(r *rig, pid func(*host) int, phase trace.Phase) {
+		var frozen int
+		r.moveAndStrike(phase, func(r *rig) { frozen = pid(r.b); r.freeze(frozen) })
+		r.a.killAgent()
+		r.a.startAgent()
+		time.Sleep(time.Second)
+		if gate, owner := r.sourceGate(), r.ledger.read().VM.Host; gate != fleet.Released || owner != "A" {
+			r.t.Errorf("the gate on A is %q, and the ledger gives the VM to %s, after %v", gate, owner, r.passed())
+		}
+		must.Work(unix.Kill(frozen, unix.SIGCONT))
+		if owner := r.awaitRest(); owner != "B" {
+			r.t.Errorf("the VM runs on %q after %v", owner, r.passed())
+		}
+	})
+}
+
+func TestASourceWhoseCopyFreezesLosesNothing(t *testing.T) {
+	forEachProcessAt(t, phases[:slices.Index(phases, trace.Settled)], func(r *rig, pid func(*host) int, phase trace.Phase) {
+		frozen := pid(r.a)
+		r.moveAndStrike(phase, func(r *rig) {
+			must.Work(unix.Kill(frozen, unix.SIGSTOP))
+			time.AfterFunc(200*time.Millisecond, func() { _ = unix.Kill(frozen, unix.SIGCONT) }) // it may have been destroyed
+		})
+		if owner := r.awaitRest(); owner == "" {
+			r.t.Errorf("the VM is lost after %v", r.passed())
+		}
+	})
+}
+
+func TestASourceWhoseCopyDiesAfterTheCommitLosesNothing(t *testing.T) {
+	forEachProcessAt(t, []trace.Phase{trace.Committed, trace.Resumed, trace.Advertised}, func(r *rig, pid func(*host) int, phase trace.Phase) {
+		victim := pid(r.a)
+		r.moveAndStrike(phase, func(*rig) { must.Work(unix.Kill(victim, unix.SIGKILL)) })
+		if owner := r.awaitRest(); owner != "B" {
+			r.t.Errorf("the VM runs on %q after %v", owner, r.passed())
+		}
+	})
+}
+
+// The move's deadline is a day away.
+func TestASourceDoesNotWaitForEverForAStuckCopyToBeReopened(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.setMaxSilence(400 * time.Millisecond)
+	r.moveAndStrike(trace.Copying, func(r *rig) { r.freeze(r.b.keeperPid()) })
+	report := r.report(r.latestMove())
+	blamed := strings.Contains(report.Reason, "has not readied its copy") || strings.Contains(report.Reason, "no heartbeat")
+	if report.Outcome != trace.Aborted || !report.DestinationFailed || !blamed {
+		t.Errorf("the move reports %+v", report)
+	}
+}
