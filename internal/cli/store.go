@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/netip"
 	"os"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -30,10 +32,11 @@ func storeCommand() *cobra.Command {
 members, all with the same --store list.
 
 A member that restarts catches up from the others before it votes, even if its disk is
-old or empty. If a majority restarts, the store starts again from the most recent disk,
-and every host then reports which VMs it runs. Each such start is called an incarnation.`,
+old or empty. If a majority restarts, the store waits for all its members, and starts again
+from the most recent disk. Every host then reports which VMs it runs. Each such start is
+called an incarnation. To start without a member that is lost, see "ferry store begin".`,
 	}
-	cmd.AddCommand(storeStatusCommand(), storeBackupCommand(), storeRestoreCommand())
+	cmd.AddCommand(storeStatusCommand(), storeBeginCommand(), storeBackupCommand(), storeRestoreCommand())
 	return asDaemon(cmd, pki.Store, store.Run)
 }
 
@@ -65,6 +68,7 @@ type listedMember struct {
 	State       string     `json:"state"`
 	Incarnation string     `json:"incarnation"`
 	Trouble     string     `json:"trouble"`
+	SetAside    []string   `json:"set_aside,omitzero"`
 }
 
 func storeStatusCommand() *cobra.Command {
@@ -75,7 +79,7 @@ func storeStatusCommand() *cobra.Command {
 	}, func(ctx context.Context, s storeConsole, _ []string) (unwell error) {
 		var members []listedMember
 		for i, a := range store.AskAll(ctx, daemon.Client(s.id, pki.Store, ""), s.config.Store) {
-			member := listedMember{s.config.Store[i], string(a.Stage), a.Cluster.Incarnation, a.Trouble}
+			member := listedMember{s.config.Store[i], string(a.Stage), a.Cluster.Incarnation, a.Trouble, a.SetAside}
 			if a.Err != nil {
 				member.State, member.Trouble = "unreachable", a.Err.Error()
 			} else if a.Leads && a.Serving() {
@@ -93,9 +97,54 @@ func storeStatusCommand() *cobra.Command {
 				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", m.Addr, m.State, m.Incarnation, m.Trouble)
 			}
 			table.Flush()
+			for _, m := range members {
+				for _, dir := range m.SetAside {
+					fmt.Fprintf(w, "%s has set aside %s, which may hold writes that the store lacks; delete it once you have no use for them\n", m.Addr, dir)
+				}
+			}
 		}), unwell)
 	})
 }
+
+func storeBeginCommand() *cobra.Command {
+	var accepted daemon.Addrs
+	cmd := onMember(&cobra.Command{
+		Use:   "begin",
+		Short: "Start the store again without members whose disks are lost",
+		Long: `After a majority of its members have restarted, the store waits for all of them,
+because a missing member may have the only copy of a confirmed write. If you can, start
+that member, and do not use this command.
+
+Without --without, the command changes nothing. It names the members for which the store
+waits, and says what may be lost.
+
+WARNING: If the disk of a member that is present is old or empty, the store loses every
+write that only the missing members have.`,
+		Args: cobra.NoArgs,
+	}, func(ctx context.Context, s storeConsole, _ []string) error {
+		client := daemon.Client(s.id, pki.Store, "")
+		lacking, err := store.Lacking(ctx, client, s.config.Store)
+		switch without := daemon.Addrs(lacking); {
+		case err != nil:
+			return exitError{exitRefused, fmt.Errorf("%w\n  nothing was changed", err)}
+		case len(lacking) == 0:
+			return exitError{exitRefused, errors.New("every member is present, so the store begins by itself; `ferry store status` shows how far it is\n  nothing was changed")}
+		case slices.ContainsFunc(lacking, func(a netip.Addr) bool { return !slices.Contains(accepted, a) }):
+			return exitError{exitRefused, fmt.Errorf("the store waits for the disks of %s\n  %s\n  nothing was changed\n  try: start or repair those members; or, to accept that, ferry store begin --without %[1]s", without, mayBeLost)}
+		}
+		if err := store.Waive(ctx, client, s.config.Store, lacking); err != nil {
+			return err
+		}
+		return s.print(map[string]any{"without": lacking}, func(w io.Writer) {
+			fmt.Fprintf(w, "the store is serving, without the disks of %s\n  %s\n", daemon.Addrs(lacking), mayBeLost)
+		})
+	})
+	cmd.Flags().Var(&accepted, "without", "the members whose disks to do without")
+	return cmd
+}
+
+const mayBeLost = `if the members that are present have all kept their disks as they were, no write is lost
+  if one has an old or empty disk, every write since then may be lost: stopped VMs, networks, cordons, schedules, history and revocations`
 
 func storeBackupCommand() *cobra.Command {
 	return onMember(&cobra.Command{
@@ -130,8 +179,8 @@ func storeRestoreCommand() *cobra.Command {
 Each host then corrects the records of the VMs that it runs. No VM is stopped, and none
 runs twice, however old the backup is.
 
-If the other members start first, they serve their own records until the restored member
-starts. If that takes more than an hour, it waits for you to restore again.
+The store waits for all its members. Start the restored one within an hour: after that,
+the backup no longer overrules records that were written later.
 
 WARNING: Cordons, revocations and deletions made after the backup are forgotten.`,
 		Args: cobra.ExactArgs(1),

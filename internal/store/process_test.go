@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -28,6 +29,9 @@ import (
 // TestMain makes the test binary a member of the store when it is asked to be.
 func TestMain(m *testing.M) {
 	if os.Args[0] != "member" {
+		if os.Getenv("ISOLATED") != "" {
+			shell("ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward")
+		}
 		os.Exit(m.Run())
 	}
 	var config daemon.Config
@@ -156,4 +160,78 @@ func (c *cluster) settled() (order []int) {
 		return nil
 	}
 	return order
+}
+
+// until waits for a condition.
+func (c *cluster) until(what string, holds func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatalf("waited in vain for %s", what)
+		}
+	}
+}
+
+// waitsFor checks that the other members say that they wait for these, and that they do so for longer than they are reluctant.
+func (c *cluster) waitsFor(missing ...int) {
+	c.Helper()
+	var present []netip.Addr
+	for i, addr := range c.addrs {
+		if !slices.Contains(missing, i) && c.processes[i] != nil {
+			present = append(present, addr)
+		}
+	}
+	waiting := func() bool {
+		answers := store.AskAll(c.Context(), c.http, present)
+		names := func(a store.Answer) bool {
+			return !slices.ContainsFunc(missing, func(i int) bool { return !strings.Contains(a.Trouble, c.addrs[i].String()) })
+		}
+		return slices.ContainsFunc(answers, names) && !slices.ContainsFunc(answers, func(a store.Answer) bool { return a.Serving() })
+	}
+	c.until("the members to name the missing ones", waiting)
+	time.Sleep(7 * time.Second)
+	c.until("the members to go on waiting", waiting)
+}
+
+func (c *cluster) asMember() *http.Client {
+	return daemon.Client(must.Get(c.authority.Identity(pki.Store, "operator")), pki.Store, "")
+}
+
+// waive does what `ferry store begin --without` does.
+func (c *cluster) waive(missing ...int) {
+	c.Helper()
+	var want []netip.Addr
+	for _, i := range missing {
+		want = append(want, c.addrs[i])
+	}
+	slices.SortFunc(want, netip.Addr.Compare)
+	c.until(fmt.Sprint("the store to lack ", want), func() bool {
+		lacking, _ := store.Lacking(c.Context(), c.asMember(), c.addrs)
+		return slices.Equal(lacking, want)
+	})
+	must.Do(c, store.Waive(c.Context(), c.asMember(), c.addrs, want))
+}
+
+func (c *cluster) tryToWaive(missing []netip.Addr) bool {
+	return store.Waive(c.Context(), c.asMember(), c.addrs, missing) == nil
+}
+
+// isolate runs the test again in a network and a mount namespace of its own, and reports whether
+// this is that second run. It needs root.
+func isolate(t *testing.T) (inside bool) {
+	if os.Getenv("ISOLATED") != "" {
+		return true
+	}
+	t.Parallel()
+	args := slices.DeleteFunc(slices.Clone(os.Args[1:]), func(arg string) bool { return strings.HasPrefix(arg, "-test.testlogfile") })
+	again := exec.CommandContext(t.Context(), must.Get(os.Executable()), append(args, "-test.run=^"+t.Name()+"$", "-test.count=1", "-test.v=true")...)
+	again.Env = append(os.Environ(), "ISOLATED=yes")
+	again.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS | syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
+	out, err := again.CombinedOutput()
+	// The marks of a test's result are taken out, or they would count as this run's.
+	t.Log(strings.NewReplacer("--- ", "", "=== ", "", "\x16", "").Replace(string(out)))
+	if err != nil {
+		t.Errorf("the run in new namespaces, which need root: %v", err)
+	}
+	return false
 }

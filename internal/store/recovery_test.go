@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/store"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -42,17 +44,22 @@ func TestRecovery(t *testing.T) {
 		{"all freeze", 3, "freeze 0 1 2, pause, thaw 0 1 2", same},
 		{"a member dies again and again while it rejoins", 3, "kill 1, start 1, blink, kill 1, start 1, blink, blink, kill 1, start 1", same},
 		{"all crash", 3, "kill 0 1 2, start 0 1 2", kept},
-		{"all crash, and the leader stays away", 3, "kill 0 1 2, start 1 2", kept},
+		{"all crash, and the leader comes late", 3, "kill 0 1 2, start 1 2, waits 0, start 0", kept},
+		{"all crash, and the leader stays away", 3, "kill 0 1 2, start 1 2, waits 0, waive 0", kept},
+		{"all crash, and the leader's disk is replaced", 3, "kill 0 1 2, start 1 2, wipe 0, start 0", kept},
 		{"all crash again while they regroup", 3, "kill 0 1 2, start 0 1 2, blink, blink, kill 0 1 2, start 0 1 2", kept},
 		{"the followers are wiped", 3, "wipe 1 2, start 1 2", kept},
-		{"the followers are rewound while the leader is frozen", 3, "freeze 0, rewind 1 2, start 1 2, write, thaw 0", lost},
-		{"one restarts while another is frozen", 3, "freeze 1, kill 2, start 2, write, thaw 1", kept},
-		{"the leader dies while a member rejoins", 3, "kill 1, start 1, blink, kill 0", whole},
+		{"the followers are rewound while the leader is frozen", 3, "freeze 0, rewind 1 2, start 1 2, waits 0, thaw 0", kept},
+		{"the same, and the operator does not wait", 3, "freeze 0, rewind 1 2, start 1 2, waive 0, write, thaw 0, settle, aside 0", lost},
+		{"one restarts while another is frozen", 3, "freeze 1, kill 2, start 2, waits 1, thaw 1", same},
+		{"the same, and the frozen one is given up", 3, "freeze 1, kill 2, start 2, waive 1, write, thaw 1", kept},
+		{"the leader dies while a member rejoins", 3, "kill 1, start 1, blink, kill 0, pause, start 0", whole},
+		{"the same, and it stays dead", 3, "kill 1, start 1, blink, kill 0, waive-if-asked 0", whole},
 		{"all are rewound", 3, "rewind 0 1 2, start 0 1 2", lost},
 		{"all are wiped", 3, "wipe 0 1 2, start 0 1 2", lost},
 		{"a lone member restarts", 1, "kill 0, start 0", kept},
 		{"two of five are wiped", 5, "wipe 0 1, write, start 0 1", same},
-		{"three of five regroup, and the others follow", 5, "kill 0 1 2 3 4, start 2 3 4, write, start 0 1", kept},
+		{"three of five regroup, and the others follow", 5, "kill 0 1 2 3 4, start 2 3 4, waits 0 1, waive 0 1, write, start 0 1", kept},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
@@ -84,7 +91,20 @@ func TestRecovery(t *testing.T) {
 
 func (c *cluster) play(step string, order []int, w *writer) {
 	words := strings.Fields(step)
+	var named []int
+	for _, word := range words[1:] {
+		named = append(named, order[must.Get(strconv.Atoi(word))])
+	}
 	switch words[0] {
+	case "waits":
+		c.waitsFor(named...)
+	case "waive":
+		c.waive(named...)
+	case "waive-if-asked": // the fault may have come after the member had rejoined
+		c.until("the store to serve", func() bool {
+			lacking, _ := store.Lacking(c.Context(), c.asMember(), c.addrs)
+			return c.settled() != nil || lacking != nil && c.tryToWaive(lacking)
+		})
 	case "write":
 		w.await()
 	case "settle":
@@ -94,8 +114,12 @@ func (c *cluster) play(step string, order []int, w *writer) {
 	case "pause":
 		time.Sleep(time.Second)
 	}
-	for _, word := range words[1:] {
-		switch i := order[must.Get(strconv.Atoi(word))]; words[0] {
+	for _, i := range named {
+		switch words[0] {
+		case "aside":
+			if len(must.Get(filepath.Glob(filepath.Join(c.path("data", i), "aside-*/replica-*")))) != 1 {
+				c.Errorf("member %d has not set aside the replica that the store lacks", i)
+			}
 		case "start":
 			c.start(i)
 		case "freeze":

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -45,19 +44,31 @@ func (m *member) state() (roster.Report, *replica.Replica) {
 	return self, r
 }
 
-func (m *member) serveReport(w http.ResponseWriter, _ *http.Request) {
-	_ = json.NewEncoder(w).Encode(m.report()) // the other member asks again
+// outwardReport calls a member that is stuck unfit, so that the others do not wait for it. If it
+// was only slow it carries on, and gives way to whatever they have done meanwhile.
+func (m *member) outwardReport() roster.Report {
+	self, r := m.state()
+	if m.stuckFor.Load() > int64(stuckAfter) && !self.Serving() {
+		if r != nil && self.Stage != roster.Learning { // it may have written since it last waited
+			self.Disk, self.Unreadable = roster.Position{}, true
+		}
+		self.Trouble = fmt.Sprintf("this member has been %s for over %v without progress; check the disk of %s", self.Stage, stuckAfter, m.Data)
+		self.Stage = roster.Unfit
+	}
+	return self
 }
 
-// poll gathers the reports of the other members that answer in time. One with
-// another list of members has another idea of a majority, and is left out.
-func (m *member) poll(ctx context.Context) (others []roster.Report) {
+func (m *member) serveReport(w http.ResponseWriter, _ *http.Request) {
+	_ = json.NewEncoder(w).Encode(m.outwardReport()) // the other member asks again
+}
+
+// poll gathers the reports of those at addrs that answer in time.
+func (m *member) poll(ctx context.Context, addrs []netip.Addr) (others []roster.Report) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	addrs := slices.DeleteFunc(slices.Clone(m.members), func(addr netip.Addr) bool { return addr == m.Addr })
 	for _, answer := range AskAll(ctx, m.peers, addrs) {
 		// The client closes a revoked member's connection, but perhaps not at once.
-		if answer.Err == nil && m.Identity.Trusts(answer.connection) == nil && answer.Stage != roster.Unfit && slices.Equal(answer.Members, m.members) {
+		if answer.Err == nil && m.Identity.Trusts(answer.connection) == nil {
 			others = append(others, answer.Report)
 		}
 	}

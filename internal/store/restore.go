@@ -19,23 +19,27 @@ import (
 // outranks the others' disks. The store then begins again from it, in the same
 // way as after any restart of all its members, in whatever order they start.
 func Restore(ctx context.Context, id *pki.Identity, config daemon.Config, records []*ledgerv1.Record) error {
-	answers := AskAll(ctx, daemon.Client(id, pki.Store, ""), config.Store)
+	disk := replica.Disk{Dir: config.Data, Certs: config.Certs, Identity: id, Members: sorted(config.Store)}
+	members := sorted(slices.Concat(config.Store, disk.KeptMembers()))
+	answers := AskAll(ctx, daemon.Client(id, pki.Store, ""), members)
 	if i := slices.IndexFunc(answers, func(a Answer) bool { return a.Err == nil }); i >= 0 {
-		return fmt.Errorf("the member at %s is running, and the store could carry on without the backup; stop every member first", config.Store[i])
+		return fmt.Errorf("the member at %s is running, and the store could carry on without the backup; stop every member first", members[i])
 	}
 	if err := os.MkdirAll(config.Data, 0o700); err != nil {
 		return err
 	}
-	disk := replica.Disk{Dir: config.Data, Certs: config.Certs, Identity: id}
 	if err := disk.CheckRoom(false); err != nil {
 		return err
 	}
 	position, _ := disk.Position() // a damaged disk is a reason to restore
-	r, err := disk.Found(ctx, newCluster(position), roster.Seat{Addr: config.Addr, Ticket: rand.Text()}, marked(records))
+	r, err := disk.Found(ctx, newCluster(roster.Cluster{Origin: position, Epoch: position.Epoch + 1}), roster.Seat{Addr: config.Addr, Ticket: rand.Text()}, marked(records))
 	if err != nil {
 		return err
 	}
 	r.Stop()
+	if err := disk.Spare(r); err != nil {
+		return err
+	}
 	return disk.KeepRestored(r)
 }
 

@@ -14,6 +14,12 @@ import (
 
 func TestARestoreHoldsIfTheOtherMembersStartFirst(t *testing.T) {
 	t.Parallel()
+	t.Run("and wait", func(t *testing.T) { restoreLast(t, (*cluster).waitsFor) })
+	t.Run("and are told not to wait", func(t *testing.T) { restoreLast(t, (*cluster).waive) })
+}
+
+func restoreLast(t *testing.T, meanwhile func(*cluster, ...int)) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	incarnation := must.Get(c.ledger.Incarnation(t.Context()))
 	must.Work(c.ledger.Create(t.Context(), filler(0, incarnation)))
@@ -27,9 +33,10 @@ func TestARestoreHoldsIfTheOtherMembersStartFirst(t *testing.T) {
 	id := must.Get(pki.Load(config.Certs))
 	must.Work(store.Restore(t.Context(), id, config, must.Get(ledger.ParseBackup(backup.Bytes(), id))))
 
+	shell("cp -a --sparse=always %s %s", c.path("data", 2), c.path("copy", 2))
 	c.start(0)
 	c.start(1)
-	c.settle()
+	meanwhile(c, 2)
 	c.start(2)
 	c.settle()
 	if !must.Get(c.ledger.VM(t.Context(), "filler-0")).Exists || must.Get(c.ledger.VM(t.Context(), "filler-1")).Exists {
@@ -46,5 +53,14 @@ func TestARestoreHoldsIfTheOtherMembersStartFirst(t *testing.T) {
 	c.settle()
 	if !must.Get(c.ledger.VM(t.Context(), "filler-2")).Exists {
 		t.Error("restarting the member restored the backup again")
+	}
+
+	// So it does if the member's disk goes back to the moment of the restore.
+	c.play("kill 0 1", []int{0, 1, 2}, nil)
+	c.play("rewind 2", []int{0, 1, 2}, nil)
+	c.play("start 0 1 2", []int{0, 1, 2}, nil)
+	c.settle()
+	if !must.Get(c.ledger.VM(t.Context(), "filler-2")).Exists {
+		t.Error("one old disk restored the backup again")
 	}
 }

@@ -34,7 +34,7 @@ const (
 	idleRound = 200 * time.Millisecond
 	busyRound = 20 * time.Millisecond
 
-	// reluctance is how long it waits for members that it cannot reach. A new
+	// reluctance is how long it waits before a step that may prove needless. A new
 	// incarnation makes every host claim its VMs again, so it is worth avoiding.
 	reluctance = 3 * time.Second
 
@@ -47,6 +47,18 @@ const (
 	retireUnprovenAfter = reluctance / 3
 
 	reseatTimeout = 2 * time.Second
+
+	// stuckAfter is how long a member may take over one step, or over catching up, before the
+	// others stop waiting for it. It is three times what a founding of 120,000 VMs took.
+	stuckAfter = 10 * time.Second
+
+	// standAsideFor is how long a member that has failed to use its disk calls itself unfit. The
+	// others begin to found a cluster in that time.
+	standAsideFor = 12 * time.Second
+
+	// One failure to take a seat is usual, and so is a power cut during a founding. These many in a row are not.
+	maxFailedJoins      = 5
+	maxFoundingAttempts = 3
 )
 
 type member struct {
@@ -57,27 +69,41 @@ type member struct {
 	metrics metrics
 
 	bulletin atomic.Pointer[bulletin]
+	stuckFor atomic.Int64           // a time.Duration: see watchProgress
+	waiver   atomic.Pointer[waiver] // nil unless an operator has given one
+	reading  sync.Mutex             // held to read the kept replica's records
 
 	// Only Run's own goroutine writes these, so it alone reads them unlocked.
 	mu      sync.Mutex
 	self    roster.Report    // the parts that the replica does not know
 	replica *replica.Replica // nil while waiting
+
+	// Only Run's own goroutine uses these.
+	kept        bool   // the disk keeps the running replica
+	committed   uint64 // by that replica, a round ago
+	failedJoins int
+	failure     error // why the member stands aside
+	failedAt    time.Time
+}
+
+func sorted(addrs []netip.Addr) []netip.Addr {
+	return slices.Compact(slices.SortedFunc(slices.Values(addrs), netip.Addr.Compare))
 }
 
 // Run is the member at node.Addr, until ctx ends.
 func Run(ctx context.Context, node *daemon.Node) error {
-	members := slices.Compact(slices.SortedFunc(slices.Values(node.Store), netip.Addr.Compare))
+	members := sorted(node.Store)
 	if !slices.Contains([]int{1, 3, 5}, len(members)) || !slices.Contains(members, node.Addr) {
 		return fmt.Errorf("--store must list 1, 3 or 5 members, with this one (%s) among them; it lists %v", node.Addr, members)
 	}
 	m := &member{
 		Node:    node,
 		members: members,
-		disk:    replica.Disk{Dir: node.Data, Certs: node.Certs, Identity: node.Identity},
+		disk:    replica.Disk{Dir: node.Data, Certs: node.Certs, Identity: node.Identity, Members: members},
 		peers:   daemon.Client(node.Identity, pki.Store, ""),
 	}
 	defer m.peers.CloseIdleConnections()
-	m.wait()
+	m.self = roster.Report{Addr: m.Addr, Members: members, Ticket: rand.Text(), Stage: roster.Starting, Unreadable: true}
 	m.publish(new(ledgerv1.StatusResponse))
 	m.registerMetrics()
 	node.Check(m.health)
@@ -96,9 +122,12 @@ func Run(ctx context.Context, node *daemon.Node) error {
 		ledger.ServeHTTP(w, r)
 	})
 	mux.HandleFunc("GET "+reportPath, m.serveReport)
+	mux.HandleFunc("GET "+recordsPath, onlyMembers(m.serveRecords))
+	mux.HandleFunc("POST "+waivePath, onlyMembers(m.serveWaiver))
 
 	group, ctx := errgroup.WithContext(ctx)
 	go m.announce(ctx)
+	go m.watchProgress(ctx)
 	group.Go(func() error { return daemon.ServeTLS(ctx, listener, node.Identity, secure, mux) })
 	group.Go(func() error { return m.keepPlace(ctx) })
 	return group.Wait()
@@ -111,19 +140,28 @@ func (m *member) keepPlace(ctx context.Context) error {
 			m.replica.Close()
 		}
 	}()
+	m.wait()
+	if m.disk.Memo().Attempts >= maxFoundingAttempts {
+		m.standAside(fmt.Errorf("this member ended %d times in a row while it read %s", maxFoundingAttempts, m.Data))
+	}
 	var trust roster.Trust
+	var others []roster.Report
 	var waited time.Duration // with a step that it is reluctant to take
 	for looked := time.Now(); ctx.Err() == nil; {
 		m.reserveRoom()
+		m.noteSetAside()
 		m.update(m.noteLapsedRestore)
+		m.noteWaiver()
 		if err := m.mature(ctx); err != nil {
-			return err
+			m.standAside(err)
 		}
 		self := m.report()
+		m.noteProgress(self, others)
 		revocations := m.Identity.Revocations().Count(pki.Store)
-		others := m.poll(ctx)
+		others = m.poll(ctx, roster.ToPoll(self, others))
 		step := m.next(self, others)
-		if leave, must := trust.Next(revocations, self, others); must && step.Action == roster.Stay {
+		m.hear(others)
+		if leave, must := trust.Next(revocations, self, roster.Working(self, others)); must && step.Action == roster.Stay {
 			step = leave
 		}
 		m.explain(step)
@@ -133,20 +171,19 @@ func (m *member) keepPlace(ctx context.Context) error {
 		} else if waited < reluctance {
 			step.Action = roster.Stay
 		}
-		if err := m.take(ctx, step); err != nil {
-			return err
-		}
+		m.take(ctx, step)
+		m.committed = self.Committed
 		change, needed := roster.Change{}, false
 		if retirement, spare := trust.Retirement(self); spare && waited > retireUnprovenAfter {
 			change, needed = retirement, true
 		} else if self.Leads {
 			change, needed = roster.Reseat(self, others)
 		}
-		if step.Action != roster.Stay || needed && m.reseat(ctx, self, change) {
+		if step.Action != roster.Stay || needed && m.replica != nil && m.reseat(ctx, self, change) {
 			continue
 		}
 		rest := busyRound
-		if self.Serving() && !slices.ContainsFunc(others, func(r roster.Report) bool { return !r.Serving() }) {
+		if self.Serving() && !slices.ContainsFunc(roster.Working(self, others), func(r roster.Report) bool { return !r.Serving() }) {
 			rest = idleRound
 		}
 		wait.For(ctx, rest)
@@ -163,13 +200,18 @@ func (m *member) reserveRoom() {
 	}
 }
 
+func (m *member) noteSetAside() {
+	dirs := m.disk.SetAside()
+	m.update(func() { m.self.SetAside = dirs })
+}
+
 func (m *member) next(self roster.Report, others []roster.Report) roster.Step {
-	switch full := m.disk.CheckRoom(m.replica != nil); {
-	case full != nil && m.replica != nil:
-		return roster.Step{Action: roster.Leave, Why: full.Error()}
-	case full != nil:
+	switch unfit := m.checkFitness(others); {
+	case unfit != nil && m.replica != nil:
+		return roster.Step{Action: roster.Leave, Why: unfit.Error()}
+	case unfit != nil:
 		m.update(func() { m.self.Stage = roster.Unfit })
-		return roster.Step{Action: roster.Stay, Why: full.Error()}
+		return roster.Step{Action: roster.Stay, Why: unfit.Error()}
 	case self.Stage == roster.Unfit:
 		m.wait()
 		return roster.Step{Action: roster.Stay}
@@ -179,70 +221,87 @@ func (m *member) next(self roster.Report, others []roster.Report) roster.Step {
 	return roster.Next(self, others)
 }
 
-func (m *member) take(ctx context.Context, step roster.Step) error {
+func (m *member) take(ctx context.Context, step roster.Step) {
 	if step.Action != roster.Stay {
 		m.Log.Info("taking a step", "action", step.Action, "why", step.Why)
 	}
 	switch step.Action {
 	case roster.Found:
-		return m.found(ctx)
+		if err := m.found(ctx, step); err != nil && ctx.Err() == nil {
+			m.standAside(err)
+		}
 	case roster.Join:
 		m.join(step.Leader)
 	case roster.Leave:
-		m.replica.Stop()
 		m.wait()
 	}
-	return nil
 }
 
-// wait draws a fresh ticket. No replica may be running.
-func (m *member) wait() {
-	position, err := m.disk.Position()
-	if err == nil {
+// wait stops the replica, if there is one, and draws a fresh ticket.
+func (m *member) wait() { m.leave(roster.Waiting) }
+
+func (m *member) leave(stage roster.Stage) {
+	if m.replica != nil {
+		m.replica.Stop()
+	}
+	next := roster.Report{Addr: m.Addr, Members: m.members, Ticket: rand.Text(), Stage: stage, Waived: m.self.Waived}
+	var err error
+	next.Disk, err = m.disk.Position()
+	if next.Unreadable = err != nil; err == nil {
 		err = m.disk.Tidy()
 	}
 	if err != nil {
 		m.Log.Error("the disk is damaged", "error", err)
 	}
+	next.DiskMembers = m.disk.KeptMembers()
+	next.LastEpoch = max(m.disk.Memo().LastEpoch, 1)
+	next.Intact = m.self.Intact && next.Disk == m.self.Disk
+	if m.kept {
+		next.Intact = next.Disk.Epoch == m.self.Cluster.Epoch && next.Disk.Index >= m.committed
+	}
+	m.kept = false
 	m.update(func() {
-		m.replica = nil
-		m.self = roster.Report{Addr: m.Addr, Members: m.members, Ticket: rand.Text(), Stage: roster.Waiting, Disk: position}
+		m.replica, m.self = nil, next
 		m.noteLapsedRestore()
 	})
-}
-
-func (m *member) found(ctx context.Context) error {
-	cluster := newCluster(m.self.Disk)
-	m.update(func() { m.self.Stage, m.self.Cluster = roster.Founding, cluster })
-	records, err := m.disk.Records(ctx)
-	if err != nil {
-		return fmt.Errorf("%w (if the disk is damaged, empty %s; the store then goes by the other members' disks)", err, m.Data)
-	}
-	r, err := m.disk.Found(ctx, cluster, m.seat(), records)
-	if err != nil {
-		return err
-	}
-	m.update(func() { m.replica = r })
-	m.Log.Warn("founded a new incarnation", "incarnation", cluster.Incarnation, "records", len(records))
-	return nil
-}
-
-// newCluster takes the epoch from the clock where it can, so that of two
-// clusters with one origin the later ranks higher. Only the choice of disk
-// depends on that.
-func newCluster(origin roster.Position) roster.Cluster {
-	return roster.Cluster{Incarnation: rand.Text(), Epoch: max(origin.Epoch+1, time.Now().UnixMilli()), Origin: origin}
+	m.stuckFor.Store(0)
 }
 
 func (m *member) join(leader roster.Report) {
-	m.update(func() { m.self.Stage, m.self.Cluster = roster.Learning, leader.Cluster })
+	m.update(func() {
+		m.self.Stage, m.self.Cluster, m.self.Witnesses = roster.Learning, leader.Cluster, leader.Witnesses
+	})
 	r, err := m.disk.Join(m.seat(), leader)
-	if err != nil {
-		m.Log.Info("will try another seat", "error", err)
-		m.wait()
+	if err == nil {
+		m.update(func() { m.replica = r })
+		m.failedJoins = 0
 		return
 	}
-	m.update(func() { m.replica = r })
+	if m.failedJoins++; m.failedJoins >= maxFailedJoins {
+		m.standAside(err)
+		return
+	}
+	m.Log.Info("will try another seat", "error", err)
+	m.wait()
+}
+
+// keep makes the running replica the one that the disk keeps. The one before is set aside
+// if it may hold a confirmed write that this one lacks.
+func (m *member) keep() error {
+	if m.kept {
+		return nil
+	}
+	if m.self.Unreadable || !m.self.Cluster.Covers(m.self.Disk) {
+		m.Log.Warn("setting aside a replica that may hold writes which the store lacks", "in", m.Data)
+		if err := m.disk.Spare(m.replica); err != nil {
+			return err
+		}
+	}
+	if err := m.disk.Keep(m.replica); err != nil {
+		return err
+	}
+	m.kept = true
+	return nil
 }
 
 func (m *member) seat() roster.Seat { return roster.Seat{Addr: m.Addr, Ticket: m.self.Ticket} }
@@ -257,7 +316,7 @@ func (m *member) mature(ctx context.Context) error {
 	was := self.Stage
 	self.Stage = roster.Mature(self, m.replica.CaughtUp())
 	if was == roster.Learning && self.Stage == roster.CaughtUp || was == roster.Founding && self.Stage == roster.Voting {
-		if err := m.disk.Keep(m.replica); err != nil {
+		if err := m.keep(); err != nil {
 			return err
 		}
 	}
@@ -265,24 +324,25 @@ func (m *member) mature(ctx context.Context) error {
 		m.distrust(m.replica.Peek(ctx, ledgerv1.RevokedKey))
 	}
 	served := self.Served || self.Serving()
-	if served != self.Served {
-		m.Log.Info("serving", "incarnation", self.Cluster.Incarnation)
-	}
 	m.update(func() { m.self.Stage, m.self.Served = self.Stage, served })
-	return nil
+	if served == self.Served {
+		return nil
+	}
+	m.Log.Info("serving", "incarnation", self.Cluster.Incarnation)
+	return m.disk.KeepServed(m.replica)
 }
 
 // reseat is the leader's share of a round, and reports whether it made a change.
 func (m *member) reseat(ctx context.Context, self roster.Report, change roster.Change) bool {
-	var err error
 	if change.Edit == roster.Promote && self.Stage == roster.Founding {
-		err = m.disk.Keep(m.replica) // the new voter may serve before this member's next round
+		if err := m.keep(); err != nil { // the new voter may serve before this member's next round
+			m.standAside(err)
+			return true
+		}
 	}
-	if err == nil {
-		ctx, cancel := context.WithTimeout(ctx, reseatTimeout)
-		defer cancel()
-		err = m.replica.Reseat(ctx, change)
-	}
+	ctx, cancel := context.WithTimeout(ctx, reseatTimeout)
+	defer cancel()
+	err := m.replica.Reseat(ctx, change)
 	m.Log.Info("changing a seat", "edit", change.Edit, "member", change.Seat.Addr, "error", err)
 	return err == nil
 }
@@ -301,7 +361,7 @@ func (m *member) explain(step roster.Step) {
 }
 
 func (m *member) health() error {
-	if self := m.report(); !self.Serving() {
+	if self := m.outwardReport(); !self.Serving() {
 		return fmt.Errorf("this member is %s, and not serving: %s", self.Stage, self.Trouble)
 	}
 	return nil

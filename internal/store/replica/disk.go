@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,7 +19,13 @@ import (
 
 const (
 	replicaPrefix = "replica-"
+	asidePrefix   = "aside-"
 	keptFile      = "kept.json"
+	scratchFile   = replicaPrefix + "scratch"
+	memoFile      = "memo.json"
+
+	// spareFile, in a replica's directory, keeps it from being deleted. It is a copy of the keptFile that named it.
+	spareFile = "spare.json"
 
 	// etcd dies on a write that fails, so a member stops while there is still
 	// room for the next 64 MB of log. A new replica allocates two of those, and
@@ -32,16 +39,25 @@ const (
 
 // A Disk is a member's data directory. It holds a directory for each replica,
 // and a note of the one that is kept: the last that was known to be whole.
+// A replica that is set aside goes into a data directory of its own inside this one.
 type Disk struct {
 	Dir      string
 	Certs    string
 	Identity *pki.Identity // the one in Certs
+	Members  []netip.Addr  // as configured, sorted
 }
 
 type kept struct {
-	Replica  string `json:"replica"`
-	Epoch    int64  `json:"epoch"`
-	Restored bool   `json:"restored,omitzero"` // see roster.Position
+	Replica string `json:"replica"`
+	Epoch   int64  `json:"epoch"`
+
+	// See roster.Position.
+	Restored   bool  `json:"restored,omitzero"`
+	Backup     int64 `json:"backup,omitzero"`
+	WholeSince int64 `json:"whole_since,omitzero"`
+
+	Served  bool         `json:"served,omitzero"`
+	Members []netip.Addr `json:"members,omitzero"`
 }
 
 func (d Disk) kept() (k kept, err error) {
@@ -63,13 +79,31 @@ func (d Disk) kept() (k kept, err error) {
 
 // Keep makes r the replica that the disk keeps. Until then a crash leaves the
 // one before, so a member that is catching up never holds less than it did.
-func (d Disk) Keep(r *Replica) error {
-	return d.keep(kept{Replica: filepath.Base(r.Cfg.DataDir), Epoch: r.Cluster.Epoch})
+func (d Disk) Keep(r *Replica) error { return d.keep(d.noteOf(r)) }
+
+// KeepServed is Keep for a replica whose cluster has a majority.
+func (d Disk) KeepServed(r *Replica) error {
+	k := d.noteOf(r)
+	k.Served = true
+	return d.keep(k)
 }
 
 // KeepRestored is Keep for a replica that was made from a backup.
 func (d Disk) KeepRestored(r *Replica) error {
-	return d.keep(kept{Replica: filepath.Base(r.Cfg.DataDir), Epoch: r.Cluster.Epoch, Restored: true})
+	k := d.noteOf(r)
+	k.Restored, k.Backup, k.WholeSince = true, k.Epoch, k.Epoch
+	return d.keep(k)
+}
+
+func (d Disk) noteOf(r *Replica) kept {
+	c := r.Cluster
+	return kept{Replica: filepath.Base(r.Cfg.DataDir), Epoch: c.Epoch, Backup: c.Origin.Backup, WholeSince: c.WholeSince, Members: d.Members}
+}
+
+// KeptMembers is the list of members under which the kept replica ran, if that is known.
+func (d Disk) KeptMembers() []netip.Addr {
+	k, _ := d.kept() // Position reports the damage
+	return k.Members
 }
 
 func (d Disk) keep(k kept) error {
@@ -80,22 +114,93 @@ func (d Disk) keep(k kept) error {
 	return d.Tidy()
 }
 
-// Tidy removes every replica but the kept one. None of them may be running.
+// Tidy removes every replica but the kept one, and sets aside those that are spared. None of
+// them may be running.
 func (d Disk) Tidy() error {
 	k, err := d.kept()
 	if err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(d.Dir)
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), replicaPrefix) && entry.Name() != k.Replica {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(d.Dir, entry.Name())))
+	replicas, err := d.named(replicaPrefix)
+	for _, dir := range replicas {
+		if filepath.Base(dir) != k.Replica {
+			err = errors.Join(err, d.discard(dir))
 		}
 	}
 	return err
 }
 
-// CheckRoom fails if the disk is nearly full.
+func (d Disk) discard(dir string) error {
+	note, err := os.ReadFile(filepath.Join(dir, spareFile))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
+		return os.RemoveAll(dir)
+	}
+	aside := filepath.Join(d.Dir, asidePrefix+strings.TrimPrefix(filepath.Base(dir), replicaPrefix))
+	if err == nil {
+		err = os.MkdirAll(aside, 0o700)
+	}
+	if err == nil {
+		err = durable.WriteFile(filepath.Join(aside, keptFile), note)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Rename(dir, filepath.Join(aside, filepath.Base(dir)))
+}
+
+// Spare has the replica that the disk keeps so far set aside, and not deleted, when next
+// takes its place. If the note of which that is cannot be read, it spares them all.
+func (d Disk) Spare(next *Replica) error {
+	k, unknown := d.kept()
+	note, _ := json.Marshal(k)
+	replicas, err := d.named(replicaPrefix)
+	for _, dir := range replicas {
+		if name := filepath.Base(dir); name != d.noteOf(next).Replica && name != scratchFile && (name == k.Replica || unknown != nil) {
+			err = errors.Join(err, durable.WriteFile(filepath.Join(dir, spareFile), note))
+		}
+	}
+	return err
+}
+
+// SetAside lists the data directories of the replicas that were spared. Only an operator deletes them.
+func (d Disk) SetAside() []string {
+	dirs, _ := d.named(asidePrefix) // Tidy reports the damage
+	return dirs
+}
+
+func (d Disk) named(prefix string) (paths []string, err error) {
+	entries, err := os.ReadDir(d.Dir)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) {
+			paths = append(paths, filepath.Join(d.Dir, entry.Name()))
+		}
+	}
+	return paths, err
+}
+
+// A Memo is what a member remembers of foundings, whether or not it took part in them.
+type Memo struct {
+	LastEpoch int64 `json:"last_epoch"` // see roster.Report
+
+	// Attempts counts the foundings in a row that the member began and did not live to finish.
+	// Some damage to a database ends the process that opens it.
+	Attempts int `json:"attempts,omitzero"`
+}
+
+// Memo reads the memo. One that is missing or damaged is as on an empty disk.
+func (d Disk) Memo() (memo Memo) {
+	note, _ := os.ReadFile(filepath.Join(d.Dir, memoFile))
+	_ = json.Unmarshal(note, &memo)
+	return memo
+}
+
+// WriteMemo replaces the memo.
+func (d Disk) WriteMemo(memo Memo) error {
+	note, _ := json.Marshal(memo)
+	return durable.WriteFile(filepath.Join(d.Dir, memoFile), note)
+}
+
+// CheckRoom fails if the disk is nearly full, or read-only.
 func (d Disk) CheckRoom(running bool) error {
 	need := roomToStart
 	if running {
@@ -104,6 +209,9 @@ func (d Disk) CheckRoom(running bool) error {
 	var stat unix.Statfs_t
 	if err := unix.Statfs(d.Dir, &stat); err != nil {
 		return fmt.Errorf("measure the disk of %s: %w", d.Dir, err)
+	}
+	if stat.Flags&unix.ST_RDONLY != 0 {
+		return fmt.Errorf("the disk of %s is read-only; repair it, and the member rejoins by itself", d.Dir)
 	}
 	if fleet.Bytes(stat.Bavail)*fleet.Bytes(stat.Bsize) < need {
 		return fmt.Errorf("the disk of %s is full: less than %s is free; make room, and the member rejoins by itself", d.Dir, need)

@@ -29,17 +29,24 @@ import (
 // Position says how far the kept replica came. It must not be running.
 func (d Disk) Position() (roster.Position, error) {
 	k, err := d.kept()
-	if k == (kept{}) {
+	if k.Replica == "" {
 		return roster.Position{}, err
 	}
 	log, err := readLog(filepath.Join(d.Dir, k.Replica))
 	if err != nil {
 		return roster.Position{}, err
 	}
+	p := roster.Position{Restored: k.Restored, Backup: k.Backup, WholeSince: k.WholeSince, Epoch: k.Epoch, Term: log.snapshot.GetTerm(), Index: log.snapshot.GetIndex()}
 	if n := len(log.entries); n > 0 {
-		return roster.Position{Restored: k.Restored, Epoch: k.Epoch, Term: log.entries[n-1].GetTerm(), Index: log.entries[n-1].GetIndex()}, nil
+		p.Term, p.Index = log.entries[n-1].GetTerm(), log.entries[n-1].GetIndex()
 	}
-	return roster.Position{Restored: k.Restored, Epoch: k.Epoch, Term: log.snapshot.GetTerm(), Index: log.snapshot.GetIndex()}, nil
+	if k.Restored {
+		p.Backup = k.Epoch // which an earlier release did not note
+	}
+	if k.Served {
+		p.Confirmed = log.committed
+	}
+	return p, nil
 }
 
 // Records reads all that the kept replica holds, by applying its log to a copy
@@ -50,10 +57,10 @@ func (d Disk) Position() (roster.Position, error) {
 // the others were told that the outcome is unknown.
 func (d Disk) Records(ctx context.Context) (records []*ledgerv1.Record, err error) {
 	k, err := d.kept()
-	if k == (kept{}) {
+	if k.Replica == "" {
 		return nil, err
 	}
-	dir, scratch := filepath.Join(d.Dir, k.Replica), filepath.Join(d.Dir, replicaPrefix+"scratch")
+	dir, scratch := filepath.Join(d.Dir, k.Replica), filepath.Join(d.Dir, scratchFile)
 	defer os.Remove(scratch)
 	log, err := readLog(dir)
 	if err == nil {
@@ -85,8 +92,9 @@ func (d Disk) Records(ctx context.Context) (records []*ledgerv1.Record, err erro
 
 // A raftLog is what a replica logged after its last snapshot.
 type raftLog struct {
-	snapshot *walpb.Snapshot
-	entries  []*raftpb.Entry
+	snapshot  *walpb.Snapshot
+	entries   []*raftpb.Entry
+	committed uint64
 }
 
 // readLog stops at a record that a power loss has torn.
@@ -107,7 +115,8 @@ func readLog(dir string) (log raftLog, err error) {
 		return log, err
 	}
 	defer file.Close()
-	_, _, log.entries, err = file.ReadAll()
+	_, state, entries, err := file.ReadAll()
+	log.entries, log.committed = entries, state.GetCommit()
 	return log, err
 }
 

@@ -25,6 +25,7 @@ const Vacant = "vacant"
 // ticket than its seat's has left that seat, and is not about to take it.
 func Reseat(leader Report, others []Report) (Change, bool) {
 	n, seats := len(leader.Members), leader.Seats
+	others = Working(leader, others)
 	// Retiring one voter of a full cluster leaves it quorate, and one that is
 	// not quorate has never served.
 	maySpare := voters(seats) == n || !Quorate(seats, n)
@@ -37,14 +38,14 @@ func Reseat(leader Report, others []Report) (Change, bool) {
 	for _, member := range others {
 		seat, seated := find(seats, func(s Seat) bool { return s.Addr == member.Addr })
 		switch {
-		case !seated && member.Stage == Waiting && !joining:
+		case !seated && member.Stage == Waiting && !joining && maySeat(leader, member, others):
 			return Change{Add, Seat{Addr: member.Addr, Ticket: member.Ticket}}, true
 		case !seated:
 		case seat.Ticket != member.Ticket && (maySpare || !seat.Voter):
 			return Change{Retire, seat}, true
 		case seat.Ticket != member.Ticket:
 			blocked = true
-		case !seat.Voter && member.Stage == CaughtUp && member.Cluster == leader.Cluster:
+		case !seat.Voter && member.Stage == CaughtUp && member.Cluster.is(leader.Cluster):
 			return Change{Promote, seat}, true
 		}
 	}

@@ -20,7 +20,12 @@ const (
 type Step struct {
 	Action Action
 	Why    string
-	Leader Report
+	Leader Report // to join
+
+	// To found, Source has the disk to begin from, and Cluster is what is known of the new
+	// cluster: its origin, and the least that its epoch may be.
+	Source  Report
+	Cluster Cluster
 
 	// Reluctant says to act only if this is still the step a few seconds later.
 	// It gives up on members that cannot be reached, and they may be back soon.
@@ -50,13 +55,14 @@ func Next(self Report, others []Report) Step {
 	return whileSeated(self, others)
 }
 
-func whileWaiting(self Report, others []Report) Step {
+func whileWaiting(self Report, answered []Report) Step {
+	others := Working(self, answered)
 	leader, ok := find(others, func(r Report) bool { return r.Leads && r.Serving() })
 	if !ok {
 		leader, ok = find(others, func(r Report) bool { return r.Stage == Founding && keeps(r.Cluster, self.Disk) })
 	}
 	if ok {
-		if self.LapsedRestore {
+		if self.LapsedRestore && !leader.Cluster.Origin.descendsFrom(self.Disk) {
 			return Step{Action: Stay, Why: "this member holds a backup that was restored long ago, and the store has gone on without it; stop every member and restore again, or empty this member's data directory"}
 		}
 		if restored, found := unusedRestore(leader.Cluster, append(slices.Clone(others), self)); found {
@@ -67,22 +73,10 @@ func whileWaiting(self Report, others []Report) Step {
 		}
 		return Step{Action: Stay, Why: fmt.Sprintf("waiting for %s to give it a seat", leader.Addr)}
 	}
-
-	waiting := append(slices.DeleteFunc(slices.Clone(others), func(r Report) bool { return r.Stage != Waiting }), self)
-	best := slices.MaxFunc(waiting, func(a, b Report) int { return cmp.Or(a.Disk.Compare(b.Disk), b.Addr.Compare(a.Addr)) })
-	all := len(waiting) == len(self.Members)
-	switch {
-	case len(waiting) < majority(len(self.Members)):
-		return Step{Action: Stay, Why: fmt.Sprintf("this member reaches %d of the other members, and none leads", len(others))}
-	case best.Disk == Position{} && !all:
-		return Step{Action: Stay, Why: "every disk in reach is empty, and a missing member's may not be; start them all"}
-	case best.Addr != self.Addr:
-		return Step{Action: Stay, Why: fmt.Sprintf("waiting for %s, which has the best disk", best.Addr)}
-	}
-	return Step{Action: Found, Why: fmt.Sprintf("this member's disk is the most recent of the %d members that are waiting", len(waiting)), Reluctant: !all}
+	return considerFounding(self, answered)
 }
 
-// keeps reports whether a cluster holds all that a disk does.
+// keeps reports whether a cluster began from a disk that is at least as good as this one.
 func keeps(c Cluster, disk Position) bool {
 	return disk.Epoch == c.Epoch || c.Origin.Compare(disk) >= 0
 }
@@ -92,8 +86,8 @@ func unusedRestore(c Cluster, members []Report) (Report, bool) {
 	return find(members, func(r Report) bool { return r.Stage == Waiting && r.Disk.Restored && r.Disk.Compare(c.Origin) > 0 })
 }
 
-func whileSeated(self Report, others []Report) Step {
-	n := len(self.Members)
+func whileSeated(self Report, answered []Report) Step {
+	n, others := len(self.Members), Working(self, answered)
 	if restored, found := unusedRestore(self.Cluster, others); found {
 		return Step{Action: Leave, Why: fmt.Sprintf("an operator has restored a backup at %s", restored.Addr)}
 	}
@@ -106,13 +100,16 @@ func whileSeated(self Report, others []Report) Step {
 		if rival, ok := find(others, func(r Report) bool { return outranks(r, self) }); ok {
 			return Step{Action: Leave, Why: fmt.Sprintf("%s has newer records", rival.Addr)}
 		}
+		if lacksWitnesses(self, others) {
+			return Step{Action: Leave, Why: "too many members have restarted since their disks were compared"}
+		}
 	}
 	// A learner never stands for election, so it never notices its leader's death.
 	if self.HasLeader && (self.Stage == Voting || self.Stage == Founding) {
 		return Step{Action: Stay}
 	}
 
-	fellow := func(r Report) bool { return r.Cluster == self.Cluster }
+	fellow := func(r Report) bool { return r.Cluster.is(self.Cluster) }
 	if leader, ok := find(others, func(r Report) bool { return fellow(r) && r.Leads }); ok {
 		if _, seated := SeatOf(leader.Seats, self); !seated {
 			return Step{Action: Leave, Why: "the leader has removed this member from the Raft cluster"}
@@ -125,22 +122,24 @@ func whileSeated(self Report, others []Report) Step {
 		seat, _ := SeatOf(self.Seats, r)
 		return fellow(r) && seat.Voter
 	})
-	unreached := n - 1 - len(others)
+	unreached := absent(self.Members, self, answered)
 	switch {
 	case voting >= majority(n):
 		return Step{Action: Stay, Why: "an election is under way"}
-	case alive+unreached < majority(n):
+	case alive+len(unreached) < majority(n):
 		return Step{Action: Leave, Why: "this member's Raft cluster has lost its majority for good"}
-	case len(all) >= majority(n):
-		return Step{Action: Leave, Why: "a majority is in reach, but too few of them can vote", Reluctant: true}
+	case len(all) < majority(n):
+		return Step{Action: Stay, Why: "this member cannot reach a majority"}
+	case len(unreached) == 0 || self.waives(unreached):
+		return Step{Action: Leave, Why: "a majority is in reach, but too few of them can vote", Reluctant: len(unreached) == 0}
 	}
-	return Step{Action: Stay, Why: "this member cannot reach a majority"}
+	return waitFor(unreached) // with whom this cluster may yet go on
 }
 
 // outranks reports whether a founder should give way to another member.
 func outranks(other, founder Report) bool {
 	switch {
-	case other.Cluster == founder.Cluster:
+	case other.Cluster.is(founder.Cluster):
 		return false
 	case other.Stage == Waiting:
 		return !keeps(founder.Cluster, other.Disk)

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -23,6 +24,9 @@ func addrs(n int) (all []netip.Addr) {
 //   - out of reach
 //     w7    waiting, with a disk at index 7 (w0: empty)
 //     r7    the same, just restored from a backup; o7 was restored long ago
+//     i7    the same as w7, but the disk is intact
+//     u7    unfit, with a disk at index 7; c7 knows that index to be confirmed; d's disk is unreadable
+//     x7    waiting, with another list of members
 //     f7    founding, from a disk at index 7
 //     v, V  voting in a cluster of all the members; V leads, and the rest know it
 //     l     learning in that cluster
@@ -44,12 +48,22 @@ func reports(story string) (self Report, others []Report) {
 			continue
 		case 'w':
 			r.Stage = Waiting
+		case 'i':
+			r.Stage, r.Intact = Waiting, true
+		case 'u':
+			r.Stage = Unfit
+		case 'c':
+			r.Stage, r.Disk.Confirmed = Unfit, index
+		case 'd':
+			r.Stage, r.Unreadable = Waiting, true
+		case 'x':
+			r.Stage, r.Members = Waiting, addrs(len(words)+2)
 		case 'r':
 			r.Stage, r.Disk.Restored = Waiting, true
 		case 'o':
 			r.Stage, r.LapsedRestore = Waiting, true
 		case 'f':
-			r.Stage, r.Cluster, r.Seats = Founding, Cluster{word, 2, r.Disk}, []Seat{{r.Addr, r.Ticket, true}}
+			r.Stage, r.Cluster, r.Seats = Founding, Cluster{Incarnation: word, Epoch: 2, Origin: r.Disk}, []Seat{{r.Addr, r.Ticket, true}}
 			r.Leads, r.HasLeader = true, true
 		case 'l':
 			r.Stage, r.Ticket, r.Cluster, r.Seats, r.HasLeader = Learning, "old", Cluster{Incarnation: "old", Epoch: 1}, seats, true
@@ -59,6 +73,7 @@ func reports(story string) (self Report, others []Report) {
 		}
 		others = append(others, r)
 	}
+	others[0].Witnesses = Tickets(others[1:])
 	return others[0], others[1:]
 }
 
@@ -68,13 +83,22 @@ func TestNext(t *testing.T) {
 		{"and then the lowest address founds", "w0 w0 w0", "found"},
 		{"the best disk founds", "w9 w7 w0", "found"},
 		{"a worse one does not", "w7 w9 w0", "stay"},
-		{"a majority gives the missing member time", "w9 w7 -", "found, reluctantly"},
+		{"a majority waits for the missing member", "w9 w7 -", "stay"},
+		{"unless its disks cannot be old", "i9 i7 -", "found, reluctantly"},
+		{"one such disk is not enough", "i9 w7 -", "stay"},
+		{"an unfit member is present", "w7 w7 u9", "found"},
+		{"but is waited for beside an empty disk", "w7 w0 u9", "stay"},
+		{"or if it has a confirmed write that the others lack", "w7 w7 c9", "stay"},
+		{"and not if it has none", "w9 w0 c9", "found"},
+		{"an unreadable disk gives way to a sound one", "w9 d d", "found"},
+		{"but not to empty ones", "w0 w0 d", "stay"},
+		{"a member with another list stops a founding", "i9 i9 x7", "stay"},
 		{"a minority never founds", "w9 - -", "stay"},
 		{"a returning member waits for a seat, whatever its disk", "w9 V v", "stay"},
 		{"and sits out an election", "w9 v v", "stay"},
 		{"a founder is not raced", "w7 w7 f7", "stay"},
 		{"the last voter gives up at once", "v w0 w0", "leave"},
-		{"but gives a silent fellow time", "v w7 -", "leave, reluctantly"},
+		{"but waits for a silent fellow", "v w7 -", "stay"},
 		{"a voter that is cut off keeps its seat", "v - -", "stay"},
 		{"two voters of three can elect", "v v w0", "stay"},
 		{"two of five cannot", "v v w0 w0 w0", "leave"},
@@ -112,11 +136,24 @@ type world struct {
 	heard   [][]Report // an earlier poll of each member's, which it may still act on
 	served  []Cluster  // in order
 	serial  int64
+
+	// The writes are numbered, and each log holds all up to some number.
+	holds     []int           // by member, what its disk has
+	logs      map[Cluster]int // what its leader has
+	confirmed int
+	copies    []disk // earlier disks, of the minority whose disks may be bad
+	random    *rand.Rand
+}
+
+type disk struct {
+	position  Position
+	lastEpoch int64
+	holds     int
 }
 
 func (w *world) wait(i int) {
 	w.serial++
-	w.members[i] = Report{Addr: addr(i), Members: addrs(len(w.members)), Ticket: fmt.Sprint(w.serial), Stage: Waiting, Disk: w.members[i].Disk}
+	w.members[i] = Report{Addr: addr(i), Members: addrs(len(w.members)), Ticket: fmt.Sprint(w.serial), Stage: Waiting, Disk: w.members[i].Disk, LastEpoch: max(w.members[i].LastEpoch, 1)}
 }
 
 // leader is the lowest voter that has a quorum, or -1.
@@ -157,22 +194,40 @@ func (w *world) round(i int, others []Report) {
 		return
 	}
 	m, self := &w.members[i], w.report(i)
-	if m.Stage = Mature(self, self.HasLeader); m.Stage == CaughtUp || m.Stage == Voting {
-		m.Disk = Position{Epoch: m.Cluster.Epoch}
+	if m.Stage == Unfit {
+		return
+	}
+	if m.Stage = Mature(self, self.HasLeader); self.Stage == Learning && m.Stage == CaughtUp || self.Stage == Founding && m.Stage == Voting {
+		w.keep(i)
 	}
 	m.Served = m.Served || w.report(i).Serving()
 	self = w.report(i)
-	switch step := Next(self, others); step.Action {
+	step := Next(self, others)
+	if m.Stage == Waiting {
+		m.Witnesses = Tickets(others)
+		for _, r := range others {
+			m.LastEpoch = max(m.LastEpoch, r.LastEpoch, r.Cluster.Epoch)
+		}
+	}
+	switch step.Action {
 	case Found:
 		w.serial++
-		m.Stage, m.Cluster = Founding, Cluster{fmt.Sprint(w.serial), w.serial, m.Disk}
+		m.Stage, m.Cluster = Founding, step.Cluster
+		m.Cluster.Incarnation = fmt.Sprint(w.serial)
+		m.Cluster.Epoch += w.random.Int64N(1e9) // its clock may say anything
+		m.LastEpoch, w.logs[m.Cluster] = m.Cluster.Epoch, w.holds[i]
 		w.seats[m.Cluster] = []Seat{{m.Addr, m.Ticket, true}}
 	case Join:
-		m.Stage, m.Cluster = Learning, step.Leader.Cluster
+		m.Stage, m.Cluster, m.Witnesses = Learning, step.Leader.Cluster, step.Leader.Witnesses
 	case Leave:
+		intact := m.Intact || m.Disk.Epoch == m.Cluster.Epoch
 		w.wait(i)
+		m.Intact = intact
 	default:
 		if change, ok := Reseat(self, others); ok && self.Leads {
+			if change.Edit == Promote {
+				w.keep(i)
+			}
 			seats := slices.DeleteFunc(slices.Clone(self.Seats), func(s Seat) bool { return s == change.Seat })
 			if change.Edit != Retire {
 				change.Seat.Voter = change.Seat.Voter || change.Edit == Promote
@@ -183,11 +238,52 @@ func (w *world) round(i int, others []Report) {
 	}
 }
 
+func (w *world) keep(i int) {
+	m := &w.members[i]
+	w.holds[i] = w.logs[m.Cluster]
+	m.Disk = Position{Epoch: m.Cluster.Epoch, Index: uint64(w.holds[i])}
+}
+
+// write confirms a write on as few disks as Raft allows, if member i leads.
+func (w *world) write(i int) {
+	leader := w.report(i)
+	if !w.up[i] || !leader.Leads || !leader.Serving() {
+		return
+	}
+	w.confirmed++
+	w.logs[leader.Cluster] = w.confirmed
+	w.keep(i)
+	needed := majority(voters(leader.Seats)) - 1
+	for _, j := range w.random.Perm(len(w.members)) {
+		if seat, _ := SeatOf(leader.Seats, w.members[j]); j != i && needed > 0 && seat.Voter && w.up[j] && !w.cut[j] {
+			w.keep(j)
+			needed--
+		}
+	}
+}
+
+// spoil gives one of a minority an earlier disk, which at first is empty, or makes it unfit.
+func (w *world) spoil(i int, unfit bool) {
+	i %= len(w.copies)
+	m := &w.members[i]
+	if !unfit {
+		earlier := w.copies[i]
+		w.copies[i] = disk{m.Disk, m.LastEpoch, w.holds[i]}
+		m.Disk, m.LastEpoch, w.holds[i] = earlier.position, earlier.lastEpoch, earlier.holds
+	}
+	if w.wait(i); unfit {
+		m.Stage = Unfit
+	}
+}
+
 func (w *world) judge() {
 	for i := range w.members {
 		r := w.report(i)
 		if !w.up[i] || !r.Serving() {
 			continue
+		}
+		if w.copies != nil && w.logs[r.Cluster] < w.confirmed {
+			w.Fatalf("seed %d: %v serves with %d of %d confirmed writes", w.seed, r.Cluster, w.logs[r.Cluster], w.confirmed)
 		}
 		if at := slices.Index(w.served, r.Cluster); at < 0 {
 			w.served = append(w.served, r.Cluster)
@@ -199,7 +295,17 @@ func (w *world) judge() {
 
 // Reluctance is left out, and polls may be old: safety must depend on neither.
 func TestIncarnationsServeInTurnAndTheStoreRecovers(t *testing.T) {
-	for seed := range uint64(400) {
+	playWorlds(t, false)
+}
+
+func TestAMinorityOfBadDisksLosesNoWrite(t *testing.T) { playWorlds(t, true) }
+
+var worlds = flag.Uint64("worlds", 400, "how many random histories each test of the model plays")
+
+// playWorlds either spoils only a minority of the disks, or wipes any and has an operator waive any.
+func playWorlds(t *testing.T, minority bool) {
+	t.Parallel()
+	for seed := range *worlds {
 		n := 3 + 2*int(seed%2)
 		w := &world{T: t, seed: seed, members: make([]Report, n), up: make([]bool, n), cut: make([]bool, n), heard: make([][]Report, n), seats: map[Cluster][]Seat{}}
 		for i := range n {
@@ -207,13 +313,24 @@ func TestIncarnationsServeInTurnAndTheStoreRecovers(t *testing.T) {
 			w.wait(i)
 		}
 		random := rand.New(rand.NewPCG(seed, 0))
-		for range 400 {
-			w.happen(random.IntN(n), random.IntN(50))
+		w.holds, w.logs, w.random = make([]int, n), map[Cluster]int{}, rand.New(rand.NewPCG(seed, 1))
+		steps, calm := 450, 5
+		if minority {
+			w.copies = make([]disk, n/2)
+			steps, calm = 1000, 50*int(seed/2%3)
+		}
+		for range steps {
+			w.happen(random.IntN(n), random.IntN(50+calm))
 			w.judge()
 		}
 
 		copy(w.up, slices.Repeat([]bool{true}, n))
 		clear(w.cut)
+		for i, m := range w.members {
+			if m.Stage == Unfit {
+				w.wait(i)
+			}
+		}
 		for turn := range 30 * n {
 			w.round(turn%n, w.poll(turn%n))
 			w.judge()
@@ -229,6 +346,10 @@ func TestIncarnationsServeInTurnAndTheStoreRecovers(t *testing.T) {
 func (w *world) happen(i, event int) {
 	switch event {
 	case 0:
+		if w.copies != nil {
+			w.spoil(i, w.random.IntN(3) == 0)
+			return
+		}
 		w.members[i].Disk = Position{}
 		w.wait(i)
 	case 1, 2:
@@ -243,6 +364,12 @@ func (w *world) happen(i, event int) {
 		w.heard[i] = w.poll(i)
 	case 12, 13:
 		w.round(i, w.heard[i])
+	case 14:
+		if w.copies == nil {
+			w.members[i].Waived = w.members[i].Members
+		}
+	case 15, 16, 17, 18, 19:
+		w.write(i)
 	default:
 		w.round(i, w.poll(i))
 	}
@@ -254,6 +381,35 @@ func TestARestoredMemberDoesNotGiveUpItsBackup(t *testing.T) {
 		others[0].Seats[0].Ticket = self.Ticket
 		if step := Next(self, others); step.Action != want {
 			t.Errorf("%s: got %s, because %s", story, step.Action, step.Why)
+		}
+	}
+}
+
+// A member with a new ticket may have served another cluster since the founder saw its disk.
+func TestAFoundersFirstMajorityIsOfTheTicketsThatItSaw(t *testing.T) {
+	self, others := reports("w9 w7 w7")
+	others[0].Ticket = "newer"
+	if step := Next(self, others); step.Action != Stay {
+		t.Errorf("after one poll with these tickets: got %s, because %s", step.Action, step.Why)
+	}
+	founder, others := reports("f9 w0 w7")
+	others[0].Ticket = "newer"
+	if change, _ := Reseat(founder, others); change.Seat.Addr != others[1].Addr {
+		t.Errorf("got %+v; want a seat for the member that has not restarted", change)
+	}
+	if step := Next(founder, others[:1]); step.Action != Leave {
+		t.Errorf("with only the restarted member in reach: got %s", step.Action)
+	}
+}
+
+func TestCovers(t *testing.T) {
+	c := Cluster{Epoch: 9, Origin: Position{Epoch: 7, Index: 50}, WholeSince: 5}
+	for disk, want := range map[Position]bool{
+		{}: true, {Epoch: 9, Index: 99}: true, {Epoch: 7, Index: 50}: true, {Epoch: 5, Index: 99}: true,
+		{Epoch: 7, Index: 51}: false, {Epoch: 8}: false, {Epoch: 10}: false, {Epoch: 4}: false,
+	} {
+		if c.Covers(disk) != want {
+			t.Errorf("%+v: want %v", disk, want)
 		}
 	}
 }

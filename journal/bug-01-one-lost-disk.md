@@ -1,0 +1,53 @@
+# Bug 1: one empty or old store disk of three loses confirmed writes
+
+**State.** Fixed.
+
+## How it showed
+
+An independent review left one member behind, emptied or rewound a second, and paused the third for a few seconds. The first two
+founded a new incarnation without the latest writes. The third then joined it, and deleted the last copy. Growing from three members to five
+lost writes with no bad disk, and members with different lists served two stores.
+
+## The cause
+
+Any majority could found a cluster. A disk that may not vote in Raft still voted for the founder.
+
+## The fix
+
+A confirmed write is on a majority of the disks. If at most a minority are bad, a sound one has it, but nobody can tell which. So the founder
+must see them all. `internal/store/roster/founding.go` has the rules.
+
+- **Every member must be present,** with the same list. So must the former members that the best disk names; each disk now records its list. If
+  a former member has the best disk, the founder fetches its records.
+- **An unfit member is present,** and is one of the bad minority ([bug 55](bug-55-one-bad-disk.md)). The store still waits for it if it is known that
+  more are bad: beside an empty disk, or if its log shows a confirmed write that the others lack.
+- **The comparison must stay true.** The founder sees the same tickets in two polls, and makes its first majority only of those tickets.
+- **No clock ranks the disks.** A majority note a new epoch before anyone is seated in it, and the next founder goes above every note.
+- **A restore takes effect once,** even if the restored disk is rewound to that moment. Each disk names the restore from which it descends.
+- **A replica that the new cluster does not cover is set aside,** and never deleted.
+- **`ferry store begin --without`** lets a majority go on, and says what may be lost.
+
+One majority needs nobody else: members that left their cluster without restarting. Their disks cannot be old, so Raft's own rule holds. That is how the store
+goes on when its leader is revoked.
+
+## What it cost
+
+- **Availability.** If a majority has restarted and a member is dead, the store waits for that member or for an operator, where it used to serve after 3 to 8 s. That includes
+  a restart of one member of three while another is dead, and the death of one in the moment in which another rejoins. VMs run on, and none moves.
+  If the absent member was only frozen or cut off, the same incarnation now carries on when it returns.
+- Shrinking needs the departing members to run once more, and a changed address needs `ferry store begin`.
+- A replica that is set aside takes 130 MB or more until an operator deletes it. Every restore leaves one on each member.
+- Members' reports and `kept.json` have new fields, and there is a `memo.json`. Older members ignore them, and found by the old rule until they are upgraded.
+
+## What no rule can cover
+
+Two bad disks of three can lose writes, and a slow founder counts as a bad disk after 10 s. Empty disks under a list that names no member which still
+has its records are a new store.
+
+## Tests
+
+- `TestOneLostDiskLosesNoConfirmedWrite`, `TestGrowingTheStoreLosesNoConfirmedWrite` and `TestMembersWithDifferentListsNeverServeTwoStores` are the review's.
+- `TestShrinkingTheStoreLosesNoConfirmedWrite`, `TestAShorterListMakesNoSecondStore` and `TestARestoreHoldsIfTheOtherMembersStartFirst`.
+- `TestAMinorityOfBadDisksLosesNoWrite` plays the roster against a model with writes, stale polls and random clocks. It fails if a majority may found, or if epochs are not noted.
+- `TestHistories` plays real members. Each history leaves writes on a bare majority, spoils one of its disks and hides the rest.
+- Four stories of `TestRecovery` expected a majority to go on. Each now checks that the store waits, and then what both ways on lead to.
