@@ -135,6 +135,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 43: a host's new address leaves its VMs deaf](bug-43-new-address.md) | Fixed. |
 | [Bug 54: a VM is moved to a host that has no routes](bug-54-host-without-routes.md) | Fixed. |
 | [Bug 2: a source deletes its copy although the other has never run](bug-02-source-deleted-too-soon.md) | Fixed. |
+| [Bug 5: an agent that misses its keepers vouches for their absence](bug-05-keepers-missed.md) | Fixed. |
 | [Bug 11: a source lets go for a copy that cannot run](bug-11-destination-cannot-run.md) | Fixed. |
 | [Bug 53: a VM stays paused when it could run](bug-53-paused-for-slow-work.md) | Fixed. |
 | [Bug 1: one empty or old store disk of three loses confirmed writes](bug-01-one-lost-disk.md) | Fixed. |

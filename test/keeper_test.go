@@ -39,12 +39,12 @@ func (l *lab) process(arguments ...string) (pid int, argv []string) {
 
 // restartAgent kills a host's agent, and starts another in the namespaces of one
 // of that host's keepers.
-func (l *lab) restartAgent(host string, keeper int) {
+func (l *lab) restartAgent(host string, keeper int, flags ...string) {
 	l.t.Helper()
 	agent, argv := l.process(filepath.Join(l.dir, "nodes", host, "certs"))
 	must.Do(l.t, syscall.Kill(agent, syscall.SIGKILL))
 	l.eventually("the agent has ended", func() bool { return syscall.Kill(agent, 0) != nil })
-	next := exec.Command("nsenter", append([]string{"--target", strconv.Itoa(keeper), "--net", "--mount", "--pid", l.bin}, argv[1:]...)...)
+	next := exec.Command("nsenter", slices.Concat([]string{"--target", strconv.Itoa(keeper), "--net", "--mount", "--pid", l.bin}, argv[1:], flags)...)
 	next.Stderr = must.Get(os.Create(filepath.Join(ferrylab.LogDir(l.dir), host+"-restarted.log")))
 	must.Do(l.t, next.Start())
 	go next.Wait() // it ends with the lab

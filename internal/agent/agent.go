@@ -201,6 +201,10 @@ func (n kernelNetwork) Attach(ifname string, nic fleet.NIC) (localvm.Port, error
 	return n.forwarder.Attach(ifname, nic)
 }
 
+func (n kernelNetwork) UnadoptedTAPs() (map[string]fleet.MAC, error) {
+	return n.forwarder.UnadoptedTAPs()
+}
+
 func (n kernelNetwork) attachDomain(device string, nic fleet.NIC, handOver func() error) (localvm.Port, error) {
 	return n.forwarder.AttachForeignTAP(device, nic, handOver)
 }

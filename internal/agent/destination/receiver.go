@@ -49,6 +49,7 @@ type VMs interface {
 
 	// Find fails if the host has a copy whose keeper has not yet answered this agent.
 	Find(vm string) (*localvm.Copy, error)
+	RunsUnmanaged(vm string) bool
 }
 
 // A Receiver is the moves to one host. It is safe for concurrent use.
@@ -142,7 +143,10 @@ func (r *Receiver) serveConn(socket net.Conn) {
 			continue
 		}
 		if m := r.find(hello.VM, hello.Move, from); m == nil || !m.deliver(message, link) {
-			link.Send(stream.Message{Word: r.answerWithoutCopy(hello)})
+			// On Unknown an operator may recover the VM with no fencing, so that is not said of a domain that libvirt runs here.
+			if word := r.answerWithoutCopy(hello); word != handover.Unknown || !r.config.VMs.RunsUnmanaged(hello.VM) {
+				link.Send(stream.Message{Word: word})
+			}
 		}
 	}
 }

@@ -35,25 +35,43 @@ type Finisher func(*Copy) (finishMove func())
 
 // Adopt takes over every copy that an earlier agent left on this host. A keeper
 // that is stuck does not hold it up for long: that copy is Unadopted, and is taken
-// over whenever its keeper answers.
+// over whenever its keeper answers. A copy whose keeper cannot be found does: see strays.go.
 func (h *Host) Adopt(finisher Finisher) error {
 	orphans, err := keeper.Orphans(h.config.Keepers.Dir)
 	if err != nil {
 		return err
 	}
-	var adoptions []<-chan struct{}
-	for _, orphan := range orphans {
-		adoptions = append(adoptions, h.beginAdoption(orphan, finisher))
-	}
+	adoptions := h.beginAdoptions(orphans, finisher)
+	h.insistOn(h.config.Domains.GatherStrays)
 	ofDomains, err := h.adoptDomains(finisher)
 	if err != nil {
 		return err
 	}
-	adoptions = append(adoptions, ofDomains...)
+	h.awaitAdoptions(orphans, append(adoptions, ofDomains...))
+	if err := h.ctx.Err(); err != nil {
+		return err
+	}
+	if err := h.adoptExternals(); err != nil {
+		return err
+	}
+	h.adoptStrays(orphans, finisher)
+	go h.keepRecordingStops()
+	return h.ctx.Err()
+}
+
+func (h *Host) beginAdoptions(orphans []keeper.Orphan, finisher Finisher) (adoptions []<-chan struct{}) {
+	for _, orphan := range orphans {
+		adoptions = append(adoptions, h.beginAdoption(orphan, finisher))
+	}
+	return adoptions
+}
+
+// awaitAdoptions is given the adoptions of the orphans first, and then any others.
+func (h *Host) awaitAdoptions(orphans []keeper.Orphan, adoptions []<-chan struct{}) {
 	waiting, cancel := context.WithTimeout(h.ctx, adoptionWait)
 	defer cancel()
 	for i, ended := range adoptions {
-		// The keeper of an older agent could hold any VM. Until it has answered, no
+		// A keeper whose spec is not written down could hold any VM. Until it has answered, no
 		// answer of this agent about any VM would be true.
 		if i < len(orphans) && orphans[i].Spec.Name == "" {
 			<-ended
@@ -63,11 +81,6 @@ func (h *Host) Adopt(finisher Finisher) error {
 		case <-waiting.Done():
 		}
 	}
-	if err := h.ctx.Err(); err != nil {
-		return err
-	}
-	go h.keepRecordingStops()
-	return h.adoptExternals()
 }
 
 // beginAdoption keeps room for the orphan's copy and adopts it in the background.

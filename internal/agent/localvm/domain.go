@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -26,6 +27,11 @@ func (c *Copy) Domain() *domain.Copy {
 
 // UnmanagedDomains returns the domains that libvirt runs on this host without Ferry.
 func (h *Host) UnmanagedDomains() []libvirt.Active { return h.config.Domains.Unmanaged() }
+
+// RunsUnmanaged reports whether one of those has that name. It may be a copy whose keeper and note are both lost.
+func (h *Host) RunsUnmanaged(vm string) bool {
+	return slices.ContainsFunc(h.UnmanagedDomains(), func(d libvirt.Active) bool { return d.Name == vm })
+}
 
 // launchDomain takes a domain that runs, or stages a copy of one.
 func (h *Host) launchDomain(ctx context.Context, spec fleet.Spec, gate fleet.Gate, label Label) (*Copy, error) {

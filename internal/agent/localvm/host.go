@@ -58,6 +58,10 @@ type Network interface {
 	NewTAP(fleet.NIC) (Port, *os.File, error)
 	Adopt(nic fleet.NIC, tap *os.File) (Port, error)
 	Attach(ifname string, nic fleet.NIC) (Port, error)
+
+	// UnadoptedTAPs returns, by name, the MAC of each TAP that an earlier agent made, that some
+	// process still holds, and that has no Port yet.
+	UnadoptedTAPs() (map[string]fleet.MAC, error)
 }
 
 // A Port is one copy's connection to its tenant's network.

@@ -42,6 +42,9 @@ const (
 	// half as often each time, down to lastAdoptionRetry. Both are guesses.
 	firstAdoptionRetry, lastAdoptionRetry = 10 * time.Millisecond, 2 * time.Second
 
+	// complaintInterval is how often an agent says that it cannot find a keeper. It is a guess.
+	complaintInterval = 30 * time.Second
+
 	// keeperRetryInterval is the wait before a keeper that has failed to resume its VM is asked again. It is a guess.
 	keeperRetryInterval = 100 * time.Millisecond
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/cilium/ebpf"
@@ -75,6 +76,14 @@ func setUpTAP(links *netlink.Handle, fd int) (netlink.Link, error) {
 	// waiting frame, and a full one is seen by the program that counts it.
 	none := &netlink.GenericQdisc{QdiscType: "noqueue", QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT}}
 	return link, errors.Join(links.LinkSetTxQLen(link, tapFrames), links.QdiscReplace(none))
+}
+
+var ownTAPName = regexp.MustCompile(`^vm[0-9]+$`)
+
+// isOwnTAP tells one that newTAP has made from a domain's or an operator's, which has offloads or is persistent.
+func isOwnTAP(link netlink.Link) bool {
+	tap, isTAP := link.(*netlink.Tuntap)
+	return isTAP && tap.NonPersist && tap.Flags&netlink.TUNTAP_VNET_HDR == 0 && ownTAPName.MatchString(tap.Name)
 }
 
 // linkOf finds the device behind a TAP's descriptor.

@@ -241,3 +241,22 @@ func (f *Forwarder) forgetVanishedPorts() error {
 	}
 	return err
 }
+
+// UnadoptedTAPs returns, by name, the MAC of each TAP that an earlier agent made and that has no port in
+// this one. Such a TAP lasts only as long as some process holds it, so its VM may be running.
+func (f *Forwarder) UnadoptedTAPs() (map[string]fleet.MAC, error) {
+	taps := map[string]fleet.MAC{}
+	var failure error
+	err := each(f.kernel.Guests, func(ifindex uint32, guest kernelGuest) {
+		if _, adopted := f.connected.Load(ifindex); adopted {
+			return
+		}
+		link, err := f.links.LinkByIndex(int(ifindex))
+		if err == nil && isOwnTAP(link) {
+			taps[link.Attrs().Name] = guest.Key.Mac.Bytes
+		} else if err != nil && !errors.As(err, new(netlink.LinkNotFoundError)) {
+			failure = err
+		}
+	})
+	return taps, errors.Join(err, failure)
+}

@@ -11,3 +11,6 @@ const (
 	// the caller uses up only one of them. The number is a guess.
 	timeoutSlices = 20
 )
+
+// killTimeout is how long a small process may take to end. It is a guess.
+const killTimeout = 5 * time.Second

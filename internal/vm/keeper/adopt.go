@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -44,6 +45,16 @@ type Orphan struct {
 
 	// Spec is zero if the agent that left the keeper was too old to write it down.
 	Spec fleet.Spec
+
+	stray *ipc.Server // nil if the keeper was found by its socket
+}
+
+func orphanAt(socket string) Orphan {
+	o := Orphan{Socket: socket}
+	if text, err := os.ReadFile(specFile(socket)); err != nil || json.Unmarshal(text, &o.Spec) != nil {
+		o.Spec = fleet.Spec{}
+	}
+	return o
 }
 
 // Orphans lists the keepers in dir, without waiting for any of them.
@@ -57,11 +68,7 @@ func Orphans(dir string) ([]Orphan, error) {
 		path := filepath.Join(dir, file.Name())
 		switch filepath.Ext(path) {
 		case socketSuffix:
-			o := Orphan{Socket: path}
-			if text, err := os.ReadFile(specFile(path)); err != nil || json.Unmarshal(text, &o.Spec) != nil {
-				o.Spec = fleet.Spec{}
-			}
-			orphans = append(orphans, o)
+			orphans = append(orphans, orphanAt(path))
 		case specSuffix:
 			socket := strings.TrimSuffix(path, specSuffix) + socketSuffix
 			if _, err := os.Lstat(socket); errors.Is(err, os.ErrNotExist) {
@@ -72,6 +79,31 @@ func Orphans(dir string) ([]Orphan, error) {
 	return orphans, nil
 }
 
+// Strays lists the keepers that hold one of these TAPs and are not among the known ones. Their
+// files are in another directory than the agent's, or have been deleted.
+func Strays(taps []string, known []Orphan) (strays []Orphan, err error) {
+	servers, err := ipc.FindServers(processName)
+	for _, server := range servers {
+		holdsOne := slices.ContainsFunc(server.TAPs, func(tap string) bool { return slices.Contains(taps, tap) })
+		isKnown := slices.ContainsFunc(known, func(o Orphan) bool { return filepath.Base(o.Socket) == filepath.Base(server.Path) })
+		if !holdsOne || isKnown {
+			server.Close()
+			continue
+		}
+		o := orphanAt(server.Path)
+		o.stray = server // whose files the collector closes
+		strays = append(strays, o)
+	}
+	return strays, err
+}
+
+func (o Orphan) dial() (*ipc.Conn, error) {
+	if o.stray != nil {
+		return o.stray.Dial()
+	}
+	return ipc.Dial(o.Socket)
+}
+
 // Adopt takes hold of the orphan's copy, and waits for as long as the keeper is
 // stuck. Whoever held the copy before is cut off, and what it had asked and the
 // keeper had not yet read is never done.
@@ -79,7 +111,7 @@ func Orphans(dir string) ([]Orphan, error) {
 // ErrGone means that the keeper has ended, and the copy with it. After any other
 // error the copy may still exist, and Adopt may be called again.
 func (o Orphan) Adopt() (*Copy, error) {
-	conn, err := ipc.Dial(o.Socket)
+	conn, err := o.dial()
 	if errors.Is(err, unix.ECONNREFUSED) || errors.Is(err, os.ErrNotExist) {
 		removeFiles(o.Socket)
 		return nil, ErrGone
@@ -98,7 +130,7 @@ func (o Orphan) Adopt() (*Copy, error) {
 // Upgrade does for an adopted copy what an older agent did not do at its launch: it
 // writes the spec down, and moves the copy out of the agent's cgroup.
 func (o Orphan) Upgrade(ctx context.Context, c *Copy) error {
-	if o.Spec.Name != "" {
+	if o.Spec.Name != "" || o.stray != nil {
 		return nil
 	}
 	// The kernel gives the number of a pidfd's process nowhere else before Linux 6.13.
