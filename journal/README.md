@@ -140,6 +140,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 53: a VM stays paused when it could run](bug-53-paused-for-slow-work.md) | Fixed. |
 | [Bug 1: one empty or old store disk of three loses confirmed writes](bug-01-one-lost-disk.md) | Fixed. |
 | [Bug 55: one member with a bad disk keeps two sound ones from serving](bug-55-one-bad-disk.md) | Fixed. |
+| [Bug 59: the throttle exceeds `max_slowdown`](bug-59-throttle-past-policy.md) | Fixed. |
 | [Bug 66: no lab test holds the 500 ms, `max_silence` or a deadline](bug-66-checks-that-cannot-fail.md) | Open. |
 | [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Open. |
 | [Bug 3: a move crashes its source's QEMU](bug-03-half-done-handshake.md) | Fixed. |

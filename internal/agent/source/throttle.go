@@ -14,13 +14,13 @@ func (c *copier) throttle() {
 	var steering sync.WaitGroup
 	c.stopSteering = func() { stop(); steering.Wait() }
 	steering.Go(func() {
-		governor := precopy.NewGovernor(c.progress.grant().Profile, c.planned, c.forecast.Slowdown)
+		governor := precopy.NewGovernor(c.planned, c.forecast.Slowdown)
 		tick := time.NewTicker(steerEvery)
 		defer tick.Stop()
 		for {
 			now, _ := c.progress.read()
 			dirtied, err := c.tracker.Dirtied()
-			share := governor.Steer(precopy.Sample{At: time.Since(c.stats.Started), Dirtied: dirtied, Sent: c.sender.Sent(), Passes: now.Round})
+			share := governor.Steer(precopy.Sample{At: time.Since(c.stats.Started), Dirtied: dirtied, Sent: c.sender.Sent()})
 			if !now.Grant.MayFinish() {
 				share = 0 // the move may no longer finish, and the rest of this pass may take hours
 			}

@@ -56,16 +56,6 @@ func (p Profile) WriteRate() fleet.Rate {
 	return fleet.Rate(p.writes(writeRateSpan) / writeRateSpan.Seconds())
 }
 
-// fastestWriteRate is the highest rate that any point of the curve shows. Unlike
-// WriteRate, it changes little if the VM stood still for part of its profile.
-func (p Profile) fastestWriteRate() fleet.Rate {
-	fastest := p.WriteRate()
-	for _, point := range p.Curve {
-		fastest = max(fastest, fleet.Bytes(p.spread(point)).Per(point.Within))
-	}
-	return fastest
-}
-
 // Written is how much distinct memory the VM writes within d.
 func (p Profile) Written(d time.Duration) fleet.Bytes {
 	if p.Memory <= 0 {

@@ -129,14 +129,6 @@ const (
 	// rest is for error, and for tracking, which cost up to 0.3% (stand-in.md).
 	slowdownUse = 0.9
 
-	// profileMargin is how much faster a VM may write than its profile says. At
-	// 125 MB/s the sample's standard error is 9%, and this allows for nearly three
-	// of those (one-throttle.md).
-	profileMargin = 4.0 / 3
-
-	// leastRun is the share of time that even the most throttled VM runs for. It is a guess.
-	leastRun = 0.04
-
 	// One sample changes a VM's share of time by a factor from stepDown to stepUp: a
 	// small step, since each reading is noisy, and a larger one towards safety. The
 	// gains are the weight of a new reading in a smoothed rate. All four are guesses.
