@@ -9,7 +9,8 @@
 //	channels: Hello{Channel}, pages ... ───────► (package pages)
 //	link:     Message{Word} ◄──────────────────► Message{Word} (package handover)
 //
-// A link that has broken is replaced by one that opens with Hello{Ask}.
+// A link that has broken is replaced by one that opens with Hello{Ask}. No connection
+// outlasts the revocation of the host at its other end.
 package stream
 
 import (
@@ -73,6 +74,9 @@ type Conn struct {
 
 	takesDevices atomic.Bool
 
+	open context.Context // ends when the connection is closed, with the reason
+	end  context.CancelCauseFunc
+
 	// Only a channel's source uses these.
 	window     window
 	share      atomic.Int64 // a fleet.Rate
@@ -102,7 +106,28 @@ func sendHello(ctx context.Context, socket net.Conn, id *pki.Identity, host stri
 		c.Close()
 		return nil, fmt.Errorf("open a connection to %s: %w", host, err)
 	}
+	go c.closeOnRevocation(id)
 	return c, nil
+}
+
+// closeOnRevocation ends the connection once the other host is revoked. To the move that is a
+// cut which never heals, so a source that has not let go keeps its VM.
+func (c *Conn) closeOnRevocation(id *pki.Identity) {
+	if err := id.AwaitRevocation(c.open, c.tls.ConnectionState()); err != nil {
+		c.end(err)
+		c.Close()
+	}
+}
+
+// explain gives the revocation as the reason for an error that it has caused.
+func (c *Conn) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	if cause := context.Cause(c.open); cause != nil && cause != net.ErrClosed {
+		return cause
+	}
+	return err
 }
 
 // Accept reads the hello of a connection from another host, and names that host.
@@ -126,6 +151,7 @@ func Accept(socket net.Conn, id *pki.Identity) (c *Conn, from string, hello Hell
 		return nil, "", hello, fmt.Errorf("refuse the connection from %v: %w", socket.RemoteAddr(), err)
 	}
 	socket.SetDeadline(time.Time{})
+	go c.closeOnRevocation(id)
 	return c, peer.Name, hello, nil
 }
 
@@ -134,6 +160,7 @@ func newConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config
 	config.DynamicRecordSizingDisabled = true
 	b := &buffered{Conn: socket, in: bufio.NewReaderSize(socket, readBufferSize)}
 	c := &Conn{tls: side(b, config), socket: b}
+	c.open, c.end = context.WithCancelCause(context.Background())
 	c.outlastCuts()
 	return c
 }
@@ -142,7 +169,10 @@ func newConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config
 // move that has been staged may, or any host could fill this one's memory.
 func (c *Conn) ExpectDevices() { c.takesDevices.Store(true) }
 
-func (c *Conn) Read(p []byte) (int, error) { return c.tls.Read(p) }
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.tls.Read(p)
+	return n, c.explain(err)
+}
 
 func (c *Conn) Write(p []byte) (int, error) {
 	c.socket.corked = true
@@ -161,7 +191,7 @@ func (c *Conn) Flush() error {
 			n = min(n, int(size/2))
 		}
 		if _, err := c.socket.Conn.Write(out[:n]); err != nil {
-			return err
+			return c.explain(err)
 		}
 		out = out[n:]
 	}
@@ -170,7 +200,10 @@ func (c *Conn) Flush() error {
 
 // Close ends the connection at once, without TLS's close_notify, which could block.
 // Every frame states its length, so a cut cannot pass for an end.
-func (c *Conn) Close() error { return c.socket.Close() }
+func (c *Conn) Close() error {
+	c.end(net.ErrClosed)
+	return c.socket.Close()
+}
 
 // Peer is the address of the other host.
 func (c *Conn) Peer() netip.Addr {

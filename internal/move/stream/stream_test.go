@@ -43,7 +43,13 @@ func call(t *testing.T, role pki.Role, listening string) (*Conn, accepted, error
 		far <- accepted{conn, from, err}
 	}()
 	near, err := sendHello(t.Context(), ours, caller, "r1h0", Hello{Purpose: Offer})
-	return near, <-far, err
+	other := <-far
+	for _, conn := range []*Conn{near, other.conn} {
+		if conn != nil {
+			t.Cleanup(func() { conn.Close() })
+		}
+	}
+	return near, other, err
 }
 
 func TestOnlyHostsConnectAndOnlyToTheHostTheyMean(t *testing.T) {
