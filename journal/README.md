@@ -149,6 +149,9 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 52: a guest's disk stops for good after storage that was full and slow](bug-52-repeated-cont.md) | Fixed. |
 | [Bug 38: `safe` is said of a rack that runs VMs, and holds and exclusions miss a host that joins it](bug-38-a-rack-is-its-present-hosts.md) | Fixed. |
 | [Bug 42: `ferry drain` exits 0 although the rack is not safe to power off](bug-42-exit-code-of-a-drain.md) | Fixed. |
+| [Bug 28: a token outlasts a revocation and a rotation](bug-28-lasting-tokens.md) | Fixed. |
+| [Bug 31: a VM is handed to a revoked host](bug-31-move-to-revoked-host.md) | Fixed. |
+| [Bug 32: revocations are forgotten with the store](bug-32-forgotten-revocations.md) | Fixed. |
 
 ## Writing an entry
 

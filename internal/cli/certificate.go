@@ -53,7 +53,11 @@ func tokenCommand() *cobra.Command {
 
 A token without --name admits any number of new hosts until it expires. A token with
 --name works once, and for any role. Use one for a person, for a daemon of the control
-plane, or to replace a certificate that has expired, was lost or was revoked.`,
+plane, or to replace a certificate that has expired, was lost or was revoked.
+
+A token ends early if its holder or its maker is revoked, or the authority is rotated.
+One without --name also ends when any host is revoked, and one with --name when the
+whole store is restarted or restored.`,
 		Example: "  ferry token\n  ferry token --role viewer --name dana --expires 24h",
 		Args:    cobra.NoArgs,
 	}
@@ -96,9 +100,10 @@ func revokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke ROLE NAME",
 		Short: "Revoke every certificate of a machine or a person",
-		Long: `Every daemon refuses the holder from now on, and closes its connections. A revoked
-host's VMs keep running, but cannot be moved. Drain the host first, unless it has been
-broken into.`,
+		Long: `Every daemon refuses the holder from now on, and closes its connections. The holder's
+tokens end too, and so do those that it has made. A revoked host's VMs keep running, but
+cannot be moved, and the moves to and from it are aborted. Drain the host first, unless
+it has been broken into.`,
 		Example: "  ferry revoke operator dana\n  ferry revoke host r0h7",
 		Args:    cobra.ExactArgs(2),
 	}

@@ -41,8 +41,8 @@ type Node struct {
 	}
 }
 
-// Start loads the node's identity, makes its data directory, and serves its
-// metrics and health until ctx ends.
+// Start loads the node's identity, and makes its data directory. Until ctx ends it serves
+// the node's metrics and health, and keeps on disk the revocations that the node hears of.
 func Start(ctx context.Context, role pki.Role, config Config) (*Node, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
@@ -57,12 +57,16 @@ func Start(ctx context.Context, role pki.Role, config Config) (*Node, error) {
 	if want := (pki.Peer{Role: role, Name: config.Name}); id.Peer != want {
 		return nil, fmt.Errorf("the certificate in %s is for %s, not for %s; check --certs and --name", config.Certs, id.Peer, want)
 	}
+	if err := id.RecallRevocations(config.Certs); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(config.Data, 0o700); err != nil {
 		return nil, fmt.Errorf("make the data directory: %w (choose another with --data)", err)
 	}
 	n := &Node{Config: config, Identity: id, Metrics: prometheus.NewRegistry()}
 	n.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", n.Name)
 	n.registerMetrics(role)
+	go n.keepRevocations(ctx, id.NextRevocation())
 	n.Log.Info("starting", "role", role, "addr", n.Addr, "version", Version())
 	return n, n.serveMetrics(ctx)
 }

@@ -3,9 +3,11 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // Revoke ends all of a holder's certificates. Every node with an open Client
@@ -16,11 +18,42 @@ func (c *Client) Revoke(ctx context.Context, holder pki.Peer) error {
 		return err
 	}
 	revoked.Revoke(holder)
+	// The holder's certificate may be from after an earlier revocation that every node has
+	// forgotten, as when all control machines are rebuilt. The time passes that generation too.
+	revoked.Merge(pki.Revocations{holder.String(): int(time.Now().UnixMilli())})
+	if err := c.addRevocations(ctx, revoked); err != nil {
+		return err
+	}
+	c.id.Distrust(revoked)
+	return nil
+}
+
+func (c *Client) addRevocations(ctx context.Context, revoked pki.Revocations) error {
 	return c.update(ctx, []string{ledgerv1.RevokedKey}, func(_ int, old []byte) ([]byte, error) {
-		meanwhile, err := decode[pki.Revocations](ledgerv1.RevokedKey, old)
-		revoked.Merge(meanwhile)
-		return encode(revoked), err
+		recorded, err := decode[pki.Revocations](ledgerv1.RevokedKey, old)
+		all := pki.Revocations{}
+		if all.Merge(recorded); !all.Merge(revoked) {
+			return old, err
+		}
+		return encode(all), err
 	})
+}
+
+// KeepRevocations puts back into the ledger each revocation that this node remembers and the
+// store has forgotten, until ctx ends.
+func (c *Client) KeepRevocations(ctx context.Context) {
+	for ctx.Err() == nil {
+		restarted, revoked := c.nextHint(), c.id.NextRevocation()
+		if err := c.addRevocations(ctx, c.id.Revocations()); err != nil {
+			wait.For(ctx, reconnectAtMost)
+			continue
+		}
+		select {
+		case <-restarted:
+		case <-revoked:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // Revocations returns those in the ledger, and any that this node remembers and
@@ -39,4 +72,12 @@ func Distrust(id *pki.Identity, record []byte) error {
 	revoked, err := decode[pki.Revocations](ledgerv1.RevokedKey, record)
 	id.Distrust(revoked)
 	return err
+}
+
+// Distrusted is all that an identity refuses, in the form of the record at RevokedKey.
+func Distrusted(id *pki.Identity) []byte {
+	if revoked := id.Revocations(); len(revoked) > 0 {
+		return encode(revoked)
+	}
+	return nil
 }

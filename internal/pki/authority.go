@@ -151,6 +151,9 @@ func (a *Authority) Sign(grant Grant, publicKey []byte) (Certificate, error) {
 	if err := errors.Join(err, grant.Check()); err != nil {
 		return Certificate{}, fmt.Errorf("issue a certificate: %w", err)
 	}
+	if grant.Generation > maxGeneration {
+		return Certificate{}, fmt.Errorf("%s can have no more certificates, because none could be revoked; choose another name", grant.Peer)
+	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: grant.Name, OrganizationalUnit: []string{string(grant.Role)}, SerialNumber: strconv.Itoa(grant.Generation)},
 		DNSNames:    []string{grant.Role.DNSName()},

@@ -99,6 +99,7 @@ type Identity struct {
 		revoked Revocations
 		changed wait.News // when revoked grows
 	}
+	saving sync.Mutex // held while the RevokedFile is written
 }
 
 // Load reads the identity in dir.

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"maps"
+	"math"
 	"strconv"
 	"strings"
 )
@@ -15,16 +16,24 @@ import (
 //
 // A renewed certificate keeps its generation, so a thief cannot renew his way
 // out. Generations only rise, so lists can be merged in any order, and an old
-// one undoes nothing. No clock takes part.
+// one undoes nothing.
 type Revocations map[string]int
 
 // Generation is the one in which to issue a holder's next certificate.
 func (r Revocations) Generation(holder Peer) int { return r[holder.String()] }
 
-// Revoke ends every certificate that the holder has so far.
-func (r Revocations) Revoke(holder Peer) { r[holder.String()]++ }
+// maxGeneration is the highest in which a certificate is issued, so that there is always
+// a higher one by which to revoke it.
+const maxGeneration = math.MaxInt / 2
 
-// Count is how many times the holders of a role have been revoked.
+// Revoke ends every certificate that the holder has so far.
+func (r Revocations) Revoke(holder Peer) {
+	if r.Generation(holder) <= maxGeneration {
+		r[holder.String()]++
+	}
+}
+
+// Count rises whenever a holder of the role is revoked.
 func (r Revocations) Count(role Role) (n int) {
 	for holder, generation := range r {
 		if strings.HasPrefix(holder, Peer{Role: role}.String()) {
@@ -63,6 +72,13 @@ func (id *Identity) Revocations() Revocations {
 	id.trust.Lock()
 	defer id.trust.Unlock()
 	return maps.Clone(id.trust.revoked)
+}
+
+// NextRevocation is closed once id distrusts more than it does now.
+func (id *Identity) NextRevocation() <-chan struct{} {
+	id.trust.Lock()
+	defer id.trust.Unlock()
+	return id.trust.changed.Next()
 }
 
 // Trusts fails if the other end's certificate has been revoked.

@@ -23,7 +23,6 @@ func (m *member) publish(status *ledgerv1.StatusResponse) {
 	if old != nil && proto.Equal(old.status, status) {
 		return
 	}
-	m.distrust(status.Revoked)
 	m.bulletin.Store(&bulletin{status, make(chan struct{})})
 	if old != nil {
 		close(old.superseded)
@@ -43,8 +42,10 @@ func (m *member) announce(ctx context.Context) {
 		status := new(ledgerv1.StatusResponse)
 		if self, r := m.state(); self.Serving() {
 			status.Leader, status.Incarnation = self.Leads, self.Cluster.Incarnation
-			status.Revoked = r.Peek(ctx, ledgerv1.RevokedKey)
+			m.distrust(r.Peek(ctx, ledgerv1.RevokedKey))
 		}
+		// The member may remember more than a restored replica does.
+		status.Revoked = ledger.Distrusted(m.Identity)
 		m.publish(status)
 	}
 }

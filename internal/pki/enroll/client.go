@@ -119,11 +119,24 @@ func Join(ctx context.Context, token Token, name string, addr netip.Addr, dir st
 	}
 	err = errors.Join(
 		request.Save(dir, pki.Certificate{Holder: resp.Certificate.GetHolder(), Authorities: resp.Authorities}),
+		addRevocations(dir, resp.Revoked),
 		(*daemon.Addrs)(&joined.Store).Set(strings.Join(resp.Store, ",")),
 		(*daemon.Addrs)(&joined.Reflectors).Set(strings.Join(resp.Reflectors, ",")))
 	host := resp.Host
 	joined.Host = fleet.Host{Rack: host.GetRack(), Memory: fleet.Bytes(host.GetMemory()), Link: fleet.Rate(host.GetLink()), Uplink: fleet.Rate(host.GetUplink())}
 	return joined, err
+}
+
+// addRevocations lets a new daemon refuse revoked holders before it has heard from the store.
+func addRevocations(dir string, revoked []byte) error {
+	id, err := pki.Load(dir)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(id.RecallRevocations(dir), ledger.Distrust(id, revoked)); err != nil {
+		return err
+	}
+	return id.SaveRevocations(dir)
 }
 
 // RenewWithin is how long before its end a certificate should be renewed. It

@@ -3,6 +3,7 @@
 //
 // A machine joins with a token that expires, and its key never leaves it. A
 // token that names nobody admits only hosts, under names that no one has had.
+// No token outlasts a rotation, or the revocation of its holder or of its maker.
 // Every controller can do all of this, whether or not it leads: tokens and
 // revocations are in the ledger. What is written on the new machine is left to
 // package install.
@@ -12,9 +13,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -51,19 +50,11 @@ type Server struct {
 	Ledger            *ledger.Client
 	Store, Reflectors []netip.Addr
 
+	// Certs, unless it is empty, is the directory in which the controller keeps its revocations.
+	Certs string
+
 	// Record, unless it is nil, is told who has made a token or revoked a certificate, and for whom.
 	Record func(ctx context.Context, author, kind, subject string) error
-}
-
-type invitation struct {
-	Role    pki.Role  `json:"role"`
-	Name    string    `json:"name,omitzero"`
-	Expires time.Time `json:"expires"`
-	UsedBy  []byte    `json:"used_by,omitzero"` // a public key; only if it has a Name
-}
-
-func invitationKey(secret string) string {
-	return fmt.Sprintf("%s%x", invitationPrefix, sha256.Sum256([]byte(secret)))
 }
 
 // renewalQuota keeps a certificate's holder from making a controller sign without end.
@@ -80,6 +71,7 @@ func (s Server) Serve(ctx context.Context, node *daemon.Node) error {
 	mux.Handle("/", handler)
 	mux.Handle(enrollv1.EnrollRenewProcedure, renewalQuota.Limit(handler))
 	go s.keepPermitsCurrent(ctx)
+	go s.Ledger.KeepRevocations(ctx)
 	return daemon.ServeTLS(ctx, listener, s.Identity, s.Identity.WelcomeTLS(s.Authority), mux)
 }
 
@@ -101,8 +93,7 @@ func (s Server) Invite(ctx context.Context, req *enrollv1.InviteRequest) (*enrol
 		return nil, unavailable(err)
 	}
 	secret := rand.Text()
-	value, _ := json.Marshal(invitation{Role: role, Name: req.Name, Expires: time.Now().Add(lifetime)})
-	if err := s.Ledger.PutDocument(ctx, invitationKey(secret), value); err != nil {
+	if err := s.putInvitation(ctx, secret, invitation{Role: role, Name: req.Name, Expires: time.Now().Add(lifetime).UTC()}); err != nil {
 		return nil, unavailable(err)
 	}
 	slog.Info("made a token", "by", daemon.Caller(ctx).Name, "role", role, "name", req.Name, "lifetime", lifetime.String())
@@ -113,33 +104,18 @@ func (s Server) Invite(ctx context.Context, req *enrollv1.InviteRequest) (*enrol
 	return &enrollv1.InviteResponse{Secret: secret, AuthorityFingerprint: fingerprint[:]}, nil
 }
 
-func (s Server) forgetExpired(ctx context.Context) error {
-	documents, err := s.Ledger.Documents(ctx, invitationPrefix)
-	for _, document := range documents {
-		if _, expired := openInvitation(document.Value); expired != nil {
-			err = errors.Join(err, s.Ledger.PutDocument(ctx, document.Key, nil))
-		}
-	}
-	return err
-}
-
-func openInvitation(value []byte) (i invitation, err error) {
-	if json.Unmarshal(value, &i) != nil || time.Now().After(i.Expires) {
-		return i, denied("the token has expired, or was never made; get a new one with `ferry token`")
-	}
-	return i, nil
-}
-
 // Join implements enrollv1.
 func (s Server) Join(ctx context.Context, req *enrollv1.JoinRequest) (*enrollv1.JoinResponse, error) {
 	if _, err := x509.ParsePKIXPublicKey(req.PublicKey); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	holder, err := s.redeem(ctx, req)
+	// The certificate gets the generation against which the token is checked. So a revocation
+	// that comes in between ends that certificate too.
+	revoked, err := s.Ledger.Revocations(ctx)
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	revoked, err := s.Ledger.Revocations(ctx)
+	holder, err := s.redeem(ctx, req, revoked)
 	if err != nil {
 		return nil, unavailable(err)
 	}
@@ -152,6 +128,7 @@ func (s Server) Join(ctx context.Context, req *enrollv1.JoinRequest) (*enrollv1.
 		return nil, err
 	}
 	resp := &enrollv1.JoinResponse{Certificate: certificate, Authorities: s.Identity.MarshalAuthorities(), Store: texts(s.Store), Reflectors: texts(s.Reflectors)}
+	resp.Revoked = ledger.Distrusted(s.Identity)
 	if holder.Role == pki.Controller {
 		resp.AuthorityKey = s.Authority.Marshal()
 	}
@@ -165,24 +142,10 @@ func (s Server) Join(ctx context.Context, req *enrollv1.JoinRequest) (*enrollv1.
 	return resp, nil
 }
 
-// redeem says whom the request's token admits. The same key may redeem it
-// again, since the answer to its first try may have been lost.
-func (s Server) redeem(ctx context.Context, req *enrollv1.JoinRequest) (holder pki.Peer, err error) {
-	var named bool
-	err = s.Ledger.UpdateDocument(ctx, invitationKey(req.Secret), func(value []byte) ([]byte, error) {
-		i, err := openInvitation(value)
-		holder, named = pki.Peer{Role: i.Role, Name: req.Name}, i.Name != ""
-		switch {
-		case err != nil || !named:
-			return value, err
-		case i.Name != req.Name:
-			return nil, denied("the token is for %s, not for %s", i.Name, req.Name)
-		case i.UsedBy != nil && !bytes.Equal(i.UsedBy, req.PublicKey):
-			return nil, denied("the token has been used; if not by you, `ferry revoke %s`", holder)
-		}
-		i.UsedBy = req.PublicKey
-		return json.Marshal(i)
-	})
+// redeem says whom the request's token admits.
+func (s Server) redeem(ctx context.Context, req *enrollv1.JoinRequest, revoked pki.Revocations) (pki.Peer, error) {
+	i, err := s.useInvitation(ctx, req, revoked)
+	holder, named := pki.Peer{Role: i.Role, Name: req.Name}, i.Name != ""
 	if err != nil {
 		return holder, err
 	}
@@ -261,6 +224,11 @@ func (s Server) Revoke(ctx context.Context, req *enrollv1.RevokeRequest) (*enrol
 	slog.Warn("revoked a certificate", "by", daemon.Caller(ctx).Name, "role", holder.Role, "name", holder.Name)
 	if err := s.record(ctx, "certificate.revoke", holder); err != nil {
 		return nil, unavailable(err)
+	}
+	if s.Certs != "" {
+		if err := s.Identity.SaveRevocations(s.Certs); err != nil {
+			return nil, connect.NewError(connect.CodeInternal, fmt.Errorf("%s is revoked, but that may not outlast a restore of the store, because controller %s cannot %w", holder, s.Identity.Name, err))
+		}
 	}
 	return new(enrollv1.RevokeResponse), nil
 }

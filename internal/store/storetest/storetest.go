@@ -50,7 +50,7 @@ func Start(t testing.TB) *Store {
 		t.Fatal(err)
 	}
 	s := &Store{Addrs: []netip.Addr{Loopback()}, Authority: authority, t: t, dir: t.TempDir(), stop: func() {}}
-	must.Do(s.t, authority.Issue(filepath.Join(s.dir, "certs"), pki.Store, "store"))
+	must.Do(s.t, authority.Issue(s.CertsDir(), pki.Store, "store"))
 	t.Cleanup(s.Stop)
 	s.Restart()
 	return s
@@ -80,6 +80,17 @@ func (s *Store) Wipe() {
 	s.Restart()
 }
 
+// Replace is Wipe on a new machine, which has a new certificate and remembers nothing.
+func (s *Store) Replace() {
+	s.Stop()
+	must.Do(s.t, os.RemoveAll(s.CertsDir()))
+	must.Do(s.t, s.Authority.Issue(s.CertsDir(), pki.Store, "store"))
+	s.Wipe()
+}
+
+// CertsDir holds the member's certificate.
+func (s *Store) CertsDir() string { return filepath.Join(s.dir, "certs") }
+
 // Restart brings the store back with its records, under a new incarnation.
 func (s *Store) Restart() {
 	s.Stop()
@@ -87,7 +98,7 @@ func (s *Store) Restart() {
 	done := make(chan struct{})
 	node, err := daemon.Start(ctx, pki.Store, daemon.Config{
 		Addr: s.Addrs[0], Store: s.Addrs, LogLevel: slog.LevelError,
-		Data: filepath.Join(s.dir, "data"), Certs: filepath.Join(s.dir, "certs"),
+		Data: filepath.Join(s.dir, "data"), Certs: s.CertsDir(),
 	})
 	must.Do(s.t, err)
 	s.stop = sync.OnceFunc(func() {

@@ -211,6 +211,7 @@ type JoinResponse struct {
 	AuthorityKey  []byte                 `protobuf:"bytes,4,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"` // only for a controller
 	Host          *HostSettings          `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`                                     // only for a host that has registered before
 	Authorities   []byte                 `protobuf:"bytes,6,opt,name=authorities,proto3" json:"authorities,omitempty"`                       // all that the holder is to trust, in PEM; two during a rotation
+	Revoked       []byte                 `protobuf:"bytes,7,opt,name=revoked,proto3" json:"revoked,omitempty"`                               // the revocations so far, in JSON
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +284,13 @@ func (x *JoinResponse) GetHost() *HostSettings {
 func (x *JoinResponse) GetAuthorities() []byte {
 	if x != nil {
 		return x.Authorities
+	}
+	return nil
+}
+
+func (x *JoinResponse) GetRevoked() []byte {
+	if x != nil {
+		return x.Revoked
 	}
 	return nil
 }
@@ -748,7 +756,7 @@ const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12'\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fB\b\xbaH\x05z\x03\x18\x80 R\tpublicKey\x12\x1c\n" +
-	"\x04addr\x18\x04 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04addr\"\xfe\x01\n" +
+	"\x04addr\x18\x04 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04addr\"\x98\x02\n" +
 	"\fJoinResponse\x12>\n" +
 	"\vcertificate\x18\x01 \x01(\v2\x1c.ferry.enroll.v1.CertificateR\vcertificate\x12\x14\n" +
 	"\x05store\x18\x02 \x03(\tR\x05store\x12\x1e\n" +
@@ -757,7 +765,8 @@ const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"reflectors\x12#\n" +
 	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\x121\n" +
 	"\x04host\x18\x05 \x01(\v2\x1d.ferry.enroll.v1.HostSettingsR\x04host\x12 \n" +
-	"\vauthorities\x18\x06 \x01(\fR\vauthorities\"f\n" +
+	"\vauthorities\x18\x06 \x01(\fR\vauthorities\x12\x18\n" +
+	"\arevoked\x18\a \x01(\fR\arevoked\"f\n" +
 	"\fHostSettings\x12\x12\n" +
 	"\x04rack\x18\x01 \x01(\tR\x04rack\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\x03R\x06memory\x12\x12\n" +

@@ -1,0 +1,175 @@
+package enroll
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/store/storetest"
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+func TestWhatEndsAToken(t *testing.T) {
+	eve, dana := pki.Peer{Role: pki.Operator, Name: "eve"}, pki.Peer{Role: pki.Viewer, Name: "dana"}
+	newHosts, oldHost := pki.Peer{Role: pki.Host}, pki.Peer{Role: pki.Host, Name: "old"}
+	revoke := func(holder pki.Peer) func(rig, Token) {
+		return func(r rig, _ Token) { must.Do(r, r.operator.Revoke(r.Context(), holder, true)) }
+	}
+	restart := func(r rig, _ Token) { r.store.Restart() }
+	promote := func(r rig, token Token) {
+		must.Do(r, r.store.Client(eve.Role, eve.Name).UpdateDocument(r.Context(), invitationKey(token.Secret), func(value []byte) ([]byte, error) {
+			return bytes.Replace(value, []byte(pki.Viewer), []byte(pki.Controller), 1), nil
+		}))
+	}
+	tests := []struct {
+		story   string
+		admits  pki.Peer
+		then    func(rig, Token)
+		refusal string
+	}{
+		{"its maker is revoked", dana, revoke(eve), "who made the token has been revoked"},
+		{"the maker of a token for hosts is revoked", newHosts, revoke(eve), "who made the token has been revoked"},
+		{"its holder is revoked before using it", dana, revoke(dana), "viewer dana has been revoked"},
+		{"a host that may know it is revoked", newHosts, revoke(oldHost), "may know it"},
+		{"it is altered in the store", dana, promote, "get a new one"},
+		{"the store may have forgotten its use", dana, restart, "cannot tell whether it has been used"},
+		{"a token for hosts outlasts a restart", newHosts, restart, ""},
+		{"a token for hosts outlasts a viewer", newHosts, revoke(dana), ""},
+		{"a named token outlasts another holder", dana, revoke(oldHost), ""},
+	}
+	for _, test := range tests {
+		t.Run(test.story, func(t *testing.T) {
+			r := newRig(t)
+			token := must.Get(NewClient(r.store.Identity(eve.Role, eve.Name), r.controllers).Invite(t.Context(), test.admits, time.Hour))
+			test.then(r, token)
+			_, err := r.join(token, dana.Name)
+			if (err == nil) != (test.refusal == "") || err != nil && !strings.Contains(err.Error(), test.refusal) {
+				t.Errorf("got %v, want %q", err, test.refusal)
+			}
+			if _, err := r.join(r.token(test.admits.Role, test.admits.Name, time.Hour), "dana"); err != nil && test.refusal != "" {
+				t.Errorf("a new token does not work either: %v", err)
+			}
+		})
+	}
+}
+
+// serve starts another controller, which knows only what its directory tells it.
+func (r rig) serve(ctx context.Context, dir string) (operator Client, id *pki.Identity) {
+	node := must.Get(daemon.Start(ctx, pki.Controller, daemon.Config{Addr: storetest.Loopback(), Store: r.store.Addrs, Certs: dir, Data: r.TempDir()}))
+	server := Server{Authority: r.store.Authority, Identity: node.Identity, Ledger: ledger.Open(node.Identity, r.store.Addrs), Store: r.store.Addrs, Reflectors: r.store.Addrs, Certs: dir}
+	context.AfterFunc(ctx, server.Ledger.Close)
+	go server.Serve(ctx, node)
+	return NewClient(r.store.Identity(pki.Operator, "admin"), []netip.Addr{node.Addr}), node.Identity
+}
+
+// lonelyRig is a store whose controllers the test starts and stops.
+func lonelyRig(t *testing.T) (r rig, controllerDir string) {
+	t.Parallel()
+	r, controllerDir = rig{T: t, store: storetest.Start(t)}, t.TempDir()
+	must.Do(t, r.store.Authority.Issue(controllerDir, pki.Controller, "c0"))
+	return r, controllerDir
+}
+
+// joinAndRevoke returns the directory of a revoked operator. No controller runs afterwards.
+func (r rig) joinAndRevoke(controllerDir string) (stolen string) {
+	ctx, stop := context.WithCancel(r.Context())
+	defer stop()
+	operator, _ := r.serve(ctx, controllerDir)
+	dana := pki.Peer{Role: pki.Operator, Name: "dana"}
+	stolen = must.Get(r.join(must.Get(operator.Invite(ctx, dana, time.Hour)), dana.Name))
+	must.Do(r, operator.Revoke(ctx, dana, false))
+	return stolen
+}
+
+func TestAMemberRemembersARevocationThroughAWipeWithNoController(t *testing.T) {
+	r, dir := lonelyRig(t)
+	stolen := r.joinAndRevoke(dir)
+	r.await(func() error {
+		member := must.Get(pki.Load(r.store.CertsDir()))
+		if must.Do(t, member.RecallRevocations(r.store.CertsDir())); len(member.Revocations()) == 0 {
+			return errors.New("the member has not written the revocation to its disk")
+		}
+		return nil
+	})
+	r.store.Wipe()
+	if r.isAdmitted(stolen) {
+		t.Error("the wiped store admits a revoked operator")
+	}
+}
+
+func TestARestartedControllerGivesItsRevocationsToAStoreOnNewMachines(t *testing.T) {
+	r, dir := lonelyRig(t)
+	stolen := r.joinAndRevoke(dir)
+	r.store.Replace()
+	r.serve(t.Context(), dir)
+	r.awaitRefusal(stolen)
+}
+
+func TestANewDaemonKnowsTheRevocationsBeforeItReachesTheStore(t *testing.T) {
+	r := newRig(t)
+	must.Do(t, r.operator.Revoke(t.Context(), pki.Peer{Role: pki.Operator, Name: "dana"}, true))
+	dir := must.Get(r.join(r.token(pki.Host, "", time.Hour), "r0h0"))
+	id := must.Get(pki.Load(dir))
+	if must.Do(t, id.RecallRevocations(dir)); len(id.Revocations()) != 1 {
+		t.Errorf("the new host knows of %v", id.Revocations())
+	}
+
+	must.Do(t, must.Get(pki.NewAuthority()).Issue(dir, pki.Host, "r0h0"))
+	id = must.Get(pki.Load(dir))
+	if must.Do(t, id.RecallRevocations(dir)); len(id.Revocations()) != 0 {
+		t.Errorf("the host took %v to another cluster", id.Revocations())
+	}
+}
+
+// The certificate is of a later generation, and no machine is left that knows why.
+func TestRevokeHoldsThoughEverybodyHasForgottenAnEarlierOne(t *testing.T) {
+	r := newRig(t)
+	host := pki.Peer{Role: pki.Host, Name: "r0h0"}
+	for _, generation := range []int{1, 7, int(time.Now().UnixMilli()) - 1} {
+		host.Name = fmt.Sprint("h", generation)
+		stolen, key := t.TempDir(), pki.NewRequest()
+		must.Do(t, key.Save(stolen, must.Get(r.store.Authority.Sign(pki.Grant{Peer: host, Generation: generation}, key.PublicKey()))))
+		must.Do(t, r.operator.Revoke(t.Context(), host, true))
+		r.awaitRefusal(stolen)
+	}
+}
+
+func TestNoCertificateIsIssuedThatCouldNotBeRevoked(t *testing.T) {
+	r := newRig(t)
+	forger := r.store.Identity(pki.Operator, "eve")
+	forger.Distrust(pki.Revocations{"operator mallory": math.MaxInt})
+	direct := ledger.Open(forger, r.store.Addrs)
+	defer direct.Close()
+	must.Do(t, direct.Revoke(t.Context(), pki.Peer{Role: pki.Viewer, Name: "anybody"})) // which writes all that she distrusts
+
+	if _, err := r.join(r.token(pki.Operator, "mallory", time.Hour), "mallory"); err == nil {
+		t.Error("an operator got a certificate of the last generation, which no revocation can end")
+	}
+}
+
+func (r rig) await(check func() error) {
+	r.Helper()
+	ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
+	defer cancel()
+	must.Do(r, wait.Until(ctx, check))
+}
+
+func (r rig) awaitRefusal(dir string) {
+	r.Helper()
+	r.await(func() error {
+		if r.isAdmitted(dir) {
+			return fmt.Errorf("the store still admits %s", must.Get(pki.Load(dir)).Peer)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,25 @@
+# Bug 32: revocations are forgotten with the store
+
+**State:** fixed.
+
+**How it showed.** After a wipe or a restore, the store admitted a revoked operator at once, with the right to write everything. And if a holder had been
+revoked and had joined again before the wipe, `ferry revoke` succeeded and left its certificate working.
+
+**The cause.** Revocations were only in the store and in the daemons' memory, and nothing wrote them back. A revocation counted on from the highest
+generation that was remembered, so a missing record was taken for proof that there had been none.
+
+**The fix.**
+
+- Each daemon keeps the revocations that it hears of in `revoked.json`, beside its certificate and away from the store's data. `ferry revoke` answers once the
+  controller has synced that file. A machine that joins is given the list.
+- A store member tells its clients all that it remembers, even before it serves. Each controller writes what the store lacks back into it.
+- A revocation raises the generation to at least the time in milliseconds. So it passes an earlier one that every machine has forgotten, unless the clock has
+  also gone back. A wrong clock can do no harm otherwise: the generation still rises by one at least.
+- No certificate is issued in a generation so high that the next would overflow. An operator could have written such a generation into the store.
+
+**The cost.** One small synced write on every daemon for each revocation. A false revocation by an intruder no longer goes away with a restore; the runbook
+says how to remove it.
+
+**The tests,** in `pki/enroll`: `TestARevocationOutlastsTheStoresDisks`, `TestRevokeHoldsAfterTheStoreHasForgottenAnEarlierOne`,
+`TestAMemberRemembersARevocationThroughAWipeWithNoController`, `TestARestartedControllerGivesItsRevocationsToAStoreOnNewMachines`,
+`TestANewDaemonKnowsTheRevocationsBeforeItReachesTheStore`, `TestRevokeHoldsThoughEverybodyHasForgottenAnEarlierOne` and `TestNoCertificateIsIssuedThatCouldNotBeRevoked`.
