@@ -49,8 +49,12 @@ func TestReissuingNeverAdmitsARevokedHolderOrAStranger(t *testing.T) {
 		path := filepath.Join(certs, pki.IdentityFile)
 		return must.Get(tls.LoadX509KeyPair(path, path)).Leaf.Subject.SerialNumber
 	}
-	for _, want := range []string{"0", "1"} {
+	for _, first := range []bool{true, false} {
 		expect(t, 0, "join "+r.token("--role viewer --name dana")+" --dir "+dir)
+		want := generation()
+		if first != (want == "0") {
+			t.Errorf("dana has joined in generation %s, and only her first is 0", want)
+		}
 		r.expect(0, "revoke viewer dana")
 		expire(authority, certs)
 		expect(t, 0, "reissue "+certs+" --authority "+authority, "stays revoked")

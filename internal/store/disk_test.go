@@ -203,7 +203,7 @@ func TestTheStoreGoesOnWithoutARevokedMember(t *testing.T) {
 			// It comes back with a new certificate, as after `ferry join`.
 			c.kill(revoked)
 			request := pki.NewRequest()
-			certificate := must.Get(c.authority.Sign(pki.Grant{Peer: holder, Generation: 1}, request.PublicKey()))
+			certificate := must.Get(c.authority.Sign(pki.Grant{Peer: holder, Generation: must.Get(c.ledger.Revocations(t.Context())).Generation(holder)}, request.PublicKey()))
 			must.Do(t, request.Save(c.path("certs", revoked), certificate))
 			c.start(revoked)
 			c.settle()
