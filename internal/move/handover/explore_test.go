@@ -61,8 +61,9 @@ type bug struct {
 	source      func(*Source, Event) []Action
 	destination func(*Destination, Event) []Action
 
-	unsealed bool // a domain's keeper lets go while libvirt still has its job
-	hasty    bool // a new agent takes an open gate for proof that the guest has run
+	hasty     bool // a new agent takes an open gate for proof that the guest has run
+	unsealed  bool // a domain's keeper lets go before it has stopped QEMU
+	closesJob bool // it closes libvirt's job instead of stopping QEMU
 }
 
 // asIfOfPause makes a word about an earlier pause pass for one about this one.
@@ -343,7 +344,9 @@ func (s *stepper) copier(i int) {
 				w.retries++
 			}
 			h.gate, h.role, h.source = fleet.Paused, releasing, intern(NewSource(opened, int(h.pause)))
-			h.jobOpen = s.bounds.domain
+			if s.bounds.domain {
+				h.job = jobOpen
+			}
 			if other.in(h.move) && other.gate != "" && other.destination.value().Stage() == DestinationCopying {
 				other.fresh = true // in any other stage the copy takes no pages
 			}

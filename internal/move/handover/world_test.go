@@ -72,8 +72,7 @@ type host struct {
 
 	starting bool // the gate is open, and the hypervisor has yet to run the guest for the first time
 
-	// In libvirt: it has the job of a migration open for the paused guest, and may resume that guest at any time.
-	jobOpen bool
+	job job // in libvirt
 
 	// In the agent, and lost with it:
 	role        role
@@ -257,7 +256,7 @@ func (w *world) run(i int) {
 		w.fail("%s runs an old copy", hostNames[i])
 	}
 	h.gate, other.fresh = fleet.Running, false
-	h.jobOpen = false
+	h.job = noJob
 }
 
 func (w *world) destroy(i int) {
@@ -273,6 +272,7 @@ func (w *world) destroy(i int) {
 		w.fail("%s destroyed the only copy", hostNames[i])
 	}
 	h.gate, h.label, h.fresh = "", 0, false
+	h.job = noJob
 }
 
 func (w *world) advertise(i int, sequence uint32) {
@@ -332,7 +332,7 @@ func (w *world) restart(i int, bug bug) {
 	h := &w.hosts[i]
 	w.forgot = w.forgot || h.discarded != 0
 	w.lostPower = w.lostPower || h.role == arriving && h.gate == "" // neither the copy nor its agent is left
-	*h = host{gate: h.gate, label: h.label, fresh: h.fresh, starting: h.starting, jobOpen: h.jobOpen}
+	*h = host{gate: h.gate, label: h.label, fresh: h.fresh, starting: h.starting, job: h.job}
 	label := h.label.value()
 	if h.starting {
 		if !bug.hasty {

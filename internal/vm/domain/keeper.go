@@ -1,6 +1,7 @@
 package domain
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -44,10 +45,11 @@ type domainKeeper struct {
 	qemu     int  // a pidfd, or -1
 	qemuGone bool // it has exited
 
-	sending  *sending                   // nil unless libvirt may be sending the guest
-	backlogs map[fleet.MAC]*tap.Backlog // from the start of sending until the guest runs again
-	inbound  *os.File                   // the stream, while a staged copy is being loaded
-	staging  bool                       // a request is filling the staged copy
+	sending   *sending                   // nil unless libvirt may be sending the guest
+	hangUpJob context.CancelFunc         // from the start of sending until libvirt's job has ended
+	backlogs  map[fleet.MAC]*tap.Backlog // from the start of sending until the guest runs again
+	inbound   *os.File                   // the stream, while a staged copy is being loaded
+	staging   bool                       // a request is filling the staged copy
 
 	ended   string         // why, once the copy has
 	holders sync.WaitGroup // the agents that are yet to be told of that
@@ -86,6 +88,7 @@ func keep(f files) error {
 	}()
 
 	why := k.tend()
+	k.closeJob()
 	config.Autostarts.remove(spec) // the flag is back, or belongs to the copy on another host
 	os.Remove(f.socket())
 	if err := os.Remove(f.note()); err != nil {

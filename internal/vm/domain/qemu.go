@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -26,6 +27,25 @@ func findProcess(pid int) (process, error) {
 	}
 	stat, err := found.Stat()
 	return process{pid, stat.Starttime}, err
+}
+
+// isStopped reports whether a signal has stopped the main thread, which is the one that obeys libvirt.
+func (p process) isStopped() bool {
+	found, err := procfs.NewProc(p.Pid)
+	if err != nil {
+		return false
+	}
+	stat, err := found.Stat()
+	return err == nil && stat.State == "T"
+}
+
+// isToldToEnd reports whether a SIGTERM waits for a stopped process.
+func (p process) isToldToEnd() bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid)) // it may have ended
+	_, line, _ := strings.Cut(string(status), "\nShdPnd:")
+	var pending uint64
+	_, _ = fmt.Sscanf(line, "%x", &pending) // likewise
+	return pending&(1<<(unix.SIGTERM-1)) != 0
 }
 
 // open returns a pidfd, or os.ErrProcessDone.

@@ -16,11 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// This file is the keeper's part in sending a domain away.
-//
-// For as long as libvirt has its job open, it resumes the guest by itself when anything goes wrong,
-// even after the last byte, and even as it restarts. So a copy is released only once it is sealed:
-// the job has been closed without its last phase, and libvirt has forgotten it.
+// This file is the keeper's part in sending a domain away, until the copy is sealed. See seal.go.
 
 // A sending is one attempt. The keeper's lock guards it.
 type sending struct {
@@ -28,7 +24,7 @@ type sending struct {
 	daemon *libvirt.Conn // the keeper's, on which the events come
 	limits Limits
 
-	ctx    context.Context // ends when the attempt fails, and cuts the job's connection
+	ctx    context.Context // ends when the attempt fails
 	cancel context.CancelFunc
 	stream *os.File
 
@@ -96,7 +92,9 @@ func (k *domainKeeper) openSending(agent *ipc.Conn, q request) (*sending, note, 
 }
 
 func (k *domainKeeper) sendAndSeal(s *sending, n note) error {
-	job, err := n.Config.Daemon.Dial(s.ctx)
+	ctx, hangUp := context.WithCancel(context.Background())
+	keepOpen := context.AfterFunc(s.ctx, hangUp)
+	job, err := n.Config.Daemon.Dial(ctx)
 	if err != nil {
 		return err
 	}
@@ -108,15 +106,41 @@ func (k *domainKeeper) sendAndSeal(s *sending, n note) error {
 	if err := k.watchFrames(n); err != nil {
 		return err
 	}
+	if err := job.Anchor(n.handle()); err != nil {
+		return err
+	}
+	// From here on the guest may be paused, and only callOff or endSealed may end the job.
+	if !keepOpen() {
+		return s.ctx.Err()
+	}
+	k.update(func() { k.hangUpJob = hangUp })
+	sealed := make(chan error, 1)
+	go func() { sealed <- k.performAndSeal(s, job, n, cookie) }()
+	select {
+	case err := <-sealed:
+		return err
+	case <-s.ctx.Done():
+		return s.ctx.Err()
+	}
+}
+
+func (k *domainKeeper) performAndSeal(s *sending, job *libvirt.Conn, n note, cookie []byte) error {
 	if err := k.perform(s, job, n.handle(), cookie); err != nil {
 		return err
 	}
-	job.Close()
+	var eventIsLate bool
 	k.update(func() {
-		k.notePause(s) // in case its event is late
+		eventIsLate = s.deadline.IsZero()
+		k.notePause(s)
 		k.tell(s, News{Sent: true})
 	})
-	if err := seal(s.ctx, s.daemon, n.handle()); err != nil {
+	if eventIsLate && len(n.TAPs) > 0 {
+		// QEMU must read a decoy before it is stopped. It has, once it has answered any question.
+		if _, err := job.DomainMigrateGetMaxDowntime(n.handle(), 0); err != nil {
+			return err
+		}
+	}
+	if err := k.seal(s, job, n); err != nil {
 		return err
 	}
 	k.update(func() { s.sealed = true })
@@ -249,6 +273,7 @@ func (k *domainKeeper) perform(s *sending, job *libvirt.Conn, domain virt.Domain
 		return err
 	}
 	defer listener.Close()
+	defer context.AfterFunc(s.ctx, func() { listener.Close() })() // which removes the path before the next attempt's
 	go func() {
 		if conn, err := listener.AcceptUnix(); err == nil {
 			defer conn.Close()
@@ -300,7 +325,7 @@ func (k *domainKeeper) hearWhileSending(s *sending, event virt.DomainEventLifecy
 
 // notePause starts the watchdog. The caller holds the lock.
 func (k *domainKeeper) notePause(s *sending) {
-	if !s.deadline.IsZero() {
+	if !s.deadline.IsZero() || s.failure != nil {
 		return
 	}
 	now := time.Now()
@@ -316,21 +341,4 @@ func (k *domainKeeper) notePause(s *sending) {
 	for _, device := range k.note.TAPs {
 		_ = device.FeedDecoys() // without them, one frame may be lost
 	}
-}
-
-// seal returns once libvirt has forgotten the job whose connection has been closed, and the guest
-// is still paused. All of it is asked on one connection, so libvirt has not restarted meanwhile.
-func seal(ctx context.Context, daemon *libvirt.Conn, domain virt.Domain) error {
-	for hasJob := true; hasJob; {
-		var err error
-		hasJob, err = daemon.HasJob(domain)
-		if err := errors.Join(err, ctx.Err()); err != nil {
-			return err
-		}
-	}
-	status, err := daemon.Status(domain)
-	if err == nil && status != libvirt.PausedForMove {
-		err = errors.New("libvirt has resumed the guest")
-	}
-	return err
 }

@@ -145,6 +145,11 @@ func (k *domainKeeper) keepPaused(now situation) error {
 // pay does one step of what a move owes a domain whose gate is open. The guest comes first.
 func (k *domainKeeper) pay(now situation) error {
 	daemon, domain := now.daemon, now.handle()
+	if now.Owed.Abort {
+		if err := k.callOff(now); err != nil {
+			return err
+		}
+	}
 	switch {
 	case daemon == nil:
 		return libvirt.ErrNoAnswer
@@ -254,19 +259,23 @@ func (k *domainKeeper) endCopy(now situation) error {
 	if now.daemon == nil {
 		return libvirt.ErrNoAnswer
 	}
-	if err := saveDefinition(now.daemon, now.note); err != nil {
+	if err := now.Config.keepDeparted(now.daemon, now.Spec); err != nil {
 		return err
 	}
 	return now.daemon.Undefine(now.handle())
 }
 
-// endQEMU ends a paused QEMU whose guest runs on another host, or may.
+// endQEMU ends a paused QEMU whose guest runs on another host, or may. A released one is sealed, unless a
+// keeper of Ferry 0.1 sent it.
 //
 // When a QEMU is destroyed, libvirt gives its files back to root, under the feet of the other copy. So
 // one that shares files is ended as the last phase of a migration. That opens a job for a moment, and a
 // libvirt that restarts then would resume the guest. The other copy's locks on those files refuse that,
 // and the keeper does not wait to see: once the job may be open, any failure has QEMU killed.
 func (k *domainKeeper) endQEMU(now situation) error {
+	if now.Gate == fleet.Released && now.QEMU.isStopped() {
+		return k.endSealed(now)
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), libvirt.CallTimeout)
 	defer cancel()
 	daemon, err := now.Config.Daemon.Dial(ctx)
@@ -298,17 +307,26 @@ func (k *domainKeeper) undefineIfBrought(now situation) error {
 	return now.daemon.Undefine(now.handle())
 }
 
-func saveDefinition(daemon *libvirt.Conn, n note) error {
-	text, err := daemon.DomainGetXMLDesc(n.handle(), virt.DomainXMLInactive|virt.DomainXMLSecure)
-	if virt.IsNotFound(err) || n.Config.Departed == "" {
+// keepDeparted saves what libvirt is about to forget of a domain, in case its destination is lost.
+func (c Config) keepDeparted(daemon *libvirt.Conn, vm fleet.Spec) error {
+	text, err := daemon.DomainGetXMLDesc(libvirt.Handle(vm.Name, vm.Domain.UUID), virt.DomainXMLInactive|virt.DomainXMLSecure)
+	if virt.IsNotFound(err) || c.Departed == "" {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
 	// A full disk must not keep the definition on this host, where it could be started a second time.
-	if os.MkdirAll(n.Config.Departed, 0o700) == nil {
-		_ = durable.WriteFile(filepath.Join(n.Config.Departed, n.Spec.Name+".xml"), []byte(text))
+	if os.MkdirAll(c.Departed, 0o700) != nil {
+		return nil
+	}
+	path := filepath.Join(c.Departed, vm.Name)
+	_ = durable.WriteFile(path+".xml", []byte(text))
+	states, _ := filepath.Glob(filepath.Join(libvirt.TPMState(vm.Domain.UUID), "*", "*.permall")) // the pattern is well formed
+	for _, state := range states {
+		if contents, err := os.ReadFile(state); err == nil {
+			_ = durable.WriteFile(path+"."+filepath.Base(state), contents)
+		}
 	}
 	return nil
 }

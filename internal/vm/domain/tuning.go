@@ -19,6 +19,12 @@ const (
 	// retryInterval is the first rest after libvirt has failed to follow the gate. A paused guest may be waiting.
 	retryInterval = 2 * time.Millisecond
 
+	// stopInterval is how often a QEMU that has been sent SIGSTOP is looked at. Its guest is paused.
+	stopInterval = 50 * time.Microsecond
+
+	// confirmWait is how long libvirt has to begin ending a sealed copy, before the keeper kills its QEMU anyway.
+	confirmWait = 3 * time.Second
+
 	// redialInterval is how often a daemon or a keeper that is away is tried.
 	redialInterval = 50 * time.Millisecond
 

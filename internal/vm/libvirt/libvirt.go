@@ -31,7 +31,7 @@ var ErrNoAnswer = errors.New("libvirt does not answer")
 type Conn struct {
 	*virt.Libvirt
 	daemon Daemon
-	socket net.Conn
+	socket *socket
 }
 
 // Dial connects to the daemon. When ctx ends the connection is cut, and every call on it fails.
@@ -39,10 +39,11 @@ func (d Daemon) Dial(ctx context.Context) (*Conn, error) {
 	if d == "" {
 		return nil, errors.New("the agent leaves libvirt alone; name its socket with --libvirt")
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "unix", string(d))
+	conn, err := new(net.Dialer).DialContext(ctx, "unix", string(d))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w (start libvirtd, or name its socket with the agent's --libvirt)", ErrNoAnswer, err)
 	}
+	socket := &socket{UnixConn: conn.(*net.UnixConn)}
 	context.AfterFunc(ctx, func() { socket.Close() })
 	c := &Conn{Libvirt: virt.NewWithDialer(dialers.NewAlreadyConnected(socket)), daemon: d, socket: socket}
 	if err := c.ConnectToURI(virt.QEMUSystem); err != nil {
@@ -102,12 +103,13 @@ func (c *Conn) HasJob(domain virt.Domain) (bool, error) {
 func (c *Conn) Undefine(domain virt.Domain) error {
 	persistent, err := c.DomainIsPersistent(domain)
 	if virt.IsNotFound(err) || err == nil && persistent == 0 {
-		return nil
+		return SyncDefinitions() // the daemon may just have removed it
 	}
 	if err != nil {
 		return err
 	}
-	if err := c.DomainUndefineFlags(domain, virt.DomainUndefineKeepNvram|virt.DomainUndefineKeepTpm); err != nil {
+	const flags = virt.DomainUndefineKeepNvram | virt.DomainUndefineKeepTpm | virt.DomainUndefineSnapshotsMetadata | virt.DomainUndefineCheckpointsMetadata
+	if err := c.DomainUndefineFlags(domain, flags); err != nil {
 		return err
 	}
 	return SyncDefinitions()

@@ -1,6 +1,7 @@
 package libvirt
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 
@@ -27,6 +28,14 @@ type Offer struct {
 
 // Begin opens the source's job. It fails if libvirt or QEMU knows a reason why the domain cannot move.
 func (c *Conn) Begin(domain virt.Domain) (offer Offer, err error) {
+	offer.Cookie, offer.Running, err = c.DomainMigrateBegin3Params(domain, nil, uint32(migration))
+	if err != nil {
+		return offer, err
+	}
+	// What is read from here on stays true, since the job holds changes back.
+	if err := c.checkRecords(domain); err != nil {
+		return offer, err
+	}
 	persistent, err := c.DomainIsPersistent(domain)
 	if err != nil {
 		return offer, err
@@ -36,10 +45,6 @@ func (c *Conn) Begin(domain virt.Domain) (offer Offer, err error) {
 		if err != nil {
 			return offer, err
 		}
-	}
-	offer.Cookie, offer.Running, err = c.DomainMigrateBegin3Params(domain, nil, uint32(migration))
-	if err != nil {
-		return offer, err
 	}
 	running, err := Parse(offer.Running)
 	if err != nil {
@@ -59,13 +64,26 @@ func (c *Conn) CheckMovable(domain virt.Domain) error {
 	if err := definition.CheckMovable(); err != nil {
 		return err
 	}
-	if snapshots, err := c.DomainSnapshotNum(domain, 0); err == nil && snapshots > 0 {
-		return fmt.Errorf("%s has snapshots, whose records would stay behind on its host; delete them with `virsh snapshot-delete`", domain.Name)
+	if err := c.checkRecords(domain); err != nil {
+		return err
 	}
 	if _, _, err := c.DomainMigrateBegin3Params(domain, nil, uint32(migration&^virt.MigrateChangeProtection)); err != nil {
 		return fmt.Errorf("libvirt will not move %s: %w", domain.Name, err)
 	}
 	return nil
+}
+
+// checkRecords fails if libvirt keeps records of the domain that a move would not carry.
+func (c *Conn) checkRecords(domain virt.Domain) error {
+	snapshots, snapshotsErr := c.DomainSnapshotNum(domain, 0)
+	_, checkpoints, checkpointsErr := c.DomainListAllCheckpoints(domain, 0, 0)
+	switch {
+	case snapshots > 0:
+		return fmt.Errorf("%s has snapshots, whose records would stay behind on its host; delete them with `virsh snapshot-delete`", domain.Name)
+	case checkpoints > 0:
+		return fmt.Errorf("%s has checkpoints, whose records a move would lose; delete them with `virsh checkpoint-delete`, and make its next backup a full one", domain.Name)
+	}
+	return errors.Join(snapshotsErr, checkpointsErr)
 }
 
 // Prepare starts the destination's QEMU, which then waits for its stream at a loopback address.
@@ -100,6 +118,19 @@ func (c *Conn) Finish(domain virt.Domain) error {
 	_, _, err := c.DomainMigrateFinish3Params([]virt.TypedParam{text("destination_name", domain.Name)}, nil, uint32(migration&^virt.MigrateChangeProtection), 0)
 	return err
 }
+
+// ConfirmFailure ends a job that is Performed, and has libvirt resume the guest. Any connection will do.
+func (c *Conn) ConfirmFailure(domain virt.Domain) error {
+	return c.DomainMigrateConfirm3Params(domain, nil, nil, uint32(migration), 1)
+}
+
+// ConfirmMoved ends such a job, its QEMU, the domain's definition and the state of its TPM on this host.
+func (c *Conn) ConfirmMoved(domain virt.Domain) error {
+	return c.DomainMigrateConfirm3Params(domain, nil, nil, uint32(migration|virt.MigrateUndefineSource), 0)
+}
+
+// TPMState is the directory in which the daemon keeps the state of a domain's TPM, if it has one.
+func TPMState(uuid string) string { return "/var/lib/libvirt/swtpm/" + uuid }
 
 // EndAsMoved ends a paused domain whose guest is on another host. Unlike destroying it, that leaves
 // the owners of its shared files alone. Warning: if the connection is lost midway, libvirt may resume the guest.

@@ -1,0 +1,108 @@
+package domain
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	virt "github.com/digitalocean/go-libvirt"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file keeps a source that has been sent from running, and from being changed.
+//
+// libvirt's job is its lock on the domain: a command that comes during a move waits for the job's end,
+// and would then act on the paused copy. So the job stays open until the guest runs again or the copy has
+// ended. But a libvirt that restarts with a job open may resume the guest. So the copy is released only
+// once it is sealed: its QEMU's process is stopped, and obeys nobody.
+
+// seal stops QEMU's process, and then checks that libvirt has left the guest paused. That is asked on
+// the job's connection, so libvirt has not restarted meanwhile.
+func (k *domainKeeper) seal(s *sending, job *libvirt.Conn, n note) error {
+	k.mu.Lock()
+	err := s.failure // after which nobody would let the process go on
+	if err == nil {
+		err = k.signal(unix.SIGSTOP)
+	}
+	k.mu.Unlock()
+	for err == nil && !n.QEMU.isStopped() {
+		ipc.Poll(nil, stopInterval)
+		err = s.ctx.Err()
+	}
+	if err != nil {
+		return err
+	}
+	status, err := job.Status(n.handle())
+	if err == nil && status != libvirt.PausedForMove {
+		err = errors.New("libvirt has resumed the guest")
+	}
+	return err
+}
+
+func (k *domainKeeper) signal(signal unix.Signal) error {
+	return unix.PidfdSendSignal(k.qemu, signal, nil, 0)
+}
+
+// callOff ends the job of a move that has failed. libvirt resumes the guest in that job, and so before it
+// obeys any command that has been waiting.
+func (k *domainKeeper) callOff(now situation) error {
+	_ = k.signal(unix.SIGCONT) // fails only if QEMU has ended
+	if now.daemon == nil {
+		return libvirt.ErrNoAnswer
+	}
+	switch now.Config.Daemon.Phase(now.Spec.Name) {
+	case libvirt.Performing:
+		return errors.Join(errors.New("libvirt has yet to stop sending"), now.daemon.DomainAbortJob(now.handle()))
+	case libvirt.Performed:
+		_ = now.daemon.ConfirmFailure(now.handle()) // a libvirt that has restarted has no job, and makeRun finds out
+	}
+	if k.closeJob() {
+		return nil
+	}
+	if err := now.daemon.DropAnchor(now.handle()); !errors.As(err, new(virt.Error)) { // a libvirt that refuses holds none
+		return err
+	}
+	return nil
+}
+
+// closeJob reports whether the job's connection was this keeper's.
+func (k *domainKeeper) closeJob() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.hangUpJob == nil {
+		return false
+	}
+	k.hangUpJob()
+	k.hangUpJob = nil
+	return true
+}
+
+// endSealed ends a sealed copy in the job that sent it. libvirt removes the definition in the same step, so
+// a command that has been waiting fails. QEMU never runs again: it is killed once libvirt has told it to end,
+// or if libvirt is not there to do so.
+func (k *domainKeeper) endSealed(now situation) error {
+	ctx, hangUp := context.WithTimeout(context.Background(), libvirt.CallTimeout)
+	defer hangUp()
+	confirmed := make(chan struct{})
+	go func() {
+		defer close(confirmed)
+		daemon, err := now.Config.Daemon.Dial(ctx)
+		if err == nil && now.Config.keepDeparted(daemon, now.Spec) == nil {
+			_ = daemon.ConfirmMoved(now.handle()) // endCopy does what is left
+		}
+	}()
+	// A query that waits for the stopped QEMU holds libvirt up, too.
+	for until := time.Now().Add(confirmWait); !now.QEMU.isToldToEnd() && time.Now().Before(until); {
+		select {
+		case <-confirmed:
+			return k.signal(unix.SIGKILL)
+		case <-time.After(retryInterval):
+		}
+	}
+	err := k.signal(unix.SIGKILL)
+	<-confirmed
+	return err
+}

@@ -1,0 +1,120 @@
+package libvirt
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+	"syscall"
+
+	virt "github.com/digitalocean/go-libvirt"
+	"golang.org/x/sys/unix"
+)
+
+// This file lets a source's job outlast the process that began it.
+//
+// The daemon ends a job when its connection closes, and asks QEMU something as it does so, in the one
+// thread that serves all its clients. If that QEMU is stopped, the whole daemon hangs.
+
+// A Phase is how far a source's job has come, in the daemon's own word.
+type Phase string
+
+const (
+	Performing Phase = "perform3"      // a call of Perform has yet to return
+	Performed  Phase = "perform3_done" // QEMU has sent the whole guest, and the job waits for Confirm
+)
+
+var phaseInStatus = regexp.MustCompile(`<job [^>]*async='migration out'[^>]* phase='(\w+)'`)
+
+// Phase is empty unless the domain is being sent away. It reads the daemon's file, since no call tells.
+func (d Daemon) Phase(name string) Phase {
+	status, _ := os.ReadFile(filepath.Join(d.pidFiles(), name+".xml")) // the domain may have ended
+	if match := phaseInStatus.FindSubmatch(status); match != nil {
+		return Phase(match[1])
+	}
+	return ""
+}
+
+// anchorName is that under which the daemon keeps a job's connection, among a domain's open files.
+const anchorName = "ferry-job"
+
+// Anchor gives the daemon this end of the connection to hold, so that it stays open if this process dies.
+// It ends with Close, with DropAnchor, with the domain or with the daemon.
+func (c *Conn) Anchor(domain virt.Domain) error {
+	if err := c.associate(domain, c.socket); err != nil {
+		return fmt.Errorf("give libvirt the connection of its job to hold: %w (Ferry needs libvirt 9.0 or later)", err)
+	}
+	return nil
+}
+
+// DropAnchor closes a connection that a dead process has anchored, by giving the daemon another file in its place.
+func (c *Conn) DropAnchor(domain virt.Domain) error {
+	nothing, err := os.Open(os.DevNull)
+	if err != nil {
+		return err
+	}
+	defer nothing.Close()
+	return c.associate(domain, nothing)
+}
+
+func (c *Conn) associate(domain virt.Domain, file syscall.Conn) error {
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	copied := -1
+	if err := raw.Control(func(fd uintptr) { copied, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); err != nil {
+		return err
+	}
+	if err != nil {
+		return os.NewSyscallError("dup", err)
+	}
+	defer unix.Close(copied)
+	c.socket.associating.Lock()
+	defer c.socket.associating.Unlock()
+	c.socket.passed = copied
+	return c.DomainFdAssociate(domain, anchorName, 0)
+}
+
+// A socket adds a file to the call that associates one with a domain. The library cannot.
+type socket struct {
+	*net.UnixConn
+
+	associating sync.Mutex // held for the whole of that call
+	passed      int
+}
+
+// These are from libvirt's protocol. A packet begins with seven words: its length, program, version, procedure, type, serial and status.
+const (
+	remoteProgram      = 0x20008086
+	associateProcedure = 443
+	callWithFiles      = 4
+	headerSize         = 7 * 4
+)
+
+// Write is given a short packet whole.
+func (s *socket) Write(packet []byte) (int, error) {
+	word := func(i int) uint32 { return binary.BigEndian.Uint32(packet[4*i:]) }
+	if len(packet) < headerSize || word(0) != uint32(len(packet)) || word(1) != remoteProgram || word(3) != associateProcedure {
+		return s.UnixConn.Write(packet)
+	}
+	const oneFile = "\x00\x00\x00\x01"
+	call := slices.Concat(packet[:headerSize], []byte(oneFile), packet[headerSize:])
+	binary.BigEndian.PutUint32(call, uint32(len(call)))
+	binary.BigEndian.PutUint32(call[4*4:], callWithFiles)
+	if _, err := s.UnixConn.Write(call); err != nil {
+		return 0, err
+	}
+	_, _, err := s.WriteMsgUnix([]byte{0}, unix.UnixRights(s.passed), nil)
+	return len(packet), err
+}
+
+// Close ends the connection even if it is anchored.
+func (s *socket) Close() error {
+	_ = s.CloseWrite() // fails only if it has ended
+	return s.UnixConn.Close()
+}
