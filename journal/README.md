@@ -128,6 +128,12 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 
 | Entry | State |
 | --- | --- |
+| [Bug 17: `recover --resume` runs a domain beside one that libvirt has booted](bug-17-autostart-before-settling.md) | Fixed. |
+| [Bug 18: a `virsh` command in mid-copy runs on the sealed source](bug-18-commands-in-a-move.md) | Fixed. |
+| [Bug 19: a domain is committed onto another backing file or a replaced image](bug-19-a-domains-disks.md) | Fixed. |
+| [Bug 20: an emulated domain is committed with other memory](bug-20-emulated-domains.md) | Fixed. |
+| [Bug 21: a host that lost power in a move boots a second copy of a domain](bug-21-leftover-definitions.md) | Fixed. |
+| [Bug 23: a move deletes checkpoints, gives a disk to root, or overwrites the destination's definition](bug-23-what-a-move-destroyed.md) | Fixed. |
 | [Bug 7: `recover --resume` overwrites flushed writes, and starts a second writer](bug-07-resume-on-a-used-disk.md) | Fixed. |
 | [Bug 9: a second VM can write a stopped VM's image](bug-09-one-vm-for-an-image.md) | Fixed. |
 | [Bug 29: a tenant's image reads another tenant's disk as its backing file](bug-29-backing-files.md) | Fixed. |

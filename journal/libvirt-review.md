@@ -34,6 +34,8 @@ Letting a nameless device through would keep DRBD movable, and would let a local
 
 ## What remains
 
+This was the list at release 0.1. See [bugs](README.md#bugs) 17 to 27 for what became of it.
+
 - A host that loses power in a move keeps the domain's definition, with autostart off, and Ferry does not report that. `virsh start` there boots a second copy.
 - **An image that is replaced during the copy is not noticed.** That was reproduced: the move was committed, and the guest read the new file. The disks are compared when a move
   begins, and QEMU opens them again by name at the pause. A check in the pause would come too late, since a source that resumes opens them by name too.

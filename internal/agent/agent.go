@@ -63,6 +63,9 @@ type Config struct {
 	// Libvirt is the daemon whose domains may be adopted. It need not be installed.
 	Libvirt libvirt.Daemon
 
+	// MoveEmulated lets domains move that run without KVM, although QEMU may corrupt them.
+	MoveEmulated bool
+
 	// Run is a directory that need not outlive the host's uptime.
 	Run string
 
@@ -114,13 +117,14 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	measureCompression(node.Metrics, compression)
 	stopNotes := keeper.StopNotes(filepath.Join(node.Data, "stopped"))
 	// Nobody is answered before every copy is accounted for: "I hold no such copy" must be true.
+	domains := domain.Config{
+		Daemon: config.Libvirt, Dir: filepath.Join(config.Run, "domains"), StopNotes: stopNotes, MoveEmulated: config.MoveEmulated,
+		Departed: filepath.Join(node.Data, "departed"), Autostarts: domain.Autostarts(filepath.Join(node.Data, "autostart")), Markers: libvirt.MarkersIn(node.Data),
+	}
 	mover, err := startMover(ctx, node.Identity, storeDialer.HeardFrom, localvm.Config{
 		Self: self, Records: localvm.Records{Ledger: store}, Network: kernelNetwork{kernel}, Routes: routes, Log: node.Log, Compression: compression,
 		Keepers: keeper.Config{Dir: keepersDir, StopNotes: stopNotes, Witness: hooks.WitnessDir(), GuestDirs: config.GuestDirs}, ExternalsDir: externalsDir,
-		Domains: domain.Config{
-			Daemon: config.Libvirt, Dir: filepath.Join(config.Run, "domains"), StopNotes: stopNotes,
-			Departed: filepath.Join(node.Data, "departed"), Autostarts: domain.Autostarts(filepath.Join(node.Data, "autostart")),
-		},
+		Domains:      domains,
 		AttachDomain: kernelNetwork{kernel}.attachDomain,
 		Observe: func(e trace.Event) {
 			metrics.observe(e)
@@ -148,7 +152,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 
 	mux := http.NewServeMux()
 	mux.Handle(agentv1.NewAgentServiceHandler(&api{
-		self: self.Name, vms: mover.vms, sender: mover.sender, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs, libvirt: config.Libvirt,
+		self: self.Name, vms: mover.vms, sender: mover.sender, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs, domains: domains,
 		registration: registration, kernel: kernel, routes: routes, metrics: metrics, log: node.Log,
 	}, connect.WithCompressMinBytes(compressFrom)))
 	return node.Serve(ctx, fleet.AgentPort, relay.Serve(node.Store, daemon.Only(storeDialer.NoteCallers(mux), pki.Controller)))

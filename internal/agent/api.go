@@ -20,9 +20,9 @@ import (
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
+	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
-	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 // api answers the controller. agent.proto says what each call means.
@@ -33,7 +33,7 @@ type api struct {
 	sender       *source.Sender
 	records      localvm.Records
 	guestDirs    guestfile.Dirs
-	libvirt      libvirt.Daemon
+	domains      domain.Config
 	registration *registration
 	kernel       *forwarder.Forwarder
 	routes       *endpoint.Endpoint
@@ -119,6 +119,9 @@ func (a *api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (
 	status.RoutesSince = a.routes.FilledUnder()
 	status.RoutesToOldAddress = a.routes.HasRoutesToOldAddress()
 	status.Spares = a.vms.Spares()
+	for _, leftover := range a.vms.Leftovers() { // last, so that a copy that is given up meanwhile is not missed
+		status.Leftovers = append(status.Leftovers, &agentv1.Leftover{Name: leftover.Name, Uuid: leftover.UUID, Ending: leftover.Ending})
+	}
 	for _, domain := range unmanaged {
 		status.Unmanaged = append(status.Unmanaged, &agentv1.UnmanagedDomain{Name: domain.Name, Uuid: domain.UUID})
 	}
@@ -194,7 +197,7 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 			return reply[agentv1.AdmitResponse](nil, err)
 		}
 		if record.VM.Hypervisor == fleet.Libvirt {
-			err = a.admitDomain(ctx, req.Msg.Needs[name])
+			err = a.admitDomain(ctx, record.VM.Spec, req.Msg.Needs[name])
 		} else {
 			err = keeper.Admit(record.VM.Spec, a.guestDirs)
 		}

@@ -8,15 +8,16 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 func (a *api) DescribeDomains(ctx context.Context, _ *connect.Request[agentv1.DescribeDomainsRequest]) (*connect.Response[agentv1.DescribeDomainsResponse], error) {
 	response := &agentv1.DescribeDomainsResponse{}
-	if len(a.libvirt.Active()) == 0 {
+	if len(a.domains.Daemon.Active()) == 0 {
 		return reply(response, nil) // libvirt need not be installed
 	}
-	domains, err := a.libvirt.Describe(ctx)
+	domains, err := a.domains.Daemon.Describe(ctx)
 	for _, domain := range domains {
 		response.Domains = append(response.Domains, describeDomain(domain))
 	}
@@ -47,7 +48,7 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 			continue
 		}
 		asks.Go(func() {
-			needs, err := a.libvirt.NeedsOf(ctx, libvirt.Handle(name, vm.Spec().Domain.UUID))
+			needs, err := a.domains.NeedsOf(ctx, vm.Spec())
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
@@ -62,10 +63,10 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 }
 
 // admitDomain has no objection if the domain's host has not said what it needs. The move itself will find out.
-func (a *api) admitDomain(ctx context.Context, text []byte) error {
+func (a *api) admitDomain(ctx context.Context, vm fleet.Spec, text []byte) error {
 	var needs libvirt.Needs
 	if json.Unmarshal(text, &needs) != nil {
 		return nil
 	}
-	return a.libvirt.Admit(ctx, needs)
+	return a.domains.Admit(ctx, vm, needs)
 }

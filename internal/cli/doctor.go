@@ -23,7 +23,8 @@ func doctorCommand() *cobra.Command {
 		Short: "Check that this machine can run Ferry, and that its daemons are healthy",
 		Long: `On a host, or on a machine with nothing installed, doctor tests the kernel features that
 Ferry needs, QEMU, KVM and each directory for guests. Such a directory should be on
-storage that other hosts share, and must be mounted so that it loses no write.
+storage that other hosts share, and must be mounted so that it loses no write. On a
+host with libvirt, doctor checks that libvirt obeys Ferry's hook.
 
 For each installed daemon, doctor checks the address, the certificate, the connection
 to the store, and the daemon's own health. For an agent it also sends full-sized

@@ -81,7 +81,7 @@ func recordsOf(hosts []inventory.Host) (records []fleet.Host) {
 	return records
 }
 
-// auditDomains finds the adopted domains that libvirt has started or moved elsewhere.
+// auditDomains finds the adopted domains that libvirt has started or moved elsewhere, and what moves have left of them.
 func (c *Controller) auditDomains() (wrong []*ferryv1.WrongRecord) {
 	for _, h := range c.fleet.Hosts("") {
 		for _, vm := range c.fleet.Strayed(h.Name) {
@@ -89,6 +89,11 @@ func (c *Controller) auditDomains() (wrong []*ferryv1.WrongRecord) {
 				Vm: vm.Name, Problem: fmt.Sprintf("libvirt has the domain %s on %s, but the ledger has it on %s", vm.Name, h.Name, vm.Host),
 				Remedy: fmt.Sprintf("if it is meant to run there: ferry vm adopt %s --at %s; if not, end that copy with virsh", vm.Name, h.Name),
 			})
+		}
+		for _, leftover := range h.Report.Leftovers {
+			if b := inventory.LeftoverBlocker(h.Name, leftover); !leftover.Ending && !h.Report.Silent() {
+				wrong = append(wrong, &ferryv1.WrongRecord{Vm: b.Subject, Problem: b.Reason, Remedy: b.Cure})
+			}
 		}
 	}
 	return wrong

@@ -266,7 +266,7 @@ func (c *Controller) start(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 // has rebooted. Unlike a VM of Ferry's own, it has lost nothing that Ferry held.
 func (c *Controller) reconnect(ctx context.Context, vm fleet.VM) {
 	if vm.Hypervisor == fleet.Libvirt {
-		c.followRestart(ctx, vm)
+		c.followDomain(ctx, vm)
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, reconnectTimeout)

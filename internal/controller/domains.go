@@ -232,6 +232,42 @@ func (c *Controller) adoptAgain(ctx context.Context, t *term, vm inventory.VM, d
 	return nil
 }
 
+// followDomain makes the record of a domain that has no copy follow what its host reports.
+func (c *Controller) followDomain(ctx context.Context, record fleet.VM) {
+	if host, _ := c.fleet.Host(record.Host); host.Report.RunsUnmanaged(record.Name) {
+		c.followRestart(ctx, record)
+	} else if err := c.closeLostMove(ctx, record); err != nil {
+		slog.Debug("cannot yet end the move in which a domain was lost", "vm", record.Name, "error", err)
+	}
+}
+
+// closeLostMove gives a domain that runs nowhere back to its source, where libvirt may then start it.
+func (c *Controller) closeLostMove(ctx context.Context, record fleet.VM) error {
+	ctx, cancel := context.WithTimeout(ctx, followRestartTimeout)
+	defer cancel()
+	ctx, _, err := c.begin(ctx)
+	if err != nil {
+		return err
+	}
+	vm, err := c.currentVM(ctx, record.Name)
+	if err != nil || vm.VM != record || vm.State != ferryv1.Lost || !vm.Move.UnderWay() {
+		return errors.Join(errRecordChanged, err)
+	}
+	if err := errors.Join(c.checkNoCopyRuns(ctx, vm, false), c.checkNotStrayed(record)); err != nil {
+		return err
+	}
+	_, err = c.renew(ctx, record, func(*fleet.VM) {})
+	return err
+}
+
+// checkNotStrayed fails if libvirt runs a domain on the destination of its move, without Ferry.
+func (c *Controller) checkNotStrayed(vm fleet.VM) error {
+	if slices.ContainsFunc(c.fleet.Strayed(vm.Move.To), func(other fleet.VM) bool { return other.Name == vm.Name }) {
+		return errorf(connect.CodeFailedPrecondition, "libvirt has started %s again on %s\n  try: ferry vm delete %[1]s discards the paused copy; then ferry vm adopt %[1]s --at %[2]s", vm.Name, vm.Move.To)
+	}
+	return nil
+}
+
 // followRestart takes back a domain that libvirt has started again on its own host, as after a reboot.
 func (c *Controller) followRestart(ctx context.Context, record fleet.VM) {
 	ctx, cancel := context.WithTimeout(ctx, followRestartTimeout)

@@ -195,6 +195,9 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 				}
 			}
 			blockers = append(blockers, c.fleet.Unmanaged(name)...)
+			for _, leftover := range h.Report.Leftovers {
+				blockers = append(blockers, inventory.LeftoverBlocker(name, leftover))
+			}
 			for _, held := range h.Report.Copies {
 				vm, _ := c.fleet.VM(held.Vm)
 				switch blocker := copyBlocker(target, name, held, vm, c.fleet.Incarnation()); {
@@ -224,6 +227,8 @@ func copyBlocker(target, host string, held *agentv1.Copy, vm fleet.VM, incarnati
 		return blocker("the keeper of %s on %s does not answer, and the VM may run there", `see "A keeper does not answer" in the runbook`)
 	case held.InDoubt:
 		return blocker("%s is in doubt, and %s holds the only copy that is known to exist", "see `ferry recover --help`, recover "+held.Vm+", and drain again")
+	case gate == fleet.Released && settledElsewhere && vm.Hypervisor == fleet.Libvirt:
+		return blocker("%s has left %s, which has yet to give up its definition", "wait a few seconds, and check again")
 	case gate == fleet.Released && settledElsewhere:
 		return nil
 	case gate == fleet.Released:

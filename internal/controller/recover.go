@@ -124,6 +124,9 @@ func (c *Controller) recoverByResuming(ctx context.Context, vm fleet.VM, fenced 
 	if host, _ := c.fleet.Host(vm.Host); host.Report.Silent() {
 		return nil, ownerSilent(vm)
 	}
+	if err := c.checkNotStrayed(vm); err != nil {
+		return nil, err
+	}
 	agent, err := c.fleet.Agent(vm.Host)
 	if err != nil {
 		return nil, err

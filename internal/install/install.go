@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 // Where the files belong on their machine.
@@ -124,6 +125,10 @@ type Node struct {
 	Uplink string `yaml:"uplink,omitempty"`
 
 	GuestDirs guestfile.Dirs `yaml:"guest-dirs,flow,omitempty"`
+
+	// Only ReadHost sets these.
+	Libvirt libvirt.Daemon  `yaml:"-"`
+	Markers libvirt.Markers `yaml:"-"`
 }
 
 // settings is a configuration file. Its keys are the daemon's flags.
@@ -174,7 +179,7 @@ func ReadDaemon(path string) (config daemon.Config, err error) {
 	return config, nil
 }
 
-// ReadHost reads the name, the memory and the directories for guests of the agent that is
+// ReadHost reads the name, the memory, the libvirt and the directories of the agent that is
 // configured in dir. The name is empty if the agent's certificate cannot be read.
 func ReadHost(dir string) (host Node, err error) {
 	file, err := os.ReadFile(ConfigFile(dir, pki.Host))
@@ -185,9 +190,12 @@ func ReadHost(dir string) (host Node, err error) {
 	certs := flags.String("certs", "", "")
 	flags.StringVar(&host.Memory, "memory", "", "")
 	flags.StringSliceVar((*[]string)(&host.GuestDirs), "guest-dirs", guestfile.Default, "")
+	flags.StringVar((*string)(&host.Libvirt), "libvirt", string(libvirt.DefaultDaemon), "")
+	data := flags.String("data", "", "")
 	if err := daemon.ApplyKnown(flags, file); err != nil {
 		return host, fmt.Errorf("read %s: %w", ConfigFile(dir, pki.Host), err)
 	}
+	host.Markers = libvirt.MarkersIn(*data)
 	if id, err := pki.Load(*certs); err == nil {
 		host.Name = id.Name
 	}

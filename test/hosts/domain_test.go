@@ -93,7 +93,8 @@ func (d domainSpec) serial() string { return "/var/log/libvirt/qemu/" + d.name +
 func (s *site) startDomain(address string, d domainSpec) {
 	s.t.Helper()
 	for n := range d.disks {
-		s.on(rig.Storage, "truncate -s 16M %s/%s", rig.Export, d.disk(n))
+		// With libvirt's default settings, Ferry moves only an image that QEMU can write whoever owns it.
+		s.on(rig.Storage, "truncate -s 16M %s/%s; chmod a+rw %[1]s/%[2]s", rig.Export, d.disk(n))
 	}
 	s.on(address, "virsh define /dev/stdin <<'END'\n%s\nEND\nvirsh start %s", d.xml(), d.name)
 }

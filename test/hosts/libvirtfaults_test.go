@@ -26,8 +26,9 @@ var domainFaults = []struct{ name, script string }{
 	{"kill the keeper", `kill -9 $(pgrep -f '^ferry-domain-keeper')`},
 }
 
+// libvirt cannot take back a sealed copy, whose QEMU is stopped.
 const restartLibvirt = `
-	until systemctl reset-failed && systemctl start libvirtd && virsh domstats >/dev/null; do sleep 0.2; done`
+	until systemctl reset-failed && systemctl start libvirtd && { timeout 10 virsh domstats >/dev/null || [ $? = 124 ]; }; do sleep 0.2; done`
 
 func TestADomainRunsOnceWhateverIsKilledInItsMove(t *testing.T) {
 	t.Parallel()

@@ -23,10 +23,17 @@ func TestADomainsDefinitionOutlastsAnEditAndPowerCutsInItsMoves(t *testing.T) {
 	m.on(addressOf[m.here], `running=$(virsh list --name); flagged=$(virsh list --all --autostart --name); [ -z "$running$flagged" ]`)
 	m.here, m.there = m.there, m.here
 	m.awaitAutostart()
-	m.run("ferry audit")
+	m.db.awaitOnlyOn(m.here, m.there)
+	m.until(func() error {
+		_, err := m.try("ferry audit") // which names the definition until the agent has removed its marker
+		return err
+	})
 
 	m.cutSourcesPowerAt(trace.Copying)
-	m.on(addressOf[m.here], "virsh start db")
+	m.until(func() error {
+		_, err := m.tryOn(addressOf[m.here], "virsh start db") // the hook refuses until the ledger shows that the move has ended
+		return err
+	})
 	m.awaitAutostart()
 }
 

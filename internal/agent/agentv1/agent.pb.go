@@ -1158,6 +1158,68 @@ func (x *UnmanagedDomain) GetUuid() string {
 	return ""
 }
 
+// A Leftover is what a move has left of a domain that does not run on the host: a paused QEMU, or a definition.
+type Leftover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Uuid  string                 `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	// Its keeper has only just begun to end it, as after any move.
+	Ending        bool `protobuf:"varint,3,opt,name=ending,proto3" json:"ending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leftover) Reset() {
+	*x = Leftover{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leftover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leftover) ProtoMessage() {}
+
+func (x *Leftover) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
+func (*Leftover) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Leftover) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Leftover) GetUuid() string {
+	if x != nil {
+		return x.Uuid
+	}
+	return ""
+}
+
+func (x *Leftover) GetEnding() bool {
+	if x != nil {
+		return x.Ending
+	}
+	return false
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1166,7 +1228,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1240,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1253,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 type StatusResponse struct {
@@ -1216,14 +1278,15 @@ type StatusResponse struct {
 	// The store's incarnation when the host's table of routes was first filled.
 	RoutesSince string `protobuf:"bytes,31,opt,name=routes_since,json=routesSince,proto3" json:"routes_since,omitempty"`
 	// The route of a VM that runs here leads to an address that the host no longer has.
-	RoutesToOldAddress bool `protobuf:"varint,32,opt,name=routes_to_old_address,json=routesToOldAddress,proto3" json:"routes_to_old_address,omitempty"`
+	RoutesToOldAddress bool        `protobuf:"varint,32,opt,name=routes_to_old_address,json=routesToOldAddress,proto3" json:"routes_to_old_address,omitempty"`
+	Leftovers          []*Leftover `protobuf:"bytes,21,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1298,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1311,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StatusResponse) GetCopies() []*Copy {
@@ -1328,6 +1391,13 @@ func (x *StatusResponse) GetRoutesToOldAddress() bool {
 	return false
 }
 
+func (x *StatusResponse) GetLeftovers() []*Leftover {
+	if x != nil {
+		return x.Leftovers
+	}
+	return nil
+}
+
 type Allowance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DevicesNs     int64                  `protobuf:"varint,1,opt,name=devices_ns,json=devicesNs,proto3" json:"devices_ns,omitempty"`
@@ -1338,7 +1408,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1420,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1433,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Allowance) GetDevicesNs() int64 {
@@ -1399,7 +1469,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1481,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1494,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Copy) GetVm() string {
@@ -1493,7 +1563,7 @@ type NextHopsRequest struct {
 
 func (x *NextHopsRequest) Reset() {
 	*x = NextHopsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1575,7 @@ func (x *NextHopsRequest) String() string {
 func (*NextHopsRequest) ProtoMessage() {}
 
 func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1588,7 @@ func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopsRequest.ProtoReflect.Descriptor instead.
 func (*NextHopsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NextHopsRequest) GetRoutesTo() []string {
@@ -1538,7 +1608,7 @@ type NextHopsResponse struct {
 
 func (x *NextHopsResponse) Reset() {
 	*x = NextHopsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1620,7 @@ func (x *NextHopsResponse) String() string {
 func (*NextHopsResponse) ProtoMessage() {}
 
 func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1633,7 @@ func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopsResponse.ProtoReflect.Descriptor instead.
 func (*NextHopsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NextHopsResponse) GetAddrs() []string {
@@ -1591,7 +1661,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1673,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1686,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Route) GetAddr() string {
@@ -1649,7 +1719,7 @@ type ProfileRequest struct {
 
 func (x *ProfileRequest) Reset() {
 	*x = ProfileRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1731,7 @@ func (x *ProfileRequest) String() string {
 func (*ProfileRequest) ProtoMessage() {}
 
 func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1744,7 @@ func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileRequest.ProtoReflect.Descriptor instead.
 func (*ProfileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProfileRequest) GetVms() []string {
@@ -1694,7 +1764,7 @@ type ProfileResponse struct {
 
 func (x *ProfileResponse) Reset() {
 	*x = ProfileResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1776,7 @@ func (x *ProfileResponse) String() string {
 func (*ProfileResponse) ProtoMessage() {}
 
 func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1789,7 @@ func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileResponse.ProtoReflect.Descriptor instead.
 func (*ProfileResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ProfileResponse) GetProfiles() map[string]*Profile {
@@ -1751,7 +1821,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1833,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1846,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Profile) GetMemory() int64 {
@@ -1871,7 +1941,7 @@ type Bursts struct {
 
 func (x *Bursts) Reset() {
 	*x = Bursts{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1953,7 @@ func (x *Bursts) String() string {
 func (*Bursts) ProtoMessage() {}
 
 func (x *Bursts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1966,7 @@ func (x *Bursts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bursts.ProtoReflect.Descriptor instead.
 func (*Bursts) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{30}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Bursts) GetForNs() int64 {
@@ -1952,7 +2022,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2034,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2047,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{31}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Written) GetWithinNs() int64 {
@@ -2003,7 +2073,7 @@ type NeedsRequest struct {
 
 func (x *NeedsRequest) Reset() {
 	*x = NeedsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2085,7 @@ func (x *NeedsRequest) String() string {
 func (*NeedsRequest) ProtoMessage() {}
 
 func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2098,7 @@ func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsRequest.ProtoReflect.Descriptor instead.
 func (*NeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{32}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NeedsRequest) GetVms() []string {
@@ -2050,7 +2120,7 @@ type NeedsResponse struct {
 
 func (x *NeedsResponse) Reset() {
 	*x = NeedsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2132,7 @@ func (x *NeedsResponse) String() string {
 func (*NeedsResponse) ProtoMessage() {}
 
 func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2145,7 @@ func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsResponse.ProtoReflect.Descriptor instead.
 func (*NeedsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{33}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NeedsResponse) GetNeeds() map[string][]byte {
@@ -2103,7 +2173,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2185,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2198,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{34}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AdmitRequest) GetVms() []string {
@@ -2155,7 +2225,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2237,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2250,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{35}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AdmitResponse) GetObstacles() map[string]string {
@@ -2206,7 +2276,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2288,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2301,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -2285,7 +2355,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2367,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2380,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{37}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Permit) GetSerial() int64 {
@@ -2387,7 +2457,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2469,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2482,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{38}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Grant) GetMode() Mode {
@@ -2481,7 +2551,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2563,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2576,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{39}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Window) GetOpensNs() int64 {
@@ -2534,7 +2604,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2616,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2629,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Policy) GetMaxSilenceNs() int64 {
@@ -2598,7 +2668,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2680,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2693,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Progress) GetStage() Stage {
@@ -2693,7 +2763,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2775,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2788,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -2750,7 +2820,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2832,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2845,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
 }
 
 type CancelRequest struct {
@@ -2791,7 +2861,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2873,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2886,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -2855,7 +2925,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2937,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2950,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
 }
 
 type RecoverRequest struct {
@@ -2894,7 +2964,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +2976,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +2989,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -2945,7 +3015,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3027,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3040,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -2989,7 +3059,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3071,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3084,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -3033,7 +3103,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3115,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3128,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -3131,8 +3201,12 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bobstacle\x18\x04 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\bobstacle\"]\n" +
 	"\x0fUnmanagedDomain\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
-	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\"\x0f\n" +
-	"\rStatusRequest\"\xd8\x06\n" +
+	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\"n\n" +
+	"\bLeftover\x12\x1c\n" +
+	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
+	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
+	"\x06ending\x18\x03 \x01(\bR\x06ending\"\x0f\n" +
+	"\rStatusRequest\"\x9b\a\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -3148,7 +3222,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\tunmanaged\x18\x10 \x03(\v2\x1f.ferry.agent.v1.UnmanagedDomainB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tunmanaged\x12!\n" +
 	"\flacks_routes\x18\x1e \x01(\bR\vlacksRoutes\x12A\n" +
 	"\froutes_since\x18\x1f \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vroutesSince\x121\n" +
-	"\x15routes_to_old_address\x18  \x01(\bR\x12routesToOldAddress\x1a:\n" +
+	"\x15routes_to_old_address\x18  \x01(\bR\x12routesToOldAddress\x12A\n" +
+	"\tleftovers\x18\x15 \x03(\v2\x18.ferry.agent.v1.LeftoverB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tleftovers\x1a:\n" +
 	"\fPacketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aX\n" +
@@ -3367,7 +3442,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Mode)(0),                       // 0: ferry.agent.v1.Mode
 	(Stage)(0),                      // 1: ferry.agent.v1.Stage
@@ -3391,112 +3466,114 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*Domain)(nil),                  // 19: ferry.agent.v1.Domain
 	(*DomainInterface)(nil),         // 20: ferry.agent.v1.DomainInterface
 	(*UnmanagedDomain)(nil),         // 21: ferry.agent.v1.UnmanagedDomain
-	(*StatusRequest)(nil),           // 22: ferry.agent.v1.StatusRequest
-	(*StatusResponse)(nil),          // 23: ferry.agent.v1.StatusResponse
-	(*Allowance)(nil),               // 24: ferry.agent.v1.Allowance
-	(*Copy)(nil),                    // 25: ferry.agent.v1.Copy
-	(*NextHopsRequest)(nil),         // 26: ferry.agent.v1.NextHopsRequest
-	(*NextHopsResponse)(nil),        // 27: ferry.agent.v1.NextHopsResponse
-	(*Route)(nil),                   // 28: ferry.agent.v1.Route
-	(*ProfileRequest)(nil),          // 29: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),         // 30: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),                 // 31: ferry.agent.v1.Profile
-	(*Bursts)(nil),                  // 32: ferry.agent.v1.Bursts
-	(*Written)(nil),                 // 33: ferry.agent.v1.Written
-	(*NeedsRequest)(nil),            // 34: ferry.agent.v1.NeedsRequest
-	(*NeedsResponse)(nil),           // 35: ferry.agent.v1.NeedsResponse
-	(*AdmitRequest)(nil),            // 36: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),           // 37: ferry.agent.v1.AdmitResponse
-	(*SendRequest)(nil),             // 38: ferry.agent.v1.SendRequest
-	(*Permit)(nil),                  // 39: ferry.agent.v1.Permit
-	(*Grant)(nil),                   // 40: ferry.agent.v1.Grant
-	(*Window)(nil),                  // 41: ferry.agent.v1.Window
-	(*Policy)(nil),                  // 42: ferry.agent.v1.Policy
-	(*Progress)(nil),                // 43: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),            // 44: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),           // 45: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),           // 46: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),          // 47: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),          // 48: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 49: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),         // 50: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil),        // 51: ferry.agent.v1.ReassertResponse
-	nil,                             // 52: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                             // 53: ferry.agent.v1.StatusResponse.AllowancesEntry
-	nil,                             // 54: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                             // 55: ferry.agent.v1.NeedsResponse.NeedsEntry
-	nil,                             // 56: ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	nil,                             // 57: ferry.agent.v1.AdmitRequest.NeedsEntry
-	nil,                             // 58: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*Leftover)(nil),                // 22: ferry.agent.v1.Leftover
+	(*StatusRequest)(nil),           // 23: ferry.agent.v1.StatusRequest
+	(*StatusResponse)(nil),          // 24: ferry.agent.v1.StatusResponse
+	(*Allowance)(nil),               // 25: ferry.agent.v1.Allowance
+	(*Copy)(nil),                    // 26: ferry.agent.v1.Copy
+	(*NextHopsRequest)(nil),         // 27: ferry.agent.v1.NextHopsRequest
+	(*NextHopsResponse)(nil),        // 28: ferry.agent.v1.NextHopsResponse
+	(*Route)(nil),                   // 29: ferry.agent.v1.Route
+	(*ProfileRequest)(nil),          // 30: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),         // 31: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),                 // 32: ferry.agent.v1.Profile
+	(*Bursts)(nil),                  // 33: ferry.agent.v1.Bursts
+	(*Written)(nil),                 // 34: ferry.agent.v1.Written
+	(*NeedsRequest)(nil),            // 35: ferry.agent.v1.NeedsRequest
+	(*NeedsResponse)(nil),           // 36: ferry.agent.v1.NeedsResponse
+	(*AdmitRequest)(nil),            // 37: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),           // 38: ferry.agent.v1.AdmitResponse
+	(*SendRequest)(nil),             // 39: ferry.agent.v1.SendRequest
+	(*Permit)(nil),                  // 40: ferry.agent.v1.Permit
+	(*Grant)(nil),                   // 41: ferry.agent.v1.Grant
+	(*Window)(nil),                  // 42: ferry.agent.v1.Window
+	(*Policy)(nil),                  // 43: ferry.agent.v1.Policy
+	(*Progress)(nil),                // 44: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),            // 45: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),           // 46: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),           // 47: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),          // 48: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),          // 49: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 50: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),         // 51: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil),        // 52: ferry.agent.v1.ReassertResponse
+	nil,                             // 53: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                             // 54: ferry.agent.v1.StatusResponse.AllowancesEntry
+	nil,                             // 55: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                             // 56: ferry.agent.v1.NeedsResponse.NeedsEntry
+	nil,                             // 57: ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	nil,                             // 58: ferry.agent.v1.AdmitRequest.NeedsEntry
+	nil,                             // 59: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	14, // 0: ferry.agent.v1.InspectDiskResponse.layers:type_name -> ferry.agent.v1.DiskLayer
 	19, // 1: ferry.agent.v1.DescribeDomainsResponse.domains:type_name -> ferry.agent.v1.Domain
 	20, // 2: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
-	25, // 3: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	52, // 4: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	53, // 5: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	26, // 3: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
+	53, // 4: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	54, // 5: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
 	21, // 6: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
-	28, // 7: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
-	54, // 8: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	33, // 9: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	32, // 10: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	33, // 11: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
-	55, // 12: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	56, // 13: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	57, // 14: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	58, // 15: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	39, // 16: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	40, // 17: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
-	0,  // 18: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	41, // 19: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	42, // 20: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
-	31, // 21: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
-	1,  // 22: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	40, // 23: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
-	24, // 24: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
-	31, // 25: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	2,  // 26: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	4,  // 27: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	6,  // 28: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
-	8,  // 29: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
-	10, // 30: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
-	12, // 31: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
-	15, // 32: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
-	17, // 33: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
-	22, // 34: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	26, // 35: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	29, // 36: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	34, // 37: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
-	36, // 38: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	38, // 39: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	44, // 40: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	46, // 41: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	48, // 42: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	50, // 43: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	3,  // 44: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	5,  // 45: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	7,  // 46: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	9,  // 47: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	11, // 48: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	13, // 49: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	16, // 50: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	18, // 51: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	23, // 52: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	27, // 53: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	30, // 54: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	35, // 55: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	37, // 56: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	43, // 57: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	45, // 58: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	47, // 59: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	49, // 60: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	51, // 61: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	44, // [44:62] is the sub-list for method output_type
-	26, // [26:44] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	22, // 7: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
+	29, // 8: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
+	55, // 9: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	34, // 10: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	33, // 11: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	34, // 12: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
+	56, // 13: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	57, // 14: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	58, // 15: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	59, // 16: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	40, // 17: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	41, // 18: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	0,  // 19: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
+	42, // 20: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	43, // 21: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	32, // 22: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	1,  // 23: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
+	41, // 24: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	25, // 25: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
+	32, // 26: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	2,  // 27: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	4,  // 28: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	6,  // 29: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
+	8,  // 30: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
+	10, // 31: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
+	12, // 32: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
+	15, // 33: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
+	17, // 34: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
+	23, // 35: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	27, // 36: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	30, // 37: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	35, // 38: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
+	37, // 39: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	39, // 40: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	45, // 41: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	47, // 42: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	49, // 43: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	51, // 44: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	3,  // 45: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	5,  // 46: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	7,  // 47: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	9,  // 48: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	11, // 49: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	13, // 50: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	16, // 51: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	18, // 52: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	24, // 53: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	28, // 54: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	31, // 55: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	36, // 56: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	38, // 57: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	44, // 58: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	46, // 59: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	48, // 60: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	50, // 61: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	52, // 62: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	45, // [45:63] is the sub-list for method output_type
+	27, // [27:45] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
@@ -3510,7 +3587,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -56,6 +56,7 @@ func (h *Host) Adopt(finisher Finisher) error {
 	}
 	h.adoptStrays(orphans, finisher)
 	go h.keepRecordingStops()
+	go h.keepResolvingLeftovers()
 	return h.ctx.Err()
 }
 

@@ -50,7 +50,11 @@ func (c *Copy) agree(record handover.Record) error {
 	label := c.withLabel(old.Agree(record))
 	label.Policy = record.VM.Policy
 	label.Virtual = record.VM.Virtual
-	if label != old {
+	if kept := c.Domain(); kept != nil && !kept.Settled() {
+		if err := kept.Settle(label.bytes()); err != nil {
+			return err
+		}
+	} else if label != old {
 		if err := c.holder.Relabel(label.bytes()); err != nil {
 			return err
 		}

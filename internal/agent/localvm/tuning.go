@@ -114,3 +114,6 @@ const (
 	// How often the ledger is asked whether a spare's VM has gone elsewhere. Each wait is twice the last.
 	firstSpareCheck, lastSpareCheck = time.Second, 15 * time.Second
 )
+
+// leftoverInterval is how often the ledger is asked about a domain that a move has left on this host. It is a guess.
+const leftoverInterval = time.Second

@@ -26,6 +26,7 @@ type Report struct {
 	Addr                netip.Addr // at which it answered, and so proved the address to be its own
 	Copies              []*agentv1.Copy
 	Unmanaged           []*agentv1.UnmanagedDomain
+	Leftovers           []*agentv1.Leftover
 	Spares              []string // the VMs whose memory it has kept from an aborted move
 	Incarnation         string   // under which the ledger agrees with them
 	TenantIn, TenantOut fleet.Rate
@@ -65,7 +66,7 @@ func (inv *Inventory) Agent(name string) (agentv1.AgentServiceClient, error) {
 }
 
 // Poll keeps every agent's report fresh, until ctx ends. It calls reconnect for each
-// External VM that is disconnected, and each domain that libvirt has started again.
+// External VM that is disconnected, and each domain that libvirt has started again or that was lost in a move.
 func (inv *Inventory) Poll(ctx context.Context, reconnect func(context.Context, fleet.VM)) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
@@ -73,7 +74,7 @@ func (inv *Inventory) Poll(ctx context.Context, reconnect func(context.Context, 
 		for _, h := range inv.due() {
 			polls.Go(func() {
 				inv.ask(ctx, h)
-				for _, vm := range append(inv.disconnected(h), inv.restarted(h)...) {
+				for _, vm := range slices.Concat(inv.disconnected(h), inv.restarted(h), inv.lostInMoves(h)) {
 					reconnect(ctx, vm)
 				}
 				inv.mu.Lock()
@@ -165,6 +166,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		if status.LacksRoutes {
 			h.report.LacksRoutes = cmp.Or(before.LacksRoutes, asked)
 		}
+		h.report.Leftovers = status.Leftovers
 	} else if !before.Silent() {
 		h.report.Failing = time.Now()
 	}

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"fmt"
+	"slices"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
@@ -71,4 +72,41 @@ func (inv *Inventory) restarted(name string) (vms []fleet.VM) {
 		}
 	}
 	return vms
+}
+
+// lostInMoves lists a host's domains that were lost in a move which is still open. The host lets libvirt
+// start none of them until the ledger shows that it has no other copy.
+func (inv *Inventory) lostInMoves(name string) (vms []fleet.VM) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	h := inv.hosts[name]
+	if h == nil || h.report.Silent() {
+		return nil
+	}
+	for _, leftover := range h.report.Leftovers {
+		vm := inv.vms[leftover.Name]
+		if vm.Hypervisor == fleet.Libvirt && vm.Host == name && vm.Move.UnderWay() && inv.state(vm) == ferryv1.Lost {
+			vms = append(vms, vm)
+		}
+	}
+	return vms
+}
+
+// LeftoverBlocker is for what a move has left of a domain on a host.
+func LeftoverBlocker(host string, leftover *agentv1.Leftover) *ferryv1.Blocker {
+	b := &ferryv1.Blocker{
+		Kind: ferryv1.BlockedByCopy, Subject: leftover.Name,
+		Reason: fmt.Sprintf("a move has left a paused copy or the definition of the domain %s on %s", leftover.Name, host),
+		Cure: fmt.Sprintf("Ferry clears that up once libvirtd answers there, and the ledger shows whose the domain is: see ferry vm list %s. "+
+			"If it is no longer Ferry's, run virsh undefine --keep-nvram --keep-tpm %[1]s on %s", leftover.Name, host),
+	}
+	if leftover.Ending {
+		b.Cure = "wait a few seconds, and check again"
+	}
+	return b
+}
+
+// RunsUnmanaged reports whether libvirt runs a domain of that name on the host, without Ferry.
+func (r Report) RunsUnmanaged(name string) bool {
+	return slices.ContainsFunc(r.Unmanaged, func(domain *agentv1.UnmanagedDomain) bool { return domain.Name == name })
 }

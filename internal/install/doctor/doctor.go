@@ -84,7 +84,7 @@ func Examine(ctx context.Context, dir string) []Finding {
 	host, err := install.ReadHost(dir)
 	switch {
 	case err == nil && host.TakesVMs():
-		return slices.Concat(Kernel(), examineGuests(host.Name, host.GuestDirs), daemons)
+		return slices.Concat(Kernel(), examineGuests(host.Name, host.GuestDirs), examineLibvirt(ctx, host.Libvirt, host.Markers), daemons)
 	case err == nil:
 		return slices.Concat(Kernel(), daemons)
 	case len(daemons) == 0:

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
 )
 
@@ -46,7 +47,7 @@ func (d Daemon) Socket() string { return filepath.Join(d.dir(), "libvirt-sock") 
 // URI names the daemon to virsh.
 func (d Daemon) URI() string { return "qemu+unix:///system?socket=" + d.Socket() }
 
-// script takes the host's name, the daemon's directory, the sandbox's, a UUID and the bridge. QEMU runs as
+// script takes the host's name, the daemon's directory, the sandbox's, a UUID, the bridge and the hook. QEMU runs as
 // root, but Debian's libvirt does not start unless its usual user exists. Each migration looks the host's name up.
 const script = `
 hostname $1
@@ -64,12 +65,13 @@ for file in passwd group hosts; do mount --bind /run/$file /etc/$file; done
 printf 'auth_unix_rw = "none"\nhost_uuid = "%s"\n' $4 >/etc/libvirt/libvirtd.conf
 printf '%s\n' 'user = "root"' 'group = "root"' 'security_driver = "none"' 'dynamic_ownership = 0' 'remember_owner = 0' \
 	'cgroup_controllers = []' 'namespaces = []' 'stdio_handler = "file"' >/etc/libvirt/qemu.conf
+[ -z "$6" ] || printf %s "$6" | install -D /dev/stdin ` + libvirt.HookPath + `
 
 ip link show $5 >/dev/null 2>&1 || ip link add $5 up type bridge
 exec libvirtd`
 
-// Start returns once the daemon can run guests. start must start a command in the host's network namespace.
-func (d Daemon) Start(ctx context.Context, start func(*exec.Cmd) error) error {
+// Start returns once the daemon can run guests. The hook may be empty. start must start a command in the host's network namespace.
+func (d Daemon) Start(ctx context.Context, hook string, start func(*exec.Cmd) error) error {
 	if err := os.MkdirAll(d.dir(), 0o755); err != nil {
 		return err
 	}
@@ -78,7 +80,7 @@ func (d Daemon) Start(ctx context.Context, start func(*exec.Cmd) error) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command("unshare", "--mount", "--uts", "sh", "-euc", script, "sh", string(d), d.dir(), sandbox.RunDir, uuid.NewString(), Bridge)
+	cmd := exec.Command("unshare", "--mount", "--uts", "sh", "-euc", script, "sh", string(d), d.dir(), sandbox.RunDir, uuid.NewString(), Bridge, hook)
 	cmd.Stdout = log
 	cmd.Stderr = log
 	if err := start(cmd); err != nil {

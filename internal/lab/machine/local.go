@@ -26,6 +26,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/traffic"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 // Local is this machine. It must be made inside the lab's sandbox, which also ends
@@ -136,12 +137,12 @@ func (m *Local) Parts() topology.Parts {
 func (m *Local) Log() *record.Log { return m.log }
 
 // StartLibvirt gives a host a libvirt daemon.
-func (m *Local) StartLibvirt(ctx context.Context, host string) error {
+func (m *Local) StartLibvirt(ctx context.Context, host string, markers libvirt.Markers) error {
 	ns, err := m.net.Namespace(host)
 	if err != nil {
 		return err
 	}
-	return libvirtd.Daemon(host).Start(ctx, ns.Start)
+	return libvirtd.Daemon(host).Start(ctx, markers.Hook(), ns.Start)
 }
 
 // GuestImage is what QEMU guests boot. Its paths are the same on every machine.

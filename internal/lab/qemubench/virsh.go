@@ -18,7 +18,7 @@ type domain struct {
 }
 
 func (h *hosts) startLibvirt(ctx context.Context) error {
-	return wait.Each([]*host{h.source, h.destination}, func(host *host) error { return libvirtd.Daemon(host.Name).Start(ctx, host.ns.Start) })
+	return wait.Each([]*host{h.source, h.destination}, func(host *host) error { return libvirtd.Daemon(host.Name).Start(ctx, "", host.ns.Start) })
 }
 
 func bootDomain(ctx context.Context, h *hosts, spec fleet.Spec, tuning Tuning) (mover, error) {

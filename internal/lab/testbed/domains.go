@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 // adoptDomains has libvirt boot those of the scenario's VMs that are its domains, and Ferry adopt them. Only
@@ -25,7 +26,7 @@ func (b *Testbed) adoptDomains(ctx context.Context) error {
 		if host.Rack == "" {
 			return nil
 		}
-		return b.Local.StartLibvirt(ctx, host.Name)
+		return b.Local.StartLibvirt(ctx, host.Name, libvirt.MarkersIn(b.DiskDir(host)))
 	})
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 
 // Autostarts is a directory that names the domains whose autostart flag is off only because they are moving.
 // A keeper's note says the same, but does not outlast a power cut. After one, the domain may be running on
-// its other host, so it gets its flag back only when Ferry takes it here again.
+// its other host, so it gets its flag back only when the ledger gives it to this one.
 type Autostarts string
 
 func (dir Autostarts) path(vm fleet.Spec) string { return filepath.Join(string(dir), vm.Domain.UUID) }

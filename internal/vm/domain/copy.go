@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -42,6 +43,7 @@ type Copy struct {
 	files   files
 	session int
 	gone    chan struct{}
+	settled atomic.Bool
 
 	mu    sync.Mutex
 	first reply  // to this agent
@@ -62,6 +64,7 @@ func Take(ctx context.Context, config Config, spec fleet.Spec, label []byte) (*C
 	}
 	n := note{Config: config, Spec: spec, Gate: fleet.Running, Label: label}
 	n.Owed.Autostart = config.Autostarts.has(spec)
+	_, n.Owed.Marker = config.Markers.Read(spec.Domain.UUID)
 	status, err := daemon.Status(n.handle())
 	if err != nil {
 		return nil, err
@@ -144,7 +147,7 @@ func Orphans(config Config) (orphans []Orphan, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("read the note of a domain's keeper, %s: %w", path, err)
 		}
-		orphans = append(orphans, Orphan{n.Spec, n.Config, f})
+		orphans = append(orphans, Orphan{n.Spec, config, f})
 	}
 	return orphans, nil
 }
@@ -178,7 +181,11 @@ func (c *Copy) hold() (*ipc.Conn, reply, error) {
 			keeperEnded = c.spawnUnlessStarting(keeperEnded)
 			continue
 		}
-		r, _, err := c.exchange(conn, request{Op: opHold})
+		r, _, err := c.exchange(conn, request{Op: opHold, Config: c.config})
+		if err == nil && !r.Marks && r.Gate == fleet.Running && killKeeper(conn) {
+			conn.Close()
+			continue // the next is of this release, and the guest does not notice
+		}
 		if err == nil {
 			return conn, r, nil
 		}
@@ -188,6 +195,12 @@ func (c *Copy) hold() (*ipc.Conn, reply, error) {
 		}
 	}
 	return nil, reply{}, keeper.ErrGone
+}
+
+// killKeeper reports whether it has sent the signal.
+func killKeeper(conn *ipc.Conn) bool {
+	peer, err := unix.GetsockoptUcred(conn.Fd(), unix.SOL_SOCKET, unix.SO_PEERCRED)
+	return err == nil && peer.Pid > 0 && unix.Kill(int(peer.Pid), unix.SIGKILL) == nil
 }
 
 // spawnUnlessStarting takes and returns a channel that is closed when the last keeper that was started has exited.
@@ -317,6 +330,16 @@ func (c *Copy) State() (gate fleet.Gate, label []byte, err error) {
 
 // Relabel replaces the label and leaves the gate alone.
 func (c *Copy) Relabel(label []byte) error { return c.do(request{Op: opRelabel, Label: label}) }
+
+// Settle is Relabel for a running copy with which the ledger agrees. From now on libvirt may boot the domain on this host.
+func (c *Copy) Settle(label []byte) error {
+	err := c.do(request{Op: opRelabel, Label: label, Settled: true})
+	c.settled.CompareAndSwap(false, err == nil)
+	return err
+}
+
+// Settled reports whether Settle has succeeded.
+func (c *Copy) Settled() bool { return c.settled.Load() }
 
 // Release lets go of a guest that has been sent: from now on only Resume, or an operator's
 // `virsh resume`, can make it run. The error is keeper.ErrNotPaused if it runs, or soon will.

@@ -1,6 +1,7 @@
 package domain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,7 +77,6 @@ func keep(f files) error {
 	if err != nil {
 		return err
 	}
-	config, spec := k.note.Config, k.note.Spec
 	priority.SetLowLatency()
 	go k.followDaemon()
 	go func() {
@@ -89,7 +89,11 @@ func keep(f files) error {
 
 	why := k.tend()
 	k.closeJob()
-	config.Autostarts.remove(spec) // the flag is back, or belongs to the copy on another host
+	var last note
+	k.update(func() { last = k.note })
+	if !last.leavesMarker() {
+		_ = last.Config.unmark(last.Spec) // if this fails, the agent sees to it
+	}
 	os.Remove(f.socket())
 	if err := os.Remove(f.note()); err != nil {
 		return err
@@ -203,7 +207,10 @@ func (k *domainKeeper) hold(conn *ipc.Conn, q request) {
 	var err error
 	if q.Session == 0 {
 		k.abortSending(errors.New("the agent has restarted"))
-		err = k.edit(func(n *note) { n.Session++ })
+		err = k.edit(func(n *note) {
+			n.Session++
+			n.Config = cmp.Or(q.Config, n.Config)
+		})
 	} else {
 		err = k.checkSession(q)
 	}
@@ -230,7 +237,7 @@ func (k *domainKeeper) checkSession(q request) error {
 
 // state needs the lock.
 func (k *domainKeeper) state() reply {
-	r := reply{Session: k.note.Session, Gate: k.note.Gate, Label: k.note.Label, TAPs: k.note.TAPs}
+	r := reply{Session: k.note.Session, Gate: k.note.Gate, Label: k.note.Label, TAPs: k.note.TAPs, Marks: true}
 	if k.note.Ending {
 		r.Gate = ""
 	}
@@ -250,7 +257,10 @@ func (k *domainKeeper) answer(q request) reply {
 	case opState:
 		return k.inspect()
 	case opRelabel:
-		return replyOf(k.edit(func(n *note) { n.Label = q.Label }))
+		return replyOf(k.edit(func(n *note) {
+			n.Label = q.Label
+			n.Unsettled = n.Unsettled && !q.Settled
+		}))
 	case opRelease:
 		return replyOf(k.release(q.Label))
 	case opResume:

@@ -27,6 +27,10 @@ type Config struct {
 	StopNotes  keeper.StopNotes
 	Departed   string
 	Autostarts Autostarts
+	Markers    libvirt.Markers `json:",omitzero"`
+
+	// MoveEmulated is for labs, which have no KVM.
+	MoveEmulated bool `json:",omitzero"`
 }
 
 // A note is all that a keeper knows which libvirt cannot tell it. It is written before the keeper
@@ -48,12 +52,19 @@ type note struct {
 	// SharesFiles means that the domain wrote files in its last move, which its other copy has open too.
 	SharesFiles bool `json:"shares_files,omitzero"`
 
+	// Disks are as they were when that move began.
+	Disks libvirt.Disks `json:"disks,omitzero"`
+
 	Owed owed `json:"owed,omitzero"`
 
-	// Loaded means that a staged copy holds the whole guest, and Defined that its move gave this
-	// host the domain's definition.
+	// Loaded means that a staged copy holds the whole guest, and Defined that its move may have
+	// given this host the domain's definition.
 	Loaded  bool `json:"loaded,omitzero"`
 	Defined bool `json:"defined,omitzero"`
+
+	// Unsettled means that the guest has come here, and the ledger does not show that yet. Its source may
+	// still be told to resume it, so the marker must stay, and autostart must stay off.
+	Unsettled bool `json:"unsettled,omitzero"`
 
 	// Ending means that the copy is given up. One whose gate is open is left running, and any other is ended.
 	Ending bool `json:"ending,omitzero"`
@@ -67,11 +78,21 @@ type owed struct {
 	Abort     bool   `json:"abort,omitzero"`     // libvirt may have a job of Ferry's open, and may have paused the guest
 	Resume    bool   `json:"resume,omitzero"`    // the guest is paused for Ferry's sake, whatever reason libvirt gives
 	Autostart bool   `json:"autostart,omitzero"` // it is off during a move, or a host that rebooted would start a second copy
+	Marker    bool   `json:"marker,omitzero"`    // it keeps libvirt from starting the domain; see leftover.go
 	Downtime  uint64 `json:"downtime,omitzero"`  // the limit that the domain had, in milliseconds
 }
 
 // arriving reports whether the guest has yet to run here for the first time.
 func (n note) arriving() bool { return n.Loaded && n.Owed.Resume }
+
+// leavesMarker reports whether a copy that has ended leaves a marker to its agent: one of a guest that has
+// run here before the ledger knew, or one that is not this copy's.
+func (n note) leavesMarker() bool {
+	if n.Gate == fleet.Staged {
+		return !n.Defined
+	}
+	return n.Gate == fleet.Running && n.Unsettled && !n.arriving()
+}
 
 func (n note) handle() virt.Domain { return libvirt.Handle(n.Spec.Name, n.Spec.Domain.UUID) }
 

@@ -44,6 +44,9 @@ type request struct {
 	Label   []byte    `json:",omitempty"`
 	MAC     fleet.MAC `json:",omitzero"`
 	Limits  Limits    `json:",omitzero"`
+
+	Config  Config `json:",omitzero"`  // of a new agent, when it takes hold
+	Settled bool   `json:",omitempty"` // with a label: the ledger gives the domain to this host
 }
 
 // Limits say when QEMU is to pause a guest, and for how long that may last.
@@ -63,6 +66,8 @@ type reply struct {
 	TAPs    []tap.TAP  `json:",omitempty"`
 	Ended   string     `json:",omitempty"` // why
 	News    News       `json:",omitzero"`
+
+	Marks bool `json:",omitempty"` // the keeper writes markers, as one of Ferry 0.1 does not
 }
 
 // News is how far QEMU has come with a stream. One field is set.

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	virt "github.com/digitalocean/go-libvirt"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -45,14 +44,32 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) er
 	if err != nil {
 		return err
 	}
-	if err := k.define(job, n, offer); err != nil {
+	if err := n.checkOffer(job, offer); err != nil {
 		return err
 	}
-	cookie, address, err := job.Prepare(offer)
+	disks, err := job.CheckFiles(offer.AllFiles())
+	if err != nil {
+		return err
+	}
+	if err := k.mark(job, n, offer); err != nil {
+		return err
+	}
+	var cookie []byte
+	var address string
+	err = n.Config.Markers.Admitting(n.Spec.Domain.UUID, func() error {
+		cookie, address, err = job.Prepare(offer)
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("libvirt cannot start %s: %w", n.Spec.Name, err)
 	}
 	if err := k.takeQEMU(job, &n); err != nil {
+		return err
+	}
+	if err := disks.CheckOpen(n.QEMU.Pid); err != nil {
+		return err
+	}
+	if err := define(job, n, offer); err != nil {
 		return err
 	}
 	if err := k.connect(agent, n, address, cookie); err != nil {
@@ -64,9 +81,12 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) er
 	for _, device := range n.TAPs {
 		_ = device.FeedDecoys() // without them, one frame may be lost
 	}
+	if err := disks.CheckUnchanged(); err != nil {
+		return err
+	}
 	return k.lockAndEdit(func(n *note) {
-		n.Loaded = true
-		n.Owed.Autostart = offer.Autostart
+		n.Loaded, n.Unsettled, n.Disks = true, true, disks
+		n.Owed.Autostart, n.Owed.Marker = offer.Autostart, true
 	})
 }
 
@@ -83,16 +103,12 @@ func (k *domainKeeper) openReceiving(q request) (note, error) {
 	return k.note, nil
 }
 
-// define checks the offer, and gives this host the persistent definition now, when a failure costs nothing.
-func (k *domainKeeper) define(job *libvirt.Conn, n note, offer libvirt.Offer) error {
+func (n note) checkOffer(job *libvirt.Conn, offer libvirt.Offer) error {
 	running, err := libvirt.Parse(offer.Running)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(running.Is(n.Spec), running.CheckMovable(), libvirt.CheckFiles(offer.Files)); err != nil {
-		return err
-	}
-	if err := k.lockAndEdit(func(n *note) { n.SharesFiles = offer.SharesFiles }); err != nil {
+	if err := errors.Join(running.Is(n.Spec), running.CheckMovable(), n.Config.checkNotEmulated(running), job.CheckName(n.handle())); err != nil {
 		return err
 	}
 	status, err := job.Status(n.handle())
@@ -102,23 +118,25 @@ func (k *domainKeeper) define(job *libvirt.Conn, n note, offer libvirt.Offer) er
 	if status != libvirt.Absent {
 		return fmt.Errorf("libvirt already runs the domain %s here, without Ferry", n.Spec.Name)
 	}
-	if offer.Persistent == "" {
-		return nil
-	}
-	persistent, err := libvirt.Parse(offer.Persistent)
-	if err != nil {
-		return err
-	}
-	if persistent.Name() != running.Name() || persistent.UUID() != running.UUID() {
-		return fmt.Errorf("the persistent definition of %s is that of another domain", n.Spec.Name)
-	}
-	if _, err := job.DomainLookupByUUID(n.handle().UUID); virt.IsNotFound(err) {
-		if err := k.lockAndEdit(func(n *note) { n.Defined = true }); err != nil {
+	if offer.Persistent != "" {
+		persistent, err := libvirt.Parse(offer.Persistent)
+		if err != nil {
 			return err
 		}
+		if persistent.Name() != running.Name() || persistent.UUID() != running.UUID() {
+			return fmt.Errorf("the persistent definition of %s is that of another domain", n.Spec.Name)
+		}
 	}
-	if _, err := job.DomainDefineXML(offer.Persistent); err != nil {
-		return fmt.Errorf("libvirt cannot define %s: %w", n.Spec.Name, err)
+	return job.CheckHook(n.Config.Markers)
+}
+
+// mark keeps libvirt from booting the domain here, from before it has any definition of the move's.
+func (k *domainKeeper) mark(job *libvirt.Conn, n note, offer libvirt.Offer) error {
+	if err := n.Config.markArrival(job, n.Spec); err != nil {
+		return err
+	}
+	if err := k.lockAndEdit(func(n *note) { n.SharesFiles, n.Defined = offer.SharesFiles, true }); err != nil {
+		return err
 	}
 	n.Config.Autostarts.remove(n.Spec) // a power cut may have left one here
 	if offer.Autostart {
@@ -126,8 +144,17 @@ func (k *domainKeeper) define(job *libvirt.Conn, n note, offer libvirt.Offer) er
 			return err
 		}
 	}
-	if err := job.DomainSetAutostart(n.handle(), 0); err != nil {
-		return err
+	return setAutostart(job, n.handle(), false)
+}
+
+// define gives this host the persistent definition now, when a failure costs nothing. Any sooner, and
+// `virsh start` could boot it while the hook lets the move's own QEMU through.
+func define(job *libvirt.Conn, n note, offer libvirt.Offer) error {
+	if offer.Persistent == "" {
+		return nil
+	}
+	if _, err := job.DomainDefineXML(offer.Persistent); err != nil {
+		return fmt.Errorf("libvirt cannot define %s: %w", n.Spec.Name, err)
 	}
 	return libvirt.SyncDefinitions()
 }

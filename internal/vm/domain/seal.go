@@ -1,6 +1,7 @@
 package domain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -39,7 +40,7 @@ func (k *domainKeeper) seal(s *sending, job *libvirt.Conn, n note) error {
 	if err == nil && status != libvirt.PausedForMove {
 		err = errors.New("libvirt has resumed the guest")
 	}
-	return err
+	return cmp.Or(err, n.Disks.CheckUnchanged())
 }
 
 func (k *domainKeeper) signal(signal unix.Signal) error {
@@ -49,11 +50,18 @@ func (k *domainKeeper) signal(signal unix.Signal) error {
 // callOff ends the job of a move that has failed. libvirt resumes the guest in that job, and so before it
 // obeys any command that has been waiting.
 func (k *domainKeeper) callOff(now situation) error {
+	phase := now.Config.Daemon.Phase(now.Spec.Name)
+	if phase == libvirt.Performed || now.QEMU.isStopped() {
+		// QEMU would open its disks again by their paths. The guest stays paused until those are right.
+		if err := now.Disks.CheckUnchanged(); err != nil {
+			return err
+		}
+	}
 	_ = k.signal(unix.SIGCONT) // fails only if QEMU has ended
 	if now.daemon == nil {
 		return libvirt.ErrNoAnswer
 	}
-	switch now.Config.Daemon.Phase(now.Spec.Name) {
+	switch phase {
 	case libvirt.Performing:
 		return errors.Join(errors.New("libvirt has yet to stop sending"), now.daemon.DomainAbortJob(now.handle()))
 	case libvirt.Performed:

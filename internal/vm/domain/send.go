@@ -11,6 +11,7 @@ import (
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -113,7 +114,8 @@ func (k *domainKeeper) sendAndSeal(s *sending, n note) error {
 	if !keepOpen() {
 		return s.ctx.Err()
 	}
-	k.update(func() { k.hangUpJob = hangUp })
+	k.update(func() { k.hangUpJob, n = hangUp, k.note })
+	go k.watchDisks(s, n.Disks)
 	sealed := make(chan error, 1)
 	go func() { sealed <- k.performAndSeal(s, job, n, cookie) }()
 	select {
@@ -153,12 +155,22 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	if err := checkReadyToSend(job, domain); err != nil {
 		return nil, err
 	}
-	autostart, autostartErr := job.DomainGetAutostart(domain)
-	downtime, downtimeErr := job.DomainMigrateGetMaxDowntime(domain, 0)
-	if err := errors.Join(autostartErr, downtimeErr); err != nil {
+	if err := n.Config.checkSource(job, n.Spec); err != nil {
 		return nil, err
 	}
-	if err := k.lockAndEdit(func(n *note) { n.Owed = owed{Abort: true, Autostart: autostart != 0, Downtime: downtime} }); err != nil {
+	user, userErr := job.QEMUUser()
+	autostart, autostartErr := job.DomainGetAutostart(domain)
+	downtime, downtimeErr := job.DomainMigrateGetMaxDowntime(domain, 0)
+	if err := errors.Join(userErr, autostartErr, downtimeErr); err != nil {
+		return nil, err
+	}
+	if err := k.lockAndEdit(func(n *note) {
+		n.Owed = owed{Abort: true, Autostart: autostart != 0, Marker: true, Downtime: downtime}
+		n.Disks = libvirt.Disks{}
+	}); err != nil {
+		return nil, err
+	}
+	if err := n.Config.Markers.Write(libvirt.Marker{Name: n.Spec.Name, UUID: n.Spec.Domain.UUID}); err != nil {
 		return nil, err
 	}
 	if autostart != 0 {
@@ -180,7 +192,10 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 		return nil, fmt.Errorf("libvirt will not move %s: %w", domain.Name, err)
 	}
 	offer.Autostart = autostart != 0
-	if err := k.lockAndEdit(func(n *note) { n.SharesFiles = offer.SharesFiles }); err != nil {
+	if err := k.lockAndEdit(func(n *note) {
+		n.SharesFiles = offer.SharesFiles
+		n.Disks = libvirt.Disks{Files: offer.Files, User: user}
+	}); err != nil {
 		return nil, err
 	}
 	file, err := pack(offer)
@@ -237,6 +252,21 @@ func (k *domainKeeper) obeyAgent(s *sending, domain virt.Domain) {
 			}
 		})
 		return
+	}
+}
+
+// watchDisks aborts the attempt if a disk is replaced, while QEMU still has the right one open. Once the
+// guest is paused that is left to seal, since an abort would have QEMU open the wrong one.
+func (k *domainKeeper) watchDisks(s *sending, disks libvirt.Disks) {
+	for wait.For(s.ctx, diskCheckInterval) {
+		if err := disks.CheckUnchanged(); err != nil {
+			k.update(func() {
+				if k.sending == s && s.deadline.IsZero() {
+					k.abortSending(err)
+				}
+			})
+			return
+		}
 	}
 }
 

@@ -112,7 +112,7 @@ func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
 		return "", nil // whether the definition stays depends on how the move ends
 	case now.Gate != fleet.Running:
 		return "", k.keepPaused(now)
-	case now.Owed != owed{}:
+	case now.Owed.Abort || now.Owed.Resume || now.Owed != owed{} && !now.Unsettled:
 		return "", k.pay(now)
 	case now.Ending:
 		return "Ferry has released the domain", giveBackTAPs(now.note)
@@ -154,6 +154,11 @@ func (k *domainKeeper) pay(now situation) error {
 	case daemon == nil:
 		return libvirt.ErrNoAnswer
 	case now.Owed.Abort || now.Owed.Resume:
+		if now.arriving() { // QEMU is about to open its disks again by their paths
+			if err := now.Disks.CheckUnchanged(); err != nil {
+				return err
+			}
+		}
 		if err := makeRun(daemon, now.note); err != nil {
 			return err
 		}
@@ -169,22 +174,23 @@ func (k *domainKeeper) pay(now situation) error {
 		}
 		return k.lockAndEdit(func(n *note) { n.Owed.Downtime = 0 })
 	}
-	return k.restoreAutostart(now)
+	return k.allowBoot(now)
 }
 
-func (k *domainKeeper) restoreAutostart(now situation) error {
-	if now.daemon == nil {
-		return libvirt.ErrNoAnswer
+// allowBoot is for a domain that no other host can run.
+func (k *domainKeeper) allowBoot(now situation) error {
+	if now.Owed.Autostart {
+		if now.daemon == nil {
+			return libvirt.ErrNoAnswer
+		}
+		if err := setAutostart(now.daemon, now.handle(), true); err != nil {
+			return err
+		}
 	}
-	// libvirt refuses only if the operator has undefined the domain meanwhile.
-	if err := now.daemon.DomainSetAutostart(now.handle(), 1); err != nil && !errors.As(err, new(virt.Error)) {
+	if err := now.Config.unmark(now.Spec); err != nil {
 		return err
 	}
-	if err := libvirt.SyncDefinitions(); err != nil {
-		return err
-	}
-	now.Config.Autostarts.remove(now.Spec)
-	return k.lockAndEdit(func(n *note) { n.Owed.Autostart = false })
+	return k.lockAndEdit(func(n *note) { n.Owed.Autostart, n.Owed.Marker = false, false })
 }
 
 // makeRun ends what is left of Ferry's job, and resumes the guest if the move has paused it.
@@ -231,8 +237,8 @@ func (k *domainKeeper) noteStop(now situation) error {
 	if now.arriving() {
 		return k.undefineIfBrought(now)
 	}
-	if now.Owed.Autostart {
-		if err := k.restoreAutostart(now); err != nil {
+	if now.Owed.Autostart && !now.Unsettled {
+		if err := k.allowBoot(now); err != nil {
 			return err
 		}
 	}
@@ -304,7 +310,7 @@ func (k *domainKeeper) undefineIfBrought(now situation) error {
 	case now.daemon == nil:
 		return libvirt.ErrNoAnswer
 	}
-	return now.daemon.Undefine(now.handle())
+	return now.Config.giveUpDefinition(now.daemon, now.Spec)
 }
 
 // keepDeparted saves what libvirt is about to forget of a domain, in case its destination is lost.

@@ -25,6 +25,12 @@ const (
 	// confirmWait is how long libvirt has to begin ending a sealed copy, before the keeper kills its QEMU anyway.
 	confirmWait = 3 * time.Second
 
+	// diskCheckInterval is how often the paths of a domain's disks are looked at while it is copied.
+	diskCheckInterval = 100 * time.Millisecond
+
+	// endingTime is how long a copy may take to end before `ferry audit` names it.
+	endingTime = 10 * time.Second
+
 	// redialInterval is how often a daemon or a keeper that is away is tried.
 	redialInterval = 50 * time.Millisecond
 

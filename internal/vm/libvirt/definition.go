@@ -40,6 +40,9 @@ func (d *Definition) Name() string { return d.xml.Name }
 // UUID is the domain's.
 func (d *Definition) UUID() string { return d.xml.UUID }
 
+// IsEmulated reports whether the guest runs without KVM.
+func (d *Definition) IsEmulated() bool { return d.xml.Type != "kvm" }
+
 // Memory is the most that the guest can use. It is zero unless the XML counts in KiB, as a daemon's does.
 func (d *Definition) Memory() fleet.Bytes {
 	if m := d.xml.Memory; m != nil && m.Unit == "KiB" {

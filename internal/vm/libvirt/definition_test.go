@@ -58,12 +58,12 @@ func TestADestinationMustHaveTheVeryFile(t *testing.T) {
 	defer image.Close()
 	lock := unix.Flock_t{Type: unix.F_RDLCK, Start: 101, Len: 1} // as QEMU claims the right to write
 	must.Do(t, unix.FcntlFlock(image.Fd(), unix.F_OFD_SETLK, &lock))
-	files := []File{must.Get(identify(path))}
-	must.Do(t, CheckFiles(files))
+	files := []File{must.Get(User{}.identify(path, false))}
+	must.Get(User{}.checkFiles(files, ""))
 
 	want := func(text string) {
 		t.Helper()
-		if err := CheckFiles(files); err == nil || !strings.Contains(err.Error(), text) {
+		if _, err := (User{}).checkFiles(files, ""); err == nil || !strings.Contains(err.Error(), text) {
 			t.Errorf("the check says %v, want %q", err, text)
 		}
 	}

@@ -1,62 +1,98 @@
 package libvirt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
 )
 
-// This file makes sure that a guest goes on with the disks that it has been writing. The destination's
-// QEMU opens each by its path. libvirt only checks that an image's path is on a shared file system, and
-// checks nothing of a block device or a shareable image.
+// This file makes sure that a guest goes on with the disks that it has had. The destination's QEMU opens
+// each by its path, and both QEMUs open those that the guest writes again in the pause. libvirt only checks
+// that such an image's path is on a shared file system, and checks nothing of any other disk.
 
-// A File is an image or a block device that a running domain writes, as its host sees that.
+// A File is an image or a block device that a running domain has open, as its host sees that.
 type File struct {
 	Path   string `json:"path"`
 	Inode  uint64 `json:"inode"`           // of an image
 	Locked bool   `json:"locked,omitzero"` // by QEMU
 	Device string `json:"device,omitzero"` // the name that a block device has on every host
+
+	// Owned means that the domain's definition lets libvirt change the image's owner.
+	Owned bool `json:"owned,omitzero"`
+
+	// ReadOnly is true of a backing file too. Each host may have its own copy of such an image, so one
+	// that is not on shared storage has a Digest.
+	ReadOnly bool   `json:"read_only,omitzero"`
+	Size     int64  `json:"size,omitzero"`
+	Modified int64  `json:"modified,omitzero"` // in nanoseconds
+	Digest   string `json:"digest,omitzero"`
 }
 
-// identifyFiles fails if a disk's path no longer leads to what the domain has open.
-func (c *Conn) identifyFiles(d *Definition) (files []File, err error) {
+// pathsOf lists the disks of a running domain and their backing files, without looking at them.
+func (c *Conn) pathsOf(d *Definition) (files []File, err error) {
 	for _, disk := range d.xml.Devices.Disks {
-		path, err := c.writablePath(disk)
-		if err != nil {
-			return nil, err
+		sources := []*libvirtxml.DomainDiskSource{disk.Source}
+		for backing := disk.BackingStore; backing != nil; backing = backing.BackingStore {
+			sources = append(sources, backing.Source)
 		}
-		if path == "" {
-			continue
+		for depth, source := range sources {
+			path, err := c.pathOf(source)
+			if err != nil {
+				return nil, err
+			}
+			if path != "" {
+				files = append(files, File{Path: path, ReadOnly: depth > 0 || disk.ReadOnly != nil})
+			}
 		}
-		file, err := identify(path)
-		if errors.Is(err, os.ErrPermission) {
-			continue // the server does not let root look
-		}
-		if err != nil {
-			return nil, err
-		}
-		pid, err := c.daemon.Pid(d.Name())
-		if err != nil {
-			return nil, err
-		}
-		if err := checkOpen(pid, path); err != nil {
-			return nil, err
-		}
-		files = append(files, file)
 	}
 	return files, nil
 }
 
-// writablePath is empty for a disk that is read-only, or that QEMU reaches over the network by itself.
-func (c *Conn) writablePath(disk libvirtxml.DomainDisk) (string, error) {
-	switch source := disk.Source; {
-	case disk.ReadOnly != nil || source == nil:
+// identifyFiles fails if a disk's path no longer leads to what the domain has open, or if that cannot be told.
+func (c *Conn) identifyFiles(d *Definition) (files []File, err error) {
+	if files, err = c.pathsOf(d); len(files) == 0 {
+		return nil, err
+	}
+	owned, ownedErr := c.ownedImages(d)
+	user, userErr := c.QEMUUser()
+	pid, pidErr := c.daemon.Pid(d.Name())
+	if err := cmp.Or(ownedErr, userErr, pidErr); err != nil {
+		return nil, err
+	}
+	for i, named := range files {
+		file, err := user.identify(named.Path, named.ReadOnly)
+		if err == nil && file.ReadOnly && file.Inode != 0 {
+			file.Digest, err = c.digestUnlessShared(user, file.Path)
+		}
+		file.Owned = slices.Contains(owned, file.Path)
+		if err := cmp.Or(err, user.checkOpen(pid, named.Path), user.checkOwnerStays(file)); err != nil {
+			return nil, err
+		}
+		files[i] = file
+	}
+	return files, nil
+}
+
+func (c *Conn) digestUnlessShared(user User, path string) (string, error) {
+	if shared, err := user.isShared(path); shared || err != nil {
+		return "", err
+	}
+	return user.digest(path, c.daemon.digests())
+}
+
+// digests is where those of images are kept until the host reboots.
+func (d Daemon) digests() string { return filepath.Join(filepath.Dir(string(d)), "ferry-digests") }
+
+// pathOf is empty for an empty drive, and for a disk that QEMU reaches over the network by itself.
+func (c *Conn) pathOf(source *libvirtxml.DomainDiskSource) (string, error) {
+	switch {
+	case source == nil:
 	case source.File != nil:
 		return source.File.File, nil
 	case source.Block != nil:
@@ -83,91 +119,107 @@ func (c *Conn) volumePath(source *libvirtxml.DomainDiskSourceVolume) (string, er
 	return c.StorageVolGetPath(volume)
 }
 
-func identify(path string) (File, error) {
-	var stat unix.Stat_t
-	if err := unix.Stat(path, &stat); err != nil {
-		return File{}, &os.PathError{Op: "find the disk", Path: path, Err: err}
-	}
-	switch stat.Mode & unix.S_IFMT {
-	case unix.S_IFREG:
-		return File{Path: path, Inode: stat.Ino, Locked: isLocked(path)}, nil
-	case unix.S_IFBLK:
-		name := deviceName(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(stat.Rdev), unix.Minor(stat.Rdev)))
-		if name == "" {
-			return File{}, fmt.Errorf("the block device %s has no WWID, device-mapper UUID or RBD image, so Ferry cannot tell that two hosts share it; move the domain with virsh", path)
-		}
-		return File{Path: path, Device: name}, nil
-	}
-	return File{Path: path}, nil
-}
-
-func isLocked(path string) bool {
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return false // the server may not let root read it
-	}
-	defer unix.Close(fd)
-	qemusBytes := unix.Flock_t{Type: unix.F_WRLCK, Start: 100, Len: 200}
-	return unix.FcntlFlock(uintptr(fd), unix.F_OFD_GETLK, &qemusBytes) == nil && qemusBytes.Type != unix.F_UNLCK
-}
-
-// deviceName reads a block device's directory in sysfs. It is empty if nothing there tells the device from all others.
-func deviceName(dir string) string {
-	dir, err := filepath.EvalSymlinks(dir)
-	if err != nil {
-		return ""
-	}
-	read := func(attribute string) string {
-		text, _ := os.ReadFile(filepath.Join(dir, attribute)) // each kind of device has its own
-		return strings.TrimSpace(string(text))
-	}
-	if partition := read("partition"); partition != "" {
-		if whole := deviceName(filepath.Dir(dir)); whole != "" {
-			return whole + " partition " + partition
-		}
-		return ""
-	}
-	if image := read("device/image_id"); image != "" {
-		return strings.Join([]string{"rbd", read("device/cluster_fsid"), read("device/pool_id"), image}, " ")
-	}
-	for _, attribute := range []string{"dm/uuid", "wwid", "device/wwid"} { // LVM and multipath, NVMe, SCSI
-		if name := read(attribute); name != "" {
-			return name
-		}
-	}
-	return ""
-}
-
 // checkOpen fails unless a process has open the file that a path now leads to.
-func checkOpen(pid int, path string) error {
-	named, err := os.Stat(path)
-	if err != nil || !named.Mode().IsRegular() {
+func (u User) checkOpen(pid int, path string) error {
+	named, err := u.stat(path)
+	if err != nil || named.Mode&unix.S_IFMT != unix.S_IFREG {
 		return err // libvirt gives QEMU a node of its own for a device
 	}
 	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // the pattern is well formed
 	isNamed := func(descriptor string) bool {
-		open, err := os.Stat(descriptor)
-		return err == nil && os.SameFile(open, named)
+		var open unix.Stat_t
+		return unix.Stat(descriptor, &open) == nil && open.Dev == named.Dev && open.Ino == named.Ino
 	}
 	if !slices.ContainsFunc(descriptors, isNamed) {
-		return fmt.Errorf("%s has been replaced since the domain opened it; put the file that the domain is writing back at that path", path)
+		return fmt.Errorf("%s has been replaced since the domain opened it; put the file that the domain has open back at that path", path)
 	}
 	return nil
 }
 
-// CheckFiles fails unless this host has the very files that a domain is writing on another.
-func CheckFiles(files []File) error {
+// Disks are a domain's files as one host found them when a move began.
+type Disks struct {
+	Files []File `json:"files"`
+	User  User   `json:"user"`
+}
+
+// CheckFiles fails unless this host has the very files that a domain has open on another.
+func (c *Conn) CheckFiles(files []File) (Disks, error) {
+	user, err := c.QEMUUser()
+	if err != nil {
+		return Disks{}, err
+	}
+	return user.checkFiles(files, c.daemon.digests())
+}
+
+func (u User) checkFiles(files []File, digests string) (Disks, error) {
+	disks := Disks{User: u}
 	for _, theirs := range files {
-		switch ours, err := identify(theirs.Path); {
-		case err != nil:
-			return fmt.Errorf("%w; mount the shared storage at the same path on every host", err)
-		case ours.Device != theirs.Device:
-			return fmt.Errorf("%s is another device here (%q) than the one that the domain is writing (%q); a local disk cannot move", theirs.Path, ours.Device, theirs.Device)
-		case ours.Inode != theirs.Inode:
-			return fmt.Errorf("%s is another file here than the one that the domain is writing; mount the same storage on every host", theirs.Path)
-		case theirs.Locked && !ours.Locked:
-			return fmt.Errorf("the domain's lock on %s is not seen here, so that is another file, or its storage does not share locks (as with NFS's nolock)", theirs.Path)
+		ours, err := u.identify(theirs.Path, theirs.ReadOnly)
+		if err != nil {
+			return disks, fmt.Errorf("%w; mount the shared storage at the same path on every host", err)
 		}
+		if theirs.Digest != "" && ours.Inode != 0 && ours.Size == theirs.Size {
+			if ours.Digest, err = u.digest(ours.Path, digests); err != nil {
+				return disks, err
+			}
+		}
+		ours.Owned = theirs.Owned
+		if err := checkSame(ours, theirs); err != nil {
+			return disks, err
+		}
+		if err := u.checkOwnerStays(ours); err != nil {
+			return disks, err
+		}
+		disks.Files = append(disks.Files, ours)
+	}
+	return disks, nil
+}
+
+func checkSame(ours, theirs File) error {
+	switch {
+	case ours.Device != theirs.Device:
+		return fmt.Errorf("%s is another device here (%q) than the one that the domain is writing (%q); a local disk cannot move", theirs.Path, ours.Device, theirs.Device)
+	case ours.Digest != theirs.Digest:
+		return fmt.Errorf("%s has other contents here than the file that the domain is reading; copy that file here, or eject it if it is a CD", theirs.Path)
+	case theirs.Digest != "":
+	case ours.Inode != theirs.Inode || ours.Size != theirs.Size || ours.Modified != theirs.Modified:
+		return fmt.Errorf("%s is another file here than the one that the domain has open; mount the same storage on every host", theirs.Path)
+	case theirs.Locked && !ours.Locked:
+		return fmt.Errorf("the domain's lock on %s is not seen here, so that is another file, or its storage does not share locks (as with NFS's nolock)", theirs.Path)
+	}
+	return nil
+}
+
+// CheckOpen fails unless a QEMU that has just started has opened these very files.
+func (d Disks) CheckOpen(pid int) error {
+	for _, file := range d.Files {
+		if err := cmp.Or(d.User.checkOpen(pid, file.Path), d.checkPath(file)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckUnchanged fails if QEMU would get another disk by opening one again. It opens no file, and can be in a pause.
+func (d Disks) CheckUnchanged() error {
+	for _, file := range d.Files {
+		if file.ReadOnly {
+			continue
+		}
+		if err := d.checkPath(file); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d Disks) checkPath(file File) error {
+	stat, err := d.User.stat(file.Path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err != nil || file.Inode != 0 && stat.Ino != file.Inode || file.Device != "" && nameOfDevice(stat) != file.Device {
+		return fmt.Errorf("%s has been replaced during the move; put the domain's own disk back at that path", file.Path)
 	}
 	return nil
 }

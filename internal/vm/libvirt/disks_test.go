@@ -1,27 +1,68 @@
 package libvirt
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
-func TestEveryDiskThatAGuestWritesAtAPathIsCompared(t *testing.T) {
-	var paths []string
-	for _, disk := range withDevices(`
-		<disk type='file'><source file='/own'/></disk>
+func TestEveryDiskThatAGuestHasAtAPathIsCompared(t *testing.T) {
+	files := must.Get(new(Conn).pathsOf(withDevices(`
+		<disk type='file'><source file='/own'/>
+			<backingStore type='file'><source file='/monday'/>
+				<backingStore type='block'><source dev='/dev/base'/><backingStore/></backingStore>
+			</backingStore>
+		</disk>
 		<disk type='file' device='cdrom'><source file='/iso'/><readonly/></disk>
+		<disk type='file' device='cdrom'><readonly/></disk>
 		<disk type='file'><source file='/quorum'/><shareable/></disk>
 		<disk type='block'><source dev='/dev/sdb'/></disk>
-		<disk type='network'><source protocol='rbd' name='pool/image'/></disk>`).xml.Devices.Disks {
-		paths = append(paths, must.Get(new(Conn).writablePath(disk)))
+		<disk type='network'><source protocol='rbd' name='pool/image'/></disk>`)))
+	want := []File{
+		{Path: "/own"}, {Path: "/monday", ReadOnly: true}, {Path: "/dev/base", ReadOnly: true},
+		{Path: "/iso", ReadOnly: true}, {Path: "/quorum"}, {Path: "/dev/sdb"},
 	}
-	if want := []string{"/own", "", "/quorum", "/dev/sdb", ""}; !slices.Equal(paths, want) {
-		t.Errorf("the paths are %q, want %q", paths, want)
+	if !slices.Equal(files, want) {
+		t.Errorf("the files are %v, want %v", files, want)
+	}
+}
+
+// A thread with a stranger's rights to files stands for root on a server that squashes it.
+func TestADiskThatRootMayNotSeeIsComparedAsQEMUsUser(t *testing.T) {
+	dir := must.Get(os.MkdirTemp("", "squashed"))
+	defer os.RemoveAll(dir)
+	path, qemu := filepath.Join(dir, "db.img"), User{64055, 64055}
+	must.Do(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Chown(path, qemu.UID, qemu.GID), os.Chown(dir, qemu.UID, qemu.GID)))
+	runtime.LockOSThread() // for good
+	must.Do(t, unix.Setfsuid(65534))
+	defer unix.Setfsuid(0)
+
+	if file, err := qemu.identify(path, false); err != nil || file.Inode == 0 {
+		t.Errorf("the disk is %+v: %v", file, err)
+	}
+	if _, err := (User{64056, 64056}).identify(path, false); !errors.Is(err, os.ErrPermission) {
+		t.Errorf("nobody may look at the disk, and the check says %v", err)
+	}
+}
+
+func TestAnImagesDigestIsKeptOnlyUntilItChanges(t *testing.T) {
+	path, dir := filepath.Join(t.TempDir(), "base.img"), t.TempDir()
+	var digests []string
+	for _, contents := range []string{"A", "B", "A"} {
+		must.Do(t, errors.Join(os.WriteFile(path+".new", []byte(contents), 0o600), os.Rename(path+".new", path)))
+		defer must.Get(os.Open(path)).Close() // so that its inode is not reused
+		digests = append(digests, must.Get(User{}.digest(path, dir)), must.Get(User{}.digest(path, dir)))
+	}
+	if digests = slices.Compact(digests); len(digests) != 3 || digests[0] != digests[2] {
+		t.Errorf("the digests are %q", digests)
 	}
 }
 
@@ -29,11 +70,11 @@ func TestAnImageThatWasReplacedUnderItsGuestIsNoticed(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "db.img")
 	image := must.Get(os.Create(path))
 	defer image.Close()
-	must.Do(t, checkOpen(os.Getpid(), path))
+	must.Do(t, User{}.checkOpen(os.Getpid(), path))
 
 	must.Do(t, os.Rename(path, path+".old"))
 	must.Do(t, os.WriteFile(path, nil, 0o600))
-	if err := checkOpen(os.Getpid(), path); err == nil || !strings.Contains(err.Error(), "has been replaced") {
+	if err := (User{}).checkOpen(os.Getpid(), path); err == nil || !strings.Contains(err.Error(), "has been replaced") {
 		t.Errorf("the check says %v", err)
 	}
 }

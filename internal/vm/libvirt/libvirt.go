@@ -1,6 +1,6 @@
 // Package libvirt is Ferry's client of a host's libvirt daemon, and its reader of domains' definitions.
 //
-// It keeps no state, and decides nothing about which copy may run: that is package domain.
+// It decides nothing about which copy may run: that is package domain.
 package libvirt
 
 import (
@@ -117,8 +117,10 @@ func (c *Conn) Undefine(domain virt.Domain) error {
 
 // SyncDefinitions makes the definitions and autostart flags outlast a power cut. The daemon syncs the
 // files that it writes, but not their directories. One that keeps them elsewhere is not helped.
-func SyncDefinitions() error {
-	for _, path := range []string{"/etc/libvirt/qemu", "/etc/libvirt/qemu/autostart"} {
+func SyncDefinitions() error { return syncDirs("/etc/libvirt/qemu", "/etc/libvirt/qemu/autostart") }
+
+func syncDirs(paths ...string) error {
+	for _, path := range paths {
 		dir, err := os.Open(path)
 		if errors.Is(err, os.ErrNotExist) {
 			continue

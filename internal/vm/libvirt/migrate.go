@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 
 	virt "github.com/digitalocean/go-libvirt"
 )
@@ -21,9 +22,26 @@ type Offer struct {
 	Autostart  bool   `json:"autostart,omitzero"`
 	Cookie     []byte `json:"cookie"` // from one daemon to the other
 
-	// SharesFiles means that the domain has WritableFiles. Files are all its disks that can be compared.
+	// SharesFiles means that the domain has WritableFiles. Files are all the disks that it writes at a path.
 	SharesFiles bool   `json:"shares_files,omitzero"`
 	Files       []File `json:"files,omitzero"`
+
+	// ReadOnlyFiles are apart, since Ferry 0.1 would refuse a host's own copy of one.
+	ReadOnlyFiles []File `json:"read_only_files,omitzero"`
+}
+
+// AllFiles returns both kinds.
+func (o Offer) AllFiles() []File { return slices.Concat(o.Files, o.ReadOnlyFiles) }
+
+func divide(files []File) (written, readOnly []File) {
+	for _, file := range files {
+		if file.ReadOnly {
+			readOnly = append(readOnly, file)
+		} else {
+			written = append(written, file)
+		}
+	}
+	return written, readOnly
 }
 
 // Begin opens the source's job. It fails if libvirt or QEMU knows a reason why the domain cannot move.
@@ -51,7 +69,12 @@ func (c *Conn) Begin(domain virt.Domain) (offer Offer, err error) {
 		return offer, err
 	}
 	offer.SharesFiles = len(running.WritableFiles()) > 0
-	offer.Files, err = c.identifyFiles(running)
+	live, err := c.Definition(domain) // which names the backing files
+	if err != nil {
+		return offer, err
+	}
+	files, err := c.identifyFiles(live)
+	offer.Files, offer.ReadOnlyFiles = divide(files)
 	return offer, err
 }
 

@@ -1,7 +1,6 @@
 package libvirt
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"os"
@@ -27,17 +26,14 @@ type Needs struct {
 
 	Bridges  []string `json:"bridges,omitzero"`
 	Networks []string `json:"networks,omitzero"` // libvirt's own
-	Files    []File   `json:"files,omitzero"`
+
+	// These are as in an Offer.
+	Files         []File `json:"files,omitzero"`
+	ReadOnlyFiles []File `json:"read_only_files,omitzero"`
 }
 
 // NeedsOf fails if the domain can move nowhere.
-func (d Daemon) NeedsOf(ctx context.Context, domain virt.Domain) (needs Needs, err error) {
-	ctx, hangUp := context.WithTimeout(ctx, CallTimeout)
-	defer hangUp()
-	c, err := d.Dial(ctx)
-	if err != nil {
-		return needs, err
-	}
+func (c *Conn) NeedsOf(domain virt.Domain) (needs Needs, err error) {
 	// The check would wait for the end of a job, which may well be a move of Ferry's.
 	if busy, err := c.HasJob(domain); err != nil {
 		return needs, err
@@ -50,7 +46,12 @@ func (d Daemon) NeedsOf(ctx context.Context, domain virt.Domain) (needs Needs, e
 	if err != nil {
 		return needs, err
 	}
-	return c.needsOf(definition)
+	if needs, err = c.needsOf(definition); err != nil {
+		return needs, err
+	}
+	files, err := c.identifyFiles(definition)
+	needs.Files, needs.ReadOnlyFiles = divide(files)
+	return needs, err
 }
 
 func (c *Conn) needsOf(d *Definition) (needs Needs, err error) {
@@ -73,9 +74,6 @@ func (c *Conn) needsOf(d *Definition) (needs Needs, err error) {
 		case source.Network != nil:
 			needs.Networks = append(needs.Networks, source.Network.Network)
 		}
-	}
-	if needs.Files, err = c.identifyFiles(d); err != nil {
-		return needs, err
 	}
 	cpu := d.xml.CPU
 	if cpu != nil && (cpu.Mode == "host-passthrough" || cpu.Mode == "maximum") {
@@ -115,14 +113,19 @@ func (c *Conn) hostCPU(needs Needs) (*libvirtxml.DomainCPU, error) {
 	return cpu, nil
 }
 
-// Admit says why this host could not run a domain.
-func (d Daemon) Admit(ctx context.Context, needs Needs) error {
-	ctx, hangUp := context.WithTimeout(ctx, CallTimeout)
-	defer hangUp()
-	c, err := d.Dial(ctx)
-	if err != nil {
-		return err
+// CheckName fails if this host has another domain of the same name, or the same under another name.
+func (c *Conn) CheckName(domain virt.Domain) error {
+	if other, err := c.DomainLookupByName(domain.Name); err == nil && other.UUID != domain.UUID {
+		return fmt.Errorf("its libvirt has another domain named %s; rename or undefine that one with virsh", domain.Name)
 	}
+	if other, err := c.DomainLookupByUUID(domain.UUID); err == nil && other.Name != domain.Name {
+		return fmt.Errorf("its libvirt has a domain with the UUID of %s, named %s; undefine that one with virsh", domain.Name, other.Name)
+	}
+	return nil
+}
+
+// Admit says why this host could not run a domain.
+func (c *Conn) Admit(needs Needs) error {
 	if _, err := c.capabilities(needs); err != nil {
 		return fmt.Errorf("its libvirt cannot run a %s domain on the machine type %s: %w", needs.Type, needs.Machine, err)
 	}
@@ -146,7 +149,8 @@ func (d Daemon) Admit(ctx context.Context, needs Needs) error {
 			return fmt.Errorf("its libvirt has no active network %s, which the domain's definition names", name)
 		}
 	}
-	return CheckFiles(needs.Files)
+	_, err := c.CheckFiles(slices.Concat(needs.Files, needs.ReadOnlyFiles))
+	return err
 }
 
 // hugePages is the most that this host's pools can hold. How much of that is free is only known when the move begins.

@@ -1,0 +1,149 @@
+package domain
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"time"
+
+	virt "github.com/digitalocean/go-libvirt"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file sees to it that a definition can boot only where the ledger has the domain.
+//
+// Both hosts of a move have the definition, and each first writes a marker, which libvirt's hook obeys.
+// The keeper removes it with the definition, or when the domain is known to be this host's. If the host
+// loses power first, only the ledger can say which of the two is right.
+
+// A Leftover is what a move has left of a domain that does not run here: a paused QEMU, or a definition.
+type Leftover struct {
+	Name, UUID string
+
+	// Ending means that its keeper has only just begun to end it, as after any move.
+	Ending bool
+}
+
+func (l Leftover) spec() fleet.Spec {
+	return fleet.Spec{Name: l.Name, Domain: fleet.Domain{UUID: l.UUID}}
+}
+
+// Leftovers returns the copies that are given up and have yet to end, and the marked domains that have no keeper.
+func (c Config) Leftovers() (all []Leftover) {
+	kept, _ := Orphans(c) // a note that cannot be read stops the agent's start
+	for _, orphan := range kept {
+		written, statErr := os.Stat(orphan.files.note())
+		if n, err := orphan.files.read(); errors.Join(err, statErr) == nil && n.Ending && n.Gate != fleet.Running {
+			all = append(all, Leftover{n.Spec.Name, n.Spec.Domain.UUID, time.Since(written.ModTime()) < endingTime})
+		}
+	}
+	return append(all, c.Unkept()...)
+}
+
+// Unkept returns the leftovers that no keeper will see to.
+func (c Config) Unkept() (all []Leftover) {
+	for _, marker := range c.Markers.All() {
+		if c.Holds(marker.Name) {
+			continue
+		}
+		if _, stands := c.Markers.Read(marker.UUID); stands { // a keeper removes it before its note
+			all = append(all, Leftover{Name: marker.Name, UUID: marker.UUID})
+		}
+	}
+	return all
+}
+
+// An Owner is what the ledger says of a leftover's domain.
+type Owner int
+
+const (
+	OwnerUnknown Owner = iota
+	ThisHost
+	AnotherHost
+)
+
+// Resolve lets a leftover's domain start again if it is this host's, and undefines it if it is another's. No
+// copy of the domain may be launched from before the ledger was read until this returns.
+func (c Config) Resolve(ctx context.Context, l Leftover, owner Owner) (resolved bool, err error) {
+	if !slices.Contains(c.Unkept(), l) {
+		return false, nil
+	}
+	ctx, hangUp := context.WithTimeout(ctx, libvirt.CallTimeout)
+	defer hangUp()
+	daemon, err := c.Daemon.Dial(ctx)
+	if err != nil {
+		return false, err
+	}
+	domain := libvirt.Handle(l.Name, l.UUID)
+	active, err := daemon.DomainIsActive(domain)
+	switch {
+	case virt.IsNotFound(err): // the operator has undefined it
+		err = libvirt.SyncDefinitions()
+	case err != nil:
+	case owner == ThisHost && c.Autostarts.has(l.spec()):
+		err = setAutostart(daemon, domain, true)
+	case owner == ThisHost:
+	case owner == AnotherHost && active == 0:
+		if err = c.keepDeparted(daemon, l.spec()); err == nil {
+			err = c.giveUpDefinition(daemon, l.spec())
+		}
+	default:
+		return false, nil
+	}
+	if err == nil {
+		err = c.unmark(l.spec())
+	}
+	return err == nil, err
+}
+
+// unmark is for a domain whose autostart flag is back, or belongs to the copy on another host.
+func (c Config) unmark(vm fleet.Spec) error {
+	c.Autostarts.remove(vm)
+	return c.Markers.Remove(vm.Domain.UUID)
+}
+
+// markArrival notes any definition that this host has of its own. One that an earlier move has left is not that.
+func (c Config) markArrival(daemon *libvirt.Conn, vm fleet.Spec) error {
+	if _, marked := c.Markers.Read(vm.Domain.UUID); marked {
+		return nil
+	}
+	marker := libvirt.Marker{Name: vm.Name, UUID: vm.Domain.UUID}
+	text, err := daemon.DomainGetXMLDesc(marker.Domain(), virt.DomainXMLInactive|virt.DomainXMLSecure)
+	if virt.IsNotFound(err) {
+		return c.Markers.Write(marker)
+	}
+	autostart, autostartErr := daemon.DomainGetAutostart(marker.Domain())
+	if err := errors.Join(err, autostartErr); err != nil {
+		return err
+	}
+	marker.Replaced, marker.ReplacedAutostart = text, autostart != 0
+	return c.Markers.Write(marker)
+}
+
+// giveUpDefinition undefines a domain, or puts back the definition that its move has replaced.
+func (c Config) giveUpDefinition(daemon *libvirt.Conn, vm fleet.Spec) error {
+	marker, _ := c.Markers.Read(vm.Domain.UUID)
+	if marker.Replaced == "" {
+		return daemon.Undefine(libvirt.Handle(vm.Name, vm.Domain.UUID))
+	}
+	if _, err := daemon.DomainDefineXML(marker.Replaced); err != nil {
+		return err
+	}
+	return setAutostart(daemon, marker.Domain(), marker.ReplacedAutostart)
+}
+
+// setAutostart returns once the flag is on the disk.
+func setAutostart(daemon *libvirt.Conn, domain virt.Domain, on bool) error {
+	var flag int32
+	if on {
+		flag = 1
+	}
+	// libvirt refuses only if the domain has no definition.
+	if err := daemon.DomainSetAutostart(domain, flag); err != nil && !errors.As(err, new(virt.Error)) {
+		return err
+	}
+	return libvirt.SyncDefinitions()
+}

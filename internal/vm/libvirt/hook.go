@@ -1,0 +1,143 @@
+package libvirt
+
+import (
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	virt "github.com/digitalocean/go-libvirt"
+	"github.com/google/uuid"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/system/durable"
+)
+
+// This file keeps libvirt from starting a domain that may be running on another host.
+
+// HookPath is where Ferry's package puts the hook.
+const HookPath = "/etc/libvirt/hooks/qemu.d/ferry"
+
+//go:embed hook.sh
+var hook string
+
+// Markers is a directory that outlasts a power cut. The hook refuses to start a domain that has a file there.
+type Markers string
+
+// defaultMarkers are those that the package's hook reads.
+const defaultMarkers = "/var/lib/ferry/agent/moving"
+
+// MarkersIn returns those of the agent with this data directory.
+func MarkersIn(data string) Markers { return Markers(filepath.Join(data, "moving")) }
+
+// Hook is the text of a hook that reads these markers.
+func (m Markers) Hook() string { return strings.Replace(hook, defaultMarkers, string(m), 1) }
+
+// A Marker stands from before a domain's move until this host knows that the domain is its own, or has given its definition up.
+type Marker struct {
+	Name string `json:"name"`
+	UUID string `json:"uuid"`
+
+	// Replaced is a definition of the same UUID that this host had before the move. It comes back if the domain does not stay.
+	Replaced          string `json:"replaced,omitzero"`
+	ReplacedAutostart bool   `json:"replaced_autostart,omitzero"`
+}
+
+// Domain names the marker's in calls.
+func (m Marker) Domain() virt.Domain { return Handle(m.Name, m.UUID) }
+
+func (m Markers) path(id string) string { return filepath.Join(string(m), strings.ToLower(id)) }
+
+// Write returns once the marker is on the disk.
+func (m Markers) Write(marker Marker) error {
+	text, _ := json.Marshal(marker) // of plain fields, so it cannot fail
+	if err := m.create(); err != nil {
+		return err
+	}
+	return durable.WriteFile(m.path(marker.UUID), text)
+}
+
+func (m Markers) create() error {
+	if _, err := os.Stat(string(m)); err == nil {
+		return nil
+	}
+	if err := os.MkdirAll(string(m), 0o700); err != nil {
+		return fmt.Errorf("make the directory of the markers of moving domains: %w", err)
+	}
+	return syncDirs(filepath.Dir(string(m)))
+}
+
+// Read reports false unless the domain has a marker.
+func (m Markers) Read(id string) (marker Marker, found bool) {
+	text, err := os.ReadFile(m.path(id))
+	return marker, m != "" && err == nil && json.Unmarshal(text, &marker) == nil && strings.EqualFold(marker.UUID, id)
+}
+
+// All returns the markers.
+func (m Markers) All() (all []Marker) {
+	files, _ := os.ReadDir(string(m)) // most hosts have no such directory
+	for _, file := range files {
+		if marker, found := m.Read(file.Name()); found {
+			all = append(all, marker)
+		}
+	}
+	return all
+}
+
+// Remove lets the domain start again.
+func (m Markers) Remove(id string) error {
+	if m == "" {
+		return nil
+	}
+	if err := os.Remove(m.path(id)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Admitting calls start, and has the hook let the domain through meanwhile. That ends with this process, if not before.
+func (m Markers) Admitting(id string, start func() error) error {
+	file, err := os.Open(m.path(id))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX); err != nil {
+		return os.NewSyscallError("flock", err)
+	}
+	return start()
+}
+
+// probe is a domain that could not start even without the hook, since it has no such disk.
+const probe = `<domain type='qemu'><name>ferry-probe-%s</name><uuid>%[1]s</uuid><memory unit='MiB'>16</memory><os><type>hvm</type></os>
+<devices><disk type='file'><source file='/proc/ferry-probe'/><target dev='vda' bus='virtio'/></disk></devices></domain>`
+
+// CheckHook fails unless the daemon obeys these markers. It asks the daemon to start a domain that has one.
+func (c *Conn) CheckHook(m Markers) error {
+	id := uuid.NewString()
+	if err := m.create(); err != nil {
+		return err
+	}
+	if err := os.WriteFile(m.path(id), nil, 0o600); err != nil {
+		return err
+	}
+	defer os.Remove(m.path(id))
+	_, err := c.DomainCreateXML(fmt.Sprintf(probe, id), virt.DomainStartPaused|virt.DomainStartAutodestroy)
+	switch {
+	case err != nil && strings.Contains(err.Error(), m.path(id)):
+		return nil
+	case err != nil && !errors.As(err, new(virt.Error)):
+		return fmt.Errorf("%w: %w", ErrNoAnswer, err)
+	}
+	cure := fmt.Sprintf("check that Ferry's package has installed %s, and run `systemctl reload libvirtd` (or virtqemud)", HookPath)
+	if m != defaultMarkers {
+		cure = fmt.Sprintf("set markers='%s' in %s, which Ferry's package installs, and run `systemctl reload libvirtd` (or virtqemud)", m, HookPath)
+	}
+	if err != nil && !strings.Contains(err.Error(), "/proc/ferry-probe") {
+		cure += fmt.Sprintf("; libvirt said: %v", err)
+	}
+	return fmt.Errorf("libvirt does not obey Ferry's hook, without which a power cut in a move could start a domain twice; %s", cure)
+}

@@ -1,0 +1,194 @@
+package libvirt
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// This file tells one disk from another.
+
+// A User is the one that QEMU runs as.
+type User struct {
+	UID int `json:"uid"`
+	GID int `json:"gid"`
+}
+
+var userInCapabilities = regexp.MustCompile(`<baselabel type='\w+'>\+(\d+):\+(\d+)<`)
+
+// QEMUUser asks as whom the daemon runs QEMU.
+func (c *Conn) QEMUUser() (user User, err error) {
+	text, err := c.ConnectGetCapabilities()
+	if err != nil {
+		return user, err
+	}
+	match := userInCapabilities.FindStringSubmatch(text)
+	if match == nil {
+		return user, errors.New("libvirt does not say as which user it runs QEMU")
+	}
+	user.UID, _ = strconv.Atoi(match[1]) // digits
+	user.GID, _ = strconv.Atoi(match[2])
+	return user, nil
+}
+
+// look calls do, and again as the user if it is refused: a server may squash root.
+func (u User) look(do func() error) error {
+	if err := do(); !errors.Is(err, os.ErrPermission) {
+		return err
+	}
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread() // for good, so that the thread ends with this goroutine
+		if err := errors.Join(unix.Setfsgid(u.GID), unix.Setfsuid(u.UID)); err != nil {
+			done <- err
+			return
+		}
+		done <- do()
+	}()
+	if err := <-done; err != nil {
+		return fmt.Errorf("%w, both as root and as QEMU's user", err)
+	}
+	return nil
+}
+
+func (u User) stat(path string) (stat unix.Stat_t, err error) {
+	err = u.look(func() error {
+		if err := unix.Stat(path, &stat); err != nil {
+			return &os.PathError{Op: "find the disk", Path: path, Err: err}
+		}
+		return nil
+	})
+	return stat, err
+}
+
+func (u User) open(path string) (file *os.File, err error) {
+	err = u.look(func() error {
+		file, err = os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+		return err
+	})
+	return file, err
+}
+
+func (u User) identify(path string, readOnly bool) (File, error) {
+	stat, err := u.stat(path)
+	if err != nil {
+		return File{}, err
+	}
+	file := File{Path: path, ReadOnly: readOnly}
+	switch kind := stat.Mode & unix.S_IFMT; {
+	case kind == unix.S_IFREG && readOnly:
+		file.Inode, file.Size, file.Modified = stat.Ino, stat.Size, stat.Mtim.Nano()
+	case kind == unix.S_IFREG:
+		file.Inode = stat.Ino
+		file.Locked, err = u.isLocked(path)
+	case kind == unix.S_IFBLK:
+		file.Device = nameOfDevice(stat)
+		if file.Device == "" {
+			err = fmt.Errorf("the block device %s has no WWID, device-mapper UUID or RBD image, so Ferry cannot tell that two hosts share it; move the domain with virsh", path)
+		}
+	}
+	return file, err
+}
+
+func (u User) isLocked(path string) (bool, error) {
+	file, err := u.open(path)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	qemusBytes := unix.Flock_t{Type: unix.F_WRLCK, Start: 100, Len: 200}
+	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &qemusBytes); err != nil {
+		return false, &os.PathError{Op: "test the locks of", Path: path, Err: err}
+	}
+	return qemusBytes.Type != unix.F_UNLCK, nil
+}
+
+// sharedFileSystems are those that several hosts can mount: NFS, SMB, CephFS, FUSE (as for Gluster), GFS2, OCFS2, GPFS and Lustre.
+var sharedFileSystems = []uint32{
+	unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC,
+	0x01161970, unix.OCFS2_SUPER_MAGIC, 0x47504653, 0x0bd00bd0,
+}
+
+func (u User) isShared(path string) (bool, error) {
+	var system unix.Statfs_t
+	if err := u.look(func() error { return unix.Statfs(path, &system) }); err != nil {
+		return false, &os.PathError{Op: "find the file system of", Path: path, Err: err}
+	}
+	return slices.Contains(sharedFileSystems, uint32(system.Type)), nil
+}
+
+// digest returns the SHA-256 of an image. That is kept in dir until the image changes, since reading it can take minutes.
+func (u User) digest(path, dir string) (string, error) {
+	image, err := u.open(path)
+	if err != nil {
+		return "", err
+	}
+	defer image.Close()
+	var stat unix.Stat_t
+	if err := errors.Join(unix.Fstat(int(image.Fd()), &stat), os.MkdirAll(dir, 0o700)); err != nil {
+		return "", err
+	}
+	kept, err := os.OpenFile(filepath.Join(dir, fmt.Sprintf("%x", sha256.Sum256([]byte(path)))), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return "", err
+	}
+	defer kept.Close()
+	if err := unix.Flock(int(kept.Fd()), unix.LOCK_EX); err != nil { // many domains may have this image
+		return "", os.NewSyscallError("flock", err)
+	}
+	version := fmt.Sprintln(stat.Dev, stat.Ino, stat.Size, stat.Ctim.Nano())
+	text, _ := io.ReadAll(kept) // after an error, the image is read again
+	if digest, current := strings.CutPrefix(string(text), version); current && len(digest) == 2*sha256.Size {
+		return digest, nil
+	}
+	hash := sha256.New()
+	if _, err := io.Copy(hash, image); err != nil {
+		return "", err
+	}
+	digest := fmt.Sprintf("%x", hash.Sum(nil))
+	if kept.Truncate(0) == nil {
+		_, _ = kept.WriteAt([]byte(version+digest), 0) // likewise
+	}
+	return digest, nil
+}
+
+func nameOfDevice(stat unix.Stat_t) string {
+	return deviceName(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(stat.Rdev), unix.Minor(stat.Rdev)))
+}
+
+// deviceName reads a block device's directory in sysfs. It is empty if nothing there tells the device from all others.
+func deviceName(dir string) string {
+	dir, err := filepath.EvalSymlinks(dir)
+	if err != nil {
+		return ""
+	}
+	read := func(attribute string) string {
+		text, _ := os.ReadFile(filepath.Join(dir, attribute)) // each kind of device has its own
+		return strings.TrimSpace(string(text))
+	}
+	if partition := read("partition"); partition != "" {
+		if whole := deviceName(filepath.Dir(dir)); whole != "" {
+			return whole + " partition " + partition
+		}
+		return ""
+	}
+	if image := read("device/image_id"); image != "" {
+		return strings.Join([]string{"rbd", read("device/cluster_fsid"), read("device/pool_id"), image}, " ")
+	}
+	for _, attribute := range []string{"dm/uuid", "wwid", "device/wwid"} { // LVM and multipath, NVMe, SCSI
+		if name := read(attribute); name != "" {
+			return name
+		}
+	}
+	return ""
+}

@@ -1,0 +1,68 @@
+package libvirt
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+
+	"golang.org/x/sys/unix"
+	"libvirt.org/go/libvirtxml"
+)
+
+// This file finds the disks whose owner libvirt would take back.
+//
+// When a QEMU dies or is destroyed, the daemon gives its images to root. During a move two QEMUs have
+// them open, and the storage would then refuse the writes of the one that runs the guest.
+
+// qemuConf is the daemon's settings for QEMU.
+const qemuConf = "/etc/libvirt/qemu.conf"
+
+var ownershipIsOff = regexp.MustCompile(`(?m)^\s*dynamic_ownership\s*=\s*0\b`)
+
+// ownedImages returns the writable images whose owner the definition lets libvirt change.
+func (c *Conn) ownedImages(d *Definition) (paths []string, err error) {
+	if slices.ContainsFunc(d.xml.SecLabel, func(l libvirtxml.DomainSecLabel) bool { return l.Model == "dac" && l.Relabel == "no" }) {
+		return nil, nil
+	}
+	for _, disk := range d.xml.Devices.Disks {
+		if disk.Source == nil || disk.ReadOnly != nil || disk.Shareable != nil || disk.Source.Block != nil {
+			continue
+		}
+		var labels []libvirtxml.DomainDeviceSecLabel
+		if disk.Source.File != nil {
+			labels = disk.Source.File.SecLabel
+		} else if disk.Source.Volume != nil {
+			labels = disk.Source.Volume.SecLabel
+		}
+		path, err := c.pathOf(disk.Source)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(labels, func(l libvirtxml.DomainDeviceSecLabel) bool { return l.Model == "dac" && l.Relabel == "no" }) {
+			paths = append(paths, path)
+		}
+	}
+	return paths, nil
+}
+
+// checkOwnerStays fails if this host's daemon would give an image to root, and QEMU could then not write it.
+func (u User) checkOwnerStays(file File) error {
+	if !file.Owned || file.Inode == 0 || u.UID == 0 {
+		return nil
+	}
+	if settings, _ := os.ReadFile(qemuConf); ownershipIsOff.Match(settings) { // without the file, it is on
+		return nil
+	}
+	stat, err := u.stat(file.Path)
+	if err != nil || stat.Mode&0o006 == 0o006 {
+		return err
+	}
+	// This changes no owner, and a server that squashes root refuses it as it would the daemon.
+	if err := unix.Chown(file.Path, int(stat.Uid), int(stat.Gid)); errors.Is(err, os.ErrPermission) {
+		return nil
+	}
+	return fmt.Errorf("libvirt would give %s to root if the paused copy died, while the other is writing it; "+
+		"set `dynamic_ownership = 0` in %s on every host and restart libvirtd, which no guest notices", file.Path, qemuConf)
+}

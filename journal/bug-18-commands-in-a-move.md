@@ -1,0 +1,20 @@
+# Bug 18: a `virsh` command in mid-copy runs on the sealed source
+
+**State:** fixed.
+
+**How it showed.** libvirt lets a command wait for a move's job, for up to 30 s. `virsh blockresize` then aborted the source's QEMU, and the guest was lost. A new disk, an edit or a snapshot
+was confirmed and lost. `virsh resume` ran a released copy.
+
+**The cause.** The seal closed the job, which is also libvirt's lock on the domain.
+
+**The fix.** The job stays open until the guest runs again or the copy has ended, and the seal is `SIGSTOP` (`vm/domain/seal.go`). A failed move is confirmed as failed, so libvirt resumes
+the guest before any waiting command. A move that succeeds is confirmed with `VIR_MIGRATE_UNDEFINE_SOURCE`, so waiting commands fail. That flag deletes a TPM's state, which is first saved in `departed/`.
+
+**A first trial hung all of libvirtd** if the keeper died: libvirtd asks QEMU something when a job's connection closes, in its main thread. So the keeper now gives libvirtd its own end of that
+connection to hold (`virDomainFDAssociate`), and the next keeper ends the job from another connection. A duplicate in the agent was considered, but both can die. One parked in QEMU would hand a guest's process the rights of root.
+
+**The cost.** A query that needs the sealed QEMU waits until the copy ends or resumes, which is long for a domain in doubt, and it holds one of libvirtd's workers meanwhile. A libvirtd that is told to stop then may have to be killed.
+A libvirtd that restarts forgets the job, so a command that is given after that, to a sealed copy which is then resumed, can come before the resume.
+
+**Tests.** `TestWhatLibvirtConfirmsDuringAMoveIsKept`, `TestResizingADiskDuringAMoveLosesNoGuest`, `TestASourceGivesUpADefinitionThatHasSnapshots`, `TestResumingAReleasedCopyRunsNoSecond`,
+`TestLibvirtAnswersAfterTheKeeperOfASealedCopyHasDied` and `TestACommandThatWaitsLosesNoGuestWhenTheKeeperDies`. The exploration finds the bug if the job is closed: `TestADomainIsChangedAfterItWasSentIfItsJobIsClosed`.

@@ -1,0 +1,87 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// These tests are of the hook that keeps libvirt from booting a domain whose move has not settled.
+
+func TestTheDryRunAndTheDoctorInsistOnTheHook(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	for _, h := range []*libvirtHost{here, there} {
+		dir := filepath.Join(h.disk, "ferry")
+		settings := fmt.Sprintf("memory: 1GiB\nguest-dirs: [%s]\ndata: %s\n", dir, h.data)
+		must.Do(t, os.Mkdir(dir, 0o755))
+		must.Do(t, os.WriteFile(filepath.Join(dir, "agent.yaml"), []byte(settings), 0o600))
+		doctor := func() string {
+			said, _ := h.attempt("%s doctor --dir %s | grep ' libvirt '", h.bin, dir)
+			return said
+		}
+
+		// The file is there again, but the daemon does not know that.
+		h.sh("mv /etc/libvirt/hooks /etc/libvirt/away")
+		h.kill(h.pids("libvirtd")...)
+		h.startLibvirt()
+		h.sh("mv /etc/libvirt/away /etc/libvirt/hooks")
+		l.expect(3, "move db --to r1h0 --dry-run", "does not obey Ferry's hook", libvirt.HookPath)
+		if said := doctor(); !strings.HasPrefix(said, "FAIL") || !strings.Contains(said, "systemctl reload libvirtd") {
+			t.Errorf("on %s the doctor says %q", h.name, said)
+		}
+
+		h.sh("kill -HUP $(cat /run/libvirtd.pid)")
+		l.eventually("the doctor is content", func() bool { return strings.HasPrefix(doctor(), "ok") })
+	}
+	l.ferry("move", "db", "--to", there.name)
+}
+
+func TestADomainThatWasLostInItsMoveStartsAgainOnItsSource(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "<readonly/>"))
+	here.sh("virsh autostart db")
+	cut := make(chan struct{})
+	l.at(trace.Copying, func() {
+		here.cutPower()
+		close(cut)
+	})
+	l.ferry("move", "db", "--to", there.name, "--detach")
+	<-cut
+	here.boot()
+	l.eventually("libvirt starts the domain", func() bool { return here.succeeds("virsh start db") })
+	here.sh("virsh list --autostart --name | grep db")
+	l.eventually("Ferry has taken it back", func() bool { return l.vm("db").State == "running" })
+}
+
+// A tool that keeps a domain running may try that on every host, all the time.
+func TestNoCopyBootsOnEitherHostDuringAMove(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "<readonly/>"))
+	for _, h := range l.hosts {
+		h.daemon("starter", "timeout", "600", "sh", "-c", "while :; do echo start db; sleep 0.02; done | virsh >/var/log/starts 2>/dev/null")
+	}
+	for range 2 {
+		l.ferry("move", "db", "--to", there.name)
+		l.eventually("the source has given the domain up", func() bool { return len(here.pids("ferry-domain-keeper")) == 0 })
+		here, there = there, here
+	}
+	for _, h := range l.hosts {
+		if h.succeeds("grep -q started /var/log/starts") {
+			t.Errorf("libvirt has booted a copy on %s", h.name)
+		}
+	}
+}
+
+func TestTheDryRunNamesAClashOfNames(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	there.sh("virsh define /dev/stdin <<'END'\n%s\nEND", strings.Replace(domainXML("other", ""), "<name>other", "<name>db", 1))
+	l.expect(3, "move db --to r1h0 --dry-run", "has another domain named db")
+}
