@@ -32,7 +32,7 @@ func TestTheDryRunAndTheDoctorInsistOnTheHook(t *testing.T) {
 		h.kill(h.pids("libvirtd")...)
 		h.startLibvirt()
 		h.sh("mv /etc/libvirt/away /etc/libvirt/hooks")
-		l.expect(3, "move db --to r1h0 --dry-run", "does not obey Ferry's hook", libvirt.HookPath)
+		there.awaitRefusal("does not obey Ferry's hook", libvirt.HookPath)
 		if said := doctor(); !strings.HasPrefix(said, "FAIL") || !strings.Contains(said, "systemctl reload libvirtd") {
 			t.Errorf("on %s the doctor says %q", h.name, said)
 		}
@@ -83,5 +83,5 @@ func TestTheDryRunNamesAClashOfNames(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
 	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
 	there.sh("virsh define /dev/stdin <<'END'\n%s\nEND", strings.Replace(domainXML("other", ""), "<name>other", "<name>db", 1))
-	l.expect(3, "move db --to r1h0 --dry-run", "has another domain named db")
+	there.awaitRefusal("has another domain named db")
 }
