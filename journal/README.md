@@ -137,8 +137,11 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 7: `recover --resume` overwrites flushed writes, and starts a second writer](bug-07-resume-on-a-used-disk.md) | Fixed. |
 | [Bug 9: a second VM can write a stopped VM's image](bug-09-one-vm-for-an-image.md) | Fixed. |
 | [Bug 29: a tenant's image reads another tenant's disk as its backing file](bug-29-backing-files.md) | Fixed. |
+| [Bug 30: any process on any host can send into any tenant, and overhear it](bug-30-forged-vxlan.md) | Fixed. |
+| [Bug 36: a removed host stays admitted wherever an agent was down](bug-36-removed-host.md) | Fixed. |
 | [Bug 41: after a wipe or a restore, a VM is running and deaf](bug-41-stale-routes.md) | Fixed. |
 | [Bug 43: a host's new address leaves its VMs deaf](bug-43-new-address.md) | Fixed. |
+| [Bug 44: a dead port hides its VM's route](bug-44-dead-port.md) | Fixed. |
 | [Bug 54: a VM is moved to a host that has no routes](bug-54-host-without-routes.md) | Fixed. |
 | [Bug 2: a source deletes its copy although the other has never run](bug-02-source-deleted-too-soon.md) | Fixed. |
 | [Bug 5: an agent that misses its keepers vouches for their absence](bug-05-keepers-missed.md) | Fixed. |
@@ -158,6 +161,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 28: a token outlasts a revocation and a rotation](bug-28-lasting-tokens.md) | Fixed. |
 | [Bug 31: a VM is handed to a revoked host](bug-31-move-to-revoked-host.md) | Fixed. |
 | [Bug 32: revocations are forgotten with the store](bug-32-forgotten-revocations.md) | Fixed. |
+| [Bug 69: root on a host can send frames into any tenant](bug-69-blind-injection.md) | Open. |
 
 ## Writing an entry
 

@@ -105,7 +105,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	if err != nil {
 		return err
 	}
-	routes, err := endpoint.New(endpoint.Config{Addr: node.Addr, Reflectors: config.Reflectors, Identity: node.Identity, Hosts: kernel, Log: node.Log}, kernel)
+	routes, err := endpoint.New(endpoint.Config{Addr: node.Addr, Reflectors: config.Reflectors, Identity: node.Identity, Hosts: kernel, Rights: kernel, Log: node.Log}, kernel)
 	if err != nil {
 		return err
 	}
@@ -143,6 +143,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	go registration.keep(ctx, store, self, node.Log, mover.storeChanged)
 	go mover.receiver.Serve(listener)
 	go routes.Run(ctx)
+	go kernel.Tend(ctx, node.Log)
 	go configureGuests(ctx, kernel, node.Log)
 	go releaseMemoryAfter(ctx, routes.Synced())
 	go releaseMemoryWhenIdle(ctx, mover.vms)

@@ -135,6 +135,7 @@ func (k *countingKernel) admitted() int {
 	return k.count
 }
 
+func (*countingKernel) Admitted() ([]netip.Addr, error)   { return nil, nil }
 func (*countingKernel) Expel(netip.Addr) error            { return nil }
 func (*countingKernel) Install(location.Route) error      { return nil }
 func (*countingKernel) Routes() ([]location.Route, error) { return nil, errors.ErrUnsupported }

@@ -58,6 +58,9 @@ type Config struct {
 	// Hosts, unless it is nil, is told which hosts are registered.
 	Hosts HostFilter
 
+	// Rights, unless it is nil, is told who may claim which virtual IP, and which hosts are third parties.
+	Rights ClaimFilter
+
 	Log *slog.Logger
 }
 
@@ -66,6 +69,7 @@ type Endpoint struct {
 	config   Config
 	links    []*link
 	admitted *admittedHosts
+	granted  *grantedRights
 
 	synced     chan struct{} // closed once some reflector has sent a whole table
 	markSynced func()
@@ -94,6 +98,7 @@ func New(config Config, installer Installer) (*Endpoint, error) {
 		config:    config,
 		installer: installer,
 		admitted:  newAdmittedHosts(config.Hosts),
+		granted:   &grantedRights{filter: config.Rights, latest: map[netip.Addr]location.RightList{}},
 		own:       make(map[location.Key]location.Route),
 		synced:    make(chan struct{}),
 		whole:     make(chan struct{}),

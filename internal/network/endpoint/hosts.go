@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"github.com/tallowmere/ferry/internal/network/evpn"
@@ -18,6 +19,9 @@ import (
 type HostFilter interface {
 	Admit(netip.Addr) error
 	Expel(netip.Addr) error
+
+	// Admitted includes those that an earlier process has admitted.
+	Admitted() ([]netip.Addr, error)
 }
 
 // admittedHosts keeps a filter in step with the newest list that any reflector has sent.
@@ -30,6 +34,7 @@ type admittedHosts struct {
 	mu     sync.Mutex
 	latest map[netip.Addr]string        // the incarnation that each reflector last named
 	newest map[string]location.HostList // of each of those incarnations
+	swept  bool                         // see expelStrangers
 }
 
 func newAdmittedHosts(filter HostFilter) *admittedHosts {
@@ -62,6 +67,40 @@ func (a *admittedHosts) take(reflector netip.Addr, list location.HostList) (err 
 		return fmt.Errorf("update the hosts that may send packets here: %w", err)
 	}
 	a.newest[list.Incarnation] = list
+	return nil
+}
+
+// expelStrangers shuts out the hosts that were removed while no agent ran here. The table must be whole,
+// because a host that a restored store has only forgotten is known by the routes that lead to it.
+func (a *admittedHosts) expelStrangers(table *location.Table) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.filter == nil || a.swept || len(a.newest) == 0 {
+		return nil
+	}
+	admitted, err := a.filter.Admitted()
+	strangers := slices.DeleteFunc(admitted, func(addr netip.Addr) bool {
+		for _, list := range a.newest {
+			if list.Contains(addr) {
+				return true
+			}
+		}
+		return false
+	})
+	if len(strangers) > 0 {
+		routed := map[netip.Addr]bool{}
+		for r := range table.All() {
+			routed[r.Host] = true
+		}
+		for _, addr := range strangers {
+			if !routed[addr] {
+				err = errors.Join(err, a.filter.Expel(addr))
+			}
+		}
+	}
+	if a.swept = err == nil; err != nil {
+		return fmt.Errorf("shut out the hosts that have been removed: %w", err)
+	}
 	return nil
 }
 

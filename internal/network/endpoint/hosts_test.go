@@ -18,6 +18,8 @@ type filter map[byte]bool
 func (f filter) Admit(addr netip.Addr) error { f[addr.As4()[3]] = true; return nil }
 func (f filter) Expel(addr netip.Addr) error { delete(f, addr.As4()[3]); return nil }
 
+func (f filter) Admitted() ([]netip.Addr, error) { return nil, nil }
+
 func TestTheNewestListOfHostsIsInEffect(t *testing.T) {
 	tests := []struct{ story, heard, want string }{ // reflector, incarnation, revision and hosts, in order of arrival
 		{"a host is removed", "A x 1 12, A x 2 2", "[2]"},

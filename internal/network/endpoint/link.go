@@ -32,6 +32,9 @@ type link struct {
 	// Only the receiving goroutine uses these.
 	heard    []location.Route  // and not yet learned
 	hostList location.HostList // as this session has given it
+
+	rightList    location.RightList    // likewise
+	rightChanges location.RightChanges // that it is in the middle of giving
 }
 
 func newLink(e *Endpoint, reflector netip.Addr, standby bool) *link {
@@ -101,6 +104,8 @@ func (l *link) serve(s *session.Session) error {
 	l.mu.Unlock()
 
 	l.hostList = location.HostList{}
+	l.rightList = location.RightList{}
+	l.rightChanges = location.RightChanges{}
 	told := make(chan struct{})
 	go func() {
 		defer close(told)
@@ -209,6 +214,8 @@ func (l *link) hear(s *session.Session, m evpn.Message) error {
 		return l.hearUpdate(s, m.Body)
 	case evpn.Hosts:
 		return l.hearHosts(m.Body)
+	case evpn.Rights:
+		return l.hearRights(m.Body)
 	case evpn.Recompare:
 		return s.Send(l.catchup())
 	case evpn.Confirm:

@@ -47,7 +47,7 @@ func (e *Endpoint) noteWhole(incarnation string) error {
 	}
 	e.filledUnder = incarnation
 	e.markWhole()
-	return nil
+	return e.admitted.expelStrangers(&e.table)
 }
 
 // AwaitWhole returns once a reflector has sent the whole table, to this process or to an earlier

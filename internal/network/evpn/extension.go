@@ -27,6 +27,7 @@ import (
 //	Audited                   →
 //
 //	                          ←   Hosts(added, removed)…, from an empty list at first
+//	                          ←   Rights(added, removed)…, likewise; older versions ignore these
 const (
 	Catchup Type = 240 + iota
 	Confirm
@@ -36,6 +37,7 @@ const (
 	Audited
 	Hosts
 	Recompare
+	Rights
 )
 
 // AppendRecompare appends a Recompare.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+
+	"github.com/cilium/ebpf"
 )
 
 // AdmittedHosts lists, in order, the addresses from which this host accepts VXLAN: those of
@@ -27,7 +29,13 @@ func AdmittedHosts() ([]netip.Addr, error) {
 	if !ok {
 		return nil, fmt.Errorf("the tunnel %s has no forwarder yet", tunnelName)
 	}
+	return hostsIn(table)
+}
 
+// Admitted is AdmittedHosts for the agent.
+func (f *Forwarder) Admitted() ([]netip.Addr, error) { return hostsIn(f.kernel.Hosts) }
+
+func hostsIn(table *ebpf.Map) ([]netip.Addr, error) {
 	var hosts []netip.Addr
 	var number uint32
 	var admitted uint8

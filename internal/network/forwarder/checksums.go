@@ -28,6 +28,20 @@ func (f *Forwarder) openChecksumLink() error {
 	if f.hasChecksumLink {
 		return nil
 	}
+	return f.setUpChecksumLink()
+}
+
+// keepChecksumLink makes the link again if it has been deleted, and turns its offload off if that has been turned on.
+func (f *Forwarder) keepChecksumLink() error {
+	f.linking.Lock()
+	defer f.linking.Unlock()
+	if !f.hasChecksumLink || turnOffChecksumOffload(f.packets, checksumEntrance) == nil {
+		return nil
+	}
+	return f.setUpChecksumLink()
+}
+
+func (f *Forwarder) setUpChecksumLink() error {
 	entrance, exit, err := findOrMakeChecksumLink(f.links)
 	if err == nil {
 		err = errors.Join(

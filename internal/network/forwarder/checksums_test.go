@@ -100,3 +100,11 @@ func TestALargeFramesChecksumCannotOverwriteWhatWasChecked(t *testing.T) {
 		victim.expect()
 	}
 }
+
+func TestTheChecksumLinkIsMadeAgain(t *testing.T) {
+	a, b, _ := newHosts(t)
+	sender, receiver := a.plug(client, b), b.plug(vm, a)
+	must.Do(t, a.links.LinkDel(must.Get(a.links.LinkByName(checksumEntrance))))
+	must.Do(t, a.mend())
+	expectTCP(t, sender, receiver, vm)
+}

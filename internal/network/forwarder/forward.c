@@ -6,6 +6,7 @@
 
 #include "arp.h"
 #include "checksums.h"
+#include "claims.h"
 #include "flood.h"
 #include "ipv6.h"
 #include "route.h"
@@ -73,12 +74,15 @@ int from_tunnel(struct __sk_buff *skb)
 	if (!lookup(&hosts, &outer.remote_ipv4, &admitted))
 		return drop(DROP_UNKNOWN_HOST);
 	count(BYTES_IN, skb->len);
+	struct key to = {.vni = outer.tunnel_id, .mac = ethernet.to};
+	int verdict = check_claims(skb, &to, ethernet.type, outer.remote_ipv4);
+	if (verdict != GO_ON)
+		return verdict;
 
 	if (is_broadcast(&ethernet.to)) {
 		struct key from = {.vni = outer.tunnel_id, .mac = ethernet.from};
 		return flood_here(skb, &from);
 	}
-	struct key to = {.vni = outer.tunnel_id, .mac = ethernet.to};
 	return forward(skb, &to, &outer);
 }
 

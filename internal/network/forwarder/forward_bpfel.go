@@ -118,6 +118,25 @@ type kernelPort struct {
 	OnlyFrom uint32
 }
 
+type kernelRight struct {
+	_    structs.HostLayout
+	Bits uint32
+	Vni  uint32
+	Ip   kernelIp6
+	Mac  kernelMac
+	Kind kernelRightKind
+	Zero uint8
+}
+
+type kernelRightKind uint8
+
+const (
+	kernelRightKindRIGHTS_LISTED kernelRightKind = 0
+	kernelRightKindTHIRD_PARTY   kernelRightKind = 1
+	kernelRightKindVIRTUAL       kernelRightKind = 2
+	kernelRightKindHOLDER        kernelRightKind = 3
+)
+
 type kernelRoute struct {
 	_        structs.HostLayout
 	Host     uint32
@@ -156,6 +175,7 @@ type kernelVirtualIp struct {
 const (
 	kernelMapAddresses         = "addresses"
 	kernelMapAddresses6        = "addresses6"
+	kernelMapCameFrom          = "came_from"
 	kernelMapFilled            = "filled"
 	kernelMapGuests            = "guests"
 	kernelMapGuests6           = "guests6"
@@ -165,6 +185,7 @@ const (
 	kernelMapPorts             = "ports"
 	kernelMapRequests          = "requests"
 	kernelMapRequestsSpent     = "requests_spent"
+	kernelMapRights            = "rights"
 	kernelMapRouters           = "routers"
 	kernelMapRoutes            = "routes"
 	kernelMapRoutes6           = "routes6"
@@ -239,6 +260,7 @@ type kernelProgramSpecs struct {
 type kernelMapSpecs struct {
 	Addresses     *ebpf.MapSpec `ebpf:"addresses"`
 	Addresses6    *ebpf.MapSpec `ebpf:"addresses6"`
+	CameFrom      *ebpf.MapSpec `ebpf:"came_from"`
 	Filled        *ebpf.MapSpec `ebpf:"filled"`
 	Guests        *ebpf.MapSpec `ebpf:"guests"`
 	Guests6       *ebpf.MapSpec `ebpf:"guests6"`
@@ -248,6 +270,7 @@ type kernelMapSpecs struct {
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
 	Requests      *ebpf.MapSpec `ebpf:"requests"`
 	RequestsSpent *ebpf.MapSpec `ebpf:"requests_spent"`
+	Rights        *ebpf.MapSpec `ebpf:"rights"`
 	Routers       *ebpf.MapSpec `ebpf:"routers"`
 	Routes        *ebpf.MapSpec `ebpf:"routes"`
 	Routes6       *ebpf.MapSpec `ebpf:"routes6"`
@@ -294,6 +317,7 @@ func (o *kernelObjects) Close() error {
 type kernelMaps struct {
 	Addresses     *ebpf.Map `ebpf:"addresses"`
 	Addresses6    *ebpf.Map `ebpf:"addresses6"`
+	CameFrom      *ebpf.Map `ebpf:"came_from"`
 	Filled        *ebpf.Map `ebpf:"filled"`
 	Guests        *ebpf.Map `ebpf:"guests"`
 	Guests6       *ebpf.Map `ebpf:"guests6"`
@@ -303,6 +327,7 @@ type kernelMaps struct {
 	Ports         *ebpf.Map `ebpf:"ports"`
 	Requests      *ebpf.Map `ebpf:"requests"`
 	RequestsSpent *ebpf.Map `ebpf:"requests_spent"`
+	Rights        *ebpf.Map `ebpf:"rights"`
 	Routers       *ebpf.Map `ebpf:"routers"`
 	Routes        *ebpf.Map `ebpf:"routes"`
 	Routes6       *ebpf.Map `ebpf:"routes6"`
@@ -317,6 +342,7 @@ func (m *kernelMaps) Close() error {
 	return _KernelClose(
 		m.Addresses,
 		m.Addresses6,
+		m.CameFrom,
 		m.Filled,
 		m.Guests,
 		m.Guests6,
@@ -326,6 +352,7 @@ func (m *kernelMaps) Close() error {
 		m.Ports,
 		m.Requests,
 		m.RequestsSpent,
+		m.Rights,
 		m.Routers,
 		m.Routes,
 		m.Routes6,

@@ -11,14 +11,15 @@
 // the agent, and every drop has a counter. A broadcast or multicast becomes one
 // frame for each VM of the tenant (flood.h). A checksum that a guest has left open
 // is written before any check (checksums.go), and a frame may be cut into segments only
-// in ways that keep what was checked (sizes.h).
+// in ways that keep what was checked (sizes.h). Nothing else on the host can send VXLAN in its name
+// (firewall.go), and what other hosts say of who has an address is checked again (claims.h).
 //
 // The programs and their tables belong to the tunnel device, not to a process:
 // forwarding carries on without the agent, and Open takes it over as it is.
 // Which route is true, and when a port is to deliver, is for the caller to say.
 package forwarder
 
-//go:generate go tool bpf2go -target bpfel -output-stem forward -type counter -type mac kernel forward.c -- -Wall -Werror -I/usr/include/x86_64-linux-gnu
+//go:generate go tool bpf2go -target bpfel -output-stem forward -type counter -type mac -type right_kind kernel forward.c -- -Wall -Werror -I/usr/include/x86_64-linux-gnu
 //go:generate sh -c "sha256sum forward.c *.h forward_bpfel.go forward_bpfel.o >forward.sha256"
 
 import (
@@ -50,6 +51,8 @@ type Forwarder struct {
 	links  *netlink.Handle
 	tunnel netlink.Link
 
+	firewall *firewall
+
 	packets   *os.File // a socket that sends frames to guests
 	connected sync.Map // of each port's interface index to its *Port
 
@@ -73,7 +76,7 @@ func Open(addr netip.Addr) (*Forwarder, error) {
 	f := &Forwarder{self: addr}
 	if err := f.open(); err != nil {
 		f.Close()
-		return nil, fmt.Errorf("start forwarding at %s: %w (the agent needs root, and a kernel with VXLAN and cls_bpf)", addr, err)
+		return nil, fmt.Errorf("start forwarding at %s: %w (the agent needs root, and a kernel with VXLAN, cls_bpf and nf_tables)", addr, err)
 	}
 	return f, nil
 }
@@ -89,6 +92,9 @@ func (f *Forwarder) open() (err error) {
 		return err
 	}
 	if f.tunnel, err = openTunnel(f.links); err != nil {
+		return err
+	}
+	if f.firewall, err = openFirewall(f.self, f.tunnel.Attrs().Index); err != nil {
 		return err
 	}
 	if err := f.load(); err != nil {
@@ -146,6 +152,7 @@ func (f *Forwarder) Close() error {
 		f.links.Close()
 	}
 	f.packets.Close()
+	f.firewall.close()
 	return f.kernel.Close()
 }
 

@@ -172,6 +172,7 @@ func TestAnOrdinaryVXLANPeerReachesAVM(t *testing.T) {
 	server := a.plug(vm)
 	must.Do(t, a.Install(location.At(client, peer.addr, 1)))
 	must.Do(t, peer.links.LinkDel(peer.tunnel))
+	peer.removeFirewall()
 	attrs := netlink.LinkAttrs{Name: "vxlan7", HardwareAddr: client.MAC[:], MTU: fleet.DefaultMTU, Flags: net.FlagUp}
 	vxlan := &netlink.Vxlan{LinkAttrs: attrs, VxlanId: int(client.VNI), Port: vxlanPort, Group: a.addr.AsSlice(), SrcAddr: peer.addr.AsSlice()}
 	must.Do(t, peer.links.LinkAdd(vxlan))

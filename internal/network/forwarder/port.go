@@ -147,6 +147,9 @@ func (p *Port) Expect(source netip.Addr) error {
 	if err := p.f.Admit(source); err != nil {
 		return err
 	}
+	if err := p.f.kernel.CameFrom.Put(p.ifindex, hostNumber(source)); err != nil {
+		return fmt.Errorf("note where %s comes from: %w", p.nic.MAC, err)
+	}
 	return p.receive(hostNumber(source))
 }
 
@@ -222,14 +225,17 @@ func (p *Port) release() error {
 	return errors.Join(err, remove(p.f.kernel.Ports, p.key()))
 }
 
-// forgetVanishedPorts removes the entries of interfaces that went while no agent
-// ran. One that still delivered would hide its VM's route for ever.
+// forgetVanishedPorts removes the entries of interfaces that have gone, and that no Port will close:
+// they went while no agent ran, or before this one had adopted them.
 func (f *Forwarder) forgetVanishedPorts() error {
 	var vanished []*Port
 	var ifindex uint32
 	var guest kernelGuest
 	guests := f.kernel.Guests.Iterate()
 	for guests.Next(&ifindex, &guest) {
+		if _, isConnected := f.connected.Load(ifindex); isConnected {
+			continue
+		}
 		nic := fleet.NIC{VNI: guest.Key.Vni, MAC: guest.Key.Mac.Bytes}
 		if port := (&Port{f: f, nic: nic, ifindex: ifindex, tap: noTAP}); port.InterfaceRemoved() {
 			vanished = append(vanished, port)

@@ -12,16 +12,17 @@
 #define REDIRECT_COST 8
 #define LEAST_TTL 16
 
-// deliver queues the frame for a VM. It sends a clone, because only then does
-// the kernel say whether the port had room.
-static __always_inline int deliver(struct __sk_buff *skb, __u32 ifindex)
+static __always_inline int count_delivery(long refused)
 {
-	long refused = bpf_clone_redirect(skb, ifindex, 0);
 	if (refused)
 		return drop(refused > 0 ? DROP_PORT_FULL : DROP_PORT_GONE);
 	count(DELIVERED, 1);
 	return TC_ACT_STOLEN;
 }
+
+// deliver queues the frame for a VM. It sends a clone, because only then does
+// the kernel say whether the port had room.
+static __always_inline int deliver(struct __sk_buff *skb, __u32 ifindex) { return count_delivery(bpf_clone_redirect(skb, ifindex, 0)); }
 
 static __always_inline int send(struct __sk_buff *skb, __u32 vni, __u32 host, __u8 ttl)
 {
@@ -54,12 +55,17 @@ static __always_inline int forward(struct __sk_buff *skb, const struct key *to, 
 {
 	struct port port = {};
 	int has_port = lookup(&ports, to, &port);
-	if (has_port && (!port.only_from || (outer && outer->remote_ipv4 == port.only_from)))
-		return deliver(skb, port.ifindex);
+	int gone = 0; // a port whose interface has gone must not hide the route
+	if (has_port && (!port.only_from || (outer && outer->remote_ipv4 == port.only_from))) {
+		long refused = bpf_clone_redirect(skb, port.ifindex, 0);
+		if (refused >= 0)
+			return count_delivery(refused);
+		gone = 1;
+	}
 
 	struct route route = {};
 	if (!lookup(&routes, to, &route))
-		return drop(DROP_NO_ROUTE);
+		return drop(gone ? DROP_PORT_GONE : DROP_NO_ROUTE);
 	__u32 host = route.host;
 	if (host == self) // a staged copy that has just been committed, if anything
 		return has_port ? deliver(skb, port.ifindex) : drop(is_for_a_group(skb) ? DROP_BROADCAST : DROP_NOT_HERE);

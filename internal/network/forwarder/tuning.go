@@ -21,6 +21,13 @@ const (
 	requestBurst    = 16
 	requestInterval = 200 * time.Millisecond
 
+	// tendInterval is how long a rule or a device that somebody has removed may stay away. It is a guess.
+	tendInterval = 2 * time.Second
+
+	// For lastHostTrust after a move, the frames of the VM's last host are not checked again. Handing
+	// over takes microseconds, and third parties follow a move within seconds.
+	lastHostTrust = 30 * time.Second
+
 	// routesPerLookup is how many routes one system call reads back. It is a guess.
 	routesPerLookup = 4096
 )

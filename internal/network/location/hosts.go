@@ -20,6 +20,12 @@ type HostChanges struct {
 	Added, Removed []netip.Addr
 }
 
+// Contains reports whether a host has that address.
+func (l HostList) Contains(addr netip.Addr) bool {
+	_, found := slices.BinarySearch(l.addrs, packAddr(addr))
+	return found
+}
+
 // ChangesTo returns what turns l into next.
 func (l HostList) ChangesTo(next HostList) HostChanges {
 	c := HostChanges{Incarnation: next.Incarnation, Revision: next.Revision}

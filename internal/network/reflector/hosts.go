@@ -43,7 +43,7 @@ func (l *hostLister) list() location.HostList {
 	return location.HostList{}.Apply(location.HostChanges{Incarnation: l.incarnation, Revision: l.revision, Added: slices.Collect(maps.Values(l.hosts))})
 }
 
-// spreadHosts has the peers told of each change to the hosts, until ctx ends. It rests
+// spreadHosts has the peers told of each change to the hosts or the rights, until ctx ends. It rests
 // after each round, so that thousands of hosts that register together take few rounds.
 func (r *Reflector) spreadHosts(ctx context.Context) {
 	for {
@@ -53,10 +53,11 @@ func (r *Reflector) spreadHosts(ctx context.Context) {
 		case <-r.hostsChanged:
 		}
 		r.mu.Lock()
-		list := r.lister.list()
+		list, rights := r.lister.list(), r.rights.list()
 		r.hostsListed.Tell()
 		r.mu.Unlock()
 		r.hostList.Store(&list)
+		r.rightList.Store(rights)
 
 		r.wakeSendWorkers()
 		wait.For(ctx, time.Duration(len(r.allPeers()))*hostsRestPerPeer)

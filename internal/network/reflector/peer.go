@@ -29,11 +29,12 @@ type peer struct {
 	backlogged  chan struct{} // wakes sendBacklog
 	jitterShare float64       // its share of a lag's jitter
 
-	sending  sync.Mutex                        // keeps what is sent in order; held to change these four
-	sent     atomic.Uint64                     // the place that it has been sent up to
-	asked    atomic.Uint64                     // the last place that it was asked to confirm
-	hostList atomic.Pointer[location.HostList] // as it has been sent
-	plain    *plainSpeaker                     // nil unless it is a third party, which only sendBacklog serves
+	sending   sync.Mutex                         // keeps what is sent in order; held to change these five
+	sent      atomic.Uint64                      // the place that it has been sent up to
+	asked     atomic.Uint64                      // the last place that it was asked to confirm
+	hostList  atomic.Pointer[location.HostList]  // as it has been sent
+	rightList atomic.Pointer[location.RightList] // likewise
+	plain     *plainSpeaker                      // nil unless it is a third party, which only sendBacklog serves
 
 	catchingUp atomic.Bool // it has asked for the table
 	caughtUp   atomic.Bool // it has been sent all that came before its place in the log
@@ -50,6 +51,7 @@ type sendFunc func(messages []byte) bool
 func (r *Reflector) serve(s *session.Session) {
 	p := &peer{Session: s, r: r, backlogged: make(chan struct{}, 1), jitterShare: rand.Float64()}
 	p.hostList.Store(noHosts)
+	p.rightList.Store(noRights)
 	if !s.Speaker.Ferry {
 		p.plain = newPlainSpeaker(s.Addr, r.config.Addr)
 	}
@@ -119,7 +121,7 @@ func (p *peer) hear(m evpn.Message) error {
 
 // isOwed reports whether the peer has anything to be sent.
 func (p *peer) isOwed() bool {
-	return p.sent.Load() < p.due() || p.lacksHosts() || p.mustAsk() || p.mustAudit()
+	return p.sent.Load() < p.due() || p.lacksHosts() || p.lacksRights() || p.mustAsk() || p.mustAudit()
 }
 
 // offer sends what the peer is owed, as far as that takes no waiting, and returns
@@ -146,7 +148,7 @@ func (p *peer) offer() (sent fleet.Bytes) {
 // sendOwed reports whether send took all that the peer is owed. Questions follow the log,
 // so that the peer has heard what they ask about. The caller holds sending.
 func (p *peer) sendOwed(send sendFunc) bool {
-	return p.sendHosts(send) && p.sendLog(send) && p.sendConfirm(send) && p.sendAudit(send)
+	return p.sendHosts(send) && p.sendLog(send) && p.sendRights(send) && p.sendConfirm(send) && p.sendAudit(send)
 }
 
 // sendBacklog does all that may have to wait for the peer, until the session ends.

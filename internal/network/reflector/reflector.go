@@ -70,13 +70,15 @@ type Reflector struct {
 	probed   uint64 // the place in the log of the latest probe
 
 	lister      hostLister
+	rights      rightLister
 	hostsListed wait.News // after hosts have registered
 
 	// What the send workers and the peers read without the lock.
-	log      atomic.Pointer[updateLog]
-	lag      atomic.Pointer[lag]
-	hostList atomic.Pointer[location.HostList]
-	wanted   atomic.Uint64 // the place in the log that peers are to confirm
+	log       atomic.Pointer[updateLog]
+	lag       atomic.Pointer[lag]
+	hostList  atomic.Pointer[location.HostList]
+	rightList atomic.Pointer[location.RightList]
+	wanted    atomic.Uint64 // the place in the log that peers are to confirm
 
 	egress        egress
 	quota         downloadQuota
@@ -95,6 +97,7 @@ func New(config Config) *Reflector {
 		config:        config,
 		caughtUp:      make(chan struct{}),
 		registry:      newRegistry(),
+		rights:        newRightLister(),
 		routes:        routes{cluster: config.Addr},
 		peers:         make(map[netip.Addr]*peer),
 		workers:       newSendWorkers(),
@@ -105,6 +108,7 @@ func New(config Config) *Reflector {
 	}
 	r.log.Store(newLog())
 	r.hostList.Store(noHosts)
+	r.rightList.Store(noRights)
 	r.mirror = config.Ledger.Mirror(r.follow)
 	r.metrics = newMetrics(r)
 	return r
@@ -158,7 +162,7 @@ func (r *Reflector) follow(u ledger.Update) {
 	defer r.mu.Unlock()
 	facts, removed := r.registry.update(u)
 	r.publish(facts)
-	if r.lister.update(u) {
+	if hosts, rights := r.lister.update(u), r.rights.update(u); hosts || rights {
 		wait.Wake(r.hostsChanged)
 	}
 	for addr := range r.config.Keys { // a move may have opened, which changes third parties' type-3 routes

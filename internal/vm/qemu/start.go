@@ -169,6 +169,10 @@ func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, er
 
 	c.Stdin, c.Stdout, c.Stderr = d.serial, d.serial, d.stderr
 	c.SysProcAttr = &syscall.SysProcAttr{Ptrace: true, Credential: credential(m.Spec.Guest)}
+	if c.SysProcAttr.Credential != nil {
+		// QEMU is given all its sockets. A guest that breaks into it finds no network to send on.
+		c.SysProcAttr.Cloneflags = syscall.CLONE_NEWNET
+	}
 	process, err := hypervisor.Spawn(c.Cmd)
 	if err == nil {
 		d.Process = process

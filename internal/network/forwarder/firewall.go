@@ -1,0 +1,168 @@
+package forwarder
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Other hosts take VXLAN from this host's address. Any process here could send that from an ordinary
+// socket, and so could a guest whose packets this host masquerades. One rule of nftables stops both:
+//
+//	table ip ferry {
+//		chain tunnel_only {
+//			type filter hook postrouting priority 300
+//			udp dport 4789 ip saddr SELF iif != "ferry0" counter drop
+//		}
+//	}
+//
+// At that hook, a packet that a tunnel has just made counts as coming from the tunnel's device. So the rule
+// asks nothing of the programs, and those of an earlier agent pass it too. Like them, it outlasts the agent.
+const (
+	firewallTable    = "ferry"
+	firewallChain    = "tunnel_only"
+	firewallPriority = 300 // after source NAT
+	firewallHandle   = 2   // a new table numbers its chain 1, and then its rule
+)
+
+// A firewall keeps that rule in the network namespace in which it was opened. It is not safe for concurrent use.
+type firewall struct {
+	socket *os.File
+	self   netip.Addr
+	tunnel uint32 // its interface index
+}
+
+func openFirewall(self netip.Addr, tunnel int) (*firewall, error) {
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_NETFILTER)
+	if err != nil {
+		return nil, fmt.Errorf("open nftables: %w", err)
+	}
+	w := &firewall{os.NewFile(uintptr(fd), "nftables"), self, uint32(tunnel)}
+	return w, w.install()
+}
+
+func (w *firewall) close() {
+	if w != nil {
+		w.socket.Close()
+	}
+}
+
+// keep puts the rule back if it has gone, as it does when the host's own firewall is reloaded.
+func (w *firewall) keep() error {
+	handle := attribute(unix.NFTA_RULE_HANDLE, binary.BigEndian.AppendUint64(nil, firewallHandle))
+	if w.exchange(nftMessage(unix.NFT_MSG_GETRULE, 0, text(unix.NFTA_RULE_TABLE, firewallTable), text(unix.NFTA_RULE_CHAIN, firewallChain), handle)) == nil {
+		return nil
+	}
+	return w.install()
+}
+
+// install replaces the table in one step.
+func (w *firewall) install() error {
+	const udpDestination, ipSource = 2, 12
+	table := text(unix.NFTA_TABLE_NAME, firewallTable)
+	hook := nested(unix.NFTA_CHAIN_HOOK, number(unix.NFTA_HOOK_HOOKNUM, unix.NF_INET_POST_ROUTING), number(unix.NFTA_HOOK_PRIORITY, firewallPriority))
+	rule := nested(unix.NFTA_RULE_EXPRESSIONS,
+		loadMeta(unix.NFT_META_L4PROTO), compare(unix.NFT_CMP_EQ, []byte{unix.IPPROTO_UDP}),
+		loadPayload(unix.NFT_PAYLOAD_TRANSPORT_HEADER, udpDestination, 2), compare(unix.NFT_CMP_EQ, binary.BigEndian.AppendUint16(nil, vxlanPort)),
+		loadPayload(unix.NFT_PAYLOAD_NETWORK_HEADER, ipSource, 4), compare(unix.NFT_CMP_EQ, w.self.AsSlice()),
+		loadMeta(unix.NFT_META_IIF), compare(unix.NFT_CMP_NEQ, binary.NativeEndian.AppendUint32(nil, w.tunnel)),
+		expression("counter"), dropVerdict(),
+	)
+	err := w.exchange(nftBatch(
+		nftMessage(unix.NFT_MSG_NEWTABLE, unix.NLM_F_CREATE, table), // so that there is one to delete
+		nftMessage(unix.NFT_MSG_DELTABLE, 0, table),
+		nftMessage(unix.NFT_MSG_NEWTABLE, unix.NLM_F_CREATE, table),
+		nftMessage(unix.NFT_MSG_NEWCHAIN, unix.NLM_F_CREATE, text(unix.NFTA_CHAIN_TABLE, firewallTable), text(unix.NFTA_CHAIN_NAME, firewallChain), hook, text(unix.NFTA_CHAIN_TYPE, "filter")),
+		nftMessage(unix.NFT_MSG_NEWRULE, unix.NLM_F_CREATE, text(unix.NFTA_RULE_TABLE, firewallTable), text(unix.NFTA_RULE_CHAIN, firewallChain), rule),
+	))
+	if err != nil {
+		return fmt.Errorf("keep other processes from sending VXLAN: %w (the kernel needs the module nf_tables)", err)
+	}
+	return nil
+}
+
+// exchange sends messages, and returns the errors in the answers. The kernel has answered when the send returns.
+func (w *firewall) exchange(messages []byte) error {
+	return withFD(w.socket, func(fd int) (refusals error) {
+		if err := unix.Sendto(fd, messages, 0, &unix.SockaddrNetlink{Family: unix.AF_NETLINK}); err != nil {
+			return err
+		}
+		buffer := make([]byte, 4096)
+		for {
+			n, _, err := unix.Recvfrom(fd, buffer, unix.MSG_DONTWAIT)
+			if errors.Is(err, unix.EAGAIN) {
+				return refusals
+			}
+			if err != nil {
+				return err
+			}
+			answers, err := syscall.ParseNetlinkMessage(buffer[:n])
+			refusals = errors.Join(refusals, err)
+			for _, answer := range answers {
+				if answer.Header.Type == unix.NLMSG_ERROR {
+					refusals = errors.Join(refusals, unix.Errno(-int32(binary.NativeEndian.Uint32(answer.Data))))
+				}
+			}
+		}
+	})
+}
+
+// The rest encodes the messages of linux/netfilter/nf_tables.h.
+
+func nftBatch(messages ...[]byte) []byte {
+	mark := func(kind uint16) []byte {
+		return netlinkMessage(kind, 0, []byte{unix.AF_UNSPEC, unix.NFNETLINK_V0, 0, unix.NFNL_SUBSYS_NFTABLES})
+	}
+	return slices.Concat(mark(unix.NFNL_MSG_BATCH_BEGIN), slices.Concat(messages...), mark(unix.NFNL_MSG_BATCH_END))
+}
+
+func nftMessage(kind, flags uint16, attributes ...[]byte) []byte {
+	header := []byte{unix.NFPROTO_IPV4, unix.NFNETLINK_V0, 0, 0}
+	return netlinkMessage(unix.NFNL_SUBSYS_NFTABLES<<8|kind, flags, append(header, slices.Concat(attributes...)...))
+}
+
+func netlinkMessage(kind, flags uint16, body []byte) []byte {
+	header, _ := binary.Append(nil, binary.NativeEndian, unix.NlMsghdr{Len: uint32(unix.SizeofNlMsghdr + len(body)), Type: kind, Flags: unix.NLM_F_REQUEST | flags})
+	return append(header, body...)
+}
+
+func attribute(kind uint16, value []byte) []byte {
+	header, _ := binary.Append(nil, binary.NativeEndian, unix.NlAttr{Len: uint16(unix.SizeofNlAttr + len(value)), Type: kind})
+	return slices.Concat(header, value, make([]byte, -len(value)&3))
+}
+
+func nested(kind uint16, inner ...[]byte) []byte {
+	return attribute(unix.NLA_F_NESTED|kind, slices.Concat(inner...))
+}
+func text(kind uint16, s string) []byte { return attribute(kind, append([]byte(s), 0)) }
+func number(kind uint16, n uint32) []byte {
+	return attribute(kind, binary.BigEndian.AppendUint32(nil, n))
+}
+
+func expression(name string, attributes ...[]byte) []byte {
+	return nested(unix.NFTA_LIST_ELEM, text(unix.NFTA_EXPR_NAME, name), nested(unix.NFTA_EXPR_DATA, attributes...))
+}
+
+func loadMeta(key uint32) []byte {
+	return expression("meta", number(unix.NFTA_META_KEY, key), number(unix.NFTA_META_DREG, unix.NFT_REG_1))
+}
+
+func loadPayload(header, offset, size uint32) []byte {
+	return expression("payload", number(unix.NFTA_PAYLOAD_DREG, unix.NFT_REG_1), number(unix.NFTA_PAYLOAD_BASE, header), number(unix.NFTA_PAYLOAD_OFFSET, offset), number(unix.NFTA_PAYLOAD_LEN, size))
+}
+
+func compare(op uint32, value []byte) []byte {
+	return expression("cmp", number(unix.NFTA_CMP_SREG, unix.NFT_REG_1), number(unix.NFTA_CMP_OP, op), nested(unix.NFTA_CMP_DATA, attribute(unix.NFTA_DATA_VALUE, value)))
+}
+
+func dropVerdict() []byte {
+	const drop = 0 // NF_DROP
+	verdict := nested(unix.NFTA_DATA_VERDICT, number(unix.NFTA_VERDICT_CODE, drop))
+	return expression("immediate", number(unix.NFTA_IMMEDIATE_DREG, unix.NFT_REG_VERDICT), nested(unix.NFTA_IMMEDIATE_DATA, verdict))
+}

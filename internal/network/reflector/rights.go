@@ -1,0 +1,109 @@
+package reflector
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/network/evpn"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// noRights is the list with which every session begins.
+var noRights = new(location.RightList)
+
+// defaultRouter is the address by which guests know their network's IPv6 gateway.
+var defaultRouter = netip.MustParseAddr("fe80::1")
+
+// A rightLister works out the list of rights that endpoints are sent. It keeps those that a store
+// which has begun again lacks, since their VMs and third parties go on as they were.
+type rightLister struct {
+	byRecord    map[recordName][]location.Right // only of the records that give any
+	incarnation string
+	revision    int64
+	listed      *location.RightList // nil after a change
+}
+
+type recordName struct{ host, vm string }
+
+func newRightLister() rightLister {
+	return rightLister{byRecord: map[recordName][]location.Right{}, listed: noRights}
+}
+
+// update reports whether u changes the list.
+func (l *rightLister) update(u ledger.Update) (changed bool) {
+	if changed = u.Reset; u.Reset && u.Incarnation == l.incarnation {
+		clear(l.byRecord)
+	}
+	set := func(name recordName, rights []location.Right) {
+		changed = changed || !slices.Equal(l.byRecord[name], rights)
+		if l.byRecord[name] = rights; len(rights) == 0 {
+			delete(l.byRecord, name)
+		}
+	}
+	for _, name := range u.RemovedHosts {
+		set(recordName{host: name}, nil)
+	}
+	for _, name := range u.DeletedVMs {
+		set(recordName{vm: name}, nil)
+	}
+	for _, host := range u.Hosts {
+		var rights []location.Right
+		if host.ThirdParty {
+			rights = append(rights, location.Right{Addr: host.Addr})
+		}
+		set(recordName{host: host.Name}, rights)
+	}
+	for _, vm := range u.VMs {
+		set(recordName{vm: vm.Name}, rightsOf(vm.Spec))
+	}
+	if changed {
+		l.incarnation, l.revision, l.listed = u.Incarnation, u.Revision, nil
+	}
+	return changed
+}
+
+// rightsOf returns what the VM's own host lets it claim, besides the addresses in its routes.
+func rightsOf(vm fleet.Spec) (rights []location.Right) {
+	for seen := range vm.PerNIC() {
+		addrs := seen.Virtual.All()
+		if gateway := seen.Network.Gateway6; gateway.IsValid() && (gateway == seen.IP6 || slices.Contains(addrs, gateway)) {
+			addrs = append(addrs, defaultRouter)
+		}
+		for _, addr := range addrs {
+			rights = append(rights, location.Right{Key: location.KeyOf(seen.NIC), Addr: addr})
+		}
+	}
+	return rights
+}
+
+// list returns the same list until there has been a change.
+func (l *rightLister) list() *location.RightList {
+	if l.listed == nil {
+		var all []location.Right
+		for _, rights := range l.byRecord {
+			all = append(all, rights...)
+		}
+		l.listed = &location.RightList{Incarnation: l.incarnation, Revision: l.revision, Rights: location.SortRights(all)}
+	}
+	return l.listed
+}
+
+func (p *peer) lacksRights() bool {
+	return p.rightList.Load() != p.r.rightList.Load() && p.Speaker.Ferry && p.Peer.Role != pki.Reflector
+}
+
+// sendRights is sendHosts for the list of rights.
+func (p *peer) sendRights(send sendFunc) bool {
+	if !p.lacksRights() {
+		return true
+	}
+	list := p.r.rightList.Load()
+	if !send(evpn.AppendRights(nil, p.rightList.Load().ChangesTo(*list))) {
+		return false
+	}
+	p.rightList.Store(list)
+	return true
+}

@@ -1,0 +1,66 @@
+package reflector
+
+import (
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/network/endpoint"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+type claimFilter struct {
+	atomic.Pointer[[]location.Right]
+}
+
+func (f *claimFilter) SetRights(rights []location.Right) error {
+	f.Store(&rights)
+	return nil
+}
+
+func TestEndpointsFollowWhoMayHoldEachVirtualIP(t *testing.T) {
+	r := newRig(t)
+	servers := []server{r.reflector(Config{}), r.reflector(Config{})}
+	filter := new(claimFilter)
+	config := endpoint.Config{Addr: r.register("a"), Reflectors: addrsOf(servers), Identity: r.store.Identity(pki.Host, "a"), Rights: filter, Log: quiet}
+	r.background(must.Get(endpoint.New(config, meshInstaller{servers[0].Reflector})).Run)
+	var want []location.Right
+	await := func() {
+		r.eventually("the endpoint has the rights", func() bool {
+			has := filter.Load()
+			return has != nil && slices.Equal(*has, location.SortRights(want))
+		})
+	}
+	await()
+
+	var addrs []netip.Addr
+	for i := range byte(60) {
+		addrs = append(addrs, netip.AddrFrom4([4]byte{100, 65, 0, 1 + i}))
+	}
+	var vms []fleet.VM
+	for range 4 { // more than one message holds
+		vm := r.newVM("a")
+		vm.Virtual = fleet.AddrsOf(addrs...)
+		vms, want = append(vms, r.write(vm)), append(want, rightsOf(vm.Spec)...)
+	}
+	await()
+	r.delete(vms[0])
+	want = slices.DeleteFunc(want, func(right location.Right) bool { return right.MAC == vms[0].MAC })
+	await()
+}
+
+func TestAWipeTakesNoRightAway(t *testing.T) {
+	gateway, frr := netip.MustParseAddr("fd00::1"), netip.MustParseAddr("10.0.0.1")
+	router := fleet.VM{Spec: fleet.Spec{Name: "router", NIC: fleet.NIC{VNI: 7, MAC: fleet.MAC{2}, IP6: gateway, Network: fleet.Network{Gateway6: gateway}}}}
+	lister := newRightLister()
+	lister.update(ledger.Update{Reset: true, Incarnation: "first", VMs: []fleet.VM{router}, Hosts: []fleet.Host{{Name: "frr", Addr: frr, ThirdParty: true}, {Name: "a"}}})
+	lister.update(ledger.Update{Reset: true, Incarnation: "second"})
+	if got, want := lister.list().Rights, []location.Right{{Addr: frr}, {Key: location.KeyOf(router.NIC), Addr: defaultRouter}}; !slices.Equal(got, want) {
+		t.Errorf("the rights are %v, want %v", got, want)
+	}
+}

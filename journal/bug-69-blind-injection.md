@@ -1,0 +1,14 @@
+# Bug 69: root on a host can send frames into any tenant
+
+**State:** open. This is what is left of [bug 30](bug-30-forged-vxlan.md).
+
+**How it shows.** Root removes its own host's firewall rule, and sends a frame in the name of a VM that runs elsewhere. It gets no answer, since the receiver refuses its claims to addresses.
+It has three ways round that: for a VM that has left it within 30 s; for an address that no VM has or may hold; and, if the underlay lets it forge its source address, by posing as a third party or as a VM's last host.
+
+**Cause.** A receiver does not compare a frame's outer source with the route of its inner source.
+
+**The fix left to try.** Accept a frame only from the host in its sender's route, from that VM's last host, from the destination of its open move, or as a redirect from the receiver's last host. A VM answers
+from its new host before any client has the route, so the reflectors would have to announce each move as it opens, and its turn would have to wait for that. This doubles the routes of a drain, and makes
+promise 5 depend on the reflectors. It has not been attempted.
+
+**Test.** `forwarder.TestRootOnAHostCannotSendInTheNameOfAVMThatIsElsewhere`.
