@@ -139,6 +139,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 29: a tenant's image reads another tenant's disk as its backing file](bug-29-backing-files.md) | Fixed. |
 | [Bug 30: any process on any host can send into any tenant, and overhear it](bug-30-forged-vxlan.md) | Fixed. |
 | [Bug 36: a removed host stays admitted wherever an agent was down](bug-36-removed-host.md) | Fixed. |
+| [Bug 37: QEMU can grow its image without bound, and three smaller gaps](bug-37-unwatched-limits.md) | Fixed in part. |
 | [Bug 41: after a wipe or a restore, a VM is running and deaf](bug-41-stale-routes.md) | Fixed. |
 | [Bug 43: a host's new address leaves its VMs deaf](bug-43-new-address.md) | Fixed. |
 | [Bug 44: a dead port hides its VM's route](bug-44-dead-port.md) | Fixed. |
@@ -150,6 +151,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 1: one empty or old store disk of three loses confirmed writes](bug-01-one-lost-disk.md) | Fixed. |
 | [Bug 55: one member with a bad disk keeps two sound ones from serving](bug-55-one-bad-disk.md) | Fixed. |
 | [Bug 59: the throttle exceeds `max_slowdown`](bug-59-throttle-past-policy.md) | Fixed. |
+| [Bug 56: routes take seconds, because turns outrun the reflectors](bug-56-late-routes.md) | Fixed in part. |
+| [Bug 57: an older sequence wins](bug-57-older-sequence.md) | Fixed in part. |
 | [Bug 66: no lab test holds the 500 ms, `max_silence` or a deadline](bug-66-checks-that-cannot-fail.md) | Open. |
 | [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Open. |
 | [Bug 3: a move crashes its source's QEMU](bug-03-half-done-handshake.md) | Fixed. |

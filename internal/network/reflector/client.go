@@ -23,6 +23,12 @@ import (
 // any. It is safe for concurrent use.
 type Client struct {
 	reflectors []reflectorv1.ReflectorServiceClient
+	paces      sync.Map // of each reflector's index to its last paceAnswer
+}
+
+type paceAnswer struct {
+	*reflectorv1.PaceResponse
+	at time.Time
 }
 
 // NewClient needs the identity of a controller or an operator.
@@ -89,35 +95,41 @@ func listen(ctx context.Context, reflector reflectorv1.ReflectorServiceClient, r
 }
 
 // Pace is how many moves a second the reflectors can tell every endpoint of. It is zero if
-// none has said so before ctx ends. Every endpoint has two reflectors, so the slowest one, or
-// one that does not answer, sets no limit.
+// none has said so before ctx ends. The busiest answers last, so all are awaited.
+//
+// Every endpoint should have two reflectors, and then the slowest sets no limit. It does if
+// another has fewer endpoints, which may be why that one is quicker.
 func (c *Client) Pace(ctx context.Context) (movesPerSecond float64) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	answers := make(chan float64, len(c.reflectors))
-	for _, reflector := range c.reflectors {
-		go func() {
-			answer, _ := reflector.Pace(ctx, new(reflectorv1.PaceRequest)) // a failure counts as zero
-			answers <- answer.GetMovesPerSecond()
-		}()
+	answers := make([]*reflectorv1.PaceResponse, len(c.reflectors))
+	var calls sync.WaitGroup
+	for i := range c.reflectors {
+		calls.Go(func() { answers[i] = c.askPace(ctx, i) })
 	}
-	var paces []float64
-	for range c.reflectors {
-		if len(paces) > 0 && len(paces) == len(c.reflectors)-1 {
-			time.AfterFunc(paceGrace, cancel)
-		}
-		if pace := <-answers; pace > 0 {
-			paces = append(paces, pace)
-		}
-	}
-	slices.Sort(paces)
-	switch {
-	case len(paces) == 0:
+	calls.Wait()
+	answers = slices.DeleteFunc(answers, func(a *reflectorv1.PaceResponse) bool { return a.GetMovesPerSecond() == 0 })
+	if len(answers) == 0 {
 		return 0
-	case len(paces) > 1 && len(paces) == len(c.reflectors):
-		return paces[1]
 	}
-	return paces[0]
+	slices.SortFunc(answers, func(a, b *reflectorv1.PaceResponse) int { return cmp.Compare(a.MovesPerSecond, b.MovesPerSecond) })
+	slowest := answers[0]
+	hasFewer := func(other *reflectorv1.PaceResponse) bool { return other.Peers < slowest.Peers }
+	if len(answers) == 1 || len(answers) < len(c.reflectors) || slices.ContainsFunc(answers, hasFewer) {
+		return slowest.MovesPerSecond
+	}
+	return answers[1].MovesPerSecond
+}
+
+// askPace returns nil for a reflector that has been silent for a while. One that has
+// only just missed an answer may be the busiest, so its last stands.
+func (c *Client) askPace(ctx context.Context, i int) *reflectorv1.PaceResponse {
+	if answer, err := c.reflectors[i].Pace(ctx, new(reflectorv1.PaceRequest)); err == nil {
+		c.paces.Store(i, paceAnswer{answer, time.Now()})
+		return answer
+	}
+	if last, ok := c.paces.Load(i); ok && time.Since(last.(paceAnswer).at) < paceAnswerLifetime {
+		return last.(paceAnswer).PaceResponse
+	}
+	return nil
 }
 
 // Findings is what an audit found.

@@ -57,7 +57,7 @@ func (r api) Pace(ctx context.Context, _ *reflectorv1.PaceRequest) (*reflectorv1
 	if peers == 0 {
 		return &reflectorv1.PaceResponse{}, nil
 	}
-	return &reflectorv1.PaceResponse{MovesPerSecond: movesPerSecond(speed, peers)}, nil
+	return &reflectorv1.PaceResponse{MovesPerSecond: movesPerSecond(speed, peers), Peers: uint32(peers)}, nil
 }
 
 // probe costs the network as much as the updates of probeMoves moves, and means nothing.

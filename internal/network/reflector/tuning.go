@@ -100,8 +100,8 @@ const (
 	// maxProbeWait is long enough to measure a network on which a probe takes longer.
 	maxProbeWait = 300 * time.Millisecond
 
-	// Once all reflectors but one have said their pace, the last has paceGrace to do so.
-	paceGrace = 50 * time.Millisecond
+	// The pace of a reflector that has stopped answering counts for paceAnswerLifetime. A flooded one has taken 7s to recover.
+	paceAnswerLifetime = 10 * time.Second
 )
 
 // Sending the table to peers that are catching up.

@@ -10,6 +10,11 @@ const (
 	// No turn is given by a pace that is older than paceLifetime.
 	paceLifetime = 2 * time.Second
 
+	// Turns go by the lowest pace of the last paceRiseDelay, or of the last paceRiseReadings if answers
+	// are slow to come. A reflector that is asked as a sweep begins says up to 200 times too much.
+	paceRiseDelay    = time.Second
+	paceRiseReadings = 8
+
 	// Estimates go by the paces of the last paceMemory, in which a schedule is reviewed several times.
 	paceMemory = 20 * time.Second
 

@@ -88,7 +88,7 @@ func (q *Queue) NeedsPace() bool {
 }
 
 // UsualPace is the median of the handovers a second that the reflectors have lately allowed.
-// Zero is no limit. Turns go by the latest measurement, but an estimate should not: one
+// Zero is no limit. Turns go by the latest measurements, but an estimate should not: one
 // stall during a probe made a drain of 76 s look like 187 s.
 func (q *Queue) UsualPace() float64 {
 	if len(q.recent) == 0 {
@@ -104,12 +104,17 @@ func (q *Queue) SetPace(pace float64, now time.Time) {
 	if pace <= 0 {
 		return
 	}
+	q.recent = slices.DeleteFunc(q.recent, func(m measurement) bool { return now.Sub(m.at) > paceMemory })
+	q.recent = append(q.recent, measurement{pace, now})
+	for i, m := range q.recent {
+		if now.Sub(m.at) < paceRiseDelay || len(q.recent)-i <= paceRiseReadings {
+			pace = min(pace, m.pace)
+		}
+	}
 	if q.pace > 0 && q.nextTurn.After(now) {
 		q.nextTurn = now.Add(time.Duration(float64(q.nextTurn.Sub(now)) * q.pace / pace))
 	}
 	q.pace = pace
-	q.recent = slices.DeleteFunc(q.recent, func(m measurement) bool { return now.Sub(m.at) > paceMemory })
-	q.recent = append(q.recent, measurement{pace, now})
 }
 
 // Decide gives out the turns that are due, and returns the moves whose sources must be told.
@@ -159,7 +164,8 @@ func (q *Queue) TurnOf(t *Ticket, now time.Time) control.Window {
 	}
 	ahead := 0
 	for _, other := range q.moves[:max(slices.Index(q.moves, t), 0)] {
-		if other.stage != control.Prepared && other.stage > control.Staged && other.stage < control.Paused {
+		// A move that last said that it was staged may have been let go since.
+		if other.stage != control.Prepared && other.stage >= control.Staged && other.stage < control.Paused {
 			ahead++
 		}
 	}

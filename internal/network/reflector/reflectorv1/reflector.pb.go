@@ -238,8 +238,10 @@ type PaceResponse struct {
 	// How many moves a second the reflector can tell all its peers of, each well
 	// within 500ms. Zero if it has no peers to measure that with.
 	MovesPerSecond float64 `protobuf:"fixed64,1,opt,name=moves_per_second,json=movesPerSecond,proto3" json:"moves_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How many peers that is for.
+	Peers         uint32 `protobuf:"varint,2,opt,name=peers,proto3" json:"peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PaceResponse) Reset() {
@@ -275,6 +277,13 @@ func (*PaceResponse) Descriptor() ([]byte, []int) {
 func (x *PaceResponse) GetMovesPerSecond() float64 {
 	if x != nil {
 		return x.MovesPerSecond
+	}
+	return 0
+}
+
+func (x *PaceResponse) GetPeers() uint32 {
+	if x != nil {
+		return x.Peers
 	}
 	return 0
 }
@@ -455,9 +464,10 @@ const file_internal_network_reflector_reflectorv1_reflector_proto_rawDesc = "" +
 	"\x06routes\x18\x01 \x03(\v2\x19.ferry.reflector.v1.RouteR\x06routes\"/\n" +
 	"\x0fConfirmResponse\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\aR\tendpoints\"\r\n" +
-	"\vPaceRequest\"8\n" +
+	"\vPaceRequest\"N\n" +
 	"\fPaceResponse\x12(\n" +
-	"\x10moves_per_second\x18\x01 \x01(\x01R\x0emovesPerSecond\"\x0e\n" +
+	"\x10moves_per_second\x18\x01 \x01(\x01R\x0emovesPerSecond\x12\x14\n" +
+	"\x05peers\x18\x02 \x01(\rR\x05peers\"\x0e\n" +
 	"\fAuditRequest\"o\n" +
 	"\rAuditResponse\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x03(\aR\tendpoints\x12@\n" +
