@@ -67,6 +67,8 @@ type term struct {
 	jobs   *jobs.Runner
 	events *events.Log
 	mender *routeMender
+
+	consoles sync.Map // has each consoleSession that this term has recorded
 }
 
 // New returns a controller that does nothing until Run.
@@ -131,7 +133,7 @@ func (c *Controller) lead(ctx context.Context) {
 	})
 	slog.Info("leading")
 	defer slog.Info("no longer leading")
-	t := &term{ctx, runner, eventLog, newRouteMender()}
+	t := &term{ctx: ctx, jobs: runner, events: eventLog, mender: newRouteMender()}
 	background.Go(func() { c.keepMendingRoutes(t) })
 	background.Go(func() { c.keepCheckingMaintenances(t) })
 	c.term.Store(t)

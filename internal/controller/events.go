@@ -29,12 +29,17 @@ func (c *Controller) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		// A session on a console is recorded once, and without what is typed: that may be a password.
 		console, _ := request.Any().(*ferryv1.UseConsoleRequest)
-		if onlyReads(request) || console.GetAfter() != nil {
+		if onlyReads(request) || console.GetAfter() != nil && len(console.Input) == 0 {
 			return next(ctx, request)
 		}
 		t, err := c.leading()
 		if err != nil {
 			return nil, err
+		}
+		// The caller's word that it continues a session is not enough.
+		session := consoleSession{daemon.Caller(ctx).Name, console.GetName()}
+		if _, recorded := t.consoles.Load(session); recorded && console.GetAfter() != nil {
+			return next(ctx, request)
 		}
 		command := events.Command{Author: daemon.Caller(ctx).Name, Method: path.Base(request.Spec().Procedure), Request: request.Any().(proto.Message)}
 		received := time.Now()
@@ -47,8 +52,14 @@ func (c *Controller) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
 			if err != nil {
 				return nil, err
 			}
+			if console != nil {
+				t.consoles.Store(session, true)
+			}
 			return response.Any(), nil
 		})
 		return response, err
 	}
 }
+
+// A consoleSession is one operator's use of one VM's console.
+type consoleSession struct{ operator, vm string }
