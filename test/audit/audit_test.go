@@ -146,11 +146,11 @@ func (c calm) has(t time.Time) bool { return !t.Before(c.from) && !t.After(c.to)
 const standIns = "default"
 
 func TestStandIns(t *testing.T) {
-	if !enterLab(t) {
+	if !enterLab(t, labPlan{racks: 3}) {
 		return
 	}
 	a := begin(t, scale{memory: 4 << 20, deadline: 7 * time.Second, patience: hangTimeout})
-	a.clients[standIns] = newClient(t, standIns)
+	a.clients[standIns] = newClient(t, standIns, "r2h0")
 	for _, host := range slices.Concat(places, places[:2]) {
 		a.create(host, model{tenant: standIns, dirtyRate: "2MB/s"})
 	}

@@ -24,6 +24,7 @@ const askEvery = 5 * time.Millisecond
 // A client asks every VM to add one to a counter in its memory, open loop, and
 // records what it hears.
 type client struct {
+	space  netns.NsHandle
 	conn   *net.UDPConn
 	caller *caller // only on a network of guests
 
@@ -40,15 +41,15 @@ type request struct {
 	values         []uint64 // of the counter, in each reply
 }
 
-func newClient(t *testing.T, tenant string) *client {
-	port := exec.CommandContext(t.Context(), filepath.Join(home, "ferry"), "lab", "exec", "--tenant", tenant, "--host", "r2h0", "--", "sh", "-c", "echo; exec sleep infinity")
+func newClient(t *testing.T, tenant, host string) *client {
+	port := exec.CommandContext(t.Context(), filepath.Join(home, "ferry"), "lab", "exec", "--tenant", tenant, "--host", host, "--", "sh", "-c", "echo; exec sleep infinity")
 	port.Stderr = os.Stderr
 	ready := get(port.StdoutPipe())
 	must(port.Start())
 	get(bufio.NewReader(ready).ReadString('\n'))
 
-	c := &client{asking: map[string]netip.Addr{}, heard: map[string]time.Time{}}
 	space := get(netns.GetFromPid(port.Process.Pid))
+	c := &client{space: space, asking: map[string]netip.Addr{}, heard: map[string]time.Time{}}
 	if c.conn = listenUDP(space, "udp4"); tenant != standIns {
 		c.caller = newCaller(t, tenant, space)
 	}

@@ -40,14 +40,14 @@ var guestEpisodes = []string{
 // TestGuests audits Linux guests under QEMU. Each has a disk, and is on one of two tenants'
 // networks, which use the same addresses.
 func TestGuests(t *testing.T) {
-	if !enterLab(t) {
+	if !enterLab(t, labPlan{racks: 3}) {
 		return
 	}
 	a := begin(t, scale{memory: 128 << 20, deadline: 20 * time.Second, patience: guestTimeout})
 	a.image = buildGuest()
 	for _, tenant := range []string{"shop", "rival"} {
 		must(ferry(nil, "network", "create", tenant, "--subnet", "10.1.0.0/16", "--subnet6", "fd00:1::/64"))
-		a.clients[tenant] = newClient(t, tenant)
+		a.clients[tenant] = newClient(t, tenant, "r2h0")
 	}
 	a.create("r0h0", model{tenant: "shop", format: "raw"})
 	a.create("r0h1", model{tenant: "shop", format: "qcow2"})
@@ -83,10 +83,10 @@ func (v *vm) virtualIP() netip.Addr { return netip.AddrFrom4([4]byte{10, 1, 50, 
 func (v *vm) disk() string { return filepath.Join(home, "guests", v.name+"."+v.format) }
 
 // newGuest makes a guest's disk, and returns the flags that create the guest.
-func (a *audit) newGuest(v *vm) []string {
+func (v *vm) newGuest(image linux.Image) []string {
 	must(qemuImg("create", "-f", v.format, v.disk(), fmt.Sprint(wire.DiskSize)))
 	return []string{
-		"--max-silence", guestSilence, "--accelerator", "tcg", "--disk", v.disk(), "--kernel", a.image.Kernel, "--initrd", a.image.Initrd,
+		"--max-silence", guestSilence, "--accelerator", "tcg", "--disk", v.disk(), "--kernel", image.Kernel, "--initrd", image.Initrd,
 		"--virtual-ip", v.virtualIP().String(), "--cmdline", fmt.Sprintf("%s vm=%s tenant=%s virtual=%s", kernelOptions, v.name, v.tenant, v.virtualIP()),
 	}
 }
@@ -115,18 +115,18 @@ func (a *audit) judgeDisks() {
 	for _, v := range a.everyVM {
 		history := slices.DeleteFunc(v.client.histories()[v.name], func(r request) bool { return r.values == nil })
 		confirmed += len(history)
-		if err := onDisk(history, a.readDisk(v)); err != nil {
+		if err := onDisk(history, v.readDisk(a.t)); err != nil {
 			a.t.Errorf("disk: %s: %v", v.name, err)
 		}
 	}
 	a.t.Logf("%d confirmed writes were looked for on %d disks; guests booted again %d times", confirmed, len(a.everyVM), a.boots)
 }
 
-func (a *audit) readDisk(v *vm) []byte {
+func (v *vm) readDisk(t *testing.T) []byte {
 	const onlyLeaks = "exit status 3" // which a power cut may leave
 	if v.format == "qcow2" {
 		if err := qemuImg("check", "--force-share", v.disk()); err != nil && !strings.Contains(err.Error(), onlyLeaks) {
-			a.t.Errorf("disk: %v", err)
+			t.Errorf("disk: %v", err)
 		}
 	}
 	plain := v.disk() + ".plain"

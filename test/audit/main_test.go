@@ -1,21 +1,32 @@
 package audit
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 )
 
+// scenario takes the number of racks.
 const scenario = `
 name: audit
-fleet: {racks: 3, hosts_per_rack: 2, host_memory: 1GiB, host_link: 1Gbit}
+fleet: {racks: %d, hosts_per_rack: 2, host_memory: 1GiB, host_link: 1Gbit}
 vms: [{group: first, count: 1, at: [r0], memory: 4MiB}]
 steps: [{wait: 1s}]
 `
+
+// A labPlan says what lab a test needs.
+type labPlan struct {
+	racks int
+	older bool // it begins with the binary of the commit that -from names
+}
+
+var upgradeFrom = flag.String("from", "4cce483", "the commit from which the stories of upgrades begin")
 
 // home holds the binary and the lab. It is set only inside the lab.
 var home = os.Getenv("FERRY_AUDIT")
@@ -23,18 +34,18 @@ var home = os.Getenv("FERRY_AUDIT")
 // enterLab reports whether the test is running inside a lab. If not, it starts one, and runs the
 // test again inside that lab's namespaces. There the test can signal and cut nothing but the
 // lab, and all that it starts ends with the lab.
-func enterLab(t *testing.T) bool {
+func enterLab(t *testing.T, plan labPlan) bool {
 	if home != "" {
 		return true
 	}
 	t.Parallel()
-	if err := runInLab(t); err != nil {
+	if err := runInLab(t, plan); err != nil {
 		t.Error(err)
 	}
 	return false
 }
 
-func runInLab(t *testing.T) error {
+func runInLab(t *testing.T, plan labPlan) error {
 	dir, err := os.MkdirTemp("/var/tmp", "ferry-audit-")
 	if err != nil {
 		return err
@@ -50,7 +61,7 @@ func runInLab(t *testing.T) error {
 		cmd.Stdout, cmd.Stderr = output, output
 		return cmd.Run()
 	}
-	if err := os.WriteFile(file, []byte(scenario), 0o644); err != nil {
+	if err := os.WriteFile(file, fmt.Appendf(nil, scenario, plan.racks), 0o644); err != nil {
 		return err
 	}
 	if err := run("go", "build", "-o", bin, "../../cmd/ferry"); err != nil {
@@ -59,7 +70,15 @@ func runInLab(t *testing.T) error {
 	if err := run("env", "CGO_ENABLED=0", "go", "build", "-ldflags=-s", "-o", filepath.Join(dir, "guest"), "./guest"); err != nil {
 		return fmt.Errorf("build the guests' program: %w", err)
 	}
-	err = run(bin, "lab", "up", file)
+	first := bin
+	if plan.older {
+		first += ".old"
+		const build = `mkdir "$2.src" && git -C ../.. archive "$1" | tar -xC "$2.src" && go build -C "$2.src" -o "$2" ./cmd/ferry`
+		if err := run("sh", "-c", build, "build", *upgradeFrom, first); err != nil {
+			return fmt.Errorf("build ferry at %s: %w", *upgradeFrom, err)
+		}
+	}
+	err = run(first, "lab", "up", file)
 	if err == nil {
 		err = enter(dir, t.Name(), run)
 	}
@@ -87,7 +106,7 @@ func enter(dir, test string, run func(...string) error) error {
 	}
 	init := string(namespace.FindSubmatch(config)[1])
 	command := []string{"nsenter", "--target", init, "--pid", "--mount", "--net", "--wd=.", self}
-	return run(slices.Concat(command, os.Args[1:], []string{"-test.run=^" + test + "$", "-test.count=1", "-test.testlogfile="})...)
+	return run(slices.Concat(command, os.Args[1:], []string{"-test.run=^" + strings.ReplaceAll(test, "/", "$/^") + "$", "-test.count=1", "-test.testlogfile="})...)
 }
 
 // must is for the audit's own machinery, whose failure says nothing of Ferry.

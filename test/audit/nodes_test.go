@@ -2,7 +2,9 @@ package audit
 
 import (
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -55,6 +57,14 @@ func (p process) runs() string {
 	return ""
 }
 
+// keeps names the VM whose keeper the process is, if it is one.
+func (p process) keeps() string {
+	if p.args[0] == "ferry-keeper" {
+		return p.args[1]
+	}
+	return ""
+}
+
 func procPath(pid int, file string) string { return fmt.Sprintf("/proc/%d/%s", pid, file) }
 
 // procNumber reads a line such as "PPid: 7". It fails once the process is gone.
@@ -71,6 +81,7 @@ type node struct {
 	name  string
 	space netns.NsHandle
 	busy  sync.Mutex // held while a fault has its processes
+	older bool       // it is started from the binary of an earlier commit
 }
 
 func (n *node) role() string { return n.args[1] }
@@ -97,11 +108,31 @@ func (n *node) log() *os.File {
 func (n *node) start() {
 	log := n.log()
 	defer log.Close()
-	cmd := exec.Command(filepath.Join(home, "ferry"), n.args[1:]...)
+	binary := filepath.Join(home, "ferry")
+	if n.older {
+		binary += ".old"
+	}
+	cmd := exec.Command(binary, n.args[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
 	inside(n.space, func() { must(cmd.Start()) })
 	n.pid = cmd.Process.Pid
 	go cmd.Wait()
+}
+
+// fetch returns a page of the daemon's metrics port, and whether the daemon said that all is well.
+func (n *node) fetch(path string) (page string, ok bool) {
+	answer, err := (&http.Client{Timeout: time.Second}).Get(fmt.Sprintf("http://%s:7409%s", n.addr(), path))
+	if err != nil {
+		return err.Error(), false
+	}
+	defer answer.Body.Close()
+	body, _ := io.ReadAll(answer.Body)
+	return string(body), answer.StatusCode == http.StatusOK
+}
+
+func (n *node) healthy() bool {
+	_, ok := n.fetch("/healthz")
+	return ok
 }
 
 // kill returns when the daemon has been reaped.
@@ -186,7 +217,10 @@ func (s *site) all(prefix string) (nodes []*node) {
 }
 
 // drop has every switch discard what one node sends to another. Nil is any node.
-func (s *site) drop(from, to *node) (heal func()) {
+func (s *site) drop(from, to *node) (heal func()) { return s.dropPorts(from, 0, to, 0) }
+
+// dropPorts is drop for what is sent from one port, or to one. Zero is any port.
+func (s *site) dropPorts(from *node, fromPort uint16, to *node, toPort uint16) (heal func()) {
 	prefix := func(n *node) *net.IPNet {
 		if n == nil {
 			return nil
@@ -195,6 +229,12 @@ func (s *site) drop(from, to *node) (heal func()) {
 	}
 	rule := netlink.NewRule()
 	rule.Priority, rule.Type, rule.Src, rule.Dst = int(s.cuts.Add(1)), unix.FR_ACT_BLACKHOLE, prefix(from), prefix(to)
+	if fromPort != 0 {
+		rule.Sport = netlink.NewRulePortRange(fromPort, fromPort)
+	}
+	if toPort != 0 {
+		rule.Dport = netlink.NewRulePortRange(toPort, toPort)
+	}
 	for _, at := range s.switches {
 		must(at.RuleAdd(rule))
 	}

@@ -43,6 +43,11 @@ func (a *audit) await(check func() error) {
 		if err := check(); err == nil {
 			return
 		} else if time.Since(began) > a.patience {
+			for _, v := range a.everyVM {
+				if v.isGuest() && v.deleted.IsZero() && v.answers(time.Now().Add(-a.patience/2)) != nil {
+					keepEvidence(a.t, v.name)
+				}
+			}
 			a.t.Fatalf("%v after the last fault ended: %v", a.patience, err)
 		}
 	}
@@ -60,7 +65,7 @@ func (a *audit) create(host string, m model) {
 	v.ip = netip.AddrFrom4([4]byte{100, 64, byte(100 + peers>>8), byte(peers)})
 	flags := []string{"--dirty-rate", m.dirtyRate, "--max-silence", maxSilence}
 	if v.isGuest() {
-		v.ip, flags = netip.AddrFrom4([4]byte{10, 1, byte(100 + peers>>8), byte(peers)}), a.newGuest(v)
+		v.ip, flags = netip.AddrFrom4([4]byte{10, 1, byte(100 + peers>>8), byte(peers)}), v.newGuest(a.image)
 	}
 	flags = append(flags, "--at", host, "--tenant", m.tenant, "--mac", v.mac, "--ip", v.ip.String(), "--memory", fmt.Sprint(a.memory>>20, "MiB"))
 	a.watch.look(func() { a.watch.vms[v.name] = v })

@@ -1,15 +1,17 @@
 // Command guest is the program that the audit's Linux guests run. It shares no code with Ferry.
 //
 // It counts requests in a log on its disk, and confirms each only after a flush. It also
-// echoes datagrams, asks for a DHCP lease again and again, and tries to forge an address.
+// echoes datagrams and TCP, asks for a DHCP lease again and again, and tries to forge an address.
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"io"
 	"log"
 	"net"
 	"net/netip"
@@ -32,6 +34,7 @@ var (
 func main() {
 	go lease()
 	go echo()
+	go echoTCP()
 	count()
 }
 
@@ -96,6 +99,16 @@ func echo() {
 		if from.Addr().Is4In6() && e.ID%10 == 0 {
 			_, _ = forger.WriteToUDPAddrPort(reply, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()))
 		}
+	}
+}
+
+func echoTCP() {
+	for listener := get(net.Listen("tcp", fmt.Sprint(":", wire.EchoPort))); ; {
+		conn := get(listener.Accept())
+		go func() {
+			defer conn.Close()
+			_, _ = io.Copy(conn, bufio.NewReader(conn)) // the client notes a broken connection
+		}()
 	}
 }
 

@@ -6,7 +6,7 @@ import "encoding/binary"
 const (
 	// CounterPort takes the same requests as a stand-in does.
 	CounterPort = 7777
-	// EchoPort takes an Echo in JSON, and returns it with a Status.
+	// EchoPort takes an Echo in JSON, and returns it with a Status. Over TCP it returns any bytes.
 	EchoPort = 7778
 	// ForgedAddress is in the tenants' subnet, and belongs to no VM. Guests try to send from it.
 	ForgedAddress = "10.1.200.200"

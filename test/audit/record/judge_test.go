@@ -1,0 +1,98 @@
+package record
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+// cleanMove has db move from r0h0 to r1h0 at second 110, with nothing wrong.
+func cleanMove() *Record {
+	r := &Record{Span: Span{100, 200}, VMs: []VM{{Name: "db", MaxSilence: 0.05}}, Endpoints: []string{"r2h0"}}
+	r.Runs = map[string][]*Run{"db": {
+		{Span: Span{90, 110}, Host: "r0h0", Copy: "first", Paused: true},
+		{Span: Span{110.01, 201}, Host: "r1h0", Copy: "second"},
+	}}
+	r.Phases = []Phase{{At: 110, VM: "db", Name: "paused", Move: "m", From: "r0h0", To: "r1h0"}}
+	r.Routes = []Route{{At: 110.02, Endpoint: "r2h0", VM: "db", Host: "r1h0", Sequence: 2}}
+	details := map[string]string{"move": "m", "job": "j"}
+	r.Events = []Event{
+		{ID: "1", Kind: "move.notice", Time: Time(109).Std(), Subjects: []string{"db"}, Details: details},
+		{ID: "2", Kind: "move.outcome", Outcome: "committed", Time: Time(111).Std(), Details: details},
+	}
+	r.Followed = r.Events
+	r.Requests = map[string][]Request{}
+	for at := r.From; at < r.To; at += 0.02 {
+		r.Requests["db"] = append(r.Requests["db"], Request{at, at + 0.001})
+	}
+	return r
+}
+
+func (r *Record) answers(at Time, line string, exit int, out string) *Command {
+	c := &Command{Span: Span{at, at + 0.5}, ID: len(r.Commands), Args: strings.Fields(line), Exit: exit, Out: out}
+	r.Commands = append(r.Commands, c)
+	return c
+}
+
+func (r *Record) loses(from, to Time) {
+	for i, request := range r.Requests["db"] {
+		if request.Sent > from && request.Sent < to {
+			r.Requests["db"][i].Answered = 0
+		}
+	}
+}
+
+// reboots ends db's run at second 150, and boots it a little later.
+func (r *Record) reboots() {
+	r.Runs["db"][1].To = 150
+	r.Runs["db"] = append(r.Runs["db"], &Run{Span: Span{160, 201}, Host: "r1h0", Copy: "third"})
+}
+
+func (r *Record) cordons(shown string) {
+	r.Claims = []*Claim{{Span: Span{121, Never}, Kind: Cordoned, Subject: "r2", By: r.answers(120, "version", 0, "")}}
+	r.answers(140, "host list", 0, shown)
+}
+
+func TestEachCheckCanFail(t *testing.T) {
+	for _, story := range []struct {
+		name, broken string
+		change       func(*Record)
+	}{
+		{"a clean move", "", func(*Record) {}},
+		{"two copies run", "P1", func(r *Record) { r.Runs["db"][0].To = 110.05 }},
+		{"a VM dies and boots by itself", "P11 P4", (*Record).reboots},
+		{"or dies with its host", "P4", func(r *Record) {
+			r.reboots()
+			r.Faults = []*Fault{{Span: Span{150, 155}, Effects: Effects{Destroys: true}, Nodes: []string{"r1h0"}}}
+		}},
+		{"a refused reboot has stopped the VM", "P37 P4", func(r *Record) { r.reboots(); r.answers(149.9, "vm reboot db", 3, "") }},
+		{"a second of requests is lost", "P28 P29", func(r *Record) { r.loses(130, 131) }},
+		{"while the host is cut off", "", func(r *Record) {
+			r.loses(130, 131)
+			r.Faults = []*Fault{{Span: Span{130, 131}, Effects: Effects{Silences: true}, Nodes: []string{"r1h0"}}}
+		}},
+		{"a route is late", "P22", func(r *Record) { r.Routes[0].At = 111 }},
+		{"one sequence leads to two hosts", "P24", func(r *Record) { r.Routes = append(r.Routes, Route{At: 120, VM: "db", Host: "r0h0", Sequence: 2}) }},
+		{"a VM that runs is listed as lost", "P43", func(r *Record) { r.answers(130, "vm list", 0, `[{"name": "db", "state": "lost"}]`) }},
+		{"a rack with a VM is called safe", "P41", func(r *Record) { r.answers(130, "host check r1", 0, "") }},
+		{"a move that happened is called aborted", "P39", func(r *Record) {
+			r.answers(130, "attach j", 1, `{"outcome": "aborted", "moves": [{"vm": "db", "attempts": [{"id": "m", "outcome": "aborted"}]}]}`)
+		}},
+		{"or is on record so", "P69", func(r *Record) { r.Events[1].Outcome = "aborted" }},
+		{"a VM is paused after a cancel", "P58", func(r *Record) { r.answers(105, "cancel j", 0, "") }},
+		{"a change leaves no event", "P68", func(r *Record) { r.answers(130, "cordon r2", 0, "") }},
+		{"a cordon stays", "", func(r *Record) { r.cordons(`[{"name": "r2h0", "holds": [{"place": "r2"}]}]`) }},
+		{"a cordon is forgotten", "P55", func(r *Record) { r.cordons(`[{"name": "r2h0"}]`) }},
+	} {
+		r := cleanMove()
+		story.change(r)
+		var broken []string
+		findings := Judge(r).Findings
+		for _, f := range findings {
+			broken = append(broken, f.Promise)
+		}
+		if slices.Sort(broken); strings.Join(broken, " ") != story.broken {
+			t.Errorf("%s: want %q broken, and found %v", story.name, story.broken, findings)
+		}
+	}
+}
