@@ -43,8 +43,8 @@ func together(steps ...func()) func() {
 	}
 }
 
-// inflict strikes, and records the fault. It does nothing if it finds no such keeper or hypervisor.
-func (s *shift) inflict(b blow) (undo func()) {
+// inflict strikes, records the fault, and returns what undoes it. It does nothing if it finds no such keeper or hypervisor.
+func (s *shift) inflict(b blow) func() {
 	f := &record.Fault{Span: record.Span{From: now(), To: record.Never}, Kind: b.kind, Nodes: []string{b.on.name}}
 	f.Destroys, f.Forgets = slices.Contains(destroying, b.kind), slices.Contains(forgetting, b.kind)
 	f.Silences = f.Destroys || slices.Contains(silencing, b.kind)
@@ -64,6 +64,7 @@ func (s *shift) inflict(b blow) (undo func()) {
 	s.count("fault " + b.kind)
 	s.note("FAULT %s %v %s", b.kind, f.Nodes, f.VM)
 
+	var undo func()
 	switch {
 	case b.onStore():
 		undo = s.harmStore(b.kind)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // scenario takes the number of racks.
@@ -59,6 +60,7 @@ func runInLab(t *testing.T, plan labPlan) error {
 		cmd := exec.Command(args[0], args[1:]...)
 		cmd.Env = append(os.Environ(), "FERRY_AUDIT="+dir, "FERRY_LAB="+lab, "FERRY_CONFIG="+filepath.Join(dir, "operator.yaml"))
 		cmd.Stdout, cmd.Stderr = output, output
+		cmd.WaitDelay = time.Minute // a test that panics leaves its children holding the output
 		return cmd.Run()
 	}
 	if err := os.WriteFile(file, fmt.Appendf(nil, scenario, plan.racks), 0o644); err != nil {

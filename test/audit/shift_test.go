@@ -284,17 +284,16 @@ func (s *shift) addVM(i int) {
 	v := &tenantVM{memory: 8 << 20, maxSilence: 0.2, keep: i%2 == 0}
 	v.vm = &vm{model: model{tenant: shop}, name: fmt.Sprint("s", i), client: s.client}
 	v.ip, v.mac = netip.AddrFrom4([4]byte{10, 1, 100, byte(i + 1)}), fmt.Sprintf("02:a0:00:00:00:%02x", i+1)
-	ip6, group := netip.MustParseAddr(fmt.Sprint("fd00:1::100:", i+1)), ""
+	group := ""
 	v.flags = []string{"--dirty-rate", pick(s, "1MB/s", "4MB/s", "10MB/s"), "--pattern", pick(s, "uniform", "zipf", "sequential")}
 	if i >= s.plan.standIns {
 		v.name, v.format, v.memory, v.maxSilence, v.keep = fmt.Sprint("g", i), []string{"qcow2", "raw"}[(i-s.plan.standIns)%2], 128<<20, 1.5, true
 		v.flags = v.newGuest(s.image)
-		s.client.caller.follow(v.name, ip6, v.virtualIP())
 	} else if s.plan.standIns > 4 && (i == 0 || i == 2) {
 		group = "pair"
 		v.flags = append(v.flags, "--group", group, "--spread")
 	}
-	v.flags = append(v.flags, "--tenant", shop, "--mac", v.mac, "--ip", v.ip.String(), "--ip6", ip6.String(),
+	v.flags = append(v.flags, "--tenant", shop, "--mac", v.mac, "--ip", v.ip.String(),
 		"--memory", fmt.Sprint(v.memory>>20, "MiB"), "--max-silence", fmt.Sprintf("%.3fs", v.maxSilence))
 	created := s.insist(slices.Concat([]string{"vm", "create", v.name, "--at", s.hosts[i%len(s.hosts)].name}, v.flags)...)
 	s.vni = record.Decode[[]record.ListedVM](created)[0].VNI
@@ -304,7 +303,9 @@ func (s *shift) addVM(i int) {
 	defer links.Close()
 	neighbour := netlink.Neigh{LinkIndex: get(links.LinkByName("eth0")).Attrs().Index, State: netlink.NUD_PERMANENT, IP: v.ip.AsSlice(), HardwareAddr: get(net.ParseMAC(v.mac))}
 	must(links.NeighSet(&neighbour))
-	s.client.follow(v.name, v.ip)
+	if s.client.follow(v.name, v.ip); v.isGuest() {
+		s.client.caller.follow(v.name, record.Decode[[]struct{ IP6 netip.Addr }](created)[0].IP6, v.virtualIP())
+	}
 	s.write(func(r *record.Record) {
 		s.vms = append(s.vms, v)
 		r.VMs = append(r.VMs, record.VM{Name: v.name, Group: group, Guest: v.isGuest(), MaxSilence: v.maxSilence + mostAddedSilence})

@@ -17,7 +17,9 @@ func (j *judge) checkEvents() {
 	for _, e := range slices.Concat(j.Followed, j.Events) {
 		switch e.Kind {
 		case "move.notice":
-			notices[e.Details["move"]] = e
+			if _, known := notices[e.Details["move"]]; !known {
+				notices[e.Details["move"]] = e
+			}
 		case "move.outcome":
 			outcomes[e.Details["move"]] = e
 		}

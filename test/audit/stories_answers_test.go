@@ -1,0 +1,212 @@
+package audit
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tallowmere/ferry/test/audit/record"
+)
+
+// hostJoinsASafeRack moves a host into a rack that has been drained, and tries to put a VM there.
+func hostJoinsASafeRack(s *shift) {
+	s.insist("drain", "r0", "--exclude", "r2")
+	s.insist("host", "check", "r0")
+	joiner := s.nodes["r2h1"]
+	s.insist("cordon", joiner.name)
+	restart := s.inflict(blow{kind: "kill", on: joiner})
+	*joiner.flag("rack") = "r0"
+	restart()
+	if !eventually(patience, func() bool { return strings.Contains(s.run("host", "list", "r0").Out, joiner.name) }) {
+		s.t.Fatalf("%s never joined r0", joiner.name)
+	}
+	s.insist("uncordon", joiner.name)
+	s.expect("P42", fails, "vm", "create", "fresh", "--memory", "8MiB", "--at", "r0")
+	s.expect("P42", fails, "move", "s0", "--to", joiner.name, "--deadline", "10s")
+}
+
+// drainWhileAnEndpointIsDeaf empties a rack while one endpoint cannot learn the new routes.
+func drainWhileAnEndpointIsDeaf(s *shift) {
+	heal := s.inflict(blow{kind: "cut", on: s.nodes["r3h1"]})
+	s.expect("P37", []int{4}, "drain", "r0", "--id", "unsafe")
+	s.expect("P48", []int{4}, "attach", "unsafe")
+	s.expect("P41", []int{3}, "host", "check", "r0", "--wait", "1s")
+	heal()
+	s.insist("host", "check", "r0")
+}
+
+// closeEveryHostDuringAReboot does so while the VM is shutting down.
+func closeEveryHostDuringAReboot(s *shift) {
+	v := s.vms[0]
+	thaw := s.inflict(blow{kind: "freeze-hypervisor", on: s.hostOf(v), vm: v.name})
+	var closing sync.WaitGroup
+	closing.Go(func() { sleep(1); s.run("cordon", "r0", "r1", "r2") })
+	rebooted := s.run("vm", "reboot", v.name, "--timeout=3s")
+	closing.Wait()
+	thaw()
+	state := s.listed(v.name).State
+	s.require("P37", state == "running" || rebooted.Exit == 1, "%v leaves the VM %s: %s", rebooted, state, rebooted.Stderr)
+	s.comesToRest()
+}
+
+// deleteAVMThatStillRuns declares a host down whose agent alone is dead.
+func deleteAVMThatStillRuns(s *shift) {
+	host := s.nodes["r0h0"]
+	s.insist("vm", "create", "stray", "--memory", "8MiB", "--at", host.name)
+	s.expect("P5", refused, "vm", "discard", "stray", host.name)
+	restart := s.inflict(blow{kind: "kill", on: host})
+	s.insist("host", "down", host.name)
+	s.expect("P2", fails, "vm", "reboot", "stray", "--force")
+	s.insist("vm", "delete", "stray")
+	restart()
+	s.insist("host", "up", host.name)
+	s.insist("cordon", host.name)
+	if eventually(10, func() bool { return s.hostsWithCopies("stray") == nil }) {
+		return
+	}
+	s.require("P5", strings.Contains(s.run("audit").Out, "stray"), "the audit does not name the stray copy")
+	s.expect("P5", []int{3}, "host", "check", host.name, "--wait", "1s")
+	s.expect("P5", succeeds, "vm", "discard", "stray", host.name)
+	s.insist("host", "check", host.name)
+}
+
+// askWithNobodyToAnswer changes the leader while a VM's host has no power, and then stops the whole control plane.
+func askWithNobodyToAnswer(s *shift) {
+	v := s.vms[0]
+	host := s.hostOf(v)
+	metrics, _ := host.fetch("/metrics")
+	s.require("P106", strings.Contains(metrics, "\nferry_agent_vms_running 1\n") && strings.Contains(metrics, "\nferry_agent_reflector_sessions 2\n"), "the metrics of %s are wrong", host.name)
+	powerOn := s.inflict(blow{kind: "crash", on: host})
+	sleep(9)
+	for range 2 {
+		restart := s.inflict(blow{kind: "kill", on: s.leader()})
+		for until := now() + 7; now() < until; sleep(0.1) {
+			s.run("vm", "list") // for the judge
+		}
+		restart()
+		sleep(2)
+	}
+	powerOn()
+	s.comesToRest()
+
+	var restarts []func()
+	for _, n := range slices.Concat(s.stores, s.reflectors) {
+		restarts = append(restarts, s.inflict(blow{kind: "kill", on: n}))
+	}
+	gaveUp := s.expect("P49", []int{1}, "cordon", "r2")
+	s.require("P49", gaveUp.To-gaveUp.From < 20, "%v took too long to give up", gaveUp)
+	for _, n := range append(s.controllers, host) {
+		s.require("P106", eventually(patience, func() bool { return !n.healthy() }), "%s is healthy without a store or a reflector", n.name)
+	}
+	s.require("P18", s.answers(v), "%s does not answer without a control plane", v.name)
+	together(restarts...)()
+	s.comesToRest()
+}
+
+// drainThroughLastingCuts drains a host through each cut that P54 lists, both ways or one way.
+func drainThroughLastingCuts(s *shift) {
+	source, destination := s.nodes["r0h0"], s.nodes["r1h0"]
+	for _, ends := range []func() []*node{
+		func() []*node { return append([]*node{source}, s.stores...) },
+		func() []*node { return append([]*node{destination}, s.stores...) },
+		func() []*node { return []*node{source, s.leader()} },
+		func() []*node { return append([]*node{s.leader()}, s.stores...) },
+		func() []*node { return append([]*node{s.leader()}, s.reflectors...) },
+		func() []*node { return []*node{destination, s.reflectors[0]} },
+		func() []*node { return []*node{source, destination} },
+	} {
+		s.insist("move", "s0", "s1", "--to", source.name)
+		sleep(1)
+		nodes, kind, back := ends(), pick(s, "part", "part-one-way"), s.chance(0.5)
+		var heals []func()
+		for _, other := range nodes[1:] {
+			b := blow{kind: kind, on: nodes[0], peer: other}
+			if back {
+				b.on, b.peer = b.peer, b.on
+			}
+			heals = append(heals, s.inflict(b))
+		}
+		var c *record.Command
+		drained := eventually(10, func() bool { // the first may be refused while the cut is being noticed
+			c = s.run("drain", source.name, "--deadline", "60s", "--exclude", "r2", "--exclude", "r0")
+			return c.Job().Outcome == "drained"
+		})
+		s.require("P54", drained, "%v, under a %s of %s from %s: %.600s %s", c, kind, nodes[0].name, nodes[1].name, c.Out, c.Stderr)
+		together(heals...)()
+		s.comesToRest()
+	}
+}
+
+// A webhook refuses every third delivery, and keeps the first sight of each event.
+type webhook struct {
+	secret string
+
+	mu                 sync.Mutex
+	deliveries, forged int
+	ids                []string
+}
+
+func (h *webhook) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	mac := hmac.New(sha256.New, []byte(h.secret))
+	mac.Write(body)
+	var delivery struct{ Events []record.Event }
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if json.Unmarshal(body, &delivery) != nil || r.Header.Get("Ferry-Signature") != fmt.Sprintf("sha256=%x", mac.Sum(nil)) {
+		h.forged++
+	}
+	if h.deliveries++; h.deliveries%3 == 0 {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	for _, e := range delivery.Events {
+		if !slices.Contains(h.ids, e.ID) {
+			h.ids = append(h.ids, e.ID)
+		}
+	}
+}
+
+// deliverToAFickleWebhook also has a second one that never answers, and changes the leader.
+func deliverToAFickleWebhook(s *shift) {
+	hook, secretFile := &webhook{secret: strings.Repeat("secret", 8)}, filepath.Join(home, "webhook-secret")
+	must(os.WriteFile(secretFile, []byte(hook.secret), 0o600))
+	for _, n := range s.controllers {
+		inside(n.space, func() {
+			go http.Serve(get(net.Listen("tcp", "127.0.0.1:8080")), hook)
+			deaf := get(net.Listen("tcp", "127.0.0.1:8081"))
+			s.t.Cleanup(func() { deaf.Close() })
+		})
+		n.args = append(n.args, "--webhook", "http://127.0.0.1:8081/", "--webhook", "http://127.0.0.1:8080/", "--webhook-secret", secretFile)
+		s.inflict(blow{kind: "kill", on: n})()
+	}
+	s.insist("cordon", "r2")
+	events := decodeEvents(s.insist("events").Out)
+	before := len(events)
+	for range 2 {
+		s.insist("drain", "r0")
+		s.inflict(blow{kind: "kill", on: s.leader()})()
+		s.insist("undrain", "r0", "--return")
+	}
+	var want, got []string
+	for _, e := range decodeEvents(s.insist("events").Out)[before:] {
+		want = append(want, e.ID)
+	}
+	var forged int
+	delivered := eventually(patience, func() bool {
+		hook.mu.Lock()
+		defer hook.mu.Unlock()
+		got, forged = slices.DeleteFunc(slices.Clone(hook.ids), func(id string) bool { return !slices.Contains(want, id) }), hook.forged
+		return slices.Equal(got, want)
+	})
+	s.require("P71", delivered && forged == 0, "the webhook should have %v, and has %v, with %d bad signatures", want, got, forged)
+}

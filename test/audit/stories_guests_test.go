@@ -1,0 +1,174 @@
+package audit
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/test/audit/record"
+)
+
+// newGuest is the command that creates another guest, which nobody calls.
+func (s *shift) newGuest(flags ...string) []string {
+	return append([]string{"vm", "create", s.newID("extra"), "--memory", "128MiB", "--accelerator", "tcg", "--kernel", s.image.Kernel, "--initrd", s.image.Initrd}, flags...)
+}
+
+func guestFile(name string) string { return filepath.Join(home, "guests", name) }
+
+// createUnfitGuests asks for guests that could not migrate, or would open files that are not theirs.
+func createUnfitGuests(s *shift) {
+	s.expect("P82", refused, s.newGuest("--cpu", "host")...)
+	s.expect("P82", refused, s.newGuest("--machine", "q35")...)
+	s.expect("P82", refused, s.newGuest("--device", "virtio-balloon-pci")...)
+	must(qemuImg("create", "-f", "qcow2", guestFile("disguised.img"), "16M"))
+	s.expect("P83", fails, s.newGuest("--disk", guestFile("disguised.img"))...)
+
+	confined, outside := s.nodes["r2h1"], filepath.Join(home, "outside.raw")
+	*confined.flag("guest-dirs") = filepath.Join(home, "guests") + "," + filepath.Dir(s.image.Kernel)
+	confined.args = append(confined.args, "--vcpus", "1")
+	s.inflict(blow{kind: "kill", on: confined})()
+	must(qemuImg("create", "-f", "raw", outside, "16M"))
+	must(qemuImg("create", "-f", "raw", guestFile("inside.raw"), "16M"))
+	must(os.Symlink(outside, guestFile("link.raw")))
+	must(qemuImg("create", "-f", "qcow2", "-b", outside, "-F", "raw", guestFile("overlay.qcow2")))
+	s.insist("audit")
+	for _, disk := range []string{outside, guestFile("link.raw"), guestFile("../outside.raw"), guestFile("overlay.qcow2")} {
+		s.expect("P121", fails, s.newGuest("--at", confined.name, "--disk", disk)...)
+	}
+	s.insist(s.newGuest("--at", confined.name, "--disk", guestFile("inside.raw"))...)
+	s.expect("P86", refused, "move", s.vms[0].name, "--to", confined.name)
+
+	users := map[string]bool{}
+	for _, p := range processes() {
+		if p.isQEMU() && p.runs() != "" {
+			status := string(get(os.ReadFile(procPath(p.pid, "status"))))
+			user := regexp.MustCompile(`Uid:\s+(\d+)`).FindStringSubmatch(status)[1]
+			unprivileged := user != "0" && strings.Contains(status, "CapEff:\t0000000000000000") && strings.Contains(status, "Seccomp:\t2")
+			s.require("P122", unprivileged && !users[user], "the QEMU of %s is privileged, or shares its user:\n%s", p.runs(), status)
+			users[user] = true
+		}
+	}
+}
+
+// swapAndShareDisks offers a VM's image to another, and puts another image in its place.
+func swapAndShareDisks(s *shift) {
+	v := s.vms[1]
+	s.expect("P74", fails, s.newGuest("--disk", v.disk())...)
+
+	swap := func() (back func()) {
+		must(os.Rename(v.disk(), v.disk()+".own"))
+		must(qemuImg("create", "-f", v.format, v.disk(), "256M"))
+		return func() { must(os.Rename(v.disk()+".own", v.disk())) }
+	}
+	back, host := swap(), s.hostOf(v)
+	s.expect("P76", fails, "move", v.name, "--deadline", "10s")
+	back()
+	swapped := s.atNext(v.name, "copying", func(record.Phase) { back = swap() })
+	s.run("move", v.name, "--deadline", "15s")
+	if s.onPhase.Swap(nil) == nil {
+		<-swapped
+		back()
+	}
+	s.require("P76", s.answers(v), "%s does not answer after it was to leave %s", v.name, host.name)
+
+	s.insist("vm", "stop", v.name, "--force")
+	s.expect("P74", fails, s.newGuest("--disk", v.disk(), "--tenant", "rival")...)
+	must(qemuImg("create", "-f", "qcow2", "-u", "-b", v.disk(), "-F", v.format, guestFile("thief.qcow2"), "256M"))
+	s.expect("P127", fails, s.newGuest("--disk", guestFile("thief.qcow2"), "--tenant", "rival")...)
+	back = swap()
+	s.expect("P75", fails, "vm", "start", v.name)
+	must(os.Remove(v.disk()))
+	s.expect("P75", fails, "vm", "start", v.name, "--new-disk")
+	must(qemuImg("create", "-f", v.format, v.disk(), "256M"))
+	s.expect("P75", fails, "vm", "start", v.name)
+	back()
+	s.expect("P75", succeeds, "vm", "start", v.name)
+	s.require("P75", s.answers(v), "%s does not boot from its own disk", v.name)
+}
+
+// liveAGuestsLife takes a guest through a move, a stopped keeper, full storage and a shutdown.
+func liveAGuestsLife(s *shift) {
+	v := s.vms[0]
+	s.insist("move", v.name)
+	typed := time.Now().Format("typed-150405")
+	console := exec.Command(filepath.Join(home, "ferry"), "vm", "console", v.name, "--attach")
+	console.Stdin = strings.NewReader(typed + "\n")
+	console.Run()
+	s.require("P85", eventually(patience, func() bool { return strings.Contains(s.run("vm", "console", v.name, "--log").Out, typed) }), "the console has not followed the move")
+
+	sleep(3) // for the disk to leave the keeper's path
+	thaw, since := s.inflict(blow{kind: "freeze-keeper", on: s.hostOf(v), vm: v.name}), time.Now()
+	s.require("P81", eventually(10, func() bool { return s.client.caller.heardSince(v.name, since) }), "%s has no network while its keeper is stopped", v.name)
+	thaw()
+	s.hostOf(v)
+
+	s.holdUp(func() {
+		evidence := keepEvidence(s.t, v.name)
+		if !strings.Contains(evidence, "status:running") || !strings.Contains(evidence, "virtio-net queue 0") || !strings.Contains(evidence, "guest-memory") {
+			s.t.Errorf("the evidence of a silent guest would lack its status, rings or descriptors:\n%s", evidence)
+		}
+
+		var storage unix.Statfs_t
+		must(unix.Statfs(guestFile(""), &storage))
+		resize := func(bytes uint64) {
+			must(unix.Mount("", guestFile(""), "", unix.MS_REMOUNT, fmt.Sprint("size=", bytes)))
+		}
+		resize((storage.Blocks-storage.Bfree)*uint64(storage.Bsize) + 256<<10)
+		s.require("P77", eventually(patience, func() bool { return s.listed(v.name).State == "disk-error" }), "%s never shows that its storage is full", v.name)
+		resize(storage.Blocks * uint64(storage.Bsize))
+		s.require("P77", s.answers(v), "%s does not go on when its storage has room", v.name)
+		sleep(3) // for the requests that have waited
+	})
+
+	s.insist("move", v.name)
+	stopped := s.expect("P84", succeeds, "vm", "stop", v.name, "--timeout", "50s")
+	s.require("P84", stopped.To-stopped.From < 45 && s.listed(v.name).State == "stopped", "%v: a moved guest did not power itself off", stopped)
+	s.insist("vm", "start", v.name)
+	s.require("P84", s.answers(v), "%s does not boot again", v.name)
+}
+
+// stallQEMUAsItsMoveBegins stops a QEMU that has only just arrived, for longer than its own timers run.
+func stallQEMUAsItsMoveBegins(s *shift) {
+	v := s.vms[0]
+	for _, seconds := range []float64{11, 12} {
+		s.insist("move", v.name)
+		s.moveUnder(blow{kind: "freeze-hypervisor", vm: v.name}, "source", "copying", seconds)
+		if !s.require("P11", s.answers(v), "%s has not outlived a stall: %+v", v.name, s.listed(v.name)) {
+			return
+		}
+	}
+}
+
+// freezeHostsAroundMoves freezes a guest's whole host as its disk changes its path. One guest fell silent for good after that (bug 51).
+func freezeHostsAroundMoves(s *shift) {
+	var each sync.WaitGroup
+	for i, v := range s.vms {
+		each.Go(func() {
+			rack := s.all(fmt.Sprint("r", i))
+			for try := range 4 * *rounds {
+				from, to := rack[try%2], rack[1-try%2]
+				eventually(patience, func() bool { return s.run("move", v.name, "--to", from.name).Exit == 0 })
+				var moving sync.WaitGroup
+				if sleep(s.between(0.85, 1.02)); s.chance(0.75) {
+					sleep(0.4)
+					moving.Go(func() { s.run("move", v.name, "--to", to.name, "--deadline", "30s") })
+					sleep(s.between(0.05, 0.6))
+				}
+				thaw := s.inflict(blow{kind: "freeze-all", on: from})
+				sleep(s.between(2, 4))
+				thaw()
+				if moving.Wait(); !s.require("P21", s.answers(v), "%s is silent after %s was frozen", v.name, from.name) {
+					return
+				}
+			}
+		})
+	}
+	each.Wait()
+}

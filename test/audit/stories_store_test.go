@@ -1,0 +1,119 @@
+package audit
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/ferry/test/audit/record"
+)
+
+// loseStore has the whole store come back at once after a blow, and waits until it serves.
+func (s *shift) loseStore(kind string) {
+	s.inflict(blow{kind: kind, on: s.stores[0]})()
+	s.require("P64", eventually(patience, s.storeIsHealthy), "the store does not serve after a %s", kind)
+	s.insist("host", "list")
+}
+
+func (s *shift) awaitEveryHost() {
+	back := eventually(patience, func() bool { return len(record.Decode[[]record.ListedHost](s.run("host", "list"))) == len(s.agents) })
+	s.require("P64", back, "some hosts have not put their records back")
+}
+
+// restoreABackup follows install.md, with a backup from before some moves and a deletion.
+func restoreABackup(s *shift) {
+	s.insist("drain", "r2", "--at", "1h", "--id", "tonight", "--detach")
+	s.require("P67", s.backUpStore().Exit == 0, "no backup can be taken")
+	s.expect("P67", fails, "store", "restore", backupFile(), "--config", s.configOf(s.stores[0])) // the members run
+	s.insist("cancel", "tonight")
+	s.insist("move", "s0", "s1", "--to", "r2")
+	s.insist("move", "s0", "--to", "r1h0")
+	s.insist("vm", "delete", "s3")
+	s.insist("vm", "create", "newer", "--memory", "8MiB", "--at", "r0")
+	s.insist("drain", "r1", "--prepare")
+
+	s.loseStore("store-restore")
+	s.require("P64", eventually(patience, func() bool { return s.listed("newer").State == "running" }), "a VM that is newer than the backup has no record")
+	s.require("P64", s.hostOf(s.vms[0]).name == "r1h0" && strings.HasPrefix(s.hostOf(s.vms[1]).name, "r2"), "the hosts have not corrected the records")
+	schedules := record.Decode[[]record.Maintenance](s.insist("status"))
+	s.require("P65", slices.Contains(schedules, record.Maintenance{Place: "r2", Stage: "scheduled", Job: "tonight", Paused: true}), "the restored schedule should wait: %+v", schedules)
+	s.require("P65", eventually(patience, func() bool { return len(s.hostsWithCopies("s0")) == 1 }), "a prepared copy has outlived the restore")
+	s.require("P4", s.hostsWithCopies("s3") == nil, "the restore has booted a deleted VM")
+	if s.comesToRest() {
+		s.moveEveryVM()
+	}
+}
+
+// startAfterTwoRestores starts a VM whose record is far behind its route, while the reflectors do not answer.
+func startAfterTwoRestores(s *shift) {
+	v := s.vms[0]
+	first := s.hostOf(v).name
+	s.backUpStore()
+	for _, moves := range []int{1, 3} {
+		for range moves {
+			s.insist("move", v.name, "--exclude", first)
+		}
+		if moves > 1 {
+			s.insist("vm", "stop", v.name)
+		}
+		s.loseStore("store-restore")
+		sleep(5)
+	}
+	thaw := together(s.inflict(blow{kind: "freeze", on: s.reflectors[0]}), s.inflict(blow{kind: "freeze", on: s.reflectors[1]}))
+	eventually(20, func() bool { return s.run("vm", "start", v.name).Exit == 0 })
+	thaw()
+	s.insist("vm", "start", v.name)
+	s.require("P25", s.answers(v), "%+v is deaf: the client's host has %+v", s.listed(v.name), s.routesAt(s.nodes[clientHost])[v.name])
+}
+
+// loseOneDiskWhileAnotherIsBehind has a write confirmed by two members. One of those loses its
+// disk, and comes back with the third while the other is still down.
+func loseOneDiskWhileAnotherIsBehind(s *shift) {
+	for i, loss := range []string{"wipe", "rewind"} {
+		behind, unlucky, sound := s.stores[i], s.stores[(i+1)%3], s.stores[(i+2)%3]
+		unlucky.backUp()
+		startBehind := s.inflict(blow{kind: "crash", on: behind})
+		host := s.hosts[len(s.hosts)-1-i].name
+		s.claim(record.Cordoned, host, "", s.insist("cordon", host))
+		s.claim(record.Stopped, "s0", "", s.insist("vm", "stop", "s0"))
+		startUnlucky, startSound := s.inflict(blow{kind: loss, on: unlucky}), s.inflict(blow{kind: "crash", on: sound})
+		startBehind()
+		startUnlucky()
+		eventually(20, func() bool { return behind.healthy() && unlucky.healthy() })
+		startSound()
+		s.require("P63", eventually(patience, s.storeIsHealthy), "the store does not serve with all its members back")
+		s.insist("host", "list")
+		s.require("P63", eventually(20, func() bool { return s.listed("s0").State == "stopped" }), "the stop is forgotten: %+v", s.listed("s0"))
+		s.insist("vm", "list")
+		s.retract("s0", record.Stopped)
+		s.comesToRest()
+	}
+}
+
+// reuseAMACAfterAWipe creates a stopped VM again, after the store has forgotten its sequence.
+func reuseAMACAfterAWipe(s *shift) {
+	v := s.vms[0]
+	s.insist("move", v.name)
+	s.insist("move", v.name)
+	last := s.hostOf(v)
+	s.insist("vm", "stop", v.name)
+	s.loseStore("store-wipe")
+	s.awaitEveryHost()
+	s.insist(createNetwork...)
+	s.insist(slices.Concat([]string{"vm", "create", v.name, "--at", s.elsewhere(last).name}, v.flags)...)
+	s.require("P25", s.answers(v), "%+v is deaf: the client's host has %+v", s.listed(v.name), s.routesAt(s.nodes[clientHost])[v.name])
+}
+
+// createAgainAfterAWipe repeats a VM's creation while the agent that could tell the store of it is dead.
+func createAgainAfterAWipe(s *shift) {
+	v := s.vms[0]
+	restart := s.inflict(blow{kind: "kill", on: s.hostOf(v)})
+	s.loseStore("store-wipe")
+	sleep(10)
+	s.run(createNetwork...)
+	created := s.create(v)
+	s.require("P2", len(s.hostsWithCopies(v.name)) == 1, "after %v, %s has copies on %v", created, v.name, s.hostsWithCopies(v.name))
+	s.run("cordon", "r0")
+	s.expect("P66", fails, "host", "check", "r0", "--wait", "3s")
+	restart()
+	s.comesToRest()
+}
